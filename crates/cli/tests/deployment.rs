@@ -1,5 +1,7 @@
 //! Founding a fleet, enrolling and revoking, and the local cluster, through the real binary.
 
+mod rig;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
@@ -10,32 +12,20 @@ use std::time::{Duration, Instant};
 
 use blindnotary_trust::{Ticket, Trust};
 use serde_json::Value;
-use testbed::{Cluster, Node, Options};
+use testbed::Node;
 
-const BINARY: &str = env!("CARGO_BIN_EXE_blindnotary");
+use rig::{BINARY, Stage, blindnotary};
+
 const INIT: &str = "init --dir fleet --replica a.test:7000 --replica b.test:7000 --replica c.test:7000";
 
-/// Runs a command line in `dir`, and returns its exit code with the last line of JSON that it printed.
-fn run(dir: &Path, line: &str) -> (i32, Value) {
-    let output = Command::new(BINARY).current_dir(dir).args(line.split(' ')).arg("--json").output().unwrap();
-    let last = String::from_utf8(output.stdout)
-        .unwrap()
-        .lines()
-        .last()
-        .map(|line| serde_json::from_str(line).unwrap());
-    (output.status.code().unwrap(), last.unwrap_or_default())
-}
-
+#[track_caller]
 fn succeed(dir: &Path, line: &str) -> Value {
-    let (code, json) = run(dir, line);
-    assert_eq!(code, 0, "{line}: {json}");
-    json
+    blindnotary(dir, &format!("{line} --json")).ok()
 }
 
-fn refuse(dir: &Path, line: &str, expected_code: i32, expected_text: &str) {
-    let (code, json) = run(dir, line);
-    let message = json["error"]["message"].as_str().unwrap_or_default();
-    assert!(code == expected_code && message.contains(expected_text), "{line}: {code} {json}");
+#[track_caller]
+fn refuse(dir: &Path, line: &str, code: i32, words: &str) {
+    blindnotary(dir, &format!("{line} --json")).refused(code, words);
 }
 
 fn trust(fleet: &Path) -> Trust {
@@ -136,18 +126,12 @@ fn a_cluster_dies_with_its_supervisor_and_comes_back_the_same() {
 
 #[test]
 fn a_revocation_reaches_the_log_once_while_a_replica_is_down() {
-    let mut cluster = Cluster::start(BINARY, &Options::default()).unwrap();
-    cluster.kill("replica-2").unwrap();
-    succeed(cluster.dir(), "revoke --dir . --name notary-1");
-    succeed(cluster.dir(), "revoke --dir . --publish");
-    assert!(trust(cluster.dir()).revocations()[0].from_index >= 2);
-
-    let replica = cluster.node("replica-0").addr.to_string();
-    let dump =
-        cluster.command().args(["log", "dump", "--config", "client.toml", "--replica", &replica]).output();
-    let dump = String::from_utf8(dump.unwrap().stdout).unwrap();
-    let kinds = dump.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["kind"].clone());
-    assert_eq!(kinds.filter(|kind| kind == "revocation").count(), 1);
+    let mut stage = Stage::new(2, &[]);
+    stage.cluster.kill("replica-2").unwrap();
+    succeed(stage.cluster.dir(), "revoke --dir . --name notary-1");
+    succeed(stage.cluster.dir(), "revoke --dir . --publish");
+    assert!(trust(stage.cluster.dir()).revocations()[0].from_index >= 2);
+    assert_eq!(stage.entries().iter().filter(|entry| entry["kind"] == "revocation").count(), 1);
 }
 
 #[cfg(target_os = "linux")]

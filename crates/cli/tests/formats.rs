@@ -1,6 +1,8 @@
 //! Files that release 0.1.0 wrote, which every later release must open unchanged. No test here reads the clock.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command};
+mod rig;
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use blindnotary_client::{Client, Config};
 use blindnotary_log::ReplicaConfig;
@@ -27,10 +29,7 @@ fn samples() -> TempDir {
 }
 
 fn succeed(dir: &TempDir, line: &str) -> Value {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_blindnotary"));
-    let output = command.args(line.split(' ')).arg("--json").current_dir(dir).output().unwrap();
-    assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
-    serde_json::from_slice(&output.stdout).unwrap()
+    rig::blindnotary(dir, &format!("{line} --json")).ok()
 }
 
 fn read(dir: &TempDir, name: &str) -> String {

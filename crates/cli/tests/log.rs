@@ -1,17 +1,19 @@
 //! `replica`, `log dump` and `log audit`, as real processes.
 
-use std::{process::Output, time::Duration};
+mod rig;
+
+use std::time::Duration;
 
 use blindnotary_log::LogClient;
 use blindnotary_net::{Credentials, FleetDir, disk};
 use blindnotary_trust::{Entry, Receipt, Role, Root, SessionId};
-use serde_json::Value;
+use rig::{BINARY, Ran};
 use testbed::{Cluster, Options};
 use tokio::time::Instant;
 
 fn start() -> Cluster {
     let options = Options { notaries: 1, replicas: 3, ..Options::default() };
-    Cluster::start(env!("CARGO_BIN_EXE_blindnotary"), &options).unwrap()
+    Cluster::start(BINARY, &options).unwrap()
 }
 
 /// Logs a commitment as a newly enrolled notary.
@@ -26,12 +28,8 @@ async fn commit(cluster: &Cluster) -> (SessionId, Receipt) {
     (session, log.append(&Entry::Commitment { session, digest: [0xab; 32] }, deadline).await.unwrap())
 }
 
-fn log(cluster: &Cluster, args: &[&str]) -> Output {
-    cluster.command().arg("log").args(args).args(["--config", "client.toml", "--json"]).output().unwrap()
-}
-
-fn json(output: &Output) -> Vec<Value> {
-    str::from_utf8(&output.stdout).unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+fn log(cluster: &Cluster, args: &[&str]) -> Ran {
+    Ran::new(cluster.dir(), &[&["log"], args, &["--config", "client.toml", "--json"]].concat(), "")
 }
 
 #[tokio::test]
@@ -39,7 +37,7 @@ async fn dump_and_audit_report_what_is_logged_and_who_is_missing() {
     let mut cluster = start();
     let (session, receipt) = commit(&cluster).await;
     let signer = cluster.node(receipt.cosignatures[0].replica.name()).addr.to_string();
-    let lines = json(&log(&cluster, &["dump", "--replica", &signer]));
+    let lines = log(&cluster, &["dump", "--replica", &signer]).lines();
     assert_eq!(lines[0]["kind"], "key_registered");
     let expected = serde_json::json!({
         "index": receipt.index, "kind": "commitment", "session": session.to_string(), "digest": "ab".repeat(32),
@@ -48,14 +46,13 @@ async fn dump_and_audit_report_what_is_logged_and_who_is_missing() {
 
     cluster.kill("replica-0").unwrap();
     commit(&cluster).await;
-    assert_eq!(json(&log(&cluster, &["dump", "--from", &receipt.index.to_string()]))[0], expected);
-    let audit = &json(&log(&cluster, &["audit"]))[0];
+    assert_eq!(log(&cluster, &["dump", "--from", &receipt.index.to_string()]).lines()[0], expected);
+    let audit = log(&cluster, &["audit"]).ok();
     assert_eq!((&audit["valid"], &audit["kinds"]["commitment"]), (&true.into(), &2.into()));
     assert!(audit["replicas"][0]["error"].is_string() && audit["replicas"][1]["entries"].is_u64(), "{audit}");
 
     cluster.kill("replica-1").unwrap();
-    let refused = log(&cluster, &["audit"]);
-    assert_eq!((refused.status.code(), &json(&refused)[0]["error"]["party"]), (Some(75), &"log".into()));
+    log(&cluster, &["audit"]).failed(75, "log");
 }
 
 /// A limit on file size fails the replica's writes as a full disk does.
@@ -77,7 +74,7 @@ async fn a_replica_that_cannot_write_stops_cleanly_and_comes_back() {
     let serves = |cluster: &Cluster| {
         (0..200).any(|_| {
             std::thread::sleep(Duration::from_millis(100));
-            log(cluster, &["dump", "--replica", &node.addr.to_string()]).status.success()
+            log(cluster, &["dump", "--replica", &node.addr.to_string()]).code == 0
         })
     };
     assert!(serves(&cluster));
@@ -96,6 +93,6 @@ async fn a_replica_that_cannot_write_stops_cleanly_and_comes_back() {
     assert!(receipt.cosignatures.iter().all(|signed| signed.replica.name() != node.name));
     cluster.restart(&node.name).unwrap();
     assert!(serves(&cluster));
-    let audit = &json(&log(&cluster, &["audit"]))[0];
+    let audit = log(&cluster, &["audit"]).ok();
     assert!(audit["replicas"][1]["entries"].as_u64() > Some(receipt.index), "{audit}");
 }

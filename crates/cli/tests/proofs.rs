@@ -2,22 +2,18 @@
 
 #[path = "../../proof/tests/fixture/mod.rs"]
 mod fixture;
+mod rig;
 
-use std::{fs, process::Command};
+use std::fs;
 
 use fixture::World;
-use serde_json::{Value, json};
+use rig::Ran;
+use serde_json::json;
 
 /// A folder with a capture of `/api/accounts`, made an hour ago, and what a lender has.
 struct Desk {
     world: World,
     dir: tempfile::TempDir,
-}
-
-struct Outcome {
-    code: i32,
-    stdout: String,
-    stderr: String,
 }
 
 impl Desk {
@@ -32,31 +28,20 @@ impl Desk {
         Self { world, dir }
     }
 
-    fn run(&self, line: &str) -> Outcome {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_blindnotary"));
-        let output = command.args(line.split_whitespace()).current_dir(&self.dir).output().unwrap();
-        let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-        Outcome { code: output.status.code().unwrap(), stdout, stderr }
+    fn run(&self, line: &str) -> Ran {
+        rig::blindnotary(&self.dir, line)
     }
 
-    fn disclose(&self, flags: &str) -> Outcome {
+    fn disclose(&self, flags: &str) -> Ran {
         self.run(&format!("disclose capture -o proof {flags}"))
     }
 
-    fn verify(&self, flags: &str) -> Outcome {
+    fn verify(&self, flags: &str) -> Ran {
         self.run(&format!("verify proof --trust trust.json --cacert ca.pem --server harbor.test {flags}"))
     }
 
     fn read(&self, name: &str) -> Option<Vec<u8>> {
         fs::read(self.dir.path().join(name)).ok()
-    }
-}
-
-impl Outcome {
-    #[track_caller]
-    fn json(&self, code: i32) -> Value {
-        assert_eq!(self.code, code, "{}", self.stderr);
-        serde_json::from_str(&self.stdout).unwrap()
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use tokio_tungstenite::tungstenite::Message as WebSocketMessage;
 
 use crate::borrower::{Borrower, CAPACITY, connect, dial, greeted, secure};
-use crate::stage::{NOTARY, PATIENCE, Stage, until};
+use crate::rig::{NOTARY, PATIENCE, Stage, until};
 
 fn ticket(stage: &Stage, tenant: &str, expires_s: u64) -> String {
     let issuer = FleetDir::load(stage.cluster.dir()).unwrap().issuer().unwrap();
@@ -28,14 +28,14 @@ async fn the_greeting_comes_before_the_clients_finished_and_lists_the_others() {
     // Nothing is written after the ClientHello.
     let config = blindnotary_net::tls::client_config(stage.trust.root(), blindnotary_trust::Role::Notary);
     let mut tls = rustls::ClientConnection::new(config.into(), blindnotary_net::tls::server_name()).unwrap();
-    let mut socket = std::net::TcpStream::connect(stage.addr()).unwrap();
+    let mut socket = std::net::TcpStream::connect(stage.notary(0)).unwrap();
     tls.write_tls(&mut socket).unwrap();
     while tls.process_new_packets().unwrap().plaintext_bytes_to_read() == 0 {
         assert_ne!(tls.read_tls(&mut socket).unwrap(), 0);
     }
 
     until("a sample of the others", async || {
-        let (_, greeting) = greeted(secure(&stage, connect(stage.addr()).await).await).await;
+        let (_, greeting) = greeted(secure(&stage, connect(stage.notary(0)).await).await).await;
         let mut others: Vec<_> = greeting.others.iter().map(|peer| peer.addr.clone()).collect();
         let mut expected = ["notary-1", "notary-2"].map(|name| stage.cluster.node(name).addr.to_string());
         others.sort();
@@ -67,7 +67,7 @@ async fn bad_tickets_offers_and_versions_are_refused_with_the_reason() {
         (Frame::Message(Message::NotLogged).encode(), Reason::Malformed),
         (vec![1, 255, 255, 255], Reason::Malformed),
     ] {
-        let mut stream = secure(&stage, connect(stage.addr()).await).await;
+        let mut stream = secure(&stage, connect(stage.notary(0)).await).await;
         stream.write_all(&bytes).await.unwrap();
         let Ok(Message::Refused(refusal)) = greeted(stream).await.0.recv_message().await else {
             panic!("{reason}")
@@ -98,14 +98,14 @@ async fn one_tenant_cannot_take_the_last_seats_and_silent_sessions_lose_theirs()
     for borrower in admitted {
         assert_eq!(borrower.link.watch().await, Fault::Aborted(Abort::TooSlow(Phase::Setup)));
     }
-    stage.prove().await;
+    stage.proved().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_trickle_does_not_keep_a_place() {
     let stage = Stage::new(1, &[]);
     let link = testbed::link::Link::new("0.01/100/0".parse().unwrap());
-    let stream = secure(&stage, link.connect(stage.addr()).await.unwrap()).await;
+    let stream = secure(&stage, link.connect(stage.notary(0)).await.unwrap()).await;
     let mut borrower = Borrower::ask(greeted(stream).await.0, &stage.config.ticket).await.ok().unwrap();
     let watcher = borrower.link.clone();
     let _trickling = tokio::spawn(async move { borrower.prepare().await.complete(&mut borrower.link).await });
@@ -122,7 +122,7 @@ async fn a_session_prepared_ahead_may_idle_until_its_room_is_needed() {
         borrower.prepare().await.complete(&mut borrower.link).await.unwrap();
         idlers.push(borrower);
     }
-    stage.prove().await;
+    stage.proved().await;
     assert_eq!(idlers[0].link.watch().await, Fault::Aborted(Abort::Evicted));
     assert_eq!(stage.metric("aborted_total"), 1.0);
 }
@@ -136,14 +136,14 @@ async fn garbage_and_vanishing_borrowers_leave_nothing_behind() {
         rng.fill_bytes(&mut bytes);
         bytes
     };
-    let mut silent = connect(stage.addr()).await;
+    let mut silent = connect(stage.notary(0)).await;
 
     // Before TLS, and inside it.
     for start in [&b""[..], b"\x16\x03\x01", b"GET / HTTP/1.1\r\n\r\n", b"GET "] {
-        let mut socket = connect(stage.addr()).await;
+        let mut socket = connect(stage.notary(0)).await;
         let _ = socket.write_all(&[start, &noise()].concat()).await;
         let _ = timeout(PATIENCE, socket.read_to_end(&mut Vec::new())).await.unwrap();
-        let mut stream = secure(&stage, connect(stage.addr()).await).await;
+        let mut stream = secure(&stage, connect(stage.notary(0)).await).await;
         let _ = stream.write_all(&[start, &noise()].concat()).await;
         let _ = timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap();
     }
@@ -181,15 +181,15 @@ async fn garbage_and_vanishing_borrowers_leave_nothing_behind() {
     .await;
     assert_eq!((stage.metric("aborted_total"), stage.metric("attested_total")), (sessions.len() as f64, 0.0));
     assert!(!stage.log_of(NOTARY).contains("panicked"));
-    stage.prove().await;
+    stage.proved().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_session_runs_inside_a_websocket() {
     let stage = Stage::new(1, &[]);
-    let url = format!("ws://{}/", stage.addr());
+    let url = format!("ws://{}/", stage.notary(0));
     let (mut sink, mut source) =
-        tokio_tungstenite::client_async(&url, connect(stage.addr()).await).await.unwrap().0.split();
+        tokio_tungstenite::client_async(&url, connect(stage.notary(0)).await).await.unwrap().0.split();
     let (inner, outer) = tokio::io::duplex(1 << 16);
     let (mut from_borrower, mut to_borrower) = tokio::io::split(outer);
     tokio::spawn(async move {
@@ -212,7 +212,7 @@ async fn a_session_runs_inside_a_websocket() {
 
     for bad in [WebSocketMessage::text("hello"), WebSocketMessage::binary(vec![22; 1 << 20])] {
         let (mut socket, _) =
-            tokio_tungstenite::client_async(&url, connect(stage.addr()).await).await.unwrap();
+            tokio_tungstenite::client_async(&url, connect(stage.notary(0)).await).await.unwrap();
         let _ = socket.send(bad).await;
         assert!(!matches!(socket.next().await, Some(Ok(WebSocketMessage::Binary(_)))));
     }

@@ -11,7 +11,7 @@ use blindnotary_trust::Role;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::borrower::{connect, secure};
-use crate::stage::{NOTARY, Stage};
+use crate::rig::{NOTARY, Stage};
 
 /// The contents of every file under `dir`.
 fn files(dir: &Path, all: &mut Vec<(String, Vec<u8>)>) {
@@ -37,7 +37,7 @@ async fn planted_secrets_and_the_banks_name_never_reach_a_notary() {
     let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
     let client = stage.client().only_notaries(vec![listener.local_addr().unwrap().to_string()]);
     let (mut from_notary, mut to_notary) =
-        tokio::io::split(secure(&stage, connect(stage.addr()).await).await);
+        tokio::io::split(secure(&stage, connect(stage.notary(0)).await).await);
     let tap = tokio::spawn(async move {
         let (stream, _) = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
         let (mut from_borrower, mut to_borrower) = tokio::io::split(stream);

@@ -15,7 +15,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
 
-use crate::stage::{Stage, until};
+use crate::rig::{Stage, until};
 
 /// The most that these borrowers' requests need.
 pub const CAPACITY: usize = 512;
@@ -45,7 +45,7 @@ pub async fn greeted(stream: TlsStream<Box<dyn Carrier>>) -> (Link, Greeting) {
 
 /// A connection to the first notary.
 pub async fn dial(stage: &Stage) -> Link {
-    greeted(secure(stage, connect(stage.addr()).await).await).await.0
+    greeted(secure(stage, connect(stage.notary(0)).await).await).await.0
 }
 
 pub struct Borrower {

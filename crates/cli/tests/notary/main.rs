@@ -5,4 +5,5 @@ mod blindness;
 mod borrower;
 mod operation;
 mod release;
-mod stage;
+#[path = "../rig/mod.rs"]
+mod rig;

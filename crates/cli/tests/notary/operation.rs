@@ -12,7 +12,7 @@ use blindnotary_wire::Reason;
 use tokio::task::JoinSet;
 
 use crate::borrower::{Borrower, dial};
-use crate::stage::{NOTARY, Stage, until};
+use crate::rig::{NOTARY, Stage, until};
 
 /// Borrowers that prove one page after another, and fail the test at their first error.
 struct Crowd {
@@ -65,10 +65,10 @@ async fn the_first_days_trust_file_verifies_proofs_across_rotations_under_load()
     let mut crowd = Crowd::start(&stage);
     for _ in 0..4 {
         crowd.some_proofs().await;
-        let rotated = stage.json(&["keys", "rotate", "--dir", "."]).await;
+        let rotated = stage.run(&["keys", "rotate", "--dir", "."]).ok();
         let keys: Vec<_> = rotated["rotated"].as_object().unwrap().values().collect();
         assert_eq!(keys.len(), 2);
-        let next = stage.prove().await.capture.attestation.key.id().to_string();
+        let next = stage.proved().await.capture.attestation.key.id().to_string();
         assert!(keys.iter().any(|key| **key == next));
     }
     let attestations = crowd.stop().await;
@@ -76,7 +76,7 @@ async fn the_first_days_trust_file_verifies_proofs_across_rotations_under_load()
     assert!(keys.len() >= 4);
 
     // Every commitment got its attestation, so no rotation cost a session.
-    let entries = stage.entries().await;
+    let entries = stage.entries();
     assert_eq!((count(&entries, "key_registered"), count(&entries, "key_retired")), (10, 8));
     assert_eq!(count(&entries, "commitment"), count(&entries, "attestation"));
 }
@@ -86,8 +86,8 @@ async fn keys_rotate_on_schedule_and_a_session_outlives_them() {
     let stage = Stage::new(1, &["rotate_every_s = 1"]);
     let mut borrower = Borrower::admit(&stage).await;
     let fetched = borrower.fetch(&stage).await;
-    let retired = count(&stage.entries().await, "key_retired");
-    until("two rotations", async || count(&stage.entries().await, "key_retired") >= retired + 2).await;
+    let retired = count(&stage.entries(), "key_retired");
+    until("two rotations", async || count(&stage.entries(), "key_retired") >= retired + 2).await;
     borrower.finish(fetched).await.verify(&stage.trust).unwrap();
 }
 
@@ -100,7 +100,7 @@ async fn a_rolling_restart_under_load_loses_no_proof() {
     {
         crowd.some_proofs().await;
         if by_command {
-            assert_eq!(stage.json(&["drain", "--dir", ".", name]).await["drained"], name);
+            assert_eq!(stage.run(&["drain", "--dir", ".", name]).ok()["drained"], name);
         } else {
             stage.cluster.terminate(name).unwrap();
         }
@@ -112,7 +112,7 @@ async fn a_rolling_restart_under_load_loses_no_proof() {
     let attestations = crowd.stop().await;
 
     // The bank saw one request for each proof, so no session was cut short and repeated.
-    let entries = stage.entries().await;
+    let entries = stage.entries();
     assert_eq!(stage.bank.exchanges().len(), attestations.len());
     assert_eq!(count(&entries, "attestation"), attestations.len());
     assert_eq!((count(&entries, "key_registered"), count(&entries, "key_retired")), (7, 4));
@@ -132,13 +132,13 @@ async fn a_draining_notary_refuses_newcomers_and_waits_for_its_session() {
     borrower.finish(fetched).await.verify(&stage.trust).unwrap();
     drop(borrower);
     stage.cluster.wait_for_exit(NOTARY).unwrap();
-    assert_eq!(stage.entries().await.last().unwrap()["kind"], "key_retired");
+    assert_eq!(stage.entries().last().unwrap()["kind"], "key_retired");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn only_the_fleets_operator_is_obeyed() {
     let stage = Stage::new(1, &[]);
-    let addr = stage.addr().to_string();
+    let addr = stage.notary(0).to_string();
     let issuer = Operator::new(&FleetDir::load(stage.cluster.dir()).unwrap().issuer().unwrap());
     assert!(matches!(issuer.dial(&addr).await.unwrap().drain().await, Err(ControlError::Denied)));
     assert!(matches!(issuer.dial(&addr).await.unwrap().rotate().await, Err(ControlError::Denied)));
@@ -146,17 +146,17 @@ async fn only_the_fleets_operator_is_obeyed() {
     assert!(Operator::new(&foreign).dial(&addr).await.is_err());
 
     assert_eq!((stage.metric("ready"), stage.metric("key_rotations_total")), (1.0, 1.0));
-    assert_eq!(stage.run(&["drain", "--dir", ".", "nobody"]).await.status.code(), Some(1));
+    assert_eq!(stage.run(&["drain", "--dir", ".", "nobody"]).code, 1);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn status_the_page_and_the_log_lines_show_what_happened() {
     let mut stage = Stage::new(2, &[]);
     stage.cluster.kill("notary-1").unwrap();
-    let attested = stage.prove().await.capture.attestation.verify(&stage.trust).unwrap();
+    let attested = stage.proved().await.capture.attestation.verify(&stage.trust).unwrap();
     let key = attested.key_id.to_string();
     until("status", async || {
-        let status = stage.json(&["status", "--dir", "."]).await;
+        let status = stage.run(&["status", "--dir", "."]).ok();
         let notary = &status["notaries"][0];
         status["silent"][0] == stage.cluster.node("notary-1").addr.to_string()
             && status["log"]["size"].as_u64() > Some(attested.log_index)
@@ -180,20 +180,20 @@ async fn a_revoked_issuer_or_operator_is_turned_away_and_a_revoked_notary_exits(
     let fleet = FleetDir::load(stage.cluster.dir()).unwrap();
     let (issuer, operator) = (fleet.issuer().unwrap(), fleet.operator().unwrap());
 
-    stage.json(&["revoke", "--dir", ".", "--name", "notary-1"]).await;
+    stage.run(&["revoke", "--dir", ".", "--name", "notary-1"]).ok();
     stage.cluster.wait_for_exit("notary-1").unwrap();
     assert!(stage.log_of("notary-1").contains("revoked"));
-    stage.prove().await;
+    stage.proved().await;
 
-    stage.json(&["revoke", "--dir", ".", "--name", issuer.certificate().name()]).await;
+    stage.run(&["revoke", "--dir", ".", "--name", issuer.certificate().name()]).ok();
     until("the ticket's refusal", async || {
         let answer = Borrower::ask(dial(&stage).await, &stage.config.ticket).await;
         answer.is_err_and(|refusal| refusal.reason == Reason::TicketInvalid)
     })
     .await;
 
-    stage.json(&["revoke", "--dir", ".", "--name", operator.certificate().name()]).await;
-    let (operator, addr) = (Operator::new(&operator), stage.addr().to_string());
+    stage.run(&["revoke", "--dir", ".", "--name", operator.certificate().name()]).ok();
+    let (operator, addr) = (Operator::new(&operator), stage.notary(0).to_string());
     until("the command's refusal", async || {
         matches!(operator.dial(&addr).await.unwrap().rotate().await, Err(ControlError::Denied))
     })

@@ -4,7 +4,7 @@ use blindnotary_trust::SessionId;
 use blindnotary_wire::{Abort, Fault, HEADER_LEN, Link, Lookup, Message, Phase, Reason};
 
 use crate::borrower::{Borrower, dial};
-use crate::stage::{NOTARY, Stage, until};
+use crate::rig::{NOTARY, Stage, until};
 
 async fn look_up(stage: &Stage, session: SessionId) -> Message {
     let link = dial(stage).await;
@@ -34,8 +34,8 @@ async fn the_share_is_not_sent_while_the_log_is_unreachable() {
 
     // The commitment may land late, but the session is over.
     majority.iter().for_each(|replica| stage.cluster.resume(replica).unwrap());
-    stage.prove().await;
-    assert!(!stage.kinds(borrower.id).await.contains(&"attestation".to_owned()));
+    stage.proved().await;
+    assert!(!stage.kinds(borrower.id).contains(&"attestation".to_owned()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -46,11 +46,11 @@ async fn a_withheld_commitment_gets_no_share_and_leaves_nothing_in_the_log() {
     // A whole other session passes, and nothing comes.
     tokio::select! {
         frame = borrower.link.recv() => panic!("the notary went on: {:?}", frame.map(|frame| frame.len())),
-        _ = stage.prove() => {}
+        _ = stage.proved() => {}
     }
     borrower.link.close().await;
     assert!(borrower.link.recv().await.is_err());
-    assert!(stage.kinds(borrower.id).await.is_empty());
+    assert!(stage.kinds(borrower.id).is_empty());
     assert!(matches!(look_up(&stage, borrower.id).await, Message::NotLogged));
 }
 
@@ -78,7 +78,7 @@ async fn a_borrower_that_takes_the_share_and_skips_the_check_gets_no_attestation
     let mut fetched = borrower.fetch(&stage).await;
     borrower.commit_honestly(&mut fetched).await.unwrap();
     assert_eq!(borrower.link.watch().await, Fault::Aborted(Abort::Deadline(Phase::Check)));
-    assert_eq!(stage.kinds(borrower.id).await, ["commitment"]);
+    assert_eq!(stage.kinds(borrower.id), ["commitment"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -88,7 +88,7 @@ async fn a_lost_attestation_is_found_even_after_its_notary_crashed() {
     let mut fetched = borrower.fetch(&stage).await;
     let mut released = borrower.commit_honestly(&mut fetched).await.unwrap();
     released.prove(&mut borrower.link).await.unwrap();
-    until("the attestation", async || stage.kinds(borrower.id).await.len() == 2).await;
+    until("the attestation", async || stage.kinds(borrower.id).len() == 2).await;
 
     stage.cluster.restart(NOTARY).unwrap();
     stage.until_ready(NOTARY).await;
@@ -99,5 +99,5 @@ async fn a_lost_attestation_is_found_even_after_its_notary_crashed() {
     let retired = |entry: &serde_json::Value| {
         entry["kind"] == "key_retired" && entry["key_id"] == found.key.id().to_string()
     };
-    until("the old key's retirement", async || stage.entries().await.iter().any(retired)).await;
+    until("the old key's retirement", async || stage.entries().iter().any(retired)).await;
 }

@@ -10,14 +10,12 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use blindnotary_client::Config;
 use blindnotary_net::{Credentials, tls};
 use blindnotary_session as session;
 use blindnotary_trust::{NodeId, Role, SessionId};
 use blindnotary_wire::{
     Connection, Greeting, HEADER_LEN, Header, Hello, Load, MAX_PEERS, Message, Peer, Side,
 };
-use harbor::Bank;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -25,7 +23,7 @@ use tokio::{
 use tokio_rustls::server::TlsStream;
 use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
 
-use crate::World;
+use crate::rig::Stage;
 
 /// Passes a session on to the real notary, and spoils the second megabyte of what that sends.
 async fn cheat(borrower: TcpStream, credentials: Credentials, notary: SocketAddr) -> io::Result<()> {
@@ -52,10 +50,10 @@ async fn cheat(borrower: TcpStream, credentials: Credentials, notary: SocketAddr
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cheating_notary_is_named_and_gets_no_request_and_no_second_try() {
-    let world = World::new(2);
-    let credentials = Credentials::load(&world.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
+    let stage = Stage::new(2, &[]);
+    let credentials = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (cheater, real) = (listener.local_addr().unwrap().to_string(), world.notary(0));
+    let (cheater, real) = (listener.local_addr().unwrap().to_string(), stage.notary(0));
     tokio::spawn(async move {
         while let Ok((borrower, _)) = listener.accept().await {
             tokio::spawn(cheat(borrower, credentials.clone(), real));
@@ -63,22 +61,22 @@ async fn a_cheating_notary_is_named_and_gets_no_request_and_no_second_try() {
     });
 
     // Its other address must not be used either.
-    let error = world
+    let error = stage
         .prove("/api/accounts", &["--notary", &cheater, "--notary", &real.to_string()])
         .failed(1, "notary");
     assert_eq!(error["kind"], "notary_misbehaved");
     assert!(error["message"].as_str().unwrap().contains("notary-0"), "{error}");
-    assert_eq!(world.bank.request_bytes(), 0);
+    assert_eq!(stage.bank.request_bytes(), 0);
 
     let report =
-        world.prove("/api/accounts", &["--notary", &cheater, "--notary", &world.notary(1).to_string()]).ok();
+        stage.prove("/api/accounts", &["--notary", &cheater, "--notary", &stage.notary(1).to_string()]).ok();
     assert_eq!(report["setbacks"][0]["kind"], "notary_misbehaved");
-    assert_eq!(world.bank.exchanges().len(), 1);
+    assert_eq!(stage.bank.exchanges().len(), 1);
 }
 
 type Borrower = Connection<Compat<TlsStream<TcpStream>>>;
 
-impl World {
+impl Stage {
     /// Listens with the first notary's credentials. It greets each borrower with the `others` that go
     /// with its own port, and leaves each hello to `serve`.
     async fn impostor<F: Future<Output: Send> + Send>(
@@ -107,14 +105,6 @@ impl World {
         });
         address.to_string()
     }
-
-    /// Sets the addresses in the client's configuration.
-    pub fn start_from(&self, addresses: Vec<String>) {
-        let path = self.cluster.path("client.toml");
-        let mut config = Config::from_toml(&std::fs::read_to_string(&path).unwrap()).unwrap();
-        config.notaries = addresses;
-        std::fs::write(&path, config.to_toml()).unwrap();
-    }
 }
 
 const MINUTE_MS: i64 = 60_000;
@@ -142,30 +132,29 @@ async fn tag_request(mut link: Borrower, hello: Hello, offset_ms: i64) -> Result
 /// Whoever holds an expired certificate's key would get the login.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_notary_that_backdates_the_session_does_not_revive_an_expired_certificate() {
-    let mut world = World::new(1);
-    world.bank = Bank::start("--key p256 --chain expired".parse().unwrap()).unwrap().into();
-    std::fs::write(world.cluster.path("ca.pem"), world.bank.ca_pem()).unwrap();
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --chain expired");
     for offset_ms in [-10 * DAY_MS, 10 * DAY_MS, i64::MIN, i64::MAX] {
         let cheater =
-            world.impostor(|_| Vec::new(), move |link, hello| tag_request(link, hello, offset_ms)).await;
-        let error = world.prove("/api/accounts", &["--notary", &cheater]).failed(1, "notary");
-        assert_eq!(world.bank.request_bytes(), 0);
+            stage.impostor(|_| Vec::new(), move |link, hello| tag_request(link, hello, offset_ms)).await;
+        let error = stage.prove("/api/accounts", &["--notary", &cheater]).failed(1, "notary");
+        assert_eq!(stage.bank.request_bytes(), 0);
         assert_eq!(error["kind"], "clock");
     }
     // Otherwise the borrower's reaction would tell the notary whether the certificate covers that day.
-    assert!(world.bank.client_randoms().is_empty());
+    assert!(stage.bank.client_randoms().is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_notary_with_another_time_serves_if_it_is_minutes_off_and_is_replaced_if_days() {
-    let world = World::new(2);
-    let honest = world.notary(1).to_string();
+    let stage = Stage::new(2, &[]);
+    let honest = stage.notary(1).to_string();
     for (offset_ms, setback, requests) in [(-2 * DAY_MS, "clock", 1), (-30 * MINUTE_MS, "notary_lost", 3)] {
         let other =
-            world.impostor(|_| Vec::new(), move |link, hello| tag_request(link, hello, offset_ms)).await;
-        let report = world.prove("/api/accounts", &["--notary", &other, "--notary", &honest]).ok();
+            stage.impostor(|_| Vec::new(), move |link, hello| tag_request(link, hello, offset_ms)).await;
+        let report = stage.prove("/api/accounts", &["--notary", &other, "--notary", &honest]).ok();
         assert_eq!(report["setbacks"][0]["kind"], setback);
-        assert_eq!(world.bank.exchanges().len(), requests);
+        assert_eq!(stage.bank.exchanges().len(), requests);
     }
 }
 
@@ -173,10 +162,10 @@ async fn a_notary_with_another_time_serves_if_it_is_minutes_off_and_is_replaced_
 /// itself banned, or ends its session as a failed guess would.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_notary_cannot_talk_the_borrower_out_of_trying_another() {
-    let world = World::new(2);
+    let stage = Stage::new(2, &[]);
     let lies = [("notary-0", Load(0), true), ("notary-0", Load(0), false), ("notary-1", Load::CLOSED, false)];
     for (name, load, gets_banned) in lies {
-        let honest = Peer { name: name.into(), addr: world.notary(1).to_string(), load };
+        let honest = Peer { name: name.into(), addr: stage.notary(1).to_string(), load };
         let hellos = Arc::new(AtomicUsize::new(0));
         let counter = hellos.clone();
         let serve = move |link: Borrower, hello| {
@@ -190,9 +179,9 @@ async fn a_notary_cannot_talk_the_borrower_out_of_trying_another() {
                 }
             }
         };
-        world.start_from(vec![world.impostor(|_| vec![honest], serve).await]);
-        world.prove("/api/accounts", &[]).ok();
-        assert_eq!(world.verify(&[])["notary"], "notary-1");
+        stage.start_from(vec![stage.impostor(|_| vec![honest], serve).await]);
+        stage.prove("/api/accounts", &[]).ok();
+        assert_eq!(stage.verify(&[]).ok()["notary"], "notary-1");
         assert_eq!(hellos.load(Ordering::Relaxed), 1);
     }
 }
@@ -200,7 +189,7 @@ async fn a_notary_cannot_talk_the_borrower_out_of_trying_another() {
 /// Each hello could be left unanswered for 10 s, and a notary can name hundreds of addresses.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_notary_with_many_addresses_gets_no_more_hellos_than_one_address_would() {
-    let world = World::new(1);
+    let stage = Stage::new(1, &[]);
     let alias = |port, zeros| Peer {
         name: format!("alias-{zeros}"),
         addr: format!("127.0.0.1:{}{port}", "0".repeat(zeros)),
@@ -210,7 +199,7 @@ async fn a_notary_with_many_addresses_gets_no_more_hellos_than_one_address_would
     let counter = hellos.clone();
     let hang_up = move |_, _| std::future::ready(counter.fetch_add(1, Ordering::Relaxed));
     let aliases = |port| (1..=MAX_PEERS).map(|zeros| alias(port, zeros)).collect();
-    world.start_from(vec![world.impostor(aliases, hang_up).await]);
-    world.prove("/api/accounts", &[]).failed(1, "notary");
+    stage.start_from(vec![stage.impostor(aliases, hang_up).await]);
+    stage.prove("/api/accounts", &[]).failed(1, "notary");
     assert_eq!(hellos.load(Ordering::Relaxed), 4);
 }

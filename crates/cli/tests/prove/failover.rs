@@ -12,13 +12,13 @@ use std::{
 };
 
 use crate::{
-    World,
+    rig::Stage,
     tap::{Chunk, Fate, tap},
 };
 
 const POST: [&str; 3] = ["-d", "month=3", "--reveal-request-body"];
 
-impl World {
+impl Stage {
     /// A way to a notary on which everything meets `fate` once the bank has had one more request.
     fn failing_after_request(&self, notary: usize, fate: Fate) -> String {
         let (bank, mut before) = (self.bank.clone(), Vec::new());
@@ -51,153 +51,153 @@ impl World {
 
 #[test]
 fn a_notary_link_cut_at_any_turn_is_made_good_by_another_notary() {
-    let world = World::new(2);
-    let spare = world.notary(1).to_string();
+    let stage = Stage::new(2, &[]);
+    let spare = stage.notary(1).to_string();
     let mut sessions = HashSet::new();
     for turn in 0.. {
         let was_cut = Arc::new(AtomicBool::new(false));
         let flag = was_cut.clone();
-        let first = tap(world.notary(0), move |chunk| {
+        let first = tap(stage.notary(0), move |chunk| {
             // Odd turns lose the borrower's message, and even ones its answer.
             let is_due = chunk.turn > turn || (chunk.turn == turn && chunk.from_client == (turn % 2 == 1));
             flag.fetch_or(is_due, Ordering::Relaxed);
             if is_due { Fate::Cut } else { Fate::Pass }
         });
-        let report = world.prove("/api/accounts", &["--notary", &first, "--notary", &spare]).ok();
+        let report = stage.prove("/api/accounts", &["--notary", &first, "--notary", &spare]).ok();
         assert!(sessions.insert(report["session"].to_string()));
-        world.assert_balance_proved();
+        stage.assert_balance_proved();
         if !was_cut.load(Ordering::Relaxed) {
             assert!(turn > 10, "the session had only {turn} turns");
             break;
         }
     }
-    let randoms = world.bank.client_randoms();
+    let randoms = stage.bank.client_randoms();
     assert_eq!(randoms.iter().collect::<HashSet<_>>().len(), randoms.len());
 }
 
 #[test]
 fn a_bank_link_cut_at_any_step_is_the_servers_failure_and_gives_no_proof() {
-    let world = World::new(1);
+    let stage = Stage::new(1, &[]);
     let cuts = [(true, 0), (false, 1), (true, 200), (true, 330), (false, 3000), (false, 100_000)];
     for (from_client, after) in cuts {
         let mut passed = Vec::new();
-        let address = tap(world.bank.addr(), move |chunk| {
+        let address = tap(stage.bank.addr(), move |chunk| {
             passed.resize(passed.len().max(chunk.connection + 1), 0);
             passed[chunk.connection] += if chunk.from_client == from_client { chunk.length } else { 0 };
             if passed[chunk.connection] > after { Fate::Cut } else { Fate::Pass }
         });
         let url =
-            format!("https://{}/api/accounts?size=300000", address.replace("127.0.0.1", world.bank.host()));
-        world.prove_url(&url, &["-b", &world.login.cookie], "").failed(1, "server");
+            format!("https://{}/api/accounts?size=300000", address.replace("127.0.0.1", stage.bank.host()));
+        stage.prove_url(&url, &["-b", &stage.login.cookie], "").failed(1, "server");
     }
 }
 
 #[test]
 fn a_killed_or_paused_notary_is_replaced() {
-    let mut world = World::new(3);
-    let [paused, killed, healthy] = [0, 1, 2].map(|index| world.notary(index).to_string());
+    let mut stage = Stage::new(3, &[]);
+    let [paused, killed, healthy] = [0, 1, 2].map(|index| stage.notary(index).to_string());
     let report = thread::scope(|scope| {
         let flags = ["--notary", &paused, "--notary", &healthy];
-        let world = &world;
-        let proving = scope.spawn(move || world.prove("/api/accounts?delay_ms=1500", &flags));
-        while world.bank.exchanges().is_empty() && !proving.is_finished() {
+        let stage = &stage;
+        let proving = scope.spawn(move || stage.prove("/api/accounts?delay_ms=1500", &flags));
+        while stage.bank.exchanges().is_empty() && !proving.is_finished() {
             thread::sleep(Duration::from_millis(5));
         }
-        world.cluster.pause("notary-0").unwrap();
+        stage.cluster.pause("notary-0").unwrap();
         proving.join().unwrap().ok()
     });
     assert_eq!(report["setbacks"][0]["kind"], "notary_silent");
-    world.assert_balance_proved();
+    stage.assert_balance_proved();
 
-    world.cluster.kill("notary-1").unwrap();
-    world.prove("/api/accounts", &["--notary", &killed, "--notary", &paused, "--notary", &healthy]).ok();
-    world.prove("/api/accounts", &[]).ok();
-    assert_eq!(world.verify(&[])["notary"], "notary-2");
+    stage.cluster.kill("notary-1").unwrap();
+    stage.prove("/api/accounts", &["--notary", &killed, "--notary", &paused, "--notary", &healthy]).ok();
+    stage.prove("/api/accounts", &[]).ok();
+    assert_eq!(stage.verify(&[]).ok()["notary"], "notary-2");
 }
 
 #[test]
 fn a_starting_address_leads_to_the_notaries_that_the_configuration_lacks() {
-    let world = World::new(2);
+    let stage = Stage::new(2, &[]);
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    world.start_from(vec![
+    stage.start_from(vec![
         silent.local_addr().unwrap().to_string(),
-        world.failing_after_request(0, Fate::Cut),
+        stage.failing_after_request(0, Fate::Cut),
     ]);
     // Notaries hear of each other within a second or two of starting.
-    assert!((0..20).any(|_| world.prove("/api/accounts", &[]).code == 0));
-    assert_eq!(world.verify(&[])["notary"], "notary-1");
+    assert!((0..20).any(|_| stage.prove("/api/accounts", &[]).code == 0));
+    assert_eq!(stage.verify(&[]).ok()["notary"], "notary-1");
 }
 
 #[test]
 fn three_notaries_get_one_attempt_each_and_a_fourth_none() {
-    let world = World::new(4);
-    let addresses = [0, 0, 1, 2, 3].map(|notary| world.failing_after_request(notary, Fate::Cut));
+    let stage = Stage::new(4, &[]);
+    let addresses = [0, 0, 1, 2, 3].map(|notary| stage.failing_after_request(notary, Fate::Cut));
     let flags: Vec<&str> = addresses.iter().flat_map(|address| ["--notary", address]).collect();
-    let ran = world.prove("/api/accounts", &flags);
+    let ran = stage.prove("/api/accounts", &flags);
     let named = (0..4).map(|index| ran.stderr.contains(&format!("notary-{index}")));
     assert_eq!(named.filter(|&named| named).count(), 3, "{}", ran.stderr);
     let error = ran.failed(1, "notary");
     assert_eq!(error["kind"], "notary_lost");
     assert!(error["retry_after_ms"].is_null(), "a caller that obeyed the hint would lift the bound");
-    assert_eq!(world.bank.exchanges().len(), 3);
+    assert_eq!(stage.bank.exchanges().len(), 3);
 }
 
 #[test]
 fn a_post_moves_to_another_notary_only_until_it_has_left() {
-    let world = World::new(2);
-    let spare = world.notary(1).to_string();
-    let early = tap(world.notary(0), |chunk| if chunk.turn > 8 { Fate::Cut } else { Fate::Pass });
-    world.prove("/api/accounts", &[&POST[..], &["--notary", &early, "--notary", &spare]].concat()).ok();
-    assert_eq!(world.bank.exchanges().len(), 1);
+    let stage = Stage::new(2, &[]);
+    let spare = stage.notary(1).to_string();
+    let early = tap(stage.notary(0), |chunk| if chunk.turn > 8 { Fate::Cut } else { Fate::Pass });
+    stage.prove("/api/accounts", &[&POST[..], &["--notary", &early, "--notary", &spare]].concat()).ok();
+    assert_eq!(stage.bank.exchanges().len(), 1);
 
-    let late = world.failing_after_request(0, Fate::Cut);
-    let ran = world.prove("/api/accounts", &[&POST[..], &["--notary", &late, "--notary", &spare]].concat());
+    let late = stage.failing_after_request(0, Fate::Cut);
+    let ran = stage.prove("/api/accounts", &[&POST[..], &["--notary", &late, "--notary", &spare]].concat());
     let error = ran.failed(1, "notary");
     assert!(
         error["message"].as_str().unwrap().contains("wasn't sent again") && error["retry_after_ms"].is_null()
     );
-    assert_eq!(world.bank.exchanges().len(), 2);
+    assert_eq!(stage.bank.exchanges().len(), 2);
 }
 
 #[test]
 fn a_post_that_has_left_sits_out_a_pause_of_its_notary() {
-    let world = World::new(1);
+    let stage = Stage::new(1, &[]);
     thread::scope(|scope| {
-        let proving = scope.spawn(|| world.prove("/api/accounts?delay_ms=1000", &POST));
-        while world.bank.exchanges().is_empty() && !proving.is_finished() {
+        let proving = scope.spawn(|| stage.prove("/api/accounts?delay_ms=1000", &POST));
+        while stage.bank.exchanges().is_empty() && !proving.is_finished() {
             thread::sleep(Duration::from_millis(5));
         }
-        world.cluster.pause("notary-0").unwrap();
+        stage.cluster.pause("notary-0").unwrap();
         thread::sleep(Duration::from_secs(3));
-        world.cluster.resume("notary-0").unwrap();
+        stage.cluster.resume("notary-0").unwrap();
         proving.join().unwrap().ok();
     });
-    assert_eq!(world.bank.exchanges().len(), 1);
+    assert_eq!(stage.bank.exchanges().len(), 1);
 }
 
 #[test]
 fn a_lost_last_reply_is_fetched_from_the_log() {
-    let world = World::new(2);
-    let (lossy, lost) = world.losing_last_reply(0);
-    let flags = ["--notary", &lossy, "--notary", &world.notary(1).to_string()];
-    let report = world.prove("/api/accounts", &[&POST[..], &flags].concat()).ok();
+    let stage = Stage::new(2, &[]);
+    let (lossy, lost) = stage.losing_last_reply(0);
+    let flags = ["--notary", &lossy, "--notary", &stage.notary(1).to_string()];
+    let report = stage.prove("/api/accounts", &[&POST[..], &flags].concat()).ok();
     assert!(lost.load(Ordering::Relaxed));
-    assert_eq!(world.bank.exchanges().len(), 1);
-    assert_eq!(world.verify(&[])["log_index"], report["log_index"]);
+    assert_eq!(stage.bank.exchanges().len(), 1);
+    assert_eq!(stage.verify(&[]).ok()["log_index"], report["log_index"]);
 }
 
 #[test]
 fn a_fleet_that_is_gone_or_has_no_log_gets_no_request_out() {
-    let mut world = World::new(1);
+    let mut stage = Stage::new(1, &[]);
     for replica in ["replica-0", "replica-1"] {
-        world.cluster.kill(replica).unwrap();
+        stage.cluster.kill(replica).unwrap();
     }
     // The notary takes a moment to notice. Until then sessions start, and fail at the commitment.
     thread::sleep(Duration::from_secs(4));
-    let error = world.prove("/api/accounts", &["--retry-max-time", "1"]).failed(75, "log");
+    let error = stage.prove("/api/accounts", &["--retry-max-time", "1"]).failed(75, "log");
     assert!(error["retry_after_ms"].as_u64().unwrap() > 0);
 
-    world.cluster.kill("notary-0").unwrap();
-    assert_eq!(world.prove("/api/accounts", &[]).failed(1, "notary")["kind"], "unreachable");
-    assert!(world.bank.client_randoms().is_empty());
+    stage.cluster.kill("notary-0").unwrap();
+    assert_eq!(stage.prove("/api/accounts", &[]).failed(1, "notary")["kind"], "unreachable");
+    assert!(stage.bank.client_randoms().is_empty());
 }

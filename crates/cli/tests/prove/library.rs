@@ -1,36 +1,22 @@
 //! The borrower's library: preparing ahead, refusals and cancellation.
 
 use std::{
-    net::Ipv4Addr,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
-use blindnotary_client::{Client, Config, Options, Proved, Request, Roots, Tokio};
+use blindnotary_client::{Client, Options, Proved, Request, Tokio};
 
-use crate::{BALANCE, World};
+use crate::rig::{BALANCE, Stage};
 
 type Steps = Arc<Mutex<Vec<&'static str>>>;
 
-impl World {
-    fn client(&self) -> (Client<Tokio>, Steps) {
-        let config =
-            Config::from_toml(&std::fs::read_to_string(self.cluster.path("client.toml")).unwrap()).unwrap();
-        let platform = Tokio::default().resolve(
-            self.bank.host(),
-            self.bank.addr().port(),
-            vec![Ipv4Addr::LOCALHOST.into()],
-        );
-        let client = Client::on(platform, &config)
-            .unwrap()
-            .roots(Roots::from_pem(self.bank.ca_pem().as_bytes()).unwrap());
+impl Stage {
+    /// A client, and the steps that it has taken.
+    fn watched_client(&self) -> (Client<Tokio>, Steps) {
         let steps = Steps::default();
         let log = steps.clone();
-        (client.on_progress(move |progress| log.lock().unwrap().push(progress.step())), steps)
-    }
-
-    fn request(&self) -> Request {
-        Request::new(&self.bank.url("/api/accounts")).unwrap().header("Cookie", &self.login.cookie).unwrap()
+        (self.client().on_progress(move |progress| log.lock().unwrap().push(progress.step())), steps)
     }
 
     fn assert_shows_balance(&self, proved: &Proved) {
@@ -40,41 +26,40 @@ impl World {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_prepared_session_goes_straight_to_the_bank_or_is_replaced() {
-    let mut world = World::new(1);
-    let ((client, steps), request, options) = (world.client(), world.request(), Options::default());
+    let mut stage = Stage::new(1, &[]);
+    let ((client, steps), request, options) = (stage.watched_client(), stage.request(), Options::default());
     let prepared = client.prepare(1024).await.unwrap();
-    assert!(world.bank.client_randoms().is_empty());
+    assert!(stage.bank.client_randoms().is_empty());
     // Longer than a notary may be silent.
     tokio::time::sleep(Duration::from_millis(2500)).await;
     steps.lock().unwrap().clear();
-    world.assert_shows_balance(&client.prove_prepared(prepared, &request, &options).await.unwrap());
+    stage.assert_shows_balance(&client.prove_prepared(prepared, &request, &options).await.unwrap());
     assert_eq!(steps.lock().unwrap()[0], "handshake");
 
     let too_small = client.prepare(16).await.unwrap();
-    world.assert_shows_balance(&client.prove_prepared(too_small, &request, &options).await.unwrap());
+    stage.assert_shows_balance(&client.prove_prepared(too_small, &request, &options).await.unwrap());
 
     let lapsed = client.prepare(1024).await.unwrap();
-    world.cluster.restart("notary-0").unwrap();
+    stage.cluster.restart("notary-0").unwrap();
     while client.prepare(16).await.is_err() {}
     let proved = client.prove_prepared(lapsed, &request, &options).await.unwrap();
     assert_eq!(proved.stats.setbacks[0].kind(), "notary_lost");
-    world.assert_shows_balance(&proved);
+    stage.assert_shows_balance(&proved);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_full_notary_refuses_until_a_cancelled_session_makes_room() {
-    let world = World::with(1, &["max_sessions = 1"]);
-    let slow = Request::new(&world.bank.url("/api/accounts?delay_ms=50000")).unwrap();
-    let (holder, _) = world.client();
+    let stage = Stage::new(1, &["max_sessions = 1"]);
+    let slow = Request::new(&stage.bank.url("/api/accounts?delay_ms=50000")).unwrap();
+    let (holder, _) = stage.watched_client();
     let holding = tokio::spawn(async move { holder.prove(&slow, &Options::default()).await });
-    while world.bank.exchanges().is_empty() && !holding.is_finished() {
+    while stage.bank.exchanges().is_empty() && !holding.is_finished() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    let error = world.prove("/api/accounts", &["--retry-max-time", "0"]).failed(75, "notary");
+    let error = stage.prove("/api/accounts", &["--retry-max-time", "0"]).failed(75, "notary");
     assert!(error["retry_after_ms"].as_u64().unwrap() > 0);
 
-    let ((client, steps), request) = (world.client(), world.request());
-    let client = client.retry_for(Duration::from_secs(40));
+    let ((client, steps), request) = (stage.watched_client(), stage.request());
     let waiting = tokio::spawn(async move { client.prove(&request, &Options::default()).await });
     while !steps.lock().unwrap().contains(&"retrying") && !waiting.is_finished() {
         tokio::time::sleep(Duration::from_millis(10)).await;
@@ -82,5 +67,5 @@ async fn a_full_notary_refuses_until_a_cancelled_session_makes_room() {
     holding.abort();
     let proved = waiting.await.unwrap().unwrap();
     assert!(proved.stats.refusals > 0);
-    world.assert_shows_balance(&proved);
+    stage.assert_shows_balance(&proved);
 }

@@ -2,27 +2,27 @@
 
 use serde_json::json;
 
-use crate::rig::{Site, Visit, cluster};
+use crate::rig::Stage;
 
 /// For each bank's flags, a fact that `probe` must report, and then a proof.
 fn assert_all_prove(cases: &[(&str, &str, serde_json::Value)]) {
-    let cluster = cluster();
+    let mut stage = Stage::new(1, &[]);
     for (flags, fact, value) in cases {
-        let visit = Visit::new(&cluster, flags);
-        assert_eq!(&visit.site.probe().success()[fact], value, "{flags}");
-        assert_eq!(visit.bank.request_bytes(), 0);
-        assert_eq!(visit.assert_proves("/api/accounts", &[]), 1, "{flags}");
+        stage.change_bank(flags);
+        assert_eq!(&stage.probe().ok()[fact], value, "{flags}");
+        assert_eq!(stage.bank.request_bytes(), 0);
+        assert_eq!(stage.assert_proves("/api/accounts", &[]), 1, "{flags}");
     }
 }
 
 /// For each bank's flags, the words in which both commands must blame the server, before any request.
 fn assert_all_refused(cases: &[(&str, &str)]) {
-    let cluster = cluster();
+    let mut stage = Stage::new(1, &[]);
     for (flags, words) in cases {
-        let visit = Visit::new(&cluster, flags);
-        assert_eq!(visit.site.probe().failure(words)["party"], "server");
-        assert_eq!(visit.prove("/api/accounts", &[]).failure(words)["party"], "server");
-        assert_eq!(visit.bank.request_bytes(), 0, "{flags}");
+        stage.change_bank(flags);
+        assert_eq!(stage.probe().refused(1, words)["party"], "server");
+        assert_eq!(stage.prove("/api/accounts", &[]).refused(1, words)["party"], "server");
+        assert_eq!(stage.bank.request_bytes(), 0, "{flags}");
     }
 }
 
@@ -96,12 +96,12 @@ fn a_bad_certificate_stops_the_prover_before_the_request() {
 
 #[test]
 fn the_verifier_applies_its_own_name_and_roots() {
-    let cluster = cluster();
-    let visit = Visit::new(&cluster, "--chain wildcard --host www.harbor.test");
-    visit.assert_proves("/api/accounts", &[]);
-    visit.site.verify_as(&cluster, "www.harbor.test", &[]).failure("trusted root");
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--chain wildcard --host www.harbor.test");
+    stage.assert_proves("/api/accounts", &[]);
+    stage.verify_as("www.harbor.test", &[]).refused(1, "trusted root");
     // The certificate covers this name too, but the session was not with it.
-    visit.site.verify_as(&cluster, "pay.harbor.test", &["--cacert", "ca.pem"]).failure("server");
+    stage.verify_as("pay.harbor.test", &["--cacert", "ca.pem"]).refused(1, "server");
 }
 
 #[test]
@@ -125,16 +125,15 @@ fn a_refusal_names_what_the_server_lacks() {
 #[test]
 fn probe_explains_bad_input_and_a_port_without_tls() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let identity = harbor::Identity::make(&"--key p256".parse().unwrap()).unwrap();
-    let site = Site::new("plain HTTP", harbor::HOST, listener.local_addr().unwrap().port(), &identity.ca_pem);
+    let (stage, url) = (Stage::new(1, &[]), format!("https://{}/", listener.local_addr().unwrap()));
     let server = std::thread::spawn(move || {
         let (mut socket, _) = listener.accept().unwrap();
         std::io::Write::write_all(&mut socket, b"HTTP/1.1 400 Bad Request\r\n\r\n").unwrap();
         socket
     });
-    site.probe().failure("does not speak TLS");
+    stage.probe_url(&url).refused(1, "does not speak TLS");
     server.join().unwrap();
-    site.run(&["probe", "http://harbor.test/"]).failure("only https");
-    std::fs::write(site.file("ca.pem"), "not a certificate").unwrap();
-    site.probe().failure("holds no PEM certificate");
+    stage.run(&["probe", "http://harbor.test/"]).refused(2, "only https");
+    stage.write("ca.pem", "not a certificate");
+    stage.probe_url(&url).refused(1, "holds no PEM certificate");
 }

@@ -5,4 +5,5 @@ mod handshakes;
 mod interop;
 mod pages;
 mod responses;
+#[path = "../rig/mod.rs"]
 mod rig;

@@ -3,9 +3,7 @@
 mod borrower;
 mod lender;
 
-use blindnotary_proof::Roots;
-
-use crate::World;
+use crate::rig::Stage;
 
 #[test]
 fn the_page_shows_the_code_that_is_tested() {
@@ -15,11 +13,11 @@ fn the_page_shows_the_code_that_is_tested() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_borrower_proves_and_a_lender_reads_a_balance() {
-    let world = World::new(1);
-    let bank = harbor::Bank::start("--key p256 --host localhost".parse().unwrap()).unwrap();
-    let read = |name| std::fs::read_to_string(world.cluster.path(name)).unwrap();
-    let (login, roots) = (bank.login(), Roots::from_pem(bank.ca_pem().as_bytes()).unwrap());
-    let (url, cookie) = (bank.url("/api/accounts"), async { login.cookie.clone() });
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --host localhost");
+    let read = |name| std::fs::read_to_string(stage.cluster.path(name)).unwrap();
+    let (login, roots) = (&stage.login, stage.roots());
+    let (url, cookie) = (stage.bank.url("/api/accounts"), async { login.cookie.clone() });
     let proof = borrower::prove_balance(&read("client.toml"), roots.clone(), &url, cookie).await.unwrap();
     assert_eq!(
         lender::read_balance(&proof, &read("trust.json"), &roots, "localhost").unwrap(),

@@ -6,10 +6,9 @@ use std::fs;
 
 use harbor::Identity;
 use serde_json::Value;
-use testbed::Cluster;
 
-use crate::rig::cluster;
-use stock::{APACHE, CADDY, GNUTLS, HAPROXY, JAVA, NGINX, NODE, OPENSSL, Recipe};
+use crate::rig::Stage;
+use stock::{APACHE, CADDY, GNUTLS, HAPROXY, JAVA, NGINX, NODE, OPENSSL, Recipe, Server};
 
 const RSA: &str = "--key rsa2048 --authority-key rsa2048";
 const ECDSA: &str = "--key p256 --authority-key p384";
@@ -24,41 +23,49 @@ fn page() -> String {
     format!(r#"{{"number":"HS-private","balance":1200.50,"history":[{}0]}}"#, "-12.34,".repeat(5000))
 }
 
+/// Starts a server whose authority the stage's borrower and lender trust.
+fn serve(stage: &Stage, recipe: &Recipe, identity: &Identity, settings: &str) -> Server {
+    // A failed test shows this.
+    eprintln!("the server is now: {} with {settings}", recipe.command);
+    stage.write("ca.pem", &identity.ca_pem);
+    recipe.start(identity, settings, &page())
+}
+
 /// Proves the whole page and then one field of it, and returns what `probe` said.
-fn assert_proves(cluster: &Cluster, recipe: &Recipe, identity: &Identity, settings: &str) -> Value {
-    let page = page();
-    let server = recipe.start(identity, settings, &page);
-    let site = &server.site;
-    let report = site.probe().success().clone();
-    let path = if settings.contains("-HTTP") { "/response" } else { "/page.json" };
+fn assert_proves(stage: &Stage, recipe: &Recipe, identity: &Identity, settings: &str) -> Value {
+    let server = serve(stage, recipe, identity, settings);
+    let url = server.url(if settings.contains("-HTTP") { "/response" } else { "/page.json" });
+    let report = stage.probe_url(&url).ok();
 
-    site.prove(cluster, path, &["-b", "session=planted-secret"]).success();
-    assert!(site.verified_body(cluster) == (200, page.into()), "{} {settings}", recipe.command);
-    assert!(!site.proof_holds("planted-secret"));
+    stage.prove_url(&url, &["-b", "session=planted-secret"], "").ok();
+    assert!(stage.verified_body() == (200, page().into()));
+    assert!(!stage.proof_holds("planted-secret"));
 
-    site.prove(cluster, path, &["--reveal", "/balance"]).success();
-    assert_eq!(site.verify(cluster, &["--get", "/balance"]).success()["fields"]["/balance"], "1200.50");
-    assert!(!site.proof_holds("HS-private"));
+    stage.prove_url(&url, &["--reveal", "/balance"], "").ok();
+    assert_eq!(stage.field("/balance"), "1200.50");
+    assert!(!stage.proof_holds("HS-private"));
     report
 }
 
 /// Proves with each kind of chain in the default settings, and with RSA in each of the others.
 fn assert_interoperates(recipe: &Recipe, default: &str, others: &[(&str, &str, Value)]) {
-    let cluster = cluster();
+    let stage = Stage::new(1, &[]);
     for (flags, order, suite) in
         [(RSA, "", "_RSA"), (ECDSA, "", "_ECDSA"), (P384, recipe.p256_first, "_ECDSA")]
     {
-        let report = assert_proves(&cluster, recipe, &identity(flags), &format!("{default} {order}"));
+        let report = assert_proves(&stage, recipe, &identity(flags), &format!("{default} {order}"));
         assert!(report["suite"].as_str().unwrap().contains(suite));
     }
     for (settings, fact, value) in others {
-        assert_eq!(&assert_proves(&cluster, recipe, &identity(RSA), settings)[fact], value, "{settings}");
+        assert_eq!(&assert_proves(&stage, recipe, &identity(RSA), settings)[fact], value, "{settings}");
     }
 }
 
 fn assert_refused(recipe: &Recipe, cases: &[(&str, &str)]) {
+    let stage = Stage::new(1, &[]);
     for (settings, words) in cases {
-        recipe.start(&identity(RSA), settings, "{}").site.probe().failure(words);
+        let server = serve(&stage, recipe, &identity(RSA), settings);
+        stage.probe_url(&server.url("/")).refused(1, words);
     }
 }
 
@@ -91,7 +98,9 @@ fn nginx() {
 #[test]
 fn a_p384_certificate_on_a_server_that_prefers_that_curve_is_explained() {
     let settings = "ssl_prefer_server_ciphers on; ssl_ecdh_curve secp384r1:prime256v1;";
-    NGINX.start(&identity(P384), settings, "{}").site.probe().failure("its certificate is on that curve");
+    let stage = Stage::new(1, &[]);
+    let server = serve(&stage, &NGINX, &identity(P384), settings);
+    stage.probe_url(&server.url("/")).refused(1, "its certificate is on that curve");
 }
 
 #[test]
@@ -182,5 +191,5 @@ fn a_chain_that_openssl_signed_with_pss() {
     let [ca_pem, own, key_pem] =
         ["ca.pem", "own.pem", "key.pem"].map(|name| fs::read_to_string(dir.path().join(name)).unwrap());
     let identity = Identity { chain_pem: own + &ca_pem, ca_pem, key_pem };
-    assert_eq!(assert_proves(&cluster(), &NGINX, &identity, "")["certificates"], 2);
+    assert_eq!(assert_proves(&Stage::new(1, &[]), &NGINX, &identity, "")["certificates"], 2);
 }

@@ -7,8 +7,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use harbor::Identity;
-
-use crate::rig::Site;
+use tempfile::TempDir;
 
 /// A program and its configuration. `{port}`, `{dir}`, `{page}` and `{settings}` are filled in wherever they stand.
 pub struct Recipe {
@@ -129,7 +128,14 @@ pub const NODE: Recipe = Recipe {
 /// A running server, which is killed when this is dropped.
 pub struct Server {
     child: Child,
-    pub site: Site,
+    port: u16,
+    dir: TempDir,
+}
+
+impl Server {
+    pub fn url(&self, path: &str) -> String {
+        format!("https://{}:{}{path}", harbor::HOST, self.port)
+    }
 }
 
 impl Recipe {
@@ -147,42 +153,46 @@ impl Recipe {
                 }
                 std::thread::sleep(Duration::from_millis(20));
             }
-            log = fs::read_to_string(server.site.file("server.log")).unwrap();
+            log = fs::read_to_string(server.dir.path().join("server.log")).unwrap();
         }
         panic!("`{}` did not start:\n{log}", self.command);
     }
 
     fn spawn(&self, identity: &Identity, settings: &str, page: &str, port: u16) -> Server {
-        let site = Site::new(&format!("{} {settings}", self.command), harbor::HOST, port, &identity.ca_pem);
-        let dir = site.file("");
+        let folder = tempfile::tempdir().unwrap();
+        let dir = folder.path();
         let fill = |text: &str| {
             (text.replace("{settings}", settings).replace("{port}", &port.to_string()))
                 .replace("{dir}", dir.to_str().unwrap())
                 .replace("{page}", page)
         };
-        write_identity(identity, &dir);
-        fs::write(site.file("page.json"), page).unwrap();
-        fs::write(site.file(self.file.0), fill(self.file.1)).unwrap();
-        let log = File::create(site.file("server.log")).unwrap();
+        write_identity(identity, dir);
+        fs::write(dir.join("page.json"), page).unwrap();
+        fs::write(dir.join(self.file.0), fill(self.file.1)).unwrap();
+        let log = File::create(dir.join("server.log")).unwrap();
         let command = fill(self.command);
         let mut words = command.split_whitespace();
-        let child = (Command::new(words.next().unwrap()).args(words).current_dir(&dir))
-            .envs(["XDG_CONFIG_HOME", "XDG_DATA_HOME"].map(|name| (name, &dir)))
+        let child = (Command::new(words.next().unwrap()).args(words).current_dir(dir))
+            .envs(["XDG_CONFIG_HOME", "XDG_DATA_HOME"].map(|name| (name, dir)))
             .stdout(log.try_clone().unwrap())
             .stderr(log)
             .spawn()
             .unwrap_or_else(|error| panic!("can't run `{command}`; .ci/interop installs it: {error}"));
-        Server { child, site }
+        Server { child, port, dir: folder }
     }
 }
 
 /// Writes the key and the chain in each of the forms that some server wants.
-fn write_identity(Identity { chain_pem, key_pem, .. }: &Identity, dir: &Path) {
+fn write_identity(Identity { ca_pem, chain_pem, key_pem }: &Identity, dir: &Path) {
     let above = &chain_pem[1 + chain_pem[1..].find("-----BEGIN").unwrap()..];
     let both = format!("{chain_pem}{key_pem}");
-    for (name, text) in
-        [("chain.pem", &**chain_pem), ("above.pem", above), ("key.pem", key_pem), ("identity.pem", &both)]
-    {
+    for (name, text) in [
+        ("ca.pem", &**ca_pem),
+        ("chain.pem", chain_pem),
+        ("above.pem", above),
+        ("key.pem", key_pem),
+        ("identity.pem", &both),
+    ] {
         fs::write(dir.join(name), text).unwrap();
     }
     openssl(dir, "pkcs12 -export -in chain.pem -inkey key.pem -out identity.p12 -passout pass:harbor");

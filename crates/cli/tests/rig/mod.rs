@@ -1,0 +1,11 @@
+//! What the tests of the binary share: a cluster with a bank, and the ways to run a command.
+
+#![allow(dead_code, unused_imports, reason = "each test program uses only a part")]
+
+mod borrowing;
+mod observing;
+mod ran;
+mod stage;
+
+pub use ran::{BINARY, Ran, blindnotary};
+pub use stage::{BALANCE, NOTARY, PATIENCE, Stage, until};

@@ -1,0 +1,94 @@
+//! A cluster of real processes, and a bank with one customer logged in.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use blindnotary_client::Config;
+use blindnotary_trust::Trust;
+use harbor::{Bank, Login};
+use testbed::Cluster;
+
+use super::{BINARY, Ran};
+
+/// Only a hang takes this long.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+/// The first notary.
+pub const NOTARY: &str = "notary-0";
+/// The balance in the bank's JSON page.
+pub const BALANCE: &str = "/accounts/0/balance";
+
+/// The cluster's folder is also the borrower's and the lender's.
+pub struct Stage {
+    pub cluster: Cluster,
+    pub bank: Arc<Bank>,
+    pub login: Login,
+    /// As it was when the cluster started.
+    pub config: Config,
+    /// As it was when the cluster started.
+    pub trust: Trust,
+}
+
+impl Stage {
+    /// Three replicas, and notaries with these lines of TOML among their settings.
+    pub fn new(notaries: usize, settings: &[&str]) -> Self {
+        let notary_settings = ["threads = 2"].iter().chain(settings).map(|&line| line.to_owned()).collect();
+        let options = testbed::Options { notaries, notary_settings, ..Default::default() };
+        let cluster = Cluster::start(BINARY, &options).unwrap();
+        let read = |name| fs::read_to_string(cluster.path(name)).unwrap();
+        let bank = Arc::new(Bank::start("--key p256".parse().unwrap()).unwrap());
+        let stage = Self {
+            config: Config::from_toml(&read("client.toml")).unwrap(),
+            trust: Trust::from_json(&read("trust.json")).unwrap(),
+            login: bank.login(),
+            bank,
+            cluster,
+        };
+        stage.write("ca.pem", stage.bank.ca_pem());
+        stage
+    }
+
+    /// Replaces the bank with one that has these flags of the `harbor` command.
+    pub fn change_bank(&mut self, flags: &str) {
+        // A failed test shows this.
+        eprintln!("the bank is now: harbor {flags}");
+        self.bank = Arc::new(Bank::start(flags.parse().unwrap()).unwrap());
+        self.login = self.bank.login();
+        self.write("ca.pem", self.bank.ca_pem());
+    }
+
+    pub fn notary(&self, index: usize) -> SocketAddr {
+        self.cluster.node(&format!("notary-{index}")).addr
+    }
+
+    /// Sets the notaries' addresses in `client.toml`.
+    pub fn start_from(&self, notaries: Vec<String>) {
+        let mut config = self.config.clone();
+        config.notaries = notaries;
+        self.write("client.toml", &config.to_toml());
+    }
+
+    pub fn write(&self, name: &str, text: &str) {
+        fs::write(self.cluster.path(name), text).unwrap();
+    }
+
+    /// Runs `blindnotary --json`.
+    pub fn run(&self, args: &[&str]) -> Ran {
+        self.run_with_input(args, "")
+    }
+
+    pub fn run_with_input(&self, args: &[&str], stdin: &str) -> Ran {
+        Ran::new(self.cluster.dir(), &[args, &["--json"]].concat(), stdin)
+    }
+}
+
+pub async fn until(what: &str, mut done: impl AsyncFnMut() -> bool) {
+    let start = Instant::now();
+    while !done().await {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting for {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
