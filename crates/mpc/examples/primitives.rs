@@ -71,17 +71,12 @@ fn correlated_ot() -> Result<(), Error> {
 }
 
 fn tree_depths(prg: &mut Prg) {
-    for trees in [32, 26, 22, 19, 16, 15, 13] {
-        let (shape, depth) = (Shape::new(128, trees), 128_usize.div_ceil(trees));
-        time(
-            &format!("depth {depth}, growing {trees} trees"),
-            1,
-            || (),
-            |()| Forest::grow(shape, &CONTEXT, prg),
-        );
+    for trees in (16..=26).chain([32]) {
+        let shape = Shape::new(128, trees);
+        time(&format!("growing {trees} trees"), 1, || (), |()| Forest::grow(shape, &CONTEXT, prg));
         let forest = Forest::grow(shape, &CONTEXT, prg);
-        repeat(&format!("depth {depth}, {} bits per OT, holder, per OT", trees - 1), 65_536, || {
-            let expansion = forest.expand(0, 512);
+        repeat(&format!("{trees} trees, holder, per OT"), 16_128, || {
+            let expansion = forest.expand(0, 126);
             (expansion.respond(&CONTEXT), expansion.rows.into_columns())
         });
     }

@@ -20,21 +20,26 @@ use zeroize::Zeroizing;
 pub use self::reverse::{REVERSE_BATCH, REVERSE_LEN};
 use crate::Error;
 
+/// The trees of the extension that base OTs start. An OT sends one bit fewer than there are trees, and costs
+/// each party an AES block for every 128 leaves.
+const FORWARD_TREES: usize = 16;
+/// The trees of the reversed extension, whose bytes take the faster side of the link.
+const REVERSED_TREES: usize = 18;
+
 /// Which of a session's two extensions this is.
 #[derive(Clone, Copy)]
 pub enum Direction {
-    /// Started by base OTs. Sixteen trees: 15 bits on the wire and 32 AES blocks for each OT.
+    /// Started by base OTs.
     Forward,
-    /// Started by [`Holder::reverse`]. Eighteen trees: 17 bits and 20 blocks, for a holder whose
-    /// bytes take the faster side of the link.
+    /// Started by [`Holder::reverse`].
     Reversed,
 }
 
 impl Direction {
     const fn shape(self) -> Shape {
         match self {
-            Self::Forward => Shape::new(base::OTS, 16),
-            Self::Reversed => Shape::new(base::OTS, 18),
+            Self::Forward => Shape::new(base::OTS, FORWARD_TREES),
+            Self::Reversed => Shape::new(base::OTS, REVERSED_TREES),
         }
     }
 
