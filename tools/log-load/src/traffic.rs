@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use blindnotary_log::{Load, LogClient, REPORT_INTERVAL};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Entry, NodeId, Role, Root, SessionId, SigningKey};
+use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::{
     task::JoinSet,
@@ -16,21 +17,23 @@ pub fn deadline() -> Instant {
     Instant::now() + Duration::from_secs(60)
 }
 
+/// How many lookups a round makes, and about how many of its sessions it keeps to be looked up.
+const LOOKUPS: u32 = 1000;
+
+/// The time to each of an attestation's two verified receipts.
+pub type Waits = [Duration; 2];
+
 pub struct Notary {
     node: NodeId,
     key: SigningKey,
-    pub log: LogClient,
-}
-
-/// One attestation: its session, and the time to each of its two verified receipts.
-pub struct Issued {
-    pub session: SessionId,
-    pub waits: [Duration; 2],
+    log: LogClient,
+    /// The most by which a session's id is older than its commitment.
+    session_ms: u64,
 }
 
 impl Notary {
     /// Enrolls, registers a key, and reports its load for as long as the program runs.
-    pub async fn join(root: &Root, number: usize, replicas: &[String]) -> Result<Arc<Self>> {
+    pub async fn join(root: &Root, number: usize, replicas: &[String], session_ms: u64) -> Result<Arc<Self>> {
         let credentials = Credentials::from(root.enroll(&format!("load-{number}"), Role::Notary, None)?);
         let (log, key) =
             (LogClient::connect(replicas, &credentials), SigningKey::generate(credentials.identity()));
@@ -49,38 +52,82 @@ impl Notary {
                 sleep(REPORT_INTERVAL).await;
             }
         });
-        Ok(Arc::new(Self { node: credentials.certificate().node_id(), key, log }))
+        Ok(Arc::new(Self { node: credentials.certificate().node_id(), key, log, session_ms }))
     }
 
     /// The first wait counts from `due`, so a generator that falls behind shows in the figures.
-    async fn issue(self: Arc<Self>, due: Instant) -> Result<Issued> {
-        let session = SessionId::mint(self.log.now_ms().context("no log time")?, self.node);
+    async fn issue(self: Arc<Self>, due: Instant) -> Result<(SessionId, Waits)> {
+        let now_ms = self.log.now_ms().context("no log time")?;
+        let session =
+            SessionId::mint(now_ms.saturating_sub(rand::random_range(0..=self.session_ms)), self.node);
         let digest = rand::random();
         self.log.append(&Entry::Commitment { session, digest }, deadline()).await?;
         let committed = Instant::now();
         self.log.append(&self.key.attest(session, digest), deadline()).await?;
-        Ok(Issued { session, waits: [committed - due, committed.elapsed()] })
+        Ok((session, [committed - due, committed.elapsed()]))
     }
 }
 
-/// Starts `rate` attestations a second on random notaries, whether or not earlier ones have finished.
-pub async fn run(notaries: Arc<Vec<Arc<Notary>>>, rate: f64, length: Duration) -> Result<Vec<Issued>> {
-    let (mut running, mut issued, mut due) = (JoinSet::new(), Vec::new(), Instant::now());
-    let end = due + length;
-    while due < end {
-        if due > Instant::now() {
+/// The notaries, and a sample of what they have logged.
+pub struct Traffic {
+    /// At least one.
+    notaries: Vec<Arc<Notary>>,
+    rate: f64,
+    logged: Mutex<Vec<SessionId>>,
+}
+
+impl Traffic {
+    pub fn new(notaries: Vec<Arc<Notary>>, rate: u32) -> Self {
+        Self { notaries, rate: rate.into(), logged: Mutex::default() }
+    }
+
+    pub fn log(&self) -> &LogClient {
+        &self.notaries[0].log
+    }
+
+    /// Starts attestations on random notaries, whether or not earlier ones have finished.
+    pub async fn issue(self: Arc<Self>, length: Duration) -> Result<Vec<Waits>> {
+        let (mut running, mut issued, mut due) = (JoinSet::new(), Vec::new(), Instant::now());
+        let (end, kept) = (due + length, f64::from(LOOKUPS) / self.rate / length.as_secs_f64());
+        let mut record = |(session, waits)| {
+            issued.push(waits);
+            if rand::random::<f64>() < kept {
+                self.logged.lock().push(session);
+            }
+        };
+        while due < end {
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            // The timer's own grain is no part of the log's latency.
+            let begun = if due.elapsed() < Duration::from_millis(2) { Instant::now() } else { due };
+            running
+                .spawn(self.notaries.choose(&mut rand::rng()).context("no notaries")?.clone().issue(begun));
+            due += Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() / self.rate);
+            while let Some(outcome) = running.try_join_next() {
+                record(outcome??);
+            }
+        }
+        while let Some(outcome) = running.join_next().await {
+            record(outcome??);
+        }
+        Ok(issued)
+    }
+
+    /// Times lookups of sessions from all rounds so far, spread over `length`. Each must be found.
+    pub async fn look_up(&self, length: Duration) -> Result<Vec<Duration>> {
+        let (start, mut times) = (Instant::now(), Vec::new());
+        for due in (0..LOOKUPS).map(|number| start + length * number / LOOKUPS) {
+            if start.elapsed() > length {
+                break;
+            }
             sleep_until(due).await;
+            let Some(session) = self.logged.lock().choose(&mut rand::rng()).copied() else { continue };
+            let begun = Instant::now();
+            let found = self.log().attestation(session, deadline()).await?;
+            found.with_context(|| format!("session {session} is lost"))?;
+            times.push(begun.elapsed());
         }
-        // The timer's own grain is no part of the log's latency.
-        let begun = if due.elapsed() < Duration::from_millis(2) { Instant::now() } else { due };
-        running.spawn(notaries.choose(&mut rand::rng()).context("no notaries")?.clone().issue(begun));
-        due += Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() / rate);
-        while let Some(outcome) = running.try_join_next() {
-            issued.push(outcome??);
-        }
+        Ok(times)
     }
-    while let Some(outcome) = running.join_next().await {
-        issued.push(outcome??);
-    }
-    Ok(issued)
 }
