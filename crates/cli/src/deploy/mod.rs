@@ -2,7 +2,6 @@
 
 pub mod authority;
 pub mod local;
-mod ports;
 
 use std::fs::File;
 use std::path::Path;
