@@ -71,9 +71,13 @@ fn check_writable(path: &Path) -> Result<(), Failure> {
 }
 
 /// Fails unless each of `outputs` can be written without replacing an input or another output.
-pub fn check_outputs(inputs: &[&Path], outputs: &[&Path]) -> Result<(), Failure> {
-    let mut taken: Vec<_> = inputs.iter().map(|path| resolved(path)).collect();
-    for &path in outputs {
+pub fn check_outputs(
+    inputs: impl IntoIterator<Item: AsRef<Path>>,
+    outputs: impl IntoIterator<Item: AsRef<Path>>,
+) -> Result<(), Failure> {
+    let mut taken: Vec<_> = inputs.into_iter().map(|path| resolved(path.as_ref())).collect();
+    for path in outputs {
+        let path = path.as_ref();
         if path == Path::new("-") {
             return Err(Failure::usage("the output is binary, and needs a file's name in place of -"));
         }
@@ -127,9 +131,9 @@ mod tests {
         std::fs::create_dir(at("real")).unwrap();
         std::os::unix::fs::symlink(at("real"), at("link")).unwrap();
         for other in ["real/./page", "real/../real/page", "link/page"] {
-            let failure = check_outputs(&[], &[&at("real/page"), &at(other)]).expect_err(other);
+            let failure = check_outputs([at("input")], [at("real/page"), at(other)]).expect_err(other);
             assert!(failure.message.contains("named twice"), "{}", failure.message);
         }
-        check_outputs(&[], &[&at("real/page"), &at("link/other")]).unwrap();
+        check_outputs([at("input")], [at("real/page"), at("link/other")]).unwrap();
     }
 }

@@ -1,6 +1,10 @@
 //! Server addresses on the command line.
 
-use std::{net::IpAddr, path::PathBuf, str::FromStr};
+use std::{
+    net::IpAddr,
+    path::{Path, PathBuf},
+    str::FromStr,
+};
 
 use blindnotary_client::Tokio;
 use blindnotary_tls::Roots;
@@ -12,7 +16,7 @@ use crate::{failure::Failure, files};
 pub struct ServerArgs {
     /// Trust only the certificate authorities in this PEM file [default: Mozilla's list]
     #[arg(long, value_name = "FILE")]
-    cacert: Option<PathBuf>,
+    pub cacert: Option<PathBuf>,
     /// Dial HOST:PORT at this address
     #[arg(long, value_name = "HOST:PORT:ADDR")]
     resolve: Vec<Resolve>,
@@ -31,7 +35,7 @@ impl ServerArgs {
 }
 
 /// The authorities in a `--cacert` file, or without one Mozilla's.
-pub fn roots(cacert: Option<&std::path::Path>) -> Result<Roots, Failure> {
+pub fn roots(cacert: Option<&Path>) -> Result<Roots, Failure> {
     let Some(path) = cacert else { return Ok(Roots::default()) };
     files::parse(path, "file", |pem| Roots::from_pem(pem.as_bytes()))
 }

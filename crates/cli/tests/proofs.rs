@@ -83,7 +83,9 @@ fn whatever_the_proof_does_not_establish_fails_the_command() {
         assert_eq!(desk.verify(flags).stdout, "", "{flags}");
     }
     assert_eq!(desk.read("body"), None);
-    for flags in ["--get balance", "--max-age soon", "--at-least /name", "--body-out proof"] {
+    for flags in
+        ["--get balance", "--max-age soon", "--at-least /name", "--body-out proof", "--body-out ca.pem"]
+    {
         assert_eq!(desk.verify(flags).code, 2, "{flags}");
     }
     assert_eq!(desk.run("verify proof --trust trust.json").code, 2);

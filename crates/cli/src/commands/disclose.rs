@@ -26,7 +26,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
-    files::check_outputs(&[&args.capture], &[&args.proof])?;
+    files::check_outputs([&args.capture], [&args.proof])?;
     let failure = |error: blindnotary_proof::Error| Failure::local(error.kind(), error);
     let capture =
         Capture::from_bytes(&Zeroizing::new(files::read(&args.capture, MAX_FILE)?)).map_err(failure)?;

@@ -1,16 +1,13 @@
 //! `blindnotary prove`
 
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{path::PathBuf, time::Duration};
 
 use blindnotary_client::{Capture, Client, Config, Options, Progress, Proved, Tokio};
 use indicatif::ProgressBar;
 use serde_json::json;
 
 use crate::{
-    curl::RequestArgs,
+    curl::{RequestArgs, Sources},
     disclosure,
     failure::{Failure, Party},
     files,
@@ -65,10 +62,11 @@ fn seconds(text: &str) -> Result<Duration, &'static str> {
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
+    let mut sources = Sources::default();
+    let request = args.request.build(&mut sources)?;
     // A request that can't be repeated must not be spent before a bad path is noticed.
-    let outputs: Vec<&Path> = [&args.proof].into_iter().chain(&args.keep).map(PathBuf::as_path).collect();
-    files::check_outputs(&[&args.config], &outputs)?;
-    let request = args.request.build()?;
+    let inputs = sources.paths().chain([&*args.config]).chain(args.server.cacert.as_deref());
+    files::check_outputs(inputs, [&*args.proof].into_iter().chain(args.keep.as_deref()))?;
     let disclosure = args.disclosure.disclosure();
     let options = Options { bind: args.bind.clone(), disclosure, follow_redirects: args.location };
     let spinner = if args.silent { ProgressBar::hidden() } else { ProgressBar::new_spinner() };

@@ -37,10 +37,7 @@ pub struct Args {
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     if let Some(Resolve { server, .. }) = args.resolve.iter().find(|pin| !args.allow.contains(&pin.server)) {
-        return Err(Failure::usage(format!(
-            "--resolve names {}:{}, but no --allow does",
-            server.host, server.port
-        )));
+        return Err(Failure::usage(format!("--resolve names {server}, but no --allow does")));
     }
     let trust = files::parse(&args.trust, "file", Trust::from_json)?;
     let connections = args.max_connections as usize;

@@ -59,7 +59,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
 fn check(args: &Args, output: &Output) -> Result<(), Failure> {
     let invalid = |error: Error| Failure::new(error.kind(), Party::Borrower, error);
     if let Some(path) = &args.body_out {
-        files::check_outputs(&[&args.proof, &args.trust], &[path])?;
+        files::check_outputs([&args.proof, &args.trust].into_iter().chain(&args.cacert), [path])?;
     }
     let trust = files::parse(&args.trust, "file", Trust::from_json)?;
     let policy = Policy {

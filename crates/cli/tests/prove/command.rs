@@ -93,11 +93,15 @@ fn a_login_may_come_from_standard_input_and_an_expired_one_is_named() {
 fn bad_input_fails_before_the_bank_is_dialled() {
     let stage = Stage::new(1, &[]);
     let long = format!("X: {}", "x".repeat(17_000));
+    stage.write("login.txt", "Set-Cookie: a=1");
     for flags in [
         &["-H", "X: 1\r\nHost: other.test"][..],
         &["-H", "Host: other.test"],
         &["-H", &long],
         &["--keep", "client.toml"],
+        &["--keep", "ca.pem"],
+        &["--keep", "login.txt", "-b", "login.txt"],
+        &["--keep", "login.txt", "-d", "@login.txt"],
         &["--reveal", "balance"],
         &["--hide-query", "absent"],
         &["--notary", "nowhere"],

@@ -1,12 +1,14 @@
 //! The flags that describe a request, with curl's names and meanings.
 
-use std::path::Path;
+mod data;
+mod sources;
 
 use blindnotary_client::{CookieJar, Request, RequestError};
-use clap::{ArgAction, ArgMatches, FromArgMatches};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
+use clap::ArgAction;
 
-use crate::{failure::Failure, files};
+use self::data::Data;
+pub use self::sources::Sources;
+use crate::failure::Failure;
 
 /// The request's flags.
 #[derive(clap::Args)]
@@ -50,10 +52,9 @@ pub struct RequestArgs {
 
 impl RequestArgs {
     /// Builds the request, reading the files that the flags name.
-    pub fn build(&self) -> Result<Request, Failure> {
-        let mut files = Files::default();
+    pub fn build(&self, sources: &mut Sources) -> Result<Request, Failure> {
         let mut url = self.page.clone().or(self.url.clone()).unwrap_or_default();
-        let mut body = self.data.join(&mut files)?;
+        let mut body = self.data.join(sources)?;
         if let Some(query) = body.take_if(|_| self.get) {
             let query =
                 String::from_utf8(query).map_err(|_| Failure::usage("the data for -G isn't UTF-8 text"))?;
@@ -79,7 +80,7 @@ impl RequestArgs {
                 request = add_header(request, argument.as_bytes(), &mut given)?;
                 continue;
             };
-            let text = files.read_lines(path)?;
+            let text = sources.read_lines(path)?;
             for (index, line) in text.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).enumerate() {
                 if !line.is_empty() && !line.starts_with(b"#") {
                     request = add_header(request, line, &mut given).map_err(|error| {
@@ -97,12 +98,12 @@ impl RequestArgs {
                 };
             }
         }
-        request = self.add_cookies(request, &mut files)?;
+        request = self.add_cookies(request, sources)?;
         request.to_bytes()?;
         Ok(request)
     }
 
-    fn add_cookies(&self, mut request: Request, files: &mut Files) -> Result<Request, Failure> {
+    fn add_cookies(&self, mut request: Request, sources: &mut Sources) -> Result<Request, Failure> {
         let now = crate::now().as_secs().cast_signed();
         let mut jar: Option<CookieJar> = None;
         for argument in &self.cookies {
@@ -112,7 +113,7 @@ impl RequestArgs {
             }
             // An empty name only turns on the keeping of cookies across redirects.
             let path = argument.strip_prefix('@').unwrap_or(argument);
-            let file = if path.is_empty() { Vec::new() } else { files.read_lines(path)? };
+            let file = if path.is_empty() { Vec::new() } else { sources.read_lines(path)? };
             let more =
                 CookieJar::parse(&file, now).map_err(|error| Failure::usage(format!("{path}: {error}")))?;
             match &mut jar {
@@ -152,96 +153,6 @@ fn add_header(request: Request, line: &[u8], given: &mut Vec<String>) -> Result<
     })
 }
 
-/// Reads the files that flags name. Standard input can serve only one of them.
-#[derive(Default)]
-struct Files {
-    stdin_used: bool,
-}
-
-impl Files {
-    fn read(&mut self, path: &str) -> Result<Vec<u8>, Failure> {
-        if path == "-" && std::mem::replace(&mut self.stdin_used, true) {
-            return Err(Failure::usage("only one flag can read standard input"));
-        }
-        files::read(Path::new(path), files::SMALL)
-    }
-
-    /// Reads a file of lines, without the byte-order mark that some editors write.
-    fn read_lines(&mut self, path: &str) -> Result<Vec<u8>, Failure> {
-        let bytes = self.read(path)?;
-        Ok(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).to_vec())
-    }
-}
-
-/// The values of the `--data` family with their flags, in the order of the command line.
-struct Data(Vec<(&'static str, String)>);
-
-const DATA_FLAGS: [(&str, &str); 4] = [
-    ("data", "The body, or @FILE without its line breaks. Several are joined with &"),
-    ("data-raw", "The body, where @ has no special meaning"),
-    ("data-binary", "The body, or @FILE exactly as it is"),
-    ("data-urlencode", "A form field to percent-encode: TEXT, NAME=TEXT, @FILE or NAME@FILE"),
-];
-
-impl Data {
-    fn join(&self, files: &mut Files) -> Result<Option<Vec<u8>>, Failure> {
-        let mut parts = Vec::new();
-        for (flag, value) in &self.0 {
-            parts.push(match (*flag, value.strip_prefix('@')) {
-                ("data", Some(path)) => {
-                    files.read(path)?.into_iter().filter(|byte| !b"\r\n\0".contains(byte)).collect()
-                }
-                ("data-binary", Some(path)) => files.read(path)?,
-                ("data-urlencode", _) => form_field(value, files)?.into_bytes(),
-                _ => value.clone().into_bytes(),
-            });
-        }
-        Ok((!parts.is_empty()).then(|| parts.join(&b'&')))
-    }
-}
-
-fn form_field(argument: &str, files: &mut Files) -> Result<String, Failure> {
-    const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
-    let (name, content) = match (argument.split_once('='), argument.split_once('@')) {
-        (Some((name, text)), _) => (name, text.into()),
-        (None, Some((name, path))) => (name, files.read(path)?),
-        (None, None) => ("", argument.into()),
-    };
-    let encoded = percent_encode(&content, RESERVED).to_string().replace("%20", "+");
-    Ok(if name.is_empty() { encoded } else { format!("{name}={encoded}") })
-}
-
-impl clap::Args for Data {
-    fn augment_args(command: clap::Command) -> clap::Command {
-        command.args(DATA_FLAGS.map(|(flag, help)| {
-            let argument = clap::Arg::new(flag).long(flag).help(help).value_name("DATA");
-            let argument = argument.action(ArgAction::Append).allow_hyphen_values(true);
-            if flag == "data" { argument.short('d').alias("data-ascii") } else { argument }
-        }))
-    }
-
-    fn augment_args_for_update(command: clap::Command) -> clap::Command {
-        Self::augment_args(command)
-    }
-}
-
-impl FromArgMatches for Data {
-    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
-        let mut parts = Vec::new();
-        for (flag, _) in DATA_FLAGS {
-            let values = matches.get_many::<String>(flag).into_iter().flatten();
-            let positions = matches.indices_of(flag).into_iter().flatten();
-            parts.extend(positions.zip(values).map(|(position, value)| (position, (flag, value.clone()))));
-        }
-        parts.sort_by_key(|(position, _)| *position);
-        Ok(Self(parts.into_iter().map(|(_, part)| part).collect()))
-    }
-
-    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
-        Self::from_arg_matches(matches).map(|data| *self = data)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use clap::Parser;
@@ -256,7 +167,7 @@ mod tests {
 
     fn sent(arguments: &[&str]) -> Result<String, Failure> {
         let command = Command::parse_from(["curl", "https://bank.example/x"].iter().chain(arguments));
-        Ok(String::from_utf8(command.request.build()?.to_bytes()?.to_vec()).unwrap())
+        Ok(String::from_utf8(command.request.build(&mut Sources::default())?.to_bytes()?.to_vec()).unwrap())
     }
 
     #[test]
