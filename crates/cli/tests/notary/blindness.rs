@@ -10,8 +10,8 @@ use blindnotary_notary::NotaryConfig;
 use blindnotary_trust::Role;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::borrower::{connect, secure};
-use crate::rig::{NOTARY, Stage};
+use crate::borrower::{Borrower, connect, secure};
+use crate::rig::{NOTARY, Stage, until};
 
 /// The contents of every file under `dir`.
 fn files(dir: &Path, all: &mut Vec<(String, Vec<u8>)>) {
@@ -80,6 +80,51 @@ async fn planted_secrets_and_the_banks_name_never_reach_a_notary() {
             assert!(!holds(bytes, secret) && !holds(bytes, &hex::encode(secret)), "{secret} is in {place}");
         }
     }
+}
+
+/// The kernel kills a process that writes to any file beyond its limit on size, which here is nothing. An
+/// empty file would escape that, so the folders that the notary knows of are compared too.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_notary_writes_no_file() {
+    use std::process::{Command, Stdio};
+
+    let mut stage = Stage::new(1, &[]);
+    let folder = stage.cluster.path("nodes");
+    let mut start_confined = |node| {
+        stage.cluster.kill(node).unwrap();
+        let mut command = Command::new("sh");
+        command.args(["-c", "ulimit -f 0; exec \"$@\"", "sh"]).args(&stage.cluster.node(node).argv);
+        command.current_dir(&folder).envs([("HOME", &folder), ("TMPDIR", &folder)]);
+        command
+            .env("BLINDNOTARY_TETHERED", "1")
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null());
+        let mut child = command.spawn().unwrap();
+        (child.stdin.take(), child)
+    };
+    let contents = || {
+        let mut all = Vec::new();
+        files(&folder, &mut all);
+        all.sort();
+        all
+    };
+
+    // The limit bites: a replica, which must write, doesn't survive it.
+    let (_tether, mut replica) = start_confined("replica-0");
+    until("the replica's death", async || replica.try_wait().unwrap().is_some()).await;
+    assert!(!replica.wait().unwrap().success());
+
+    let before = contents();
+    let (_tether, mut notary) = start_confined(NOTARY);
+    stage.until_ready(NOTARY).await;
+    stage.proved().await;
+    stage.run(&["keys", "rotate", "--dir", "."]).ok();
+    Borrower::admit(&stage).await.fetch(&stage).await;
+    stage.run(&["drain", "--dir", ".", NOTARY]).ok();
+    assert_eq!(notary.wait().unwrap().code(), Some(0));
+    assert!(contents() == before);
 }
 
 #[cfg(target_os = "linux")]
