@@ -226,7 +226,8 @@ test("a hostile page stays text, and access and cookies are for its site alone",
   };
   const server = createServer(identity, (request, response) => {
     if (request.url === "/a/b") requests.push(request.headers);
-    response.writeHead(200, { "Content-Type": "application/json", Server: attack });
+    const status = request.url === "/part" ? 206 : 200;
+    response.writeHead(status, { "Content-Type": "application/json", Server: attack });
     response.end(JSON.stringify({ [attack]: memo, long: "x".repeat(50_000) }));
   }).listen(0, "127.0.0.1");
   t.after(() => server.close().closeAllConnections());
@@ -284,6 +285,16 @@ test("a hostile page stays text, and access and cookies are for its site alone",
   await more.waitFor();
   while (await more.isVisible()) await more.click();
   assert.match((await lender.locator("pre").first().textContent()) ?? "", /"long":"x{50000}"}$/);
+
+  await panel.getByRole("button", { name: "Change" }).click();
+  await panel.getByText("Another page of this site").click();
+  await panel.getByLabel(/Address at/).fill("/part");
+  await panel.getByRole("button", { name: "Load" }).click();
+  await panel.getByText(`${site}/part`).waitFor();
+  await panel.getByLabel(/Show the whole page/).check();
+  await makeProof(panel);
+  await lender.locator("#proof").setInputFiles(await browser.save(panel, "part.proof"));
+  await heading(lender, "Only a part of the page");
   await close(panel);
 });
 

@@ -12,6 +12,8 @@ export function report(view: Verified): HTMLElement {
     "report",
     failed &&
       notice("warn", `The server answered with status ${view.status}`, "This is an error or a redirect, not the page."),
+    view.status === 206 &&
+      notice("warn", "Only a part of the page", "The request asked for a range, which may begin or end anywhere."),
     fields(view),
     h(
       "dl",
