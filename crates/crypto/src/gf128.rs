@@ -158,7 +158,7 @@ pub fn scale(a: &[Gf128], scalar: Gf128, out: &mut [Gf128]) {
 }
 
 /// Adds `terms[i]` to `sums[i]`. Panics if the lengths differ.
-#[inline]
+#[inline(always)]
 pub fn xor_into(sums: &mut [Gf128], terms: &[Gf128]) {
     assert_eq!(sums.len(), terms.len());
     // The compiler vectorises 64-bit words, but not 128-bit ones.

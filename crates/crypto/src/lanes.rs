@@ -2,7 +2,7 @@
 
 use std::ops::{BitAnd, BitXor};
 
-use crate::Gf128;
+use crate::{Gf128, Tccr};
 use crate::kernel::Level;
 
 /// A register of one, two or four elements of GF(2^128). Every operation works on each lane separately.
@@ -28,11 +28,37 @@ pub trait Lanes: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
     /// Lane i is all ones if `bytes[i]` has `bit` set, and zero otherwise. Panics if there are too few bytes.
     fn bit_masks(bytes: &[u8], bit: usize) -> Self;
 
+    /// The first [`Self::WIDTH`] of four elements that lie apart.
+    fn gather(elements: [&Gf128; 4]) -> Self;
+
+    /// The low 64 bits of `self`, with those of `other` above them.
+    fn lows(self, other: Self) -> Self;
+
+    /// The high 64 bits of `self`, with those of `other` above them.
+    fn highs(self, other: Self) -> Self;
+
+    /// Each 64-bit half becomes all ones if it is odd, and zero otherwise.
+    fn odd_halves(self) -> Self;
+
+    /// Adds 64-bit halves as integers, which wrap.
+    fn add_halves(self, other: Self) -> Self;
+
+    /// The hash of each block under its tweak.
+    fn hash<const N: usize>(hash: &Tccr, blocks: [Self; N], tweaks: [Self; N]) -> [Self; N];
+
     /// The unreduced product.
     fn times(self, other: Self) -> Self::Product;
 
     /// The elements that `product` stands for.
     fn reduce(product: Self::Product) -> Self;
+
+    /// The sum of the lanes.
+    #[inline(always)]
+    fn total(self) -> Gf128 {
+        let mut lanes = [Gf128::ZERO; 4];
+        self.store(&mut lanes);
+        lanes[0] ^ lanes[1] ^ lanes[2] ^ lanes[3]
+    }
 }
 
 /// A computation that is written once for every register width.
@@ -48,4 +74,19 @@ pub trait Vectorized {
 /// Runs `job` on the widest registers that the processor has.
 pub fn vectorized<J: Vectorized>(job: J) -> J::Output {
     Level::best().run(job)
+}
+
+/// Runs plain loops that the compiler can vectorise, compiled for the widest registers that the processor has.
+/// That reaches only inlined code, so mark the closure `#[inline(always)]`.
+pub fn widened<T>(loops: impl FnOnce() -> T) -> T {
+    struct Plain<F>(F);
+    impl<T, F: FnOnce() -> T> Vectorized for Plain<F> {
+        type Output = T;
+
+        #[inline(always)]
+        fn run<L: Lanes>(self) -> T {
+            self.0()
+        }
+    }
+    vectorized(Plain(loops))
 }

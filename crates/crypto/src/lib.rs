@@ -10,14 +10,16 @@ mod cipher;
 mod gf128;
 pub mod gf8;
 mod kernel;
+mod keystreams;
 mod lanes;
 mod prg;
 mod tccr;
 mod transpose;
 
-pub use cipher::{Aes, Keystreams};
+pub use cipher::Aes;
 pub use gf128::{Gf128, dot, lift, mul_slices, scale, xor_into};
-pub use lanes::{Lanes, Vectorized, vectorized};
+pub use keystreams::{Keystreams, MAX_RUNS, RUN, RUN_STRIDE, Run};
+pub use lanes::{Lanes, Vectorized, vectorized, widened};
 pub use prg::{Prg, random};
 pub use tccr::Tccr;
 pub use transpose::transpose_rows;

@@ -7,7 +7,7 @@ use crate::{Aes, Gf128};
 ///
 /// Choose the key afresh for each session, and give each use under it a tweak of its own.
 #[derive(Clone)]
-pub struct Tccr(Aes);
+pub struct Tccr(pub(crate) Aes);
 
 impl Tccr {
     /// The hash whose permutation is AES under `key`.
@@ -18,5 +18,13 @@ impl Tccr {
     /// Replaces `blocks[i]` with its hash under the tweak `first_tweak + i`.
     pub fn hash_in_place(&self, blocks: &mut [Gf128], first_tweak: u128) {
         self.0.tweaked_hash(blocks, first_tweak);
+    }
+
+    /// Hashes a few blocks side by side, each under its own tweak.
+    #[inline]
+    pub(crate) fn hash_n<const N: usize>(&self, blocks: [Gf128; N], tweaks: [Gf128; N]) -> [Gf128; N] {
+        let inner = self.0.encrypt_n(blocks);
+        let outer = self.0.encrypt_n::<N>(std::array::from_fn(|i| inner[i] ^ tweaks[i]));
+        std::array::from_fn(|i| inner[i] ^ outer[i])
     }
 }

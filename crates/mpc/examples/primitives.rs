@@ -72,7 +72,7 @@ fn correlated_ot() -> Result<(), Error> {
 
 fn tree_depths(prg: &mut Prg) {
     for trees in (16..=26).chain([32]) {
-        let shape = Shape::new(128, trees);
+        let shape = Shape::new(128, trees).spaced();
         time(&format!("growing {trees} trees"), 1, || (), |()| Forest::grow(shape, &CONTEXT, prg));
         let forest = Forest::grow(shape, &CONTEXT, prg);
         repeat(&format!("{trees} trees, holder, per OT"), 16_128, || {

@@ -1,7 +1,7 @@
 //! Stands in for the vector kernels on processors that have none.
 
 use super::RoundKeys;
-use crate::{Gf128, Vectorized};
+use crate::{Gf128, Run, Vectorized};
 
 /// Has no values, so none of its methods can be called.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +34,6 @@ impl Hardware {
         encrypt_n<N>(&RoundKeys, &mut [Gf128; N]);
         keystream(&RoundKeys, u128, &mut [Gf128]);
         tweaked_hash(&RoundKeys, u128, &mut [Gf128]);
-        running_sums(&[RoundKeys], u128, usize, &mut [Gf128]);
+        running_sums(&[RoundKeys], u128, &mut [Run]);
     }
 }

@@ -10,7 +10,7 @@ use wide::u64x2;
 use zeroize::Zeroizing;
 
 use super::{permuted, sliced};
-use crate::{Gf128, Lanes, xor_into};
+use crate::{Gf128, Lanes, Run, Tccr, xor_into};
 
 /// Blocks handed to the cipher at a time.
 const RUN: usize = sliced::LANES;
@@ -123,6 +123,37 @@ impl Lanes for Lane {
     #[inline(always)]
     fn bit_masks(bytes: &[u8], bit: usize) -> Self {
         Self(Gf128(u128::MAX).mask(bytes[0] >> bit & 1 == 1))
+    }
+
+    #[inline(always)]
+    fn gather(elements: [&Gf128; 4]) -> Self {
+        Self(*elements[0])
+    }
+
+    #[inline(always)]
+    fn lows(self, other: Self) -> Self {
+        Self(Gf128(u128::from(self.0.0 as u64) | other.0.0 << 64))
+    }
+
+    #[inline(always)]
+    fn highs(self, other: Self) -> Self {
+        Self(Gf128(self.0.0 >> 64 | other.0.0 >> 64 << 64))
+    }
+
+    #[inline(always)]
+    fn odd_halves(self) -> Self {
+        Self(Gf128(u64::MAX.into()).mask(self.0.bit(0))).lows(Self(Gf128(u128::MAX).mask(self.0.bit(64))))
+    }
+
+    #[inline(always)]
+    fn add_halves(self, other: Self) -> Self {
+        let [a, b] = [self.0, other.0].map(bytemuck::cast::<_, [u64; 2]>);
+        Self(bytemuck::cast([a[0].wrapping_add(b[0]), a[1].wrapping_add(b[1])]))
+    }
+
+    #[inline(always)]
+    fn hash<const N: usize>(hash: &Tccr, blocks: [Self; N], tweaks: [Self; N]) -> [Self; N] {
+        hash.hash_n(blocks.map(|block| block.0), tweaks.map(|tweak| tweak.0)).map(Self)
     }
 
     #[inline(never)]
@@ -284,14 +315,11 @@ impl Cipher {
 }
 
 /// Adds the sum of keystreams 0 to x to the row numbered by the trailing ones of x, for every x.
-pub(crate) fn running_sums(ciphers: &[Cipher], first: u128, width: usize, rows: &mut [Gf128]) {
-    for start in (0..width).step_by(RUN) {
-        let len = RUN.min(width - start);
-        let (mut sum, mut stream) = ([Gf128::ZERO; RUN], [Gf128::ZERO; RUN]);
-        for (x, cipher) in ciphers.iter().enumerate() {
-            cipher.keystream(first + start as u128, &mut stream[..len]);
-            xor_into(&mut sum[..len], &stream[..len]);
-            xor_into(&mut rows[x.trailing_ones() as usize * width + start..][..len], &sum[..len]);
-        }
+pub(crate) fn running_sums(ciphers: &[Cipher], first: u128, width: usize, rows: &mut [Run]) {
+    let (mut sum, mut stream): (Zeroizing<Run>, Zeroizing<Run>) = Default::default();
+    for (x, cipher) in ciphers.iter().enumerate() {
+        cipher.keystream(first, &mut stream[..width]);
+        xor_into(&mut *sum, &*stream);
+        xor_into(&mut rows[x.trailing_ones() as usize], &*sum);
     }
 }

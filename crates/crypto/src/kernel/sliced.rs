@@ -10,7 +10,7 @@ use wide::u64x2;
 use zeroize::{Zeroize, Zeroizing};
 
 use super::portable::transpose_square;
-use crate::Gf128;
+use crate::{Gf128, Run};
 
 /// The blocks of one pass.
 pub(crate) const LANES: usize = 128;
@@ -177,14 +177,14 @@ impl Drop for Keys {
 }
 
 /// The twin of [`super::portable::running_sums`], for `seeds` keys in groups of 128.
-pub(crate) fn running_sums(groups: &[Keys], seeds: usize, first: u128, width: usize, rows: &mut [Gf128]) {
+pub(crate) fn running_sums(groups: &[Keys], seeds: usize, first: u128, width: usize, rows: &mut [Run]) {
     let mut sums = Zeroizing::new(vec![Gf128::ZERO; width]);
     for (group, keys) in groups.iter().enumerate() {
         keys.keystreams(first, width, |i, blocks| {
             let mut sum: u64x2 = cast(sums[i]);
             for (x, &block) in (group * LANES..seeds).zip(blocks) {
                 sum ^= block;
-                let cell = &mut rows[x.trailing_ones() as usize * width + i];
+                let cell = &mut rows[x.trailing_ones() as usize][i];
                 *cell = cast(sum ^ cast::<_, u64x2>(*cell));
             }
             sums[i] = cast(sum);

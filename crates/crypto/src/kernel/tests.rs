@@ -1,7 +1,7 @@
 //! Every level that this processor has, against the definitions, at lengths that reach each tail loop.
 
 use super::Level;
-use crate::{Aes, Gf128, Keystreams, Lanes, Prg, Vectorized};
+use crate::{Aes, Gf128, Keystreams, Lanes, Prg, RUN, RUN_STRIDE, Tccr, Vectorized};
 
 const LENGTHS: [usize; 10] = [0, 1, 3, 4, 7, 8, 31, 32, 39, 135];
 
@@ -62,6 +62,46 @@ fn lanes() {
 }
 
 #[test]
+fn lanes_by_halves_and_their_hashes() {
+    struct Job<'a>(&'a [Gf128], &'a Tccr);
+    impl Vectorized for Job<'_> {
+        type Output = [[Gf128; 4]; 6];
+        fn run<L: Lanes>(self) -> Self::Output {
+            let mut out = Self::Output::default();
+            for at in (0..4).step_by(L::WIDTH) {
+                let (a, b) = (L::load(&self.0[at..]), L::gather([4, 5, 6, 7].map(|i| &self.0[at + i])));
+                let [x, y] = L::hash(self.1, [a, b], [b, a]);
+                for (out, lanes) in out.iter_mut().zip([a.lows(b), a.highs(b), a.odd_halves(), a.add_halves(b), x, y]) {
+                    lanes.store(&mut out[at..]);
+                }
+            }
+            out
+        }
+    }
+    each_level_and_length(|level, _, prg| {
+        let (blocks, key) = (prg.blocks(12), prg.block());
+        let out = level.run(Job(&blocks, &Tccr(Aes::at(level, key))));
+        for i in 0..4 {
+            let [[a0, a1], [b0, b1]] = [blocks[i], blocks[4 + i]].map(bytemuck::cast::<_, [u64; 2]>);
+            let hash = |block: Gf128, tweak: Gf128| {
+                let mut hash = [block];
+                Tccr::new(key).hash_in_place(&mut hash, tweak.0);
+                bytemuck::cast(hash)
+            };
+            let expected = [
+                [a0, b0],
+                [a1, b1],
+                [a0 % 2 * u64::MAX, a1 % 2 * u64::MAX],
+                [a0.wrapping_add(b0), a1.wrapping_add(b1)],
+                hash(blocks[i], blocks[4 + i]),
+                hash(blocks[4 + i], blocks[i]),
+            ];
+            assert_eq!(out.map(|lanes| lanes[i]), expected.map(bytemuck::cast), "{level:?}");
+        }
+    });
+}
+
+#[test]
 fn transposition() {
     each_level_and_length(|level, width, prg| {
         let rows = prg.blocks(128 * width);
@@ -106,11 +146,13 @@ fn keystreams_and_hashes_count_across_carries() {
 fn sums_of_keystreams() {
     each_level_and_length(|level, width, prg| {
         for bits in [0, 1, 4, 5, 8] {
-            let (seeds, first) = (prg.blocks(1 << bits), (3 << 64) + 250);
-            let mut rows = prg.blocks((bits + 1) * width);
-            Keystreams::at(level, &seeds).sums(first, &mut rows);
-            for (i, &sum) in rows.iter().enumerate() {
-                let (j, counter) = (i / width, first + (i % width) as u128);
+            // The runs' numbers carry through three bytes.
+            let (seeds, first) = (prg.blocks(1 << bits), (3 << 64) + 0xffff_fee0);
+            let mut rows = prg.blocks((bits + 1) * width.next_multiple_of(RUN));
+            Keystreams::at(level, &seeds).sums(first, width, rows.as_chunks_mut().0);
+            for (i, j) in (0..width).flat_map(|i| (0..=bits).map(move |j| (i, j))) {
+                let sum = rows[(i / RUN * (bits + 1) + j) * RUN + i % RUN];
+                let counter = first + (i / RUN * RUN_STRIDE + i % RUN) as u128;
                 let chosen = (0..seeds.len()).filter(|x| j == bits || (x >> j) & 1 == 1);
                 let expected = chosen.fold(Gf128::ZERO, |sum, x| sum ^ reference_aes(seeds[x], counter));
                 assert_eq!(sum, expected, "{level:?}");

@@ -38,8 +38,8 @@ pub enum Direction {
 impl Direction {
     const fn shape(self) -> Shape {
         match self {
-            Self::Forward => Shape::new(base::OTS, FORWARD_TREES),
-            Self::Reversed => Shape::new(base::OTS, REVERSED_TREES),
+            Self::Forward => Shape::new(base::OTS, FORWARD_TREES).spaced(),
+            Self::Reversed => Shape::new(base::OTS, REVERSED_TREES).spaced(),
         }
     }
 

@@ -5,10 +5,10 @@
 //! give it `v(j) ^ u * (bit j of hole)`, in which the missing keystream has no part. Corrections then turn
 //! every tree's u into the first one's.
 
-use blindnotary_crypto::{Gf128, Keystreams};
+use blindnotary_crypto::{Gf128, Keystreams, MAX_RUNS, RUN, RUN_STRIDE, Run, widened, xor_into};
+use bytemuck::{cast_slice, cast_slice_mut};
 use zeroize::Zeroizing;
 
-use super::rows::tiles;
 use super::{MASK_BLOCKS, Rows, Shape};
 
 /// One tree's keystreams.
@@ -34,25 +34,32 @@ pub struct Expansion {
 }
 
 impl Seeds {
-    /// Builds the rows a tile at a time. `adjust(tree, start, rows, total)` sees each tree's part of each tile,
-    /// and the sum of all its keystreams there, while they are in the cache.
+    /// Builds the rows a few tiles at a time. `correct(tree, start, total)` sees the sum of all of a tree's
+    /// keystreams in a tile, and replaces it with what to add to the rows where `delta` has a one.
     fn rows(
         &self,
         stream: u64,
         width: usize,
-        mut adjust: impl FnMut(usize, usize, &mut [Gf128], &[Gf128]),
+        delta: Gf128,
+        mut correct: impl FnMut(usize, usize, &mut [Gf128]),
     ) -> Rows {
-        let mut matrix = Vec::with_capacity(128 * width);
-        let mut scratch = Zeroizing::new(Vec::new());
-        for tile in tiles(width) {
+        let (pass, stride) = if self.shape.spaced { (MAX_RUNS * RUN, RUN_STRIDE) } else { (RUN, RUN) };
+        let mut matrix = vec![Gf128::ZERO; 128 * width];
+        let deepest = self.streams[0].keystreams.bits();
+        let mut scratch = Zeroizing::new(vec![Run::default(); (deepest + 1) * pass.min(width).div_ceil(RUN)]);
+        for (start, tiles) in (0..).step_by(pass).zip(matrix.chunks_mut(128 * pass)) {
+            let (blocks, mut offset) = (tiles.len() / 128, 0);
             for (t, Streams { keystreams, salt }) in self.streams.iter().enumerate() {
-                scratch.resize((keystreams.bits() + 1) * tile.len(), Gf128::ZERO);
-                keystreams.sums(u128::from(salt ^ stream) << 64 | tile.start as u128, &mut scratch);
-                let (rows, total) = scratch.split_at_mut(keystreams.bits() * tile.len());
-                adjust(t, tile.start, rows, total);
-                matrix.extend_from_slice(rows);
+                let depth = keystreams.bits();
+                let sums = &mut scratch[..(depth + 1) * blocks.div_ceil(RUN)];
+                keystreams.sums(u128::from(salt ^ stream) << 64 | (start / RUN * stride) as u128, blocks, sums);
+                for (i, (tile, sums)) in tiles.chunks_mut(128 * RUN).zip(sums.chunks_mut(depth + 1)).enumerate() {
+                    let len = tile.len() / 128;
+                    correct(t, start + i * RUN, &mut sums[depth][..len]);
+                    place(sums, delta.0 >> offset, &mut tile[offset * len..][..depth * len]);
+                }
+                offset += depth;
             }
-            matrix.resize(128 * tile.end, Gf128::ZERO);
         }
         Rows::new(matrix)
     }
@@ -61,13 +68,11 @@ impl Seeds {
         let width = blocks + MASK_BLOCKS;
         let mut bits = Zeroizing::new(Vec::with_capacity(width));
         let mut corrections = vec![0; self.shape.corrections_len(blocks)];
-        let rows = self.rows(stream, width, |t, start, _, total| match t.checked_sub(1) {
+        let rows = self.rows(stream, width, Gf128::ZERO, |t, start, total| match t.checked_sub(1) {
             None => bits.extend_from_slice(total),
             Some(t) => {
-                let corrections = &mut corrections.as_chunks_mut().0[t * width + start..];
-                for ((correction, &own), &first) in corrections.iter_mut().zip(total).zip(&bits[start..]) {
-                    *correction = (own ^ first).to_bytes();
-                }
+                xor_into(total, &bits[start..][..total.len()]);
+                corrections[16 * (t * width + start)..][..size_of_val(total)].copy_from_slice(cast_slice(total));
             }
         });
         Expansion { bits, rows, corrections }
@@ -75,22 +80,31 @@ impl Seeds {
 
     pub(super) fn keys(&self, stream: u64, blocks: usize, delta: Gf128, corrections: &[u8]) -> Rows {
         let width = blocks + MASK_BLOCKS;
-        let mut j = 0;
-        self.rows(stream, width, |t, start, rows, total| match t.checked_sub(1) {
-            None => j = rows.len() / total.len(),
+        self.rows(stream, width, delta, |t, start, total| match t.checked_sub(1) {
+            None => total.fill(Gf128::ZERO),
             Some(t) => {
-                let corrections = &corrections[16 * (t * width + start)..];
-                for row in rows.chunks_exact_mut(total.len()) {
-                    // Opaque, so that the optimiser can't skip the loop when the secret bit is zero.
-                    let mask = std::hint::black_box(u8::from(delta.bit(j)).wrapping_neg());
-                    for (byte, correction) in
-                        bytemuck::cast_slice_mut::<_, u8>(row).iter_mut().zip(corrections)
-                    {
-                        *byte ^= correction & mask;
-                    }
-                    j += 1;
-                }
+                let correction = &corrections[16 * (t * width + start)..][..size_of_val(total)];
+                cast_slice_mut(total).copy_from_slice(correction);
             }
         })
     }
+}
+
+/// Copies all but the last of `sums` to `rows`, adding that last to those whose bit of `hole` is set.
+fn place(sums: &[Run], hole: u128, rows: &mut [Gf128]) {
+    let (correction, sums) = sums.split_last().expect("there is a row for the total");
+    let len = 2 * rows.len() / sums.len();
+    widened(
+        #[inline(always)]
+        || {
+            for (j, (row, sum)) in cast_slice_mut::<_, u64>(rows).chunks_exact_mut(len).zip(sums).enumerate() {
+                // Opaque, so that the optimiser can't skip the addition when the secret bit is zero.
+                let mask = std::hint::black_box(((hole >> j) as u64 & 1).wrapping_neg());
+                let terms = cast_slice::<_, u64>(sum).iter().zip(cast_slice::<_, u64>(correction));
+                for (word, (sum, correction)) in row.iter_mut().zip(terms) {
+                    *word = sum ^ correction & mask;
+                }
+            }
+        },
+    );
 }

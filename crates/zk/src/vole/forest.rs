@@ -13,6 +13,7 @@ use super::{MASK_BLOCKS, Rows};
 pub struct Shape {
     bits: usize,
     trees: usize,
+    pub(super) spaced: bool,
 }
 
 /// One tree's part of a [`Shape`]: it decides `depth` bits of `delta`, from `offset` up.
@@ -40,7 +41,13 @@ impl Shape {
     /// Panics unless `bits` is at most 128 and every depth is from 1 to 16.
     pub const fn new(bits: usize, trees: usize) -> Self {
         assert!(0 < trees && trees <= bits && bits <= 128 && bits <= 16 * trees);
-        Self { bits, trees }
+        Self { bits, trees, spaced: false }
+    }
+
+    /// The same trees, with keystreams that use only the first 32 of every 256 counters. Processors with AES
+    /// instructions compute those faster. Stored proofs use every counter.
+    pub const fn spaced(self) -> Self {
+        Self { spaced: true, ..self }
     }
 
     /// The bits of `delta` in use. The others count as zero.

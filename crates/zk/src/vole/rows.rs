@@ -3,20 +3,13 @@
 //! Corrections could give each tree different bits. So both parties apply one F2-linear universal hash to
 //! every row; it is linear, so the hashes form a short VOLE of their own, which the holder opens.
 
-use std::ops::Range;
-
-use blindnotary_crypto::{Gf128, Prg, dot, transpose_rows};
+use blindnotary_crypto::{Gf128, Lanes, Prg, RUN, Vectorized, dot, transpose_rows, vectorized};
 use zeroize::Zeroizing;
 
 use super::{Expansion, MASK_BLOCKS};
 
 /// Blocks of each row in a tile: what the widest AES kernel handles at once, and 64 KiB for all rows.
-const TILE: usize = 32;
-
-/// The blocks of a row that each tile covers.
-pub(super) fn tiles(width: usize) -> impl Iterator<Item = Range<usize>> {
-    (0..width).step_by(TILE).map(move |start| start..width.min(start + TILE))
-}
+const TILE: usize = RUN;
 
 type RowHash = [Gf128; MASK_BLOCKS];
 
@@ -37,6 +30,35 @@ impl Hash {
     fn absorb(&self, hash: &mut RowHash, start: usize, blocks: &[Gf128]) {
         for (hash, coefficients) in hash.iter_mut().zip(&self.0) {
             *hash ^= dot(blocks, &coefficients[start..start + blocks.len()]);
+        }
+    }
+}
+
+/// [`Hash::absorb`] for every row of some whole tiles, with one reduction for each hash.
+struct AbsorbTiles<'a> {
+    hash: &'a Hash,
+    tiles: &'a [[[Gf128; TILE]; 128]],
+    hashes: &'a mut [RowHash; 128],
+}
+
+impl Vectorized for AbsorbTiles<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) {
+        let [first, second] = self.hash.0.each_ref().map(|coefficients| coefficients.as_chunks::<TILE>().0);
+        for (j, hash) in self.hashes.iter_mut().enumerate() {
+            let mut sums = [L::NOTHING; MASK_BLOCKS];
+            for (tile, (first, second)) in self.tiles.iter().zip(first.iter().zip(second)) {
+                for at in (0..TILE).step_by(L::WIDTH) {
+                    let blocks = L::load(&tile[j][at..]);
+                    sums[0] = sums[0] ^ blocks.times(L::load(&first[at..]));
+                    sums[1] = sums[1] ^ blocks.times(L::load(&second[at..]));
+                }
+            }
+            for (hash, sum) in hash.iter_mut().zip(sums) {
+                *hash ^= L::reduce(sum).total();
+            }
         }
     }
 }
@@ -79,10 +101,11 @@ impl Rows {
     }
 
     fn digest_from(&self, hash: &Hash, mut hashes: [RowHash; 128]) -> [u8; 32] {
-        for (tile, rows) in tiles(self.0.len() / 128).zip(self.0.chunks(128 * TILE)) {
-            for (row_hash, row) in hashes.iter_mut().zip(rows.chunks_exact(tile.len())) {
-                hash.absorb(row_hash, tile.start, row);
-            }
+        let whole = self.0.as_chunks::<TILE>().0.as_chunks::<128>().0;
+        vectorized(AbsorbTiles { hash, tiles: whole, hashes: &mut hashes });
+        let rest = &self.0[whole.len() * 128 * TILE..];
+        for (row_hash, row) in hashes.iter_mut().zip(rest.chunks_exact((rest.len() / 128).max(1))) {
+            hash.absorb(row_hash, whole.len() * TILE, row);
         }
         blake3::derive_key("blindnotary 1 vole rows", bytemuck::cast_slice(&hashes))
     }

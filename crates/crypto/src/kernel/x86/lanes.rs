@@ -5,8 +5,8 @@ use std::ops::{BitAnd, BitXor};
 
 use super::field::{reduce, terms};
 use super::vector::Vector;
-use super::{Hardware, Width};
-use crate::{Gf128, Lanes, Vectorized};
+use super::{Hardware, Width, aes};
+use crate::{Gf128, Lanes, Tccr, Vectorized};
 
 /// Can't be named outside this file, so code meets it only inside [`Hardware::run`].
 #[derive(Clone, Copy)]
@@ -33,7 +33,7 @@ impl Hardware {
         fn bits256<J: Vectorized>(job: J) -> J::Output {
             job.run::<Register<__m256i>>()
         }
-        #[target_feature(enable = "avx512f,avx512vl,vaes,vpclmulqdq")]
+        #[target_feature(enable = "avx512f,avx512vl,avx512bw,gfni,vaes,vpclmulqdq")]
         fn bits512<J: Vectorized>(job: J) -> J::Output {
             job.run::<Register<__m512i>>()
         }
@@ -103,6 +103,45 @@ impl<V: Vector> Lanes for Register<V> {
         }
         let (ones, minus_ones) = (Self::splat(Gf128(1 << 64 | 1)), Self::splat(Gf128(u128::MAX)));
         Self(detected!(negated.shift_right(bit).and(ones.0).add(minus_ones.0)))
+    }
+
+    #[inline(always)]
+    fn gather(elements: [&Gf128; 4]) -> Self {
+        Self(detected!(V::gather(elements)))
+    }
+
+    #[inline(always)]
+    fn lows(self, other: Self) -> Self {
+        Self(detected!(self.0.lows(other.0)))
+    }
+
+    #[inline(always)]
+    fn highs(self, other: Self) -> Self {
+        Self(detected!(self.0.highs(other.0)))
+    }
+
+    #[inline(always)]
+    fn odd_halves(self) -> Self {
+        Self(detected!(V::zeroed().sub(self.0.and(V::splat(Gf128(1 << 64 | 1))))))
+    }
+
+    #[inline(always)]
+    fn add_halves(self, other: Self) -> Self {
+        Self(detected!(self.0.add(other.0)))
+    }
+
+    #[inline(always)]
+    fn hash<const N: usize>(hash: &Tccr, blocks: [Self; N], tweaks: [Self; N]) -> [Self; N] {
+        let keys = hash.0.round_keys().expect("a processor with these registers has AES instructions");
+        let [mut inputs, mut numbers] = [[V::zeroed(); N]; 2];
+        for i in 0..N {
+            (inputs[i], numbers[i]) = (blocks[i].0, tweaks[i].0);
+        }
+        let (hashes, mut out) = (detected!(aes::hash(keys, inputs, numbers)), blocks);
+        for i in 0..N {
+            out[i].0 = hashes[i];
+        }
+        out
     }
 
     #[inline(always)]

@@ -14,7 +14,7 @@ mod vector;
 use std::arch::x86_64::{__m128i, __m256i, __m512i};
 
 use super::RoundKeys;
-use crate::Gf128;
+use crate::{Gf128, Run};
 
 /// A register width whose instructions were detected.
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +40,7 @@ macro_rules! at_each_width {
             unsafe fn bits256($($arg: $type),*) $(-> $output)? {
                 $module::$name::<__m256i>($($arg),*)
             }
-            #[target_feature(enable = "avx512f,avx512vl,vaes,vpclmulqdq")]
+            #[target_feature(enable = "avx512f,avx512vl,avx512bw,gfni,vaes,vpclmulqdq")]
             unsafe fn bits512($($arg: $type),*) $(-> $output)? {
                 $module::$name::<__m512i>($($arg),*)
             }
@@ -80,7 +80,7 @@ impl Hardware {
         [
             (Width::Bits128, has!("aes", "pclmulqdq", "sse4.1")),
             (Width::Bits256, has!("avx2", "vaes", "vpclmulqdq")),
-            (Width::Bits512, has!("avx512f", "avx512vl")),
+            (Width::Bits512, has!("avx512f", "avx512vl", "avx512bw", "gfni")),
         ]
         .into_iter()
         .map_while(|(width, present)| present.then_some(Self(width)))
@@ -93,7 +93,7 @@ impl Hardware {
         transpose::transpose(rows: &[Gf128], columns: &mut [Gf128]);
         aes::keystream(keys: &RoundKeys, first: u128, out: &mut [Gf128]);
         aes::tweaked_hash(keys: &RoundKeys, first: u128, blocks: &mut [Gf128]);
-        aes::running_sums(keys: &[RoundKeys], first: u128, width: usize, rows: &mut [Gf128]);
+        aes::running_sums(keys: &[RoundKeys], first: u128, rows: &mut [Run]);
     }
 
     at_128_bits! {

@@ -1,6 +1,7 @@
-//! Eklundh's transposition, on one 128 by 128 square in each lane.
+//! Transposition of one 128 by 128 square in each lane: by bytes on the widest registers, and otherwise by
+//! Eklundh's method.
 
-use std::arch::x86_64::__m128i;
+use std::arch::x86_64::*;
 
 use super::vector::Vector;
 use crate::Gf128;
@@ -55,12 +56,59 @@ unsafe fn squares<V: Vector>(rows: &[Gf128], block: usize, columns: &mut [Gf128]
     }
 }
 
+/// Interleaves the bytes of register i and register `i + N / 2`, into registers 2i and 2i + 1. Read a byte's
+/// register and then its place in the lane as one number: this rotates that number left by a bit.
+#[inline(always)]
+unsafe fn riffle<const N: usize>(from: [__m512i; N]) -> [__m512i; N] {
+    let mut to = from;
+    for i in 0..N / 2 {
+        to[2 * i] = _mm512_unpacklo_epi8(from[i], from[i + N / 2]);
+        to[2 * i + 1] = _mm512_unpackhi_epi8(from[i], from[i + N / 2]);
+    }
+    to
+}
+
+/// Gathers squares of 8 by 8 bits into words, transposes each by one instruction, and scatters their bytes.
+#[inline(always)]
+unsafe fn squares_by_bytes(rows: &[Gf128], block: usize, columns: &mut [Gf128]) {
+    let width = rows.len() / 128;
+    let columns = &mut columns[128 * block..][..512];
+    let identity = _mm512_set1_epi64(0x8040_2010_0804_0201_u64 as i64);
+    // Byte i of a lane of `halfway[h][group]` has rows `8 * group..` of column `16 * h + i`.
+    let mut halfway = [[_mm512_setzero_si512(); 16]; 8];
+    for group in 0..16 {
+        let mut near = [_mm512_setzero_si512(); 8];
+        // The instruction takes a matrix's rows from the top byte down.
+        for (i, row) in near.iter_mut().rev().enumerate() {
+            *row = Vector::load(&rows[(8 * group + i) * width + block..]);
+        }
+        for (far, words) in halfway.iter_mut().zip(riffle(riffle(riffle(near)))) {
+            far[group] = _mm512_gf2p8affine_epi64_epi8::<0>(identity, words);
+        }
+    }
+    for (h, &far) in halfway.iter().enumerate() {
+        for (i, &[a, b, c, d]) in riffle(riffle(riffle(riffle(far)))).as_chunks().0.iter().enumerate() {
+            let front = [_mm512_shuffle_i64x2::<0x44>(a, b), _mm512_shuffle_i64x2::<0x44>(c, d)];
+            let back = [_mm512_shuffle_i64x2::<0xee>(a, b), _mm512_shuffle_i64x2::<0xee>(c, d)];
+            for (pair, [ab, cd]) in [front, back].into_iter().enumerate() {
+                let columns = &mut columns[256 * pair + 16 * h + 4 * i..];
+                _mm512_shuffle_i64x2::<0x88>(ab, cd).store(columns);
+                _mm512_shuffle_i64x2::<0xdd>(ab, cd).store(&mut columns[128..]);
+            }
+        }
+    }
+}
+
 #[inline(always)]
 pub(super) unsafe fn transpose<V: Vector>(rows: &[Gf128], columns: &mut [Gf128]) {
     let width = rows.len() / 128;
     let whole = width - width % V::LANES;
     for block in (0..whole).step_by(V::LANES) {
-        squares::<V>(rows, block, columns);
+        if V::LANES == 4 {
+            squares_by_bytes(rows, block, columns);
+        } else {
+            squares::<V>(rows, block, columns);
+        }
     }
     for block in whole..width {
         squares::<__m128i>(rows, block, columns);
