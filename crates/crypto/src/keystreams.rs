@@ -14,7 +14,13 @@ pub const RUN_STRIDE: usize = 256;
 pub const MAX_RUNS: usize = 8;
 
 /// A piece of a keystream, or of a sum of keystreams.
-pub type Run = [Gf128; RUN];
+///
+/// It is aligned because a store that straddles cache lines would hold up the next key's load.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+pub struct Run(pub [Gf128; RUN]);
+
+impl zeroize::DefaultIsZeroes for Run {}
 
 /// The AES-CTR keystreams of 2^k seeds, read only through sums. The keys are wiped on drop.
 pub struct Keystreams {
@@ -69,7 +75,7 @@ impl Keystreams {
         // Let S(x) be the sum of keystreams 0 to x. Row j is the sum of S(x) over the x after which bit j
         // flips: those with at least j trailing ones. The kernels add each S(x) to the one row that counts
         // its trailing ones, for two additions a keystream whatever k is.
-        rows.as_flattened_mut().fill(Gf128::ZERO);
+        rows.fill(Run::default());
         let mut each_run = |kernel: &dyn Fn(u128, usize, &mut [Run])| {
             for (run, rows) in rows.chunks_mut(self.bits + 1).enumerate() {
                 kernel(first + (run * RUN_STRIDE) as u128, RUN.min(width - run * RUN), rows);
@@ -90,7 +96,7 @@ impl Keystreams {
                 for rows in rows.chunks_mut(self.bits + 1) {
                     for j in (0..self.bits).rev() {
                         let (below, above) = rows.split_at_mut(j + 1);
-                        xor_into(&mut below[j], &above[0]);
+                        xor_into(&mut below[j].0, &above[0].0);
                     }
                 }
             },

@@ -1,16 +1,20 @@
 //! Times the primitives on one core: `cargo run --release -p blindnotary-mpc --example primitives`.
+//! An argument keeps only the lines that contain it.
 
 use std::hint::black_box;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use blindnotary_crypto::{Gf128, Prg, Tccr, dot, lift, mul_slices, transpose_rows, xor_into};
+use blindnotary_crypto::{Gf128, Keystreams, Prg, Run, Tccr, dot, lift, mul_slices, transpose_rows};
 use blindnotary_mpc::{Error, convert, gate, ot};
 use blindnotary_zk::vole::{Forest, Shape};
 
 const CONTEXT: [u8; 32] = [0; 32];
 
-/// Prints the time of `run` divided by `units`: the best of nine, which discounts other load.
+/// Prints the time of `run` divided by `units`: the best in a quarter of a second, which discounts other load.
 fn time<S, T>(name: &str, units: usize, mut prepare: impl FnMut() -> S, mut run: impl FnMut(S) -> T) {
+    if std::env::args().nth(1).is_some_and(|wanted| !name.contains(&wanted)) {
+        return;
+    }
     let once = |_| {
         let state = black_box(prepare());
         let start = Instant::now();
@@ -19,13 +23,14 @@ fn time<S, T>(name: &str, units: usize, mut prepare: impl FnMut() -> S, mut run:
         drop(output);
         elapsed
     };
-    let best = (0..9).map(once).min().unwrap_or_default();
+    let end = Instant::now() + Duration::from_millis(250);
+    let best = (0..).take_while(|&i| i < 9 || Instant::now() < end).map(once).min().unwrap_or_default();
     println!("{name:<56}{:>14.2} ns", best.as_secs_f64() * 1e9 / units as f64);
 }
 
-/// Times enough calls of `run`, each worth `units`, to cover 100,000 units.
+/// Times enough calls of `run`, each worth `units`, to cover 20,000 units.
 fn repeat<T>(name: &str, units: usize, mut run: impl FnMut() -> T) {
-    let calls = 100_000_usize.div_ceil(units);
+    let calls = 20_000_usize.div_ceil(units);
     time(name, calls * units, || (), |()| (0..calls).for_each(|_| drop(black_box(run()))));
 }
 
@@ -33,6 +38,9 @@ fn kernels(prg: &mut Prg) {
     let (a, b, mut out) = (prg.blocks(1024), prg.blocks(1024), prg.blocks(1024));
     let (hash, mut product) = (Tccr::new(a[0]), a[1]);
     repeat("keystream, per block", 1024, || prg.fill(&mut out));
+    let (streams, mut sums) = (Keystreams::new(&a[..256]), [Run::default(); 4 * 9]);
+    repeat("sums of 256 keystreams, per block", 256 * 128, || streams.sums(0, 128, &mut sums));
+    repeat("sums of 256 keystreams in one run, per block", 256 * 32, || streams.sums(0, 32, &mut sums[..9]));
     repeat("correlation-robust hash, per block", 1024, || hash.hash_in_place(&mut out, 0));
     repeat("transposition, per block", 1024, || transpose_rows(&a, &mut out));
     repeat("products in a slice, each", 1024, || mul_slices(&a, &b, &mut out));
@@ -62,7 +70,7 @@ fn correlated_ot() -> Result<(), Error> {
     let keeper = keeper.finish(&trees)?;
     let (_, reversal) = holder.reverse();
     time("OT reversal, new holder's trees", 1, || (), |()| keeper.reverse(&reversal));
-    for count in [128, 1248, 16_384, 65_536, 200_000] {
+    for count in [128, 1248, 16_128, 65_536] {
         let (_, _, message) = holder.extend(0, count);
         repeat(&format!("batch of {count} OTs, holder, per OT"), count, || holder.extend(0, count));
         repeat(&format!("batch of {count} OTs, keeper, per OT"), count, || keeper.extend(0, count, &message));
@@ -82,31 +90,21 @@ fn tree_depths(prg: &mut Prg) {
     }
 }
 
-/// `N` ripple-carry adders side by side. In each, a gate waits for the one before.
-fn carry_chains<const N: usize>(
-    wires: &[Gf128],
-    mut and_each: impl FnMut(&[[Gf128; 2]], &mut [Gf128]),
-) -> [Gf128; N] {
-    let [mut carries, mut products] = [[Gf128::ZERO; N]; 2];
-    for lane in (0..32).flat_map(|_| wires.as_chunks::<2>().0.as_chunks::<N>().0) {
-        let pairs: [_; N] = std::array::from_fn(|i| lane[i].map(|wire| wire ^ carries[i]));
-        and_each(&pairs, &mut products);
-        xor_into(&mut carries, &products);
-    }
-    carries
-}
-
+/// Times `N` ripple-carry adders side by side. In each, a gate waits for the one before.
 fn gates<const N: usize>(prg: &mut Prg) {
-    let (hash, offset, wires) = (Tccr::new(prg.block()), Gf128(prg.block().0 | 1), prg.blocks(2048));
-    let garble = || {
-        let mut garbler = gate::Garbler::new(hash.clone(), offset, 32_768);
-        (carry_chains::<N>(&wires, |from, to| garbler.and_each(from, to)), garbler.finish())
+    let (hash, offset, wires) = (Tccr::new(prg.block()), Gf128(prg.block().0 | 1), prg.blocks(64));
+    let (words, mut results) = (wires.as_chunks().0, [gate::Word::default(); N]);
+    let chains = [gate::Chain { inputs: [&words[0], &words[1]], carry: Some(&wires[0]), len: 32 }; N];
+    let mut garble = || {
+        let mut garbler = gate::Garbler::new(hash.clone(), offset, 8192 * N);
+        (0..256).for_each(|_| garbler.run(&chains, &mut results));
+        garbler.finish()
     };
-    let (_, tables) = garble();
-    repeat(&format!("garbling {N} chains, {} bits per gate, per gate", gate::TABLE_BITS), 32_768, garble);
-    repeat(&format!("evaluating {N} chains, per gate"), 32_768, || {
+    let tables = garble();
+    repeat(&format!("garbling {N} chains, {} bits per gate, per gate", gate::TABLE_BITS), 8192 * N, garble);
+    repeat(&format!("evaluating {N} chains, per gate"), 8192 * N, || {
         let mut evaluator = gate::Evaluator::new(hash.clone(), &tables);
-        carry_chains::<N>(&wires, |from, to| evaluator.and_each(from, to))
+        (0..256).for_each(|_| evaluator.run(&chains, &mut results));
     });
 }
 

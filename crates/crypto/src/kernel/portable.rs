@@ -318,8 +318,8 @@ impl Cipher {
 pub(crate) fn running_sums(ciphers: &[Cipher], first: u128, width: usize, rows: &mut [Run]) {
     let (mut sum, mut stream): (Zeroizing<Run>, Zeroizing<Run>) = Default::default();
     for (x, cipher) in ciphers.iter().enumerate() {
-        cipher.keystream(first, &mut stream[..width]);
-        xor_into(&mut *sum, &*stream);
-        xor_into(&mut rows[x.trailing_ones() as usize], &*sum);
+        cipher.keystream(first, &mut stream.0[..width]);
+        xor_into(&mut sum.0, &stream.0);
+        xor_into(&mut rows[x.trailing_ones() as usize].0, &sum.0);
     }
 }

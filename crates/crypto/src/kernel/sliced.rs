@@ -184,7 +184,7 @@ pub(crate) fn running_sums(groups: &[Keys], seeds: usize, first: u128, width: us
             let mut sum: u64x2 = cast(sums[i]);
             for (x, &block) in (group * LANES..seeds).zip(blocks) {
                 sum ^= block;
-                let cell = &mut rows[x.trailing_ones() as usize][i];
+                let cell = &mut rows[x.trailing_ones() as usize].0[i];
                 *cell = cast(sum ^ cast::<_, u64x2>(*cell));
             }
             sums[i] = cast(sum);

@@ -1,7 +1,7 @@
 //! Every level that this processor has, against the definitions, at lengths that reach each tail loop.
 
 use super::Level;
-use crate::{Aes, Gf128, Keystreams, Lanes, Prg, RUN, RUN_STRIDE, Tccr, Vectorized};
+use crate::{Aes, Gf128, Keystreams, Lanes, Prg, RUN, RUN_STRIDE, Run, Tccr, Vectorized};
 
 const LENGTHS: [usize; 10] = [0, 1, 3, 4, 7, 8, 31, 32, 39, 135];
 
@@ -148,10 +148,10 @@ fn sums_of_keystreams() {
         for bits in [0, 1, 4, 5, 8] {
             // The runs' numbers carry through three bytes.
             let (seeds, first) = (prg.blocks(1 << bits), (3 << 64) + 0xffff_fee0);
-            let mut rows = prg.blocks((bits + 1) * width.next_multiple_of(RUN));
-            Keystreams::at(level, &seeds).sums(first, width, rows.as_chunks_mut().0);
+            let mut rows = vec![Run([prg.block(); RUN]); (bits + 1) * width.div_ceil(RUN)];
+            Keystreams::at(level, &seeds).sums(first, width, &mut rows);
             for (i, j) in (0..width).flat_map(|i| (0..=bits).map(move |j| (i, j))) {
-                let sum = rows[(i / RUN * (bits + 1) + j) * RUN + i % RUN];
+                let sum = rows[i / RUN * (bits + 1) + j].0[i % RUN];
                 let counter = first + (i / RUN * RUN_STRIDE + i % RUN) as u128;
                 let chosen = (0..seeds.len()).filter(|x| j == bits || (x >> j) & 1 == 1);
                 let expected = chosen.fold(Gf128::ZERO, |sum, x| sum ^ reference_aes(seeds[x], counter));

@@ -6,66 +6,95 @@
 //! Which function is told by two control bits, decrypted in the same way; they are random, since the function
 //! would otherwise betray the inputs' values. docs/primitives.md is the specification.
 
+mod formulas;
+mod tables;
 #[cfg(test)]
 mod tests;
 
-use blindnotary_crypto::{Gf128, Prg, Tccr};
+use blindnotary_crypto::{Gf128, Lanes, Prg, Tccr, Vectorized, vectorized};
 use zeroize::Zeroizing;
 
-/// The size of one gate's table: three rows of 65 bits, and two bits that mask the control bits.
-pub const TABLE_BITS: usize = 3 * 64 + ODD_BITS;
+pub use self::tables::{TABLE_BITS, tables_len};
+use self::tables::Unpacked;
 
-/// The most gates that are garbled or evaluated side by side.
+/// The most chains that are garbled or evaluated side by side.
 pub const MAX_BATCH: usize = 16;
 
-/// Eight gates form a group, which starts with one byte for each of these bits.
-const ODD_BITS: usize = 5;
+/// The most gates in a chain.
+pub const MAX_LEN: usize = 32;
 
-/// The bytes of the tables of `gates` gates.
-pub const fn tables_len(gates: usize) -> usize {
-    24 * gates + ODD_BITS * gates.div_ceil(8)
+/// The lanes of the widest register.
+const WIDEST: usize = 4;
+
+/// A label for each gate of a chain.
+pub type Word = [Gf128; MAX_LEN];
+
+/// Gates in a row, as in an adder. The result of gate i is `c ^ AND(a[i] ^ c, b[i] ^ c)`, where c is the carry.
+#[derive(Clone, Copy)]
+pub struct Chain<'a> {
+    /// The labels a and b.
+    pub inputs: [&'a Word; 2],
+    /// The carry into the first gate. Each result is then the next carry. With `None`, all carries are zero.
+    pub carry: Option<&'a Gf128>,
+    /// The number of gates. Results past them are zero.
+    pub len: usize,
 }
 
-/// The low and high halves of a label.
-type Halves = [u64; 2];
-
-#[inline]
-fn halves(label: Gf128) -> Halves {
-    [label.0 as u64, (label.0 >> 64) as u64]
+/// One party's work on as many gates as a register has lanes.
+trait Side {
+    /// Returns the outputs of the gates from `first` on. Lanes past the last gate must do no harm.
+    fn and<L: Lanes>(&mut self, first: usize, inputs: [L; 2]) -> L;
 }
 
-#[inline]
-fn join([low, high]: Halves) -> Gf128 {
-    Gf128(u128::from(high) << 64 | u128::from(low))
+/// Runs chains side by side, one to a lane. Gates are numbered from `first`: the first of each chain, then the
+/// second of each, and so on.
+struct Chains<'a, S> {
+    side: &'a mut S,
+    first: usize,
+    chains: &'a [Chain<'a>],
+    results: &'a mut [Word],
 }
 
-/// Hashes or rows for A, B and their sum. Bits 0 to 63 of each make labels, and bit 64 control bits.
-type Triple = [Gf128; 3];
+impl<S: Side> Vectorized for Chains<'_, S> {
+    type Output = ();
 
-/// What three decrypted hashes add to the output label, and to the control bits.
-#[inline]
-fn combine([a, b, sum]: Triple) -> (Gf128, [bool; 2]) {
-    let (low, high) = (a ^ sum, b ^ sum);
-    (join([low.0 as u64, high.0 as u64]), [low.bit(64), high.bit(64)])
+    #[inline(always)]
+    fn run<L: Lanes>(self) {
+        let Self { side, mut first, chains, results } = self;
+        assert!(chains.len() == results.len() && chains.is_sorted_by(|a, b| a.len >= b.len));
+        let mut inputs = [[&[Gf128::ZERO; MAX_LEN]; 2]; MAX_BATCH + WIDEST];
+        let (mut carries, mut ripples) = (Zeroizing::new([Gf128::ZERO; MAX_BATCH]), [Gf128::ZERO; MAX_BATCH]);
+        for (i, chain) in chains.iter().enumerate() {
+            (inputs[i], carries[i]) = (chain.inputs, chain.carry.copied().unwrap_or_default());
+            ripples[i] = Gf128(u128::MAX).mask(chain.carry.is_some());
+            results[i][chain.len..].fill(Gf128::ZERO);
+        }
+        let mut active = chains.len();
+        for step in 0..MAX_LEN {
+            while active > 0 && chains[active - 1].len <= step {
+                active -= 1;
+            }
+            for at in (0..active).step_by(L::WIDTH) {
+                let ([p, q, r, s], carry) = ([0, 1, 2, 3].map(|i| inputs[at + i]), L::load(&carries[at..]));
+                let a = L::gather([&p[0][step], &q[0][step], &r[0][step], &s[0][step]]);
+                let b = L::gather([&p[1][step], &q[1][step], &r[1][step], &s[1][step]]);
+                let result = carry ^ side.and(first + at, [a ^ carry, b ^ carry]);
+                (result & L::load(&ripples[at..])).store(&mut carries[at..]);
+                let mut lanes = [Gf128::ZERO; WIDEST];
+                result.store(&mut lanes);
+                for (i, &lane) in lanes[..L::WIDTH].iter().enumerate() {
+                    if at + i < active {
+                        results[at + i][step] = lane;
+                    }
+                }
+            }
+            first += active;
+        }
+    }
 }
 
-/// The linear function of the input labels that their colours and the control bits choose.
-#[inline]
-fn linear(a: Gf128, b: Gf128, colours: [bool; 2], control: [bool; 2]) -> Gf128 {
-    let ([a0, a1], [b0, b1]) = (halves(a), halves(b));
-    join([b0, 0]).mask(!colours[0])
-        ^ join([0, a1]).mask(!colours[1])
-        ^ join([a0 ^ a1 ^ b0, a0 ^ b1]).mask(control[0])
-        ^ join([a0 ^ b1, a1 ^ b0 ^ b1]).mask(control[1])
-}
-
-/// What each gate of a batch hashes.
-type Batch = Zeroizing<[Triple; MAX_BATCH]>;
-
-/// Hashes the triples of gates that are numbered from `first`. Gate n has the tweaks from 3n on.
-#[inline]
-fn hash_triples(hash: &Tccr, triples: &mut [Triple], first: usize) {
-    hash.hash_in_place(triples.as_flattened_mut(), 3 * first as u128);
+fn count(chains: &[Chain]) -> usize {
+    chains.iter().map(|chain| chain.len).sum()
 }
 
 /// Garbles one circuit's AND gates, in order.
@@ -73,11 +102,11 @@ pub struct Garbler {
     hash: Tccr,
     offset: Zeroizing<Gf128>,
     prg: Prg,
-    /// Random control bits, two for each of 64 gates.
-    controls: Zeroizing<Gf128>,
-    /// For the labels of colour 0, and of colour 1.
-    hashes: [Batch; 2],
+    /// A random block for each gate of the batch in hand. Bits 0 and 64 are its control bits.
+    controls: Zeroizing<Vec<Gf128>>,
+    /// The gates before that batch.
     gates: usize,
+    unpacked: Unpacked,
     tables: Vec<u8>,
 }
 
@@ -95,83 +124,36 @@ impl Garbler {
             hash,
             offset: Zeroizing::new(offset),
             prg,
-            controls: Zeroizing::default(),
-            hashes: Default::default(),
+            controls: Zeroizing::new(vec![Gf128::ZERO; MAX_BATCH * MAX_LEN + WIDEST]),
             gates: 0,
+            unpacked: Unpacked::new(),
             tables: Vec::new(),
         }
     }
 
-    /// Garbles up to [`MAX_BATCH`] gates. Takes the inputs' labels for 0, and sets the outputs'.
-    pub fn and_each(&mut self, inputs: &[[Gf128; 2]], outputs: &mut [Gf128]) {
-        let offset = *self.offset;
-        for (i, &[a, b]) in inputs.iter().enumerate() {
-            let (a, b) = (a ^ offset.mask(a.bit(0)), b ^ offset.mask(b.bit(0)));
-            self.hashes[0][i] = [a, b, a ^ b];
-            self.hashes[1][i] = [a ^ offset, b ^ offset, a ^ b ^ offset];
-        }
-        for triples in &mut self.hashes {
-            hash_triples(&self.hash, &mut triples[..inputs.len()], self.gates);
-        }
-        for (i, &[a, b]) in inputs.iter().enumerate() {
-            outputs[i] = self.encrypt(a, b, [self.hashes[0][i], self.hashes[1][i]]);
-        }
-    }
-
-    #[inline]
-    fn encrypt(&mut self, a: Gf128, b: Gf128, [zeros, ones]: [Triple; 2]) -> Gf128 {
-        let offset = *self.offset;
-        // From here on a and b are the labels of colour 0, and x and y the colours of the labels for 1.
-        let (x, y) = (!a.bit(0), !b.bit(0));
-        let (a, b) = (a ^ offset.mask(!x), b ^ offset.mask(!y));
-
-        // What the hashes and rows must add up to, besides the label for 0, when the colours are 00, 10 and 11.
-        let [r0, r1] = self.random_control();
-        let neither = linear(a, b, [false, false], [r0, r1]) ^ offset.mask(!x & !y);
-        let first = linear(a ^ offset, b, [true, false], [r0 ^ y, r1 ^ x ^ y]) ^ offset.mask(x & !y);
-        let both = linear(a ^ offset, b ^ offset, [true, true], [r0 ^ x, r1 ^ y]) ^ offset.mask(x & y);
-        let ([row_a, row_b], [_, row_sum]) = (halves(both ^ neither), halves(first ^ neither));
-
-        let row = |i: usize, word: u64, bit: bool| join([word, bit.into()]) ^ zeros[i] ^ ones[i];
-        let (label, pads) = combine(zeros);
-        self.write(
-            [row(0, row_a, x), row(1, row_b, y), row(2, row_sum, x ^ y)],
-            [r0 ^ pads[0], r1 ^ pads[1]],
-        );
-        label ^ neither
-    }
-
-    #[inline]
-    fn random_control(&mut self) -> [bool; 2] {
-        if self.gates.is_multiple_of(64) {
-            *self.controls = self.prg.block();
-        }
-        let controls = Gf128(self.controls.0 >> (2 * (self.gates % 64)));
-        [controls.bit(0), controls.bit(1)]
-    }
-
-    #[inline]
-    fn write(&mut self, rows: Triple, masks: [bool; 2]) {
-        let (group, place) = (self.gates / 8 * TABLE_BITS, self.gates % 8);
-        if place == 0 {
-            self.tables.resize(group + TABLE_BITS, 0);
-        }
-        let (odd, words) = self.tables[group..][..TABLE_BITS].split_at_mut(ODD_BITS);
-        for (byte, bit) in
-            odd.iter_mut().zip([rows[0].bit(64), rows[1].bit(64), rows[2].bit(64), masks[0], masks[1]])
-        {
-            *byte |= u8::from(bit) << place;
-        }
-        for (word, row) in words.as_chunks_mut().0[3 * place..].iter_mut().zip(rows) {
-            *word = (row.0 as u64).to_le_bytes();
-        }
-        self.gates += 1;
+    /// Garbles up to [`MAX_BATCH`] chains, the longest first. Takes labels for 0, and sets the results'.
+    pub fn run(&mut self, chains: &[Chain], results: &mut [Word]) {
+        let (first, count) = (self.gates, count(chains));
+        self.prg.fill(&mut self.controls[..count]);
+        vectorized(Chains { side: self, first, chains, results });
+        self.gates += count;
+        self.unpacked.pack(self.gates, &mut self.tables);
     }
 
     /// The tables of all gates.
     pub fn finish(mut self) -> Vec<u8> {
-        self.tables.truncate(tables_len(self.gates));
+        self.unpacked.pack_last(self.gates, &mut self.tables);
         self.tables
+    }
+}
+
+impl Side for Garbler {
+    #[inline(always)]
+    fn and<L: Lanes>(&mut self, first: usize, inputs: [L; 2]) -> L {
+        let control = L::load(&self.controls[first - self.gates..]);
+        let (output, table) = formulas::garble(&self.hash, first, inputs, L::splat(*self.offset), control);
+        self.unpacked.set(first, table);
+        output
     }
 }
 
@@ -179,49 +161,29 @@ impl Garbler {
 /// content, so a cheating garbler learns nothing from how it behaves.
 pub struct Evaluator<'a> {
     hash: Tccr,
-    hashes: Batch,
     gates: usize,
+    unpacked: Unpacked,
     tables: &'a [u8],
 }
 
 impl<'a> Evaluator<'a> {
-    /// Starts a circuit. Gates beyond the end of `tables` get a table of zeros.
+    /// Starts a circuit. Bytes beyond the end of `tables` count as zeros.
     pub fn new(hash: Tccr, tables: &'a [u8]) -> Self {
-        Self { hash, hashes: Batch::default(), gates: 0, tables }
+        Self { hash, gates: 0, unpacked: Unpacked::new(), tables }
     }
 
-    /// Evaluates up to [`MAX_BATCH`] gates. Takes the inputs' labels, and sets the outputs'.
-    pub fn and_each(&mut self, inputs: &[[Gf128; 2]], outputs: &mut [Gf128]) {
-        self.hash_inputs(inputs);
-        for (i, &[a, b]) in inputs.iter().enumerate() {
-            let (label, control) = self.decrypt(a, b, self.hashes[i]);
-            outputs[i] = label ^ linear(a, b, [a.bit(0), b.bit(0)], control);
-        }
+    /// Evaluates up to [`MAX_BATCH`] chains, the longest first. Takes labels, and sets the results'.
+    pub fn run(&mut self, chains: &[Chain], results: &mut [Word]) {
+        let first = self.gates;
+        self.gates += count(chains);
+        self.unpacked.unpack(first..self.gates, self.tables);
+        vectorized(Chains { side: self, first, chains, results });
     }
+}
 
-    #[inline]
-    fn hash_inputs(&mut self, inputs: &[[Gf128; 2]]) {
-        for (i, &[a, b]) in inputs.iter().enumerate() {
-            self.hashes[i] = [a, b, a ^ b];
-        }
-        hash_triples(&self.hash, &mut self.hashes[..inputs.len()], self.gates);
-    }
-
-    #[inline]
-    fn decrypt(&mut self, a: Gf128, b: Gf128, hashes: Triple) -> (Gf128, [bool; 2]) {
-        let inputs = [a, b, a ^ b];
-        let (rows, masks) = self.read().unwrap_or_default();
-        self.gates += 1;
-        let (label, pads) = combine([0, 1, 2].map(|i| hashes[i] ^ rows[i].mask(inputs[i].bit(0))));
-        (label, [pads[0] ^ masks[0], pads[1] ^ masks[1]])
-    }
-
-    #[inline]
-    fn read(&self) -> Option<(Triple, [bool; 2])> {
-        let (group, place) = (self.gates / 8 * TABLE_BITS, self.gates % 8);
-        let (odd, words) = self.tables.get(group..)?.split_first_chunk::<ODD_BITS>()?;
-        let words: &[_; 3] = words.as_chunks().0.get(3 * place..)?.first_chunk()?;
-        let odd = odd.map(|byte| (byte >> place) & 1 == 1);
-        Some(([0, 1, 2].map(|i| join([u64::from_le_bytes(words[i]), odd[i].into()])), [odd[3], odd[4]]))
+impl Side for Evaluator<'_> {
+    #[inline(always)]
+    fn and<L: Lanes>(&mut self, first: usize, inputs: [L; 2]) -> L {
+        formulas::evaluate(&self.hash, first, inputs, self.unpacked.get(first))
     }
 }

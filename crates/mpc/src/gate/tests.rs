@@ -1,42 +1,80 @@
 use super::*;
+use super::tables::ODD_BITS;
+
+fn one_gate(a: Gf128, b: Gf128, run: impl FnOnce(&[Chain], &mut [Word])) -> Gf128 {
+    let mut results = [[Gf128::ZERO; MAX_LEN]];
+    run(&[Chain { inputs: [&[a; MAX_LEN], &[b; MAX_LEN]], carry: None, len: 1 }], &mut results);
+    results[0][0]
+}
 
 impl Garbler {
-    fn and(&mut self, a: Gf128, b: Gf128) -> Gf128 {
-        let mut output = [Gf128::ZERO];
-        self.and_each(&[[a, b]], &mut output);
-        output[0]
+    fn single(&mut self, a: Gf128, b: Gf128) -> Gf128 {
+        one_gate(a, b, |chains, results| self.run(chains, results))
     }
 }
 
 impl Evaluator<'_> {
-    fn and(&mut self, a: Gf128, b: Gf128) -> Gf128 {
-        let mut output = [Gf128::ZERO];
-        self.and_each(&[[a, b]], &mut output);
-        output[0]
-    }
-
-    fn control_bits(&mut self, a: Gf128, b: Gf128) -> [bool; 2] {
-        self.hash_inputs(&[[a, b]]);
-        self.decrypt(a, b, self.hashes[0]).1
+    fn single(&mut self, a: Gf128, b: Gf128) -> Gf128 {
+        one_gate(a, b, |chains, results| self.run(chains, results))
     }
 }
 
+/// Gate n's output and control bits, step by step as docs/primitives.md has it.
+fn specified(hash: &Tccr, tables: &[u8], n: usize, a: Gf128, b: Gf128) -> (Gf128, [bool; 2]) {
+    let (group, place) = (&tables[n / 8 * TABLE_BITS..], n % 8);
+    let odd = |i: usize| group[i] >> place & 1 == 1;
+    let join = |low: u64, high: u64| Gf128(u128::from(high) << 64 | u128::from(low));
+    let row = |i: usize| join(u64::from_le_bytes(group[ODD_BITS..].as_chunks().0[3 * place + i]), odd(i).into());
+    let mut hashes = [a, b, a ^ b];
+    hash.hash_in_place(&mut hashes, 3 * n as u128);
+    let [p, q, s] = [0, 1, 2].map(|i| hashes[i] ^ row(i).mask([a, b, a ^ b][i].bit(0)));
+    let control = [(p ^ s).bit(64) ^ odd(3), (q ^ s).bit(64) ^ odd(4)];
+    let [[a0, a1], [b0, b1]] = [a, b].map(bytemuck::cast::<_, [u64; 2]>);
+    let output = join((p ^ s).0 as u64, (q ^ s).0 as u64)
+        ^ join(b0, 0).mask(!a.bit(0))
+        ^ join(0, a1).mask(!b.bit(0))
+        ^ join(a0 ^ a1 ^ b0, a0 ^ b1).mask(control[0])
+        ^ join(a0 ^ b1, a1 ^ b0 ^ b1).mask(control[1]);
+    (output, control)
+}
+
 #[test]
-fn batches_of_any_size_give_the_tables_and_labels_of_single_gates() {
+fn chains_side_by_side_give_the_tables_and_labels_of_single_gates() {
     let mut prg = Prg::new(Gf128(7));
     let (hash, offset) = (Tccr::new(prg.block()), Gf128(prg.block().0 | 1));
-    let inputs: Vec<_> = (0..100).map(|_| [prg.block(), prg.block()]).collect();
-    let run = |size: usize| {
-        let [mut zeros, mut labels] = [[Gf128::ZERO; 100]; 2];
-        let mut garbler = Garbler::with_prg(hash.clone(), offset, Prg::new(Gf128(8)));
-        inputs.chunks(size).zip(zeros.chunks_mut(size)).for_each(|(from, to)| garbler.and_each(from, to));
-        let tables = garbler.finish();
+    for width in 0..=MAX_BATCH {
+        let words = prg.blocks(2 * MAX_LEN * width);
+        let chains: Vec<_> = (words.as_chunks().0.chunks(2).enumerate())
+            .map(|(i, pair)| Chain {
+                inputs: [&pair[0], &pair[1]],
+                carry: (i % 3 != 1).then_some(&words[i]),
+                len: if width == MAX_BATCH { MAX_LEN } else { MAX_LEN - i * i / 7 },
+            })
+            .collect();
+        let [mut wide, mut narrow] = [(); 2].map(|()| Garbler::with_prg(hash.clone(), offset, Prg::new(Gf128(8))));
+        let (mut expected, mut gates) = (vec![[Gf128::ZERO; MAX_LEN]; width], Vec::new());
+        let mut results = vec![[offset; MAX_LEN]; width];
+        // Later batches start in the middle of a group.
+        for _ in 0..3 {
+            for (step, i) in (0..MAX_LEN).flat_map(|step| (0..width).map(move |i| (step, i))) {
+                if step < chains[i].len {
+                    let carry = chains[i].carry.map(|&first| if step == 0 { first } else { expected[i][step - 1] });
+                    let [a, b] = chains[i].inputs.map(|word| word[step] ^ carry.unwrap_or_default());
+                    let output = narrow.single(a, b);
+                    expected[i][step] = output ^ carry.unwrap_or_default();
+                    gates.push((a, b, output));
+                }
+            }
+            wide.run(&chains, &mut results);
+            assert_eq!(results, expected);
+        }
+        let tables = wide.finish();
+        assert!(tables == narrow.finish() && tables.len() == tables_len(gates.len()));
+        assert!((0..).zip(gates).all(|(n, (a, b, output))| specified(&hash, &tables, n, a, b).0 == output));
         let mut evaluator = Evaluator::new(hash.clone(), &tables);
-        inputs.chunks(size).zip(labels.chunks_mut(size)).for_each(|(from, to)| evaluator.and_each(from, to));
-        assert_eq!(labels, zeros);
-        (tables, zeros)
-    };
-    assert!((2..=MAX_BATCH).all(|size| run(size) == run(1)));
+        (0..3).for_each(|_| evaluator.run(&chains, &mut results));
+        assert_eq!(results, expected);
+    }
 }
 
 #[test]
@@ -52,13 +90,13 @@ fn every_pair_of_related_or_constant_wires_gives_their_and() {
             .collect();
         let pairs = || wires.iter().flat_map(|a| wires.iter().map(move |b| (*a, *b)));
         let mut garbler = Garbler::with_prg(hash.clone(), offset, Prg::new(prg.block()));
-        let outputs: Vec<_> = pairs().map(|(a, b)| garbler.and(a.0, b.0)).collect();
+        let outputs: Vec<_> = pairs().map(|(a, b)| garbler.single(a.0, b.0)).collect();
         let tables = garbler.finish();
         assert_eq!(tables.len(), tables_len(64));
         let mut evaluator = Evaluator::new(hash, &tables);
         let label = |(zero, value): (Gf128, bool)| zero ^ offset.mask(value);
         for ((a, b), zero) in pairs().zip(outputs) {
-            assert_eq!(evaluator.and(label(a), label(b)), label((zero, a.1 & b.1)));
+            assert_eq!(evaluator.single(label(a), label(b)), label((zero, a.1 & b.1)));
         }
     }
 }
@@ -66,7 +104,7 @@ fn every_pair_of_related_or_constant_wires_gives_their_and() {
 /// One gate, garbled so that the evaluator's labels `a` and `b` stand for `values`.
 fn table(hash: &Tccr, offset: Gf128, [a, b]: [Gf128; 2], values: u8, seed: u128) -> Vec<u8> {
     let mut garbler = Garbler::with_prg(hash.clone(), offset, Prg::new(Gf128(seed)));
-    garbler.and(a ^ offset.mask(values & 1 == 1), b ^ offset.mask(values & 2 == 2));
+    garbler.single(a ^ offset.mask(values & 1 == 1), b ^ offset.mask(values & 2 == 2));
     garbler.finish()
 }
 
@@ -77,14 +115,14 @@ fn with_colours(prg: &mut Prg, colours: u128) -> [Gf128; 2] {
 #[test]
 fn the_decoded_control_bits_are_uniform_whatever_the_values() {
     let seeds =
-        [0, 1, 2, 3].map(|bits| (0..).find(|&seed| Prg::new(Gf128(seed)).block().0 & 3 == bits).unwrap());
+        [0, 1, 1 << 64, 1 << 64 | 1].map(|bits| (0..).find(|&seed| Prg::new(Gf128(seed)).block().0 & (1 << 64 | 1) == bits).unwrap());
     let mut prg = Prg::new(Gf128(2));
     for colours in 0..4 {
         for values in 0..4 {
             let (hash, offset) = (Tccr::new(prg.block()), Gf128(prg.block().0 | 1));
             let [a, b] = with_colours(&mut prg, colours);
             let mut decoded = seeds.map(|seed| {
-                Evaluator::new(hash.clone(), &table(&hash, offset, [a, b], values, seed)).control_bits(a, b)
+                specified(&hash, &table(&hash, offset, [a, b], values, seed), 0, a, b).1
             });
             decoded.sort();
             assert_eq!(decoded, [[false, false], [false, true], [true, false], [true, true]]);
@@ -125,13 +163,12 @@ fn each_gate_draws_its_own_control_bits() {
     let (hash, [a, b]) = (Tccr::new(Gf128(4)), [Gf128(6), Gf128(8)]);
     let mut garbler = Garbler::with_prg(hash.clone(), Gf128(77), Prg::new(Gf128(5)));
     for _ in 0..192 {
-        garbler.and(a, b);
+        garbler.single(a, b);
     }
     let tables = garbler.finish();
-    let mut evaluator = Evaluator::new(hash, &tables);
     // With both colours 0, the decoded bits are the drawn ones.
-    for block in Prg::new(Gf128(5)).blocks(3) {
-        assert!((0..64).all(|i| evaluator.control_bits(a, b) == [block.bit(2 * i), block.bit(2 * i + 1)]));
+    for (n, block) in Prg::new(Gf128(5)).blocks(192).into_iter().enumerate() {
+        assert_eq!(specified(&hash, &tables, n, a, b).1, [block.bit(0), block.bit(64)]);
     }
 }
 
@@ -142,6 +179,6 @@ fn gates_past_the_end_of_the_tables_read_zeros() {
     for len in 0..zeros.len() {
         let [mut short, mut whole] =
             [&zeros[..len], &zeros].map(|tables| Evaluator::new(hash.clone(), tables));
-        assert!((0..20).all(|_| short.and(a, b) == whole.and(a, b)));
+        assert!((0..20).all(|_| short.single(a, b) == whole.single(a, b)));
     }
 }

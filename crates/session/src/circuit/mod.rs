@@ -6,7 +6,7 @@ pub(crate) mod hmac;
 mod sha256;
 
 use blindnotary_crypto::{Gf128, xor_into};
-use blindnotary_mpc::gate::MAX_BATCH;
+use blindnotary_mpc::gate::{Chain, MAX_BATCH};
 use zeroize::{Zeroize, Zeroizing};
 
 /// Wires in a word. Lane 0 is the least significant bit.
@@ -169,37 +169,14 @@ impl<W> Batch<'_, W> {
 }
 
 impl Batch<'_, [Gf128; LANES]> {
-    /// Sets the gates' results lane by lane. `and_each` sets the AND of each pair of wires.
-    pub fn by_lanes(
-        &self,
-        results: &mut [[Gf128; LANES]],
-        mut and_each: impl FnMut(&[[Gf128; 2]], &mut [Gf128]),
-    ) {
-        let mut pairs = Zeroizing::new([[Gf128::ZERO; 2]; MAX_BATCH]);
-        let [mut carries, mut products] = [(); 2].map(|()| Zeroizing::new([Gf128::ZERO; MAX_BATCH]));
-        let mut gates = Vec::with_capacity(self.ops.len());
-        for (gate, carry) in self.gates().zip(&mut *carries) {
-            if let Gate::Carries(_, _, into) = gate {
-                *carry = into[0];
-            }
-            let (Gate::And(a, b) | Gate::Carries(a, b, _) | Gate::Wrapping(a, b)) = gate;
-            gates.push((a, b, !matches!(gate, Gate::And(..))));
-        }
-        for lane in 0..LANES {
-            if lane == LANES - 1 {
-                // Wrapping sums come last in a batch, and have no AND in this lane.
-                gates.truncate(self.gates().take_while(|gate| !matches!(gate, Gate::Wrapping(..))).count());
-                results[gates.len()..].iter_mut().for_each(Word::clip);
-            }
-            for (i, (a, b, _)) in gates.iter().enumerate() {
-                pairs[i] = [a[lane] ^ carries[i], b[lane] ^ carries[i]];
-            }
-            and_each(&pairs[..gates.len()], &mut products[..gates.len()]);
-            for (i, &(_, _, ripples)) in gates.iter().enumerate() {
-                results[i][lane] = carries[i] ^ products[i];
-                carries[i] = results[i][lane].mask(ripples);
-            }
-        }
+    /// The gates as chains of ANDs. Wrapping sums have one AND fewer, and come last in a batch.
+    pub fn chains(&self) -> Vec<Chain<'_>> {
+        let chains = self.gates().map(|gate| match gate {
+            Gate::And(a, b) => Chain { inputs: [a, b], carry: None, len: LANES },
+            Gate::Carries(a, b, into) => Chain { inputs: [a, b], carry: Some(&into[0]), len: LANES },
+            Gate::Wrapping(a, b) => Chain { inputs: [a, b], carry: Some(&Gf128::ZERO), len: LANES - 1 },
+        });
+        chains.collect()
     }
 }
 

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use blindnotary_crypto::{Gf128, Prg, Tccr};
-use blindnotary_mpc::gate::{self, Evaluator, Garbler};
+use blindnotary_mpc::gate::{self, Chain, Evaluator, Garbler};
 use blindnotary_mpc::{Error, Link};
 
 use super::party::to_element;
@@ -45,14 +45,14 @@ fn colours(
     circuit: &Circuit,
     inputs: &[Gf128],
     one: Gf128,
-    mut and_each: impl FnMut(&[[Gf128; 2]], &mut [Gf128]),
+    mut run: impl FnMut(&[Chain], &mut [gate::Word]),
 ) -> Secret<u8> {
     let mut colours = Secret::new(Vec::with_capacity(circuit.results() / 8));
     circuit.run_batches(
         inputs.as_chunks().0,
         |value| constant(value, one),
         |batch, results| {
-            batch.by_lanes(results, &mut and_each);
+            run(&batch.chains(), results);
             for labels in results {
                 let word = labels.iter().rev().fold(0, |word, label| word << 1 | u32::from(label.bit(0)));
                 colours.extend(word.to_le_bytes());
@@ -72,7 +72,7 @@ impl Engine {
                 let (offset, inputs) = labels.split_last_mut().expect("the offset was drawn");
                 offset.0 |= 1;
                 let mut garbler = Garbler::new(Tccr::new(hash_key), *offset, circuit.ands());
-                let permute_bits = colours(circuit, inputs, *offset, |from, to| garbler.and_each(from, to));
+                let permute_bits = colours(circuit, inputs, *offset, |from, to| garbler.run(from, to));
                 #[cfg_attr(not(test), expect(unused_mut, reason = "only a test changes it"))]
                 let mut tables = garbler.finish();
                 deviate!(Role::Notary, Tables, &mut tables);
@@ -155,7 +155,7 @@ impl Engine {
                 let mut labels: Secret<Gf128> = Secret::new(chosen.collect());
                 transfer.choose(circuit.input_bits(), |i| inputs.macs[i], |i, pad| labels[i] ^= pad);
                 let mut evaluator = Evaluator::new(Tccr::new(hash_key), &tables);
-                Ok(colours(circuit, &labels, Gf128::ZERO, |from, to| evaluator.and_each(from, to)))
+                Ok(colours(circuit, &labels, Gf128::ZERO, |from, to| evaluator.run(from, to)))
             }
         }
     }

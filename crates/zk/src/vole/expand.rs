@@ -55,7 +55,7 @@ impl Seeds {
                 keystreams.sums(u128::from(salt ^ stream) << 64 | (start / RUN * stride) as u128, blocks, sums);
                 for (i, (tile, sums)) in tiles.chunks_mut(128 * RUN).zip(sums.chunks_mut(depth + 1)).enumerate() {
                     let len = tile.len() / 128;
-                    correct(t, start + i * RUN, &mut sums[depth][..len]);
+                    correct(t, start + i * RUN, &mut sums[depth].0[..len]);
                     place(sums, delta.0 >> offset, &mut tile[offset * len..][..depth * len]);
                 }
                 offset += depth;
@@ -100,7 +100,7 @@ fn place(sums: &[Run], hole: u128, rows: &mut [Gf128]) {
             for (j, (row, sum)) in cast_slice_mut::<_, u64>(rows).chunks_exact_mut(len).zip(sums).enumerate() {
                 // Opaque, so that the optimiser can't skip the addition when the secret bit is zero.
                 let mask = std::hint::black_box(((hole >> j) as u64 & 1).wrapping_neg());
-                let terms = cast_slice::<_, u64>(sum).iter().zip(cast_slice::<_, u64>(correction));
+                let terms = cast_slice::<_, u64>(&sum.0).iter().zip(cast_slice::<_, u64>(&correction.0));
                 for (word, (sum, correction)) in row.iter_mut().zip(terms) {
                     *word = sum ^ correction & mask;
                 }

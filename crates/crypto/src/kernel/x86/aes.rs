@@ -2,15 +2,12 @@
 
 use std::arch::x86_64::{__m128i, _mm_set1_epi32, _mm_shuffle_epi8, _mm_slli_si128};
 
-use zeroize::Zeroize;
-
 use super::vector::Vector;
-use crate::keystreams::{MAX_RUNS, RUN, RUN_STRIDE};
-use crate::{Gf128, Run};
+use crate::Gf128;
 use crate::kernel::{ROUND_CONSTANTS, RoundKeys};
 
 /// Registers in flight: two units, each with a latency of four cycles.
-const DEPTH: usize = 8;
+pub(super) const DEPTH: usize = 8;
 
 #[inline(always)]
 pub(super) unsafe fn expand_key(key: Gf128) -> RoundKeys {
@@ -27,7 +24,7 @@ pub(super) unsafe fn expand_key(key: Gf128) -> RoundKeys {
 }
 
 #[inline(always)]
-unsafe fn xor<V: Vector, const N: usize>(mut a: [V; N], b: [V; N]) -> [V; N] {
+pub(super) unsafe fn xor<V: Vector, const N: usize>(mut a: [V; N], b: [V; N]) -> [V; N] {
     for i in 0..N {
         a[i] = a[i].xor(b[i]);
     }
@@ -64,7 +61,7 @@ unsafe fn counters<V: Vector, const N: usize>(first: u128) -> [V; N] {
 }
 
 #[inline(always)]
-fn load<V: Vector, const N: usize>(blocks: &[Gf128]) -> [V; N] {
+pub(super) fn load<V: Vector, const N: usize>(blocks: &[Gf128]) -> [V; N] {
     let blocks = &blocks[..N * V::LANES];
     let mut registers = [V::zeroed(); N];
     for (i, register) in registers.iter_mut().enumerate() {
@@ -124,49 +121,3 @@ pub(super) unsafe fn tweaked_hash<V: Vector>(keys: &RoundKeys, first: u128, bloc
     cover!(blocks.len(), run(keys, first, blocks));
 }
 
-/// The state after two rounds.
-#[inline(always)]
-unsafe fn begin<V: Vector>(keys: &RoundKeys, blocks: V) -> V {
-    blocks.xor(V::splat(keys[0])).aes_round(V::splat(keys[1])).aes_round(V::splat(keys[2]))
-}
-
-/// After two rounds, the state is a sum of four functions, each of one diagonal of the input. A counter's place
-/// in its run and the number of that run lie on different diagonals. So the first run's states are computed,
-/// and another run's differ from them by one constant.
-#[inline(always)]
-pub(super) unsafe fn running_sums<V: Vector>(keys: &[RoundKeys], first: u128, rows: &mut [Run]) {
-    let depth = keys.len().ilog2() as usize;
-    let runs = rows.len() / (depth + 1);
-    let places: Run = std::array::from_fn(|i| Gf128(first + i as u128));
-    let starts: [_; MAX_RUNS] = std::array::from_fn(|run| Gf128(first + (run * RUN_STRIDE) as u128));
-    let (mut begun, mut offsets) = ([Gf128::ZERO; RUN], [Gf128::ZERO; MAX_RUNS]);
-    for (x, keys) in keys.iter().enumerate() {
-        for at in (0..RUN).step_by(V::LANES) {
-            begin(keys, V::load(&places[at..])).store(&mut begun[at..]);
-        }
-        let origin = V::splat(begun[0]);
-        for at in (0..MAX_RUNS).step_by(V::LANES).take(runs.div_ceil(V::LANES)) {
-            begin(keys, V::load(&starts[at..])).xor(origin).store(&mut offsets[at..]);
-        }
-        let row = x.trailing_ones() as usize;
-        for (rows, &offset) in rows.chunks_exact_mut(depth + 1).zip(&offsets) {
-            for at in (0..RUN).step_by(DEPTH * V::LANES) {
-                let mut states = xor(load::<V, DEPTH>(&begun[at..]), [V::splat(offset); DEPTH]);
-                for &key in &keys[3..10] {
-                    for state in &mut states {
-                        *state = state.aes_round(V::splat(key));
-                    }
-                }
-                for state in &mut states {
-                    *state = state.aes_last_round_aside(V::splat(keys[10]));
-                }
-                // The last row holds the running sum. It is written second, so the last key leaves it there.
-                let sum = xor(states, load(&rows[depth][at..]));
-                store(xor(sum, load(&rows[row][at..])), &mut rows[row][at..]);
-                store(sum, &mut rows[depth][at..]);
-            }
-        }
-    }
-    begun.zeroize();
-    offsets.zeroize();
-}

@@ -56,16 +56,20 @@ unsafe fn squares<V: Vector>(rows: &[Gf128], block: usize, columns: &mut [Gf128]
     }
 }
 
-/// Interleaves the bytes of register i and register `i + N / 2`, into registers 2i and 2i + 1. Read a byte's
-/// register and then its place in the lane as one number: this rotates that number left by a bit.
+/// Interleaves the bytes of registers `GAP` apart. With every gap from the widest down, that swaps the number of
+/// a byte's register with the top bits of its place in the lane, and moves the place's other bits up.
 #[inline(always)]
-unsafe fn riffle<const N: usize>(from: [__m512i; N]) -> [__m512i; N] {
-    let mut to = from;
-    for i in 0..N / 2 {
-        to[2 * i] = _mm512_unpacklo_epi8(from[i], from[i + N / 2]);
-        to[2 * i + 1] = _mm512_unpackhi_epi8(from[i], from[i + N / 2]);
+unsafe fn riffle<const N: usize, const GAP: usize>(rows: &mut [__m512i; N]) {
+    macro_rules! unrolled {
+        ($($pair:literal)*) => {$(
+            if $pair < N / 2 {
+                let i = $pair / GAP * 2 * GAP + $pair % GAP;
+                let (a, b) = (rows[i], rows[i + GAP]);
+                (rows[i], rows[i + GAP]) = (_mm512_unpacklo_epi8(a, b), _mm512_unpackhi_epi8(a, b));
+            }
+        )*};
     }
-    to
+    unrolled!(0 1 2 3 4 5 6 7);
 }
 
 /// Gathers squares of 8 by 8 bits into words, transposes each by one instruction, and scatters their bytes.
@@ -76,18 +80,27 @@ unsafe fn squares_by_bytes(rows: &[Gf128], block: usize, columns: &mut [Gf128]) 
     let identity = _mm512_set1_epi64(0x8040_2010_0804_0201_u64 as i64);
     // Byte i of a lane of `halfway[h][group]` has rows `8 * group..` of column `16 * h + i`.
     let mut halfway = [[_mm512_setzero_si512(); 16]; 8];
-    for group in 0..16 {
+    for (group, mut rows) in rows[..128 * width].chunks_exact(8 * width).enumerate().take(16) {
         let mut near = [_mm512_setzero_si512(); 8];
         // The instruction takes a matrix's rows from the top byte down.
-        for (i, row) in near.iter_mut().rev().enumerate() {
-            *row = Vector::load(&rows[(8 * group + i) * width + block..]);
+        for row in near.iter_mut().rev() {
+            *row = Vector::load(&rows[block..]);
+            rows = &rows[width..];
         }
-        for (far, words) in halfway.iter_mut().zip(riffle(riffle(riffle(near)))) {
+        riffle::<8, 4>(&mut near);
+        riffle::<8, 2>(&mut near);
+        riffle::<8, 1>(&mut near);
+        for (far, words) in halfway.iter_mut().zip(near) {
             far[group] = _mm512_gf2p8affine_epi64_epi8::<0>(identity, words);
         }
     }
-    for (h, &far) in halfway.iter().enumerate() {
-        for (i, &[a, b, c, d]) in riffle(riffle(riffle(riffle(far)))).as_chunks().0.iter().enumerate() {
+    for (h, far) in halfway.iter().enumerate() {
+        let mut far = *far;
+        riffle::<16, 8>(&mut far);
+        riffle::<16, 4>(&mut far);
+        riffle::<16, 2>(&mut far);
+        riffle::<16, 1>(&mut far);
+        for (i, &[a, b, c, d]) in far.as_chunks().0.iter().enumerate() {
             let front = [_mm512_shuffle_i64x2::<0x44>(a, b), _mm512_shuffle_i64x2::<0x44>(c, d)];
             let back = [_mm512_shuffle_i64x2::<0xee>(a, b), _mm512_shuffle_i64x2::<0xee>(c, d)];
             for (pair, [ab, cd]) in [front, back].into_iter().enumerate() {

@@ -1,0 +1,99 @@
+//! Tables as they are sent, and as registers load them.
+
+use std::ops::Range;
+
+use blindnotary_crypto::{Gf128, Lanes};
+use bytemuck::cast;
+use zeroize::{Zeroize, ZeroizeOnDrop};
+
+use super::formulas::Table;
+use super::{MAX_BATCH, MAX_LEN, WIDEST};
+
+/// The size of one gate's table: three rows of 65 bits, and two bits that mask the control bits.
+pub const TABLE_BITS: usize = 3 * 64 + ODD_BITS;
+
+/// Eight gates form a group, which starts with one byte for each of these bits.
+pub(super) const ODD_BITS: usize = 5;
+
+/// The bytes of the tables of `gates` gates.
+pub const fn tables_len(gates: usize) -> usize {
+    24 * gates + ODD_BITS * gates.div_ceil(8)
+}
+
+/// A batch, the rest of its first and last groups, and the lanes past its end.
+const ROOM: usize = MAX_BATCH * MAX_LEN + 2 * 8 + WIDEST;
+
+/// The tables of a few groups, with an array for each field of [`Table`]. A garbler's has secrets in the bits
+/// that don't count and past its last gate.
+#[derive(Zeroize, ZeroizeOnDrop)]
+pub(super) struct Unpacked {
+    /// The number of the first gate: a multiple of 8.
+    first: usize,
+    fields: [[Gf128; ROOM]; 4],
+}
+
+impl Unpacked {
+    pub(super) fn new() -> Self {
+        Self { first: 0, fields: [[Gf128::ZERO; ROOM]; 4] }
+    }
+
+    #[inline(always)]
+    pub(super) fn get<L: Lanes>(&self, gate: usize) -> Table<L> {
+        let ([words, tops, third, masks], at) = (&self.fields, gate - self.first);
+        let (words, tops) = (L::load(&words[at..]), L::load(&tops[at..]));
+        Table { words, tops, third: L::load(&third[at..]), masks: L::load(&masks[at..]) }
+    }
+
+    #[inline(always)]
+    pub(super) fn set<L: Lanes>(&mut self, gate: usize, Table { words, tops, third, masks }: Table<L>) {
+        for (field, lanes) in self.fields.iter_mut().zip([words, tops, third, masks]) {
+            lanes.store(&mut field[gate - self.first..]);
+        }
+    }
+
+    /// Moves each whole group before gate `end` to `tables`.
+    pub(super) fn pack(&mut self, end: usize, tables: &mut Vec<u8>) {
+        let whole = (end - self.first) / 8 * 8;
+        for start in (0..whole).step_by(8) {
+            let fields = self.fields.each_ref().map(|field| &field[start..start + 8]);
+            let (mut odd, mut rows) = (0, [[0; 3]; 8]);
+            for (place, row) in rows.iter_mut().enumerate() {
+                let [words, tops, third, masks] = fields.map(|field| cast::<_, [u64; 2]>(field[place]));
+                *row = [words[0], words[1], third[0]];
+                let bits = [masks[1], masks[0], third[1], tops[1], tops[0]];
+                odd |= bits.iter().fold(0, |bytes, bit| bytes << 8 | bit & 1) << place;
+            }
+            tables.extend_from_slice(&odd.to_le_bytes()[..ODD_BITS]);
+            tables.extend_from_slice(bytemuck::bytes_of(&rows));
+        }
+        self.fields.iter_mut().for_each(|field| field.copy_within(whole..whole + 8, 0));
+        self.first += whole;
+    }
+
+    /// Moves the last group too, which stops at gate `end`.
+    pub(super) fn pack_last(&mut self, end: usize, tables: &mut Vec<u8>) {
+        self.fields.iter_mut().for_each(|field| field[end - self.first..].fill(Gf128::ZERO));
+        self.pack(end.next_multiple_of(8), tables);
+        tables.truncate(tables_len(end));
+    }
+
+    /// Reads the groups that have `gates`.
+    pub(super) fn unpack(&mut self, gates: Range<usize>, tables: &[u8]) {
+        self.first = gates.start / 8 * 8;
+        for start in (self.first..gates.end).step_by(8) {
+            let (mut group, sent) = ([0; TABLE_BITS], tables.get(tables_len(start)..).unwrap_or_default());
+            match sent.first_chunk() {
+                Some(whole) => group = *whole,
+                None => group[..sent.len()].copy_from_slice(sent),
+            }
+            let rows: [[u64; 3]; 8] = bytemuck::pod_read_unaligned(&group[ODD_BITS..]);
+            for (place, [a, b, sum]) in rows.into_iter().enumerate() {
+                let bit = |i: usize| u64::from(group[i] >> place);
+                let table = [[a, b], [bit(0), bit(1)], [sum, bit(2)], [bit(3), bit(4)]];
+                for (field, halves) in self.fields.iter_mut().zip(table) {
+                    field[start - self.first + place] = cast(halves);
+                }
+            }
+        }
+    }
+}
