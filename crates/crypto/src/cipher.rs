@@ -2,9 +2,9 @@
 
 use zeroize::Zeroize;
 
+use crate::Gf128;
 use crate::kernel::portable::Cipher;
 use crate::kernel::{Hardware, Level, RoundKeys};
-use crate::Gf128;
 
 /// An expanded AES-128 key, wiped on drop. Keys and blocks map to bytes by [`Gf128::to_bytes`].
 #[derive(Clone)]

@@ -71,7 +71,9 @@ impl Keystreams {
     pub fn sums(&self, first: u128, width: usize, rows: &mut [Run]) {
         let runs = width.div_ceil(RUN);
         assert!(runs <= MAX_RUNS && rows.len() == runs * (self.bits + 1));
-        assert!(first.is_multiple_of(RUN as u128) && first % (1 << 40) + ((runs * RUN_STRIDE) as u128) < 1 << 40);
+        assert!(
+            first.is_multiple_of(RUN as u128) && first % (1 << 40) + ((runs * RUN_STRIDE) as u128) < 1 << 40
+        );
         // Let S(x) be the sum of keystreams 0 to x. Row j is the sum of S(x) over the x after which bit j
         // flips: those with at least j trailing ones. The kernels add each S(x) to the one row that counts
         // its trailing ones, for two additions a keystream whatever k is.
@@ -84,7 +86,9 @@ impl Keystreams {
         match &self.schedules {
             Schedules::Hardware(hardware, keys) => hardware.running_sums(keys, first, rows),
             Schedules::Sliced(groups) => {
-                each_run(&|first, width, rows| sliced::running_sums(groups, 1 << self.bits, first, width, rows));
+                each_run(&|first, width, rows| {
+                    sliced::running_sums(groups, 1 << self.bits, first, width, rows)
+                });
             }
             Schedules::Portable(ciphers) => {
                 each_run(&|first, width, rows| portable::running_sums(ciphers, first, width, rows));

@@ -2,8 +2,8 @@
 
 use std::ops::{BitAnd, BitXor};
 
-use crate::{Gf128, Tccr};
 use crate::kernel::Level;
+use crate::{Gf128, Tccr};
 
 /// A register of one, two or four elements of GF(2^128). Every operation works on each lane separately.
 pub trait Lanes: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {

@@ -32,11 +32,16 @@ fn at(
     {
         return encodings;
     }
-    let own_table = (*base != RISTRETTO_BASEPOINT_POINT).then(|| Box::new(RistrettoBasepointTable::create(base)));
+    let own_table =
+        (*base != RISTRETTO_BASEPOINT_POINT).then(|| Box::new(RistrettoBasepointTable::create(base)));
     let table = own_table.as_deref().unwrap_or(RISTRETTO_BASEPOINT_TABLE);
     let halves = scalars.iter().enumerate().map(|(i, scalar)| {
         let multiple = table * scalar;
-        RistrettoPoint::conditional_select(&multiple, &(multiple + addend), Choice::from(choices[i / 8] >> (i % 8) & 1))
+        RistrettoPoint::conditional_select(
+            &multiple,
+            &(multiple + addend),
+            Choice::from(choices[i / 8] >> (i % 8) & 1),
+        )
     });
     // Doubling lets all points be encoded with one shared inversion.
     let halves = Zeroizing::new(halves.collect::<Vec<_>>());
@@ -52,10 +57,14 @@ mod tests {
     #[test]
     fn every_level_agrees_with_single_multiplications() {
         let mut prg = Prg::new(Gf128(1));
-        let mut random = || Scalar::from_bytes_mod_order_wide(bytemuck::cast_slice(&prg.blocks(4)).try_into().unwrap());
-        let mut points = vec![RISTRETTO_BASEPOINT_POINT, -RISTRETTO_BASEPOINT_POINT, RistrettoPoint::default()];
+        let mut random =
+            || Scalar::from_bytes_mod_order_wide(bytemuck::cast_slice(&prg.blocks(4)).try_into().unwrap());
+        let mut points =
+            vec![RISTRETTO_BASEPOINT_POINT, -RISTRETTO_BASEPOINT_POINT, RistrettoPoint::default()];
         points.extend((0..5).map(|_| RistrettoPoint::mul_base(&random())));
-        for (base, addend) in points.iter().flat_map(|base| points[..4].iter().map(move |addend| (base, addend))) {
+        for (base, addend) in
+            points.iter().flat_map(|base| points[..4].iter().map(move |addend| (base, addend)))
+        {
             // The first scalars meet the identity, equal points and opposite ones.
             let mut scalars = [Scalar::ZERO, Scalar::ONE, -Scalar::ONE, Scalar::from(u128::MAX)].repeat(2);
             scalars.extend((0..24).map(|_| random()));

@@ -71,7 +71,9 @@ fn lanes_by_halves_and_their_hashes() {
             for at in (0..4).step_by(L::WIDTH) {
                 let (a, b) = (L::load(&self.0[at..]), L::gather([4, 5, 6, 7].map(|i| &self.0[at + i])));
                 let [x, y] = L::hash(self.1, [a, b], [b, a]);
-                for (out, lanes) in out.iter_mut().zip([a.lows(b), a.highs(b), a.odd_halves(), a.add_halves(b), x, y]) {
+                for (out, lanes) in
+                    out.iter_mut().zip([a.lows(b), a.highs(b), a.odd_halves(), a.add_halves(b), x, y])
+                {
                     lanes.store(&mut out[at..]);
                 }
             }

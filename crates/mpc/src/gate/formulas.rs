@@ -48,7 +48,13 @@ fn coloured<L: Lanes>(a: L, b: L) -> [L; 2] {
 
 /// Takes the inputs' labels for 0 and two random bits, and returns the output's label for 0 and the table.
 #[inline(always)]
-pub(super) fn garble<L: Lanes>(hash: &Tccr, first: usize, [a, b]: [L; 2], offset: L, control: L) -> (L, Table<L>) {
+pub(super) fn garble<L: Lanes>(
+    hash: &Tccr,
+    first: usize,
+    [a, b]: [L; 2],
+    offset: L,
+    control: L,
+) -> (L, Table<L>) {
     let (all, [r0, r1]) = (L::splat(Gf128(u128::MAX)), bits(control));
     // From here on a and b are the labels of colour 0, and x and y the colours of the labels for 1.
     let ([not_x, _], [not_y, _]) = (bits(a), bits(b));

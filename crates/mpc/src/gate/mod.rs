@@ -14,8 +14,8 @@ mod tests;
 use blindnotary_crypto::{Gf128, Lanes, Prg, Tccr, Vectorized, vectorized};
 use zeroize::Zeroizing;
 
-pub use self::tables::{TABLE_BITS, tables_len};
 use self::tables::Unpacked;
+pub use self::tables::{TABLE_BITS, tables_len};
 
 /// The most chains that are garbled or evaluated side by side.
 pub const MAX_BATCH: usize = 16;

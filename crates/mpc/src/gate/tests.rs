@@ -1,5 +1,5 @@
-use super::*;
 use super::tables::ODD_BITS;
+use super::*;
 
 fn one_gate(a: Gf128, b: Gf128, run: impl FnOnce(&[Chain], &mut [Word])) -> Gf128 {
     let mut results = [[Gf128::ZERO; MAX_LEN]];
@@ -24,7 +24,8 @@ fn specified(hash: &Tccr, tables: &[u8], n: usize, a: Gf128, b: Gf128) -> (Gf128
     let (group, place) = (&tables[n / 8 * TABLE_BITS..], n % 8);
     let odd = |i: usize| group[i] >> place & 1 == 1;
     let join = |low: u64, high: u64| Gf128(u128::from(high) << 64 | u128::from(low));
-    let row = |i: usize| join(u64::from_le_bytes(group[ODD_BITS..].as_chunks().0[3 * place + i]), odd(i).into());
+    let row =
+        |i: usize| join(u64::from_le_bytes(group[ODD_BITS..].as_chunks().0[3 * place + i]), odd(i).into());
     let mut hashes = [a, b, a ^ b];
     hash.hash_in_place(&mut hashes, 3 * n as u128);
     let [p, q, s] = [0, 1, 2].map(|i| hashes[i] ^ row(i).mask([a, b, a ^ b][i].bit(0)));
@@ -51,14 +52,16 @@ fn chains_side_by_side_give_the_tables_and_labels_of_single_gates() {
                 len: if width == MAX_BATCH { MAX_LEN } else { MAX_LEN - i * i / 7 },
             })
             .collect();
-        let [mut wide, mut narrow] = [(); 2].map(|()| Garbler::with_prg(hash.clone(), offset, Prg::new(Gf128(8))));
+        let [mut wide, mut narrow] =
+            [(); 2].map(|()| Garbler::with_prg(hash.clone(), offset, Prg::new(Gf128(8))));
         let (mut expected, mut gates) = (vec![[Gf128::ZERO; MAX_LEN]; width], Vec::new());
         let mut results = vec![[offset; MAX_LEN]; width];
         // Later batches start in the middle of a group.
         for _ in 0..3 {
             for (step, i) in (0..MAX_LEN).flat_map(|step| (0..width).map(move |i| (step, i))) {
                 if step < chains[i].len {
-                    let carry = chains[i].carry.map(|&first| if step == 0 { first } else { expected[i][step - 1] });
+                    let carry =
+                        chains[i].carry.map(|&first| if step == 0 { first } else { expected[i][step - 1] });
                     let [a, b] = chains[i].inputs.map(|word| word[step] ^ carry.unwrap_or_default());
                     let output = narrow.single(a, b);
                     expected[i][step] = output ^ carry.unwrap_or_default();
@@ -114,16 +117,15 @@ fn with_colours(prg: &mut Prg, colours: u128) -> [Gf128; 2] {
 
 #[test]
 fn the_decoded_control_bits_are_uniform_whatever_the_values() {
-    let seeds =
-        [0, 1, 1 << 64, 1 << 64 | 1].map(|bits| (0..).find(|&seed| Prg::new(Gf128(seed)).block().0 & (1 << 64 | 1) == bits).unwrap());
+    let seeds = [0, 1, 1 << 64, 1 << 64 | 1]
+        .map(|bits| (0..).find(|&seed| Prg::new(Gf128(seed)).block().0 & (1 << 64 | 1) == bits).unwrap());
     let mut prg = Prg::new(Gf128(2));
     for colours in 0..4 {
         for values in 0..4 {
             let (hash, offset) = (Tccr::new(prg.block()), Gf128(prg.block().0 | 1));
             let [a, b] = with_colours(&mut prg, colours);
-            let mut decoded = seeds.map(|seed| {
-                specified(&hash, &table(&hash, offset, [a, b], values, seed), 0, a, b).1
-            });
+            let mut decoded =
+                seeds.map(|seed| specified(&hash, &table(&hash, offset, [a, b], values, seed), 0, a, b).1);
             decoded.sort();
             assert_eq!(decoded, [[false, false], [false, true], [true, false], [true, true]]);
         }

@@ -96,7 +96,8 @@ impl Receiver {
     ) -> Result<(Self, Vec<u8>), Error> {
         let point = decode(first)?;
         let secrets = Zeroizing::new((0..OTS).map(|_| *random_scalar(prg)).collect::<Vec<_>>());
-        let reply = doubled_multiples(&RISTRETTO_BASEPOINT_POINT, &point, &secrets, &choices.to_bytes()).concat();
+        let reply =
+            doubled_multiples(&RISTRETTO_BASEPOINT_POINT, &point, &secrets, &choices.to_bytes()).concat();
         let shared = doubled_multiples(&(point + point), &point, &secrets, &[0; OTS / 8]);
         let transcript = transcript(context, first, &reply);
         Ok((Self { pads: pads(&transcript, shared.iter()), transcript }, reply))

@@ -52,8 +52,14 @@ impl Seeds {
             for (t, Streams { keystreams, salt }) in self.streams.iter().enumerate() {
                 let depth = keystreams.bits();
                 let sums = &mut scratch[..(depth + 1) * blocks.div_ceil(RUN)];
-                keystreams.sums(u128::from(salt ^ stream) << 64 | (start / RUN * stride) as u128, blocks, sums);
-                for (i, (tile, sums)) in tiles.chunks_mut(128 * RUN).zip(sums.chunks_mut(depth + 1)).enumerate() {
+                keystreams.sums(
+                    u128::from(salt ^ stream) << 64 | (start / RUN * stride) as u128,
+                    blocks,
+                    sums,
+                );
+                for (i, (tile, sums)) in
+                    tiles.chunks_mut(128 * RUN).zip(sums.chunks_mut(depth + 1)).enumerate()
+                {
                     let len = tile.len() / 128;
                     correct(t, start + i * RUN, &mut sums[depth].0[..len]);
                     place(sums, delta.0 >> offset, &mut tile[offset * len..][..depth * len]);
@@ -72,7 +78,8 @@ impl Seeds {
             None => bits.extend_from_slice(total),
             Some(t) => {
                 xor_into(total, &bits[start..][..total.len()]);
-                corrections[16 * (t * width + start)..][..size_of_val(total)].copy_from_slice(cast_slice(total));
+                corrections[16 * (t * width + start)..][..size_of_val(total)]
+                    .copy_from_slice(cast_slice(total));
             }
         });
         Expansion { bits, rows, corrections }
@@ -97,7 +104,8 @@ fn place(sums: &[Run], hole: u128, rows: &mut [Gf128]) {
     widened(
         #[inline(always)]
         || {
-            for (j, (row, sum)) in cast_slice_mut::<_, u64>(rows).chunks_exact_mut(len).zip(sums).enumerate() {
+            for (j, (row, sum)) in cast_slice_mut::<_, u64>(rows).chunks_exact_mut(len).zip(sums).enumerate()
+            {
                 // Opaque, so that the optimiser can't skip the addition when the secret bit is zero.
                 let mask = std::hint::black_box(((hole >> j) as u64 & 1).wrapping_neg());
                 let terms = cast_slice::<_, u64>(&sum.0).iter().zip(cast_slice::<_, u64>(&correction.0));

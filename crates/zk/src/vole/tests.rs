@@ -16,7 +16,12 @@ fn chosen(transfers: &[[Gf128; 2]], delta: Gf128) -> Vec<Gf128> {
 
 #[test]
 fn both_ways_of_puncturing_give_the_correlation() {
-    for (shape, blocks) in [(Shape::new(128, 16), 70), (Shape::new(128, 19).spaced(), 300), (Shape::new(128, 128), 0), (Shape::new(121, 12), 31)] {
+    for (shape, blocks) in [
+        (Shape::new(128, 16), 70),
+        (Shape::new(128, 19).spaced(), 300),
+        (Shape::new(128, 128), 0),
+        (Shape::new(121, 12), 31),
+    ] {
         let (forest, delta) = forest(shape);
         let (opened, commitment) = Punctured::from_opening(shape, &SALT, delta, &forest.open(delta)).unwrap();
         assert_eq!(commitment, forest.commitment());

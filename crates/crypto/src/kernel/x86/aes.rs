@@ -46,7 +46,11 @@ unsafe fn encrypt<V: Vector, const N: usize>(keys: &RoundKeys, blocks: [V; N]) -
 }
 
 #[inline(always)]
-pub(super) unsafe fn hash<V: Vector, const N: usize>(keys: &RoundKeys, blocks: [V; N], tweaks: [V; N]) -> [V; N] {
+pub(super) unsafe fn hash<V: Vector, const N: usize>(
+    keys: &RoundKeys,
+    blocks: [V; N],
+    tweaks: [V; N],
+) -> [V; N] {
     let inner = encrypt(keys, blocks);
     xor(encrypt(keys, xor(inner, tweaks)), inner)
 }
@@ -120,4 +124,3 @@ pub(super) unsafe fn tweaked_hash<V: Vector>(keys: &RoundKeys, first: u128, bloc
     }
     cover!(blocks.len(), run(keys, first, blocks));
 }
-

@@ -44,7 +44,9 @@ impl Elements {
     /// The low 255 bits of a little-endian number, in every lane.
     pub(super) fn from_bytes(bytes: &[u8; 32]) -> Self {
         let [a, b, c, d]: [u64; 4] = cast(*bytes);
-        Self::splat([a, a >> 51 | b << 13, b >> 38 | c << 26, c >> 25 | d << 39, d >> 12].map(|limb| limb & LIMB))
+        Self::splat(
+            [a, a >> 51 | b << 13, b >> 38 | c << 26, c >> 25 | d << 39, d >> 12].map(|limb| limb & LIMB),
+        )
     }
 }
 

@@ -104,7 +104,15 @@ impl Hardware {
             let scalars = Zeroizing::new(scalars.iter().map(Scalar::to_bytes).collect::<Vec<_>>());
             let mut out = Zeroizing::new(vec![[0; 32]; scalars.len()]);
             // SAFETY: `detect` found AVX-512 with its 52-bit multiplications.
-            unsafe { ristretto::doubled_multiples(&base.compress().0, &addend.compress().0, &scalars, choices, &mut out) };
+            unsafe {
+                ristretto::doubled_multiples(
+                    &base.compress().0,
+                    &addend.compress().0,
+                    &scalars,
+                    choices,
+                    &mut out,
+                )
+            };
             out
         })
     }

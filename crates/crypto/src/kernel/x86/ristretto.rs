@@ -11,11 +11,15 @@ use zeroize::Zeroize;
 use super::field25519::{Elements, with_ifma};
 
 /// The curve is -x² + y² = 1 + d·x²·y², with d = -121665/121666.
-const D: Elements = Elements::splat([0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff]);
-const TWICE_D: Elements = Elements::splat([0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff]);
-const SQRT_MINUS_ONE: Elements = Elements::splat([0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d]);
+const D: Elements =
+    Elements::splat([0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff]);
+const TWICE_D: Elements =
+    Elements::splat([0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff]);
+const SQRT_MINUS_ONE: Elements =
+    Elements::splat([0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d]);
 /// 1 / sqrt(-1 - d).
-const INVERSE_ROOT: Elements = Elements::splat([0xfdaa805d40ea, 0x2eb482e57d339, 0x7610274bc58, 0x6510b613dc8ff, 0x786c8905cfaff]);
+const INVERSE_ROOT: Elements =
+    Elements::splat([0xfdaa805d40ea, 0x2eb482e57d339, 0x7610274bc58, 0x6510b613dc8ff, 0x786c8905cfaff]);
 
 /// Bits of a scalar that choose among eight multiples.
 const DIGIT: usize = 3;

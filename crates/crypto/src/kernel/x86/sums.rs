@@ -75,7 +75,8 @@ pub(super) unsafe fn running_sums<V: Vector>(keys: &[RoundKeys], first: u128, ro
     begin::<V>(&keys[0], &counters, runs, &mut begun[0]);
     // The first blocks have none before them. These stand in, and come out as zeros.
     let zero = V::zeroed();
-    let mut pending = Pending { states: [zero; DEPTH], key: zero.aes_last_round(zero), total: 0, row: 0, part: 0 };
+    let mut pending =
+        Pending { states: [zero; DEPTH], key: zero.aes_last_round(zero), total: 0, row: 0, part: 0 };
     for (x, key) in keys.iter().enumerate() {
         if let Some(next) = keys.get(x + 1) {
             begin::<V>(next, &counters, runs, &mut begun[(x + 1) % 2]);
@@ -91,7 +92,13 @@ pub(super) unsafe fn running_sums<V: Vector>(keys: &[RoundKeys], first: u128, ro
                     }
                 }
                 let (base, key) = (run * (depth + 1), V::splat(key[10]));
-                pending = Pending { states, key, total: base + depth, row: base + x.trailing_ones() as usize, part };
+                pending = Pending {
+                    states,
+                    key,
+                    total: base + depth,
+                    row: base + x.trailing_ones() as usize,
+                    part,
+                };
             }
         }
     }

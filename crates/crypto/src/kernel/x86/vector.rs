@@ -71,7 +71,8 @@ unsafe fn last_round_by_gfni(state: __m512i, key: __m512i) -> __m512i {
     const SHIFT_ROWS: Gf128 = Gf128::from_bytes([0, 5, 10, 15, 4, 9, 14, 3, 8, 13, 2, 7, 12, 1, 6, 11]);
     // The S-box's matrix, with the row of output bit 0 in the top byte.
     let matrix = _mm512_set1_epi64(0xf1e3_c78f_1f3e_7cf8_u64 as i64);
-    _mm512_gf2p8affineinv_epi64_epi8::<0x63>(_mm512_shuffle_epi8(state, Vector::splat(SHIFT_ROWS)), matrix).xor(key)
+    _mm512_gf2p8affineinv_epi64_epi8::<0x63>(_mm512_shuffle_epi8(state, Vector::splat(SHIFT_ROWS)), matrix)
+        .xor(key)
 }
 
 macro_rules! vector {
