@@ -12,6 +12,10 @@ pub trait Link {
 
     /// Waits for the next frame.
     async fn recv(&mut self) -> Result<Vec<u8>, LinkError>;
+
+    /// Says that the caller can do nothing until frames of this many more bytes have arrived, so the link
+    /// needn't wake it sooner. It never claims more than an honest peer will send unasked.
+    fn awaits(&mut self, _bytes: usize) {}
 }
 
 /// The connection failed. The link's owner keeps any richer cause.

@@ -88,7 +88,7 @@ impl Channel {
 
     pub async fn recv(&mut self, link: &mut impl Link, len: usize) -> Result<Vec<u8>, Error> {
         while self.inbox.len() < len {
-            self.wait(link).await?;
+            self.wait(link, len - self.inbox.len()).await?;
         }
         let message = self.inbox.make_contiguous()[..len].to_vec();
         self.inbox.drain(..len);
@@ -157,8 +157,8 @@ impl Channel {
     }
 
     async fn await_parcel(&mut self, link: &mut impl Link, lane: u16, len: usize) -> Result<(), Error> {
-        while self.arrived.get(&lane).map_or(0, Vec::len) < len {
-            self.wait(link).await?;
+        while let missing @ 1.. = len.saturating_sub(self.arrived.get(&lane).map_or(0, Vec::len)) {
+            self.wait(link, missing).await?;
         }
         Ok(())
     }
@@ -190,9 +190,10 @@ impl Channel {
         Ok(())
     }
 
-    /// Ends the flight and files the next frame that arrives.
-    async fn wait(&mut self, link: &mut impl Link) -> Result<(), Error> {
+    /// Ends the flight and files the next frame that arrives. The caller lacks `missing` bytes.
+    async fn wait(&mut self, link: &mut impl Link, missing: usize) -> Result<(), Error> {
         self.end_flight(link).await?;
+        link.awaits(missing);
         let frame = link.recv().await?;
         let (lane, payload) = frame.split_first_chunk().ok_or(Error::Malformed("frame"))?;
         let lane = u16::from_be_bytes(*lane);

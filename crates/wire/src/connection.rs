@@ -4,9 +4,6 @@
 //! the stream what it will take, on the caller's thread, and queues the rest for the [`Pump`]. It polls
 //! the stream with the pump's waker, so the socket wakes the pump and the session never has to; a
 //! task woken by the session could sit behind the session's own arithmetic.
-//!
-//! A notary's pump also finishes a read that has to wait. Its sessions run on other threads, and are
-//! thus woken once for a frame and not once for each packet.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -30,9 +27,9 @@ const FRAMES_PER_POLL: usize = 64;
 /// Which end of the connection this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
-    /// Skips heartbeats, and reads in the task that waits.
+    /// Skips heartbeats.
     Borrower,
-    /// Takes a heartbeat for a fault, and leaves waiting for a frame to its pump.
+    /// Takes a heartbeat for a fault.
     Notary,
 }
 
@@ -116,8 +113,6 @@ struct State<S> {
     sent_since_receive: bool,
     sent_since_heartbeat: bool,
 
-    /// Whom the pump wakes once it has read a frame.
-    reader: Option<Waker>,
     /// The header of the frame being read, once it is whole.
     header: Option<Header>,
     /// That frame's payload, or else its header, and how much of it has arrived.
@@ -257,14 +252,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
                 self.traffic.round_trips += u32::from(mem::take(&mut self.sent_since_receive));
                 return Poll::Ready(Ok(frame));
             }
-            if self.side == Side::Borrower {
-                ready!(self.poll_fill(cx, false))?;
-            } else {
-                let pump = self.pump.clone();
-                let filled = self.poll_fill(&mut Context::from_waker(&pump), false);
-                self.reader = filled.is_pending().then(|| cx.waker().clone());
-                ready!(filled)?;
-            }
+            ready!(self.poll_fill(cx, false))?;
         }
     }
 }
@@ -274,8 +262,7 @@ struct Reading<'a, S>(&'a Mutex<State<S>>);
 
 impl<S> Drop for Reading<'_, S> {
     fn drop(&mut self) {
-        let mut state = lock(self.0);
-        (state.traffic.waiting, state.reader) = (false, None);
+        lock(self.0).traffic.waiting = false;
     }
 }
 
@@ -294,7 +281,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             writable: true,
             sent_since_receive: false,
             sent_since_heartbeat: false,
-            reader: None,
             header: None,
             partial: Vec::new(),
             filled: 0,
@@ -395,6 +381,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         lock(&self.state).traffic
     }
 
+    /// Lends out the stream, to be tuned. Reading or writing it would tear a frame.
+    pub fn with_stream<T>(&self, tune: impl FnOnce(&mut S) -> T) -> T {
+        tune(&mut lock(&self.state).stream)
+    }
+
     async fn receive(&self) -> Result<Frame, Fault> {
         let reading = Reading(&self.state);
         poll_fn(|cx| lock(reading.0).poll_receive(cx)).await
@@ -435,11 +426,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Future for Pump<S> {
         // A connection that is closing drains itself.
         if state.writable {
             let _ = state.poll_drain(cx);
-        }
-        if state.reader.is_some() && state.poll_fill(cx, false).is_ready() {
-            let reader = state.reader.take();
-            drop(state);
-            reader.into_iter().for_each(Waker::wake);
         }
         Poll::Pending
     }

@@ -22,7 +22,7 @@ use crate::admission::Seat;
 use crate::compute::{Lost, Stopwatch};
 use crate::door::farewell;
 use crate::node::Node;
-use crate::transport::Link;
+use crate::transport::{Line, Link};
 
 /// Why a session gave no attestation.
 enum End {
@@ -41,6 +41,7 @@ impl From<Abort> for End {
 pub(crate) struct Session {
     node: Arc<Node>,
     link: Link,
+    line: Line,
     id: SessionId,
     tenant: Arc<str>,
     seat: Seat,
@@ -71,6 +72,7 @@ impl Session {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (phase, stopwatch, wait) = (Phase::Setup, Stopwatch::default(), Duration::ZERO);
         Self {
+            line: Line::new(&link, &node.compute),
             node,
             link,
             id,
@@ -155,14 +157,14 @@ impl Session {
     }
 
     /// Runs a step of the protocol on the compute threads.
-    async fn compute<T, F>(&mut self, phase: Phase, step: impl FnOnce(Link) -> F) -> Result<T, End>
+    async fn compute<T, F>(&mut self, phase: Phase, step: impl FnOnce(Line) -> F) -> Result<T, End>
     where
         T: Send + 'static,
         F: Future<Output = Result<T, blindnotary_session::Error>> + Send + 'static,
     {
         use blindnotary_session::Error;
         self.enter(phase);
-        let task = self.node.compute.run(self.seat, self.stopwatch.clone(), step(self.link.clone()));
+        let task = self.node.compute.run(self.seat, self.stopwatch.clone(), step(self.line.clone()));
         let error = match self.supervise(task).await? {
             Ok(Ok(next)) => return Ok(next),
             Ok(Err(error)) => error,
@@ -204,7 +206,10 @@ impl Session {
                 _ = self.ticks.tick() => {}
             }
             self.link.heartbeat();
-            let behind = pace.is_behind(HEARTBEAT, self.link.traffic());
+            let mut traffic = self.link.traffic();
+            traffic.waiting &= !self.stopwatch.is_queued();
+            let behind = pace.is_behind(HEARTBEAT, traffic);
+            self.line.nudge();
             match self.phase {
                 // The log's client keeps this deadline, and says why it was missed.
                 Phase::Commit | Phase::Attest => {}

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use blindnotary_net::tls::{self, Clients};
 use blindnotary_trust::{Certificate, Identity};
-use blindnotary_wire::{Connection, Frame, Greeting, Message, Side};
+use blindnotary_wire::{Connection, Frame, Greeting, LinkError, Message, Side};
 use rustls::ServerConfig;
 use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
@@ -18,11 +18,45 @@ use tokio_util::either::Either;
 
 use self::socket::{Envelope, Frames, Socket};
 use self::websocket::WebSocket;
+use crate::compute::Compute;
 use crate::control;
 
 pub(crate) type Stream = TlsStream<Either<Socket, Box<WebSocket>>>;
 /// The notary's end of a borrower's connection.
 pub(crate) type Link = Connection<Compat<Frames>>;
+
+/// A link as a session's steps use it, on the compute threads.
+#[derive(Clone)]
+pub(crate) struct Line(Link);
+
+impl Line {
+    /// Moves the waiting for `link` to the compute threads. Send a message next: that tells the pump.
+    pub fn new(link: &Link, compute: &Compute) -> Self {
+        link.with_stream(|frames| frames.get_mut().attend(compute.sleepers()));
+        Self(link.clone())
+    }
+
+    /// Makes a step that has slept since the last call read what has come, which may be an abort or nonsense.
+    pub fn nudge(&self) {
+        if let Some(reader) = self.0.with_stream(|frames| frames.get_mut().oversleeper()) {
+            reader.wake();
+        }
+    }
+}
+
+impl blindnotary_wire::Link for Line {
+    async fn send(&mut self, frame: Vec<u8>) -> Result<(), LinkError> {
+        self.0.send(frame).await
+    }
+
+    async fn recv(&mut self) -> Result<Vec<u8>, LinkError> {
+        self.0.recv().await
+    }
+
+    fn awaits(&mut self, bytes: usize) {
+        self.0.with_stream(|frames| frames.get_mut().awaits(bytes));
+    }
+}
 
 /// Who has connected.
 pub(crate) enum Visitor {
@@ -74,7 +108,7 @@ impl Transport {
         let handshake =
             start.into_stream_with(self.borrowers.clone(), |tls| greeted = tls.writer().write_all(&greeting));
         greeted?;
-        let (link, pump) = Connection::new(Frames(handshake.await?).compat(), Side::Notary);
+        let (link, pump) = Connection::new(Frames::new(handshake.await?).compat(), Side::Notary);
         tokio::spawn(pump);
         Ok(Visitor::Borrower(link))
     }

@@ -3,20 +3,24 @@
 //! A borrower's upload arrives a packet at a time, and a wake-up costs far more than the packet's
 //! bytes do. Nothing can be done with part of a TLS record or a WebSocket frame. So this follows
 //! their headers as they pass, and asks the kernel for no wake-up until the present one is whole.
-//! Nor is part of a session's frame of use, so [`Frames`] passes down how much of one is still due.
+//! Nor is part of what a session awaits of use, so [`Frames`] passes down how much of that is still due.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
 use super::Stream;
+use crate::compute::Sleepers;
 
 /// The most bytes waited for, whatever a header claims.
-const MAX_WAIT: u64 = 64 * 1024;
+const MAX_WAIT: u64 = 128 * 1024;
+/// Fewer bytes than this arrive together anyway, and an abort may come in their place.
+const MIN_AWAITED: usize = 1024;
 
 /// The outermost framing of the bytes that arrive.
 #[derive(Clone, Copy, Debug)]
@@ -81,8 +85,11 @@ impl Position {
     }
 }
 
+/// A connection that wakes the socket threads or, once it has a session, the compute threads.
+type Carrier = Either<TcpStream, options::Attended>;
+
 pub(crate) struct Socket {
-    stream: TcpStream,
+    stream: Carrier,
     position: Option<Position>,
     /// How many bytes of plaintext the reader needs before it can go on.
     due: u64,
@@ -94,7 +101,7 @@ impl Socket {
     pub(super) fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         options::limit_unsent(&stream);
-        Ok(Self { stream, position: None, due: 0, low_water: 1 })
+        Ok(Self { stream: Either::Left(stream), position: None, due: 0, low_water: 1 })
     }
 
     /// Says that the next byte to be read begins an `envelope`, and that only such follow.
@@ -147,7 +154,41 @@ impl AsyncWrite for Socket {
 }
 
 /// A borrower's stream, for a reader that can't go on until its buffer is full.
-pub(crate) struct Frames(pub(super) Stream);
+pub(crate) struct Frames {
+    stream: Stream,
+    /// How many more bytes the session needs, beyond doubt, before it can go on.
+    awaited: usize,
+    /// A reader that sleeps on the strength of that, and whether it already did at the last nudge.
+    sleeper: Option<(Waker, bool)>,
+}
+
+impl Frames {
+    pub(super) fn new(stream: Stream) -> Self {
+        Self { stream, awaited: 0, sleeper: None }
+    }
+
+    fn socket(&mut self) -> &mut Socket {
+        match self.stream.get_mut().0 {
+            Either::Left(socket) => socket,
+            Either::Right(messages) => messages.socket(),
+        }
+    }
+
+    /// From the next write on, arriving bytes wake one of `sleepers` where the system allows that.
+    pub(super) fn attend(&mut self, sleepers: &Arc<Sleepers>) {
+        options::attend(&mut self.socket().stream, sleepers);
+    }
+
+    pub(super) fn awaits(&mut self, bytes: usize) {
+        self.awaited = if bytes < MIN_AWAITED { 0 } else { bytes };
+    }
+
+    /// The reader, if it has slept since the last call. It may have been sent less than it awaits.
+    pub(super) fn oversleeper(&mut self) -> Option<Waker> {
+        let (reader, _) = self.sleeper.take_if(|(_, noticed)| std::mem::replace(noticed, true))?;
+        Some(reader)
+    }
+}
 
 impl AsyncRead for Frames {
     fn poll_read(
@@ -155,24 +196,26 @@ impl AsyncRead for Frames {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if let Either::Left(socket) = self.0.get_mut().0 {
-            socket.due = buf.remaining() as u64;
-        }
-        Pin::new(&mut self.0).poll_read(cx, buf)
+        let room = buf.remaining();
+        self.socket().due = room.max(self.awaited) as u64;
+        let poll = Pin::new(&mut self.stream).poll_read(cx, buf);
+        self.awaited = self.awaited.saturating_sub(room - buf.remaining());
+        self.sleeper = (poll.is_pending() && self.awaited > room).then(|| (cx.waker().clone(), false));
+        poll
     }
 }
 
 impl AsyncWrite for Frames {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(cx, buf)
+        Pin::new(&mut self.stream).poll_write(cx, buf)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(cx)
+        Pin::new(&mut self.stream).poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(cx)
+        Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }
 
@@ -180,7 +223,9 @@ impl AsyncWrite for Frames {
 #[cfg(target_os = "linux")]
 mod options {
     use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
-    use tokio::net::TcpStream;
+
+    use super::{Arc, Carrier, Either, Sleepers, TcpStream};
+    pub(super) use crate::compute::Attended;
 
     /// How many unsent bytes the kernel may hold for one connection. Beyond that they stay in the
     /// session's queue, where they count as its memory and show whether the borrower is reading.
@@ -194,18 +239,33 @@ mod options {
     }
 
     /// If that many bytes have arrived since the last read, Linux 4.18 and later signal it at once.
-    pub fn wake_after(stream: &TcpStream, bytes: usize) {
-        let _ = nix::sys::socket::setsockopt(stream, ReceiveLowWater, &bytes);
+    pub fn wake_after(stream: &Carrier, bytes: usize) {
+        let _ = match stream {
+            Either::Left(stream) => nix::sys::socket::setsockopt(stream, ReceiveLowWater, &bytes),
+            Either::Right(stream) => nix::sys::socket::setsockopt(stream, ReceiveLowWater, &bytes),
+        };
+    }
+
+    pub fn attend(carrier: &mut Carrier, sleepers: &Arc<Sleepers>) {
+        if let Either::Left(stream) = carrier
+            && let Ok(attended) = Attended::new(stream, sleepers)
+        {
+            *carrier = Either::Right(attended);
+        }
     }
 }
 
 #[cfg(not(target_os = "linux"))]
 mod options {
-    use tokio::net::TcpStream;
+    use super::{Arc, Carrier, Sleepers, TcpStream};
+
+    pub type Attended = TcpStream;
 
     pub fn limit_unsent(_: &TcpStream) {}
 
-    pub fn wake_after(_: &TcpStream, _: usize) {}
+    pub fn wake_after(_: &Carrier, _: usize) {}
+
+    pub fn attend(_: &mut Carrier, _: &Arc<Sleepers>) {}
 }
 
 #[cfg(test)]

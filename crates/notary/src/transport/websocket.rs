@@ -40,6 +40,10 @@ impl WebSocket {
         messages.get_mut().expect(Envelope::WebSocket);
         Ok(Self { messages, unread: Bytes::new() })
     }
+
+    pub(super) fn socket(&mut self) -> &mut Socket {
+        self.messages.get_mut()
+    }
 }
 
 impl AsyncRead for WebSocket {

@@ -4,19 +4,30 @@
 //! would hold up accepting, refusing, heartbeats and the log. Here it holds up only younger sessions:
 //! the oldest runnable one goes first, so a handshake that a server is waiting on overtakes set-ups.
 
+#[cfg(target_os = "linux")]
+mod epoll;
+#[cfg(not(target_os = "linux"))]
+mod portable;
+
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread::{self, Thread};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::task::Waker;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use async_task::Runnable;
 use futures::FutureExt;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+
+#[cfg(target_os = "linux")]
+pub(crate) use self::epoll::{Attended, Sleepers};
+#[cfg(not(target_os = "linux"))]
+pub(crate) use self::portable::Sleepers;
 
 /// How far below the socket threads these run, in the scheduler's units.
 #[cfg(target_os = "linux")]
@@ -27,9 +38,9 @@ pub(crate) struct Compute {
     shared: Arc<Shared>,
 }
 
-#[derive(Default)]
 struct Shared {
     queue: Mutex<Queue>,
+    sleepers: Arc<Sleepers>,
 }
 
 #[derive(Default)]
@@ -37,19 +48,31 @@ struct Queue {
     /// By rank, then by arrival.
     runnable: BTreeMap<(u64, u64), Runnable>,
     arrivals: u64,
-    /// The thread that went idle last is woken first. A light load then stays on a few threads, with
-    /// warm caches, and doesn't leave a session's worth of freed memory in every thread's heap.
-    idle: Vec<Thread>,
+    /// How many threads are asleep.
+    idle: usize,
+    /// How many are awake and about to look at the queue.
+    looking: usize,
     closed: bool,
 }
 
 /// The time that a session has kept a thread, whether or not the machine let that thread run.
 #[derive(Clone, Default)]
-pub(crate) struct Stopwatch(Arc<AtomicU64>);
+pub(crate) struct Stopwatch(Arc<Times>);
+
+#[derive(Default)]
+struct Times {
+    nanoseconds: AtomicU64,
+    queued: AtomicBool,
+}
 
 impl Stopwatch {
     pub fn elapsed(&self) -> Duration {
-        Duration::from_nanos(self.0.load(Ordering::Relaxed))
+        Duration::from_nanos(self.0.nanoseconds.load(Ordering::Relaxed))
+    }
+
+    /// Whether the session could go on if it had a thread.
+    pub fn is_queued(&self) -> bool {
+        self.0.queued.load(Ordering::Relaxed)
     }
 }
 
@@ -59,7 +82,9 @@ pub(crate) struct Lost;
 
 impl Compute {
     pub fn start(threads: usize) -> io::Result<Self> {
-        let pool = Self { shared: Arc::default() };
+        let pool = Self {
+            shared: Arc::new(Shared { queue: Mutex::default(), sleepers: Arc::new(Sleepers::new()?) }),
+        };
         for _ in 0..threads {
             let shared = pool.shared.clone();
             thread::Builder::new().name("compute".into()).spawn(move || shared.serve())?;
@@ -78,20 +103,30 @@ impl Compute {
         T: Send + 'static,
         F: Future<Output = T> + Send + 'static,
     {
+        let times = stopwatch.0.clone();
         let timed = async move {
             let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
             poll_fn(|cx| {
                 let start = Instant::now();
+                times.queued.store(false, Ordering::Relaxed);
                 let poll = work.as_mut().poll(cx);
-                stopwatch.0.fetch_add(start.elapsed().as_nanos() as u64, Ordering::Relaxed);
+                times.nanoseconds.fetch_add(start.elapsed().as_nanos() as u64, Ordering::Relaxed);
                 poll
             })
             .await
         };
         let shared = self.shared.clone();
-        let (runnable, task) = async_task::spawn(timed, move |runnable| shared.push(rank, runnable));
+        let (runnable, task) = async_task::spawn(timed, move |runnable| {
+            stopwatch.0.queued.store(true, Ordering::Relaxed);
+            shared.push(rank, runnable);
+        });
         runnable.schedule();
         task.fallible().map(|outcome| outcome.and_then(Result::ok).ok_or(Lost))
+    }
+
+    /// Where idle threads wait, and where a session's socket should wake them.
+    pub fn sleepers(&self) -> &Arc<Sleepers> {
+        &self.shared.sleepers
     }
 
     /// How many sessions are waiting for a thread.
@@ -104,7 +139,7 @@ impl Drop for Compute {
     fn drop(&mut self) {
         let mut queue = self.shared.queue.lock();
         queue.closed = true;
-        queue.idle.iter().for_each(Thread::unpark);
+        self.shared.release(queue);
     }
 }
 
@@ -115,25 +150,39 @@ impl Shared {
             queue.arrivals += 1;
             let key = (rank, queue.arrivals);
             queue.runnable.insert(key, runnable);
-            let idle = queue.idle.pop();
-            drop(queue);
-            idle.inspect(Thread::unpark);
+            self.release(queue);
+        }
+    }
+
+    /// Unlocks the queue, and wakes a thread if there is news that none is about to see. That one does the same.
+    fn release(&self, queue: MutexGuard<'_, Queue>) {
+        let unseen = (queue.closed || !queue.runnable.is_empty()) && queue.idle > 0 && queue.looking == 0;
+        drop(queue);
+        if unseen {
+            self.sleepers.ring();
         }
     }
 
     fn pop(&self) -> Option<Runnable> {
-        let me = thread::current();
+        let mut queue = self.queue.lock();
         loop {
-            let mut queue = self.queue.lock();
-            // A thread can wake without being taken off the list.
-            queue.idle.retain(|idle| idle.id() != me.id());
-            match queue.runnable.pop_first() {
-                Some((_, runnable)) => return Some(runnable),
-                None if queue.closed => return None,
-                None => queue.idle.push(me.clone()),
+            let readers = if queue.runnable.is_empty() && !queue.closed {
+                queue.idle += 1;
+                let readers = MutexGuard::unlocked(&mut queue, || self.sleepers.sleep());
+                queue.idle -= 1;
+                readers
+            } else {
+                // An older session may have its bytes by now.
+                MutexGuard::unlocked(&mut queue, || self.sleepers.glance())
+            };
+            queue.looking += 1;
+            MutexGuard::unlocked(&mut queue, || readers.into_iter().for_each(Waker::wake));
+            queue.looking -= 1;
+            let oldest = queue.runnable.pop_first();
+            if oldest.is_some() || queue.closed {
+                self.release(queue);
+                return oldest.map(|(_, runnable)| runnable);
             }
-            drop(queue);
-            thread::park();
         }
     }
 
