@@ -128,8 +128,12 @@ impl Sent {
         let (pre_master, fingerprints) =
             outputs.split_first_chunk::<PRE_MASTER_LEN>().expect("both were opened");
         facts.fingerprints = fingerprints.to_vec().into();
+        // The server has seen to the rest of the notary's hashing, but nothing so far has used its IV.
+        let keys = Keys::derive(pre_master, &facts.exchange);
+        let agreed = (keys.client_iv, keys.server_iv) == (facts.client_iv, facts.server_iv);
+        revealed.party().require(agreed, "outer hashes")?;
         Ok(Released {
-            keys: Keys::derive(pre_master, &facts.exchange),
+            keys,
             statement: facts.statement(received_hash, binding),
             statement_salt,
             received_salt,

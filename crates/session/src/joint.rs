@@ -162,7 +162,7 @@ impl Prepared {
         let (keys, fingerprint) = (&derived.write_keys, fingerprint_block(&session));
         let keyed = records.run(&mut engine, link, keys, derived.client_iv, fingerprint, request_len).await?;
         let message = finished_message(&derived.verify_data);
-        let finished = keyed.tagger.seal(&mut engine.party, link, keyed.finished, &message).await?;
+        let finished = keyed.tagger.seal_public(&mut engine.party, link, keyed.finished, &message).await?;
         let unchecked = Unchecked {
             engine,
             tagger: keyed.tagger,
@@ -216,8 +216,8 @@ impl Unchecked {
 pub(crate) struct Facts {
     pub session: SessionId,
     pub exchange: KeyExchange,
-    client_iv: [u8; 4],
-    server_iv: [u8; 4],
+    pub client_iv: [u8; 4],
+    pub server_iv: [u8; 4],
     /// The client's, then the server's. The borrower has none until the release.
     pub fingerprints: Secret<u8>,
     sent_hash: [u8; 32],

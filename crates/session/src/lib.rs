@@ -15,6 +15,7 @@ pub mod notary;
 mod records;
 mod role;
 mod schedule;
+mod split_mac;
 #[cfg(test)]
 mod tests;
 

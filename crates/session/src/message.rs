@@ -7,7 +7,7 @@ use crate::MAX_REQUEST;
 use crate::channel::Channel;
 
 /// The version of the joint computation. Any change to its steps changes this.
-pub(crate) const VERSION: u8 = 4;
+pub(crate) const VERSION: u8 = 5;
 
 /// A capacity is a multiple of this, so the set-up shows only a rough length.
 const CAPACITY_STEP: usize = 16;

@@ -1,7 +1,8 @@
 //! AES-GCM for the client's two records, under a key that neither party knows.
 //!
-//! The borrower learns the keystream and encrypts alone. The hash key H and the tag masks stay
-//! shared, and the notary gives its share of a tag once for each nonce, after seeing the ciphertext.
+//! The borrower learns the request's keystream and encrypts alone. Both parties encrypt Finished, so
+//! that the borrower can't send another. The hash key H and the tag masks stay shared, and the notary
+//! gives its share of a tag once for each nonce, for a ciphertext that it has seen.
 
 use blindnotary_crypto::Gf128;
 use blindnotary_mpc::{Error, Link};
@@ -63,7 +64,7 @@ pub(crate) struct Nonce {
     seq: u64,
     len: usize,
     mask: Zeroizing<Element>,
-    /// Empty for the notary.
+    /// For the request, the notary's is empty.
     keystream: Secret<u8>,
 }
 
@@ -107,18 +108,20 @@ impl Records {
 
         let fingerprints = engine.open(link, Role::Notary, bytes(0, 2 * BLOCK)).await?;
         let offset = bytes(2, BLOCK).reverse_bits().xor(self.powers.base());
-        let offset = engine.open(link, Role::Notary, offset).await?;
+        let public = Wires::concat(&[&offset, &bytes(4, FINISHED_LEN)]);
+        let public = engine.open(link, Role::Notary, public).await?;
         engine.challenge(link).await?;
-        let offset = engine.publish(link, offset).await?;
-        let offset = Gf128::from_bytes(offset.try_into().expect("a block has 16 bytes"));
+        let public = engine.publish(link, public).await?;
+        let (&offset, keystream) = public.split_first_chunk().expect("both were opened");
+        let offset = Gf128::from_bytes(offset);
 
-        let mut nonce = async |ty, seq, first_block, len| -> Result<Nonce, Error> {
-            let mask = Element::new(&bytes(first_block, BLOCK).reverse_bits());
-            let keystream = engine.open(link, Role::Borrower, bytes(first_block + 1, len)).await?;
-            Ok(Nonce { ty, seq, len, mask, keystream: keystream.value().to_vec().into() })
+        let nonce = |ty, seq, mask_block, len, keystream: &[u8]| {
+            let mask = Element::new(&bytes(mask_block, BLOCK).reverse_bits());
+            Nonce { ty, seq, len, mask, keystream: keystream.to_vec().into() }
         };
-        let finished = nonce(ContentType::Handshake, 0, 3, FINISHED_LEN).await?;
-        let request = nonce(ContentType::ApplicationData, 1, 5, request_len).await?;
+        let finished = nonce(ContentType::Handshake, 0, 3, FINISHED_LEN, keystream);
+        let keystream = engine.open(link, Role::Borrower, bytes(6, request_len)).await?;
+        let request = nonce(ContentType::ApplicationData, 1, 5, request_len, keystream.value());
         Ok(Keyed { tagger: Tagger { powers: self.powers, offset }, finished, request, fingerprints })
     }
 }
@@ -134,9 +137,27 @@ impl Nonce {
     pub fn len(&self) -> usize {
         self.len
     }
+
+    fn encrypt(&self, plaintext: &[u8]) -> Vec<u8> {
+        let mut ciphertext = self.keystream.to_vec();
+        xor_bytes(&mut ciphertext, plaintext);
+        ciphertext
+    }
 }
 
 impl Tagger {
+    /// Encrypts and tags a message that both parties know.
+    pub async fn seal_public(
+        &self,
+        party: &mut Party,
+        link: &mut impl Link,
+        nonce: Nonce,
+        message: &[u8],
+    ) -> Result<Encrypted, Error> {
+        let ciphertext = nonce.encrypt(message);
+        self.tag(party, link, nonce, ciphertext).await
+    }
+
     /// Encrypts the borrower's `plaintext` and tags it. The notary passes no bytes.
     pub async fn seal(
         &self,
@@ -146,13 +167,22 @@ impl Tagger {
         plaintext: &[u8],
     ) -> Result<Encrypted, Error> {
         let ciphertext = if party.role() == Role::Borrower {
-            let mut ciphertext = nonce.keystream.to_vec();
-            xor_bytes(&mut ciphertext, plaintext);
+            let ciphertext = nonce.encrypt(plaintext);
             party.channel.send(&ciphertext);
             ciphertext
         } else {
             party.channel.recv(link, nonce.len).await?
         };
+        self.tag(party, link, nonce, ciphertext).await
+    }
+
+    async fn tag(
+        &self,
+        party: &mut Party,
+        link: &mut impl Link,
+        nonce: Nonce,
+        ciphertext: Vec<u8>,
+    ) -> Result<Encrypted, Error> {
         let mut coefficients = ghash_coefficients(&record::aad(nonce.seq, nonce.ty, nonce.len), &ciphertext);
         shift_argument(&mut coefficients, self.offset);
         let tag = self.powers.open_sum(party, link, nonce.mask, &coefficients[1..]).await? ^ coefficients[0];

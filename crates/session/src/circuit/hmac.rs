@@ -3,6 +3,8 @@
 
 use std::sync::LazyLock;
 
+use zeroize::Zeroizing;
+
 use super::builder::{Builder, Value};
 use super::sha256::{self, State};
 use super::{Circuit, bytes};
@@ -50,6 +52,34 @@ pub static DIGEST_ADDENDS: LazyLock<Circuit> = LazyLock::new(|| {
     builder.finish(&addends)
 });
 
+/// From two digests: a word of ones if they are equal, and of zeros if not.
+pub static EQUAL: LazyLock<Circuit> = LazyLock::new(|| {
+    let mut builder = Builder::default();
+    let (a, b): (State, State) = (builder.big_endian_inputs(), builder.big_endian_inputs());
+    let ones = Value::Constant(u32::MAX);
+    let lanes = a.into_iter().zip(b).fold(ones, |lanes, (a, b)| {
+        let same = [b, ones].into_iter().fold(a, |sum, term| builder.xor(sum, term));
+        builder.and(lanes, same)
+    });
+    let equal = [16, 8, 4, 2, 1].into_iter().fold(lanes, |lanes, by| {
+        let rotated = builder.rotate_right(lanes, by);
+        builder.and(lanes, rotated)
+    });
+    builder.finish(&[equal])
+});
+
+/// The digest of a message that follows HMAC's block of key, from the state after that block.
+pub fn resume(state: &[u8], message: &[u8]) -> Zeroizing<[u8; DIGEST]> {
+    let mut words = Zeroizing::new(std::array::from_fn(|i| u32::from_be_bytes(state.as_chunks().0[i])));
+    sha2::block_api::compress256(&mut words, padded(message).as_chunks().0);
+    Zeroizing::new(std::array::from_fn(|i| words[i / 4].to_be_bytes()[i % 4]))
+}
+
+/// A message that follows HMAC's block of key, as whole blocks.
+pub fn padded(message: &[u8]) -> Vec<u8> {
+    [message, &padding(message.len())].concat()
+}
+
 /// The addends of a public block.
 pub fn public_addends(block: &[u8; BLOCK]) -> Vec<u8> {
     let addends =
@@ -61,7 +91,7 @@ pub fn public_addends(block: &[u8; BLOCK]) -> Vec<u8> {
 }
 
 /// What SHA-256 appends to a message of this length that follows HMAC's block of key.
-pub fn padding(len: usize) -> Vec<u8> {
+fn padding(len: usize) -> Vec<u8> {
     let mut padding = vec![0; (len + 9).next_multiple_of(BLOCK) - len - 8];
     padding[0] = 0x80;
     padding.extend((8 * (BLOCK + len) as u64).to_be_bytes());

@@ -1,4 +1,4 @@
-//! A circuit that one party computes alone, and proves at once.
+//! A circuit that the borrower computes alone, and proves at once.
 
 #[cfg(test)]
 mod tests;
@@ -14,14 +14,14 @@ use crate::circuit::{Circuit, bytes, words};
 use crate::role::Role;
 
 impl Demand {
-    pub fn local(owner: Role, circuit: &Circuit) -> Self {
-        Self::of(owner, circuit.results() + 8 * MASK)
+    pub fn local(circuit: &Circuit) -> Self {
+        Self::of(Role::Borrower, circuit.results() + 8 * MASK)
     }
 }
 
 impl Engine {
-    /// Runs a circuit on one party's wires followed by public bytes. The owner commits every gate's
-    /// result and sends a QuickSilver proof under a hashed challenge. The other party checks that
+    /// Runs a circuit on the borrower's wires followed by public bytes. The borrower commits every
+    /// gate's result and sends a QuickSilver proof under a hashed challenge. The notary checks that
     /// against its own copy of the public bytes before it takes another step.
     pub async fn local(
         &mut self,
@@ -31,23 +31,22 @@ impl Engine {
         public: &[u8],
     ) -> Result<Owned, Error> {
         let inputs = Wires::concat(&[&private.wires, &self.public(public)]);
-        let owner = private.owner;
+        let owner = Role::Borrower;
         if self.party.role == owner {
             let mut values = Secret::new(Vec::with_capacity(inputs.len()));
             values.extend(private.value().iter().chain(public));
             deviate!(owner, Message, &mut values[..]);
             let results = self.announce(link, &gate_results(circuit, &values)).await?;
             let mask = self.draw_own(link, MASK).await?;
-            let mut prover = Prover::new(mask, self.hashed_challenge(owner, public));
+            let mut prover = Prover::new(mask, self.hashed_challenge(public));
             let (value, operands) = run_bits(circuit, [&values, &results.bits], true);
             let macs = fold_macs(circuit, [&inputs.macs, &results.macs], &operands, &mut prover, |_| ());
             self.party.channel.send(&prover.proof());
-            self.party.channel.flush(link).await?;
             Ok(Owned { owner, wires: self.alone(&value, macs), value: value.into() })
         } else {
             let results = self.hear(link, circuit.results() / 8).await?;
             let mask = self.draw_theirs(link, MASK).await?;
-            let challenge = self.hashed_challenge(owner, public);
+            let challenge = self.hashed_challenge(public);
             let mut verifier = Verifier::new(&mask, *self.party.delta, challenge);
             let keys = fold_keys(circuit, [&inputs.keys, &results], &mut verifier);
             let proof = self.party.channel.recv_array(link).await?;
@@ -56,10 +55,10 @@ impl Engine {
         }
     }
 
-    /// Hashes the public bytes and every bit that the prover has committed, its inputs included.
-    fn hashed_challenge(&mut self, prover: Role, public: &[u8]) -> Gf128 {
+    /// Hashes the public bytes and every bit that the borrower has committed, its inputs included.
+    fn hashed_challenge(&mut self, public: &[u8]) -> Gf128 {
         let history =
-            if self.party.role == prover { &self.own_bits.history } else { &self.their_bits.history };
+            if self.party.role == Role::Borrower { &self.own_bits.history } else { &self.their_bits.history };
         to_element(self.party.hasher("local proof").update(history.finalize().as_bytes()).update(public))
     }
 }

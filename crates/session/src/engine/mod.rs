@@ -62,14 +62,30 @@ impl Engine {
     }
 
     /// Commits a value that `owner` chooses. The other party's `value` gives only the length.
-    pub async fn input(&mut self, link: &mut impl Link, owner: Role, value: &[u8]) -> Result<Wires, Error> {
+    pub async fn input(&mut self, link: &mut impl Link, owner: Role, value: &[u8]) -> Result<Owned, Error> {
         if self.party.role == owner {
             let mut held = self.announce(link, value).await?;
             let macs = take(&mut held.macs);
-            Ok(self.alone(&held.bits, macs))
+            Ok(Owned { owner, wires: self.alone(&held.bits, macs), value: take(&mut held.bits).into() })
         } else {
-            Ok(Self::unknown(take(&mut *self.hear(link, value.len()).await?)))
+            let wires = Self::unknown(take(&mut *self.hear(link, value.len()).await?));
+            Ok(Owned { owner, wires, value: Secret::default() })
         }
+    }
+
+    /// Passes on a value that nothing vouches for. The other party's `value` isn't used.
+    pub async fn tell<const N: usize>(
+        &mut self,
+        link: &mut impl Link,
+        teller: Role,
+        #[cfg_attr(not(test), expect(unused_mut, reason = "only a test changes it"))] mut value: [u8; N],
+    ) -> Result<[u8; N], Error> {
+        if self.party.role != teller {
+            return self.party.channel.recv_array(link).await;
+        }
+        deviate!(teller, Told, &mut value);
+        self.party.channel.send(&value);
+        Ok(value)
     }
 
     /// Opens wires to one party, which checks the other's shares against its commitments at once.

@@ -80,7 +80,7 @@ impl Party {
     }
 
     /// Fails the session unless a check of the other party passed.
-    pub(super) fn require(&self, passed: bool, what: &'static str) -> Result<(), Error> {
+    pub fn require(&self, passed: bool, what: &'static str) -> Result<(), Error> {
         #[cfg(test)]
         let passed = passed || crate::tests::cheat::overlooks(self.role, what);
         if passed { Ok(()) } else { Err(Error::CheckFailed(what)) }

@@ -123,7 +123,7 @@ impl Engine {
         }
         let base = shared.slice(BYTES..2 * BYTES);
         let one = self.public(&Gf128::ONE.to_bytes());
-        self.list.push(PowerChain(Wires::concat(&[&one, &notary, &borrower, &shared])));
+        self.list.push(PowerChain(Wires::concat(&[&one, &notary.wires, &borrower.wires, &shared])));
         Ok(Powers { base, powers })
     }
 

@@ -96,6 +96,10 @@ pub(crate) struct Revealed {
 }
 
 impl Revealed {
+    pub fn party(&self) -> &Party {
+        &self.frozen.party
+    }
+
     pub async fn prove(self, link: &mut impl Link) -> Result<(), Error> {
         let Frozen { mut party, groups, outputs, mask: Mask::Held(mask) } = self.frozen else {
             unreachable!("only the borrower receives")

@@ -77,6 +77,10 @@ pub(crate) struct Owned {
 }
 
 impl Owned {
+    pub fn owner(&self) -> Role {
+        self.owner
+    }
+
     pub fn wires(&self) -> &Wires {
         &self.wires
     }

@@ -14,8 +14,10 @@ pub enum Kind {
     Announcement,
     /// Shares that a party opens.
     Opening,
-    /// The inputs that a party really hashes alone, where the other expects others.
+    /// The inputs of a circuit that the borrower really computes alone, where the notary expects others.
     Message,
+    /// An inner or outer hash that a party announces without a proof.
+    Told,
     /// No value: a party has reached the step where it reads the other's opening.
     Reading,
     /// A circuit's garbled tables.
@@ -29,6 +31,8 @@ pub enum Change {
     /// Flips this bit, counted modulo the value's length.
     Flip(usize),
     Zero,
+    /// Repeats the start of an earlier value of this party's, named by its kind and turn.
+    Repeat(Kind, usize),
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -45,8 +49,14 @@ pub struct Script {
     pub deviation: Option<Deviation>,
     /// Checks whose failure a party ignores. `None` stands for all of them.
     pub overlooked: Vec<(Role, Option<&'static str>)>,
-    /// Every value that could have been falsified, with its length in bytes.
-    pub seen: Vec<(Role, Kind, usize)>,
+    /// Every value that could have been falsified, as it was used.
+    pub seen: Vec<(Role, Kind, Vec<u8>)>,
+}
+
+impl Script {
+    pub fn values(&self, role: Role, kind: Kind) -> Vec<&[u8]> {
+        self.seen.iter().filter(|seen| (seen.0, seen.1) == (role, kind)).map(|seen| &seen.2[..]).collect()
+    }
 }
 
 thread_local! {
@@ -55,8 +65,7 @@ thread_local! {
 
 pub fn offset(role: Role, kind: Kind, bytes: &mut [u8]) {
     SCRIPT.with_borrow_mut(|script| {
-        let turn = script.seen.iter().filter(|seen| (seen.0, seen.1) == (role, kind)).count();
-        script.seen.push((role, kind, bytes.len()));
+        let turn = script.values(role, kind).len();
         match script
             .deviation
             .filter(|due| (due.role, due.kind, due.turn) == (role, kind, turn))
@@ -64,8 +73,12 @@ pub fn offset(role: Role, kind: Kind, bytes: &mut [u8]) {
         {
             Some(Change::Flip(bit)) if !bytes.is_empty() => bytes[bit / 8 % bytes.len()] ^= 1 << (bit % 8),
             Some(Change::Zero) => bytes.fill(0),
+            Some(Change::Repeat(kind, turn)) => {
+                bytes.copy_from_slice(&script.values(role, kind)[turn][..bytes.len()]);
+            }
             _ => {}
         }
+        script.seen.push((role, kind, bytes.to_vec()));
     });
 }
 

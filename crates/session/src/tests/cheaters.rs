@@ -20,29 +20,34 @@ pub fn cheat(deviation: Deviation, also_overlooked: Option<(Role, &'static str)>
 }
 
 /// The length of each value of this kind that a party handles in an honest session.
-fn turns(role: Role, kind: Kind) -> Vec<usize> {
+pub fn turns(role: Role, kind: Kind) -> Vec<usize> {
     SCRIPT.take();
     assert_correct(&run(&Case::default()));
-    let seen = SCRIPT.take().seen.into_iter().filter(|seen| (seen.0, seen.1) == (role, kind));
-    seen.map(|seen| seen.2).collect()
+    SCRIPT.take().values(role, kind).into_iter().map(<[u8]>::len).collect()
 }
 
-/// For every turn, flips of the first bit, the last bit and seeded ones. A party's share of the
-/// pre-master secret is its own to choose, and has a test of its own.
-fn deviations(role: Role, kind: Kind) -> Vec<Deviation> {
+/// For every turn, flips of the first bit, the last bit and seeded ones. The commitments that are a
+/// party's own to choose have tests of their own.
+pub fn deviations(role: Role, kind: Kind) -> Vec<Deviation> {
     let mut prg = Prg::new(Gf128(kind as u128));
+    let chosen = |turn| turn == SHARE_TURN || (role, turn) == (Borrower, HIDDEN_TURN);
     let turns = turns(role, kind).into_iter().enumerate();
-    let turns = turns.filter(|&(turn, len)| len > 0 && (kind, turn) != (Kind::Commitment, SHARE_TURN));
-    let flips = turns.flat_map(|(turn, len)| {
-        [0, 8 * len - 1, prg.block().0 as usize, prg.block().0 as usize].map(|bit| (turn, Change::Flip(bit)))
-    });
-    let deviations: Vec<_> = flips.map(|(turn, change)| Deviation { role, kind, turn, change }).collect();
-    assert!(deviations.len() >= 32, "{role:?} has only {} chances to falsify a {kind:?}", deviations.len());
+    let turns: Vec<_> =
+        turns.filter(|&(turn, len)| len > 0 && !(kind == Kind::Commitment && chosen(turn))).collect();
+    assert!(turns.len() >= 5, "{role:?} has only {} chances to falsify a {kind:?}", turns.len());
+    let seeded = 32_usize.div_ceil(turns.len()).max(4) - 2;
+    let mut deviations = Vec::new();
+    for (turn, len) in turns {
+        let bits = [0, 8 * len - 1].into_iter().chain((0..seeded).map(|_| prg.block().0 as usize));
+        deviations.extend(bits.map(|bit| Deviation { role, kind, turn, change: Change::Flip(bit) }));
+    }
     deviations
 }
 
 /// Each party commits its factor of g and its shares of the powers, then its pre-master share.
 const SHARE_TURN: usize = 2;
+/// The borrower goes on with its colours, then the hidden hash under the pre-master secret.
+pub const HIDDEN_TURN: usize = 4;
 
 pub fn failed_check<T>(result: &Option<Result<T, Error>>) -> Option<&'static str> {
     if let Some(Err(Error::CheckFailed(what))) = result { Some(what) } else { None }
@@ -152,21 +157,6 @@ fn a_borrower_that_swaps_a_counter_block_for_the_tag_mask_gets_no_attestation() 
     assert_eq!(failed_check(&outcome.notary), Some("final proof"));
 }
 
-/// The notary finishes whatever inner hash is announced, so the key block's would give the keys.
-#[test]
-fn a_borrower_that_hashes_another_message_is_stopped_before_the_notary_answers() {
-    let honest = turns(Notary, Kind::Opening).len();
-    for turn in 0..turns(Borrower, Kind::Message).len() {
-        let deviation = Deviation { role: Borrower, kind: Kind::Message, turn, change: Change::Flip(turn) };
-        let outcome = cheat(deviation, None);
-        assert_eq!(failed_check(&outcome.notary), Some("own hashing"), "{deviation:?}");
-        let seen = SCRIPT.take().seen;
-        let since = seen.iter().skip_while(|seen| seen.1 != Kind::Message);
-        let openings = since.filter(|seen| (seen.0, seen.1) == (Notary, Kind::Opening)).count();
-        assert!(openings < honest - 4 && outcome.seen.finished_record.is_none(), "{deviation:?}");
-    }
-}
-
 /// Damages one frame of every kind in flight: OTs, tables, labels, one-hot strings, the linear
 /// test. A party that doesn't use the damaged bits goes on, but then the result must be right.
 fn damage_each_frame(cheater: Role) {
@@ -190,15 +180,10 @@ fn damage_each_frame(cheater: Role) {
         let agreed = agreed.filter(|(released, passed)| {
             released.statement.digest(&released.statement_salt) == passed.digest()
         });
-        let servers = outcome.seen.server_keys.as_ref().map(|keys| keys.master_secret);
-        match agreed {
-            Some((released, _))
-                if released.statement.client_iv == outcome.seen.server_keys.as_ref().unwrap().client_iv =>
-            {
-                assert_eq!(Some(released.keys.master_secret), servers);
-                assert_correct(&outcome);
-            }
-            _ => stopped += 1,
+        if agreed.is_some() && outcome.seen.server_accepts() {
+            assert_correct(&outcome);
+        } else {
+            stopped += 1;
         }
     }
     assert!(stopped > frames / 3, "{stopped} of {frames}");

@@ -1,6 +1,7 @@
 //! Runs a session against a server's key that the test knows.
 
 use blindnotary_crypto::{Gf128, Prg};
+use blindnotary_tls::record::ContentType;
 use blindnotary_tls::{KeyExchange, Keys};
 use blindnotary_trust::testing::Fleet;
 use futures::StreamExt;
@@ -82,6 +83,17 @@ pub struct Seen {
     pub finished_record: Option<Vec<u8>>,
     pub request_record: Option<Vec<u8>>,
     pub released: Option<borrower::Released>,
+}
+
+impl Seen {
+    /// Whether the server would go on after the client's Finished.
+    pub fn server_accepts(&self) -> bool {
+        let Some((keys, exchange)) = self.server_keys.as_ref().zip(self.exchange.as_ref()) else {
+            return false;
+        };
+        let expected = keys.client_cipher().seal(ContentType::Handshake, 0, &keys.client_finished(exchange));
+        self.finished_record == Some(expected)
+    }
 }
 
 pub struct Outcome<'a> {

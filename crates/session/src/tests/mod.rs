@@ -3,5 +3,6 @@
 pub(crate) mod cheat;
 mod cheaters;
 pub(crate) mod harness;
+mod hashes;
 mod honest;
 mod rules;

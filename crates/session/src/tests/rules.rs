@@ -21,10 +21,10 @@ fn holds(end: &End, secret: &[u8]) -> bool {
 
 /// For each of a party's openings, how many values the other committed or announced after that
 /// opening was made, although they come before it in the program.
-fn overtaken(seen: &[(Role, Kind, usize)], opener: Role) -> Vec<usize> {
+fn overtaken(seen: &[(Role, Kind, Vec<u8>)], opener: Role) -> Vec<usize> {
     let times = |role, kind| (0..seen.len()).filter(move |&i| (seen[i].0, seen[i].1) == (role, kind));
     let pairs = times(opener, Kind::Opening).zip(times(opener.other(), Kind::Reading));
-    let binding = |&&(role, kind, _): &&(Role, Kind, usize)| {
+    let binding = |&&(role, kind, _): &&(Role, Kind, Vec<u8>)| {
         role != opener && matches!(kind, Kind::Commitment | Kind::Announcement | Kind::Opening)
     };
     pairs.map(|(opened, read)| seen[opened.min(read)..read].iter().filter(binding).count()).collect()
@@ -62,7 +62,7 @@ fn nothing_random_is_used_twice() {
             frames.flat_map(|frame| frame[2..].as_chunks::<16>().0).filter(|&&block| block != [0; 16]);
         let mut known = HashSet::new();
         let repeats = blocks.filter(|&block| !known.insert(block)).count();
-        assert!(known.len() > 100_000 && repeats <= allowed, "{repeats} of {} blocks repeat", known.len());
+        assert!(known.len() > 60_000 && repeats <= allowed, "{repeats} of {} blocks repeat", known.len());
     }
 }
 
@@ -103,15 +103,17 @@ fn no_secret_crosses_the_link() {
     }
 }
 
-/// The inner states, eight outer hashes, H + g and the keystream. Not the keys or the fingerprints.
+/// The inner states, H + g, the keystreams and eight outer hashes. Not the keys or the fingerprints.
 #[test]
 fn before_the_release_the_notary_opens_only_what_the_records_need() {
     SCRIPT.take();
     let case = Case::default();
     run(&case);
-    let opened = SCRIPT.take().seen.into_iter().filter(|seen| (seen.0, seen.1) == (Notary, Kind::Opening));
-    let opened: Vec<usize> = opened.map(|seen| seen.2).filter(|&len| len > 0).collect();
-    assert_eq!(opened[..opened.len() - 1], [&[32; 10][..], &[16, 16, case.request_len]].concat());
+    let script = SCRIPT.take();
+    let opened = script.values(Notary, Kind::Opening).into_iter().map(<[u8]>::len);
+    let opened: Vec<usize> = opened.filter(|&len| len > 0).collect();
+    assert_eq!(opened[..opened.len() - 1], [32, 32, 16 + 16, case.request_len]);
+    assert_eq!(script.values(Notary, Kind::Told).len(), 8);
 }
 
 #[test]

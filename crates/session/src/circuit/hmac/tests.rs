@@ -11,9 +11,10 @@ fn evaluate(circuit: &Circuit, inputs: &[&[u8]]) -> Vec<u8> {
 }
 
 fn finish(state: &[u8], message: &[u8]) -> Vec<u8> {
-    let padded = [message, &padding(message.len())].concat();
-    let blocks = padded.as_chunks().0.iter();
-    blocks.fold(state.to_vec(), |state, block| evaluate(&ROUNDS, &[&state, &public_addends(block)]))
+    let step = |state: Vec<u8>, block| evaluate(&ROUNDS, &[&state, &public_addends(block)]);
+    let digest = padded(message).as_chunks().0.iter().fold(state.to_vec(), step);
+    assert_eq!(digest, *resume(state, message));
+    digest
 }
 
 fn reference(key: &[u8], message: &[u8]) -> Vec<u8> {
@@ -64,7 +65,18 @@ fn shares_add_modulo_the_prime_at_and_above_it() {
 }
 
 #[test]
+fn digests_that_differ_in_any_one_bit_are_unequal() {
+    let digest = seeded(&mut Prg::new(Gf128(3)), DIGEST);
+    assert_eq!(evaluate(&EQUAL, &[&digest, &digest]), [0xff; 4]);
+    for bit in 0..8 * DIGEST {
+        let mut other = digest.clone();
+        other[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(evaluate(&EQUAL, &[&digest, &other]), [0; 4]);
+    }
+}
+
+#[test]
 fn the_circuits_have_their_documented_sizes() {
-    let ands = [&PRE_MASTER, &MASTER, &ROUNDS, &DIGEST_ADDENDS].map(|circuit| circuit.ands());
-    assert_eq!(ands, [44_448, 60_516, 16_248, 5_611]);
+    let ands = [&PRE_MASTER, &MASTER, &ROUNDS, &DIGEST_ADDENDS, &EQUAL].map(|circuit| circuit.ands());
+    assert_eq!(ands, [44_448, 60_516, 16_248, 5_611, 384]);
 }

@@ -21,7 +21,7 @@ const CONTEXT: [u8; 32] = [1; 32];
 const STATE: [u8; DIGEST] = [2; DIGEST];
 
 fn demand() -> Demand {
-    Demand::of(Role::Borrower, 8 * DIGEST) + Demand::local(Role::Borrower, &ROUNDS)
+    Demand::of(Role::Borrower, 8 * DIGEST) + Demand::local(&ROUNDS)
 }
 
 fn channel() -> Channel {
@@ -137,11 +137,13 @@ async fn cheat(
         list: List::default(),
     };
     let inputs = [&STATE, public].concat();
-    let state =
-        Wires::concat(&[&engine.input(&mut stage, Role::Borrower, &STATE).await?, &engine.public(public)]);
+    let state = Wires::concat(&[
+        engine.input(&mut stage, Role::Borrower, &STATE).await?.wires(),
+        &engine.public(public),
+    ]);
     let mut results = engine.announce(&mut stage, &results_for(&inputs, digest)).await?;
     let mask = engine.draw_own(&mut stage, MASK).await?;
-    let challenge = engine.hashed_challenge(Role::Borrower, public);
+    let challenge = engine.hashed_challenge(public);
 
     let flips = cancelling_flips(&inputs, &results.bits, challenge);
     xor_bytes(&mut results.bits, &flips);
@@ -174,8 +176,7 @@ fn verdict(public: &[u8], digest: &[u8]) -> Result<Vec<u8>, Error> {
         let mut engine =
             Engine::connect(&mut far, channel(), CONTEXT, Start::Notary(&first), demand()).await?;
         guess.set(Gf128(engine.party.delta.0 & 0xff));
-        let wires = engine.input(&mut far, Role::Borrower, &[0; DIGEST]).await?;
-        let state = Owned { owner: Role::Borrower, wires, value: Secret::default() };
+        let state = engine.input(&mut far, Role::Borrower, &[0; DIGEST]).await?;
         let hashed = engine.local(&mut far, &ROUNDS, &state, public).await?;
         engine.publish(&mut far, hashed).await
     };
@@ -186,7 +187,7 @@ fn verdict(public: &[u8], digest: &[u8]) -> Result<Vec<u8>, Error> {
     verdict.expect("the notary got every message")
 }
 
-/// The notary finishes any inner hash that it accepts, and the key block's gives the write keys.
+/// A false local proof would let the borrower announce the hidden hash, and so get the write keys.
 #[test]
 fn a_borrower_that_chooses_its_bits_after_the_challenge_cannot_announce_another_hash() {
     let public = public_addends(&[3; BLOCK]);
@@ -217,7 +218,7 @@ fn the_challenge_depends_on_every_earlier_commitment() {
         for bits in [[input], [0]] {
             futures::executor::block_on(engine.announce(&mut link, &bits)).unwrap();
         }
-        engine.hashed_challenge(Role::Borrower, &[])
+        engine.hashed_challenge(&[])
     };
     assert!(challenge(0) == challenge(0) && challenge(0) != challenge(1));
 }
