@@ -131,7 +131,7 @@ impl Sent {
         // The server has seen to the rest of the notary's hashing, but nothing so far has used its IV.
         let keys = Keys::derive(pre_master, &facts.exchange);
         let agreed = (keys.client_iv, keys.server_iv) == (facts.client_iv, facts.server_iv);
-        revealed.party().require(agreed, "outer hashes")?;
+        revealed.party.require(agreed, "outer hashes")?;
         Ok(Released {
             keys,
             statement: facts.statement(received_hash, binding),

@@ -11,7 +11,7 @@ use subtle::ConstantTimeEq;
 
 use super::party::total_len;
 use super::quicksilver::{MASK, Prover, Verifier, truncate};
-use super::release::{Frozen, Mask};
+use super::release::{Frozen, Kept};
 use super::transfer::Transfer;
 use super::wires::{Secret, Wires, bit};
 use super::{Demand, Engine, Party};
@@ -39,9 +39,9 @@ pub(super) type Groups = Vec<Box<dyn Constraints>>;
 /// The constraints so far, and the state of the check.
 #[derive(Default)]
 pub(super) struct List {
-    groups: Groups,
-    challenged: usize,
-    side: Option<Side>,
+    unchallenged: Groups,
+    /// The state of each party's check, from the first challenge on.
+    checks: Option<Box<(Side, Kept)>>,
 }
 
 enum Side {
@@ -56,7 +56,7 @@ impl List {
     }
 
     pub fn push(&mut self, group: impl Constraints + 'static) {
-        self.groups.push(Box::new(group));
+        self.unchallenged.push(Box::new(group));
     }
 }
 
@@ -72,18 +72,20 @@ impl Engine {
         } else {
             Gf128::from_bytes(self.party.channel.recv_array(link).await?)
         };
-        let mut side = match self.list.side.take() {
-            Some(side) => side,
-            None => self.first_side(link, seed).await?,
+        let mut checks = match self.list.checks.take() {
+            Some(checks) => checks,
+            None => Box::new((self.first_side(link, seed).await?, Kept::new(self, link).await?)),
         };
-        match &mut side {
+        let (side, kept) = &mut *checks;
+        match side {
             Side::Notary { prover, .. } => prover.reseed(seed),
             Side::Borrower { verifier, .. } => verifier.reseed(seed),
         }
-        for group in &self.list.groups[self.list.challenged..] {
+        for group in self.list.unchallenged.drain(..) {
             side.fold(&mut self.party, group.as_ref());
+            kept.add(group);
         }
-        (self.list.challenged, self.list.side) = (self.list.groups.len(), Some(side));
+        self.list.checks = Some(checks);
         Ok(())
     }
 
@@ -100,10 +102,11 @@ impl Engine {
     /// Freezes the list and runs the test, once. Passing tells the borrower that every constraint
     /// holds, and tells the notary nothing. The release will also open `outputs`.
     pub async fn check_notary(mut self, link: &mut impl Link, outputs: Wires) -> Result<Frozen, Error> {
-        assert_eq!(self.list.challenged, self.list.groups.len(), "every constraint must be challenged");
+        assert!(self.list.unchallenged.is_empty(), "every constraint must be challenged");
         let mut hasher = self.party.hasher("equality");
         let mut commitment = |value: &[u8], salt: &[u8]| hasher.update(value).update(salt).finalize();
-        let mask = match self.list.side.take().expect("the list has been challenged") {
+        let (side, kept) = *self.list.checks.expect("the list has been challenged");
+        match side {
             Side::Notary { prover, pads, parcels } => {
                 for parcel in parcels {
                     self.party.channel.deliver(link, parcel).await?;
@@ -117,12 +120,10 @@ impl Engine {
                 self.party.require(own.ct_eq(&theirs).into(), "side of the linear test")?;
                 self.party.channel.send(&salt);
                 self.party.channel.flush(link).await?;
-                Mask::Keys(self.draw_theirs(link, MASK).await?)
             }
             Side::Borrower { verifier, parcels } => {
-                let mask = self.draw_own(link, MASK).await?;
                 let mut sum = 0;
-                for (group, (mut transfer, parcel)) in self.list.groups.iter().zip(parcels) {
+                for (group, (mut transfer, parcel)) in kept.groups().iter().zip(parcels) {
                     let packed = self.party.channel.collect(link, parcel).await?;
                     let mut sent = unpack(&packed);
                     for wires in group.variables() {
@@ -142,10 +143,9 @@ impl Engine {
                 self.party.channel.send(&own);
                 let salt = self.party.channel.recv(link, 16).await?;
                 self.party.require(commitment(&own, &salt) == committed, "part of the computation")?;
-                Mask::Held(mask)
             }
-        };
-        Ok(Frozen::new(self.party, self.list.groups, outputs, mask))
+        }
+        Ok(Frozen::new(self.party, kept, outputs))
     }
 }
 

@@ -90,11 +90,12 @@ impl Engine {
 
     /// Opens wires to one party, which checks the other's shares against its commitments at once.
     pub async fn open(&mut self, link: &mut impl Link, to: Role, wires: Wires) -> Result<Owned, Error> {
+        let mut opening = self.party.opening();
         let value = if self.party.role == to {
-            self.party.recv_opening(link, &[&wires]).await?
+            self.party.recv_opening(link, opening, &[&wires]).await?
         } else {
-            let opening = self.party.opening(&[&wires]);
-            self.party.channel.send(&opening);
+            opening.add(&wires);
+            self.party.send_opening(opening);
             Secret::default()
         };
         Ok(Owned { owner: to, wires, value })

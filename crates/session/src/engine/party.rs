@@ -19,6 +19,19 @@ pub(crate) struct Party {
     uses: u64,
 }
 
+/// All that a party must keep of some wires to open its shares of them.
+pub(super) struct Opening {
+    hasher: blake3::Hasher,
+    shares: Vec<Secret<u8>>,
+}
+
+impl Opening {
+    pub fn add(&mut self, wires: &Wires) {
+        self.shares.push(wires.shares.clone().into());
+        self.hasher.update(bytemuck::cast_slice(&wires.macs));
+    }
+}
+
 impl Party {
     pub(super) fn new(role: Role, channel: Channel, delta: Gf128, context: [u8; 32]) -> Self {
         Self { role, channel, delta: delta.into(), context, uses: 0 }
@@ -40,28 +53,30 @@ impl Party {
         Transfer::new(to_element(&self.hasher(purpose)))
     }
 
-    /// The message that opens this party's shares of some wires: the shares, and a hash of their MACs.
-    pub(super) fn opening(&mut self, parts: &[&Wires]) -> Secret<u8> {
-        let mut hasher = self.hasher("opening");
-        let mut opening = Secret::new(Vec::with_capacity(total_len(parts) + blake3::OUT_LEN));
-        for wires in parts {
-            opening.extend_from_slice(&wires.shares);
-            hasher.update(bytemuck::cast_slice(&wires.macs));
-        }
-        deviate!(self.role, Opening, &mut opening);
-        opening.extend_from_slice(hasher.finalize().as_bytes());
-        opening
+    /// Starts an opening. Both parties do so at the same step.
+    pub(super) fn opening(&mut self) -> Opening {
+        Opening { hasher: self.hasher("opening"), shares: Vec::new() }
     }
 
-    /// Receives and checks the other party's [opening](Self::opening), and returns the values.
+    /// Sends the shares that were added to an opening, and the hash of their MACs.
+    pub(super) fn send_opening(&mut self, opening: Opening) {
+        let parts: Vec<&[u8]> = opening.shares.iter().map(|shares| &shares[..]).collect();
+        #[cfg_attr(not(test), expect(unused_mut, reason = "only a test changes it"))]
+        let mut shares = Secret::new(parts.concat());
+        deviate!(self.role, Opening, &mut shares);
+        self.channel.send(&shares);
+        self.channel.send(opening.hasher.finalize().as_bytes());
+    }
+
+    /// Receives and checks the other party's shares of some wires, and returns the values.
     pub(super) async fn recv_opening(
         &mut self,
         link: &mut impl Link,
+        Opening { mut hasher, .. }: Opening,
         parts: &[&Wires],
     ) -> Result<Secret<u8>, Error> {
         const CHUNK: usize = 128;
         deviate!(self.role, Reading, &mut []);
-        let mut hasher = self.hasher("opening");
         let mut values = Secret::new(self.channel.recv(link, total_len(parts)).await?);
         let claimed = blake3::Hash::from(self.channel.recv_array::<32>(link).await?);
         let mut macs = Secret::new(Vec::with_capacity(8 * CHUNK));

@@ -5,62 +5,107 @@ use blindnotary_crypto::{Gf128, random};
 use blindnotary_mpc::{Error, Link};
 use zeroize::Zeroizing;
 
-use super::Party;
-use super::check::Groups;
-use super::quicksilver::{Expected, Prover, Verifier};
+use super::check::{Constraints, Groups};
+use super::party::Opening;
+use super::quicksilver::{Expected, MASK, Prover, Verifier};
 use super::wires::{Held, Secret, Wires};
+use super::{Engine, Party};
+use crate::role::Role;
 
 /// The most that the borrower sends after the request's tag: its commitment and its proof.
 const LAST_MESSAGES: usize = 256;
 
-/// Each party's side of the mask for the borrower's proof.
-pub(super) enum Mask {
-    Held(Held),
-    Keys(Secret<Gf128>),
+/// What a party keeps of the constraints until the release.
+pub(super) struct Kept {
+    opening: Opening,
+    side: Side,
+}
+
+enum Side {
+    /// The notary draws its challenge at the start and keeps it secret. So it can shrink each group's
+    /// keys to one sum and its MACs to their hash at once, and holds little while the server answers.
+    Notary {
+        seed: Zeroizing<[u8; 16]>,
+        verifier: Verifier,
+    },
+    Borrower {
+        mask: Held,
+        groups: Groups,
+    },
+}
+
+impl Kept {
+    pub async fn new(engine: &mut Engine, link: &mut impl Link) -> Result<Self, Error> {
+        let side = if engine.party.role == Role::Notary {
+            let (seed, mask) = (Zeroizing::new(random()), engine.draw_theirs(link, MASK).await?);
+            Side::Notary {
+                verifier: Verifier::new(&mask, *engine.party.delta, Gf128::from_bytes(*seed)),
+                seed,
+            }
+        } else {
+            Side::Borrower { mask: engine.draw_own(link, MASK).await?, groups: Vec::new() }
+        };
+        Ok(Self { opening: engine.party.opening(), side })
+    }
+
+    pub fn add(&mut self, group: Box<dyn Constraints>) {
+        match &mut self.side {
+            Side::Notary { verifier, .. } => {
+                group.fold_keys(verifier);
+                group.variables().into_iter().for_each(|wires| self.opening.add(wires));
+            }
+            Side::Borrower { groups, .. } => groups.push(group),
+        }
+    }
+
+    /// The borrower's groups, in the order in which they were added. The notary has none.
+    pub fn groups(&self) -> &[Box<dyn Constraints>] {
+        if let Side::Borrower { groups, .. } = &self.side { groups } else { &[] }
+    }
 }
 
 /// The engine after the borrower's check. Nothing more is computed, and only a tag can be opened.
 pub(crate) struct Frozen {
     pub party: Party,
-    groups: Groups,
+    kept: Kept,
     outputs: Wires,
-    mask: Mask,
-}
-
-/// The outputs, then every variable.
-fn opened_wires<'a>(outputs: &'a Wires, groups: &'a Groups) -> Vec<&'a Wires> {
-    [outputs].into_iter().chain(groups.iter().flat_map(|group| group.variables())).collect()
 }
 
 impl Frozen {
-    pub(super) fn new(party: Party, groups: Groups, outputs: Wires, mask: Mask) -> Self {
-        Self { party, groups, outputs, mask }
+    /// The release opens every variable, and then `outputs`.
+    pub(super) fn new(party: Party, kept: Kept, outputs: Wires) -> Self {
+        Self { party, kept, outputs }
     }
 
-    /// For the notary: draws its challenge in secret, and shrinks its keys to one value and its MACs
-    /// to their hash, so that waiting for the server costs almost no memory.
+    /// For the notary: drops all that it doesn't need for the release.
     pub fn seal(mut self) -> Sealed {
-        let Mask::Keys(mask) = &self.mask else { unreachable!("only the notary seals") };
-        let seed = Zeroizing::new(random());
-        let mut verifier = Verifier::new(mask, *self.party.delta, Gf128::from_bytes(*seed));
-        self.groups.iter().for_each(|group| group.fold_keys(&mut verifier));
-        let opening = self.party.opening(&opened_wires(&self.outputs, &self.groups));
+        let Kept { mut opening, side: Side::Notary { seed, verifier } } = self.kept else {
+            unreachable!("only the notary seals")
+        };
+        opening.add(&self.outputs);
         self.party.channel.rest(LAST_MESSAGES);
-        Sealed { party: self.party, opening, seed, expected: verifier.finish() }
+        Sealed { party: self.party, opening: opening.into(), seed, expected: verifier.finish() }
     }
 
     /// For the borrower: receives the notary's opening and challenge, and returns the outputs' values.
-    pub async fn receive(mut self, link: &mut impl Link) -> Result<(Secret<u8>, Revealed), Error> {
-        let values = self.party.recv_opening(link, &opened_wires(&self.outputs, &self.groups)).await?;
-        let seed = Gf128::from_bytes(self.party.channel.recv_array(link).await?);
-        Ok((values[..self.outputs.len()].to_vec().into(), Revealed { frozen: self, values, seed }))
+    pub async fn receive(self, link: &mut impl Link) -> Result<(Secret<u8>, Revealed), Error> {
+        let Self { mut party, kept: Kept { opening, side: Side::Borrower { mask, groups } }, outputs } = self
+        else {
+            unreachable!("only the borrower receives")
+        };
+        let wires: Vec<&Wires> =
+            groups.iter().flat_map(|group| group.variables()).chain([&outputs]).collect();
+        let values = party.recv_opening(link, opening, &wires).await?;
+        let prover = Prover::new(mask, Gf128::from_bytes(party.channel.recv_array(link).await?));
+        let outputs = values[values.len() - outputs.len()..].to_vec();
+        Ok((outputs.into(), Revealed { party, groups, values, prover }))
     }
 }
 
 /// The notary while it waits.
 pub(crate) struct Sealed {
     pub party: Party,
-    opening: Secret<u8>,
+    opening: Box<Opening>,
     seed: Zeroizing<[u8; 16]>,
     expected: Expected,
 }
@@ -68,7 +113,7 @@ pub(crate) struct Sealed {
 impl Sealed {
     /// Sends the notary's shares, which give the borrower the keys, and the challenge.
     pub async fn open(mut self, link: &mut impl Link) -> Result<Opened, Error> {
-        self.party.channel.send(&self.opening);
+        self.party.send_opening(*self.opening);
         self.party.channel.send(&*self.seed);
         self.party.channel.flush(link).await?;
         Ok(Opened { party: self.party, expected: self.expected })
@@ -90,22 +135,16 @@ impl Opened {
 
 /// The borrower after the release.
 pub(crate) struct Revealed {
-    frozen: Frozen,
+    pub party: Party,
+    groups: Groups,
     values: Secret<u8>,
-    seed: Gf128,
+    prover: Prover,
 }
 
 impl Revealed {
-    pub fn party(&self) -> &Party {
-        &self.frozen.party
-    }
-
     pub async fn prove(self, link: &mut impl Link) -> Result<(), Error> {
-        let Frozen { mut party, groups, outputs, mask: Mask::Held(mask) } = self.frozen else {
-            unreachable!("only the borrower receives")
-        };
-        let mut prover = Prover::new(mask, self.seed);
-        let mut rest = &self.values[outputs.len()..];
+        let Self { mut party, groups, values, mut prover } = self;
+        let mut rest = &values[..];
         for group in groups {
             let take = |wires: &Wires| rest.split_off(..wires.len()).expect("every variable was opened");
             let values: Vec<&[u8]> = group.variables().into_iter().map(take).collect();

@@ -54,9 +54,9 @@ fn the_shape_of_the_traffic_depends_on_lengths_alone() {
 fn nothing_random_is_used_twice() {
     let [a, b] = [(); 2].map(|()| run(&Case::default()));
     assert_ne!(a.seen.pre_master, b.seen.pre_master);
-    // The borrower repeats the server's hello and the binding. The notary's shares of the wires that
-    // the borrower owns are zero, and the release opens them too.
-    for (end, allowed) in [(0, 10 + 3), (1, 2)] {
+    // The borrower repeats the server's hello and the binding. The release repeats the public
+    // wires: the field's 1, and the end of each master secret.
+    for (end, allowed) in [(0, 10 + 3), (1, 3)] {
         let frames = a.ends[end].sent.iter().chain(&b.ends[end].sent);
         let blocks =
             frames.flat_map(|frame| frame[2..].as_chunks::<16>().0).filter(|&&block| block != [0; 16]);
