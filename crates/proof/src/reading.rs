@@ -13,10 +13,9 @@ use crate::{
     claim::{Claim, Opening, Transcript},
     error::{Kind, Result},
     excerpt::Redacted,
-    fingerprint_block,
     http::{Request, Response},
     received_hash,
-    records::{MASK_COUNTER, Received, counter_block, encrypt},
+    records::{MASK_COUNTER, Received, counter_block},
     relation::{Direction, Relations, check_size},
     sent_hash,
     tape::Tape,
@@ -71,8 +70,7 @@ impl Claim {
         let statement = &self.transcript.statement;
         match &self.response {
             Opening::Key(key) => {
-                let matches =
-                    encrypt(key, fingerprint_block(&statement.session)) == statement.server_fingerprint;
+                let matches = statement.fingerprint(key) == statement.server_fingerprint;
                 Kind::Statement.unless(matches, "the server's key isn't the one that the notary shared")?;
                 Ok(Redacted { bytes: records.decrypt(key)?, hidden: Vec::new() })
             }

@@ -1,7 +1,10 @@
 //! What a notary attests, and the hashes that tie a session's bytes to it.
 
+use blindnotary_tls::Keys;
 use blindnotary_trust::{Digest, SessionId, canonical};
 use serde::{Deserialize, Serialize};
+
+use crate::records::encrypt;
 
 /// Everything that a notary vouches for in one session. The log holds only its salted digest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +42,18 @@ impl Statement {
     /// The digest that is logged and signed. The salt keeps the log's readers from testing guesses.
     pub fn digest(&self, salt: &[u8; 32]) -> Digest {
         hash("blindnotary statement v1", &[salt, &self.to_bytes()])
+    }
+
+    /// Whether these are the keys and the IVs that it attests.
+    pub fn is_for(&self, keys: &Keys) -> bool {
+        (keys.client_iv, keys.server_iv) == (self.client_iv, self.server_iv)
+            && self.fingerprint(&keys.client_key) == self.client_fingerprint
+            && self.fingerprint(&keys.server_key) == self.server_fingerprint
+    }
+
+    /// A write key's fingerprint in this session.
+    pub(crate) fn fingerprint(&self, key: &[u8; 16]) -> [u8; 16] {
+        encrypt(key, fingerprint_block(&self.session))
     }
 
     /// The statement's one encoding.

@@ -128,17 +128,11 @@ impl Sent {
         let (pre_master, fingerprints) =
             outputs.split_first_chunk::<PRE_MASTER_LEN>().expect("both were opened");
         facts.fingerprints = fingerprints.to_vec().into();
-        // The server has seen to the rest of the notary's hashing, but nothing so far has used its IV.
-        let keys = Keys::derive(pre_master, &facts.exchange);
-        let agreed = (keys.client_iv, keys.server_iv) == (facts.client_iv, facts.server_iv);
-        revealed.party.require(agreed, "outer hashes")?;
-        Ok(Released {
-            keys,
-            statement: facts.statement(received_hash, binding),
-            statement_salt,
-            received_salt,
-            revealed: Some(revealed),
-        })
+        let (keys, statement) =
+            (Keys::derive(pre_master, &facts.exchange), facts.statement(received_hash, binding));
+        // With false hashes a notary can have the server's keys, and leave the session with others.
+        revealed.party.require(statement.is_for(&keys), "outer hashes")?;
+        Ok(Released { keys, statement, statement_salt, received_salt, revealed: Some(revealed) })
     }
 }
 

@@ -31,8 +31,10 @@ pub enum Change {
     /// Flips this bit, counted modulo the value's length.
     Flip(usize),
     Zero,
-    /// Repeats the start of an earlier value of this party's, named by its kind and turn.
+    /// Repeats the start of an earlier true value of this party's, named by its kind and turn.
     Repeat(Kind, usize),
+    /// Starts with the server's IVs, as a very lucky guess would.
+    GuessIvs,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -46,10 +48,12 @@ pub struct Deviation {
 
 #[derive(Default)]
 pub struct Script {
-    pub deviation: Option<Deviation>,
+    pub deviations: Vec<Deviation>,
+    /// The client's IV and the server's, as the server derives them.
+    pub ivs: Vec<u8>,
     /// Checks whose failure a party ignores. `None` stands for all of them.
     pub overlooked: Vec<(Role, Option<&'static str>)>,
-    /// Every value that could have been falsified, as it was used.
+    /// Every value that could have been falsified, as it was before that.
     pub seen: Vec<(Role, Kind, Vec<u8>)>,
 }
 
@@ -66,11 +70,10 @@ thread_local! {
 pub fn offset(role: Role, kind: Kind, bytes: &mut [u8]) {
     SCRIPT.with_borrow_mut(|script| {
         let turn = script.values(role, kind).len();
-        match script
-            .deviation
-            .filter(|due| (due.role, due.kind, due.turn) == (role, kind, turn))
-            .map(|due| due.change)
-        {
+        script.seen.push((role, kind, bytes.to_vec()));
+        let due = script.deviations.iter().find(|due| (due.role, due.kind, due.turn) == (role, kind, turn));
+        match due.map(|due| due.change) {
+            Some(Change::GuessIvs) => bytes[..8].copy_from_slice(&script.ivs),
             Some(Change::Flip(bit)) if !bytes.is_empty() => bytes[bit / 8 % bytes.len()] ^= 1 << (bit % 8),
             Some(Change::Zero) => bytes.fill(0),
             Some(Change::Repeat(kind, turn)) => {
@@ -78,7 +81,6 @@ pub fn offset(role: Role, kind: Kind, bytes: &mut [u8]) {
             }
             _ => {}
         }
-        script.seen.push((role, kind, bytes.to_vec()));
     });
 }
 

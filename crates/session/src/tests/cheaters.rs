@@ -13,10 +13,19 @@ const LINEAR_TEST: &str = "side of the linear test";
 
 /// Runs a session in which one party falsifies a value and ignores every check of its own.
 pub fn cheat(deviation: Deviation, also_overlooked: Option<(Role, &'static str)>) -> Outcome<'static> {
-    let overlooked =
-        [(deviation.role, None)].into_iter().chain(also_overlooked.map(|(who, what)| (who, Some(what))));
-    SCRIPT.set(Script { deviation: Some(deviation), overlooked: overlooked.collect(), seen: Vec::new() });
-    run(&Case::default())
+    scheme(&Case::default(), &[deviation], also_overlooked)
+}
+
+/// The same, with several deviations of one party.
+pub fn scheme<'a>(
+    case: &Case<'a>,
+    deviations: &[Deviation],
+    also_overlooked: Option<(Role, &'static str)>,
+) -> Outcome<'a> {
+    let others = also_overlooked.map(|(who, what)| (who, Some(what)));
+    let overlooked = [(deviations[0].role, None)].into_iter().chain(others).collect();
+    SCRIPT.set(Script { deviations: deviations.to_vec(), overlooked, ..Script::default() });
+    run(case)
 }
 
 /// The length of each value of this kind that a party handles in an honest session.

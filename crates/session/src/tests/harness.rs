@@ -9,6 +9,7 @@ use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use p256::elliptic_curve::sec1::ToSec1Point;
 use p256::{PublicKey, SecretKey};
 
+use super::cheat::SCRIPT;
 use crate::role::Role;
 use crate::{Error, Link, LinkError, MAX_FRAME, borrower, notary};
 
@@ -183,7 +184,8 @@ async fn borrow(
     let client = PublicKey::from_sec1_bytes(&prepared.client_point()).unwrap();
     let shared = (client.to_projective() * *server.to_nonzero_scalar()).to_sec1_point(false);
     seen.pre_master.copy_from_slice(&shared.as_bytes()[1..33]);
-    seen.server_keys = Some(Keys::derive(&seen.pre_master, exchange));
+    let keys = seen.server_keys.insert(Keys::derive(&seen.pre_master, exchange));
+    SCRIPT.with_borrow_mut(|script| script.ivs = [keys.client_iv, keys.server_iv].concat());
 
     let (finished, checking) = prepared.handshake(link, exchange, case.request_len).await?;
     seen.finished_record = Some(finished);

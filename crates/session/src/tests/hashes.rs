@@ -1,7 +1,11 @@
 //! Cheating in the key schedule's local hashes, most of which go unproved.
 
+use blindnotary_proof::Statement;
+use blindnotary_tls::record::ContentType;
+
 use super::cheat::{Change, Deviation, Kind, SCRIPT};
-use super::cheaters::{HIDDEN_TURN, cheat, deviations, failed_check, turns};
+use super::cheaters::{HIDDEN_TURN, cheat, deviations, failed_check, scheme, turns};
+use super::harness::Case;
 use crate::role::Role::{self, Borrower, Notary};
 
 /// How many hashes a party announced in the last session.
@@ -58,8 +62,10 @@ fn a_borrower_that_gives_a_false_hash_has_no_server_to_talk_to() {
     let hidden =
         Deviation { role: Borrower, kind: Kind::Commitment, turn: HIDDEN_TURN, change: Change::Flip(7) };
     for deviation in deviations(Borrower, Kind::Told).into_iter().chain([hidden]) {
-        let outcome = cheat(deviation, None);
-        assert!(outcome.seen.finished_record.is_some() && !outcome.seen.server_accepts(), "{deviation:?}");
+        for extended_master in [false, true] {
+            let seen = scheme(&Case { extended_master, ..Case::default() }, &[deviation], None).seen;
+            assert!(seen.finished_record.is_some() && !seen.server_accepts(), "{deviation:?}");
+        }
     }
 }
 
@@ -70,10 +76,41 @@ fn a_notary_that_gives_a_false_hash_fails_the_handshake_or_the_release_or_change
     let outcome = cheat(server_iv, None);
     assert!(outcome.seen.server_accepts() && outcome.seen.released.is_none());
     assert_eq!(failed_check(&outcome.borrower), Some("outer hashes"));
-    for deviation in deviations(Notary, Kind::Told) {
-        let outcome = cheat(deviation, None);
+    for (i, deviation) in deviations(Notary, Kind::Told).into_iter().enumerate() {
+        let outcome = scheme(&Case { extended_master: i % 2 == 0, ..Case::default() }, &[deviation], None);
         if outcome.seen.server_accepts() && failed_check(&outcome.borrower).is_none() {
             super::honest::assert_correct(&outcome);
         }
     }
+}
+
+/// A false A(1) makes the hidden hash a decoy, and the true one in place of A(2) gets the key block's
+/// true inner hash announced. With a guess at the IVs, the notary could then answer for the server.
+#[test]
+fn a_notary_that_gets_the_servers_keys_by_a_decoy_cannot_read_the_request_or_pass_the_release() {
+    let changes = [(3, Change::Flip(0)), (6, Change::Repeat(Kind::Told, 3)), (7, Change::GuessIvs)];
+    let deviations = changes.map(|(turn, change)| Deviation { role: Notary, kind: Kind::Told, turn, change });
+    let outcome = scheme(&Case::default(), &deviations, None);
+    let keys = outcome.seen.server_keys.as_ref().unwrap();
+    let last = SCRIPT.with_borrow(|script| script.values(Notary, Kind::Told)[7].to_vec());
+    assert_eq!(last, [keys.client_key, keys.server_key].concat(), "the scheme works that far");
+
+    let readable = keys.client_cipher().seal(ContentType::ApplicationData, 1, &outcome.seen.request);
+    assert_ne!(outcome.seen.request_record.as_ref().unwrap()[13..29], readable[13..29]);
+    assert_eq!(failed_check(&outcome.borrower), Some("outer hashes"));
+}
+
+/// It could as well have made a connection of its own. Every proof starts from the fingerprints.
+#[test]
+fn a_borrower_that_gets_the_servers_keys_by_a_decoy_has_other_keys_attested() {
+    // The true A(1) comes back in place of A(2), in time for the last hash.
+    let changes = [(3, Change::Flip(0)), (5, Change::Repeat(Kind::Told, 3))];
+    let deviations =
+        changes.map(|(turn, change)| Deviation { role: Borrower, kind: Kind::Told, turn, change });
+    let seen = scheme(&Case::default(), &deviations, None).seen;
+    let (keys, statement) = (seen.server_keys.unwrap(), seen.released.unwrap().statement);
+    let last = SCRIPT.with_borrow(|script| script.values(Notary, Kind::Told)[7].to_vec());
+    assert_eq!(last, [keys.client_key, keys.server_key].concat(), "the scheme works that far");
+    let with_true_ivs = Statement { client_iv: keys.client_iv, server_iv: keys.server_iv, ..statement };
+    assert!(!with_true_ivs.is_for(&keys));
 }

@@ -25,7 +25,7 @@ fn overtaken(seen: &[(Role, Kind, Vec<u8>)], opener: Role) -> Vec<usize> {
     let times = |role, kind| (0..seen.len()).filter(move |&i| (seen[i].0, seen[i].1) == (role, kind));
     let pairs = times(opener, Kind::Opening).zip(times(opener.other(), Kind::Reading));
     let binding = |&&(role, kind, _): &&(Role, Kind, Vec<u8>)| {
-        role != opener && matches!(kind, Kind::Commitment | Kind::Announcement | Kind::Opening)
+        role != opener && matches!(kind, Kind::Commitment | Kind::Announcement | Kind::Opening | Kind::Told)
     };
     pairs.map(|(opened, read)| seen[opened.min(read)..read].iter().filter(binding).count()).collect()
 }
