@@ -31,7 +31,7 @@ impl Opening {
         &self.encoded
     }
 
-    /// Does the first part of the set-up, which moves about a third of the session's bytes.
+    /// Does the first part of the set-up, which moves about a fifth of the session's bytes.
     pub async fn prepare(self, link: &mut impl Link, session: SessionId) -> Result<Preparing, Error> {
         joint::Preparing::new(link, session, &self.offer, Start::Borrower(self.setup)).await.map(Preparing)
     }
@@ -60,6 +60,7 @@ impl Prepared {
     pub async fn complete(&mut self, link: &mut impl Link) -> Result<(), Error> {
         if !std::mem::replace(&mut self.settled, true) {
             Next::Settle.send(self.joint.channel());
+            self.joint.complete(link).await?;
             self.joint.work_ahead(link).await?;
             let channel = self.joint.channel();
             channel.settle(link).await?;

@@ -2,7 +2,7 @@
 //! bulk that it will need later.
 //!
 //! A party that has spoken and must wait for the answer tops its flight up with a slice of its
-//! oldest parcels. So bulk fills the time that round trips leave idle, with no clock and no
+//! next parcels. So bulk fills the time that round trips leave idle, with no clock and no
 //! estimate of the link: on a slow link those bytes had to go anyway. Both parties run the same
 //! program, so the sender [delivers](Channel::deliver) the rest of a parcel at the very step
 //! where the receiver [collects](Channel::collect) it.
@@ -25,6 +25,7 @@ pub(crate) struct Outgoing(u16);
 pub(crate) struct Incoming(u16);
 
 struct Unsent {
+    lane: u16,
     bytes: Vec<u8>,
     from: usize,
 }
@@ -32,7 +33,7 @@ struct Unsent {
 pub(crate) struct Channel {
     outbox: Vec<u8>,
     inbox: VecDeque<u8>,
-    unsent: BTreeMap<u16, Unsent>,
+    unsent: VecDeque<Unsent>,
     posted: u16,
     arrived: BTreeMap<u16, Vec<u8>>,
     /// The length of each parcel that is expected and not yet collected.
@@ -53,7 +54,7 @@ impl Channel {
         Self {
             outbox: Vec::new(),
             inbox: VecDeque::new(),
-            unsent: BTreeMap::new(),
+            unsent: VecDeque::new(),
             posted: MESSAGES,
             arrived: BTreeMap::new(),
             due: BTreeMap::new(),
@@ -108,9 +109,16 @@ impl Channel {
     /// Queues bulk. The other party must [`expect`](Self::expect) parcels in the same order.
     pub fn post(&mut self, bytes: Vec<u8>) -> Outgoing {
         self.posted += 1;
-        self.unsent.insert(self.posted, Unsent { bytes, from: 0 });
+        self.unsent.push_back(Unsent { lane: self.posted, bytes, from: 0 });
         self.spoke = true;
         Outgoing(self.posted)
+    }
+
+    /// The same, ahead of all other bulk: for a parcel that the next one depends on.
+    pub fn post_first(&mut self, bytes: Vec<u8>) -> Outgoing {
+        let parcel = self.post(bytes);
+        self.unsent.rotate_right(1);
+        parcel
     }
 
     pub fn expect(&mut self, len: usize) -> Incoming {
@@ -121,7 +129,8 @@ impl Channel {
 
     /// Sends whatever is left of a parcel.
     pub async fn deliver(&mut self, link: &mut impl Link, parcel: Outgoing) -> Result<(), Error> {
-        let Some(rest) = self.unsent.remove(&parcel.0) else { return Ok(()) };
+        let position = self.unsent.iter().position(|unsent| unsent.lane == parcel.0);
+        let Some(rest) = position.and_then(|position| self.unsent.remove(position)) else { return Ok(()) };
         self.flush(link).await?;
         self.transmit(link, parcel.0, &rest.bytes[rest.from..]).await
     }
@@ -163,16 +172,16 @@ impl Channel {
         Ok(())
     }
 
-    /// Sends from the oldest parcels until the flight has `size` bytes.
+    /// Sends from the first parcels until the flight has `size` bytes.
     async fn send_bulk(&mut self, link: &mut impl Link, size: usize) -> Result<(), Error> {
         while self.flight < size
-            && let Some((lane, mut parcel)) = self.unsent.pop_first()
+            && let Some(mut parcel) = self.unsent.pop_front()
         {
             let end = parcel.bytes.len().min(parcel.from.saturating_add(size - self.flight));
-            self.transmit(link, lane, &parcel.bytes[parcel.from..end]).await?;
+            self.transmit(link, parcel.lane, &parcel.bytes[parcel.from..end]).await?;
             parcel.from = end;
             if end < parcel.bytes.len() {
-                self.unsent.insert(lane, parcel);
+                self.unsent.push_front(parcel);
             }
         }
         Ok(())

@@ -23,7 +23,7 @@ pub(crate) const PRE_MASTER_LEN: usize = 32;
 fn channel(start: &Start<'_>, capacity: usize) -> Channel {
     const KIB: usize = 1024;
     match start {
-        Start::Borrower(_) => Channel::new(6144 * KIB + 1024 * capacity, 48 * KIB + 20 * capacity),
+        Start::Borrower(_) => Channel::new(6144 * KIB + 1024 * capacity, 48 * KIB + 28 * capacity),
         Start::Notary(_) => Channel::new(1536 * KIB + 512 * capacity, 304 * KIB),
     }
 }
@@ -127,6 +127,11 @@ impl Prepared {
         &mut self.engine.party.channel
     }
 
+    /// Takes the set-up's last steps now, which would otherwise share the handshake's flights.
+    pub async fn complete(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        self.records.cipher.complete(&mut self.engine, link).await
+    }
+
     /// For a borrower that has asked for all the bulk: sends its own, and expands the notary's meanwhile.
     /// Without AES instructions, that is a good part of what the handshake would otherwise take.
     pub async fn work_ahead(&mut self, link: &mut impl Link) -> Result<(), Error> {
@@ -156,9 +161,9 @@ impl Prepared {
         exchange: KeyExchange,
         request_len: usize,
     ) -> Result<(Vec<u8>, Unchecked), Error> {
-        let Self { mut engine, session, key_share, schedule, records, .. } = self;
+        let Self { mut engine, session, key_share, schedule, mut records, .. } = self;
         let share = key_share.pre_master(&mut engine.party.channel, link, &exchange.server_point).await?;
-        let derived = schedule.run(&mut engine, link, &share, &exchange).await?;
+        let derived = schedule.run(&mut engine, link, &share, &exchange, &mut records.cipher).await?;
         let (keys, fingerprint) = (&derived.write_keys, fingerprint_block(&session));
         let keyed = records.run(&mut engine, link, keys, derived.client_iv, fingerprint, request_len).await?;
         let message = finished_message(&derived.verify_data);
@@ -216,8 +221,8 @@ impl Unchecked {
 pub(crate) struct Facts {
     pub session: SessionId,
     pub exchange: KeyExchange,
-    pub client_iv: [u8; 4],
-    pub server_iv: [u8; 4],
+    client_iv: [u8; 4],
+    server_iv: [u8; 4],
     /// The client's, then the server's. The borrower has none until the release.
     pub fingerprints: Secret<u8>,
     sent_hash: [u8; 32],

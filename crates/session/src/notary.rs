@@ -62,9 +62,10 @@ pub struct Prepared(joint::Prepared);
 impl Prepared {
     /// Waits until the borrower has the server's hello.
     pub async fn start(mut self, link: &mut impl Link) -> Result<Started, Error> {
-        let channel = self.0.channel();
-        let mut next = Next::recv(channel, link).await?;
+        let mut next = Next::recv(self.0.channel(), link).await?;
         if let Next::Settle = next {
+            self.0.complete(link).await?;
+            let channel = self.0.channel();
             channel.settle(link).await?;
             channel.send(&[0]);
             next = Next::recv(channel, link).await?;

@@ -44,7 +44,7 @@ fn highest_power(len: usize) -> usize {
 
 /// What the parties make ahead of the keys.
 pub(crate) struct Records {
-    cipher: Cipher,
+    pub cipher: Cipher,
     powers: Powers,
 }
 
@@ -89,7 +89,9 @@ impl Records {
         mut cipher: Cipher,
         capacity: usize,
     ) -> Result<Self, Error> {
-        cipher.prepare(engine, link).await?;
+        for _ in 0..2 {
+            cipher.step(engine, link).await?;
+        }
         Ok(Self { cipher, powers: engine.powers(link, highest_power(capacity)).await? })
     }
 

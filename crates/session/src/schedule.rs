@@ -1,15 +1,15 @@
 //! TLS 1.2's key schedule, split between the parties.
 //!
 //! The two blocks that hold secrets are finished in a garbled circuit, and every other HMAC is
-//! public. Most hashing goes unproved, because a false hash gives keys that the server doesn't have,
-//! as a false share of the pre-master secret does. The borrower proves the two that tie the session
-//! to one handshake: the write keys to its randoms, and Finished to its hash.
+//! public. Most hashing goes unproved, because a false hash leaves the session with keys that nobody
+//! has, as a false share of the pre-master secret does. The borrower proves the two that tie the
+//! session to one handshake: the write keys to its randoms, and Finished to its hash.
 
 use blindnotary_mpc::{Error, Link};
 use blindnotary_tls::KeyExchange;
 
 use crate::circuit::hmac::{DIGEST, MASTER, PRE_MASTER, ROUNDS};
-use crate::engine::{Demand, Engine, Garbled, Wires};
+use crate::engine::{Cipher, Demand, Engine, Garbled, Wires};
 use crate::role::Role;
 use crate::split_mac::SplitMac;
 
@@ -47,28 +47,33 @@ impl Schedule {
         }
     }
 
-    /// Runs the schedule from this party's additive share of the pre-master secret.
+    /// Runs the schedule from this party's additive share of the pre-master secret. The `cipher` takes
+    /// its remaining steps meanwhile, in the same flights.
     pub async fn run(
         self,
         engine: &mut Engine,
         link: &mut impl Link,
         share: &[u8; DIGEST],
         exchange: &KeyExchange,
+        cipher: &mut Cipher,
     ) -> Result<Derived, Error> {
         let borrower = engine.input(link, Role::Borrower, share).await?;
         let notary = engine.input(link, Role::Notary, share).await?;
+        cipher.step(engine, link).await?;
         let shares = Wires::concat(&[borrower.wires(), notary.wires()]);
         let (mut mac, outputs) = SplitMac::new(engine, link, self.pre_master, shares).await?;
         let pre_master = outputs.slice(2 * DIGEST..3 * DIGEST);
 
         let seed = exchange.master_seed();
         let a1 = mac.public(engine, link, &seed).await?;
+        cipher.step(engine, link).await?;
         let inner = mac.commit(engine, link, &[&a1[..], &seed].concat()).await?;
         let first_block = mac.hide(engine, link, inner).await?;
         let a2 = mac.public(engine, link, &a1).await?;
         let second_block = mac.public(engine, link, &[&a2[..], &seed].concat()).await?;
         let inputs = Wires::concat(&[&first_block, &engine.public(&second_block[..16])]);
         let (mut mac, _) = SplitMac::new(engine, link, self.master, inputs).await?;
+        cipher.step(engine, link).await?;
 
         // The key block and the client's Finished share their round trips.
         let (seed, finished_seed) = (exchange.key_block_seed(), exchange.client_finished_seed());

@@ -30,17 +30,26 @@ impl Cipher {
         Demand::each(8 * (plan.sboxes.len() + FIRST_COLUMNS + 16 * plan.blocks))
     }
 
-    /// Takes the first, smallest steps for streams of at most these lengths.
+    /// Takes the first, smallest step for streams of at most these lengths.
     /// Their prefixes don't matter yet.
     pub async fn start(engine: &mut Engine, link: &mut impl Link, streams: &[Stream]) -> Result<Self, Error> {
-        let mut one_hots = OneHots::start(engine, link, Plan::new(streams).sboxes.len()).await?;
-        one_hots.advance(&mut engine.party, link, 4).await?;
-        Ok(Self(one_hots))
+        let mut cipher = Self(OneHots::start(engine, link, Plan::new(streams).sboxes.len()).await?);
+        cipher.step(engine, link).await?;
+        Ok(cipher)
     }
 
-    /// Takes every step but the last, which is half of the traffic and travels during the handshake.
-    pub async fn prepare(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
-        self.0.advance(&mut engine.party, link, 7).await
+    /// Finishes the step that is under way, if any, and starts the next. Each is a flight both ways,
+    /// and all but the first three are twice as large as the one before.
+    pub async fn step(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
+        self.0.step(&mut engine.party, link).await
+    }
+
+    /// Takes all the steps that are left.
+    pub async fn complete(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
+        while !self.0.is_complete() {
+            self.step(engine, link).await?;
+        }
+        Ok(())
     }
 
     /// The streams' blocks, in order, under the two keys in `keys`.
@@ -51,7 +60,7 @@ impl Cipher {
         keys: &Wires,
         streams: &[Stream],
     ) -> Result<Wires, Error> {
-        self.0.advance(&mut engine.party, link, 8).await?;
+        self.complete(engine, link).await?;
         let plan = Plan::new(streams);
         let sizes = [plan.sboxes.len(), ROUND_KEYS * (ROUNDS + 1), 16 * plan.blocks];
         let [mut inputs, mut round_keys, mut outputs] = sizes.map(|len| Secret::new(vec![0; len]));

@@ -100,23 +100,19 @@ impl OneHots {
         Ok(one_hots)
     }
 
-    /// Finishes steps until those for the first `bits` bits are done. The next one is left under way.
-    pub async fn advance(
-        &mut self,
-        party: &mut Party,
-        link: &mut impl Link,
-        bits: usize,
-    ) -> Result<(), Error> {
-        while self.bit < bits {
-            let (outgoing, incoming) = self.step.take().expect("a step is under way");
-            party.channel.deliver(link, outgoing).await?;
-            let message = party.channel.collect(link, incoming).await?;
-            self.double(message);
-            if self.bit < 8 {
-                self.post(party);
-            }
+    /// Finishes the step that is under way, if any, and starts the next.
+    pub async fn step(&mut self, party: &mut Party, link: &mut impl Link) -> Result<(), Error> {
+        let Some((outgoing, incoming)) = self.step.take() else { return Ok(()) };
+        party.channel.deliver(link, outgoing).await?;
+        self.double(party.channel.collect(link, incoming).await?);
+        if self.bit < 8 {
+            self.post(party);
         }
         Ok(())
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.step.is_none()
     }
 
     /// Takes the other party's offer, and moves on to the next bit.
@@ -164,7 +160,7 @@ impl OneHots {
             self.differences = Secret::default();
         }
         let incoming = party.channel.expect(message.len());
-        self.step = Some((party.channel.post(message), incoming));
+        self.step = Some((party.channel.post_first(message), incoming));
     }
 
     /// The bytes that v takes in this step.
