@@ -26,7 +26,7 @@ enum Side {
     /// keys to one sum and its MACs to their hash at once, and holds little while the server answers.
     Notary {
         seed: Zeroizing<[u8; 16]>,
-        verifier: Verifier,
+        verifier: Box<Verifier>,
     },
     Borrower {
         mask: Held,
@@ -39,7 +39,7 @@ impl Kept {
         let side = if engine.party.role == Role::Notary {
             let (seed, mask) = (Zeroizing::new(random()), engine.draw_theirs(link, MASK).await?);
             Side::Notary {
-                verifier: Verifier::new(&mask, *engine.party.delta, Gf128::from_bytes(*seed)),
+                verifier: Verifier::new(&mask, *engine.party.delta, Gf128::from_bytes(*seed)).into(),
                 seed,
             }
         } else {
