@@ -100,7 +100,7 @@ impl Node {
     }
 
     pub fn load(&self) -> Load {
-        self.readiness().map_or(Load::CLOSED, |()| self.admission().usage().load())
+        self.readiness().map_or(Load::CLOSED, |()| self.admission().load())
     }
 }
 

@@ -15,9 +15,9 @@ use rand::seq::IndexedRandom;
 
 use crate::failure::Failure;
 
-/// How many notaries a `client.toml` starts from. Any live one leads to the rest, but when many borrowers
-/// share a short list, its notaries run hot. A client keeps 256 addresses, so this leaves room for news.
-const STARTING_ADDRESSES: usize = 200;
+/// How many notaries a `client.toml` lists at most. Any live one leads to the rest, but a borrower leaves
+/// the listed ones only when they are loaded, so the list should be the whole fleet.
+const STARTING_ADDRESSES: usize = 2000;
 
 impl From<FileError> for Failure {
     fn from(error: FileError) -> Self {

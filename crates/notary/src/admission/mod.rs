@@ -34,6 +34,8 @@ const OPEN_BACKLOG: f64 = 1.0;
 const RESERVE_BACKLOG: f64 = 2.5;
 /// The part of the processors and the network that is handed out. The rest lets queues empty.
 const TARGET: f64 = 0.95;
+/// The part of unfinished sessions' work that is advertised as load, besides the backlog.
+const UNFINISHED_WEIGHT: f64 = 0.25;
 /// The memory that a session keeps once its request is tagged.
 const WAITING_MEMORY: u64 = 128 << 10;
 /// How quickly the estimate of processor time follows what sessions really took.
@@ -110,7 +112,7 @@ impl Usage {
         self.flowing().max(self.memory).max(self.sessions)
     }
 
-    /// As borrowers are told it: full where the reserve begins.
+    /// In thousandths: full where the reserve begins.
     pub fn load(self) -> Load {
         Load((self.highest() / OPEN * f64::from(Load::FULL.0)).min(f64::from(Load::CLOSED.0 - 1)) as u16)
     }
@@ -131,6 +133,12 @@ struct Held {
     _stay: oneshot::Sender<()>,
 }
 
+impl Held {
+    fn unfinished(&self) -> f64 {
+        self.estimate.filter(|_| self.idle_since.is_none()).map_or(0.0, |(_, charged)| charged)
+    }
+}
+
 /// The ledger of a notary's room.
 pub(crate) struct Admission {
     capacity: Capacity,
@@ -142,6 +150,8 @@ pub(crate) struct Admission {
     /// Seconds that the threads, and the network, need for what has been admitted.
     work_backlog: f64,
     traffic_backlog: f64,
+    /// The seconds charged for the sessions that haven't done their heavy work yet, and aren't idle.
+    unfinished: f64,
     /// This machine's seconds for one of the reference machine's.
     slowness: f64,
     /// The seconds that a session has lately taken.
@@ -164,6 +174,7 @@ impl Admission {
             origins: Shares::default(),
             work_backlog: 0.0,
             traffic_backlog: 0.0,
+            unfinished: 0.0,
             slowness: 1.0,
             typical_work: Demand::of(0).work,
             queued: 0,
@@ -193,6 +204,16 @@ impl Admission {
         }
     }
 
+    /// What borrowers choose by. The backlog drains at the threads' own speed, and knows nothing of the
+    /// time that the kernel or a neighbour takes. Unfinished sessions pile up whatever the cause, so they
+    /// count too. They may only be on slow links, and so never make the notary look full.
+    pub fn load(&self) -> Load {
+        let Load(used) = self.usage().load();
+        let room = f64::from(Load::FULL.0.saturating_sub(used));
+        let pile = UNFINISHED_WEIGHT * self.unfinished / self.capacity.threads as f64 / OPEN_BACKLOG;
+        Load(used + (room * pile / (1.0 + pile)) as u16)
+    }
+
     /// The use, and the number of sessions.
     pub fn summary(&self) -> (Usage, usize) {
         (self.usage(), self.seats.len())
@@ -217,8 +238,9 @@ impl Admission {
 
     /// Says whether a session may be evicted to make room.
     pub fn set_idle(&mut self, seat: Seat, idle: bool) {
-        if let Some(held) = self.seats.get_mut(&seat) {
+        if let Some(mut held) = self.vacate(seat) {
             held.idle_since = idle.then(|| held.idle_since.unwrap_or(self.now));
+            self.occupy(seat, held);
         }
     }
 
@@ -288,6 +310,7 @@ impl Admission {
 
     fn occupy(&mut self, seat: Seat, held: Held) {
         self.memory += held.memory;
+        self.unfinished += held.unfinished();
         self.tenants.add(held.owner.tenant.clone(), self.weight(&held));
         self.origins.add(held.owner.origin, self.weight(&held));
         self.seats.insert(seat, held);
@@ -296,6 +319,7 @@ impl Admission {
     fn vacate(&mut self, seat: Seat) -> Option<Held> {
         let held = self.seats.remove(&seat)?;
         self.memory -= held.memory;
+        self.unfinished = (self.unfinished - held.unfinished()).max(0.0);
         self.tenants.remove(&held.owner.tenant, self.weight(&held));
         self.origins.remove(&held.owner.origin, self.weight(&held));
         Some(held)

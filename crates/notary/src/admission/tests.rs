@@ -117,3 +117,22 @@ fn the_retry_hint_grows_with_the_crowd_and_has_a_cap() {
         (0..3000).map(|_| ledger.admit(owner("a", 1), Demand::of(0)).unwrap_err().retry_after).collect();
     assert!(hints.is_sorted() && hints[50] < Duration::from_millis(500) && hints[2999] == RETRY.1);
 }
+
+#[test]
+fn unfinished_sessions_are_advertised_after_their_backlog_has_drained_but_refuse_nobody() {
+    let start = Instant::now();
+    let mut ledger = Admission::new(ROOMY, start);
+    let (mut seats, mut loads) = (Vec::new(), vec![ledger.load()]);
+    for second in 1..=100 {
+        seats.push(ledger.admit(owner("a", 0), Demand::of(2048)).unwrap().0);
+        ledger.advance(start + Duration::from_secs(second), 0);
+        loads.push(ledger.load());
+    }
+    assert!(loads.is_sorted_by(|less, more| less < more));
+    assert!((Load(500)..Load::FULL).contains(&ledger.load()));
+
+    let (idle, done) = seats.split_at(50);
+    idle.iter().for_each(|&seat| ledger.set_idle(seat, true));
+    done.iter().for_each(|&seat| ledger.shrink(seat, Duration::from_millis(1)));
+    assert_eq!(ledger.load(), ledger.usage().load());
+}
