@@ -1,13 +1,17 @@
 //! One session, from admission to the attestation.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use blindnotary_proof::{Binding, Capture, Completeness, Recording, WriteKeys, completeness};
 use blindnotary_session::borrower;
 use blindnotary_tls::{Keys, ServerName, record};
 use blindnotary_trust::{Attestation, Digest, SessionId};
 use blindnotary_wire::Message;
-use futures::{FutureExt, try_join};
+use futures::{
+    FutureExt,
+    future::{Either, select},
+    try_join,
+};
 
 use crate::{
     Client, Error, Options, Party, Platform, Progress, Proved, Stats,
@@ -90,16 +94,30 @@ impl<P: Platform> Admitted<P> {
         client: &Client<P>,
         opening: borrower::Opening,
     ) -> Result<borrower::Prepared, Error> {
-        self.finish_set_up(self.begin_set_up(client, opening).await?, true).await
+        self.report(client);
+        self.finish_set_up(self.begin_set_up(client, opening).await?.0, true).await
     }
 
+    /// Runs as much of the set-up as a cold start would before its announcement, and reports nothing.
+    pub async fn stand_by(&self, client: &Client<P>, opening: borrower::Opening) -> Result<Start, Error> {
+        let (preparing, slow) = self.begin_set_up(client, opening).await?;
+        Ok(Start::Prepared(self.finish_set_up(preparing, slow).await?.into()))
+    }
+
+    /// Tells the caller that this is the session from now on.
+    pub fn report(&self, client: &Client<P>) {
+        client.report(Progress::Preparing { notary: &self.notary.name });
+    }
+
+    /// Also says whether the link is slow.
     async fn begin_set_up(
         &self,
         client: &Client<P>,
         opening: borrower::Opening,
-    ) -> Result<borrower::Preparing, Error> {
-        client.report(Progress::Preparing { notary: &self.notary.name });
-        self.notary.step(Phase::SETUP, opening.prepare(&mut self.notary.link.clone(), self.id)).await
+    ) -> Result<(borrower::Preparing, bool), Error> {
+        let (started, link) = (client.platform.now(), &mut self.notary.link.clone());
+        let preparing = self.notary.step(Phase::SETUP, opening.prepare(link, self.id)).await?;
+        Ok((preparing, client.platform.now() - started > SLOW_SETUP))
     }
 
     /// Unless `whole`, the last of the bulk is left to travel with the handshake.
@@ -122,9 +140,9 @@ impl<P: Platform> Admitted<P> {
             Start::Cold(opening) => opening,
             Start::Prepared(prepared) => return Ok(Dialling::AfterSetUp(prepared)),
         };
-        let started = client.platform.now();
-        let preparing = self.begin_set_up(client, opening).await?;
-        Ok(if client.platform.now() - started > SLOW_SETUP {
+        self.report(client);
+        let (preparing, slow) = self.begin_set_up(client, opening).await?;
+        Ok(if slow {
             Dialling::AfterSetUp(self.finish_set_up(preparing, true).await?.into())
         } else {
             Dialling::BesideSetUp(preparing.into())
@@ -135,7 +153,7 @@ impl<P: Platform> Admitted<P> {
     pub async fn run(
         &self,
         client: &Client<P>,
-        fleet: &mut Fleet,
+        fleet: &Fleet,
         start: Start,
         job: &Job<'_>,
         stage: &mut Stage,
@@ -246,7 +264,7 @@ impl<P: Platform> Admitted<P> {
     async fn attestation(
         &self,
         client: &Client<P>,
-        fleet: &mut Fleet,
+        fleet: &Fleet,
         digest: Digest,
         repeatable: bool,
     ) -> Result<Attestation, Error> {
@@ -256,18 +274,25 @@ impl<P: Platform> Admitted<P> {
                 .is_ok_and(|attested| (attested.session, attested.digest) == (self.id, digest))
         };
         let sent = client.platform.now();
-        let failure = match self.notary.receive(Phase::ATTESTATION).await {
-            Ok(Message::Attestation(attestation)) if is_ours(&attestation) => return Ok(*attestation),
-            Ok(_) => {
-                self.notary.misbehaved(Phase::ATTESTATION, "it sent no valid attestation of this session")
-            }
-            Err(failure) => failure,
+        let look_up = || async {
+            fleet.known().directory.doubt(&self.notary.address);
+            let until = sent + if repeatable { BRIEF_LOOKUP } else { LAST_LOOKUP };
+            let limit = until.saturating_sub(client.platform.now()) + LOOKUP_GRACE;
+            within(&*client.platform, limit, fleet.look_up(client, self.id, until, is_ours)).await.flatten()
         };
-        fleet.directory.doubt(&self.notary.address);
-        let until = sent + if repeatable { BRIEF_LOOKUP } else { LAST_LOOKUP };
-        let limit = until.saturating_sub(client.platform.now()) + LOOKUP_GRACE;
-        let found = within(&*client.platform, limit, fleet.look_up(client, self.id, until, is_ours)).await;
-        found.flatten().ok_or(failure)
+        let reply = pin!(self.notary.receive(Phase::ATTESTATION).map(|reply| match reply? {
+            Message::Attestation(attestation) if is_ours(&attestation) => Ok(*attestation),
+            _ => Err(
+                self.notary.misbehaved(Phase::ATTESTATION, "it sent no valid attestation of this session")
+            ),
+        }));
+        // The log is asked from the first overdue heartbeat on, while the notary may still answer.
+        let lookup = pin!(self.notary.falters(1).then(|()| look_up()));
+        match select(reply, lookup).await {
+            Either::Left((Ok(attestation), _)) | Either::Right((Some(attestation), _)) => Ok(attestation),
+            Either::Left((Err(failure), _)) => look_up().await.ok_or(failure),
+            Either::Right((None, reply)) => reply.await,
+        }
     }
 }
 

@@ -15,6 +15,7 @@ use crate::{
     fleet::Fleet,
     notary::MISBEHAVED,
     response::Expectation,
+    spare::{covering, output},
 };
 
 /// Sessions of one proof that may fail after the borrower's first announcement. A notary can test a guess
@@ -129,14 +130,14 @@ impl<P: Platform> Client<P> {
     /// Does the heavy part of a session ahead of time, for a request of up to `request_bytes` bytes.
     /// No server is involved yet.
     pub async fn prepare(&self, request_bytes: usize) -> Result<Prepared<P>, Error> {
-        let (mut fleet, capacity) = (self.fleet()?, request_bytes.clamp(1, MAX_REQUEST));
+        let (fleet, capacity) = (self.fleet()?, request_bytes.clamp(1, MAX_REQUEST));
         let mut failures = Failures::default();
         loop {
             let (session, opening) =
                 fleet.admit(self, capacity).await.map_err(|error| failures.explain(error))?;
             match Box::pin(session.set_up(self, opening)).await {
                 Ok(state) => return Ok(Prepared { fleet, session, state, capacity }),
-                Err(error) => failures.note(self, &mut fleet, &session, Stage::Setup, error)?,
+                Err(error) => failures.note(self, &fleet, &session, Stage::Setup, error)?,
             }
         }
     }
@@ -167,7 +168,7 @@ impl<P: Platform> Client<P> {
 
     async fn drive(
         &self,
-        mut fleet: Fleet,
+        fleet: Fleet,
         mut first: Option<(Admitted<P>, Start)>,
         request: &Request,
         options: &Options,
@@ -203,13 +204,20 @@ impl<P: Platform> Client<P> {
             };
             let mut stage = Stage::Setup;
             // Boxed, or every future around this one would be as large, and be copied across the stack.
-            let error = match Box::pin(session.run(self, &mut fleet, start, &job, &mut stage)).await {
+            let run = Box::pin(session.run(self, &fleet, start, &job, &mut stage));
+            let stand_by =
+                |spare: Admitted<P>, opening| async move { (spare.stand_by(self, opening).await, spare) };
+            let (outcome, spare) = match repeatable {
+                true => Box::pin(covering(self, &fleet, &session.notary, bytes.len(), run, stand_by)).await,
+                false => (run.await, None),
+            };
+            let error = match outcome {
                 Ok(Outcome::Proved(mut proved)) => {
                     let (bytes_up, bytes_down) = fleet.meter.totals();
                     proved.stats = Stats {
                         attempts: 1 + failures.errors.len() as u32,
                         setbacks: failures.errors,
-                        refusals: fleet.refusals,
+                        refusals: fleet.known().refusals,
                         redirects,
                         round_trips: session.notary.link.traffic().round_trips,
                         bytes_up,
@@ -248,7 +256,16 @@ impl<P: Platform> Client<P> {
                     "the {method} may have reached the server, so it wasn't sent again"
                 )));
             }
-            failures.note(self, &mut fleet, &session, stage, error)?;
+            failures.note(self, &fleet, &session, stage, error)?;
+            if let Some(mut spare) = spare {
+                session.notary.leave();
+                let (start, spare) = output(spare.as_mut()).await;
+                spare.report(self);
+                match start {
+                    Ok(start) => first = Some((spare, start)),
+                    Err(error) => failures.note(self, &fleet, &spare, Stage::Setup, error)?,
+                }
+            }
         }
     }
 }
@@ -271,7 +288,7 @@ impl Failures {
     fn note<P: Platform>(
         &mut self,
         client: &Client<P>,
-        fleet: &mut Fleet,
+        fleet: &Fleet,
         Admitted { notary, .. }: &Admitted<P>,
         stage: Stage,
         error: Error,
@@ -282,7 +299,7 @@ impl Failures {
         }
         if stage >= Stage::Announced {
             self.announced += 1;
-            fleet.directory.mark_used(&notary.name);
+            fleet.known().directory.mark_used(&notary.name);
         }
         if self.announced >= MAX_ANNOUNCED || self.errors.len() + 1 >= MAX_FAILED {
             let last = format!("that was attempt {}, the last", self.errors.len() + 1);
@@ -291,8 +308,8 @@ impl Failures {
             return Err(self.explain(if bounded { error.final_because(&last) } else { error.noting(last) }));
         }
         if by_the_fleet {
-            fleet.blame(&notary.name, &error);
-            fleet.directory.doubt(&notary.address);
+            fleet.known().blame(&notary.name, &error);
+            fleet.known().directory.doubt(&notary.address);
         }
         client.report(Progress::Retrying { cause: &error });
         self.errors.push(error);

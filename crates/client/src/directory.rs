@@ -9,6 +9,8 @@ use crate::platform::random;
 
 /// Addresses kept, however many the notaries name.
 const MAX_ENTRIES: usize = 256;
+/// How many of a configuration's addresses one proof starts from. That leaves room for news.
+const STARTING_ENTRIES: usize = 200;
 /// Failures after which an address is given up, and failed hellos after which a notary is.
 const MAX_FAILURES: u32 = 4;
 /// The pause after an address's first failure. It doubles with each further one.
@@ -18,8 +20,10 @@ const WORTH_A_HOP: u16 = 150;
 
 /// Why a notary is wanted.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Purpose {
+pub enum Purpose<'a> {
     Session,
+    /// A session to stand in for the one at the notary of this name. Only a fresh notary will do.
+    Spare(&'a str),
     /// Any notary can fetch an attestation, which is checked anyway.
     Lookup,
 }
@@ -57,10 +61,14 @@ impl Entry {
 }
 
 impl Directory {
-    /// Fixed addresses are tried in order. Others are shuffled, and lead to more.
+    /// Fixed addresses are tried in order. Of others a fresh sample is drawn, and leads to more.
     pub fn new(addresses: &[String], fixed: bool) -> Self {
         let mut directory = Self { fixed, ..Self::default() };
-        for address in if fixed { addresses.iter().collect() } else { shuffled(addresses) } {
+        for address in if fixed {
+            Vec::from_iter(addresses)
+        } else {
+            shuffled(addresses).into_iter().take(STARTING_ENTRIES).collect()
+        } {
             directory.add(address);
         }
         directory
@@ -86,8 +94,8 @@ impl Directory {
     }
 
     /// The better of two notaries drawn at random, if it is clearly lighter than `load`.
-    pub fn rival(&self, load: Load, among: &[Peer], now: Duration) -> Option<String> {
-        let candidates = self.candidates(Purpose::Session, now);
+    pub fn rival(&self, purpose: Purpose, load: Load, among: &[Peer], now: Duration) -> Option<String> {
+        let candidates = self.candidates(purpose, now);
         let drawn = shuffled(among).into_iter().filter(|peer| candidates.contains(&peer.addr)).take(2);
         let better = drawn.min_by_key(|peer| peer.load)?;
         (better.load.0.saturating_add(WORTH_A_HOP) < load.0).then(|| better.addr.clone())
@@ -161,7 +169,12 @@ impl Directory {
         // A lookup has a deadline of its own, and may be a proof's only chance.
         let usable = move |entry: &&Entry| {
             let is_banned = entry.name.as_ref().is_some_and(|name| self.banned.contains(name));
-            purpose == Purpose::Lookup || (entry.failures < MAX_FAILURES && !is_banned)
+            let may_serve = entry.failures < MAX_FAILURES && !is_banned;
+            match purpose {
+                Purpose::Session => may_serve,
+                Purpose::Spare(of) => may_serve && !self.is_used(entry) && entry.name.as_deref() != Some(of),
+                Purpose::Lookup => true,
+            }
         };
         let is_other = |entry: &Entry| !self.is_used(entry) && entry.failures == 0 && !entry.closed;
         let avoid_used = purpose == Purpose::Session && self.entries.iter().filter(usable).any(is_other);
@@ -236,6 +249,17 @@ mod tests {
     }
 
     #[test]
+    fn a_spare_is_never_at_the_doubted_notary_or_a_used_one() {
+        let mut directory = fixed(&["a:1", "proxy:1", "b:1"]);
+        directory.greeted(Session, "a:1", "a", Load(0));
+        assert!(!directory.greeted(Spare("a"), "proxy:1", "a", Load(0)));
+        assert!(directory.greeted(Spare("a"), "b:1", "b", Load(0)));
+        assert_eq!(directory.candidates(Spare("a"), NOW), ["b:1"]);
+        directory.mark_used("b");
+        assert!(directory.candidates(Spare("a"), NOW).is_empty());
+    }
+
+    #[test]
     fn a_cheater_and_a_dead_address_are_given_up() {
         let mut directory = fixed(&["a:1", "b:1"]);
         directory.greeted(Session, "a:1", "a", Load(0));
@@ -261,6 +285,16 @@ mod tests {
     }
 
     #[test]
+    fn a_long_list_is_sampled_afresh_and_leaves_room_for_news() {
+        let listed: Vec<String> = (0..1000).map(|index| format!("n{index}:1")).collect();
+        let [mut one, other] = [(); 2].map(|()| Directory::new(&listed, false));
+        let drawn = one.candidates(Session, NOW);
+        assert!(other.candidates(Session, NOW).iter().any(|address| !drawn.contains(address)));
+        one.learn(&[peer("new", 0)]);
+        assert!(one.candidates(Session, NOW).contains(&"new:1".to_owned()));
+    }
+
+    #[test]
     fn a_notary_cannot_name_a_url() {
         let mut directory = Directory::new(&[], false);
         let named =
@@ -274,11 +308,14 @@ mod tests {
         let sample = [peer("b", 600), peer("c", 100)];
         let mut open = Directory::new(&["a:1".to_owned()], false);
         open.learn(&sample);
-        assert_eq!(open.rival(Load(700), &sample, NOW).as_deref(), Some("c:1"));
-        assert_eq!(open.rival(Load(200), &sample, NOW), None);
+        assert_eq!(open.rival(Session, Load(700), &sample, NOW).as_deref(), Some("c:1"));
+        assert_eq!(open.rival(Session, Load(200), &sample, NOW), None);
 
         let mut closed = fixed(&["a:1"]);
         closed.learn(&sample);
-        assert_eq!((closed.candidates(Session, NOW).len(), closed.rival(Load(700), &sample, NOW)), (1, None));
+        assert_eq!(
+            (closed.candidates(Session, NOW).len(), closed.rival(Session, Load(700), &sample, NOW)),
+            (1, None)
+        );
     }
 }

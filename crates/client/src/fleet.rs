@@ -1,11 +1,15 @@
 //! One proof's dealings with the fleet: choosing a notary, being admitted, and looking up an attestation.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
 
 use blindnotary_session::borrower::Opening;
 use blindnotary_trust::{Attestation, SessionId};
 use blindnotary_wire::{
-    Hello, Load, Lookup, Message,
+    Greeting, Hello, Load, Lookup, Message,
     Reason::{Draining, LogUnavailable},
     Refusal,
 };
@@ -23,32 +27,54 @@ use crate::{
 
 /// How long an address may stay silent before the next is dialled beside it.
 const NEXT_ADDRESS: Duration = Duration::from_millis(200);
-/// A notary this lightly loaded is taken without waiting to hear from another.
+/// The load up to which it isn't worth dialling one more notary.
 const LIGHT: Load = Load(300);
 /// Refusals in a row after which the whole fleet counts as busy, and the last hint applies to all of it.
 const REFUSALS_IN_A_ROW: u32 = 3;
 /// The shortest pause after a refusal, and the pause between lookups.
 const PAUSE: Duration = Duration::from_millis(100);
 
+/// A session's lookup and the search for its spare may run at once, so both work through `&self`.
 pub struct Fleet {
-    pub directory: Directory,
     pub meter: Arc<Meter>,
+    known: Mutex<Known>,
+}
+
+/// What the proof has learned so far.
+pub struct Known {
+    pub directory: Directory,
     pub refusals: u32,
     /// Doubles whenever a notary seems silent, since the cause may be this end's own link.
-    pub patience: u32,
+    patience: u32,
     /// Why the last dial or hello came to nothing.
     last_failure: Error,
+}
+
+/// How a dial went, and its address.
+type Dialled<P> = (Result<Notary<P>, DialError>, String);
+
+/// What became of a hello.
+pub enum Answer<P: Platform> {
+    Admitted(Box<(Admitted<P>, Opening)>),
+    Refused(Error),
+    /// The notary failed, and that has been noted.
+    None,
 }
 
 impl Fleet {
     pub fn new(directory: Directory) -> Self {
         let last_failure = Error::new("unreachable", Party::Notary, "no other notary is known");
-        Self { directory, meter: Arc::default(), refusals: 0, patience: 1, last_failure }
+        let known = Known { directory, refusals: 0, patience: 1, last_failure };
+        Self { meter: Arc::default(), known: known.into() }
+    }
+
+    pub fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Gets a session for a request of up to `capacity` bytes, obeying refusals.
     pub async fn admit<P: Platform>(
-        &mut self,
+        &self,
         client: &Client<P>,
         capacity: usize,
     ) -> Result<(Admitted<P>, Opening), Error> {
@@ -58,8 +84,7 @@ impl Fleet {
         let mut refused: Option<(Error, Duration)> = None;
         let mut not_before = Duration::ZERO;
         loop {
-            let chance =
-                self.directory.next_chance(Purpose::Session).ok_or_else(|| self.last_failure.clone())?;
+            let chance = self.known().next_chance()?;
             let (now, chance) = (platform.now(), chance.max(not_before));
             if chance > now {
                 match &refused {
@@ -69,39 +94,66 @@ impl Fleet {
                 }
                 platform.sleep(chance - now).await;
             }
-            // The opening is worked out while the dial is in flight.
-            let (notary, opening) =
-                join!(self.choose(client, Purpose::Session), async { Opening::new(capacity) });
-            let opening = opening.map_err(|error| Error::new("usage", Party::Local, error))?;
-            let Some(notary) = notary else { continue };
-            let hello = Hello { ticket: client.ticket.clone(), offer: opening.offer().to_vec() };
-            notary.link.send_message(Message::Hello(hello));
-            let failure = match notary.receive(Phase::ADMISSION).await {
-                Ok(Message::Admitted(id)) => return Ok((Admitted { notary, id }, opening)),
-                Ok(Message::Refused(refusal)) => {
-                    let error = self.note_refusal(&notary, &refusal, platform.now());
+            let Some((notary, opening)) = self.approach(client, Purpose::Session, capacity).await? else {
+                continue;
+            };
+            match self.hello(client, notary, opening).await {
+                Answer::Admitted(admitted) => return Ok(*admitted),
+                Answer::Refused(error) => {
                     let wait = error.retry_after().ok_or_else(|| error.clone())?;
                     let deadline =
                         refused.map_or(now.saturating_add(client.retry_for), |(_, deadline)| deadline);
-                    if self.refusals.is_multiple_of(REFUSALS_IN_A_ROW) {
+                    if self.known().refusals.is_multiple_of(REFUSALS_IN_A_ROW) {
                         not_before = platform.now() + wait;
                     }
                     refused = Some((error, deadline));
-                    continue;
                 }
-                Ok(_) => notary.misbehaved(Phase::ADMISSION, "it neither admitted nor refused the session"),
-                Err(error) => error,
-            };
-            self.blame(&notary.name, &failure);
-            self.directory.failed_hello(&notary.name);
-            self.directory.failed(&notary.address, platform.now());
-            self.last_failure = failure;
+                Answer::None => {}
+            }
         }
+    }
+
+    /// Chooses a notary, if any answers, and works out a session's opening while the dials are in flight.
+    pub async fn approach<P: Platform>(
+        &self,
+        client: &Client<P>,
+        purpose: Purpose<'_>,
+        capacity: usize,
+    ) -> Result<Option<(Notary<P>, Opening)>, Error> {
+        let (notary, opening) = join!(self.choose(client, purpose), async { Opening::new(capacity) });
+        let opening = opening.map_err(|error| Error::new("usage", Party::Local, error))?;
+        Ok(notary.map(|notary| (notary, opening)))
+    }
+
+    /// Asks one notary for a session. See it through, or a refusal's hint is lost.
+    pub async fn hello<P: Platform>(
+        &self,
+        client: &Client<P>,
+        notary: Notary<P>,
+        opening: Opening,
+    ) -> Answer<P> {
+        let hello = Hello { ticket: client.ticket.clone(), offer: opening.offer().to_vec() };
+        notary.link.send_message(Message::Hello(hello));
+        let answer = notary.receive(Phase::ADMISSION).await;
+        let (mut known, now) = (self.known(), client.platform.now());
+        let failure = match answer {
+            Ok(Message::Admitted(id)) => return Answer::Admitted((Admitted { notary, id }, opening).into()),
+            Ok(Message::Refused(refusal)) => {
+                return Answer::Refused(known.note_refusal(&notary, &refusal, now));
+            }
+            Ok(_) => notary.misbehaved(Phase::ADMISSION, "it neither admitted nor refused the session"),
+            Err(error) => error,
+        };
+        known.blame(&notary.name, &failure);
+        known.directory.failed_hello(&notary.name);
+        known.directory.failed(&notary.address, now);
+        known.last_failure = failure;
+        Answer::None
     }
 
     /// Asks for a logged attestation that passes `check`, at least once, and again until the time `until`.
     pub async fn look_up<P: Platform>(
-        &mut self,
+        &self,
         client: &Client<P>,
         session: SessionId,
         until: Duration,
@@ -118,9 +170,9 @@ impl Fleet {
                     }
                     Ok(Message::NotLogged) => {}
                     Ok(Message::Refused(refusal)) => {
-                        drop(self.note_refusal(&notary, &refusal, platform.now()))
+                        drop(self.known().note_refusal(&notary, &refusal, platform.now()))
                     }
-                    _ => self.directory.failed(&notary.address, platform.now()),
+                    _ => self.known().directory.failed(&notary.address, platform.now()),
                 }
             }
             if platform.now() >= until {
@@ -129,6 +181,81 @@ impl Fleet {
             platform.sleep(pause).await;
             pause = (pause * 2).min(SOON);
         }
+    }
+
+    /// Dials the candidates, two at first and one more for each that fails or lags, and takes the lighter
+    /// of the first to answer. If that one is loaded too, it also tries one from its sample.
+    async fn choose<P: Platform>(&self, client: &Client<P>, purpose: Purpose<'_>) -> Option<Notary<P>> {
+        let (platform, meter) = (&*client.platform, self.meter.clone());
+        let dial = |address: String| {
+            let meter = &meter;
+            async move { (Notary::dial(&client.platform, &client.connector, meter, &address).await, address) }
+        };
+        let candidates = self.known().directory.candidates(purpose, platform.now());
+        let mut waiting = candidates.iter().cloned();
+        let fixed = self.known().directory.is_fixed();
+        let width = if fixed { 1 } else { 2 };
+        let mut dials: FuturesUnordered<_> = waiting.by_ref().take(width).map(dial).collect();
+        let mut lagging = 0;
+        let mut best = loop {
+            match within(platform, NEXT_ADDRESS, dials.next()).await {
+                Some(dialled) => {
+                    let noted = self.known().note_dial(purpose, dialled?, platform.now());
+                    if let Some(notary) = noted {
+                        break notary;
+                    }
+                }
+                None => lagging = candidates.len() - waiting.len(),
+            }
+            dials.extend(waiting.next().map(dial));
+        };
+        let earlier = candidates[..lagging].iter().take_while(|address| **address != best.address);
+        earlier.for_each(|address| self.known().directory.doubt(address));
+
+        if purpose != Purpose::Lookup {
+            // A load of 1 is about a millisecond of queue. A late greeting may mean a longer way, which
+            // each of the session's round trips would pay for, so only part of the queue is worth waiting.
+            let grace = Duration::from_millis(best.greeting.load.min(LIGHT).0.into()) / 4;
+            best = self.lightest(platform, purpose, best, &mut dials, Load(0), grace).await;
+        }
+        if purpose != Purpose::Lookup && best.greeting.load > LIGHT {
+            let Greeting { load, others, .. } = &best.greeting;
+            let rival = self.known().directory.rival(purpose, *load, others, platform.now());
+            dials.extend(if fixed { waiting.next() } else { rival }.map(dial));
+            let grace = (best.dial_time * 2).clamp(PAUSE, SOON);
+            best = self.lightest(platform, purpose, best, &mut dials, LIGHT, grace).await;
+        }
+        best.patience = self.known().patience;
+        Some(best)
+    }
+
+    /// The lightest of `best` and the dials that end within `grace`, or the first that is light `enough`.
+    async fn lightest<P: Platform>(
+        &self,
+        platform: &P,
+        purpose: Purpose<'_>,
+        mut best: Notary<P>,
+        dials: &mut FuturesUnordered<impl Future<Output = Dialled<P>>>,
+        enough: Load,
+        grace: Duration,
+    ) -> Notary<P> {
+        let mut grace = pin!(platform.sleep(grace).fuse());
+        while best.greeting.load > enough
+            && let Some(dialled) = race(dials.next(), grace.as_mut().map(|()| None)).await
+        {
+            match self.known().note_dial(purpose, dialled, platform.now()) {
+                Some(notary) if notary.greeting.load < best.greeting.load => best = notary,
+                _ => {}
+            }
+        }
+        best
+    }
+}
+
+impl Known {
+    /// When a notary may next be asked for a session. Fails if none ever may.
+    fn next_chance(&self) -> Result<Duration, Error> {
+        self.directory.next_chance(Purpose::Session).ok_or_else(|| self.last_failure.clone())
     }
 
     /// Draws the lesson from a notary's failure.
@@ -157,55 +284,11 @@ impl Fleet {
         error.refused_for(wait)
     }
 
-    /// Dials the candidates, two at first and one more for each that fails or lags, and takes the first
-    /// to answer. If that one is loaded, it takes the lightest that answers soon after.
-    async fn choose<P: Platform>(&mut self, client: &Client<P>, purpose: Purpose) -> Option<Notary<P>> {
-        let (platform, meter) = (&*client.platform, self.meter.clone());
-        let dial = |address: String| {
-            let meter = &meter;
-            async move { (Notary::dial(&client.platform, &client.connector, meter, &address).await, address) }
-        };
-        let candidates = self.directory.candidates(purpose, platform.now());
-        let mut waiting = candidates.iter().cloned();
-        let width = if self.directory.is_fixed() { 1 } else { 2 };
-        let mut dials: FuturesUnordered<_> = waiting.by_ref().take(width).map(dial).collect();
-        let mut lagging = 0;
-        let mut best = loop {
-            match within(platform, NEXT_ADDRESS, dials.next()).await {
-                Some(dialled) => {
-                    if let Some(notary) = self.note_dial(purpose, dialled?, platform.now()) {
-                        break notary;
-                    }
-                }
-                None => lagging = candidates.len() - waiting.len(),
-            }
-            dials.extend(waiting.next().map(dial));
-        };
-        let earlier = candidates[..lagging].iter().take_while(|address| **address != best.address);
-        earlier.for_each(|address| self.directory.doubt(address));
-
-        if purpose == Purpose::Session && best.greeting.load > LIGHT {
-            let rival = self.directory.rival(best.greeting.load, &best.greeting.others, platform.now());
-            dials.extend(if self.directory.is_fixed() { waiting.next() } else { rival }.map(dial));
-            let mut grace = pin!(platform.sleep((best.dial_time * 2).clamp(PAUSE, SOON)).fuse());
-            while best.greeting.load > LIGHT
-                && let Some(dialled) = race(dials.next(), grace.as_mut().map(|()| None)).await
-            {
-                match self.note_dial(purpose, dialled, platform.now()) {
-                    Some(notary) if notary.greeting.load < best.greeting.load => best = notary,
-                    _ => {}
-                }
-            }
-        }
-        best.patience = self.patience;
-        Some(best)
-    }
-
     /// Records how a dial went, and returns the notary if it may serve.
     fn note_dial<P: Platform>(
         &mut self,
         purpose: Purpose,
-        (outcome, address): (Result<Notary<P>, DialError>, String),
+        (outcome, address): Dialled<P>,
         now: Duration,
     ) -> Option<Notary<P>> {
         match outcome {

@@ -20,6 +20,7 @@ mod progress;
 mod request;
 mod response;
 mod server;
+mod spare;
 
 pub use blindnotary_proof::{Capture, Disclosure, Selector, Threshold, Verified};
 pub use blindnotary_tls::Roots;

@@ -21,6 +21,10 @@ const DIAL: Duration = Duration::from_secs(8);
 const SILENCE: Duration = Duration::from_secs(1);
 /// The same where no other session can follow.
 const LAST_SILENCE: Duration = Duration::from_secs(10);
+/// The silence, beyond the link's own delay, after which a notary is doubted: a heartbeat is overdue.
+const DOUBT: Duration = wire::HEARTBEAT.saturating_add(GLANCE);
+/// How often a doubted notary is looked at, and the least delay that a link is taken to have.
+const GLANCE: Duration = Duration::from_millis(50);
 /// How far a session's time may be from this machine's: more than a wrong time zone explains.
 const MAX_SKEW_HOURS: u64 = 24;
 
@@ -167,6 +171,26 @@ impl<P: Platform> Notary<P> {
     ) -> Result<T, Error> {
         // The notary comes first, so that the server is never dialled for a session that has ended.
         self.guard(phase, race(self.link.watch().map(|fault| Err(self.failed(phase, fault))), work)).await
+    }
+
+    /// Returns once the connection has failed or a heartbeat is overdue, by a limit that is stretched
+    /// `patience` times. Only the session reads, so it must be polled beside this.
+    pub async fn falters(&self, patience: u32) {
+        let limit = (DOUBT + self.dial_time.clamp(GLANCE, SILENCE)) * self.patience * patience;
+        let lost = self.until(|| self.link.fault().is_some());
+        race(self.link.quiet(limit, |duration| self.platform.sleep(duration)), lost).await;
+    }
+
+    /// Returns once the session has read more from the notary than it has now.
+    pub fn speaks(&self) -> impl Future<Output = ()> {
+        let heard = self.link.traffic().received;
+        self.until(move || self.link.traffic().received != heard)
+    }
+
+    async fn until(&self, condition: impl Fn() -> bool) {
+        while !condition() {
+            self.platform.sleep(GLANCE).await;
+        }
     }
 
     /// The server's certificate is judged at the session's time, which the notary chose. A false one

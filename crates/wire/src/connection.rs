@@ -111,7 +111,6 @@ struct State<S> {
     unflushed: bool,
     writable: bool,
     sent_since_receive: bool,
-    sent_since_heartbeat: bool,
 
     /// The header of the frame being read, once it is whole.
     header: Option<Header>,
@@ -149,7 +148,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
 
     fn send(&mut self, frame: Frame) {
         self.sent_since_receive = true;
-        self.sent_since_heartbeat = true;
         self.push(frame);
     }
 
@@ -280,7 +278,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             unflushed: false,
             writable: true,
             sent_since_receive: false,
-            sent_since_heartbeat: false,
             header: None,
             partial: Vec::new(),
             filled: 0,
@@ -315,11 +312,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         }
     }
 
+    /// Fails the connection once it has been [`quiet`](Self::quiet) for `limit`.
+    pub async fn silence<F: Future>(&self, limit: Duration, sleep: impl FnMut(Duration) -> F) -> Fault {
+        self.quiet(limit, sleep).await;
+        self.fail(Fault::Silent)
+    }
+
     /// Returns once a reader has waited for `limit` and no byte has come. Race it against the session.
     ///
-    /// It counts eight sleeps and reads no clock, so a pause of this process isn't blamed on the peer.
-    pub async fn silence<F: Future>(&self, limit: Duration, mut sleep: impl FnMut(Duration) -> F) -> Fault {
-        const TICKS: u32 = 8;
+    /// It counts sleeps and reads no clock, so a pause of this process isn't blamed on the peer.
+    pub async fn quiet<F: Future>(&self, limit: Duration, mut sleep: impl FnMut(Duration) -> F) {
+        const TICKS: u32 = 12;
         let (mut quiet, mut received) = (0, self.traffic().received);
         while quiet < TICKS {
             sleep(limit / TICKS).await;
@@ -327,13 +330,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             quiet = if now.waiting && now.received == received { quiet + 1 } else { 0 };
             received = now.received;
         }
-        self.fail(Fault::Silent)
     }
 
-    /// Sends a heartbeat, unless a frame is on its way or was sent since the last call.
+    /// Sends a heartbeat, unless a frame is on its way.
     pub fn heartbeat(&self) {
         let mut state = lock(&self.state);
-        if !mem::take(&mut state.sent_since_heartbeat) && state.outbox.is_empty() && !state.unflushed {
+        if state.outbox.is_empty() && !state.unflushed {
             state.push(Frame::Heartbeat);
         }
     }

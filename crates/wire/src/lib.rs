@@ -23,5 +23,5 @@ pub use message::{
     VERSION, is_plain,
 };
 
-/// How often a quiet notary sends a heartbeat. After a hello or a lookup, it is never silent for two of these.
+/// How often a notary sends a heartbeat. After a hello or a lookup, it is never silent for longer.
 pub const HEARTBEAT: std::time::Duration = std::time::Duration::from_millis(250);

@@ -13,13 +13,13 @@ type Steps = Arc<Mutex<Vec<&'static str>>>;
 
 impl Stage {
     /// A client, and the steps that it has taken.
-    fn watched_client(&self) -> (Client<Tokio>, Steps) {
+    pub fn watched_client(&self) -> (Client<Tokio>, Steps) {
         let steps = Steps::default();
         let log = steps.clone();
         (self.client().on_progress(move |progress| log.lock().unwrap().push(progress.step())), steps)
     }
 
-    fn assert_shows_balance(&self, proved: &Proved) {
+    pub fn assert_shows_balance(&self, proved: &Proved) {
         assert_eq!(proved.verified.get(&BALANCE.parse().unwrap()).unwrap(), self.login.balance);
     }
 }

@@ -7,4 +7,5 @@ mod failover;
 mod library;
 #[path = "../rig/mod.rs"]
 mod rig;
+mod spare;
 mod tap;

@@ -36,6 +36,8 @@ pub(super) struct Trip {
     pub trap: Mutex<Option<Trap>>,
     /// A tap has kept a message back.
     pub withheld: Notify,
+    /// The notary of the session that the client is running. A spare session may be admitted beside it.
+    serving: Mutex<String>,
 }
 
 /// Starts an errand. Its task says whether it got a proof.
@@ -48,7 +50,15 @@ pub(super) fn send(shared: &Arc<Shared>, kind: Kind, trap: Option<Trap>) -> Join
     errands.push(errand.clone());
     let link = Link::new(if kind == Kind::Slow { SLOW_LINK } else { shared.workload.link });
     let (trap, withheld) = (Mutex::new(trap), Notify::new());
-    let trip = Arc::new(Trip { shared: shared.clone(), kind, link, errand, trap, withheld });
+    let trip = Arc::new(Trip {
+        shared: shared.clone(),
+        kind,
+        link,
+        errand,
+        trap,
+        withheld,
+        serving: Mutex::default(),
+    });
     let run = async move {
         let outcome = tokio::select! {
             outcome = trip.prove(id, &login) => outcome,
@@ -105,6 +115,9 @@ impl Trip {
 
     /// Notes the steps that don't show on the link to the notary.
     fn follow(&self, progress: &Progress<'_>) {
+        if let Progress::Preparing { notary } = progress {
+            *self.serving.lock() = notary.to_string();
+        }
         self.in_session(|call, now| match progress {
             Progress::Handshake => call.bank_dialled = Some(now),
             Progress::Waiting => (call.requested, call.bank_relieved) = (true, Some(now)),
@@ -115,7 +128,9 @@ impl Trip {
     }
 
     fn in_session(&self, change: impl FnOnce(&mut Call, record::Ms)) {
-        if let Some(call) = self.errand.lock().calls.iter_mut().rfind(|call| call.admitted.is_some()) {
+        let serving = self.serving.lock();
+        let is_current = |call: &&mut Call| call.admitted.is_some() && call.notary == *serving;
+        if let Some(call) = self.errand.lock().calls.iter_mut().rfind(is_current) {
             change(call, self.shared.now());
         }
     }

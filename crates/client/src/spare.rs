@@ -1,0 +1,74 @@
+//! A second session, set up while the first one's notary is silent.
+//!
+//! Leaving a notary takes over a second of silence, since it costs one of a proof's few attempts. Setting
+//! up a spare costs only work, so that starts at the first overdue heartbeat. A spare meets no server and
+//! makes no announcement until the first session has failed, and is dropped if the notary speaks again.
+//! If the borrower's own link has stalled, the spare's dial stalls too, and no bulk is added to it.
+
+use std::{
+    future::pending,
+    pin::{Pin, pin},
+};
+
+use blindnotary_session::borrower::Opening;
+use futures::{
+    FutureExt,
+    future::{MaybeDone, maybe_done},
+};
+
+use crate::{
+    Client, Platform,
+    attempt::Admitted,
+    directory::Purpose,
+    fleet::{Answer, Fleet},
+    notary::Notary,
+    platform::race,
+};
+
+/// For each spare that one session may get, how many times the usual silence it takes.
+const PATIENCE: [u32; 2] = [1, 2];
+
+/// Runs `session`, which talks to `notary`. If that is silent as the session ends, this also returns a spare
+/// for a request of up to `capacity` bytes: its `set_up`, as far as that has got.
+pub async fn covering<P: Platform, T, F: Future>(
+    client: &Client<P>,
+    fleet: &Fleet,
+    notary: &Notary<P>,
+    capacity: usize,
+    session: impl Future<Output = T>,
+    set_up: impl Fn(Admitted<P>, Opening) -> F,
+) -> (T, Option<Pin<Box<MaybeDone<F>>>>) {
+    let mut session = pin!(maybe_done(session));
+    let mut spare = None;
+    for patience in PATIENCE {
+        if !race(session.as_mut().map(|()| false), notary.falters(patience).map(|()| true)).await {
+            break;
+        }
+        let mut speaks = pin!(notary.speaks());
+        let approach = fleet.approach(client, Purpose::Spare(&notary.name), capacity);
+        let needless = race(session.as_mut(), speaks.as_mut()).map(|()| Ok(None));
+        let Ok(Some((other, opening))) = race(needless, approach).await else { continue };
+        let answer = race(meanwhile(session.as_mut()), fleet.hello(client, other, opening)).await;
+        let Answer::Admitted(admitted) = answer else { continue };
+
+        let mut set_up = Box::pin(maybe_done(set_up(admitted.0, admitted.1)));
+        let ended = race(session.as_mut().map(|()| true), speaks.map(|()| false));
+        if race(ended, meanwhile(set_up.as_mut())).await {
+            spare = Some(set_up);
+            break;
+        }
+    }
+    (output(session).await, spare)
+}
+
+/// Keeps `work` going, and never ends.
+async fn meanwhile<T>(work: impl Future<Output = ()>) -> T {
+    work.await;
+    pending().await
+}
+
+/// Sees `work` through.
+pub async fn output<F: Future>(mut work: Pin<&mut MaybeDone<F>>) -> F::Output {
+    work.as_mut().await;
+    work.take_output().expect("it has ended, and is taken once")
+}
