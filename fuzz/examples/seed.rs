@@ -69,6 +69,13 @@ fn main() -> Result {
     for frame in 0..64 {
         seed("session", [frame, frame / 2, frame, 0, 2, 0xff])?;
     }
+    for file in 0..32 {
+        seed("replica_folder", [file, file, 0, file, 1])?;
+    }
+    let rotated = format!(r#"{{"rotated":"{}"}}"#, captures[0].attestation.key.id());
+    for message in [r#""rotate""#, r#""drain""#, r#""denied""#, r#"{"failed":"why"}"#, &rotated] {
+        seed("control", [&(message.len() as u32).to_be_bytes(), message.as_bytes()].concat())?;
+    }
     seed_fleet(&fleet, &captures[0])
 }
 
@@ -114,6 +121,8 @@ fn seed_fleet(fleet: &Fleet, Capture { attestation, .. }: &Capture) -> Result {
         }
     }
 
+    seed("relay", browser(&ticket))?;
+
     let load = wire::Load(500);
     let others = vec![wire::Peer { name: "notary-1".into(), addr: "127.0.0.1:7001".into(), load }];
     for message in [
@@ -146,4 +155,17 @@ fn seed_fleet(fleet: &Fleet, Capture { attestation, .. }: &Capture) -> Result {
         seed("user_input", format!("https://ann:p%40@{HOST}:8443/a/b?c=d&e#f\nAccept\n*/*\n{jar}"))?;
     }
     Ok(())
+}
+
+/// All that a browser says to a relay. Its frames are masked with zeros, so that they can be edited.
+fn browser(ticket: &str) -> Vec<u8> {
+    let upgrade = "GET / HTTP/1.1\r\nHost: relay\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+                   Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+    let open = format!(r#"{{"version":1,"ticket":"{ticket}","host":"{HOST}","port":443}}"#);
+    // Text, a binary message in two parts with a ping between them, and a close.
+    let frames = [(0x81, &*open), (0x02, "hel"), (0x89, "ping"), (0x80, "lo"), (0x88, "")];
+    let frames = frames.map(|(kind, payload)| {
+        [&[kind, 0xfe][..], &(payload.len() as u16).to_be_bytes(), &[0; 4], payload.as_bytes()].concat()
+    });
+    [upgrade.as_bytes(), &frames.concat()].concat()
 }

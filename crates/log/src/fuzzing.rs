@@ -1,12 +1,16 @@
-//! Lets a fuzzer reach the decoding of requests and replies, which is otherwise behind TLS.
+//! Lets a fuzzer reach the decoding of requests, replies and data folders, without keys or sockets.
 
-use blindnotary_trust::{Entry, Receipt};
+use std::{io, path::Path};
+
+use blindnotary_trust::{Entry, Receipt, RootKey};
+use openraft::{LogIdOptionExt, RaftLogReader, storage::RaftStateMachine};
 
 use crate::{
     Load,
-    consensus::message::PeerRequest,
+    consensus::{machine::Machine, message::PeerRequest},
     protocol::{Reply, Request},
     rpc,
+    store::folder::Folder,
 };
 
 /// Whether the frame is a request, and whether it is a reply.
@@ -23,4 +27,14 @@ pub fn frames(entry: &Entry, receipt: &Receipt) -> [Vec<u8>; 5] {
         rpc::encode(1, &Reply::Receipt(receipt.clone())),
         rpc::encode(4, &Reply::Entries(vec![entry.clone()])),
     ]
+}
+
+/// Opens the data folder of seat 0, applies the rest of Raft's log, and gives the ledger's entries.
+pub async fn replay(path: &Path, root: RootKey) -> io::Result<Vec<Entry>> {
+    let Folder { mut raft_log, ledger, .. } = Folder::open(path, root, 0)?;
+    let (mut machine, _) = Machine::open(ledger.clone())?;
+    let (applied, _) = machine.applied_state().await?;
+    let rest = raft_log.try_get_log_entries(applied.next_index()..).await?;
+    machine.apply(futures::stream::iter(rest.into_iter().map(|entry| Ok((entry, None))))).await?;
+    ledger.entries(0..ledger.size())
 }

@@ -156,3 +156,9 @@ async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io:
 async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
     write_frame(stream, &serde_json::to_vec(value)?).await
 }
+
+/// Lets a fuzzer reach the reading of a command and of an answer. Tells whether `bytes` start with each.
+#[cfg(feature = "fuzzing")]
+pub async fn decode(bytes: &[u8]) -> (bool, bool) {
+    (read::<Command>(&mut &*bytes).await.is_ok(), read::<Answer>(&mut &*bytes).await.is_ok())
+}

@@ -19,6 +19,8 @@ use blindnotary_trust::Trust;
 use tokio::{net::TcpListener, task::JoinSet};
 
 use crate::quota::Quota;
+#[cfg(feature = "fuzzing")]
+pub use crate::tunnel::read_browser;
 
 /// What one browser may ask of a relay.
 #[derive(Clone, Debug)]

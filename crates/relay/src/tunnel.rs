@@ -11,7 +11,7 @@ use blindnotary_trust::Ticket;
 use futures::{SinkExt, Stream, StreamExt};
 use serde::Deserialize;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpStream, lookup_host},
     time::timeout,
 };
@@ -52,6 +52,7 @@ struct Open {
 
 pub async fn run(relay: Arc<Relay>, socket: TcpStream, anonymous: Place<Origin>) {
     let step = relay.limits.step;
+    let Ok(()) = socket.set_nodelay(true) else { return };
     let Ok(Some((mut browser, first))) = timeout(step, accept(socket)).await else { return };
     let End(code, reason) = match admit(&relay, &first) {
         Ok((open, _place)) => {
@@ -73,8 +74,7 @@ pub async fn run(relay: Arc<Relay>, socket: TcpStream, anonymous: Place<Origin>)
     let _ = timeout(step, farewell).await;
 }
 
-async fn accept(socket: TcpStream) -> Option<(Browser, Message)> {
-    socket.set_nodelay(true).ok()?;
+async fn accept<S: AsyncRead + AsyncWrite + Unpin>(socket: S) -> Option<(WebSocketStream<S>, Message)> {
     let config = WebSocketConfig::default()
         .read_buffer_size(4096)
         .max_write_buffer_size(256 << 10)
@@ -157,4 +157,20 @@ async fn receive(
             Message::Text(_) | Message::Frame(_) => return Err(MALFORMED),
         }
     }
+}
+
+/// Lets a fuzzer be a browser that says `bytes`, with no server dialled. Gives what a server would be
+/// sent, or nothing if the browser isn't admitted.
+#[cfg(feature = "fuzzing")]
+pub async fn read_browser(relay: &Relay, bytes: &[u8]) -> Option<Vec<u8>> {
+    // A browser sends no frame until its upgrade is answered, so the two are read apart.
+    let upgrade = bytes.windows(4).position(|end| end == b"\r\n\r\n").map_or(bytes.len(), |at| at + 4);
+    let socket = tokio::io::join(bytes[..upgrade].chain(&bytes[upgrade..]), tokio::io::sink());
+    let (mut browser, first) = accept(socket).await?;
+    admit(relay, &first).ok()?;
+    let (mut room, mut sent) = (relay.limits.bytes_up, Vec::new());
+    while let Ok(bytes) = receive(&mut browser, &mut room).await {
+        sent.extend_from_slice(&bytes);
+    }
+    Some(sent)
 }
