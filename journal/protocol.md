@@ -32,7 +32,7 @@ Execute, then check. With AES in a garbled circuit (commit `8e66ca6`) it took 2.
 
 The price was a second line of defence. Our first hashed challenge didn't cover the OT batches, and with these hashes off the list, the final check couldn't catch a borrower who exploited that. [review-borrower.md](review-borrower.md) has the forgery and its fix.
 
-We could leave the notary's eight local hashes unproved, for an estimated 0.27 MB and 4 ms. The borrower would then have to check that A(2) differs from A(1), and a notary that lied would look like a server that refused the handshake. We kept the proofs.
+Most of those proofs later turned out to be unnecessary: see [local-hashes.md](local-hashes.md).
 
 **Opening a garbled output early.** The ordering rule makes the notary wait for the borrower's colours before it opens anything, which costs a round trip for each of the two HMAC keys. The rule exists because a cheater can bend the honest party's share, see the result, and repair its own commitment. In a garbled circuit the notary's shares are its own permute bits, which the borrower can't bend. So those openings go with the labels. A test pins that they are the only exception.
 

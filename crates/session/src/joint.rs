@@ -166,7 +166,9 @@ impl Prepared {
         let derived = schedule.run(&mut engine, link, &share, &exchange, &mut records.cipher).await?;
         let (keys, fingerprint) = (&derived.write_keys, fingerprint_block(&session));
         let keyed = records.run(&mut engine, link, keys, derived.client_iv, fingerprint, request_len).await?;
-        let message = finished_message(&derived.verify_data);
+        #[cfg_attr(not(test), expect(unused_mut, reason = "only a test changes it"))]
+        let mut message = finished_message(&derived.verify_data);
+        deviate!(engine.party.role(), Finished, &mut message);
         let finished = keyed.tagger.seal_public(&mut engine.party, link, keyed.finished, &message).await?;
         let unchecked = Unchecked {
             engine,

@@ -5,6 +5,14 @@
 //! plain futures over a [`Link`], with no runtime, socket or clock. docs/protocol.md is the
 //! specification.
 
+/// Marks a value that this crate's tests make a party falsify. In any other build it is nothing.
+macro_rules! deviate {
+    ($role:expr, $kind:ident, $bytes:expr) => {
+        #[cfg(test)]
+        crate::tests::cheat::offset($role, crate::tests::cheat::Kind::$kind, $bytes);
+    };
+}
+
 pub mod borrower;
 mod channel;
 mod circuit;

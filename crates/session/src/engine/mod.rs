@@ -5,14 +5,6 @@
 //! commitments and announcements for every earlier step. Shares are private to this module, and
 //! [`Engine::check_notary`] consumes the engine, so callers can't get round it.
 
-/// Marks a value that this crate's tests make a party falsify. In any other build it is nothing.
-macro_rules! deviate {
-    ($role:expr, $kind:ident, $bytes:expr) => {
-        #[cfg(test)]
-        crate::tests::cheat::offset($role, crate::tests::cheat::Kind::$kind, $bytes);
-    };
-}
-
 mod aes;
 mod check;
 mod connect;

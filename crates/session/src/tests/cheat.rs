@@ -18,6 +18,8 @@ pub enum Kind {
     Message,
     /// An inner or outer hash that a party announces without a proof.
     Told,
+    /// The client's Finished, as a party encrypts it.
+    Finished,
     /// No value: a party has reached the step where it reads the other's opening.
     Reading,
     /// A circuit's garbled tables.

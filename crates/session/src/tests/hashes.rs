@@ -114,3 +114,16 @@ fn a_borrower_that_gets_the_servers_keys_by_a_decoy_has_other_keys_attested() {
     let with_true_ivs = Statement { client_iv: keys.client_iv, server_iv: keys.server_iv, ..statement };
     assert!(!with_true_ivs.is_for(&keys));
 }
+
+/// The notary's share of the tag is for the Finished that the notary computed.
+#[test]
+fn a_borrower_gets_no_tag_for_another_finished() {
+    let deviation = Deviation { role: Borrower, kind: Kind::Finished, turn: 0, change: Change::Flip(40) };
+    let seen = cheat(deviation, None).seen;
+    let (keys, exchange) = (seen.server_keys.unwrap(), seen.exchange.unwrap());
+    let mut other = keys.client_finished(&exchange);
+    other[5] ^= 1;
+    let valid = keys.client_cipher().seal(ContentType::Handshake, 0, &other);
+    let (record, tag) = (seen.finished_record.unwrap(), valid.len() - 16);
+    assert!(record[..tag] == valid[..tag] && record[tag..] != valid[tag..]);
+}
