@@ -6,6 +6,7 @@ mod deploy;
 mod disclosure;
 mod failure;
 mod files;
+mod heap;
 mod operator;
 mod output;
 mod resolve;
@@ -21,11 +22,6 @@ use clap::Parser;
 
 use crate::{failure::Failure, output::Output};
 
-/// A session allocates and frees about 20 MiB. This allocator keeps the pages for the next session,
-/// where the system's would hand them back and fault them in again.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Prove that a web page came from a given server, through a notary that never sees it.
 #[derive(Parser)]
 #[command(version)]
@@ -38,7 +34,6 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    tether::watch();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if error.use_stderr() && std::env::args_os().any(|arg| arg == "--json") => {
@@ -46,6 +41,10 @@ fn main() -> ExitCode {
         }
         Err(error) => error.exit(),
     };
+    if matches!(cli.command, commands::Command::Notary(_)) {
+        heap::share();
+    }
+    tether::watch();
     let output = Output::new(cli.json);
     match cli.command.run(&output) {
         Ok(()) => ExitCode::SUCCESS,

@@ -150,6 +150,12 @@ impl Notary {
         Ok(Self { node: Arc::new(node), config, listener, http })
     }
 
+    /// A reading of how many sessions it has admitted, which can be taken while it runs.
+    pub fn admitted(&self) -> impl Fn() -> u64 + Send + use<> {
+        let admitted = self.node.metrics.admitted.clone();
+        move || admitted.get()
+    }
+
     /// Serves until `stop` returns or an operator drains the node, and then until its sessions have ended.
     pub async fn run(self, stop: impl Future<Output = ()>) -> Result<(), Error> {
         let Self { node, config, listener, http } = self;

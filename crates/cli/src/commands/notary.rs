@@ -6,7 +6,7 @@ use blindnotary_notary::{Error, Notary, NotaryConfig};
 
 use crate::failure::{Failure, Party};
 use crate::output::Output;
-use crate::service;
+use crate::{heap, service};
 
 /// Run a notary node
 ///
@@ -18,15 +18,10 @@ pub struct Args {
     config: PathBuf,
 }
 
-/// How long the allocator keeps freed pages. With its default of a second, every lull between sessions
-/// hands back pages that the next one must fault in again.
-const KEEP_FREED_MS: std::ffi::c_long = 15_000;
-
 pub fn run(args: Args, _: &Output) -> Result<(), Failure> {
     service::harden()?;
     let config = NotaryConfig::load(&args.config).map_err(|error| Failure::local("config", error))?;
     let _logs = service::init_logs()?;
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, KEEP_FREED_MS);
     // These threads only move bytes and check signatures. Sessions compute on others.
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.capacity().threads.div_ceil(4))
@@ -40,8 +35,10 @@ pub fn run(args: Args, _: &Output) -> Result<(), Failure> {
             also_first.await;
             service::terminated().await;
         };
+        let notary = Notary::bind(config).map_err(failure)?;
+        heap::trim_in_lulls(notary.admitted()).map_err(|error| failure(Error::Threads(error)))?;
         tokio::select! {
-            result = Notary::bind(config).map_err(failure)?.run(first) => result.map_err(failure),
+            result = notary.run(first) => result.map_err(failure),
             () = second => Err(Failure::local("interrupted", "stopped before the sessions had finished")),
         }
     });
