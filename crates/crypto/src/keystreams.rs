@@ -1,10 +1,8 @@
 //! Sums of the AES keystreams of many seeds.
 
-use zeroize::Zeroize;
-
 use crate::kernel::portable::{self, Cipher};
 use crate::kernel::{Hardware, Level, RoundKeys, sliced};
-use crate::{Gf128, widened, xor_into};
+use crate::{Gf128, widened, wipe, xor_into};
 
 /// Blocks with consecutive counters.
 pub const RUN: usize = 32;
@@ -111,7 +109,7 @@ impl Keystreams {
 impl Drop for Keystreams {
     fn drop(&mut self) {
         if let Schedules::Hardware(_, keys) = &mut self.schedules {
-            keys.as_flattened_mut().zeroize();
+            wipe(keys);
         }
     }
 }

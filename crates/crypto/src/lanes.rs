@@ -28,6 +28,9 @@ pub trait Lanes: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
     /// Lane i is all ones if `bytes[i]` has `bit` set, and zero otherwise. Panics if there are too few bytes.
     fn bit_masks(bytes: &[u8], bit: usize) -> Self;
 
+    /// Lane i is all ones if bit i of `bits` is set, and zero otherwise.
+    fn spread(bits: u8) -> Self;
+
     /// The first [`Self::WIDTH`] of four elements that lie apart.
     fn gather(elements: [&Gf128; 4]) -> Self;
 
@@ -51,6 +54,28 @@ pub trait Lanes: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
 
     /// The elements that `product` stands for.
     fn reduce(product: Self::Product) -> Self;
+
+    /// Like [`Self::load`], with zeros for any elements that are missing.
+    #[inline(always)]
+    fn load_some(elements: &[Gf128]) -> Self {
+        if elements.len() >= Self::WIDTH {
+            return Self::load(elements);
+        }
+        Self::gather([0, 1, 2, 3].map(|i| elements.get(i).unwrap_or(&Gf128::ZERO)))
+    }
+
+    /// Like [`Self::store`], without the lanes for which there is no room.
+    #[inline(always)]
+    fn store_some(self, elements: &mut [Gf128]) {
+        if elements.len() >= Self::WIDTH {
+            return self.store(elements);
+        }
+        let mut lanes = [Gf128::ZERO; 4];
+        self.store(&mut lanes);
+        for (element, lane) in elements.iter_mut().zip(lanes) {
+            *element = lane;
+        }
+    }
 
     /// The sum of the lanes.
     #[inline(always)]

@@ -14,6 +14,7 @@ mod keystreams;
 mod lanes;
 mod prg;
 pub mod ristretto;
+mod secret;
 mod tccr;
 mod transpose;
 
@@ -22,5 +23,6 @@ pub use gf128::{Gf128, dot, lift, mul_slices, scale, xor_into};
 pub use keystreams::{Keystreams, MAX_RUNS, RUN, RUN_STRIDE, Run};
 pub use lanes::{Lanes, Vectorized, vectorized, widened};
 pub use prg::{Prg, random};
+pub use secret::{Secret, wipe};
 pub use tccr::Tccr;
 pub use transpose::transpose_rows;

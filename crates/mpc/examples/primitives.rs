@@ -71,7 +71,7 @@ fn correlated_ot() -> Result<(), Error> {
     let (_, reversal) = holder.reverse();
     time("OT reversal, new holder's trees", 1, || (), |()| keeper.reverse(&reversal));
     for count in [128, 1248, 16_128, 65_536] {
-        let (_, _, message) = holder.extend(0, count);
+        let message = holder.extend(0, count).message;
         repeat(&format!("batch of {count} OTs, holder, per OT"), count, || holder.extend(0, count));
         repeat(&format!("batch of {count} OTs, keeper, per OT"), count, || keeper.extend(0, count, &message));
     }

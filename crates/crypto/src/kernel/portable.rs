@@ -126,6 +126,11 @@ impl Lanes for Lane {
     }
 
     #[inline(always)]
+    fn spread(bits: u8) -> Self {
+        Self::bit_masks(&[bits], 0)
+    }
+
+    #[inline(always)]
     fn gather(elements: [&Gf128; 4]) -> Self {
         Self(*elements[0])
     }

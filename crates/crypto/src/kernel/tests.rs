@@ -45,15 +45,15 @@ fn lanes() {
         fn run<L: Lanes>(self) -> Vec<Gf128> {
             let mut out = vec![Gf128::ZERO; self.0.len()];
             for at in (0..out.len()).step_by(L::WIDTH) {
-                let a = L::load(&self.0[at..]);
+                let a = L::load_some(&self.0[at..]);
                 let sum = L::reduce(L::NOTHING ^ a.times(L::splat(self.1)) ^ a.times(a)) ^ a;
-                (sum & L::bit_masks(&self.2[at..], 5)).store(&mut out[at..]);
+                (sum & L::bit_masks(&self.2[at..], 5)).store_some(&mut out[at..]);
             }
             out
         }
     }
     each_level_and_length(|level, len, prg| {
-        let (a, scalar, mut bytes) = (prg.blocks(4 * len), prg.block(), vec![0; 4 * len]);
+        let (a, scalar, mut bytes) = (prg.blocks(len), prg.block(), vec![0; len + 3]);
         prg.fill_bytes(&mut bytes);
         let expected =
             a.iter().zip(&bytes).map(|(&a, byte)| (a.mul_const(scalar ^ a) ^ a).mask(byte & 32 != 0));
@@ -65,15 +65,21 @@ fn lanes() {
 fn lanes_by_halves_and_their_hashes() {
     struct Job<'a>(&'a [Gf128], &'a Tccr);
     impl Vectorized for Job<'_> {
-        type Output = [[Gf128; 4]; 6];
+        type Output = [[Gf128; 4]; 7];
         fn run<L: Lanes>(self) -> Self::Output {
             let mut out = Self::Output::default();
             for at in (0..4).step_by(L::WIDTH) {
                 let (a, b) = (L::load(&self.0[at..]), L::gather([4, 5, 6, 7].map(|i| &self.0[at + i])));
                 let [x, y] = L::hash(self.1, [a, b], [b, a]);
-                for (out, lanes) in
-                    out.iter_mut().zip([a.lows(b), a.highs(b), a.odd_halves(), a.add_halves(b), x, y])
-                {
+                for (out, lanes) in out.iter_mut().zip([
+                    a.lows(b),
+                    a.highs(b),
+                    a.odd_halves(),
+                    a.add_halves(b),
+                    x,
+                    y,
+                    L::spread(self.0[8].0 as u8 >> at),
+                ]) {
                     lanes.store(&mut out[at..]);
                 }
             }
@@ -97,6 +103,7 @@ fn lanes_by_halves_and_their_hashes() {
                 [a0.wrapping_add(b0), a1.wrapping_add(b1)],
                 hash(blocks[i], blocks[4 + i]),
                 hash(blocks[4 + i], blocks[i]),
+                [u64::from(blocks[8].bit(i)) * u64::MAX; 2],
             ];
             assert_eq!(out.map(|lanes| lanes[i]), expected.map(bytemuck::cast), "{level:?}");
         }

@@ -4,7 +4,7 @@
 //! the sum of public random weights over its OT choices. OT j gives shares of its choice times a, and of its
 //! choice times a random mask, with which the sender shows that it used the same a every time.
 
-use blindnotary_crypto::{Gf128, random};
+use blindnotary_crypto::{Gf128, Secret, random};
 use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
@@ -47,24 +47,38 @@ impl Oracle {
         hasher
     }
 
-    /// The field elements that `input` hashes to.
-    fn elements(&self, purpose: Purpose, input: &[&[u8]]) -> impl FnMut() -> Element + use<> {
+    /// The field elements that `input` hashes to, read `N` at a time.
+    fn elements<const N: usize>(
+        &self,
+        purpose: Purpose,
+        input: &[&[u8]],
+    ) -> impl FnMut() -> Element + use<N> {
         let mut hasher = self.hasher(purpose);
         for part in input {
             hasher.update(part);
         }
-        let mut output = hasher.finalize_xof();
+        let (mut output, mut numbers, mut read) = (hasher.finalize_xof(), [[0; 32]; N], 0);
         move || {
             field::sample(|| {
-                let mut bytes = [0; 32];
-                output.fill(&mut bytes);
-                bytes
+                if read % N == 0 {
+                    output.fill(numbers.as_flattened_mut());
+                }
+                read += 1;
+                numbers[(read - 1) % N]
             })
         }
     }
 
+    fn weights(&self) -> impl FnMut() -> Element + use<> {
+        self.elements::<32>(Purpose::Weights, &[])
+    }
+
+    fn check(&self, values: &[[u8; 32]]) -> [u8; 32] {
+        self.hasher(Purpose::Check).update(values.as_flattened()).finalize().into()
+    }
+
     fn stretch(&self, j: usize, pad: Gf128) -> [Element; 2] {
-        let mut next = self.elements(Purpose::Pad, &[&(j as u16).to_le_bytes(), &pad.to_bytes()]);
+        let mut next = self.elements::<2>(Purpose::Pad, &[&(j as u16).to_le_bytes(), &pad.to_bytes()]);
         [next(), next()]
     }
 }
@@ -93,16 +107,15 @@ impl Sender {
 
     pub(super) fn finish(self, oracle: &Oracle) -> (Half, Vec<u8>) {
         let mut message = self.corrections;
-        let challenge = oracle.elements(Purpose::Challenge, &[&message])();
-        let (mut weights, mut check) =
-            (oracle.elements(Purpose::Weights, &[]), oracle.hasher(Purpose::Check));
+        let challenge = oracle.elements::<1>(Purpose::Challenge, &[&message])();
+        let (mut weights, mut checked) = (oracle.weights(), Secret::new(Vec::with_capacity(OTS)));
         let mut half = Half { factor: *self.factor, share: Element::ZERO };
         for &[value, mask] in self.zeros.iter() {
             half.share -= weights() * value;
-            check.update(&field::encode(mask + challenge * value));
+            checked.push(field::encode(mask + challenge * value));
         }
         message.extend(field::encode(*self.mask + challenge * *self.factor));
-        message.extend(check.finalize().as_bytes());
+        message.extend(oracle.check(&checked));
         (half, message)
     }
 }
@@ -116,8 +129,8 @@ pub(super) fn receive(
 ) -> Result<Half, Error> {
     let (corrections, response) = message.split_at(CORRECTIONS_LEN);
     let (combined, digest) = (field::decode(&response.as_chunks().0[0])?, &response[32..]);
-    let challenge = oracle.elements(Purpose::Challenge, &[corrections])();
-    let (mut weights, mut check) = (oracle.elements(Purpose::Weights, &[]), oracle.hasher(Purpose::Check));
+    let challenge = oracle.elements::<1>(Purpose::Challenge, &[corrections])();
+    let (mut weights, mut checked) = (oracle.weights(), Secret::new(Vec::with_capacity(OTS)));
     let mut half = Half { factor: Element::ZERO, share: Element::ZERO };
     for (j, (&pad, correction)) in pads.iter().zip(corrections.as_chunks().0).enumerate() {
         let choice = Choice::from((choices[j / 8] >> (j % 8)) & 1);
@@ -127,9 +140,9 @@ pub(super) fn receive(
         let weight = weights();
         half.factor += if_chosen(weight);
         half.share += weight * value;
-        check.update(&field::encode(mask + challenge * value - if_chosen(combined)));
+        checked.push(field::encode(mask + challenge * value - if_chosen(combined)));
     }
-    if bool::from(check.finalize().as_bytes().ct_eq(digest)) {
+    if bool::from(oracle.check(&checked).ct_eq(digest)) {
         Ok(half)
     } else {
         Err(Error::CheckFailed("key share products"))

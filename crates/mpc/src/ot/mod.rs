@@ -22,9 +22,9 @@ use crate::Error;
 
 /// The trees of the extension that base OTs start. An OT sends one bit fewer than there are trees, and costs
 /// each party an AES block for every 128 leaves.
-const FORWARD_TREES: usize = 16;
+const FORWARD_TREES: usize = 19;
 /// The trees of the reversed extension, whose bytes take the faster side of the link.
-const REVERSED_TREES: usize = 18;
+const REVERSED_TREES: usize = 24;
 
 /// Which of a session's two extensions this is.
 #[derive(Clone, Copy)]
@@ -41,6 +41,11 @@ impl Direction {
             Self::Forward => Shape::new(base::OTS, FORWARD_TREES).spaced(),
             Self::Reversed => Shape::new(base::OTS, REVERSED_TREES).spaced(),
         }
+    }
+
+    /// How many low bits of `delta` a cheating holder must guess to choose its bits.
+    pub const fn first_tree_bits(self) -> usize {
+        base::OTS.div_ceil(self.shape().trees())
     }
 
     /// The length of the holder's trees.
@@ -133,6 +138,27 @@ impl Challenges {
     }
 }
 
+/// A hash of a batch's whole message. Its challenge already covers the corrections.
+fn batch_hash(challenge: &[u8; 32], response: &[u8]) -> [u8; 32] {
+    blake3::Hasher::new_derive_key("blindnotary 1 ot batch")
+        .update(challenge)
+        .update(response)
+        .finalize()
+        .into()
+}
+
+/// The holder's side of a batch of OTs.
+pub struct Batch {
+    /// Bit i is in byte i / 8, at position i % 8.
+    pub bits: Vec<u8>,
+    /// The bits' MACs.
+    pub macs: Vec<Gf128>,
+    /// For [`Keeper::extend`].
+    pub message: Vec<u8>,
+    /// A hash of the set-up, the batch's number and its message, which together fix the bits.
+    pub hash: [u8; 32],
+}
+
 /// The party that gets bits and MACs.
 pub struct Holder {
     forest: Forest,
@@ -160,17 +186,18 @@ impl Holder {
         self.challenges.0
     }
 
-    /// Makes `count` OTs, a multiple of 8. Returns their bits (bit i in byte i / 8, at position i % 8), their
-    /// MACs and the message for [`Keeper::extend`].
+    /// Makes `count` OTs, a multiple of 8.
     ///
     /// Batches may come in any order, but a repeated `batch` repeats the bits.
-    pub fn extend(&self, batch: u64, count: usize) -> (Vec<u8>, Vec<Gf128>, Vec<u8>) {
+    pub fn extend(&self, batch: u64, count: usize) -> Batch {
         let expansion = self.forest.expand(batch, count.div_ceil(128));
-        let response = expansion.respond(&self.challenges.of(batch, &expansion.corrections));
+        let challenge = self.challenges.of(batch, &expansion.corrections);
+        let response = expansion.respond(&challenge);
         let bits = bytemuck::cast_slice(&expansion.bits)[..count.div_ceil(8)].to_vec();
         let mut macs = expansion.rows.into_columns();
         macs.truncate(count);
-        (bits, macs, [&expansion.corrections[..], &response.bits, &response.digest].concat())
+        let message = [&expansion.corrections[..], &response.bits, &response.digest].concat();
+        Batch { bits, macs, hash: batch_hash(&challenge, &message[expansion.corrections.len()..]), message }
     }
 }
 
@@ -197,18 +224,19 @@ impl Keeper {
         self.challenges.0
     }
 
-    /// Checks the message of [`Holder::extend`] and returns the `count` keys.
-    pub fn extend(&self, batch: u64, count: usize, message: &[u8]) -> Result<Vec<Gf128>, Error> {
+    /// Checks the message of [`Holder::extend`] and returns the `count` keys and [`Batch::hash`].
+    pub fn extend(&self, batch: u64, count: usize, message: &[u8]) -> Result<(Vec<Gf128>, [u8; 32]), Error> {
         const MALFORMED: Error = Error::Malformed("batch of OTs");
         let (rest, digest) = message.split_last_chunk::<32>().ok_or(MALFORMED)?;
         let (corrections, bits) = rest.split_last_chunk().ok_or(MALFORMED)?;
         let rows = self.forest.expand(batch, count.div_ceil(128), corrections).ok_or(MALFORMED)?;
-        let expected = rows.digest(&self.challenges.of(batch, corrections), self.delta(), bits);
+        let challenge = self.challenges.of(batch, corrections);
+        let expected = rows.digest(&challenge, self.delta(), bits);
         if !bool::from(expected.ct_eq(digest)) {
             return Err(Error::CheckFailed("batch of OTs"));
         }
         let mut keys = rows.into_columns();
         keys.truncate(count);
-        Ok(keys)
+        Ok((keys, batch_hash(&challenge, &message[corrections.len()..])))
     }
 }

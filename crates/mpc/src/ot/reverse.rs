@@ -3,7 +3,7 @@
 use blindnotary_crypto::Gf128;
 use zeroize::Zeroizing;
 
-use super::{Direction, Holder, Keeper, KeeperSetup, base};
+use super::{Batch, Direction, Holder, Keeper, KeeperSetup, base};
 use crate::Error;
 
 /// The batch that a reversal uses up. Its bits become the new `delta`, so it must have no other use.
@@ -16,7 +16,7 @@ impl Holder {
     /// Starts this party as the keeper of a second extension, and returns the message for
     /// [`Keeper::reverse`]. Call it once.
     pub fn reverse(&self) -> (KeeperSetup, Vec<u8>) {
-        let (bits, macs, message) = self.extend(REVERSE_BATCH, base::OTS);
+        let Batch { bits, macs, message, .. } = self.extend(REVERSE_BATCH, base::OTS);
         let (bits, macs) = (Zeroizing::new(bits), Zeroizing::new(macs));
         let transcript = self.challenges.of(REVERSE_BATCH, &message);
         let pads = base::pads(&transcript, macs.iter().map(|mac| mac.to_bytes()));
@@ -30,7 +30,7 @@ impl Keeper {
     /// Makes this party the holder of a second extension, and returns the trees for [`KeeperSetup::finish`].
     /// Call it once.
     pub fn reverse(&self, message: &[u8]) -> Result<(Holder, Vec<u8>), Error> {
-        let keys = Zeroizing::new(self.extend(REVERSE_BATCH, base::OTS, message)?);
+        let keys = Zeroizing::new(self.extend(REVERSE_BATCH, base::OTS, message)?.0);
         let transcript = self.challenges.of(REVERSE_BATCH, message);
         let both = keys.iter().copied().chain(keys.iter().map(|&key| key ^ self.delta()));
         Ok(Holder::grow(Direction::Reversed, transcript, &base::pads(&transcript, both.map(Gf128::to_bytes))))

@@ -22,8 +22,9 @@ fn batches_of_any_size_and_order_are_correlated_and_fresh() {
     let (holder, keeper) = pair();
     let mut seen = std::collections::HashSet::new();
     for (batch, count) in [(9, 128), (0, 136), (u64::MAX, 3840), (2, 4096), (1, 200_000), (3, 0)] {
-        let (bits, macs, message) = holder.extend(batch, count);
-        let keys = keeper.extend(batch, count, &message).unwrap();
+        let Batch { bits, macs, message, hash } = holder.extend(batch, count);
+        let (keys, same) = keeper.extend(batch, count, &message).unwrap();
+        assert!(hash == same && seen.insert(Gf128::from_bytes(hash.as_chunks().0[0])));
         assert_eq!([8 * bits.len(), macs.len(), keys.len()], [count; 3]);
         assert_eq!(message.len(), keeper.message_len(count));
         for i in 0..count {
@@ -36,7 +37,7 @@ fn batches_of_any_size_and_order_are_correlated_and_fresh() {
 #[test]
 fn a_batch_is_bound_to_its_bytes_and_its_number() {
     let (holder, keeper) = pair();
-    let (_, _, message) = holder.extend(0, 256);
+    let message = holder.extend(0, 256).message;
     for byte in (0..message.len()).step_by(13) {
         let mut altered = message.clone();
         altered[byte] ^= 1;
@@ -103,8 +104,8 @@ fn a_reversed_extension_is_correlated_under_a_new_delta() {
     let (second_holder, trees) = keeper.reverse(&message).unwrap();
     let second_keeper = setup.finish(&trees).unwrap();
     assert_ne!(second_keeper.delta(), keeper.delta());
-    let (bits, macs, batch) = second_holder.extend(0, 128);
-    for (i, key) in second_keeper.extend(0, 128, &batch).unwrap().into_iter().enumerate() {
+    let Batch { bits, macs, message: batch, .. } = second_holder.extend(0, 128);
+    for (i, key) in second_keeper.extend(0, 128, &batch).unwrap().0.into_iter().enumerate() {
         assert_eq!(macs[i], key ^ second_keeper.delta().mask((bits[i / 8] >> (i % 8)) & 1 == 1));
     }
     assert_eq!([trees.len(), batch.len()], [Direction::Reversed.trees_len(), second_keeper.message_len(128)]);

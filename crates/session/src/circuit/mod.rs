@@ -5,9 +5,8 @@ mod builder;
 pub(crate) mod hmac;
 mod sha256;
 
-use blindnotary_crypto::{Gf128, xor_into};
+use blindnotary_crypto::{Gf128, Secret, widened, xor_into};
 use blindnotary_mpc::gate::{Chain, MAX_BATCH};
-use zeroize::{Zeroize, Zeroizing};
 
 /// Wires in a word. Lane 0 is the least significant bit.
 pub(crate) const LANES: usize = 32;
@@ -17,7 +16,7 @@ pub(crate) type Shuffle = [u8; LANES];
 
 /// A word of wires in some representation, with the operations that cost nothing. They work in
 /// place, because a word of labels is 512 bytes.
-pub(crate) trait Word: Copy + Zeroize {
+pub(crate) trait Word: Copy {
     fn zero() -> Self;
     /// Becomes a + b.
     fn set_sum(&mut self, a: &Self, b: &Self);
@@ -58,7 +57,7 @@ impl Word for [Gf128; LANES] {
         [Gf128::ZERO; LANES]
     }
 
-    #[inline]
+    #[inline(always)]
     fn set_sum(&mut self, a: &Self, b: &Self) {
         // The compiler vectorises 64-bit words, but not 128-bit ones.
         let [a, b] = [a, b].map(bytemuck::cast_ref::<_, [u64; 2 * LANES]>);
@@ -67,11 +66,12 @@ impl Word for [Gf128; LANES] {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn add_doubled(&mut self, other: &Self) {
         xor_into(&mut self[1..], &other[..LANES - 1]);
     }
 
+    #[inline(always)]
     fn set_shuffled(&mut self, from: &Self, shuffle: &Shuffle) {
         for (to, &lane) in self.iter_mut().zip(shuffle) {
             *to = *from.get(usize::from(lane)).unwrap_or(&Gf128::ZERO);
@@ -107,7 +107,15 @@ impl<W: Copy> Gate<W> {
 
 impl<W: Word> Gate<&W> {
     /// Sets words with a·b = c in every lane exactly when `result` is this gate's result.
-    pub fn constraint(self, result: &W, [a, b, c]: &mut [W; 3]) {
+    pub fn constraint(self, result: &W, words: &mut [W; 3]) {
+        widened(
+            #[inline(always)]
+            || self.set_constraint(result, words),
+        );
+    }
+
+    #[inline(always)]
+    fn set_constraint(self, result: &W, [a, b, c]: &mut [W; 3]) {
         let (x, y, mut carried) = match self {
             Self::And(x, y) => {
                 (*a, *b, *c) = (*x, *y, *result);
@@ -130,6 +138,7 @@ impl<W: Word> Gate<&W> {
     }
 
     /// Sets the gate's output: the AND, the carries, or for a wrapping sum, the sum.
+    #[inline(always)]
     fn output(self, result: &W, output: &mut W) {
         if let Self::Wrapping(a, b) = self {
             output.set_sum(a, b);
@@ -256,29 +265,36 @@ impl Circuit {
         mut batch: impl FnMut(Batch<'_, W>, &mut [W]),
     ) -> Vec<W> {
         assert_eq!(inputs.len(), self.inputs, "the circuit takes another number of words");
-        let mut storage = Zeroizing::new(vec![W::zero(); MAX_BATCH + 1 + self.registers]);
+        let mut storage = Secret::new(vec![W::zero(); MAX_BATCH + 1 + self.registers]);
         let (results, registers) = storage.split_at_mut(MAX_BATCH);
         let mut registers: Vec<&mut W> = registers.iter_mut().collect();
         let mut next = registers.pop().expect("one word is spare");
         let (mut batches, mut unused) = (self.batches.iter(), 0..0);
-        for (position, &(to, op)) in self.ops.iter().enumerate() {
-            match op {
-                Op::Input(index) => *next = inputs[index],
-                Op::Constant(value) => *next = constant(value),
-                Op::Xor(a, b) => next.set_sum(registers[a], registers[b]),
-                Op::Shuffle(a, shuffle) => next.set_shuffled(registers[a], &self.shuffles[shuffle]),
-                Op::Gate(operands) => {
-                    if unused.is_empty() {
-                        unused = 0..*batches.next().expect("every gate is in a batch");
-                        let ops = &self.ops[position..][unused.clone()];
-                        batch(Batch { ops, registers: &registers }, &mut results[unused.clone()]);
+        widened(
+            #[inline(always)]
+            || {
+                for (position, &(to, op)) in self.ops.iter().enumerate() {
+                    match op {
+                        Op::Input(index) => *next = inputs[index],
+                        Op::Constant(value) => *next = constant(value),
+                        Op::Xor(a, b) => next.set_sum(registers[a], registers[b]),
+                        Op::Shuffle(a, shuffle) => next.set_shuffled(registers[a], &self.shuffles[shuffle]),
+                        Op::Gate(operands) => {
+                            if unused.is_empty() {
+                                unused = 0..*batches.next().expect("every gate is in a batch");
+                                let ops = &self.ops[position..][unused.clone()];
+                                batch(Batch { ops, registers: &registers }, &mut results[unused.clone()]);
+                            }
+                            operands
+                                .map(|register| &*registers[register])
+                                .output(&results[unused.start], next);
+                            unused.start += 1;
+                        }
                     }
-                    operands.map(|register| &*registers[register]).output(&results[unused.start], next);
-                    unused.start += 1;
+                    std::mem::swap(&mut next, &mut registers[to]);
                 }
-            }
-            std::mem::swap(&mut next, &mut registers[to]);
-        }
+            },
+        );
         self.outputs.iter().map(|&register| *registers[register]).collect()
     }
 
@@ -286,10 +302,19 @@ impl Circuit {
     /// weights for the inputs and then for the gates' results that give the same weighted sum,
     /// constants aside.
     pub fn pull_back(&self, weights: &[[[u64; LANES]; 2]]) -> Vec<u64> {
+        widened(
+            #[inline(always)]
+            || self.pull_back_inline(weights),
+        )
+    }
+
+    #[inline(always)]
+    fn pull_back_inline(&self, weights: &[[[u64; LANES]; 2]]) -> Vec<u64> {
+        #[inline(always)]
         fn add(totals: &mut [u64], weights: &[u64]) {
             totals.iter_mut().zip(weights).for_each(|(total, weight)| *total ^= weight);
         }
-        let mut registers = Zeroizing::new(vec![[0; LANES]; self.registers]);
+        let mut registers = Secret::new(vec![[0; LANES]; self.registers]);
         let mut pulled = vec![[0; LANES]; self.inputs + self.gates];
         let mut gates = self.gates;
         for &(to, op) in self.ops.iter().rev() {

@@ -4,7 +4,7 @@
 //! Σ χ(Ka·Kb + Kc·Δ) = A0 + A1·Δ + E·Δ², where A0 = Σ χ·Ma·Mb, A1 = Σ χ(a·Mb + b·Ma + Mc), and
 //! E = Σ χ(a·b + c) is zero if every constraint holds.
 
-use blindnotary_crypto::{Gf128, Prg, dot, lift, mul_slices};
+use blindnotary_crypto::{Gf128, Lanes, Prg, Vectorized, dot, lift, vectorized};
 use subtle::ConstantTimeEq;
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
@@ -24,6 +24,53 @@ pub(super) fn truncate(element: Gf128) -> u64 {
 /// Σ Xⁱ·tagᵢ over the 128 MACs or keys of a field element.
 pub(super) fn lift_slice(tags: &[Gf128]) -> Gf128 {
     lift(tags.try_into().expect("a field element has 128 wires"))
+}
+
+/// Gives Σ χ·a·b and Σ χ·c in one pass, and sets the `weights` χ·b and χ·a if there are any.
+struct Fold<'a> {
+    chi: &'a [Gf128],
+    tags: [&'a [Gf128]; 3],
+    weights: Option<[&'a mut [Gf128]; 2]>,
+}
+
+impl Vectorized for Fold<'_> {
+    type Output = [Gf128; 2];
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) -> [Gf128; 2] {
+        let Self { chi, tags: [a, b, c], mut weights } = self;
+        assert!([a.len(), b.len(), c.len()] == [chi.len(); 3]);
+        let [mut products, mut results] = [L::NOTHING; 2];
+        for at in (0..chi.len()).step_by(L::WIDTH) {
+            let (chi, a) = (L::load_some(&chi[at..]), L::load_some(&a[at..]));
+            let on_a = L::reduce(chi.times(L::load_some(&b[at..])));
+            products = products ^ on_a.times(a);
+            results = results ^ chi.times(L::load_some(&c[at..]));
+            if let Some([of_a, of_b]) = &mut weights {
+                on_a.store_some(&mut of_a[at..]);
+                L::reduce(chi.times(a)).store_some(&mut of_b[at..]);
+            }
+        }
+        [L::reduce(products).total(), L::reduce(results).total()]
+    }
+}
+
+/// The sum of the weights whose bit is set, in two words.
+struct Chosen<'a>(&'a [[Gf128; LANES]], [u32; 2]);
+
+impl Vectorized for Chosen<'_> {
+    type Output = Gf128;
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) -> Gf128 {
+        let mut sum = L::splat(Gf128::ZERO);
+        for (weights, value) in self.0.iter().zip(self.1) {
+            for at in (0..LANES).step_by(L::WIDTH) {
+                sum = sum ^ L::load(&weights[at..]) & L::spread((value >> at) as u8);
+            }
+        }
+        sum.total()
+    }
 }
 
 /// The side with the MACs. It is made from its mask and consumed by its answer, so a mask serves once.
@@ -51,9 +98,7 @@ impl Prover {
     /// Folds 32 constraints on bits. Returns the weights of each a and each b in A1.
     pub fn words(&mut self, macs: &[[Gf128; LANES]; 3], values: [u32; 2]) -> [&[Gf128]; 2] {
         self.weigh([&macs[0], &macs[1], &macs[2]]);
-        for (weights, value) in self.scratch[LANES..].as_chunks::<LANES>().0.iter().zip(values) {
-            self.a1 = (0..LANES).fold(self.a1, |sum, lane| sum ^ weights[lane].mask(value >> lane & 1 == 1));
-        }
+        self.a1 ^= vectorized(Chosen(self.scratch[LANES..].as_chunks().0, values));
         self.weights()
     }
 
@@ -80,10 +125,9 @@ impl Prover {
         let (chi, weights) = self.scratch.split_at_mut(a.len());
         let (on_a, on_b) = weights.split_at_mut(a.len());
         self.challenge.fill(chi);
-        mul_slices(chi, b, on_a);
-        mul_slices(chi, a, on_b);
-        self.a0 ^= dot(on_a, a);
-        self.a1 ^= dot(chi, c);
+        let [a0, a1] = vectorized(Fold { chi, tags: [a, b, c], weights: Some([on_a, on_b]) });
+        self.a0 ^= a0;
+        self.a1 ^= a1;
     }
 
     fn weights(&self) -> [&[Gf128]; 2] {
@@ -120,12 +164,11 @@ impl Verifier {
     }
 
     pub fn fold(&mut self, [a, b, c]: [&[Gf128]; 3]) {
-        self.scratch.resize(2 * a.len(), Gf128::ZERO);
-        let (chi, weighted) = self.scratch.split_at_mut(a.len());
-        self.challenge.fill(chi);
-        mul_slices(chi, a, weighted);
-        self.products ^= dot(weighted, b);
-        self.results ^= dot(chi, c);
+        self.scratch.resize(a.len(), Gf128::ZERO);
+        self.challenge.fill(&mut self.scratch);
+        let [products, results] = vectorized(Fold { chi: &self.scratch, tags: [a, b, c], weights: None });
+        self.products ^= products;
+        self.results ^= results;
     }
 
     pub fn finish(self) -> Expected {

@@ -5,7 +5,7 @@ use std::iter::Sum;
 use std::ops::Add;
 
 use blindnotary_crypto::Gf128;
-use blindnotary_mpc::ot::{Holder, Keeper};
+use blindnotary_mpc::ot::{Batch, Holder, Keeper};
 use blindnotary_mpc::{Error, Link};
 
 use super::wires::{Held, Secret};
@@ -60,11 +60,14 @@ impl Sum for Demand {
 /// alone binds nothing, because a cheater can choose the "random" bits under it afterwards.
 pub(super) type History = blake3::Hasher;
 
+/// What a batch adds to a [`History`].
+type BatchHash = [u8; 32];
+
 /// This party's bits. Each is handed out once, in the order in which the other draws its key.
 pub(super) struct OwnBits {
     pub history: History,
     /// Each has its parcel and that parcel's hash until the first draw from it.
-    batches: VecDeque<(Option<(Outgoing, blake3::Hash)>, Held)>,
+    batches: VecDeque<(Option<(Outgoing, BatchHash)>, Held)>,
     /// Bits already drawn from the first batch.
     drawn: usize,
 }
@@ -73,8 +76,7 @@ impl OwnBits {
     /// Makes all the bits and posts the parcels that commit to them.
     pub fn new(role: Role, holder: &Holder, demand: Demand, channel: &mut Channel) -> Self {
         let batches = demand.batches(role).map(|(batch, count)| {
-            let (bits, macs, message) = holder.extend(batch, count);
-            let hash = blake3::hash(&message);
+            let Batch { bits, macs, message, hash } = holder.extend(batch, count);
             (Some((channel.post(message), hash)), Held { bits, macs })
         });
         Self { history: History::new_keyed(&holder.setup_hash()), batches: batches.collect(), drawn: 0 }
@@ -91,7 +93,7 @@ impl OwnBits {
         while held.bits.len() < len {
             let (parcel, batch) = self.batches.front_mut().expect("the demand covers every step");
             if let Some((parcel, hash)) = parcel.take() {
-                self.history.update(hash.as_bytes());
+                self.history.update(&hash);
                 channel.deliver(link, parcel).await?;
             }
             let end = batch.macs.len().min(self.drawn + 8 * len - held.macs.len());
@@ -112,7 +114,7 @@ pub(super) struct TheirBits {
     keeper: Keeper,
     batches: VecDeque<(u64, usize, Incoming)>,
     /// Batches expanded ahead of need, with their parcels' hashes. They come before `batches`.
-    ready: VecDeque<(Secret<Gf128>, blake3::Hash)>,
+    ready: VecDeque<(Secret<Gf128>, BatchHash)>,
     keys: Secret<Gf128>,
     drawn: usize,
 }
@@ -142,7 +144,8 @@ impl TheirBits {
     async fn expand_next(&mut self, channel: &mut Channel, link: &mut impl Link) -> Result<(), Error> {
         let (batch, count, parcel) = self.batches.pop_front().expect("the demand covers every step");
         let message = channel.collect(link, parcel).await?;
-        self.ready.push_back((self.keeper.extend(batch, count, &message)?.into(), blake3::hash(&message)));
+        let (keys, hash) = self.keeper.extend(batch, count, &message)?;
+        self.ready.push_back((keys.into(), hash));
         Ok(())
     }
 
@@ -160,7 +163,7 @@ impl TheirBits {
                     self.expand_next(channel, link).await?;
                 }
                 let (batch, hash) = self.ready.pop_front().expect("a batch is ready");
-                self.history.update(hash.as_bytes());
+                self.history.update(&hash);
                 (self.keys, self.drawn) = (batch, 0);
             }
             let end = self.keys.len().min(self.drawn + 8 * len - keys.len());

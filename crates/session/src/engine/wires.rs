@@ -2,23 +2,28 @@
 
 use std::ops::Range;
 
-use blindnotary_crypto::{Gf128, xor_into};
-use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
+pub(crate) use blindnotary_crypto::Secret;
+use blindnotary_crypto::{Gf128, Lanes, Vectorized, vectorized, wipe, xor_into};
 
 use crate::role::Role;
-
-/// A vector that is wiped when dropped.
-pub(crate) type Secret<T> = Zeroizing<Vec<T>>;
 
 /// A string of bytes whose value is the XOR of both parties' shares. Wire 8i + j is bit j of byte i.
 ///
 /// For each wire, this party's key is the other's MAC plus the wire's *value* times this party's
 /// secret offset Δ. Only the engine reads the fields, so no share leaves except through its steps.
-#[derive(Clone, Default, Zeroize, ZeroizeOnDrop)]
+#[derive(Clone, Default)]
 pub(crate) struct Wires {
     pub(super) shares: Vec<u8>,
     pub(super) macs: Vec<Gf128>,
     pub(super) keys: Vec<Gf128>,
+}
+
+impl Drop for Wires {
+    fn drop(&mut self) {
+        wipe(&mut self.shares);
+        wipe(&mut self.macs);
+        wipe(&mut self.keys);
+    }
 }
 
 impl Wires {
@@ -92,10 +97,16 @@ impl Owned {
 }
 
 /// This party's bits with their MACs.
-#[derive(Zeroize, ZeroizeOnDrop)]
 pub(super) struct Held {
     pub bits: Vec<u8>,
     pub macs: Vec<Gf128>,
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        wipe(&mut self.bits);
+        wipe(&mut self.macs);
+    }
 }
 
 /// The bits of a string, in wire order.
@@ -110,11 +121,21 @@ pub(super) fn bit(bytes: &[u8], i: usize) -> bool {
 
 /// Adds `delta` to each key whose bit is set.
 pub(super) fn shift_keys(keys: &mut [Gf128], bytes: &[u8], delta: Gf128) {
-    for (keys, byte) in keys.as_chunks_mut::<8>().0.iter_mut().zip(bytes) {
-        for (bit, key) in keys.iter_mut().enumerate() {
-            *key ^= delta.mask(byte >> bit & 1 == 1);
+    struct Shift<'a>(&'a mut [[Gf128; 8]], &'a [u8], Gf128);
+    impl Vectorized for Shift<'_> {
+        type Output = ();
+
+        #[inline(always)]
+        fn run<L: Lanes>(self) {
+            for (keys, &byte) in self.0.iter_mut().zip(self.1) {
+                for at in (0..8).step_by(L::WIDTH) {
+                    let shift = L::splat(self.2) & L::spread(byte >> at);
+                    (L::load(&keys[at..]) ^ shift).store(&mut keys[at..]);
+                }
+            }
         }
     }
+    vectorized(Shift(keys.as_chunks_mut().0, bytes, delta));
 }
 
 pub(crate) fn xor_bytes(sums: &mut [u8], terms: &[u8]) {

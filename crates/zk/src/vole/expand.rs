@@ -5,7 +5,7 @@
 //! give it `v(j) ^ u * (bit j of hole)`, in which the missing keystream has no part. Corrections then turn
 //! every tree's u into the first one's.
 
-use blindnotary_crypto::{Gf128, Keystreams, MAX_RUNS, RUN, RUN_STRIDE, Run, widened, xor_into};
+use blindnotary_crypto::{Gf128, Keystreams, MAX_RUNS, RUN, RUN_STRIDE, Run, Secret, widened, xor_into};
 use bytemuck::{cast_slice, cast_slice_mut};
 use zeroize::Zeroizing;
 
@@ -46,7 +46,7 @@ impl Seeds {
         let (pass, stride) = if self.shape.spaced { (MAX_RUNS * RUN, RUN_STRIDE) } else { (RUN, RUN) };
         let mut matrix = vec![Gf128::ZERO; 128 * width];
         let deepest = self.streams[0].keystreams.bits();
-        let mut scratch = Zeroizing::new(vec![Run::default(); (deepest + 1) * pass.min(width).div_ceil(RUN)]);
+        let mut scratch = Secret::new(vec![Run::default(); (deepest + 1) * pass.min(width).div_ceil(RUN)]);
         for (start, tiles) in (0..).step_by(pass).zip(matrix.chunks_mut(128 * pass)) {
             let (blocks, mut offset) = (tiles.len() / 128, 0);
             for (t, Streams { keystreams, salt }) in self.streams.iter().enumerate() {

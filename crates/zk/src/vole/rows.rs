@@ -3,8 +3,7 @@
 //! Corrections could give each tree different bits. So both parties apply one F2-linear universal hash to
 //! every row; it is linear, so the hashes form a short VOLE of their own, which the holder opens.
 
-use blindnotary_crypto::{Gf128, Lanes, Prg, RUN, Vectorized, dot, transpose_rows, vectorized};
-use zeroize::Zeroizing;
+use blindnotary_crypto::{Gf128, Lanes, Prg, RUN, Secret, Vectorized, dot, transpose_rows, vectorized};
 
 use super::{Expansion, MASK_BLOCKS};
 
@@ -85,11 +84,11 @@ impl Expansion {
 }
 
 /// MACs or keys before transposition: row j holds bit j of each. Stored as tiles, and wiped on drop.
-pub struct Rows(Zeroizing<Vec<Gf128>>);
+pub struct Rows(Secret<Gf128>);
 
 impl Rows {
     pub(super) fn new(tiles: Vec<Gf128>) -> Self {
-        Self(Zeroizing::new(tiles))
+        Self(Secret::new(tiles))
     }
 
     /// For rows of keys: equals [`Response::digest`] if the corrections were consistent and `bits` is
@@ -112,7 +111,7 @@ impl Rows {
 
     /// Transposes in place, into one MAC or key for each position, without the mask's.
     pub fn into_columns(mut self) -> Vec<Gf128> {
-        let mut scratch = Zeroizing::new(Vec::new());
+        let mut scratch = Secret::new(Vec::new());
         for tile in self.0.chunks_mut(128 * TILE) {
             scratch.clear();
             scratch.extend_from_slice(tile);

@@ -106,6 +106,15 @@ impl<V: Vector> Lanes for Register<V> {
     }
 
     #[inline(always)]
+    fn spread(bits: u8) -> Self {
+        // Each half keeps its lane's bit, which the addition carries up to bit 8.
+        const BOTH: u128 = 1 << 64 | 1;
+        let own = Self::load(&[Gf128(BOTH), Gf128(2 * BOTH), Gf128(4 * BOTH), Gf128(8 * BOTH)]);
+        let kept = Self(bytemuck::pod_read_unaligned(&[bits; 64][..size_of::<V>()])) & own;
+        Self(detected!(kept.add_halves(Self::splat(Gf128(255 * BOTH))).0.shift_right(8))).odd_halves()
+    }
+
+    #[inline(always)]
     fn gather(elements: [&Gf128; 4]) -> Self {
         Self(detected!(V::gather(elements)))
     }

@@ -1,6 +1,6 @@
 //! A borrower that works out a local proof's challenge first, and chooses its committed bits second.
 //!
-//! It guesses the first tree's 8 bits of the notary's Δ, which is right once in 256 sessions. Its
+//! It guesses the first tree's 7 bits of the notary's Δ, which is right once in 128 sessions. Its
 //! corrections can then give the other trees any bits, and it holds them back until it needs to.
 
 use std::cell::Cell;
@@ -92,12 +92,12 @@ fn cancelling_flips(inputs: &[u8], results: &[u8], challenge: Gf128) -> Vec<u8> 
 
 /// The message of a batch whose bits differ by `flips` from the honest ones, if `guess` is right.
 fn forged_batch(holder: &Holder, batch: u64, flips: &[u8], guess: Gf128) -> Vec<u8> {
-    let (blocks, (_, _, mut message)) = (flips.len() / 16, holder.extend(batch, 8 * flips.len()));
+    let (blocks, mut message) = (flips.len() / 16, holder.extend(batch, 8 * flips.len()).message);
     message.truncate(message.len() - 64);
     message.chunks_mut(16 * (blocks + 2)).for_each(|correction| xor_bytes(correction, flips));
 
     // A longer batch starts with the same positions, and so shows those of the check's mask.
-    let (mut bits, mut macs, _) = holder.extend(batch, 128 * (blocks + 2));
+    let ot::Batch { mut bits, mut macs, .. } = holder.extend(batch, 128 * (blocks + 2));
     xor_bytes(&mut bits, flips);
     shift_keys(&mut macs, flips, guess);
     let mut hasher = blake3::Hasher::new_keyed(&holder.setup_hash());
@@ -175,7 +175,7 @@ fn verdict(public: &[u8], digest: &[u8]) -> Result<Vec<u8>, Error> {
     let notary = async {
         let mut engine =
             Engine::connect(&mut far, channel(), CONTEXT, Start::Notary(&first), demand()).await?;
-        guess.set(Gf128(engine.party.delta.0 & 0xff));
+        guess.set(Gf128(engine.party.delta.0 % (1 << Direction::Forward.first_tree_bits())));
         let state = engine.input(&mut far, Role::Borrower, &[0; DIGEST]).await?;
         let hashed = engine.local(&mut far, &ROUNDS, &state, public).await?;
         engine.publish(&mut far, hashed).await
