@@ -134,6 +134,9 @@ pub struct Call {
     pub refusal: Option<Refusal>,
     /// The admission, and the id that it gave.
     pub admitted: Option<(Ms, SessionId)>,
+    /// Whether it was admitted, but the client never made it the session that it runs.
+    #[serde(default)]
+    pub spare: bool,
     /// The notary's public share of the key exchange.
     pub notary_share: Option<String>,
     /// When the borrower dialled the bank.
@@ -156,6 +159,13 @@ pub struct Call {
     pub reply_lost: bool,
     /// The notary's reason for aborting.
     pub abort: Option<String>,
+}
+
+impl Call {
+    /// Whether it is a session that the client ran.
+    pub fn served(&self) -> bool {
+        self.admitted.is_some() && !self.spare
+    }
 }
 
 /// A refusal, as the notary sent it.

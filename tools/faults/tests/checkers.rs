@@ -174,6 +174,14 @@ const TIMING: &[Doctoring] = &[
         finished(record).reply_lost = true;
         proved(record).ended += 6001;
     }),
+    ("lost their notary, waited 6.00 s", |record| {
+        // Borrowers who only set up a spare session must not thin out the slow one.
+        let mut unharmed = proved(record).clone();
+        unharmed.calls.push(Call { spare: true, attested: None, ..finished(record).clone() });
+        finished(record).reply_lost = true;
+        proved(record).ended += 6001;
+        record.history.errands.extend(vec![unharmed; 500]);
+    }),
     ("lost their notary, waited for ever", |record| {
         finished(record).attested = None;
         proved(record).outcome = failure("notary_lost", Some(1000));

@@ -72,7 +72,7 @@ pub fn timing(record: &Record) -> Verdict {
         } else if errand
             .calls
             .iter()
-            .any(|call| call.admitted.is_some() && (call.attested.is_none() || call.reply_lost))
+            .any(|call| call.served() && (call.attested.is_none() || call.reply_lost))
         {
             by_notary.push(errand);
         } else if stalls.iter().any(|stall| stall.election && overlap(&stall.during, &during)) {

@@ -36,8 +36,6 @@ pub(super) struct Trip {
     pub trap: Mutex<Option<Trap>>,
     /// A tap has kept a message back.
     pub withheld: Notify,
-    /// The notary of the session that the client is running. A spare session may be admitted beside it.
-    serving: Mutex<String>,
 }
 
 /// Starts an errand. Its task says whether it got a proof.
@@ -50,15 +48,7 @@ pub(super) fn send(shared: &Arc<Shared>, kind: Kind, trap: Option<Trap>) -> Join
     errands.push(errand.clone());
     let link = Link::new(if kind == Kind::Slow { SLOW_LINK } else { shared.workload.link });
     let (trap, withheld) = (Mutex::new(trap), Notify::new());
-    let trip = Arc::new(Trip {
-        shared: shared.clone(),
-        kind,
-        link,
-        errand,
-        trap,
-        withheld,
-        serving: Mutex::default(),
-    });
+    let trip = Arc::new(Trip { shared: shared.clone(), kind, link, errand, trap, withheld });
     let run = async move {
         let outcome = tokio::select! {
             outcome = trip.prove(id, &login) => outcome,
@@ -116,7 +106,12 @@ impl Trip {
     /// Notes the steps that don't show on the link to the notary.
     fn follow(&self, progress: &Progress<'_>) {
         if let Progress::Preparing { notary } = progress {
-            *self.serving.lock() = notary.to_string();
+            let calls = &mut self.errand.lock().calls;
+            if let Some(call) =
+                calls.iter_mut().rfind(|call| call.admitted.is_some() && call.notary == *notary)
+            {
+                call.spare = false;
+            }
         }
         self.in_session(|call, now| match progress {
             Progress::Handshake => call.bank_dialled = Some(now),
@@ -128,9 +123,7 @@ impl Trip {
     }
 
     fn in_session(&self, change: impl FnOnce(&mut Call, record::Ms)) {
-        let serving = self.serving.lock();
-        let is_current = |call: &&mut Call| call.admitted.is_some() && call.notary == *serving;
-        if let Some(call) = self.errand.lock().calls.iter_mut().rfind(is_current) {
+        if let Some(call) = self.errand.lock().calls.iter_mut().rfind(|call| call.served()) {
             change(call, self.shared.now());
         }
     }

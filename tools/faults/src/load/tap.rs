@@ -195,7 +195,7 @@ impl Tap {
 
 fn note_message(call: &mut Call, at: Ms, message: &Message) {
     match message {
-        Message::Admitted(session) => call.admitted = Some((at, *session)),
+        Message::Admitted(session) => (call.admitted, call.spare) = (Some((at, *session)), true),
         Message::Refused(refusal) => {
             let (reason, retry_after_ms) = (refusal.reason.label().to_owned(), refusal.retry_after_ms);
             call.refusal = Some(Refusal { at, reason, retry_after_ms });
