@@ -132,9 +132,7 @@ impl fmt::Display for Abridged<'_> {
             300..400 => "  NOT THE PAGE: the server answered with a redirect or without content",
             _ => "  NOT THE PAGE: the server answered with an error",
         })?;
-        let selectors: Vec<_> =
-            if self.get.is_empty() { view.chosen().collect() } else { self.get.iter().collect() };
-        for selector in selectors {
+        for selector in view.asked_or_chosen(self.get) {
             match view.get(selector) {
                 Ok(text) => write!(f, "\nField     {} = {}", quoted(&selector.to_string()), escape(&text))?,
                 Err(error) => write!(f, "\nMissing   {}", escape(&error.to_string()))?,

@@ -186,9 +186,11 @@ impl View {
         whole(&self.body.text.pieces(range, self.body_encoding))
     }
 
-    /// The fields that the borrower chose.
-    fn chosen(&self) -> impl Iterator<Item = &Selector> {
-        self.fields.reveal.iter().filter(|selector| !matches!(selector.part, Part::Body | Part::Response))
+    /// The fields that the lender asks for, or with none those that the borrower chose.
+    fn asked_or_chosen<'a>(&'a self, asked: &'a [Selector]) -> impl Iterator<Item = &'a Selector> {
+        let is_field = |selector: &&Selector| !matches!(selector.part, Part::Body | Part::Response);
+        let chosen = if asked.is_empty() { &self.fields.reveal[..] } else { &[] };
+        asked.iter().chain(chosen.iter().filter(is_field))
     }
 }
 

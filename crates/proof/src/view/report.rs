@@ -93,8 +93,8 @@ pub struct HeaderReport {
 impl View {
     /// Like [`Verified::report`](crate::Verified::report), for a preview: `valid` is false.
     pub fn report(&self, get: &[Selector]) -> Result<Report> {
-        let selectors: Vec<_> = if get.is_empty() { self.chosen().collect() } else { get.iter().collect() };
-        let fields = selectors.into_iter().map(|selector| Ok((selector.to_string(), self.get(selector)?)));
+        let fields =
+            self.asked_or_chosen(get).map(|selector| Ok((selector.to_string(), self.get(selector)?)));
         let at_least = self.fields.at_least.iter().map(|it| (it.selector.to_string(), it.amount.to_string()));
         let body = self.body.text.pieces(0..self.body.text.bytes.len(), self.body_encoding);
         Ok(Report {
