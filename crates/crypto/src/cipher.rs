@@ -59,12 +59,13 @@ impl Aes {
         }
     }
 
-    pub(crate) fn tweaked_hash(&self, blocks: &mut [Gf128], first: u128) {
-        for (first, blocks) in split_at_carry(first, blocks) {
+    pub(crate) fn tweaked_hash(&self, mut blocks: &[Gf128], offset: Gf128, first: u128, out: &mut [Gf128]) {
+        for (first, out) in split_at_carry(first, out) {
             match &self.0 {
-                Schedule::Hardware(hardware, keys) => hardware.tweaked_hash(keys, first, blocks),
-                Schedule::Portable(cipher) => cipher.tweaked_hash(first, blocks),
+                Schedule::Hardware(hardware, keys) => hardware.tweaked_hash(keys, first, blocks, offset, out),
+                Schedule::Portable(cipher) => cipher.tweaked_hash(first, blocks, offset, out),
             }
+            blocks = &blocks[out.len()..];
         }
     }
 }

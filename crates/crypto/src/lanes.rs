@@ -2,7 +2,7 @@
 
 use std::ops::{BitAnd, BitXor};
 
-use crate::kernel::Level;
+use crate::kernel::{Level, prefetch};
 use crate::{Gf128, Tccr};
 
 /// A register of one, two or four elements of GF(2^128). Every operation works on each lane separately.
@@ -114,4 +114,13 @@ pub fn widened<T>(loops: impl FnOnce() -> T) -> T {
         }
     }
     vectorized(Plain(loops))
+}
+
+/// For a loop that reads a long array in order, and is now at `blocks`: starts as many blocks on their way to the
+/// cache, from 8 KiB further on. It is only a hint, and changes no result.
+#[inline(always)]
+pub fn prefetch_after(blocks: &[Gf128]) {
+    for line in (0..blocks.len()).step_by(4) {
+        prefetch(blocks.as_ptr().wrapping_add(512 + line));
+    }
 }

@@ -15,9 +15,11 @@ impl Tccr {
         Self(Aes::new(key))
     }
 
-    /// Replaces `blocks[i]` with its hash under the tweak `first_tweak + i`.
-    pub fn hash_in_place(&self, blocks: &mut [Gf128], first_tweak: u128) {
-        self.0.tweaked_hash(blocks, first_tweak);
+    /// Sets `out[i]` to the hash of `blocks[i] ^ offset` under the tweak `first_tweak + i`. Panics if the
+    /// lengths differ.
+    pub fn hash(&self, blocks: &[Gf128], offset: Gf128, first_tweak: u128, out: &mut [Gf128]) {
+        assert_eq!(blocks.len(), out.len());
+        self.0.tweaked_hash(blocks, offset, first_tweak, out);
     }
 
     /// Hashes a few blocks side by side, each under its own tweak.

@@ -41,7 +41,7 @@ fn kernels(prg: &mut Prg) {
     let (streams, mut sums) = (Keystreams::new(&a[..256]), [Run::default(); 4 * 9]);
     repeat("sums of 256 keystreams, per block", 256 * 128, || streams.sums(0, 128, &mut sums));
     repeat("sums of 256 keystreams in one run, per block", 256 * 32, || streams.sums(0, 32, &mut sums[..9]));
-    repeat("correlation-robust hash, per block", 1024, || hash.hash_in_place(&mut out, 0));
+    repeat("correlation-robust hash, per block", 1024, || hash.hash(&a, b[0], 0, &mut out));
     repeat("transposition, per block", 1024, || transpose_rows(&a, &mut out));
     repeat("products in a slice, each", 1024, || mul_slices(&a, &b, &mut out));
     repeat("products in a chain, each", 1, || product *= b[0]);

@@ -10,6 +10,9 @@ use crate::{Gf128, Run, Vectorized};
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Hardware {}
 
+#[inline(always)]
+pub(crate) fn prefetch(_: *const Gf128) {}
+
 macro_rules! uncallable {
     ($($name:ident$(<$n:ident>)?($($type:ty),*) $(-> $output:ty)?;)*) => {$(
         pub(crate) fn $name$(<const $n: usize>)?(self, $(_: $type),*) $(-> $output)? {
@@ -37,7 +40,7 @@ impl Hardware {
         expand_key(Gf128) -> RoundKeys;
         encrypt_n<N>(&RoundKeys, &mut [Gf128; N]);
         keystream(&RoundKeys, u128, &mut [Gf128]);
-        tweaked_hash(&RoundKeys, u128, &mut [Gf128]);
+        tweaked_hash(&RoundKeys, u128, &[Gf128], Gf128, &mut [Gf128]);
         running_sums(&[RoundKeys], u128, &mut [Run]);
     }
 }

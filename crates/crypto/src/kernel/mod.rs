@@ -12,7 +12,7 @@ mod hardware;
 
 use std::sync::LazyLock;
 
-pub(crate) use hardware::Hardware;
+pub(crate) use hardware::{Hardware, prefetch};
 
 use crate::{Gf128, Vectorized};
 

@@ -309,9 +309,10 @@ impl Cipher {
         xor_into(blocks, tweaks);
     }
 
-    pub(crate) fn tweaked_hash(&self, first: u128, blocks: &mut [Gf128]) {
+    pub(crate) fn tweaked_hash(&self, first: u128, blocks: &[Gf128], offset: Gf128, out: &mut [Gf128]) {
+        out.iter_mut().zip(blocks).for_each(|(out, &block)| *out = block ^ offset);
         let mut tweaks = [Gf128::ZERO; RUN];
-        for (i, run) in blocks.chunks_mut(RUN).enumerate() {
+        for (i, run) in out.chunks_mut(RUN).enumerate() {
             let tweaks = &mut tweaks[..run.len()];
             count_from(first + (i * RUN) as u128, tweaks);
             self.hash_with(run, tweaks);

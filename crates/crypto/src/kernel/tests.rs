@@ -93,7 +93,7 @@ fn lanes_by_halves_and_their_hashes() {
             let [[a0, a1], [b0, b1]] = [blocks[i], blocks[4 + i]].map(bytemuck::cast::<_, [u64; 2]>);
             let hash = |block: Gf128, tweak: Gf128| {
                 let mut hash = [block];
-                Tccr::new(key).hash_in_place(&mut hash, tweak.0);
+                Tccr::new(key).hash(&[block], Gf128::ZERO, tweak.0, &mut hash);
                 bytemuck::cast(hash)
             };
             let expected = [
@@ -136,14 +136,14 @@ fn the_example_of_fips_197() {
 fn keystreams_and_hashes_count_across_carries() {
     each_level_and_length(|level, len, prg| {
         for first in [5, (7 << 64) - 34, u128::MAX - 2] {
-            let (key, inputs) = (prg.block(), prg.blocks(len));
+            let (key, offset, inputs) = (prg.block(), prg.block(), prg.blocks(len));
             let cipher = Aes::at(level, key);
             let (mut stream, mut hashes) = (inputs.clone(), inputs.clone());
             cipher.keystream(first, &mut stream);
-            cipher.tweaked_hash(&mut hashes, first);
+            cipher.tweaked_hash(&inputs, offset, first, &mut hashes);
             for i in 0..len {
                 let counter = first.wrapping_add(i as u128);
-                let inner = reference_aes(key, inputs[i].0);
+                let inner = reference_aes(key, inputs[i].0 ^ offset.0);
                 assert_eq!(stream[i], reference_aes(key, counter), "{level:?}");
                 assert_eq!(hashes[i], reference_aes(key, inner.0 ^ counter) ^ inner, "{level:?}");
             }

@@ -26,8 +26,8 @@ fn specified(hash: &Tccr, tables: &[u8], n: usize, a: Gf128, b: Gf128) -> (Gf128
     let join = |low: u64, high: u64| Gf128(u128::from(high) << 64 | u128::from(low));
     let row =
         |i: usize| join(u64::from_le_bytes(group[ODD_BITS..].as_chunks().0[3 * place + i]), odd(i).into());
-    let mut hashes = [a, b, a ^ b];
-    hash.hash_in_place(&mut hashes, 3 * n as u128);
+    let mut hashes = [Gf128::ZERO; 3];
+    hash.hash(&[a, b, a ^ b], Gf128::ZERO, 3 * n as u128, &mut hashes);
     let [p, q, s] = [0, 1, 2].map(|i| hashes[i] ^ row(i).mask([a, b, a ^ b][i].bit(0)));
     let control = [(p ^ s).bit(64) ^ odd(3), (q ^ s).bit(64) ^ odd(4)];
     let [[a0, a1], [b0, b1]] = [a, b].map(bytemuck::cast::<_, [u64; 2]>);

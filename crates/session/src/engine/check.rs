@@ -5,7 +5,7 @@
 //! share turns that into additive shares, and the parties compare the truncated result. Whatever
 //! the notary sends is independent of Δ, while a violated constraint adds E·Δ.
 
-use blindnotary_crypto::{Gf128, random};
+use blindnotary_crypto::{Gf128, Lanes, Vectorized, random, vectorized};
 use blindnotary_mpc::{Error, Link};
 use subtle::ConstantTimeEq;
 
@@ -128,8 +128,7 @@ impl Engine {
                     let mut sent = unpack(&packed);
                     for wires in group.variables() {
                         transfer.choose(
-                            wires.macs.len(),
-                            |i| wires.macs[i],
+                            &wires.macs,
                             |i, pad| {
                                 let sent = Gf128(sent.next().expect("the parcel has its length").into());
                                 sum ^= truncate(pad ^ sent.mask(bit(&wires.shares, i)));
@@ -160,15 +159,9 @@ impl Side {
                 let mut rest = &mut weights[..];
                 for wires in variables {
                     let weights = rest.split_off_mut(..wires.keys.len()).expect("every wire has a weight");
-                    transfer.offer(
-                        weights.len(),
-                        |i| wires.their_key(i, delta),
-                        delta,
-                        |i, [zero, one]| {
-                            *pads ^= truncate(zero);
-                            weights[i] ^= truncate(zero ^ one);
-                        },
-                    );
+                    transfer.offer_runs(&wires.keys, delta, |first, hashes| {
+                        *pads ^= vectorized(Seal { hashes, shares: &wires.shares[first / 8..], weights: &mut weights[first..] });
+                    });
                 }
                 parcels.push(party.channel.post(pack(&weights)));
             }
@@ -180,17 +173,45 @@ impl Side {
     }
 }
 
+/// Adds both pads of each wire to its weight, and gives the sum of the pads for 0.
+struct Seal<'a> {
+    /// Of each wire's key, and of that plus Δ. Where this party's share is 1, the second is the pad for 0.
+    hashes: [&'a [Gf128]; 2],
+    shares: &'a [u8],
+    weights: &'a mut [u64],
+}
+
+impl Vectorized for Seal<'_> {
+    type Output = u64;
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) -> u64 {
+        let [firsts, seconds] = self.hashes.map(|hashes| hashes.as_chunks::<8>().0);
+        let (mut zeros, own) = (L::splat(Gf128::ZERO), self.shares.iter().zip(self.weights.as_chunks_mut::<8>().0));
+        for ((first, second), (share, weights)) in firsts.iter().zip(seconds).zip(own) {
+            let mut both = [Gf128::ZERO; 8];
+            for at in (0..8).step_by(L::WIDTH) {
+                let (first, second) = (L::load(&first[at..]), L::load(&second[at..]));
+                zeros = zeros ^ first ^ (first ^ second) & L::spread(share >> at);
+                (first ^ second).store(&mut both[at..]);
+            }
+            weights.iter_mut().zip(both).for_each(|(weight, both)| *weight ^= truncate(both));
+        }
+        truncate(zeros.total())
+    }
+}
+
 /// The low [`WIDTH`] bits of each value, least significant first. The count is a multiple of 8.
 fn pack(values: &[u64]) -> Vec<u8> {
-    let mut packed = Vec::with_capacity(WIDTH * values.len() / 8 + 8);
-    let (mut pending, mut len) = (0, 0);
-    for value in values {
-        pending |= (value & LOW_BITS) << len;
-        len += WIDTH;
-        let end = packed.len() + len / 8;
-        packed.extend(pending.to_le_bytes());
-        packed.truncate(end);
-        (pending, len) = (pending >> (len / 8 * 8), len % 8);
+    let mut packed = Vec::with_capacity(WIDTH * values.len() / 8);
+    for values in values.as_chunks::<8>().0 {
+        let mut words = [0_u64; WIDTH.div_ceil(8) + 1];
+        for (i, value) in values.iter().enumerate() {
+            let moved = u128::from(value & LOW_BITS) << (i * WIDTH % 64);
+            words[i * WIDTH / 64] |= moved as u64;
+            words[i * WIDTH / 64 + 1] |= (moved >> 64) as u64;
+        }
+        packed.extend_from_slice(&bytemuck::bytes_of(&words)[..WIDTH]);
     }
     packed
 }

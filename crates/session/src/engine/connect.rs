@@ -62,7 +62,7 @@ impl Engine {
     ) -> Result<Secret<[Gf128; 2]>, Error> {
         let keys = self.draw_theirs(link, count / 8).await?;
         let mut pads = Secret::new(Vec::with_capacity(count));
-        self.party.transfer("random").offer(count, |i| keys[i], *self.party.delta, |_, pair| pads.push(pair));
+        self.party.transfer("random").offer(&keys, *self.party.delta, |_, pair| pads.push(pair));
         Ok(pads)
     }
 
@@ -74,7 +74,7 @@ impl Engine {
     ) -> Result<(Secret<u8>, Secret<Gf128>), Error> {
         let held = self.draw_own(link, count / 8).await?;
         let mut pads = Secret::new(Vec::with_capacity(count));
-        self.party.transfer("random").choose(count, |i| held.macs[i], |_, pad| pads.push(pad));
+        self.party.transfer("random").choose(&held.macs, |_, pad| pads.push(pad));
         Ok((held.bits.clone().into(), pads))
     }
 }

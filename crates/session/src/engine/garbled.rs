@@ -134,9 +134,7 @@ impl Engine {
             Side::Garbler { tables, labels, permute_bits } => {
                 channel.deliver(link, tables).await?;
                 let offset = labels[circuit.input_bits()];
-                transfer.offer(
-                    circuit.input_bits(),
-                    |i| inputs.their_key(i, delta),
+                transfer.offer(&inputs.their_keys(delta),
                     delta,
                     |i, [zero, one]| {
                         let label = labels[i] ^ offset.mask(bit(&inputs.shares, i));
@@ -153,7 +151,7 @@ impl Engine {
                 let chosen = sealed.chunks(2).zip(bits(&inputs.shares));
                 let chosen = chosen.map(|(pair, choice)| pair[0] ^ (pair[0] ^ pair[1]).mask(choice));
                 let mut labels: Secret<Gf128> = Secret::new(chosen.collect());
-                transfer.choose(circuit.input_bits(), |i| inputs.macs[i], |i, pad| labels[i] ^= pad);
+                transfer.choose(&inputs.macs, |i, pad| labels[i] ^= pad);
                 let mut evaluator = Evaluator::new(Tccr::new(hash_key), &tables);
                 Ok(colours(circuit, &labels, Gf128::ZERO, |from, to| evaluator.run(from, to)))
             }

@@ -1,7 +1,7 @@
 //! Runs of a circuit over committed wires. With every gate's result committed, all that is left
 //! is linear, so the same run serves shares, MACs and keys.
 
-use blindnotary_crypto::Gf128;
+use blindnotary_crypto::{Gf128, prefetch_after};
 
 use super::check::Constraints;
 use super::quicksilver::{Prover, Verifier, truncate};
@@ -18,11 +18,12 @@ pub(super) fn run_tags(
     one: Gf128,
     mut each: impl FnMut(usize, Gate<&[Gf128; LANES]>, &[Gf128; LANES]),
 ) -> Vec<Gf128> {
-    let results = results.as_chunks().0;
+    let results = results.as_chunks::<LANES>().0;
     let outputs = circuit.run(
         inputs.as_chunks().0,
         |value| constant(value, one),
         |number, gate, result| {
+            prefetch_after(&results[number]);
             *result = results[number];
             each(number, gate, result);
         },

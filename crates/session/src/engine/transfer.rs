@@ -20,66 +20,43 @@ impl Transfer {
         Self { hash: Tccr::new(key), tweak: 0 }
     }
 
-    /// For the keeper: calls `each` with the position and the pads for 0 and 1 of `count` keys.
+    /// For the keeper: calls `each` with the position and the pads for 0 and 1 of each key.
     #[inline]
-    pub fn offer(
-        &mut self,
-        count: usize,
-        key: impl Fn(usize) -> Gf128,
-        delta: Gf128,
-        mut each: impl FnMut(usize, [Gf128; 2]),
-    ) {
-        self.offer_runs(count, key, delta, |first, [zeros, ones]| {
+    pub fn offer(&mut self, keys: &[Gf128], delta: Gf128, mut each: impl FnMut(usize, [Gf128; 2])) {
+        self.offer_runs(keys, delta, |first, [zeros, ones]| {
             zeros.iter().zip(ones).enumerate().for_each(|(i, (&zero, &one))| each(first + i, [zero, one]));
         });
     }
 
     /// The same, a run of pads at a time, with the first one's position.
     #[inline]
-    pub fn offer_runs(
-        &mut self,
-        count: usize,
-        key: impl Fn(usize) -> Gf128,
-        delta: Gf128,
-        mut each: impl FnMut(usize, [&[Gf128]; 2]),
-    ) {
+    pub fn offer_runs(&mut self, keys: &[Gf128], delta: Gf128, mut each: impl FnMut(usize, [&[Gf128]; 2])) {
         let mut pads = Zeroizing::new([[Gf128::ZERO; CHUNK]; 2]);
-        for first in (0..count).step_by(CHUNK) {
-            let ([zeros, ones], len) = (&mut *pads, CHUNK.min(count - first));
-            for i in 0..len {
-                zeros[i] = key(first + i);
-                ones[i] = zeros[i] ^ delta;
-            }
-            self.hash.hash_in_place(&mut zeros[..len], self.tweak);
-            self.hash.hash_in_place(&mut ones[..len], self.tweak);
-            self.tweak += len as u128;
-            each(first, [&zeros[..len], &ones[..len]]);
+        for (first, keys) in (0..).step_by(CHUNK).zip(keys.chunks(CHUNK)) {
+            let [zeros, ones] = pads.each_mut().map(|pads| &mut pads[..keys.len()]);
+            self.hash.hash(keys, Gf128::ZERO, self.tweak, zeros);
+            self.hash.hash(keys, delta, self.tweak, ones);
+            self.tweak += keys.len() as u128;
+            each(first, [zeros, ones]);
         }
     }
 
-    /// For the holder: calls `each` with the position and the pad of `count` MACs.
+    /// For the holder: calls `each` with the position and the pad of each MAC.
     #[inline]
-    pub fn choose(&mut self, count: usize, mac: impl Fn(usize) -> Gf128, mut each: impl FnMut(usize, Gf128)) {
-        self.choose_runs(count, mac, |first, pads| {
+    pub fn choose(&mut self, macs: &[Gf128], mut each: impl FnMut(usize, Gf128)) {
+        self.choose_runs(macs, |first, pads| {
             pads.iter().enumerate().for_each(|(i, &pad)| each(first + i, pad));
         });
     }
 
     /// The same, a run of pads at a time, with the first one's position.
     #[inline]
-    pub fn choose_runs(
-        &mut self,
-        count: usize,
-        mac: impl Fn(usize) -> Gf128,
-        mut each: impl FnMut(usize, &[Gf128]),
-    ) {
+    pub fn choose_runs(&mut self, macs: &[Gf128], mut each: impl FnMut(usize, &[Gf128])) {
         let mut pads = Zeroizing::new([Gf128::ZERO; CHUNK]);
-        for first in (0..count).step_by(CHUNK) {
-            let len = CHUNK.min(count - first);
-            (0..len).for_each(|i| pads[i] = mac(first + i));
-            self.hash.hash_in_place(&mut pads[..len], self.tweak);
-            self.tweak += len as u128;
-            each(first, &pads[..len]);
+        for (first, macs) in (0..).step_by(CHUNK).zip(macs.chunks(CHUNK)) {
+            self.hash.hash(macs, Gf128::ZERO, self.tweak, &mut pads[..macs.len()]);
+            self.tweak += macs.len() as u128;
+            each(first, &pads[..macs.len()]);
         }
     }
 }

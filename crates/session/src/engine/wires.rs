@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 pub(crate) use blindnotary_crypto::Secret;
-use blindnotary_crypto::{Gf128, Lanes, Vectorized, vectorized, wipe, xor_into};
+use blindnotary_crypto::{Gf128, Lanes, Vectorized, prefetch_after, vectorized, wipe, xor_into};
 
 use crate::role::Role;
 
@@ -66,10 +66,11 @@ impl Wires {
         self
     }
 
-    /// The key of the other party's share alone, which makes that share a choice in a transfer.
-    #[inline]
-    pub(super) fn their_key(&self, wire: usize, delta: Gf128) -> Gf128 {
-        self.keys[wire] ^ delta.mask(bit(&self.shares, wire))
+    /// The keys of the other party's shares alone, which make those shares choices in a transfer.
+    pub(super) fn their_keys(&self, delta: Gf128) -> Secret<Gf128> {
+        let mut keys = Secret::new(self.keys.clone());
+        shift_keys(&mut keys, &self.shares, delta);
+        keys
     }
 }
 
@@ -128,6 +129,7 @@ pub(super) fn shift_keys(keys: &mut [Gf128], bytes: &[u8], delta: Gf128) {
         #[inline(always)]
         fn run<L: Lanes>(self) {
             for (keys, &byte) in self.0.iter_mut().zip(self.1) {
+                prefetch_after(keys);
                 for at in (0..8).step_by(L::WIDTH) {
                     let shift = L::splat(self.2) & L::spread(byte >> at);
                     (L::load(&keys[at..]) ^ shift).store(&mut keys[at..]);

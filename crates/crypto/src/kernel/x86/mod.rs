@@ -14,7 +14,7 @@ mod sums;
 mod transpose;
 mod vector;
 
-use std::arch::x86_64::{__m128i, __m256i, __m512i};
+use std::arch::x86_64::{__m128i, __m256i, __m512i, _MM_HINT_T0, _mm_prefetch};
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use zeroize::Zeroizing;
@@ -31,6 +31,12 @@ enum Width {
     Bits128,
     Bits256,
     Bits512,
+}
+
+#[inline(always)]
+pub(crate) fn prefetch(address: *const Gf128) {
+    // SAFETY: every x86-64 processor has this hint, which takes any address and never faults.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
 }
 
 /// Defines a method that runs a generic kernel at the detected width.
@@ -123,7 +129,7 @@ impl Hardware {
         field::scale(a: &[Gf128], scalar: Gf128, out: &mut [Gf128]);
         transpose::transpose(rows: &[Gf128], columns: &mut [Gf128]);
         aes::keystream(keys: &RoundKeys, first: u128, out: &mut [Gf128]);
-        aes::tweaked_hash(keys: &RoundKeys, first: u128, blocks: &mut [Gf128]);
+        aes::tweaked_hash(keys: &RoundKeys, first: u128, blocks: &[Gf128], offset: Gf128, out: &mut [Gf128]);
         sums::running_sums(keys: &[RoundKeys], first: u128, rows: &mut [Run]);
     }
 

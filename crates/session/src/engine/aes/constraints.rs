@@ -4,18 +4,16 @@
 use std::sync::LazyLock;
 
 use blindnotary_crypto::gf8::{BASIS, BASIS_SQUARED};
-use blindnotary_crypto::{Gf128, Lanes, Vectorized, gf8, vectorized};
+use blindnotary_crypto::{Gf128, gf8, vectorized, widened};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
+use super::lift::{CHUNK, Column, LiftTags, LiftValues, Sources, Tags, WeighBits};
 use super::linear::{Linear, UNAFFINE_CONSTANT, rows, unaffine, unmix_column};
-use super::plan::{Byte, Bytes, Plan, Sbox, Use};
+use super::plan::{Byte, Bytes, Plan, Use};
 use crate::engine::check::Constraints;
 use crate::engine::party::total_len;
-use crate::engine::quicksilver::{Prover, Verifier, truncate};
+use crate::engine::quicksilver::{Prover, Verifier};
 use crate::engine::{Secret, Wires};
-
-/// Uses folded at a time, which keeps the working set in the first-level cache.
-const CHUNK: usize = 16;
 
 pub(super) struct SharedBlocks {
     pub plan: Plan,
@@ -29,111 +27,94 @@ static BASES: LazyLock<[[[Gf128; 8]; 2]; 2]> = LazyLock::new(|| {
     [[BASIS, BASIS_SQUARED], [inverses, inverses.map(Gf128::square)]]
 });
 
-/// A field element for each S-box of a chunk.
-type Column = [Gf128; 4 * CHUNK];
-
-/// Sets each element of `sums` to the inner product of `scalars` with that row of `columns`.
-/// The length of `sums` is a multiple of four.
-struct Combine<'a, const N: usize> {
-    columns: &'a [Column; N],
-    scalars: &'a [Gf128; N],
-    sums: &'a mut [Gf128],
-}
-
-impl<const N: usize> Vectorized for Combine<'_, N> {
-    type Output = ();
-
-    #[inline(always)]
-    fn run<L: Lanes>(self) {
-        for (i, sums) in self.sums.chunks_exact_mut(L::WIDTH).enumerate() {
-            let mut sum = L::NOTHING;
-            for (column, &scalar) in self.columns.iter().zip(self.scalars) {
-                sum = sum ^ L::load(&column[i * L::WIDTH..]).times(L::splat(scalar));
-            }
-            L::reduce(sum).store(sums);
-        }
-    }
-}
-
 /// Some S-boxes as field elements.
 #[derive(Zeroize, ZeroizeOnDrop)]
 struct Lifted {
-    /// The tags of each bit of the inputs, and of the outputs.
-    bits: [[Column; 8]; 2],
     /// x, x², y and y².
-    columns: [Column; 4],
+    columns: [[Column; 2]; 2],
     len: usize,
 }
 
 impl Lifted {
     fn new() -> Self {
         let column = [Gf128::ZERO; 4 * CHUNK];
-        Self { bits: [[column; 8]; 2], columns: [column; 4], len: 0 }
+        Self { columns: [[column; 2]; 2], len: 0 }
     }
 
     /// The a, b and c of each of the two constraints.
     fn constraints(&self) -> [[&[Gf128]; 3]; 2] {
-        let [x, xx, y, yy] = self.columns.each_ref().map(|column| &column[..self.len]);
+        let [[x, xx], [y, yy]] = self.columns.each_ref().map(|side| side.each_ref().map(|column| &column[..self.len]));
         [[xx, y, x], [x, yy, y]]
     }
 }
 
 impl SharedBlocks {
-    /// Calls `each` for every S-box in `uses`, with its input and output, and with the constants to
-    /// add to x and to y.
-    #[inline]
-    fn visit<B: Linear>(&self, uses: &[Use], bytes: &Bytes<&[B]>, mut each: impl FnMut([&B; 2], [u8; 2])) {
-        let mut push = |source: usize, output: &B, constant: u8| {
-            let Sbox(input, addend) = self.plan.sboxes[source];
-            each([&bytes[input], output], [addend, unaffine(constant) ^ UNAFFINE_CONSTANT]);
+    /// The constants to add to an S-box's x and y.
+    fn addends(&self, source: usize, constant: u8) -> [u8; 2] {
+        [self.plan.sboxes[source].1, unaffine(constant) ^ UNAFFINE_CONSTANT]
+    }
+
+    fn lift_values(&self, uses: &[Use], bytes: &Bytes<&[u8]>, lifted: &mut Lifted) {
+        let mut sides = Zeroizing::new([[0; 4 * CHUNK]; 2]);
+        lifted.len = 0;
+        let mut push = |source: usize, output: u8, constant: u8| {
+            let addends = self.addends(source, constant);
+            sides[0][lifted.len] = bytes[self.plan.sboxes[source].0] ^ addends[0];
+            sides[1][lifted.len] = unaffine(output) ^ addends[1];
+            lifted.len += 1;
         };
         for used in uses {
             match *used {
                 Use::Column { sources, key, next } => {
-                    let mixed = rows(|row| bytes.inputs[next + row].xor(bytes.round_keys[key + row]));
-                    let outputs = unmix_column(mixed);
-                    (0..4).for_each(|row| push(sources[row], &outputs[row], 0));
+                    let outputs = unmix_column(rows(|row| bytes.inputs[next + row] ^ bytes.round_keys[key + row]));
+                    (0..4).for_each(|row| push(sources[row], outputs[row], 0));
                 }
                 Use::Single { source, key, constant, result } => {
-                    push(source, &bytes[result].xor(bytes.round_keys[key]), constant);
+                    push(source, bytes[result] ^ bytes.round_keys[key], constant);
                 }
             }
         }
+        for (bytes, columns) in sides.iter().zip(&mut lifted.columns) {
+            vectorized(LiftValues { bytes, columns });
+        }
     }
 
-    fn lift_values(&self, uses: &[Use], bytes: &Bytes<&[u8]>, lifted: &mut Lifted) {
-        lifted.len = 0;
-        self.visit(uses, bytes, |[&input, &output], addends| {
-            let (x, y) = (gf8::embed(input ^ addends[0]), gf8::embed(unaffine(output) ^ addends[1]));
-            for (column, element) in lifted.columns.iter_mut().zip([x, x.square(), y, y.square()]) {
-                column[lifted.len] = element;
-            }
-            lifted.len += 1;
-        });
-    }
-
-    /// `constants` has the tags of each constant byte and its square.
+    /// The same on MACs or keys. `constants` has the tags of each constant byte and its square.
     fn lift_tags(
         &self,
         uses: &[Use],
-        bytes: &Bytes<&[[Gf128; 8]]>,
+        bytes: &Bytes<&[Tags]>,
         constants: &[[Gf128; 2]; 256],
         lifted: &mut Lifted,
     ) {
-        let mut addends = [[0; 2]; 4 * CHUNK];
-        lifted.len = 0;
-        self.visit(uses, bytes, |sides, constants| {
-            let i = lifted.len;
-            for (columns, byte) in lifted.bits.iter_mut().zip(sides) {
-                (0..8).for_each(|bit| columns[bit][i] = byte[bit]);
+        fn column(bytes: &[Tags]) -> &[Tags; 4] {
+            bytes.first_chunk().expect("a column has four bytes")
+        }
+        let (mut tags, mut addends) = (Sources::new(), [[0; 2]; 4 * CHUNK]);
+        for used in uses {
+            let place = tags.inputs.len();
+            let (sources, constant) = match *used {
+                Use::Column { ref sources, key, next } => {
+                    tags.mixed.push((place, [column(&bytes.inputs[next..]), column(&bytes.round_keys[key..])]));
+                    (&sources[..], 0)
+                }
+                Use::Single { ref source, key, constant, result } => {
+                    tags.singles.push((place, [&bytes[result], &bytes.round_keys[key]]));
+                    (std::slice::from_ref(source), constant)
+                }
+            };
+            for (place, &source) in (place..).zip(sources) {
+                tags.inputs.push((place, &bytes[self.plan.sboxes[source].0]));
+                addends[place] = self.addends(source, constant);
             }
-            (addends[i], lifted.len) = (constants, i + 1);
-        });
-        for (i, sums) in lifted.columns.iter_mut().enumerate() {
-            let (side, power, sums) = (i / 2, i % 2, &mut sums[..lifted.len.next_multiple_of(4)]);
-            vectorized(Combine { columns: &lifted.bits[side], scalars: &BASES[side][power], sums });
-            for (sum, addends) in sums.iter_mut().zip(&addends) {
-                *sum ^= constants[usize::from(addends[side])][power];
+        }
+        lifted.len = tags.inputs.len();
+        vectorized(LiftTags { sources: &tags, bases: &BASES, columns: &mut lifted.columns });
+        for (i, addends) in addends[..lifted.len].iter().enumerate() {
+            for (columns, &addend) in lifted.columns.iter_mut().zip(addends) {
+                let [plain, squared] = constants[usize::from(addend)];
+                columns[0][i] ^= plain;
+                columns[1][i] ^= squared;
             }
         }
     }
@@ -142,7 +123,8 @@ impl SharedBlocks {
         self.wires.each_ref().map(|wires| tags(wires).as_chunks().0).into()
     }
 
-    /// Moves weights on each S-box's x and y to the committed bytes: the transpose of [`Self::visit`].
+    /// Moves weights on each S-box's x and y to the committed bytes: the transpose of [`Self::lift_values`].
+    #[inline(always)]
     fn pull_back(
         &self,
         uses: &[Use],
@@ -184,15 +166,6 @@ fn constants(one: Gf128) -> Zeroizing<[[Gf128; 2]; 256]> {
     .into()
 }
 
-/// Gives each bit its weight, from the weights of its byte and of that byte's square.
-fn weigh_bits(on_powers: &[Column; 2], on_bits: &mut [[u64; 8]]) {
-    let sums = &mut [Gf128::ZERO; 4 * CHUNK][..on_bits.len().next_multiple_of(4)];
-    for bit in 0..8 {
-        vectorized(Combine { columns: on_powers, scalars: &[BASIS[bit], BASIS_SQUARED[bit]], sums });
-        on_bits.iter_mut().zip(&*sums).for_each(|(weights, &weight)| weights[bit] = truncate(weight));
-    }
-}
-
 impl Constraints for SharedBlocks {
     fn variables(&self) -> Vec<&Wires> {
         self.wires.iter().collect()
@@ -227,9 +200,11 @@ impl Constraints for SharedBlocks {
                 on_powers[0][1 - i][..on_a.len()].copy_from_slice(on_a);
                 on_powers[1][i][..on_b.len()].copy_from_slice(on_b);
             }
-            weigh_bits(&on_powers[0], &mut on_x[..lifted_macs.len]);
-            weigh_bits(&on_powers[1], &mut on_y[..lifted_macs.len]);
-            self.pull_back(uses, &on_x, &on_y, &mut totals);
+            for (on_powers, on_bits) in on_powers.iter().zip([&mut on_x, &mut on_y]) {
+                let on_bits = &mut on_bits.as_chunks_mut().0[..lifted_macs.len.div_ceil(4)];
+                vectorized(WeighBits { on_powers, on_bits });
+            }
+            widened(#[inline(always)] || self.pull_back(uses, &on_x, &on_y, &mut totals));
         }
         weights
     }

@@ -1,6 +1,6 @@
 //! AES's linear steps on any representation of a byte.
 
-use blindnotary_crypto::{Gf128, gf8, xor_into};
+use blindnotary_crypto::gf8;
 
 /// What the linear steps need of a byte.
 pub(super) trait Linear: Copy {
@@ -25,26 +25,6 @@ impl Linear for u8 {
     #[inline(always)]
     fn double(self) -> Self {
         gf8::mul(self, 2)
-    }
-}
-
-/// Each bit's MAC or key.
-impl Linear for [Gf128; 8] {
-    #[inline(always)]
-    fn xor(mut self, other: Self) -> Self {
-        xor_into(&mut self, &other);
-        self
-    }
-
-    #[inline(always)]
-    fn rotate(self, left: usize) -> Self {
-        std::array::from_fn(|bit| self[(bit + 8 - left) % 8])
-    }
-
-    #[inline(always)]
-    fn double(self) -> Self {
-        let [b0, b1, b2, b3, b4, b5, b6, b7] = self;
-        [b7, b0 ^ b7, b1, b2 ^ b7, b3 ^ b7, b4, b5, b6]
     }
 }
 
@@ -77,14 +57,14 @@ pub(super) fn rows<B>(row: impl Fn(usize) -> B) -> [B; 4] {
 #[inline(always)]
 pub(super) fn mix_column<B: Linear>(column: [B; 4]) -> [B; 4] {
     let total = column[0].xor(column[1]).xor(column[2]).xor(column[3]);
-    rows(|row| column[row].xor(total).xor(column[row].xor(column[(row + 1) % 4]).double()))
+    rows(#[inline(always)] |row| column[row].xor(total).xor(column[row].xor(column[(row + 1) % 4]).double()))
 }
 
 /// The inverse of [`mix_column`], which is also its cube.
 #[inline(always)]
 pub(super) fn unmix_column<B: Linear>(column: [B; 4]) -> [B; 4] {
     let opposite = [column[0].xor(column[2]).double().double(), column[1].xor(column[3]).double().double()];
-    mix_column(rows(|row| column[row].xor(opposite[row % 2])))
+    mix_column(rows(#[inline(always)] |row| column[row].xor(opposite[row % 2])))
 }
 
 /// The constant of the inverse of the S-box's affine map.

@@ -1,6 +1,7 @@
 //! AES-128 under shared keys, by table S-boxes: one flight a round, both ways at once.
 
 mod constraints;
+mod lift;
 mod linear;
 mod one_hot;
 mod plan;

@@ -71,8 +71,7 @@ impl OneHots {
             if party.role == Role::Notary { (by_borrower, by_notary) } else { (by_notary, by_borrower) };
         let [mut vectors, mut differences] = [(); 2].map(|()| Secret::new(Vec::with_capacity(2 * count)));
         offered.offer_runs(
-            8 * count,
-            |i| their_keys[i],
+            &their_keys,
             *party.delta,
             |_, [zeros, ones]| {
                 for (zeros, ones) in zeros.as_chunks().0.iter().zip(ones.as_chunks().0) {
@@ -85,8 +84,7 @@ impl OneHots {
         // v starts as the public vector (1), so the first product is the bit itself.
         let one = u128::from(party.role == Role::Notary);
         chosen.choose_runs(
-            8 * count,
-            |i| own.macs[i],
+            &own.macs,
             |first, pads| {
                 for (i, pads) in (first / 8..).zip(pads.as_chunks().0) {
                     let [low, high] = place(pads);

@@ -69,6 +69,8 @@ impl Plan {
         let mut plan = Self::default();
         let mut states = plan.first_round(streams);
         plan.blocks = states.len();
+        plan.sboxes.reserve(ROUNDS * (16 * plan.blocks + 4 * KEYS));
+        plan.uses.reserve(ROUNDS * (4 * plan.blocks + 4 * KEYS) + 12 * plan.blocks);
         let mut first_sbox = 0;
         for round in 1..=ROUNDS {
             let first_use = plan.uses.len();
