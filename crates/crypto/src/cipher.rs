@@ -59,6 +59,19 @@ impl Aes {
         }
     }
 
+    /// Replaces each block with its hash under its tweak.
+    pub(crate) fn hash_under(&self, blocks: &mut [Gf128], tweaks: &[Gf128]) {
+        const FEW: usize = 24;
+        for (blocks, tweaks) in blocks.chunks_mut(FEW).zip(tweaks.chunks(FEW)) {
+            let scratch = &mut [Gf128::ZERO; FEW][..tweaks.len()];
+            scratch.copy_from_slice(tweaks);
+            match &self.0 {
+                Schedule::Portable(cipher) => cipher.hash_with(blocks, scratch),
+                Schedule::Hardware(..) => unreachable!("portable lanes come with portable schedules"),
+            }
+        }
+    }
+
     pub(crate) fn tweaked_hash(&self, mut blocks: &[Gf128], offset: Gf128, first: u128, out: &mut [Gf128]) {
         for (first, out) in split_at_carry(first, out) {
             match &self.0 {

@@ -46,8 +46,8 @@ pub trait Lanes: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
     /// Adds 64-bit halves as integers, which wrap.
     fn add_halves(self, other: Self) -> Self;
 
-    /// The hash of each block under its tweak.
-    fn hash<const N: usize>(hash: &Tccr, blocks: [Self; N], tweaks: [Self; N]) -> [Self; N];
+    /// Replaces each block with its hash under its tweak. The `N` registers of an item run side by side.
+    fn hash<const N: usize>(hash: &Tccr, blocks: &mut [[Self; N]], tweaks: &[[Self; N]]);
 
     /// The unreduced product.
     fn times(self, other: Self) -> Self::Product;
@@ -75,6 +75,16 @@ pub trait Lanes: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
         for (element, lane) in elements.iter_mut().zip(lanes) {
             *element = lane;
         }
+    }
+
+    /// An unreduced inner product of equally long slices, spread over the lanes.
+    #[inline(always)]
+    fn dot(a: &[Gf128], b: &[Gf128]) -> Self::Product {
+        let mut sum = Self::NOTHING;
+        for at in (0..a.len()).step_by(Self::WIDTH) {
+            sum = sum ^ Self::load_some(&a[at..]).times(Self::load_some(&b[at..]));
+        }
+        sum
     }
 
     /// The sum of the lanes.

@@ -21,12 +21,4 @@ impl Tccr {
         assert_eq!(blocks.len(), out.len());
         self.0.tweaked_hash(blocks, offset, first_tweak, out);
     }
-
-    /// Hashes a few blocks side by side, each under its own tweak.
-    #[inline]
-    pub(crate) fn hash_n<const N: usize>(&self, blocks: [Gf128; N], tweaks: [Gf128; N]) -> [Gf128; N] {
-        let inner = self.0.encrypt_n(blocks);
-        let outer = self.0.encrypt_n::<N>(std::array::from_fn(|i| inner[i] ^ tweaks[i]));
-        std::array::from_fn(|i| inner[i] ^ outer[i])
-    }
 }

@@ -79,7 +79,8 @@ impl BitXor for Unreduced {
 }
 
 /// A register of one element.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(transparent)]
 pub(crate) struct Lane(Gf128);
 
 impl BitXor for Lane {
@@ -157,8 +158,18 @@ impl Lanes for Lane {
     }
 
     #[inline(always)]
-    fn hash<const N: usize>(hash: &Tccr, blocks: [Self; N], tweaks: [Self; N]) -> [Self; N] {
-        hash.hash_n(blocks.map(|block| block.0), tweaks.map(|tweak| tweak.0)).map(Self)
+    fn hash<const N: usize>(hash: &Tccr, blocks: &mut [[Self; N]], tweaks: &[[Self; N]]) {
+        let (blocks, tweaks) = (blocks.as_flattened_mut(), tweaks.as_flattened());
+        hash.0.hash_under(bytemuck::cast_slice_mut(blocks), bytemuck::cast_slice(tweaks));
+    }
+
+    #[inline(never)]
+    fn dot(a: &[Gf128], b: &[Gf128]) -> Unreduced {
+        let mut sum = Unreduced::default();
+        for (&a, &b) in a.iter().zip(b) {
+            sum.add_product(a, b);
+        }
+        sum
     }
 
     #[inline(never)]
@@ -175,15 +186,11 @@ impl Lanes for Lane {
 }
 
 pub(crate) fn mul(a: Gf128, b: Gf128) -> Gf128 {
-    dot(&[a], &[b])
+    Lane(a).times(Lane(b)).reduce()
 }
 
 pub(crate) fn dot(a: &[Gf128], b: &[Gf128]) -> Gf128 {
-    let mut sum = Unreduced::default();
-    for (&a, &b) in a.iter().zip(b) {
-        sum.add_product(a, b);
-    }
-    sum.reduce()
+    Lane::dot(a, b).reduce()
 }
 
 pub(crate) fn mul_slices(a: &[Gf128], b: &[Gf128], out: &mut [Gf128]) {
@@ -302,7 +309,7 @@ impl Cipher {
     }
 
     /// Hashes `blocks`, using up `tweaks` as scratch space.
-    fn hash_with(&self, blocks: &mut [Gf128], tweaks: &mut [Gf128]) {
+    pub(crate) fn hash_with(&self, blocks: &mut [Gf128], tweaks: &mut [Gf128]) {
         self.encrypt(blocks);
         xor_into(tweaks, blocks);
         self.encrypt(tweaks);

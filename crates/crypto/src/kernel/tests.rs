@@ -44,6 +44,8 @@ fn lanes() {
         type Output = Vec<Gf128>;
         fn run<L: Lanes>(self) -> Vec<Gf128> {
             let mut out = vec![Gf128::ZERO; self.0.len()];
+            let squares = self.0.iter().fold(Gf128::ZERO, |sum, a| sum ^ a.mul_const(*a));
+            assert_eq!(L::reduce(L::dot(self.0, self.0)).total(), squares);
             for at in (0..out.len()).step_by(L::WIDTH) {
                 let a = L::load_some(&self.0[at..]);
                 let sum = L::reduce(L::NOTHING ^ a.times(L::splat(self.1)) ^ a.times(a)) ^ a;
@@ -70,7 +72,9 @@ fn lanes_by_halves_and_their_hashes() {
             let mut out = Self::Output::default();
             for at in (0..4).step_by(L::WIDTH) {
                 let (a, b) = (L::load(&self.0[at..]), L::gather([4, 5, 6, 7].map(|i| &self.0[at + i])));
-                let [x, y] = L::hash(self.1, [a, b], [b, a]);
+                let mut hashes = [[a, b]; 13];
+                L::hash(self.1, &mut hashes, &[[b, a]; 13]);
+                let [x, y] = [hashes[0][0], hashes[12][1]];
                 for (out, lanes) in out.iter_mut().zip([
                     a.lows(b),
                     a.highs(b),

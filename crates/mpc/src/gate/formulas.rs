@@ -1,6 +1,6 @@
 //! The arithmetic of one gate in each lane. A condition is a mask: a lane of all ones or all zeros.
 
-use blindnotary_crypto::{Gf128, Lanes, Tccr};
+use blindnotary_crypto::{Gf128, Lanes};
 
 /// A gate's table, as pairs of halves. Of a half that stands for a bit, only the lowest bit counts.
 #[derive(Clone, Copy)]
@@ -22,12 +22,16 @@ fn bits<L: Lanes>(pair: L) -> [L; 2] {
     [odd.lows(odd), odd.highs(odd)]
 }
 
-/// Gate n hashes A, B and their sum under the tweaks from 3n on.
+/// Gate n hashes A, B and their sum under the tweaks from 3n on. A garbler then hashes their other labels.
 #[inline(always)]
-fn tweaks<L: Lanes>(first: usize) -> [L; 3] {
+pub(super) fn tweaks<L: Lanes, const N: usize>(first: usize) -> [L; N] {
     let base = L::splat(Gf128((3 * first as u64).into()));
     let base = base.add_halves(L::load(&[Gf128(0), Gf128(3), Gf128(6), Gf128(9)]));
-    [base, base.add_halves(L::splat(Gf128(1))), base.add_halves(L::splat(Gf128(2)))]
+    let mut tweaks = [base; N];
+    for (i, tweak) in (0..).zip(&mut tweaks) {
+        *tweak = base.add_halves(L::splat(Gf128(i % 3)));
+    }
+    tweaks
 }
 
 /// The linear function of the input labels that the control bits choose, without the colours' part.
@@ -46,22 +50,23 @@ fn coloured<L: Lanes>(a: L, b: L) -> [L; 2] {
     [b.lows(zero), zero.highs(a)]
 }
 
-/// Takes the inputs' labels for 0 and two random bits, and returns the output's label for 0 and the table.
+/// Takes the inputs' labels for 0. Gives those of colour 0 and their sum, and then the other label of each.
 #[inline(always)]
-pub(super) fn garble<L: Lanes>(
-    hash: &Tccr,
-    first: usize,
-    [a, b]: [L; 2],
-    offset: L,
-    control: L,
-) -> (L, Table<L>) {
+pub(super) fn every_label<L: Lanes>([a, b]: [L; 2], offset: L) -> [L; 6] {
+    let (a, b) = (a ^ offset & bits(a)[0], b ^ offset & bits(b)[0]);
+    [a, b, a ^ b, a ^ offset, b ^ offset, a ^ b ^ offset]
+}
+
+/// Takes the inputs' labels for 0, the hashes of [`every_label`] and two random bits. Returns the output's
+/// label for 0 and the table.
+#[inline(always)]
+pub(super) fn garble<L: Lanes>(inputs: [L; 2], hashes: [L; 6], offset: L, control: L) -> (L, Table<L>) {
     let (all, [r0, r1]) = (L::splat(Gf128(u128::MAX)), bits(control));
-    // From here on a and b are the labels of colour 0, and x and y the colours of the labels for 1.
-    let ([not_x, _], [not_y, _]) = (bits(a), bits(b));
-    let (x, y, a, b) = (not_x ^ all, not_y ^ all, a ^ offset & not_x, b ^ offset & not_y);
-    let (other_a, other_b, [ta, tb, ts]) = (a ^ offset, b ^ offset, tweaks(first));
-    let [ha, hb, hs, other_ha, other_hb, other_hs] =
-        L::hash(hash, [a, b, a ^ b, other_a, other_b, other_a ^ b], [ta, tb, ts, ta, tb, ts]);
+    // x and y are the colours of the labels for 1.
+    let ([not_x, _], [not_y, _]) = (bits(inputs[0]), bits(inputs[1]));
+    let (x, y) = (not_x ^ all, not_y ^ all);
+    let [a, b, _, other_a, other_b, _] = every_label(inputs, offset);
+    let [ha, hb, hs, other_ha, other_hb, other_hs] = hashes;
 
     // What the hashes and rows must add up to, besides the label for 0, when the colours are 00, 10 and 11.
     let ([on_a, on_b], [_, other_on_b]) = (coloured(a, b), coloured(other_a, b));
@@ -79,11 +84,10 @@ pub(super) fn garble<L: Lanes>(
     (low.lows(high) ^ neither, table)
 }
 
-/// Takes the inputs' labels, and returns the output's.
+/// Takes the inputs' labels and the hashes of those and their sum, and returns the output's.
 #[inline(always)]
-pub(super) fn evaluate<L: Lanes>(hash: &Tccr, first: usize, [a, b]: [L; 2], table: Table<L>) -> L {
+pub(super) fn evaluate<L: Lanes>([a, b]: [L; 2], [ha, hb, hs]: [L; 3], table: Table<L>) -> L {
     let (all, [i, _], [j, _]) = (L::splat(Gf128(u128::MAX)), bits(a), bits(b));
-    let [ha, hb, hs] = L::hash(hash, [a, b, a ^ b], tweaks(first));
     let (sum, colours) = (hs ^ table.third & (i ^ j), i.lows(j));
     let (low, high, [on_a, on_b]) = (ha ^ sum, hb ^ sum, coloured(a, b));
     let control = bits(low.highs(high) ^ table.tops & colours ^ table.masks);

@@ -40,22 +40,27 @@ pub struct Chain<'a> {
     pub len: usize,
 }
 
-/// One party's work on as many gates as a register has lanes.
-trait Side {
+/// One party's work on as many gates as a register has lanes, with `N` hashes for each.
+trait Side<const N: usize> {
+    fn hash(&self) -> &Tccr;
+
+    /// What to hash.
+    fn labels<L: Lanes>(&self, inputs: [L; 2]) -> [L; N];
+
     /// Returns the outputs of the gates from `first` on. Lanes past the last gate must do no harm.
-    fn and<L: Lanes>(&mut self, first: usize, inputs: [L; 2]) -> L;
+    fn and<L: Lanes>(&mut self, first: usize, inputs: [L; 2], hashes: [L; N]) -> L;
 }
 
 /// Runs chains side by side, one to a lane. Gates are numbered from `first`: the first of each chain, then the
 /// second of each, and so on.
-struct Chains<'a, S> {
+struct Chains<'a, S, const N: usize> {
     side: &'a mut S,
     first: usize,
     chains: &'a [Chain<'a>],
     results: &'a mut [Word],
 }
 
-impl<S: Side> Vectorized for Chains<'_, S> {
+impl<S: Side<N>, const N: usize> Vectorized for Chains<'_, S, N> {
     type Output = ();
 
     #[inline(always)]
@@ -69,22 +74,36 @@ impl<S: Side> Vectorized for Chains<'_, S> {
             ripples[i] = Gf128(u128::MAX).mask(chain.carry.is_some());
             results[i][chain.len..].fill(Gf128::ZERO);
         }
+        // Registers of one lane may be portable, and a call of their cipher is dear, so they share one.
+        let together = if L::WIDTH == 1 { MAX_BATCH } else { 1 };
+        let zero = L::splat(Gf128::ZERO);
+        let (mut pairs, [mut hashes, mut tweaks]) = ([[zero; 2]; MAX_BATCH], [[[zero; N]; MAX_BATCH]; 2]);
         let mut active = chains.len();
         for step in 0..MAX_LEN {
             while active > 0 && chains[active - 1].len <= step {
                 active -= 1;
             }
-            for at in (0..active).step_by(L::WIDTH) {
-                let ([p, q, r, s], carry) = ([0, 1, 2, 3].map(|i| inputs[at + i]), L::load(&carries[at..]));
-                let a = L::gather([&p[0][step], &q[0][step], &r[0][step], &s[0][step]]);
-                let b = L::gather([&p[1][step], &q[1][step], &r[1][step], &s[1][step]]);
-                let result = carry ^ side.and(first + at, [a ^ carry, b ^ carry]);
-                (result & L::load(&ripples[at..])).store(&mut carries[at..]);
-                let mut lanes = [Gf128::ZERO; WIDEST];
-                result.store(&mut lanes);
-                for (i, &lane) in lanes[..L::WIDTH].iter().enumerate() {
-                    if at + i < active {
-                        results[at + i][step] = lane;
+            for start in (0..active).step_by(together * L::WIDTH) {
+                let registers = if together == 1 { 1 } else { active };
+                for i in 0..registers {
+                    let at = start + i;
+                    let ([p, q, r, s], carry) = ([0, 1, 2, 3].map(|i| inputs[at + i]), L::load(&carries[at..]));
+                    let a = L::gather([&p[0][step], &q[0][step], &r[0][step], &s[0][step]]);
+                    let b = L::gather([&p[1][step], &q[1][step], &r[1][step], &s[1][step]]);
+                    pairs[i] = [a ^ carry, b ^ carry];
+                    (hashes[i], tweaks[i]) = (side.labels(pairs[i]), formulas::tweaks(first + at));
+                }
+                L::hash(side.hash(), &mut hashes[..registers], &tweaks[..registers]);
+                for i in 0..registers {
+                    let at = start + i;
+                    let result = L::load(&carries[at..]) ^ side.and(first + at, pairs[i], hashes[i]);
+                    (result & L::load(&ripples[at..])).store(&mut carries[at..]);
+                    let mut lanes = [Gf128::ZERO; WIDEST];
+                    result.store(&mut lanes);
+                    for (chain, &lane) in (at..).zip(&lanes[..L::WIDTH]) {
+                        if chain < active {
+                            results[chain][step] = lane;
+                        }
                     }
                 }
             }
@@ -147,11 +166,21 @@ impl Garbler {
     }
 }
 
-impl Side for Garbler {
+impl Side<6> for Garbler {
     #[inline(always)]
-    fn and<L: Lanes>(&mut self, first: usize, inputs: [L; 2]) -> L {
+    fn hash(&self) -> &Tccr {
+        &self.hash
+    }
+
+    #[inline(always)]
+    fn labels<L: Lanes>(&self, inputs: [L; 2]) -> [L; 6] {
+        formulas::every_label(inputs, L::splat(*self.offset))
+    }
+
+    #[inline(always)]
+    fn and<L: Lanes>(&mut self, first: usize, inputs: [L; 2], hashes: [L; 6]) -> L {
         let control = L::load(&self.controls[first - self.gates..]);
-        let (output, table) = formulas::garble(&self.hash, first, inputs, L::splat(*self.offset), control);
+        let (output, table) = formulas::garble(inputs, hashes, L::splat(*self.offset), control);
         self.unpacked.set(first, table);
         output
     }
@@ -181,9 +210,19 @@ impl<'a> Evaluator<'a> {
     }
 }
 
-impl Side for Evaluator<'_> {
+impl Side<3> for Evaluator<'_> {
     #[inline(always)]
-    fn and<L: Lanes>(&mut self, first: usize, inputs: [L; 2]) -> L {
-        formulas::evaluate(&self.hash, first, inputs, self.unpacked.get(first))
+    fn hash(&self) -> &Tccr {
+        &self.hash
+    }
+
+    #[inline(always)]
+    fn labels<L: Lanes>(&self, [a, b]: [L; 2]) -> [L; 3] {
+        [a, b, a ^ b]
+    }
+
+    #[inline(always)]
+    fn and<L: Lanes>(&mut self, first: usize, inputs: [L; 2], hashes: [L; 3]) -> L {
+        formulas::evaluate(inputs, hashes, self.unpacked.get(first))
     }
 }

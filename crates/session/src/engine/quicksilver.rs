@@ -26,11 +26,12 @@ pub(super) fn lift_slice(tags: &[Gf128]) -> Gf128 {
     lift(tags.try_into().expect("a field element has 128 wires"))
 }
 
-/// Gives Σ χ·a·b and Σ χ·c in one pass, and sets the `weights` χ·b and χ·a if there are any.
+/// Gives Σ χ·a·b and Σ χ·c. Sets `on_a` to χ·b, and `on_b` to χ·a unless it is empty.
 struct Fold<'a> {
     chi: &'a [Gf128],
     tags: [&'a [Gf128]; 3],
-    weights: Option<[&'a mut [Gf128]; 2]>,
+    on_a: &'a mut [Gf128],
+    on_b: &'a mut [Gf128],
 }
 
 impl Vectorized for Fold<'_> {
@@ -38,19 +39,14 @@ impl Vectorized for Fold<'_> {
 
     #[inline(always)]
     fn run<L: Lanes>(self) -> [Gf128; 2] {
-        let Self { chi, tags: [a, b, c], mut weights } = self;
-        assert!([a.len(), b.len(), c.len()] == [chi.len(); 3]);
-        let [mut products, mut results] = [L::NOTHING; 2];
-        for at in (0..chi.len()).step_by(L::WIDTH) {
-            let (chi, a) = (L::load_some(&chi[at..]), L::load_some(&a[at..]));
-            let on_a = L::reduce(chi.times(L::load_some(&b[at..])));
-            products = products ^ on_a.times(a);
-            results = results ^ chi.times(L::load_some(&c[at..]));
-            if let Some([of_a, of_b]) = &mut weights {
-                on_a.store_some(&mut of_a[at..]);
-                L::reduce(chi.times(a)).store_some(&mut of_b[at..]);
+        let Self { chi, tags: [a, b, c], on_a, on_b } = self;
+        assert!([a.len(), b.len(), c.len(), on_a.len()] == [chi.len(); 4]);
+        for (weights, tags) in [(&mut *on_a, b), (on_b, a)] {
+            for at in (0..weights.len()).step_by(L::WIDTH) {
+                L::reduce(L::load_some(&chi[at..]).times(L::load_some(&tags[at..]))).store_some(&mut weights[at..]);
             }
         }
+        let (results, products) = (L::dot(chi, c), L::dot(on_a, a));
         [L::reduce(products).total(), L::reduce(results).total()]
     }
 }
@@ -125,7 +121,7 @@ impl Prover {
         let (chi, weights) = self.scratch.split_at_mut(a.len());
         let (on_a, on_b) = weights.split_at_mut(a.len());
         self.challenge.fill(chi);
-        let [a0, a1] = vectorized(Fold { chi, tags: [a, b, c], weights: Some([on_a, on_b]) });
+        let [a0, a1] = vectorized(Fold { chi, tags: [a, b, c], on_a, on_b });
         self.a0 ^= a0;
         self.a1 ^= a1;
     }
@@ -164,9 +160,10 @@ impl Verifier {
     }
 
     pub fn fold(&mut self, [a, b, c]: [&[Gf128]; 3]) {
-        self.scratch.resize(a.len(), Gf128::ZERO);
-        self.challenge.fill(&mut self.scratch);
-        let [products, results] = vectorized(Fold { chi: &self.scratch, tags: [a, b, c], weights: None });
+        self.scratch.resize(2 * a.len(), Gf128::ZERO);
+        let (chi, on_a) = self.scratch.split_at_mut(a.len());
+        self.challenge.fill(chi);
+        let [products, results] = vectorized(Fold { chi, tags: [a, b, c], on_a, on_b: &mut [] });
         self.products ^= products;
         self.results ^= results;
     }

@@ -49,11 +49,7 @@ impl Vectorized for AbsorbTiles<'_> {
         for (j, hash) in self.hashes.iter_mut().enumerate() {
             let mut sums = [L::NOTHING; MASK_BLOCKS];
             for (tile, (first, second)) in self.tiles.iter().zip(first.iter().zip(second)) {
-                for at in (0..TILE).step_by(L::WIDTH) {
-                    let blocks = L::load(&tile[j][at..]);
-                    sums[0] = sums[0] ^ blocks.times(L::load(&first[at..]));
-                    sums[1] = sums[1] ^ blocks.times(L::load(&second[at..]));
-                }
+                sums = [sums[0] ^ L::dot(&tile[j], first), sums[1] ^ L::dot(&tile[j], second)];
             }
             for (hash, sum) in hash.iter_mut().zip(sums) {
                 *hash ^= L::reduce(sum).total();

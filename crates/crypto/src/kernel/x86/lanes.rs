@@ -140,17 +140,17 @@ impl<V: Vector> Lanes for Register<V> {
     }
 
     #[inline(always)]
-    fn hash<const N: usize>(hash: &Tccr, blocks: [Self; N], tweaks: [Self; N]) -> [Self; N] {
+    fn hash<const N: usize>(hash: &Tccr, blocks: &mut [[Self; N]], tweaks: &[[Self; N]]) {
         let keys = hash.0.round_keys().expect("a processor with these registers has AES instructions");
-        let [mut inputs, mut numbers] = [[V::zeroed(); N]; 2];
-        for i in 0..N {
-            (inputs[i], numbers[i]) = (blocks[i].0, tweaks[i].0);
+        for (blocks, tweaks) in blocks.iter_mut().zip(tweaks) {
+            let [mut inputs, mut numbers] = [[V::zeroed(); N]; 2];
+            for i in 0..N {
+                (inputs[i], numbers[i]) = (blocks[i].0, tweaks[i].0);
+            }
+            for (block, hash) in blocks.iter_mut().zip(detected!(aes::hash(keys, inputs, numbers))) {
+                block.0 = hash;
+            }
         }
-        let (hashes, mut out) = (detected!(aes::hash(keys, inputs, numbers)), blocks);
-        for i in 0..N {
-            out[i].0 = hashes[i];
-        }
-        out
     }
 
     #[inline(always)]
