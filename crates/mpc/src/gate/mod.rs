@@ -12,7 +12,7 @@ mod tables;
 mod tests;
 
 use blindnotary_crypto::{Gf128, Lanes, Prg, Tccr, Vectorized, vectorized};
-use zeroize::Zeroizing;
+use zeroize::{Zeroizing, optimization_barrier};
 
 use self::tables::Unpacked;
 pub use self::tables::{TABLE_BITS, tables_len};
@@ -87,7 +87,8 @@ impl<S: Side<N>, const N: usize> Vectorized for Chains<'_, S, N> {
                 let registers = if together == 1 { 1 } else { active };
                 for i in 0..registers {
                     let at = start + i;
-                    let ([p, q, r, s], carry) = ([0, 1, 2, 3].map(|i| inputs[at + i]), L::load(&carries[at..]));
+                    let ([p, q, r, s], carry) =
+                        ([0, 1, 2, 3].map(|i| inputs[at + i]), L::load(&carries[at..]));
                     let a = L::gather([&p[0][step], &q[0][step], &r[0][step], &s[0][step]]);
                     let b = L::gather([&p[1][step], &q[1][step], &r[1][step], &s[1][step]]);
                     pairs[i] = [a ^ carry, b ^ carry];
@@ -108,6 +109,12 @@ impl<S: Side<N>, const N: usize> Vectorized for Chains<'_, S, N> {
                 }
             }
             first += active;
+        }
+        if together > 1 {
+            // Only then do these live in memory.
+            pairs.fill([zero; 2]);
+            hashes.fill([zero; N]);
+            optimization_barrier(&(&pairs, &hashes));
         }
     }
 }

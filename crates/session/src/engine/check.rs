@@ -127,13 +127,10 @@ impl Engine {
                     let packed = self.party.channel.collect(link, parcel).await?;
                     let mut sent = unpack(&packed);
                     for wires in group.variables() {
-                        transfer.choose(
-                            &wires.macs,
-                            |i, pad| {
-                                let sent = Gf128(sent.next().expect("the parcel has its length").into());
-                                sum ^= truncate(pad ^ sent.mask(bit(&wires.shares, i)));
-                            },
-                        );
+                        transfer.choose(&wires.macs, |i, pad| {
+                            let sent = Gf128(sent.next().expect("the parcel has its length").into());
+                            sum ^= truncate(pad ^ sent.mask(bit(&wires.shares, i)));
+                        });
                     }
                 }
                 let a0 = Gf128::from_bytes(self.party.channel.recv_array(link).await?);
@@ -160,7 +157,11 @@ impl Side {
                 for wires in variables {
                     let weights = rest.split_off_mut(..wires.keys.len()).expect("every wire has a weight");
                     transfer.offer_runs(&wires.keys, delta, |first, hashes| {
-                        *pads ^= vectorized(Seal { hashes, shares: &wires.shares[first / 8..], weights: &mut weights[first..] });
+                        *pads ^= vectorized(Seal {
+                            hashes,
+                            shares: &wires.shares[first / 8..],
+                            weights: &mut weights[first..],
+                        });
                     });
                 }
                 parcels.push(party.channel.post(pack(&weights)));
@@ -187,7 +188,8 @@ impl Vectorized for Seal<'_> {
     #[inline(always)]
     fn run<L: Lanes>(self) -> u64 {
         let [firsts, seconds] = self.hashes.map(|hashes| hashes.as_chunks::<8>().0);
-        let (mut zeros, own) = (L::splat(Gf128::ZERO), self.shares.iter().zip(self.weights.as_chunks_mut::<8>().0));
+        let (mut zeros, own) =
+            (L::splat(Gf128::ZERO), self.shares.iter().zip(self.weights.as_chunks_mut::<8>().0));
         for ((first, second), (share, weights)) in firsts.iter().zip(seconds).zip(own) {
             let mut both = [Gf128::ZERO; 8];
             for at in (0..8).step_by(L::WIDTH) {

@@ -134,14 +134,10 @@ impl Engine {
             Side::Garbler { tables, labels, permute_bits } => {
                 channel.deliver(link, tables).await?;
                 let offset = labels[circuit.input_bits()];
-                transfer.offer(&inputs.their_keys(delta),
-                    delta,
-                    |i, [zero, one]| {
-                        let label = labels[i] ^ offset.mask(bit(&inputs.shares, i));
-                        channel
-                            .send([zero ^ label, one ^ label ^ offset].map(Gf128::to_bytes).as_flattened());
-                    },
-                );
+                transfer.offer(&inputs.their_keys(delta), delta, |i, [zero, one]| {
+                    let label = labels[i] ^ offset.mask(bit(&inputs.shares, i));
+                    channel.send([zero ^ label, one ^ label ^ offset].map(Gf128::to_bytes).as_flattened());
+                });
                 Ok(permute_bits)
             }
             Side::Evaluator { tables, hash_key } => {

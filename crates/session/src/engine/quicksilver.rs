@@ -43,7 +43,8 @@ impl Vectorized for Fold<'_> {
         assert!([a.len(), b.len(), c.len(), on_a.len()] == [chi.len(); 4]);
         for (weights, tags) in [(&mut *on_a, b), (on_b, a)] {
             for at in (0..weights.len()).step_by(L::WIDTH) {
-                L::reduce(L::load_some(&chi[at..]).times(L::load_some(&tags[at..]))).store_some(&mut weights[at..]);
+                L::reduce(L::load_some(&chi[at..]).times(L::load_some(&tags[at..])))
+                    .store_some(&mut weights[at..]);
             }
         }
         let (results, products) = (L::dot(chi, c), L::dot(on_a, a));

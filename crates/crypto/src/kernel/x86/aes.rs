@@ -3,8 +3,8 @@
 use std::arch::x86_64::{__m128i, _mm_set1_epi32, _mm_shuffle_epi8, _mm_slli_si128};
 
 use super::vector::Vector;
-use crate::{Gf128, prefetch_after};
 use crate::kernel::{ROUND_CONSTANTS, RoundKeys};
+use crate::{Gf128, prefetch_after};
 
 /// Registers in flight: two units, each with a latency of four cycles.
 pub(super) const DEPTH: usize = 8;
@@ -116,9 +116,22 @@ pub(super) unsafe fn keystream<V: Vector>(keys: &RoundKeys, first: u128, out: &m
 }
 
 #[inline(always)]
-pub(super) unsafe fn tweaked_hash<V: Vector>(keys: &RoundKeys, first: u128, blocks: &[Gf128], offset: Gf128, out: &mut [Gf128]) {
+pub(super) unsafe fn tweaked_hash<V: Vector>(
+    keys: &RoundKeys,
+    first: u128,
+    blocks: &[Gf128],
+    offset: Gf128,
+    out: &mut [Gf128],
+) {
     #[inline(always)]
-    unsafe fn run<V: Vector, const N: usize>(keys: &RoundKeys, first: u128, blocks: &[Gf128], offset: Gf128, out: &mut [Gf128], start: usize) {
+    unsafe fn run<V: Vector, const N: usize>(
+        keys: &RoundKeys,
+        first: u128,
+        blocks: &[Gf128],
+        offset: Gf128,
+        out: &mut [Gf128],
+        start: usize,
+    ) {
         prefetch_after(&blocks[start..][..N * V::LANES]);
         let inputs = xor(load(&blocks[start..]), [V::splat(offset); N]);
         store(hash::<V, N>(keys, inputs, counters(first + start as u128)), &mut out[start..]);

@@ -43,7 +43,8 @@ impl Lifted {
 
     /// The a, b and c of each of the two constraints.
     fn constraints(&self) -> [[&[Gf128]; 3]; 2] {
-        let [[x, xx], [y, yy]] = self.columns.each_ref().map(|side| side.each_ref().map(|column| &column[..self.len]));
+        let [[x, xx], [y, yy]] =
+            self.columns.each_ref().map(|side| side.each_ref().map(|column| &column[..self.len]));
         [[xx, y, x], [x, yy, y]]
     }
 }
@@ -66,7 +67,8 @@ impl SharedBlocks {
         for used in uses {
             match *used {
                 Use::Column { sources, key, next } => {
-                    let outputs = unmix_column(rows(|row| bytes.inputs[next + row] ^ bytes.round_keys[key + row]));
+                    let outputs =
+                        unmix_column(rows(|row| bytes.inputs[next + row] ^ bytes.round_keys[key + row]));
                     (0..4).for_each(|row| push(sources[row], outputs[row], 0));
                 }
                 Use::Single { source, key, constant, result } => {
@@ -95,7 +97,8 @@ impl SharedBlocks {
             let place = tags.inputs.len();
             let (sources, constant) = match *used {
                 Use::Column { ref sources, key, next } => {
-                    tags.mixed.push((place, [column(&bytes.inputs[next..]), column(&bytes.round_keys[key..])]));
+                    tags.mixed
+                        .push((place, [column(&bytes.inputs[next..]), column(&bytes.round_keys[key..])]));
                     (&sources[..], 0)
                 }
                 Use::Single { ref source, key, constant, result } => {
@@ -204,7 +207,10 @@ impl Constraints for SharedBlocks {
                 let on_bits = &mut on_bits.as_chunks_mut().0[..lifted_macs.len.div_ceil(4)];
                 vectorized(WeighBits { on_powers, on_bits });
             }
-            widened(#[inline(always)] || self.pull_back(uses, &on_x, &on_y, &mut totals));
+            widened(
+                #[inline(always)]
+                || self.pull_back(uses, &on_x, &on_y, &mut totals),
+            );
         }
         weights
     }

@@ -79,14 +79,21 @@ pub(super) struct Sources<'a> {
 
 impl Sources<'_> {
     pub fn new() -> Self {
-        Self { inputs: Vec::with_capacity(4 * CHUNK), singles: Vec::with_capacity(CHUNK), mixed: Vec::with_capacity(CHUNK) }
+        Self {
+            inputs: Vec::with_capacity(4 * CHUNK),
+            singles: Vec::with_capacity(CHUNK),
+            mixed: Vec::with_capacity(CHUNK),
+        }
     }
 }
 
 /// Up to four items, with the last one repeated to make four. Lifting it again does no harm.
 #[inline(always)]
 fn padded<T: Copy>(few: &[(usize, T)]) -> ([usize; 4], [T; 4]) {
-    let [a, b, c, d] = rows(#[inline(always)] |i| few[i.min(few.len() - 1)]);
+    let [a, b, c, d] = rows(
+        #[inline(always)]
+        |i| few[i.min(few.len() - 1)],
+    );
     ([a.0, b.0, c.0, d.0], [a.1, b.1, c.1, d.1])
 }
 
@@ -109,7 +116,8 @@ impl Vectorized for LiftTags<'_> {
         }
         for few in sources.singles.chunks(L::WIDTH) {
             let (places, [a, b, c, d]) = padded(few);
-            let sum = Sliced::<L>::gather([a[0], b[0], c[0], d[0]]).xor(Sliced::gather([a[1], b[1], c[1], d[1]]));
+            let sum =
+                Sliced::<L>::gather([a[0], b[0], c[0], d[0]]).xor(Sliced::gather([a[1], b[1], c[1], d[1]]));
             sum.lift(on_outputs, &places, outputs);
         }
         for few in sources.mixed.chunks(L::WIDTH) {
@@ -173,7 +181,9 @@ impl Vectorized for WeighBits<'_> {
                 for (pair, weights) in weights.iter_mut().enumerate() {
                     let mut both = [plain; 2];
                     for (bit, weight) in (2 * pair..).zip(&mut both) {
-                        *weight = L::reduce(plain.times(L::splat(BASIS[bit])) ^ squared.times(L::splat(BASIS_SQUARED[bit])));
+                        *weight = L::reduce(
+                            plain.times(L::splat(BASIS[bit])) ^ squared.times(L::splat(BASIS_SQUARED[bit])),
+                        );
                     }
                     both[0].lows(both[1]).store(&mut weights[at..]);
                 }
@@ -182,4 +192,3 @@ impl Vectorized for WeighBits<'_> {
         }
     }
 }
-

@@ -57,14 +57,20 @@ pub(super) fn rows<B>(row: impl Fn(usize) -> B) -> [B; 4] {
 #[inline(always)]
 pub(super) fn mix_column<B: Linear>(column: [B; 4]) -> [B; 4] {
     let total = column[0].xor(column[1]).xor(column[2]).xor(column[3]);
-    rows(#[inline(always)] |row| column[row].xor(total).xor(column[row].xor(column[(row + 1) % 4]).double()))
+    rows(
+        #[inline(always)]
+        |row| column[row].xor(total).xor(column[row].xor(column[(row + 1) % 4]).double()),
+    )
 }
 
 /// The inverse of [`mix_column`], which is also its cube.
 #[inline(always)]
 pub(super) fn unmix_column<B: Linear>(column: [B; 4]) -> [B; 4] {
     let opposite = [column[0].xor(column[2]).double().double(), column[1].xor(column[3]).double().double()];
-    mix_column(rows(#[inline(always)] |row| column[row].xor(opposite[row % 2])))
+    mix_column(rows(
+        #[inline(always)]
+        |row| column[row].xor(opposite[row % 2]),
+    ))
 }
 
 /// The constant of the inverse of the S-box's affine map.

@@ -70,29 +70,22 @@ impl OneHots {
         let (mut offered, mut chosen) =
             if party.role == Role::Notary { (by_borrower, by_notary) } else { (by_notary, by_borrower) };
         let [mut vectors, mut differences] = [(); 2].map(|()| Secret::new(Vec::with_capacity(2 * count)));
-        offered.offer_runs(
-            &their_keys,
-            *party.delta,
-            |_, [zeros, ones]| {
-                for (zeros, ones) in zeros.as_chunks().0.iter().zip(ones.as_chunks().0) {
-                    let (zeros, ones) = (place(zeros), place(ones));
-                    vectors.extend(zeros);
-                    differences.extend([zeros[0] ^ ones[0], zeros[1] ^ ones[1]]);
-                }
-            },
-        );
+        offered.offer_runs(&their_keys, *party.delta, |_, [zeros, ones]| {
+            for (zeros, ones) in zeros.as_chunks().0.iter().zip(ones.as_chunks().0) {
+                let (zeros, ones) = (place(zeros), place(ones));
+                vectors.extend(zeros);
+                differences.extend([zeros[0] ^ ones[0], zeros[1] ^ ones[1]]);
+            }
+        });
         // v starts as the public vector (1), so the first product is the bit itself.
         let one = u128::from(party.role == Role::Notary);
-        chosen.choose_runs(
-            &own.macs,
-            |first, pads| {
-                for (i, pads) in (first / 8..).zip(pads.as_chunks().0) {
-                    let [low, high] = place(pads);
-                    vectors[2 * i] ^= low ^ one ^ (3 * u128::from(own.bits[i] & 1));
-                    vectors[2 * i + 1] ^= high;
-                }
-            },
-        );
+        chosen.choose_runs(&own.macs, |first, pads| {
+            for (i, pads) in (first / 8..).zip(pads.as_chunks().0) {
+                let [low, high] = place(pads);
+                vectors[2 * i] ^= low ^ one ^ (3 * u128::from(own.bits[i] & 1));
+                vectors[2 * i + 1] ^= high;
+            }
+        });
         let mut one_hots = Self { own, their_keys, vectors, differences, bit: 1, step: None };
         one_hots.post(party);
         Ok(one_hots)
