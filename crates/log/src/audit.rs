@@ -10,7 +10,8 @@ use futures::future::{join_all, try_join_all};
 
 use crate::{
     ID_LEAD, ID_LIFETIME, LogError, Reader, Signed,
-    judge::{Case, History, Subject, Verdict, bars, judge, prepare},
+    judge::{Case, History, Subject, Verdict, bars, judge},
+    signatures::Checks,
     protocol::MAX_READ,
     store::tree::Tree,
 };
@@ -96,7 +97,8 @@ pub async fn audit(
         let end = holders.iter().map(|source| source.head.size).fold(from + MAX_READ, u64::min);
         let copies = try_join_all(holders.iter().map(|source| source.reader.entries(from, end))).await?;
         let common = copies.iter().map(Vec::len).min().unwrap_or(0);
-        for (offset, case) in prepare(&replay, copies[0][..common].iter().collect()).into_iter().enumerate() {
+        let checks = Checks::begin(copies[0][..common].to_vec().into(), |id| replay.key(id).ok()?);
+        for (offset, case) in checks.cases().enumerate() {
             if let Some(other) = copies.iter().position(|copy| copy[offset] != copies[0][offset]) {
                 let (index, a, b) =
                     (replay.tree.size(), holders[0].reader.address(), holders[other].reader.address());

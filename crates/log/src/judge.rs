@@ -1,9 +1,8 @@
 //! The rules of the log. No I/O and no clock: a verdict depends only on the entry, log time and earlier entries.
 
-use std::{sync::LazyLock, time::Duration};
+use std::time::Duration;
 
-use blindnotary_trust::{Entry, KeyId, PublicKey, Revocation, RootKey, SessionId};
-use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+use blindnotary_trust::{Entry, KeyCertificate, KeyId, PublicKey, Revocation, RootKey, SessionId};
 use serde::{Deserialize, Serialize};
 
 /// How long after its admission a session may still be logged.
@@ -69,8 +68,18 @@ pub(crate) trait History {
     /// The entry about `subject`, with its index.
     fn find(&self, subject: Subject) -> Result<Option<(u64, Entry)>, Self::Error>;
 
+    /// The key that was registered under `id`.
+    fn key(&self, id: KeyId) -> Result<Option<Box<KeyCertificate>>, Self::Error> {
+        Ok(self.find(Subject::Registration(id))?.and_then(|(_, entry)| registered(entry)))
+    }
+
     /// Whether the next entry is beyond what `node` may sign.
     fn is_revoked(&self, node: PublicKey) -> bool;
+}
+
+/// The key that `entry` registers.
+pub(crate) fn registered(entry: Entry) -> Option<Box<KeyCertificate>> {
+    if let Entry::KeyRegistered(key) = entry { Some(key) } else { None }
 }
 
 /// Whether `revocations` bar `node` from the entry at `index`.
@@ -91,34 +100,12 @@ pub(crate) enum Verdict {
 pub(crate) struct Case<'a> {
     pub entry: &'a Entry,
     /// Whether it is an attestation already found to be signed by the key that it names.
-    signature_holds: bool,
+    pub signature_holds: bool,
 }
 
 impl<'a> From<&'a Entry> for Case<'a> {
     fn from(entry: &'a Entry) -> Self {
         Self { entry, signature_holds: false }
-    }
-}
-
-/// Checks the signatures of upcoming attestations on several threads, since judging is serial and they are most of
-/// its work. No verdict changes: a key id names one key for ever, and whatever fails here is left to [`judge`].
-pub(crate) fn prepare<'a>(history: &(impl History + Sync), entries: Vec<&'a Entry>) -> Vec<Case<'a>> {
-    /// Fewer entries than this aren't worth waking a thread for.
-    const SHARE: usize = 8;
-    static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-        let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-        ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "signatures".into()).build().ok()
-    });
-    let check = |entry: &'a Entry| {
-        let Entry::Attestation { session, digest, key_id, signature } = entry else { return entry.into() };
-        let Ok(Some((_, Entry::KeyRegistered(key)))) = history.find(Subject::Registration(*key_id)) else {
-            return entry.into();
-        };
-        Case { entry, signature_holds: key.verify_attestation(session, digest, signature).is_ok() }
-    };
-    match (entries.len() >= 2 * SHARE).then(|| POOL.as_ref()).flatten() {
-        Some(pool) => pool.install(|| entries.into_par_iter().with_min_len(SHARE / 2).map(check).collect()),
-        None => entries.into_iter().map(Case::from).collect(),
     }
 }
 
@@ -146,8 +133,7 @@ pub(crate) fn judge<'a, H: History>(
             if commitment.is_none_or(|(_, logged)| logged != Entry::Commitment { session, digest }) {
                 return refuse(Refusal::NoCommitment);
             }
-            let (Some((_, Entry::KeyRegistered(key))), None) =
-                (history.find(Subject::Registration(key_id))?, history.find(Subject::Retirement(key_id))?)
+            let (Some(key), None) = (history.key(key_id)?, history.find(Subject::Retirement(key_id))?)
             else {
                 return refuse(Refusal::KeyNotActive);
             };
@@ -177,7 +163,7 @@ mod tests {
     use blindnotary_trust::{Role, SigningKey, testing::Fleet};
 
     use super::*;
-    use crate::audit::Replay;
+    use crate::{audit::Replay, signatures::Checks};
 
     const NOW: u64 = 1 << 40;
 
@@ -185,7 +171,8 @@ mod tests {
         let (root, mut replay) = (fleet.root.key(), Replay::default());
         history.iter().for_each(|&entry| replay.add(&root, entry).unwrap());
         let Ok(verdict) = judge(&root, &replay, time_ms, entry);
-        assert_eq!(judge(&root, &replay, time_ms, prepare(&replay, vec![entry; 32])[0]), Ok(verdict));
+        let checks = Checks::begin(vec![entry.clone()].into(), |id| replay.key(id).unwrap());
+        assert_eq!(judge(&root, &replay, time_ms, checks.cases().next().unwrap()), Ok(verdict));
         verdict
     }
 

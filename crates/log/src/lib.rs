@@ -8,6 +8,7 @@
 //! | `replica::server` | authenticates the request |
 //! | `replica::issuer` | batches entries into Raft, and gathers cosignatures afterwards |
 //! | `consensus` | openraft's network and state machine, and the gate that guards a restarted replica |
+//! | `signatures` | checks a batch's signatures while it is being replicated |
 //! | `judge` | accepts or refuses each entry, alike on every replica |
 //! | `store` | Raft's log, the entries, their index and their Merkle tree |
 
@@ -24,6 +25,7 @@ mod model;
 mod protocol;
 mod replica;
 mod rpc;
+mod signatures;
 mod store;
 
 pub use audit::{Audit, AuditError, audit};

@@ -12,7 +12,7 @@ pub struct NotCanonical;
 /// # Panics
 /// If the type serializes a sequence of unknown length, which no derived type does.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("sequence lengths are known")
+    postcard::to_extend(value, Vec::with_capacity(128)).expect("sequence lengths are known")
 }
 
 /// Decodes a value, refusing trailing bytes and any input that [`encode`] would not have produced.

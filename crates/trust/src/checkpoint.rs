@@ -44,13 +44,7 @@ impl Checkpoint {
 
     /// Checks that exactly a quorum of seats signed, in ascending order of seat.
     pub fn verify(&self, root: &RootKey, cosignatures: &[Cosignature]) -> Result<(), Error> {
-        let cluster = cosignatures.first().ok_or(Error::Quorum)?.replica.cluster();
-        if cosignatures.len() != cluster.quorum()
-            || cosignatures.iter().any(|c| c.replica.cluster() != cluster)
-            || !cosignatures.is_sorted_by(|a, b| a.replica.seat() < b.replica.seat())
-        {
-            return Err(Error::Quorum);
-        }
+        check_quorum(cosignatures)?;
         cosignatures.iter().try_for_each(|cosignature| cosignature.verify(root, self))
     }
 
@@ -64,10 +58,24 @@ impl Checkpoint {
     }
 }
 
+/// Checks that these name exactly a quorum of one fleet's seats, in ascending order.
+pub(crate) fn check_quorum(cosignatures: &[Cosignature]) -> Result<(), Error> {
+    let cluster = cosignatures.first().ok_or(Error::Quorum)?.replica.cluster();
+    let holds = cosignatures.len() == cluster.quorum()
+        && cosignatures.iter().all(|c| c.replica.cluster() == cluster)
+        && cosignatures.is_sorted_by(|a, b| a.replica.seat() < b.replica.seat());
+    if holds { Ok(()) } else { Err(Error::Quorum) }
+}
+
 impl Cosignature {
     /// Checks that a replica certified by `root` signed `checkpoint`.
     pub fn verify(&self, root: &RootKey, checkpoint: &Checkpoint) -> Result<(), Error> {
         self.replica.verify(root, Role::Replica)?;
+        self.verify_signature(checkpoint)
+    }
+
+    /// The same, for a certificate that has been checked.
+    pub(crate) fn verify_signature(&self, checkpoint: &Checkpoint) -> Result<(), Error> {
         let text = checkpoint.text(self.replica.cluster());
         self.replica.key().verify("checkpoint", text.as_bytes(), &self.signature)
     }

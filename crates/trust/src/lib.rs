@@ -33,7 +33,7 @@ pub use checkpoint::{Checkpoint, Cosignature};
 pub use entry::Entry;
 pub use error::Error;
 pub use key::{PublicKey, SecretKey, Signature};
-pub use receipt::{LoggedCommitment, Receipt};
+pub use receipt::{LoggedCommitment, Receipt, ReceiptVerifier};
 pub use revocation::Revocation;
 pub use session_id::SessionId;
 pub use signing::{KeyCertificate, KeyId, SigningKey};

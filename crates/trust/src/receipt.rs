@@ -1,9 +1,12 @@
 //! Evidence that an entry is in the log.
 
+use std::collections::VecDeque;
+
 use serde::{Deserialize, Serialize};
 use tlog_tiles::Hash;
 
-use crate::{Checkpoint, Cosignature, Digest, Entry, Error, RootKey, SessionId};
+use crate::checkpoint::check_quorum;
+use crate::{Certificate, Role, Checkpoint, Cosignature, Digest, Entry, Error, RootKey, SessionId};
 
 /// Keeps the tree arithmetic clear of overflow.
 const MAX_TREE_SIZE: u64 = 1 << 60;
@@ -41,8 +44,7 @@ impl Receipt {
 
     /// Checks that the log of the fleet under `root` holds `entry` at this receipt's index.
     pub fn verify(&self, root: &RootKey, entry: &Entry) -> Result<(), Error> {
-        self.checkpoint.verify(root, &self.cosignatures)?;
-        self.verify_inclusion(entry)
+        ReceiptVerifier::new(*root).verify(self, entry)
     }
 
     /// Checks the path alone, for a caller that has already verified this checkpoint.
@@ -54,6 +56,49 @@ impl Receipt {
         let path = self.path.iter().copied().map(Hash).collect();
         tlog_tiles::check_record(&path, size, Hash(root), self.index, Hash(entry.leaf_hash()))
             .map_err(|_| Error::Inclusion)
+    }
+}
+
+/// Checks many receipts as [`Receipt::verify`] does, without checking any recent signature twice.
+pub struct ReceiptVerifier {
+    root: RootKey,
+    /// Newest first, as is `signed`.
+    replicas: VecDeque<Certificate>,
+    signed: VecDeque<(Checkpoint, Vec<Cosignature>)>,
+}
+
+impl ReceiptVerifier {
+    /// How many certificates, and how many checkpoints, are remembered.
+    const REMEMBERED: usize = 16;
+
+    /// A verifier for the log of the fleet under `root`.
+    pub fn new(root: RootKey) -> Self {
+        Self { root, replicas: VecDeque::new(), signed: VecDeque::new() }
+    }
+
+    /// Checks that the log holds `entry` at the receipt's index.
+    pub fn verify(&mut self, receipt: &Receipt, entry: &Entry) -> Result<(), Error> {
+        let Receipt { checkpoint, cosignatures, .. } = receipt;
+        if !self.signed.iter().any(|known| known.0 == *checkpoint && known.1 == *cosignatures) {
+            check_quorum(cosignatures)?;
+            for cosignature @ Cosignature { replica, .. } in cosignatures {
+                if !self.replicas.contains(replica) {
+                    replica.verify(&self.root, Role::Replica)?;
+                    self.replicas.truncate(Self::REMEMBERED - 1);
+                    self.replicas.push_front(replica.clone());
+                }
+                cosignature.verify_signature(checkpoint)?;
+            }
+            self.signed.truncate(Self::REMEMBERED - 1);
+            self.signed.push_front((*checkpoint, cosignatures.clone()));
+        }
+        receipt.verify_inclusion(entry)
+    }
+
+    /// Checks that `receipt` covers the commitment of `session` to `digest`.
+    pub fn commitment(&mut self, session: SessionId, digest: Digest, receipt: &Receipt) -> Result<LoggedCommitment, Error> {
+        self.verify(receipt, &Entry::Commitment { session, digest })?;
+        Ok(LoggedCommitment { session, digest, index: receipt.index })
     }
 }
 
@@ -73,8 +118,7 @@ impl LoggedCommitment {
         digest: Digest,
         receipt: &Receipt,
     ) -> Result<Self, Error> {
-        receipt.verify(root, &Entry::Commitment { session, digest })?;
-        Ok(Self { session, digest, index: receipt.index })
+        ReceiptVerifier::new(*root).commitment(session, digest, receipt)
     }
 
     /// The session.

@@ -3,11 +3,11 @@
 mod reader;
 mod tracker;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use blindnotary_net::{Connector, Credentials, tls};
 use blindnotary_trust::{
-    Attestation, Certificate, Digest, Entry, KeyId, LoggedCommitment, Receipt, Role, RootKey, SessionId,
+    Attestation, Certificate, Digest, Entry, KeyId, LoggedCommitment, Receipt, ReceiptVerifier, Role, RootKey, SessionId,
 };
 use parking_lot::Mutex;
 pub use reader::Reader;
@@ -19,7 +19,7 @@ use tokio::{
 use tracker::Tracker;
 
 use crate::{
-    Load, LogError, NotaryLoad, Signed, State, Status,
+    Load, LogError, NotaryLoad, State, Status,
     judge::bars,
     protocol::{Obstacle, Reply, Request},
 };
@@ -31,8 +31,6 @@ const RETRY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_millis(500);
 /// The most requests under way at once. A backlog waits here, in order, where it costs the leader nothing.
 const WINDOW: usize = 256;
-/// How many verified checkpoints are remembered.
-const VERIFIED: usize = 16;
 
 /// A handle on the log. Clones share one connection to each replica, and calls that are ready together share a write.
 ///
@@ -41,11 +39,10 @@ const VERIFIED: usize = 16;
 pub struct LogClient(Arc<Inner>);
 
 struct Inner {
-    root: RootKey,
     tracker: Arc<Tracker>,
     tracking: AbortHandle,
     window: Semaphore,
-    verified: Mutex<VecDeque<Signed>>,
+    verifier: Mutex<ReceiptVerifier>,
 }
 
 impl Drop for Inner {
@@ -75,11 +72,10 @@ impl LogClient {
         let tracker = Arc::new(Tracker::default());
         let tracking = tokio::spawn(tracker.clone().run(connector, replicas.to_vec())).abort_handle();
         Self(Arc::new(Inner {
-            root,
             tracker,
             tracking,
             window: Semaphore::new(WINDOW),
-            verified: Mutex::default(),
+            verifier: Mutex::new(ReceiptVerifier::new(root)),
         }))
     }
 
@@ -100,7 +96,7 @@ impl LogClient {
         deadline: Instant,
     ) -> Result<LoggedCommitment, LogError> {
         self.ask(Request::Append(Entry::Commitment { session, digest }), deadline, |reply| match reply {
-            Reply::Receipt(receipt) => LoggedCommitment::verify(&self.0.root, session, digest, &receipt).ok(),
+            Reply::Receipt(receipt) => self.0.verifier.lock().commitment(session, digest, &receipt).ok(),
             _ => None,
         })
         .await
@@ -180,20 +176,8 @@ impl LogClient {
             .is_some_and(|contact| bars(&contact.status.revocations, node.key(), contact.status.size))
     }
 
-    /// Receipts that arrive together share a checkpoint, whose signatures are then checked once.
     fn covers(&self, receipt: &Receipt, entry: &Entry) -> bool {
-        let Receipt { checkpoint, cosignatures, .. } = receipt;
-        let same = |known: &Signed| known.checkpoint == *checkpoint && known.cosignatures == *cosignatures;
-        let mut verified = self.0.verified.lock();
-        if !verified.iter().any(same) {
-            if checkpoint.verify(&self.0.root, cosignatures).is_err() {
-                return false;
-            }
-            verified.truncate(VERIFIED - 1);
-            verified.push_front(Signed { checkpoint: *checkpoint, cosignatures: cosignatures.clone() });
-        }
-        drop(verified);
-        receipt.verify_inclusion(entry).is_ok()
+        self.0.verifier.lock().verify(receipt, entry).is_ok()
     }
 
     /// Sends `request` to each leader in turn, until `accept` takes a reply.

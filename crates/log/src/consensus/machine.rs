@@ -17,7 +17,7 @@ use tokio::{sync::watch, time::Instant};
 use super::{LogId, RaftEntry, Roster, Types};
 use crate::{
     Refusal,
-    judge::prepare,
+    signatures::Checks,
     store::{
         blocking,
         ledger::{Head, Ledger},
@@ -130,7 +130,7 @@ impl RaftStateMachine<Types> for Machine {
                 }
             }
             let (ledger, last) = (self.disk.ledger.clone(), entries.last().map(|entry| entry.log_id));
-            let verdicts = blocking(move || apply_batches(&ledger, &entries)).await?;
+            let verdicts = blocking(move || apply_batches(&ledger, entries)).await?;
             self.publish(last, last_batch);
             for (responder, verdicts) in responders.into_iter().zip(verdicts) {
                 if let Some(responder) = responder {
@@ -160,17 +160,18 @@ impl RaftStateMachine<Types> for Machine {
 }
 
 /// The verdicts on each Raft entry's batch.
-fn apply_batches(ledger: &Ledger, entries: &[RaftEntry]) -> io::Result<Vec<Vec<Result<u64, Refusal>>>> {
-    let batches = entries.iter().map(|entry| match &entry.payload {
-        EntryPayload::Normal(batch) => (batch.time_ms, &batch.entries[..]),
-        _ => (0, &[][..]),
-    });
-    let mut cases = prepare(ledger, batches.clone().flat_map(|(_, entries)| entries).collect()).into_iter();
-    let apply = |(time_ms, entries): (u64, &[_])| {
-        ledger.advance(time_ms);
-        cases.by_ref().take(entries.len()).map(|case| ledger.apply(case)).collect()
+fn apply_batches(ledger: &Ledger, entries: Vec<RaftEntry>) -> io::Result<Vec<Vec<Result<u64, Refusal>>>> {
+    let begin = |entry: RaftEntry| match entry.payload {
+        EntryPayload::Normal(mut batch) => Some((batch.time_ms, batch.check(ledger))),
+        _ => None,
     };
-    batches.map(apply).collect()
+    let batches: Vec<_> = entries.into_iter().map(begin).collect();
+    let apply = |batch: Option<(u64, Arc<Checks>)>| {
+        let Some((time_ms, checks)) = batch else { return Ok(Vec::new()) };
+        ledger.advance(time_ms);
+        checks.cases().map(|case| ledger.apply(case)).collect()
+    };
+    batches.into_iter().map(apply).collect()
 }
 
 pub(crate) struct Builder {

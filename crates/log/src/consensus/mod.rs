@@ -12,7 +12,7 @@ use blindnotary_trust::Entry;
 use openraft::{SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
-use crate::Refusal;
+use crate::{Refusal, signatures::Checks, store::ledger::Ledger};
 
 openraft::declare_raft_types!(
     pub(crate) Types: D = Batch, R = Vec<Result<u64, Refusal>>, NodeId = RaftId, Node = Member
@@ -67,7 +67,21 @@ pub(crate) struct Member {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Batch {
     pub time_ms: u64,
-    pub entries: Arc<Vec<Entry>>,
+    entries: Arc<Vec<Entry>>,
+    /// This replica's own work, which is neither sent nor stored.
+    #[serde(skip)]
+    checks: Option<Arc<Checks>>,
+}
+
+impl Batch {
+    pub fn new(time_ms: u64, entries: Vec<Entry>) -> Self {
+        Self { time_ms, entries: Arc::new(entries), checks: None }
+    }
+
+    /// Starts checking its signatures, unless that has begun. On arrival, that overlaps the wait for its commit.
+    pub fn check(&mut self, ledger: &Ledger) -> Arc<Checks> {
+        self.checks.get_or_insert_with(|| Checks::begin(self.entries.clone(), |id| ledger.recent_key(id))).clone()
+    }
 }
 
 impl fmt::Display for Batch {
@@ -92,7 +106,8 @@ pub(crate) fn config() -> Arc<openraft::Config> {
         broadcast_submitted_on_append: Some(true),
         backoff: Some("50ms 50ms".into()),
         max_payload_entries: 64,
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(512),
+        // Replicas that sync and purge at different moments leave a quorum free.
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(rand::random_range(384..=512)),
         max_in_snapshot_log_to_keep: 4096,
         ..Default::default()
     };

@@ -67,7 +67,10 @@ impl Core {
                 _ = progress.changed(), if !leads && batches.is_empty() => {}
             }
             if let Some(raft) = self.raft.get().filter(|raft| raft.is_leader()) {
-                batches.spawn(timeout(PATIENCE, commit(raft.clone(), self.proposed_time(), submissions)));
+                let entries = submissions.iter().filter_map(|submission| submission.entry.clone()).collect();
+                let mut batch = Batch::new(self.proposed_time(), entries);
+                batch.check(&self.ledger);
+                batches.spawn(timeout(PATIENCE, commit(raft.clone(), batch, submissions)));
             }
         }
     }
@@ -137,12 +140,10 @@ impl Core {
         let head =
             timeout(Duration::from_secs(1), reached).await.ok().and_then(|at| Some(at.ok()?.head.checkpoint));
         let head = head.ok_or("it doesn't know that much to be committed")?;
-        let root = match head.size == checkpoint.size {
-            true => head.root,
-            false => self
-                .read(move |ledger| ledger.root_at(checkpoint.size))
-                .await
-                .map_err(|why| why.to_string())?,
+        let recent = if head.size == checkpoint.size { Some(head.root) } else { self.ledger.recent_root(checkpoint.size) };
+        let root = match recent {
+            Some(root) => root,
+            None => self.read(move |ledger| ledger.root_at(checkpoint.size)).await.map_err(|why| why.to_string())?,
         };
         if root != checkpoint.root {
             tracing::error!(size = checkpoint.size, "asked to sign a tree that differs from this replica's");
@@ -181,9 +182,8 @@ impl Core {
 }
 
 /// If the batch's fate is unknown its submissions are dropped, and their clients try again.
-async fn commit(raft: Raft, time_ms: u64, submissions: Vec<Submission>) {
-    let entries = Arc::new(submissions.iter().filter_map(|submission| submission.entry.clone()).collect());
-    let Ok(response) = raft.client_write(Batch { time_ms, entries }).await else { return };
+async fn commit(raft: Raft, batch: Batch, submissions: Vec<Submission>) {
+    let Ok(response) = raft.client_write(batch).await else { return };
     let mut verdicts = response.data.into_iter();
     for Submission { entry, outcome } in submissions {
         outcome.send((response.log_id, entry.and_then(|_| verdicts.next()))).ok();

@@ -51,6 +51,9 @@ const FRESH: Duration = Duration::from_millis(1500);
 /// A leader owns up sooner, by the time its followers may be electing another, so that its clients look around.
 const LEADER_FRESH: Duration = Duration::from_millis(700);
 
+/// How long applied entries gather before they are written.
+const WRITE_BEHIND: Duration = Duration::from_millis(20);
+
 /// A replica whose ports and data folder are open.
 pub struct Replica {
     core: Arc<Core>,
@@ -147,6 +150,7 @@ impl Replica {
         tasks.spawn(core.clone().await_floor());
         tasks.spawn(core.clone().issue(self.submissions));
         tasks.spawn(core.clone().gather_cosignatures());
+        tasks.spawn(core.clone().write_behind());
         tasks.spawn(core.clone().keep_seats());
         tasks.spawn(core.clone().resign_if_stuck());
         tasks.spawn(core.clone().resign_if_unheeded());
@@ -247,6 +251,19 @@ impl Core {
     ) -> Result<T, Obstacle> {
         let ledger = self.ledger.clone();
         blocking(move || read(&ledger)).await.map_err(|error| self.fail(error))
+    }
+
+    /// Writes applied entries to the ledger's database. Raft's log holds them until a snapshot has synced them.
+    async fn write_behind(self: Arc<Self>) {
+        loop {
+            sleep(WRITE_BEHIND).await;
+            if self.ledger.is_behind() {
+                tokio::select! {
+                    _ = self.read(Ledger::settle) => {}
+                    () = self.resign_while_hung() => {}
+                }
+            }
+        }
     }
 
     /// Logs changes of state and of who answers, and returns once the replica has to stop.

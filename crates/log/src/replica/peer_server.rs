@@ -1,6 +1,6 @@
 //! Answers other replicas.
 
-use openraft::raft::{AppendError, VoteResponse};
+use openraft::{EntryPayload, raft::{AppendError, VoteResponse}};
 
 use super::Core;
 use crate::{
@@ -47,9 +47,14 @@ impl Core {
         let refusal =
             || VoteResponse::new(self.inspect(|raft| raft.vote).unwrap_or(self.found.vote), None, false);
         match message {
-            RaftRequest::Append(request) => {
+            RaftRequest::Append(mut request) => {
                 let leader = request.vote;
                 admit(leader)?;
+                for entry in &mut request.entries {
+                    if let EntryPayload::Normal(batch) = &mut entry.payload {
+                        batch.check(&self.ledger);
+                    }
+                }
                 let result = raft.append_entries(request).await.map_err(text)?;
                 admit(leader)?;
                 Ok(match result {

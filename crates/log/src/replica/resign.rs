@@ -6,7 +6,7 @@ use openraft::raft::VoteRequest;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Core, FRESH};
-use crate::consensus::{RaftId, Vote};
+use crate::consensus::{Raft, RaftId, Vote};
 
 impl Core {
     /// Steps down after committing nothing for a while. openraft would lead on until it saw a higher vote, but the
@@ -42,6 +42,17 @@ impl Core {
             sleep(LIMIT).await;
             if committed > applied && self.progress.borrow().applied == applied {
                 tracing::warn!("the ledger has stopped taking committed entries; handing over");
+                timeout(Duration::from_secs(1), self.hand_over()).await.ok();
+            }
+        }
+    }
+
+    /// Runs beside a write to the ledger. A leader could go on from memory for a while, but not for good.
+    pub(super) async fn resign_while_hung(&self) {
+        loop {
+            sleep(Duration::from_secs(2)).await;
+            if self.raft().is_ok_and(Raft::is_leader) {
+                tracing::warn!("a write to the ledger hangs; handing over");
                 timeout(Duration::from_secs(1), self.hand_over()).await.ok();
             }
         }

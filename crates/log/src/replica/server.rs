@@ -151,12 +151,8 @@ impl Core {
             }
             Entry::KeyRegistered(key) => key.node() == caller,
             &Entry::KeyRetired { key_id } => {
-                match self.read(move |ledger| ledger.find(Subject::Registration(key_id))).await? {
-                    Some((_, Entry::KeyRegistered(key))) => {
-                        key.node() == caller || caller.role() == Role::Operator
-                    }
-                    _ => return Err(Refusal::KeyNotActive.into()),
-                }
+                let key = self.read(move |ledger| ledger.key(key_id)).await?.ok_or(Refusal::KeyNotActive)?;
+                key.node() == caller || caller.role() == Role::Operator
             }
             // The root's signature is the authority, and the judge checks it.
             Entry::Revocation(_) => true,
@@ -175,10 +171,7 @@ impl Core {
             else {
                 return Ok(None);
             };
-            Ok(match ledger.find(Subject::Registration(key_id))? {
-                Some((_, Entry::KeyRegistered(key))) => Some((index, entry, *key)),
-                _ => None,
-            })
+            Ok(ledger.key(key_id)?.map(|key| (index, entry, *key)))
         };
         let mut found = self.read(find).await?;
         if found.is_none() {

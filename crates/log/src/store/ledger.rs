@@ -3,6 +3,9 @@
 //! Every row is a function of the committed entries, so writing one twice or early does no harm. The rows below
 //! the head's size are the log; any beyond it are left from before a crash, or were staged by a catch-up. After a
 //! crash the head is the last snapshot's, and Raft applies the later entries again, to the same effect.
+//!
+//! Applying an entry changes memory only, and its rows follow later. fjall stops readers and writers whenever it
+//! flushes or compacts, and no receipt should wait for that.
 
 use std::{
     fs::File,
@@ -12,7 +15,7 @@ use std::{
 };
 
 use blindnotary_trust::{
-    Checkpoint, Digest, Entry, KeyId, NodeId, PublicKey, Revocation, RootKey, canonical,
+    Checkpoint, Digest, Entry, KeyCertificate, KeyId, NodeId, PublicKey, Revocation, RootKey, canonical,
 };
 use fjall::{
     Database, Keyspace, PersistMode,
@@ -24,11 +27,12 @@ use tlog_tiles::{record_hash, stored_hash_index};
 
 use super::{
     MIB, damaged, decode, failed, get, keyspace_options, open_database,
+    recent::{Answer, Recent, session_key},
     tree::{Node, Tree, audit_path, join},
 };
 use crate::{
     Refusal,
-    judge::{Case, History, Subject, Verdict, bars, judge},
+    judge::{Case, History, Subject, Verdict, bars, judge, registered},
 };
 
 /// Lower nodes are recomputed from at most 8 entries each. Storing them would cost 60 bytes an entry.
@@ -36,6 +40,8 @@ const LOWEST_STORED: u8 = 4;
 /// The first byte of the rows that list each notary's keys in order of registration.
 const BY_NODE: u8 = 3;
 const RECENT_KEYS: usize = 256;
+/// With this many entries unwritten, applying waits for the database.
+const MAX_UNWRITTEN: u64 = 1 << 15;
 const SNAPSHOT: &str = "snapshot";
 const STAGED: &str = "staged";
 
@@ -62,6 +68,27 @@ struct Tip {
     tree: Tree,
     time_ms: u64,
     revocations: Vec<Revocation>,
+    recent: Recent,
+    /// How many entries have their rows in the database.
+    written: u64,
+    /// The entries that no writer has taken yet.
+    queue: Vec<Rows>,
+}
+
+/// What one entry adds to the database.
+struct Rows {
+    index: u64,
+    entry: Entry,
+    leaf: Vec<u8>,
+    nodes: Vec<(Node, Digest)>,
+}
+
+impl Rows {
+    /// Adds `entry` to `tree`.
+    fn push(tree: &mut Tree, entry: &Entry) -> Self {
+        let (index, leaf) = (tree.size(), entry.to_leaf());
+        Self { index, entry: entry.clone(), nodes: tree.push(&leaf, LOWEST_STORED), leaf }
+    }
 }
 
 pub(crate) struct Ledger {
@@ -75,6 +102,8 @@ pub(crate) struct Ledger {
     keys: Keyspace,
     meta: Keyspace,
     tip: RwLock<Tip>,
+    /// The rows being written. They stay here if that fails, so that no later write can skip them.
+    writing: Mutex<Vec<Rows>>,
     staging: Mutex<()>,
 }
 
@@ -101,14 +130,23 @@ impl Ledger {
             meta: database.keyspace("meta", keyspace_options).map_err(failed)?,
             database,
             tip: RwLock::default(),
+            writing: Mutex::default(),
             staging: Mutex::default(),
         })
     }
 
     /// Makes `head` the head. Its rows must all be here.
     pub fn resume(&self, head: &Head) -> io::Result<()> {
+        self.settle()?;
         let tree = self.stored_tree(head.checkpoint)?;
-        *self.tip.write() = Tip { tree, time_ms: head.time_ms, revocations: head.revocations.clone() };
+        *self.tip.write() = Tip {
+            tree,
+            time_ms: head.time_ms,
+            revocations: head.revocations.clone(),
+            recent: Recent::after(head.time_ms),
+            written: head.checkpoint.size,
+            queue: Vec::new(),
+        };
         Ok(())
     }
 
@@ -140,25 +178,57 @@ impl Ledger {
         tip.time_ms = tip.time_ms.max(time_ms);
     }
 
-    /// Judges a committed entry, and returns its index if the log now holds it.
+    /// Judges a committed entry, and returns its index if the log now holds it. Only one thread may apply or resume.
     pub fn apply<'a>(&self, case: impl Into<Case<'a>>) -> io::Result<Result<u64, Refusal>> {
         let (case @ Case { entry, .. }, time_ms) = (case.into(), self.tip.read().time_ms);
-        match judge(&self.root, self, time_ms, case)? {
+        match judge(&self.root, &Applying(self), time_ms, case)? {
             Verdict::Repeat(index) => Ok(Ok(index)),
             Verdict::Refuse(refusal) => Ok(Err(refusal)),
             Verdict::Append => {
-                let (index, leaf) = (self.size(), entry.to_leaf());
-                self.write_entry(index, entry, &leaf)?;
                 let mut tip = self.tip.write();
-                let completed = tip.tree.push(&leaf, LOWEST_STORED);
+                let rows @ Rows { index, .. } = Rows::push(&mut tip.tree, entry);
+                tip.queue.push(rows);
+                tip.recent.add(index, entry);
                 if let Entry::Revocation(revocation) = entry {
                     tip.revocations.push(Revocation::clone(revocation));
                 }
                 drop(tip);
-                self.write_nodes(completed)?;
+                self.settle_first(index.saturating_sub(MAX_UNWRITTEN))?;
                 Ok(Ok(index))
             }
         }
+    }
+
+    /// Whether some applied entry is not yet in the database.
+    pub fn is_behind(&self) -> bool {
+        let tip = self.tip.read();
+        tip.written < tip.tree.size()
+    }
+
+    /// Writes the rows of every entry applied so far, without a sync.
+    pub fn settle(&self) -> io::Result<()> {
+        self.settle_first(u64::MAX)
+    }
+
+    /// The same, unless the first `count` are written already.
+    fn settle_first(&self, count: u64) -> io::Result<()> {
+        let wanted = count.min(self.size());
+        let done = || self.tip.read().written >= wanted;
+        if done() {
+            return Ok(());
+        }
+        let mut writing = self.writing.lock();
+        if done() {
+            return Ok(());
+        }
+        let queued = std::mem::take(&mut self.tip.write().queue);
+        writing.extend(queued);
+        writing.iter().try_for_each(|rows| self.write(rows))?;
+        let count = std::mem::take(&mut *writing).len() as u64;
+        let tip = &mut *self.tip.write();
+        tip.written += count;
+        tip.recent.trim(tip.written);
+        Ok(())
     }
 
     /// Stores another replica's committed entries ahead of the head, and returns how many entries are here now.
@@ -169,12 +239,9 @@ impl Ledger {
         if from != have || entries.is_empty() {
             return Ok(have);
         }
+        self.settle()?;
         let mut tree = Tree::resume(from, |node| self.node(node))?;
-        for entry in entries {
-            let leaf = entry.to_leaf();
-            self.write_entry(tree.size(), entry, &leaf)?;
-            self.write_nodes(tree.push(&leaf, LOWEST_STORED))?;
-        }
+        entries.iter().try_for_each(|entry| self.write(&Rows::push(&mut tree, entry)))?;
         // The journal keeps the order of writes: after a crash this count is never ahead of the rows.
         self.meta.insert(STAGED, canonical::encode(&tree.size())).map_err(failed)?;
         Ok(tree.size())
@@ -182,6 +249,7 @@ impl Ledger {
 
     /// Makes the snapshot and every row written before it durable. A crash leaves this snapshot or the last.
     pub fn save_snapshot(&self, snapshot: &impl Serialize) -> io::Result<()> {
+        self.settle()?;
         self.write_back()?;
         self.meta.insert(SNAPSHOT, canonical::encode(snapshot)).map_err(failed)?;
         self.database.persist(PersistMode::SyncData).map_err(failed)
@@ -210,6 +278,7 @@ impl Ledger {
         if range.is_empty() {
             return Ok(Vec::new());
         }
+        self.settle_first(range.end)?;
         let rows = self.entries.range(range.start.to_be_bytes()..range.end.to_be_bytes());
         let leaves: Vec<_> = rows.map(|row| row.value().map_err(failed)).collect::<Result<_, _>>()?;
         if leaves.len() as u64 != range.end - range.start {
@@ -224,6 +293,7 @@ impl Ledger {
 
     /// Which of the keys that `node` registered most recently are not retired.
     pub fn active_keys(&self, node: NodeId) -> io::Result<Vec<KeyId>> {
+        self.settle()?;
         let mut active = Vec::new();
         for row in self.keys.prefix(canonical::encode(&(BY_NODE, node))).rev().take(RECENT_KEYS) {
             let key = decode(&row.value().map_err(failed)?)?;
@@ -239,6 +309,17 @@ impl Ledger {
     /// The tree hash of the first `size` entries.
     pub fn root_at(&self, size: u64) -> io::Result<Digest> {
         Ok(Tree::resume(size, |node| self.node(node))?.root())
+    }
+
+    /// The same, if it can be had without the disk.
+    pub fn recent_root(&self, size: u64) -> Option<Digest> {
+        let tip = self.tip.read();
+        Some(Tree::resume(size, |node| tip.tree.get(node).ok_or(())).ok()?.root())
+    }
+
+    /// The key registered under `id`, if it is in memory.
+    pub fn recent_key(&self, id: KeyId) -> Option<Box<KeyCertificate>> {
+        registered(self.tip.read().recent.find(Subject::Registration(id))??.1)
     }
 
     /// The audit path of entry `index` in the tree of the first `size`.
@@ -263,6 +344,7 @@ impl Ledger {
 
     fn stored_node(&self, node: Node) -> io::Result<Digest> {
         if node.level >= LOWEST_STORED {
+            self.settle_first((node.number + 1) << node.level)?;
             return get(&self.nodes, node_key(node))?
                 .ok_or_else(|| damaged(format_args!("{node:?} is missing")));
         }
@@ -274,18 +356,15 @@ impl Ledger {
         Ok(hashes[0])
     }
 
-    fn write_entry(&self, index: u64, entry: &Entry, leaf: &[u8]) -> io::Result<()> {
+    fn write(&self, Rows { index, entry, leaf, nodes }: &Rows) -> io::Result<()> {
         let (keyspace, key) = self.index_row(Subject::of(entry));
-        self.entries.insert(index.to_be_bytes(), leaf).map_err(failed)?;
+        self.entries.insert(index.to_be_bytes(), &leaf[..]).map_err(failed)?;
         if let Entry::KeyRegistered(key) = entry {
             let row = canonical::encode(&(BY_NODE, key.node().node_id(), index.to_be_bytes()));
             self.keys.insert(row, canonical::encode(&key.id())).map_err(failed)?;
         }
-        keyspace.insert(key, canonical::encode(&index)).map_err(failed)
-    }
-
-    fn write_nodes(&self, nodes: Vec<(Node, Digest)>) -> io::Result<()> {
-        nodes.into_iter().try_for_each(|(node, hash)| self.nodes.insert(node_key(node), hash).map_err(failed))
+        keyspace.insert(key, canonical::encode(index)).map_err(failed)?;
+        nodes.iter().try_for_each(|&(node, hash)| self.nodes.insert(node_key(node), hash).map_err(failed))
     }
 
     fn index_row(&self, subject: Subject) -> (&Keyspace, Vec<u8>) {
@@ -303,8 +382,15 @@ impl History for Ledger {
     type Error = io::Error;
 
     fn find(&self, subject: Subject) -> io::Result<Option<(u64, Entry)>> {
-        let (keyspace, key) = self.index_row(subject);
-        let Some(index) = get::<u64>(keyspace, key)?.filter(|&index| index < self.size()) else {
+        if let Some(answer) = self.tip.read().recent.find(subject) {
+            return Ok(answer);
+        }
+        // Memory holds every unwritten entry of a session, but not always a key's.
+        if session_key(subject).is_none() {
+            self.settle()?;
+        }
+        let ((keyspace, key), written) = (self.index_row(subject), self.tip.read().written);
+        let Some(index) = get::<u64>(keyspace, key)?.filter(|&index| index < written) else {
             return Ok(None);
         };
         let leaf = self.entries.get(index.to_be_bytes()).map_err(failed)?;
@@ -317,6 +403,28 @@ impl History for Ledger {
     fn is_revoked(&self, node: PublicKey) -> bool {
         let tip = self.tip.read();
         bars(&tip.revocations, node, tip.tree.size())
+    }
+}
+
+/// The ledger as the applying thread reads it. Nobody else adds entries, so what it learns about keys can be kept.
+struct Applying<'a>(&'a Ledger);
+
+impl History for Applying<'_> {
+    type Error = io::Error;
+
+    fn find(&self, subject: Subject) -> io::Result<Answer> {
+        if let Some(answer) = self.0.tip.read().recent.find(subject) {
+            return Ok(answer);
+        }
+        let answer = self.0.find(subject)?;
+        if session_key(subject).is_none() {
+            self.0.tip.write().recent.remember(subject, answer.clone());
+        }
+        Ok(answer)
+    }
+
+    fn is_revoked(&self, node: PublicKey) -> bool {
+        self.0.is_revoked(node)
     }
 }
 

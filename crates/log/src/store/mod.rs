@@ -6,6 +6,7 @@
 pub(crate) mod folder;
 pub(crate) mod ledger;
 pub(crate) mod raft_log;
+mod recent;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tree;
@@ -28,8 +29,10 @@ fn open_database(path: &Path, cache_bytes: u64) -> io::Result<Database> {
         .map_err(failed)
 }
 
+/// Replicas write the same bytes. With memtables of one size they would all flush, and stall, at the same moment.
 fn keyspace_options() -> KeyspaceCreateOptions {
-    KeyspaceCreateOptions::default().manual_journal_persist(true).max_memtable_size(8 * MIB)
+    let memtable_bytes = rand::random_range(6 * MIB..=8 * MIB);
+    KeyspaceCreateOptions::default().manual_journal_persist(true).max_memtable_size(memtable_bytes)
 }
 
 fn failed(error: fjall::Error) -> io::Error {

@@ -1,0 +1,94 @@
+//! Checks attestations' signatures ahead of the judge, on several threads.
+//!
+//! Judging is serial, and a signature costs more than ten times all the rest. No verdict changes: a key id names one
+//! key for ever, and whatever fails here is left to the judge.
+
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use blindnotary_trust::{Entry, KeyCertificate, KeyId};
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use crate::judge::Case;
+
+/// The entries that one thread takes at a time. Fewer than half as many aren't worth waking it for.
+const SHARE: usize = 16;
+
+static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2).min(8));
+    ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "signatures".into()).build().ok()
+});
+
+/// Entries whose signatures are being checked. Dropping it cancels the rest.
+#[derive(Debug)]
+pub(crate) struct Checks {
+    entries: Arc<Vec<Entry>>,
+    /// The key that each entry names, if it is an attestation and the key is known.
+    keys: Vec<Option<Box<KeyCertificate>>>,
+    /// Which signatures hold. Whoever comes to a share first works it out, so nobody waits for a queue.
+    shares: Vec<OnceLock<Vec<bool>>>,
+}
+
+impl Checks {
+    /// Returns at once. `key` may know only some of the registered keys.
+    pub fn begin(entries: Arc<Vec<Entry>>, key: impl Fn(KeyId) -> Option<Box<KeyCertificate>>) -> Arc<Self> {
+        let named = |entry: &Entry| if let Entry::Attestation { key_id, .. } = entry { key(*key_id) } else { None };
+        let keys = entries.iter().map(named).collect();
+        let shares = entries.chunks(SHARE).map(|_| OnceLock::new()).collect();
+        let checks = Arc::new(Self { entries, keys, shares });
+        if let Some(pool) = (checks.entries.len() >= SHARE / 2).then(|| POOL.as_ref()).flatten() {
+            for number in 0..checks.shares.len() {
+                let wanted = Arc::downgrade(&checks);
+                pool.spawn_fifo(move || {
+                    wanted.upgrade().inspect(|checks| _ = checks.share(number));
+                });
+            }
+        }
+        checks
+    }
+
+    /// The entries in order, each as soon as it is checked.
+    pub fn cases(&self) -> impl Iterator<Item = Case<'_>> {
+        let holds = (0..self.shares.len()).flat_map(|number| self.share(number));
+        self.entries.iter().zip(holds).map(|(entry, &signature_holds)| Case { entry, signature_holds })
+    }
+
+    fn share(&self, number: usize) -> &[bool] {
+        let holds = |(entry, key): (&Entry, &Option<Box<KeyCertificate>>)| match (entry, key) {
+            (Entry::Attestation { session, digest, signature, .. }, Some(key)) => {
+                key.verify_attestation(session, digest, signature).is_ok()
+            }
+            _ => false,
+        };
+        let share = self.entries.iter().zip(&self.keys).skip(number * SHARE).take(SHARE);
+        self.shares[number].get_or_init(|| share.map(holds).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindnotary_trust::{SigningKey, testing::Fleet};
+
+    use super::*;
+
+    #[test]
+    fn only_true_signatures_of_known_keys_are_vouched_for() {
+        let fleet = Fleet::new();
+        let (known, unknown) = (&fleet.signing_key, SigningKey::generate(&fleet.notary));
+        let entry = |number: usize| {
+            let (session, digest) = (fleet.session(0), [1; 32]);
+            match number % 7 {
+                0 => Entry::Commitment { session, digest },
+                1 => unknown.attest(session, digest),
+                2 => Entry::Attestation { session, digest, key_id: known.id(), signature: unknown.sign(&session, &digest) },
+                _ => known.attest(session, digest),
+            }
+        };
+        for count in [0, 4, SHARE, 6 * SHARE + 5] {
+            let entries: Arc<Vec<_>> = Arc::new((0..count).map(entry).collect());
+            let checks =
+                Checks::begin(entries.clone(), |id| (id == known.id()).then(|| Box::new(known.certificate().clone())));
+            let found: Vec<_> = checks.cases().map(|case| (case.entry, case.signature_holds)).collect();
+            assert_eq!(found, entries.iter().zip((0..).map(|number| number % 7 > 2)).collect::<Vec<_>>());
+        }
+    }
+}
