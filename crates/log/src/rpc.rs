@@ -69,6 +69,9 @@ async fn receive<T: DeserializeOwned>(
 async fn send_all(stream: impl AsyncWrite + Unpin, mut queue: mpsc::Receiver<Vec<u8>>) -> io::Result<()> {
     let (mut stream, mut frames) = (BufWriter::with_capacity(BUFFER, stream), Vec::new());
     while queue.recv_many(&mut frames, 256).await > 0 {
+        // A checkpoint releases many calls at once. Letting those run first saves a packet for each.
+        tokio::task::yield_now().await;
+        frames.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(256));
         let write = async {
             for frame in frames.drain(..) {
                 stream.write_u32(frame.len() as u32).await?;

@@ -6,16 +6,17 @@
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use blindnotary_trust::{Entry, KeyCertificate, KeyId};
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use futures::executor::ThreadPool;
 
 use crate::judge::Case;
 
-/// The entries that one thread takes at a time. Fewer than half as many aren't worth waking it for.
-const SHARE: usize = 16;
+/// The entries that one thread takes at a time. Fewer than a quarter as many aren't worth waking it for.
+const SHARE: usize = 32;
 
+/// Its threads sleep as soon as they are idle. A pool that spins would do so between any two batches.
 static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2).min(8));
-    ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "signatures".into()).build().ok()
+    ThreadPool::builder().pool_size(threads).name_prefix("signatures-").create().ok()
 });
 
 /// Entries whose signatures are being checked. Dropping it cancels the rest.
@@ -35,10 +36,10 @@ impl Checks {
         let keys = entries.iter().map(named).collect();
         let shares = entries.chunks(SHARE).map(|_| OnceLock::new()).collect();
         let checks = Arc::new(Self { entries, keys, shares });
-        if let Some(pool) = (checks.entries.len() >= SHARE / 2).then(|| POOL.as_ref()).flatten() {
+        if let Some(pool) = (checks.entries.len() >= SHARE / 4).then(|| POOL.as_ref()).flatten() {
             for number in 0..checks.shares.len() {
                 let wanted = Arc::downgrade(&checks);
-                pool.spawn_fifo(move || {
+                pool.spawn_ok(async move {
                     wanted.upgrade().inspect(|checks| _ = checks.share(number));
                 });
             }
