@@ -53,8 +53,13 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
+    /// Asks what any client could.
+    pub async fn ask(&self, request: Request, patience: Duration) -> io::Result<Reply> {
+        self.remote.call(&request, patience).await
+    }
+
     pub async fn call(&self, request: PeerRequest, patience: Duration) -> io::Result<PeerReply> {
-        match self.remote.call(&Request::Peer(request), patience).await? {
+        match self.ask(Request::Peer(request), patience).await? {
             Reply::Peer(reply) => match *reply {
                 PeerReply::Declined(why) => Err(io::Error::other(why)),
                 PeerReply::Stranger => {

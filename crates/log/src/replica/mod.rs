@@ -2,6 +2,7 @@
 
 mod board;
 mod clock;
+mod copy;
 mod gossip;
 mod http;
 mod issuer;

@@ -21,6 +21,8 @@ impl Core {
             PeerRequest::Hello => Ok(PeerReply::Hello(self.hello())),
             PeerRequest::Raft { to, .. } if to != self.id => Ok(PeerReply::Stranger),
             PeerRequest::Raft { pass, message, .. } => self.answer_raft(pass, *message).await,
+            // Until Raft starts, it may be copying the same entries from a follower.
+            PeerRequest::Stage(..) if self.raft().is_err() => Err(text(Obstacle::Recovering)),
             PeerRequest::Stage(from, entries) => self
                 .read(move |ledger| ledger.stage(from, &entries))
                 .await

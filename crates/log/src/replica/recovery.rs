@@ -33,7 +33,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const GRACE: Duration = Duration::from_secs(2);
 /// How long a floor may go unreached, with nothing committed, before it is asked for again.
 const STUCK: Duration = Duration::from_secs(3);
-const COMPLAIN: Duration = Duration::from_secs(10);
+pub(super) const COMPLAIN: Duration = Duration::from_secs(10);
 
 /// How far a replica must be.
 enum Finding {
@@ -67,6 +67,9 @@ impl Core {
                 finding = self.ask_witnesses(start, begun.elapsed() > GRACE).await;
             }
             if let Some(finding) = finding {
+                if parts.is_some() && matches!(finding, Finding::Leader(..)) {
+                    self.copy_from_followers().await;
+                }
                 if let Some((log, machine)) = parts.take()
                     && let Err(error) = self.start_raft(log, machine, &finding).await
                 {
