@@ -1,4 +1,4 @@
-//! `replica`, `log dump` and `log audit`, as real processes.
+//! `replica`, `log dump`, `log audit` and `log keys`, as real processes.
 
 mod rig;
 
@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use blindnotary_log::LogClient;
 use blindnotary_net::{Credentials, FleetDir, disk};
-use blindnotary_trust::{Entry, Receipt, Role, Root, SessionId};
-use rig::{BINARY, Ran};
+use blindnotary_trust::{Entry, NodeId, Receipt, Role, Root, SessionId};
+use rig::{BINARY, Ran, blindnotary, until};
+use signed_note::{Note, StandardVerifier, Verifier, VerifierList};
 use testbed::{Cluster, Options};
 use tokio::time::Instant;
 
@@ -16,16 +17,26 @@ fn start() -> Cluster {
     Cluster::start(BINARY, &options).unwrap()
 }
 
-/// Logs a commitment as a newly enrolled notary.
-async fn commit(cluster: &Cluster) -> (SessionId, Receipt) {
+fn deadline() -> Instant {
+    Instant::now() + Duration::from_secs(90)
+}
+
+/// A newly enrolled notary.
+fn notary(cluster: &Cluster) -> (LogClient, NodeId) {
     let fleet = FleetDir::load(cluster.dir()).unwrap();
     let root = Root::new(disk::read_key(&cluster.path("root.key")).unwrap(), &fleet.name, 3).unwrap();
     let notary = Credentials::from(root.enroll("tester", Role::Notary, None).unwrap());
-    let (log, deadline) =
-        (LogClient::connect(&fleet.replicas, &notary), Instant::now() + Duration::from_secs(90));
-    let session =
-        SessionId::mint(log.status(deadline).await.unwrap().time_ms, notary.certificate().node_id());
-    (session, log.append(&Entry::Commitment { session, digest: [0xab; 32] }, deadline).await.unwrap())
+    (LogClient::connect(&fleet.replicas, &notary), notary.certificate().node_id())
+}
+
+async fn commit_as(log: &LogClient, node: NodeId, time_ms: u64) -> (SessionId, Receipt) {
+    let session = SessionId::mint(time_ms, node);
+    (session, log.append(&Entry::Commitment { session, digest: [0xab; 32] }, deadline()).await.unwrap())
+}
+
+async fn commit(cluster: &Cluster) -> (SessionId, Receipt) {
+    let (log, node) = notary(cluster);
+    commit_as(&log, node, log.status(deadline()).await.unwrap().time_ms).await
 }
 
 fn log(cluster: &Cluster, args: &[&str]) -> Ran {
@@ -53,6 +64,79 @@ async fn dump_and_audit_report_what_is_logged_and_who_is_missing() {
 
     cluster.kill("replica-1").unwrap();
     log(&cluster, &["audit"]).failed(75, "log");
+}
+
+#[tokio::test]
+async fn the_printed_keys_verify_the_served_checkpoint() {
+    let mut cluster = start();
+    let printed = blindnotary(cluster.dir(), "log keys --config client.toml").stdout;
+    let verifiers =
+        printed.lines().map(|key| Box::new(StandardVerifier::new(key).unwrap()) as Box<dyn Verifier>);
+    let (verifiers, mut reply) = (VerifierList::new(verifiers.collect()), String::new());
+    until("a checkpoint", async || {
+        let got = testbed::http_get(cluster.node("replica-1").http, "/checkpoint", rig::PATIENCE);
+        reply = String::from_utf8(got.unwrap()).unwrap();
+        &reply[9..12] == "200"
+    })
+    .await;
+    let text = reply.split_once("\r\n\r\n").unwrap().1;
+    let (verified, unknown) = Note::from_bytes(text.as_bytes()).unwrap().verify(&verifiers).unwrap();
+    let listed = log(&cluster, &["keys"]).ok();
+    assert_eq!((verified.len(), unknown.len(), &listed["quorum"]), (2, 0, &2.into()));
+    assert_eq!(listed["origin"].as_str(), text.lines().next());
+    assert_eq!(
+        printed.lines().collect::<Vec<_>>(),
+        [0, 1, 2].map(|seat| listed["keys"][seat]["key"].as_str().unwrap())
+    );
+
+    cluster.kill("replica-0").unwrap();
+    log(&cluster, &["keys"]).refused(75, "--replica");
+    let last = cluster.node("replica-2").addr.to_string();
+    assert_eq!(log(&cluster, &["keys", "--replica", &last]).ok()["keys"][0], listed["keys"][2]);
+    let stranger = start();
+    let elsewhere = stranger.node("replica-0").addr.to_string();
+    log(&cluster, &["keys", "--replica", &elsewhere]).failed(75, "log");
+}
+
+/// Named pipes stand where the leader's ledger will write its next manifests. Its first flush then blocks in the
+/// kernel for good, with the database locked, while its heartbeats and Raft's log carry on.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_leader_whose_ledger_hangs_hands_over() {
+    use std::fs;
+
+    let lay_pipes = |node: &testbed::Node| {
+        let keyspaces =
+            fs::read_dir(node.data_dir.join("ledger/keyspaces")).unwrap().map(|entry| entry.unwrap().path());
+        let manifests = keyspaces.flat_map(|dir| (1..32).map(move |version| dir.join(format!("v{version}"))));
+        let pipes: Vec<_> = manifests.filter(|path| !path.exists()).collect();
+        assert!(std::process::Command::new("mkfifo").args(&pipes).status().unwrap().success());
+        pipes
+    };
+    let mut cluster = start();
+    let (log, notary) = notary(&cluster);
+    let mut victim = cluster.node(&log.status(deadline()).await.unwrap().name).clone();
+    let mut pipes = lay_pipes(&victim);
+    loop {
+        let status = log.status(deadline()).await.unwrap();
+        assert!(status.size < 500_000, "the ledger never hung");
+        if status.name != victim.name {
+            if fs::read_to_string(&victim.log).unwrap().contains("handing over") {
+                break;
+            }
+            // A busy machine has caused an election.
+            pipes.iter().for_each(|pipe| drop(fs::remove_file(pipe)));
+            victim = cluster.node(&status.name).clone();
+            pipes = lay_pipes(&victim);
+        }
+        futures::future::join_all((0..1024).map(|_| commit_as(&log, notary, status.time_ms))).await;
+    }
+    assert!(cluster.is_running(&victim.name));
+    let (_, receipt) = commit(&cluster).await;
+
+    cluster.kill(&victim.name).unwrap();
+    let audit = self::log(&cluster, &["audit"]).ok();
+    assert!(audit["entries"].as_u64() > Some(receipt.index), "{audit}");
 }
 
 /// A limit on file size fails the replica's writes as a full disk does.

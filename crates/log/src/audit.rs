@@ -11,8 +11,8 @@ use futures::future::{join_all, try_join_all};
 use crate::{
     ID_LEAD, ID_LIFETIME, LogError, Reader, Signed,
     judge::{Case, History, Subject, Verdict, bars, judge},
-    signatures::Checks,
     protocol::MAX_READ,
+    signatures::Checks,
     store::tree::Tree,
 };
 

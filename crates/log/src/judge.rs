@@ -133,8 +133,7 @@ pub(crate) fn judge<'a, H: History>(
             if commitment.is_none_or(|(_, logged)| logged != Entry::Commitment { session, digest }) {
                 return refuse(Refusal::NoCommitment);
             }
-            let (Some(key), None) = (history.key(key_id)?, history.find(Subject::Retirement(key_id))?)
-            else {
+            let (Some(key), None) = (history.key(key_id)?, history.find(Subject::Retirement(key_id))?) else {
                 return refuse(Refusal::KeyNotActive);
             };
             if history.is_revoked(key.node().key()) {

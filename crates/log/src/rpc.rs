@@ -131,6 +131,8 @@ pub(crate) struct Remote {
 }
 
 struct Connection {
+    /// What the replica showed in the handshake.
+    certificate: Certificate,
     requests: mpsc::Sender<Vec<u8>>,
     calls: Arc<Calls>,
     next: AtomicU64,
@@ -174,6 +176,11 @@ impl Remote {
         })
     }
 
+    /// The certificate of the replica that answers, verified under the root.
+    pub async fn certificate(&self) -> io::Result<Certificate> {
+        Ok(self.connect().await?.certificate.clone())
+    }
+
     fn current(&self) -> Option<Arc<Connection>> {
         self.connection.lock().clone().filter(|connection| connection.calls.waiting.lock().is_some())
     }
@@ -198,7 +205,7 @@ impl Remote {
                 )));
             }
             self.turn.store(turn, Relaxed);
-            Ok(self.connection.lock().insert(Arc::new(Connection::open(stream))).clone())
+            Ok(self.connection.lock().insert(Arc::new(Connection::open(stream, certificate))).clone())
         };
         let late =
             |_| io::Error::new(io::ErrorKind::TimedOut, "the replica didn't accept a connection in time");
@@ -207,7 +214,7 @@ impl Remote {
 }
 
 impl Connection {
-    fn open(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
+    fn open(stream: impl AsyncRead + AsyncWrite + Send + 'static, certificate: Certificate) -> Self {
         let (requests, queue) = mpsc::channel(MAX_CALLS);
         let calls =
             Arc::new(Calls { waiting: Mutex::new(Some(HashMap::new())), heard: Mutex::new(Instant::now()) });
@@ -223,7 +230,7 @@ impl Connection {
             tracing::debug!(%error, "a connection to a replica ended");
             shared.waiting.lock().take();
         });
-        Self { requests, calls, next: AtomicU64::new(0), task: task.abort_handle() }
+        Self { certificate, requests, calls, next: AtomicU64::new(0), task: task.abort_handle() }
     }
 
     async fn call(&self, request: &Request) -> io::Result<Reply> {

@@ -32,7 +32,8 @@ pub(crate) struct Checks {
 impl Checks {
     /// Returns at once. `key` may know only some of the registered keys.
     pub fn begin(entries: Arc<Vec<Entry>>, key: impl Fn(KeyId) -> Option<Box<KeyCertificate>>) -> Arc<Self> {
-        let named = |entry: &Entry| if let Entry::Attestation { key_id, .. } = entry { key(*key_id) } else { None };
+        let named =
+            |entry: &Entry| if let Entry::Attestation { key_id, .. } = entry { key(*key_id) } else { None };
         let keys = entries.iter().map(named).collect();
         let shares = entries.chunks(SHARE).map(|_| OnceLock::new()).collect();
         let checks = Arc::new(Self { entries, keys, shares });
@@ -80,14 +81,20 @@ mod tests {
             match number % 7 {
                 0 => Entry::Commitment { session, digest },
                 1 => unknown.attest(session, digest),
-                2 => Entry::Attestation { session, digest, key_id: known.id(), signature: unknown.sign(&session, &digest) },
+                2 => Entry::Attestation {
+                    session,
+                    digest,
+                    key_id: known.id(),
+                    signature: unknown.sign(&session, &digest),
+                },
                 _ => known.attest(session, digest),
             }
         };
         for count in [0, 4, SHARE, 6 * SHARE + 5] {
             let entries: Arc<Vec<_>> = Arc::new((0..count).map(entry).collect());
-            let checks =
-                Checks::begin(entries.clone(), |id| (id == known.id()).then(|| Box::new(known.certificate().clone())));
+            let checks = Checks::begin(entries.clone(), |id| {
+                (id == known.id()).then(|| Box::new(known.certificate().clone()))
+            });
             let found: Vec<_> = checks.cases().map(|case| (case.entry, case.signature_holds)).collect();
             assert_eq!(found, entries.iter().zip((0..).map(|number| number % 7 > 2)).collect::<Vec<_>>());
         }

@@ -8,6 +8,16 @@ pub enum Error {
     /// The bytes or text are not the one encoding of the named thing.
     #[error("malformed {0}")]
     Malformed(&'static str),
+    /// `trust.json` is not JSON, or lacks a field or has an unknown one.
+    #[error(
+        "malformed trust file at line {line}, column {column}: expected JSON with version, root and revocations"
+    )]
+    TrustFile {
+        /// Counted from 1.
+        line: usize,
+        /// Counted from 1.
+        column: usize,
+    },
     /// The format is from another release.
     #[error("{what} has format version {version}, which this release does not read")]
     Version {

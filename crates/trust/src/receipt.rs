@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tlog_tiles::Hash;
 
 use crate::checkpoint::check_quorum;
-use crate::{Certificate, Role, Checkpoint, Cosignature, Digest, Entry, Error, RootKey, SessionId};
+use crate::{Certificate, Checkpoint, Cosignature, Digest, Entry, Error, Role, RootKey, SessionId};
 
 /// Keeps the tree arithmetic clear of overflow.
 const MAX_TREE_SIZE: u64 = 1 << 60;
@@ -96,7 +96,12 @@ impl ReceiptVerifier {
     }
 
     /// Checks that `receipt` covers the commitment of `session` to `digest`.
-    pub fn commitment(&mut self, session: SessionId, digest: Digest, receipt: &Receipt) -> Result<LoggedCommitment, Error> {
+    pub fn commitment(
+        &mut self,
+        session: SessionId,
+        digest: Digest,
+        receipt: &Receipt,
+    ) -> Result<LoggedCommitment, Error> {
         self.verify(receipt, &Entry::Commitment { session, digest })?;
         Ok(LoggedCommitment { session, digest, index: receipt.index })
     }

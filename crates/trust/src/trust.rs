@@ -36,7 +36,8 @@ impl Trust {
 
     /// Reads `trust.json`, checking each revocation's signature.
     pub fn from_json(text: &str) -> Result<Self, Error> {
-        let malformed = |_| Error::Malformed("trust file: expected JSON with version, root and revocations");
+        let malformed =
+            |error: serde_json::Error| Error::TrustFile { line: error.line(), column: error.column() };
         let Header { version } = serde_json::from_str(text).map_err(malformed)?;
         if version != VERSION {
             return Err(Error::Version { what: "the trust file", version });

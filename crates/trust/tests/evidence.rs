@@ -74,6 +74,31 @@ fn a_receipt_needs_exactly_a_quorum_of_seats_in_order() {
 }
 
 #[test]
+fn a_verifier_that_remembers_accepts_nothing_more() {
+    let ((fleet, attestation), foreign) = (attested(), Fleet::new());
+    let (entry, genuine) = (attestation.entry(), attestation.receipt);
+    let mut verifier = ReceiptVerifier::new(fleet.root.key());
+    let changes: [&dyn Fn(&mut Receipt); 6] = [
+        &|receipt| receipt.index = 0,
+        &|receipt| drop(receipt.cosignatures.pop()),
+        &|receipt| receipt.cosignatures[1].signature = receipt.cosignatures[0].signature,
+        &|receipt| receipt.cosignatures[0] = receipt.checkpoint.sign(&fleet.notary),
+        &|receipt| receipt.cosignatures = foreign.receipt(&entry).cosignatures,
+        // A true path, to a tree that nobody signed.
+        &|receipt| {
+            (receipt.index, receipt.path) = (0, Vec::new());
+            receipt.checkpoint = Checkpoint { size: 1, root: entry.leaf_hash() };
+        },
+    ];
+    for (number, change) in changes.into_iter().enumerate() {
+        assert_eq!(verifier.verify(&genuine, &entry), Ok(()));
+        let mut changed = genuine.clone();
+        change(&mut changed);
+        assert!((0..2).all(|_| verifier.verify(&changed, &entry).is_err()), "change {number}");
+    }
+}
+
+#[test]
 fn a_signed_tree_of_absurd_size_is_refused() {
     let (fleet, mut attestation) = attested();
     let checkpoint = Checkpoint { size: u64::MAX, root: DIGEST };
@@ -110,7 +135,10 @@ fn a_revocation_bites_from_its_index_on() {
 #[test]
 fn a_trust_file_is_read_strictly() {
     let text = Fleet::new().trust().to_json();
-    assert!(matches!(Trust::from_json(&text.replace("revocations", "revoked")), Err(Error::Malformed(_))));
+    assert!(matches!(
+        Trust::from_json(&text.replace("revocations", "revoked")),
+        Err(Error::TrustFile { line: 4, .. })
+    ));
     assert!(matches!(Trust::from_json(r#"{"version": 2}"#), Err(Error::Version { version: 2, .. })));
 }
 

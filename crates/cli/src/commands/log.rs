@@ -8,7 +8,8 @@ use std::{
 
 use blindnotary_client::Config;
 use blindnotary_log::{AuditError, LogError, Reader};
-use blindnotary_trust::{Entry, RootKey};
+use blindnotary_trust::{Entry, RootKey, Trust};
+use futures::future::try_join_all;
 use serde_json::{Value, json};
 
 use crate::{
@@ -47,6 +48,15 @@ enum Command {
         #[arg(long, value_name = "HOST:PORT")]
         replica: Vec<String>,
     },
+    /// Print each replica's signed-note verifier key, with which a monitor checks /checkpoint
+    Keys {
+        /// The fleet's client.toml
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Ask these replicas, not the ones in the file
+        #[arg(long, value_name = "HOST:PORT")]
+        replica: Vec<String>,
+    },
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
@@ -58,6 +68,10 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         Command::Audit { config, replica } => {
             let (root, replicas) = locate(&config, replica)?;
             crate::block_on(audit(root, &replicas, output))
+        }
+        Command::Keys { config, replica } => {
+            let (root, replicas) = locate(&config, replica)?;
+            crate::block_on(keys(root, &replicas, output))
         }
     }
 }
@@ -104,6 +118,38 @@ fn describe(index: u64, entry: &Entry) -> Value {
     };
     (line["index"], line["kind"]) = (index.into(), entry.kind().into());
     line
+}
+
+/// All or nothing: a monitor that lacked one key would refuse some checkpoints and not others.
+async fn keys(root: RootKey, replicas: &[String], output: &Output) -> Result<(), Failure> {
+    let ask = async |address: &String| {
+        let reader = Reader::new(address, root);
+        Ok((reader.certificate().await?, reader.status().await?.revocations))
+    };
+    let answers = try_join_all(replicas.iter().map(ask)).await.map_err(|error: LogError| {
+        Failure::log_unavailable(format_args!("{error}; to leave it out, name the others with --replica"))
+    })?;
+    let invalid = |error| Failure::new("log_invalid", Party::Log, error);
+    let mut trust = Trust::new(root);
+    for revocation in answers.iter().flat_map(|(_, revocations)| revocations) {
+        trust.add_revocation(revocation.clone()).map_err(invalid)?;
+    }
+    let (mut lines, mut keys) = (Vec::new(), Vec::new());
+    for (address, (replica, _)) in replicas.iter().zip(&answers) {
+        trust.check_standing(replica, u64::MAX).map_err(invalid)?;
+        let key = replica.note_verifier_key();
+        keys.push(json!({ "addr": address, "name": replica.name(), "seat": replica.seat(), "key": key }));
+        lines.push(key);
+    }
+    let cluster = answers[0].0.cluster();
+    let (origin, quorum) = (cluster.origin(), cluster.quorum());
+    if !output.is_json() {
+        output.note(format_args!(
+            "A checkpoint of {origin} needs signatures from {quorum} of {} seats.",
+            cluster.replicas
+        ));
+    }
+    output.result(&json!({ "origin": origin, "quorum": quorum, "keys": keys }), lines.join("\n"))
 }
 
 async fn audit(root: RootKey, replicas: &[String], output: &Output) -> Result<(), Failure> {

@@ -7,7 +7,8 @@ use std::{sync::Arc, time::Duration};
 
 use blindnotary_net::{Connector, Credentials, tls};
 use blindnotary_trust::{
-    Attestation, Certificate, Digest, Entry, KeyId, LoggedCommitment, Receipt, ReceiptVerifier, Role, RootKey, SessionId,
+    Attestation, Certificate, Digest, Entry, KeyId, LoggedCommitment, Receipt, ReceiptVerifier, Role,
+    RootKey, SessionId,
 };
 use parking_lot::Mutex;
 pub use reader::Reader;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindnotary_trust::{Checkpoint, Entry, RootKey};
+use blindnotary_trust::{Certificate, Checkpoint, Entry, RootKey};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -30,6 +30,11 @@ impl Reader {
     /// The replica's address.
     pub fn address(&self) -> &str {
         &self.address
+    }
+
+    /// The replica's certificate. The root issued it, and the replica has shown that it holds the key.
+    pub async fn certificate(&self) -> Result<Certificate, LogError> {
+        self.remote.certificate().await.map_err(|error| self.failed(error))
     }
 
     /// The replica's status, which even a recovering one gives.

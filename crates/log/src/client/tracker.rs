@@ -150,3 +150,60 @@ impl Tracker {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use blindnotary_net::{Credentials, tls::Clients};
+    use blindnotary_trust::testing::Fleet;
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::{Seat, rpc};
+
+    /// Answers as a follower that has no leader, and names one address.
+    async fn follow(listener: TcpListener, credentials: Credentials, names: String, dials: Arc<AtomicU32>) {
+        let status = Status {
+            name: "follower".into(),
+            seat: 0,
+            state: State::Follower,
+            size: 0,
+            time_ms: 0,
+            term: 1,
+            members: vec![Seat { address: names, alive: true }],
+            revocations: Vec::new(),
+        };
+        while let Ok((socket, _)) = listener.accept().await {
+            dials.fetch_add(1, Relaxed);
+            let (acceptor, status) = (credentials.acceptor(Clients::Anyone), status.clone());
+            tokio::spawn(async move {
+                let (stream, _) = acceptor.accept(socket).await?;
+                rpc::serve(stream, 4096, 1, |_| std::future::ready(Reply::Status(status.clone()))).await
+            });
+        }
+    }
+
+    #[tokio::test]
+    async fn followers_that_name_each_other_cause_no_storm_of_dials() {
+        let Fleet { root, replicas, .. } = Fleet::new();
+        let listeners = [(); 3].map(|()| blindnotary_net::listen(([127, 0, 0, 1], 0).into()).unwrap());
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap().to_string());
+        let dials = Arc::new(AtomicU32::new(0));
+        for ((listener, replica), names) in listeners.into_iter().zip(replicas).zip([1, 2, 1]) {
+            tokio::spawn(follow(listener, replica.into(), addresses[names].clone(), dials.clone()));
+        }
+        let begun = Instant::now();
+        tokio::spawn(
+            Arc::new(Tracker::default()).run(super::super::anonymous(root.key()), addresses[..1].to_vec()),
+        );
+        while dials.load(Relaxed) < 2 {
+            assert!(begun.elapsed() < Duration::from_secs(90), "a named address was never dialled");
+            sleep(SEARCH).await;
+        }
+        sleep(4 * POLL).await;
+        // A slow machine only makes for fewer.
+        let (dials, allowed) = (dials.load(Relaxed), 3.0 + begun.elapsed().div_duration_f64(POLL));
+        assert!(f64::from(dials) <= allowed, "{dials} dials in {:?}", begun.elapsed());
+    }
+}

@@ -80,7 +80,9 @@ impl Batch {
 
     /// Starts checking its signatures, unless that has begun. On arrival, that overlaps the wait for its commit.
     pub fn check(&mut self, ledger: &Ledger) -> Arc<Checks> {
-        self.checks.get_or_insert_with(|| Checks::begin(self.entries.clone(), |id| ledger.recent_key(id))).clone()
+        self.checks
+            .get_or_insert_with(|| Checks::begin(self.entries.clone(), |id| ledger.recent_key(id)))
+            .clone()
     }
 }
 

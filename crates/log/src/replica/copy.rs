@@ -41,7 +41,8 @@ impl Core {
 
     /// The first follower to answer, with the size of its log.
     async fn find_follower(&self) -> Option<(Peer, u64)> {
-        let ask = |peer: Arc<Peer>| Box::pin(async move { io::Result::Ok((peer.id, follower_size(&peer).await?)) });
+        let ask =
+            |peer: Arc<Peer>| Box::pin(async move { io::Result::Ok((peer.id, follower_size(&peer).await?)) });
         let others = Some(self.peers.others()).filter(|others| !others.is_empty())?;
         let ((id, size), _) = timeout(SEARCH, select_ok(others.into_iter().map(ask))).await.ok()?.ok()?;
         Some((self.peers.separate(id), size))
@@ -56,8 +57,11 @@ impl Core {
         *have = stage(0, Vec::new()).await?;
         loop {
             let next = *have + chunk.len() as u64;
-            let (staged, size, reply) =
-                tokio::join!(stage(*have, chunk), follower_size(source), source.ask(Request::Read(next), PATIENCE));
+            let (staged, size, reply) = tokio::join!(
+                stage(*have, chunk),
+                follower_size(source),
+                source.ask(Request::Read(next), PATIENCE)
+            );
             *have = staged?;
             if size?.saturating_sub(next) <= MAX_READ {
                 return Ok(());

@@ -140,10 +140,17 @@ impl Core {
         let head =
             timeout(Duration::from_secs(1), reached).await.ok().and_then(|at| Some(at.ok()?.head.checkpoint));
         let head = head.ok_or("it doesn't know that much to be committed")?;
-        let recent = if head.size == checkpoint.size { Some(head.root) } else { self.ledger.recent_root(checkpoint.size) };
+        let recent = if head.size == checkpoint.size {
+            Some(head.root)
+        } else {
+            self.ledger.recent_root(checkpoint.size)
+        };
         let root = match recent {
             Some(root) => root,
-            None => self.read(move |ledger| ledger.root_at(checkpoint.size)).await.map_err(|why| why.to_string())?,
+            None => self
+                .read(move |ledger| ledger.root_at(checkpoint.size))
+                .await
+                .map_err(|why| why.to_string())?,
         };
         if root != checkpoint.root {
             tracing::error!(size = checkpoint.size, "asked to sign a tree that differs from this replica's");

@@ -1,6 +1,9 @@
 //! Answers other replicas.
 
-use openraft::{EntryPayload, raft::{AppendError, VoteResponse}};
+use openraft::{
+    EntryPayload,
+    raft::{AppendError, VoteResponse},
+};
 
 use super::Core;
 use crate::{

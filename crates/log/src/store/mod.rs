@@ -45,7 +45,10 @@ fn failed(error: fjall::Error) -> io::Error {
 }
 
 fn damaged(what: impl std::fmt::Display) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("damaged data: {what}"))
+    io::Error::new(
+        io::ErrorKind::InvalidData,
+        format!("damaged data: {what}; empty the folder to rejoin the log"),
+    )
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {

@@ -1,6 +1,6 @@
 //! The ledger and Raft's log, on a real disk.
 
-use blindnotary_trust::{Entry, testing::Fleet};
+use blindnotary_trust::{Entry, SigningKey, testing::Fleet};
 use ct_merkle::mem_backed_tree::MemoryBackedTree;
 use openraft::{
     EntryPayload, RaftLogReader,
@@ -11,8 +11,10 @@ use super::{
     folder::Folder,
     ledger::{Head, Ledger},
     raft_log::RaftLog,
+    recent::SESSION_ENTRIES,
 };
 use crate::{
+    Refusal,
     consensus::{LogId, RaftEntry, RaftId, Vote, machine::Machine},
     judge::{History, Subject},
 };
@@ -68,6 +70,7 @@ fn rows_beyond_the_snapshot_are_invisible_until_applied_again() {
     apply_all(&ledger, &entries[..37]);
     ledger.save_snapshot(&ledger.head()).unwrap();
     apply_all(&ledger, &entries[37..]);
+    ledger.settle().unwrap();
     let last = ledger.head();
     drop(ledger);
 
@@ -81,6 +84,59 @@ fn rows_beyond_the_snapshot_are_invisible_until_applied_again() {
 
     saved.checkpoint.root[0] ^= 1;
     assert!(ledger.resume(&saved).is_err());
+}
+
+#[test]
+fn verdicts_are_the_same_from_memory_and_from_the_disk() {
+    const START: u64 = 1 << 40;
+    let (fleet, dir) = (Fleet::new(), tempfile::tempdir().unwrap());
+    let ledger = Ledger::open(dir.path(), fleet.root.key()).unwrap();
+    let (key, retired) = (&fleet.signing_key, SigningKey::generate(&fleet.notary));
+    let commitment = |session, digest| Entry::Commitment { session, digest: [digest; 32] };
+    let registered = |key: &SigningKey| Entry::KeyRegistered(Box::new(key.certificate().clone()));
+    // More sessions than stay in memory. The last is older than all, and the first is dated ahead.
+    let times = [START + 65_000].into_iter().chain((0..SESSION_ENTRIES as u64 + 5000).map(|n| START + n / 4));
+    let sessions: Vec<_> = times.chain([START - 1]).map(|time_ms| fleet.session(time_ms)).collect();
+    ledger.advance(START + 60_000);
+    apply_all(&ledger, &sessions.iter().map(|&session| commitment(session, 1)).collect::<Vec<_>>());
+    assert_eq!(ledger.apply(&key.attest(sessions[1], [1; 32])).unwrap(), Err(Refusal::KeyNotActive));
+    apply_all(&ledger, &[registered(key), registered(&retired), retired.attest(sessions[2], [1; 32])]);
+    apply_all(&ledger, &[Entry::KeyRetired { key_id: retired.id() }]);
+
+    let check = |ledger: &Ledger, unattested: usize| {
+        for (index, &session) in (0..).zip(&sessions) {
+            assert_eq!(ledger.apply(&commitment(session, 1)).unwrap(), Ok(index));
+        }
+        for session in [unattested, sessions.len() - unattested].map(|index| sessions[index]) {
+            assert_eq!(ledger.apply(&commitment(session, 2)).unwrap(), Err(Refusal::Conflict));
+            assert_eq!(ledger.apply(&retired.attest(session, [1; 32])).unwrap(), Err(Refusal::KeyNotActive));
+            let (attestation, index) = (key.attest(session, [1; 32]), ledger.size());
+            assert_eq!([(); 2].map(|()| ledger.apply(&attestation).unwrap()), [Ok(index); 2]);
+            assert_eq!(ledger.entries(index..index + 1).unwrap(), [attestation]);
+        }
+    };
+    assert!(ledger.is_behind());
+    check(&ledger, 3);
+    check(&ledger, 4);
+    ledger.save_snapshot(&ledger.head()).unwrap();
+    drop(ledger);
+    let ledger = Ledger::open(dir.path(), fleet.root.key()).unwrap();
+    ledger.resume(&ledger.snapshot().unwrap().unwrap()).unwrap();
+    check(&ledger, 5);
+}
+
+/// A log restored from a copy may give the indexes of staged entries to others.
+#[test]
+fn a_stale_row_is_not_believed_while_its_replacement_is_unwritten() {
+    let (fleet, dir) = (Fleet::new(), tempfile::tempdir().unwrap());
+    let (ledger, lost) = (Ledger::open(dir.path(), fleet.root.key()).unwrap(), commitments(&fleet, 20));
+    ledger.stage(0, &lost).unwrap();
+    ledger.resume(&Head::default()).unwrap();
+    apply_all(&ledger, &commitments(&fleet, 20));
+    apply_all(&ledger, &lost[..10]);
+    ledger.settle().unwrap();
+    apply_all(&ledger, &lost[10..]);
+    ledger.stored_tree(ledger.head().checkpoint).unwrap();
 }
 
 #[test]

@@ -228,6 +228,12 @@ impl Cluster {
         }
     }
 
+    /// How much `from` has sent to `to`, on connections that `to` opened.
+    pub fn bytes_fetched(&self, from: usize, to: usize) -> u64 {
+        let links = self.links.iter().filter(|(dialler, listener, ..)| (*listener, *dialler) == (from, to));
+        links.map(|(_, _, link, _)| link.bytes(Direction::Down)).sum()
+    }
+
     /// Cuts `seat` off from the other replicas, both ways.
     pub fn isolate(&self, seat: usize) {
         for other in 0..self.nodes.len() {

@@ -122,6 +122,8 @@ async fn old_and_empty_disks_catch_up_after_rafts_log_is_compacted() {
     seats[1..3].iter().for_each(|&seat| cluster.boot(seat));
     cluster.settle().await;
     issued.extend(traffic.finish().await);
+    // The empty one copied at least a chunk of entries by itself. The other was sent a snapshot.
+    assert!((0..5).any(|seat| cluster.bytes_fetched(seat, seats[2]) > 4096 * 64));
 
     // Now they are needed for the quorum, and all restart from their snapshots.
     seats.iter().for_each(|&seat| cluster.crash(seat));
