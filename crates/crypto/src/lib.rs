@@ -1,4 +1,4 @@
-//! Binary fields, batched AES, batched curve arithmetic and the vector kernels behind them.
+//! Binary fields, batched AES and the vector kernels behind them.
 //!
 //! Each operation picks the widest instructions that the processor has, at run time, and otherwise runs
 //! portable code. No path branches on secret data or indexes memory by it, unless its documentation says so.
@@ -13,7 +13,6 @@ mod kernel;
 mod keystreams;
 mod lanes;
 mod prg;
-pub mod ristretto;
 mod secret;
 mod tccr;
 mod transpose;

@@ -1,8 +1,5 @@
 //! Stands in for the vector kernels on processors that have none.
 
-use curve25519_dalek::{RistrettoPoint, Scalar};
-use zeroize::Zeroizing;
-
 use super::RoundKeys;
 use crate::{Gf128, Run, Vectorized};
 
@@ -36,7 +33,6 @@ impl Hardware {
         mul_slices(&[Gf128], &[Gf128], &mut [Gf128]);
         scale(&[Gf128], Gf128, &mut [Gf128]);
         transpose(&[Gf128], &mut [Gf128]);
-        doubled_multiples(&RistrettoPoint, &RistrettoPoint, &[Scalar], &[u8]) -> Option<Zeroizing<Vec<[u8; 32]>>>;
         expand_key(Gf128) -> RoundKeys;
         encrypt_n<N>(&RoundKeys, &mut [Gf128; N]);
         keystream(&RoundKeys, u128, &mut [Gf128]);

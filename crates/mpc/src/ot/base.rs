@@ -4,12 +4,11 @@
 //! pads are hashes of 2aB and of 2a(B - 2A); the receiver knows the chosen one as 4bA, and knowing both would
 //! give it a multiple of aA. The doublings let all points be encoded with one shared inversion.
 
-use blindnotary_crypto::ristretto::doubled_multiples;
 use blindnotary_crypto::{Gf128, Prg};
-use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
-use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
 use curve25519_dalek::traits::IsIdentity;
 use curve25519_dalek::{RistrettoPoint, Scalar};
+use subtle::{Choice, ConditionallySelectable};
 use zeroize::Zeroizing;
 
 use crate::Error;
@@ -51,6 +50,11 @@ pub(super) fn pads(
     Zeroizing::new(pads.collect())
 }
 
+fn pads_of_doubles(transcript: &[u8; 32], points: &[RistrettoPoint]) -> Zeroizing<Vec<Gf128>> {
+    let encoded = Zeroizing::new(RistrettoPoint::double_and_compress_batch(points));
+    pads(transcript, encoded.iter().map(CompressedRistretto::as_bytes))
+}
+
 /// The party that gets both pads.
 pub(super) struct Sender {
     secret: Zeroizing<Scalar>,
@@ -75,8 +79,7 @@ impl Sender {
             points[i] = decode(point)? * secret;
             points[OTS + i] = points[i] - *step;
         }
-        let encoded = Zeroizing::new(RistrettoPoint::double_and_compress_batch(&*points));
-        Ok(pads(transcript, encoded.iter().map(CompressedRistretto::as_bytes)))
+        Ok(pads_of_doubles(transcript, &points))
     }
 }
 
@@ -95,11 +98,19 @@ impl Receiver {
         prg: &mut Prg,
     ) -> Result<(Self, Vec<u8>), Error> {
         let point = decode(first)?;
-        let secrets = Zeroizing::new((0..OTS).map(|_| *random_scalar(prg)).collect::<Vec<_>>());
-        let reply =
-            doubled_multiples(&RISTRETTO_BASEPOINT_POINT, &point, &secrets, &choices.to_bytes()).concat();
-        let shared = doubled_multiples(&(point + point), &point, &secrets, &[0; OTS / 8]);
+        let doubled = RistrettoBasepointTable::create(&(point + point));
+        let mut halves = Vec::with_capacity(OTS);
+        let mut shared = Zeroizing::new(Vec::with_capacity(OTS));
+        for i in 0..OTS {
+            let secret = random_scalar(prg);
+            let blind = RistrettoPoint::mul_base(&secret);
+            let choice = Choice::from(u8::from(choices.bit(i)));
+            halves.push(RistrettoPoint::conditional_select(&blind, &(blind + point), choice));
+            shared.push(&doubled * &*secret);
+        }
+        let reply: Vec<u8> =
+            RistrettoPoint::double_and_compress_batch(&halves).iter().flat_map(|b| b.0).collect();
         let transcript = transcript(context, first, &reply);
-        Ok((Self { pads: pads(&transcript, shared.iter()), transcript }, reply))
+        Ok((Self { pads: pads_of_doubles(&transcript, &shared), transcript }, reply))
     }
 }

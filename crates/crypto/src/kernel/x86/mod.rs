@@ -7,17 +7,12 @@
 
 mod aes;
 mod field;
-mod field25519;
 mod lanes;
-mod ristretto;
 mod sums;
 mod transpose;
 mod vector;
 
 use std::arch::x86_64::{__m128i, __m256i, __m512i, _MM_HINT_T0, _mm_prefetch};
-
-use curve25519_dalek::{RistrettoPoint, Scalar};
-use zeroize::Zeroizing;
 
 use super::RoundKeys;
 use crate::{Gf128, Run};
@@ -92,35 +87,10 @@ impl Hardware {
         [
             (Width::Bits128, has!("aes", "pclmulqdq", "sse4.1")),
             (Width::Bits256, has!("avx2", "vaes", "vpclmulqdq")),
-            (Width::Bits512, has!("avx512f", "avx512vl", "avx512bw", "avx512ifma", "gfni")),
+            (Width::Bits512, has!("avx512f", "avx512vl", "avx512bw", "gfni")),
         ]
         .into_iter()
         .map_while(|(width, present)| present.then_some(Self(width)))
-    }
-
-    /// [`crate::ristretto::doubled_multiples`], if this width has a kernel for it.
-    pub(crate) fn doubled_multiples(
-        self,
-        base: &RistrettoPoint,
-        addend: &RistrettoPoint,
-        scalars: &[Scalar],
-        choices: &[u8],
-    ) -> Option<Zeroizing<Vec<[u8; 32]>>> {
-        matches!(self.0, Width::Bits512).then(|| {
-            let scalars = Zeroizing::new(scalars.iter().map(Scalar::to_bytes).collect::<Vec<_>>());
-            let mut out = Zeroizing::new(vec![[0; 32]; scalars.len()]);
-            // SAFETY: `detect` found AVX-512 with its 52-bit multiplications.
-            unsafe {
-                ristretto::doubled_multiples(
-                    &base.compress().0,
-                    &addend.compress().0,
-                    &scalars,
-                    choices,
-                    &mut out,
-                )
-            };
-            out
-        })
     }
 
     at_each_width! {
