@@ -32,3 +32,22 @@ The tests check:
 These would catch a wrong matrix or a missing pad. They are not a proof of the hash's security.
 
 The two mask bits could go, by letting the hashes choose the control bits. That would save 30 KB a session, but a row's content would then depend on its own pad, so we left them.
+
+## One chain to a lane
+
+With gates batched, most of a gate's 26 ns was scalar work on halves and bits. Now a register holds the same gate of four adders, conditions are masks, and the tables are packed after each batch. The tables' format is unchanged, and a test evaluates them with a plain copy of the specification.
+
+| Garbling / evaluating, ns a gate | Before (a930ac2) | After |
+|---|---|---|
+| 512 bits, one chain | 58 / 39 | 49 / 35 |
+| 512 bits, four chains | 27 / 18 | 14 / 11 |
+| 512 bits, eight chains | 25 / 16 | 10 / 8 |
+| 256 bits, four chains | 33 / 22 | 23 / 16 |
+| AES-NI, four chains | 47 / 35 | 35 / 20 |
+| WebAssembly, four chains | – / 339 | – / 333 |
+
+We had predicted 8 ns for four chains. A step there takes 57 ns, nearly what one chain takes, so latency is what is left. In the session's profile the gates and their packing take about 2 ms, where the gates and their gathering took 4.2 beside their hashes, in a profile under more load. Scheduling single bits would widen the batches, for an estimated 0.5 ms.
+
+Hashing register by register doubled the evaluator's time on the portable path with the `aes` crate, from 45 to 90 ns, because each call has a cost of its own. Hashing a whole step in one call cured that (39 ns), but took the 512-bit evaluator from 11 to 16 ns. So registers of one lane share a call, and wider ones don't.
+
+Each gate now draws a whole random block for its two control bits, which spares spreading bits over lanes.

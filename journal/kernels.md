@@ -4,7 +4,7 @@ Times are from `cargo run --release -p blindnotary-mpc --example primitives` on 
 
 ## The problem
 
-A session makes about a million correlated OTs at 32 AES blocks each. The notary's CPU time is therefore mostly AES throughput. The same code has to run in a browser, which has no AES instructions.
+At the time, a session made about a million correlated OTs at 32 AES blocks each. The notary's CPU time is therefore mostly AES throughput. The same code has to run in a browser, which has no AES instructions.
 
 ## On x86
 
@@ -56,3 +56,27 @@ Single blocks went through the `aes` crate, and a half-gate took about 1.1 µs. 
 ## Constant time
 
 `Gf128::mask` uses `select_unpredictable`, since the optimiser may turn an AND with a negated bit back into a branch. As a one-off check we ran gates, trees, expansion and field arithmetic under Valgrind's memcheck with the secrets left uninitialised. It reported a branch planted as a control and nothing else, on the x86 kernels that Valgrind can run (no VAES) and on the portable path. It says nothing about what a browser's compiler emits.
+
+The check was repeated on the gates in lanes, the spaced expansion and the masks spread from bits, with the same result. The GFNI kernels are beyond it.
+
+## The session's loops
+
+These figures are the notary's thread in a loop of sessions in one process, with a 2 KB request, from `perf`. Load moved whole profiles by a third, so we compared those in which the AES kernel read alike. They are good to about 0.3 ms.
+
+| Change | Before | After |
+|---|---|---|
+| The linear test's transfers: keys hashed in place, pads added in registers, eight weights packed at a time | 1.2 ms beside the hash | 0.3 ms |
+| QuickSilver's products and sums in one call | 1.1 | 1.0 |
+| The conversion's set-up, reading BLAKE3's output in whole blocks (from `primitives`) | 1.25 | 0.78 |
+| Lifting S-boxes: contiguous rows, compiled for AVX-512 | 2.3 (scaled from a quieter run) | 2.7 |
+| The same with one column to a lane | 2.7 | 2.8 |
+| The same, asking for memory 8 KiB ahead | 2.8 | 2.0 |
+| The hash in bulk, asking likewise | 2.0 | 1.4 |
+
+We expected a millisecond from QuickSilver. Its time is the carry-less multiplier's, at 11 or 16 products a constraint, and fusing removes none of them. Packing 32 constraints on bits with powers of X under one coefficient would, for an estimated 0.3 ms and a change to the soundness argument, so we left it.
+
+We also took lifting to be arithmetic, and rewrote it twice for nothing before reading the samples: seven in ten were on loads. Prefetching had failed here before ([notary-cpu.md](notary-cpu.md)), and we don't know why it worked this time. Huge pages for the heap gave nothing that we could tell from the noise.
+
+`Zeroizing<Vec<T>>` clears each element and then the whole capacity again. Long secrets now have a type that does only the second.
+
+Over all of this, [ot-speed.md](ot-speed.md), the gates in lanes and the protocol's loss of some local proofs, the loop went from 48 to 57 ms a session (a930ac2) to 29 to 32 (af7524c), in four alternating runs. What remains is 4 ms each for the extension's AES and the curve, 3 for copying and clearing, and nothing else over 2.

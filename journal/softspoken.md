@@ -16,7 +16,7 @@ Each committed bit is a correlated OT, and the borrower's travel on its slow upl
 | 9 | 15 | 14 | 46 | 19.7 ns | | 700 ns |
 | 10 | 13 | 12 | 96 | 38.4 ns | | 600 ns |
 
-Per million OTs, depth 7 saves the notary 5.5 ms and costs the borrower 150 ms. Depth 10 saves the borrower 150 ms and costs the notary 23 ms. Depth 8 divides 128 and sits at the knee. The notary's own OTs travel on the download, and later moved to 18 trees: see [notary-cpu.md](notary-cpu.md).
+Per million OTs, depth 7 saves the notary 5.5 ms and costs the borrower 150 ms. Depth 10 saves the borrower 150 ms and costs the notary 23 ms. Depth 8 divides 128 and sits at the knee. The notary's own OTs travel on the download, and later moved to 18 trees: see [notary-cpu.md](notary-cpu.md). Today's numbers, 19 and 24, are explained in [ot-speed.md](ot-speed.md).
 
 With bitsliced AES, WebAssembly takes about 620 ns at depth 7 and 1,000 ns at depth 8 in one run. Compute plus upload is then 1,520 against 1,750 ns if they don't overlap at all. That was too little for a second, negotiated depth.
 
@@ -46,4 +46,4 @@ We had thought of these as negligible. Run in both directions they took 8.8 ms a
 | Masny-Rindal, which has a simulation proof but doubles the sender's multiplications | about 13 ms or more (estimate) |
 | Chou-Orlandi once, and the second direction from 128 OTs of the first (commit `8901605`) | 4.9 ms |
 
-The last takes the same number of flights, and 3.3 KB less. We accept Chou-Orlandi's lack of a composable proof because the extension needs only that the keeper can't learn both pads and that the holder learns no choice.
+The last takes the same number of flights, and 3.3 KB less. A kernel of our own for the curve is in [base-ots.md](base-ots.md). We accept Chou-Orlandi's lack of a composable proof because the extension needs only that the keeper can't learn both pads and that the holder learns no choice.
