@@ -16,6 +16,7 @@ const LULL: u64 = 8;
 pub fn share() {
     /// Sessions hold a heap's lock for up to a fiftieth of their time.
     const CORES_PER_HEAP: usize = 32;
+    if let Ok(n) = std::env::var("ARENAS") { return system::share(n.parse().unwrap()); }
     system::share(thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(CORES_PER_HEAP)));
 }
 
@@ -104,4 +105,22 @@ mod tests {
             assert_eq!(load.is_lull(admitted), lull, "after {admitted} sessions");
         }
     }
+}
+
+#[global_allocator]
+static ALLOCATOR: BySize = BySize;
+struct BySize;
+#[allow(unsafe_code)]
+mod exp {
+use std::alloc::*;
+use std::sync::atomic::*;
+static T: AtomicUsize = AtomicUsize::new(0);
+fn large(n: usize) -> bool { let mut t = T.load(Ordering::Relaxed); if t == 0 { t = unsafe { let p = libc::getenv(c"SPLIT".as_ptr()); if p.is_null() {65536} else {libc::atoi(p) as usize} }; T.store(t, Ordering::Relaxed);} n >= t }
+use mimalloc::MiMalloc as M;
+unsafe impl GlobalAlloc for super::BySize {
+ unsafe fn alloc(&self, l: Layout) -> *mut u8 { unsafe { if large(l.size()) { System.alloc(l) } else { M.alloc(l) } } }
+ unsafe fn alloc_zeroed(&self, l: Layout) -> *mut u8 { unsafe { if large(l.size()) { System.alloc_zeroed(l) } else { M.alloc_zeroed(l) } } }
+ unsafe fn dealloc(&self, p: *mut u8, l: Layout) { unsafe { if large(l.size()) { System.dealloc(p, l) } else { M.dealloc(p, l) } } }
+ unsafe fn realloc(&self, p: *mut u8, l: Layout, n: usize) -> *mut u8 { unsafe { match (large(l.size()), large(n)) { (true,true) => System.realloc(p,l,n), (false,false) => M.realloc(p,l,n), _ => { let q = self.alloc(Layout::from_size_align_unchecked(n, l.align())); if !q.is_null() { std::ptr::copy_nonoverlapping(p,q,l.size().min(n)); self.dealloc(p,l);} q } } } }
+}
 }
