@@ -36,7 +36,7 @@ pub fn run(args: Args, _: &Output) -> Result<(), Failure> {
             service::terminated().await;
         };
         let notary = Notary::bind(config).map_err(failure)?;
-        heap::trim_in_lulls(notary.admitted()).map_err(|error| failure(Error::Threads(error)))?;
+        heap::follow(notary.admitted()).map_err(|error| failure(Error::Threads(error)))?;
         tokio::select! {
             result = notary.run(first) => result.map_err(failure),
             () = second => Err(Failure::local("interrupted", "stopped before the sessions had finished")),

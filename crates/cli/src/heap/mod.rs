@@ -1,0 +1,94 @@
+//! A notary's heap: one for all its threads, kept while sessions come and returned in a lull.
+//!
+//! A session allocates and frees megabytes, on whichever thread is free. With a heap for each thread, every
+//! one grows to a session's peak. But a shared heap has a lock, so in a crowd small blocks avoid it.
+//! All this needs glibc. Other systems keep their own allocator and its defaults.
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[path = "glibc.rs"]
+mod system;
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+mod system {
+    pub fn share() {}
+
+    pub fn set_crowded(_: bool) {}
+
+    pub fn trim() {}
+}
+
+use std::time::Duration;
+use std::{io, thread};
+
+pub use self::system::share;
+
+/// More sessions than this in a second keep enough threads busy to queue for a lock.
+const CROWD: u64 = 20;
+/// For how many seconds a crowd is remembered, and how often to look for a lull.
+const PERIOD: u64 = 15;
+/// A period is a lull if the busiest since the last lull admitted this many times as much.
+const LULL: u64 = 8;
+
+/// Starts a thread that fits the heap to the load. `admitted` counts sessions.
+pub fn follow(admitted: impl Fn() -> u64 + Send + 'static) -> io::Result<()> {
+    let watch = move || {
+        let (mut load, mut before) = (Load::default(), 0);
+        loop {
+            thread::sleep(Duration::from_secs(1));
+            let now = admitted();
+            let lull = load.end_second(now - before);
+            before = now;
+            system::set_crowded(load.is_crowded());
+            // This holds up allocations while it lasts, so it isn't done under load.
+            if lull {
+                system::trim();
+            }
+        }
+    };
+    thread::Builder::new().name("heap".into()).spawn(watch).map(drop)
+}
+
+#[derive(Default)]
+struct Load {
+    seconds: u64,
+    crowded_until: u64,
+    /// Sessions in this period, and in the busiest since the last lull.
+    recent: u64,
+    busiest: u64,
+}
+
+impl Load {
+    /// Counts a second's sessions, and says whether a lull has just ended.
+    fn end_second(&mut self, sessions: u64) -> bool {
+        self.seconds += 1;
+        self.recent += sessions;
+        if sessions > CROWD {
+            self.crowded_until = self.seconds + PERIOD;
+        }
+        if !self.seconds.is_multiple_of(PERIOD) {
+            return false;
+        }
+        let recent = std::mem::take(&mut self.recent);
+        let lull = recent * LULL <= self.busiest;
+        self.busiest = if lull { recent } else { self.busiest.max(recent) };
+        lull
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.seconds < self.crowded_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pages_go_back_when_the_load_falls_and_not_while_it_lasts() {
+        let mut load = Load::default();
+        for (rate, lulls) in [(1, 0), (80, 0), (40, 0), (9, 1), (8, 0), (0, 1), (0, 1)] {
+            assert_eq!((0..PERIOD).filter(|_| load.end_second(rate)).count(), lulls, "at {rate} a second");
+            assert_eq!(load.is_crowded(), rate > CROWD);
+        }
+    }
+}
