@@ -24,7 +24,46 @@ Only the last was built. The limit is 1 s plus the two round trips that dialling
 | The request's leaving | 3.30 to 3.31 s | 4.46 to 4.49 s |
 | The last round trip | 3.75 to 3.83 s | 4.64 to 4.68 s |
 
-So every case is within 6 s, and a notary that goes silent late misses 4 s. Two sessions alone are 3.5 s, so meeting it would take a spare session prepared on suspicion, after a few hundred milliseconds of silence. That wasn't built: one retransmission would set it off, and it would double the upload just when a link is struggling.
+So every case was within 6 s here, and a notary that went silent late missed 4 s. On 200 slower machines under load, one
+missed 6 s too.
+
+## A spare session
+
+That borrower's 6.09 s divide as follows, by its sample, the time in its second session's id and the moment of the freeze:
+
+| Lost in the first session | From the freeze to the second admission | The second session |
+|---|---|---|
+| 1.95 s | 1.49 s | 2.65 s |
+
+The first part can't be saved, and the last is [queueing](scale.md#the-tail-at-70). For the middle:
+
+| Option | Verdict |
+|---|---|
+| Leave after less silence | A lost packet whose retransmission is lost too is some 0.7 s of silence (an estimate). Leaving costs one of three attempts, and a second request to the bank. Not built |
+| Always run two sessions | Twice the cost and the upload for everyone. Not built |
+| Run the whole second session beside the first | Two announcements, and perhaps two requests, on a mere doubt. Not built |
+| **Set up a spare at the first overdue heartbeat, and leave as late as before** | The set-up involves no server and no secret of the page, so a wrong doubt costs only work |
+
+We had first rejected the spare, because one retransmission would set it off and double the upload of a struggling link.
+What we had missed is that its dial is a test of that link. No bulk moves until another notary has completed a handshake
+while the first is still silent, and the spare is dropped at the first one's next byte.
+
+It needed one change in the notary, which used to skip a heartbeat if it had sent anything since the last. That allowed
+gaps of 500 ms, and they are now 250. A heartbeat every 100 ms would save another 0.15 s only if we also left sooner.
+
+Two generators ran side by side against eight notaries, each with five borrowers a second for a minute on the reference
+link. Every 5 s, two notaries were frozen for 2.5 s. The machine's load average was about 30.
+
+| Client | Undisturbed | Hit | Their median | Their longest |
+|---|---|---|---|---|
+| `c317c2a`, no spare | 1.77 s | 21 | 3.75 s | 4.87 s |
+| With the spare, on the same protocol | 1.78 s | 25 | 3.12 s | 4.31 s |
+| `6c35c40`, a later run with a shorter protocol | 1.51 s | 25 | 3.13 s | 3.71 s |
+
+With no faults, 141 proofs over six links from 20/100/40 down to 1/1/100 and 5/20/300 opened no spare at all. Those links
+lose no packets. We haven't counted needless spares on one that does, nor yet measured this on separate machines.
+
+A POST gets no spare. Before it leaves one would help, but after that it never can, and one rule is simpler.
 
 ## The last reply
 
@@ -35,7 +74,7 @@ If the connection fails after the borrower's last message, the attestation may b
 | 1 s from noticing (commit 4985755) | 4.84 to 4.86 s | 5.89 to 5.95 s |
 | Until 300 ms after the last message, and at least once | 3.75 to 3.83 s | 4.64 to 4.68 s |
 
-About 0.3 s of that difference is another change, measured in between: dialling the server beside the set-up, in both sessions. The rest is polling that could not succeed. We had counted the second from the wrong moment: a notary that has been silent for a second has long since logged the attestation or never will, so one question settles it. Giving up too early costs a GET only a new session and an unused log entry. A POST has no such way out, so it asks for 12 s, past the notary's own deadline for logging.
+About 0.3 s of that difference is another change, measured in between: dialling the server beside the set-up, in both sessions. The rest is polling that could not succeed. We had counted the second from the wrong moment: a notary that has been silent for a second has long since logged the attestation or never will, so one question settles it. Giving up too early costs a GET only a new session and an unused log entry. A POST has no such way out, so it asks for 12 s, past the notary's own deadline for logging. The first question now goes out at the first overdue heartbeat, beside the spare's dial.
 
 ## Whose fault a failed check is
 
@@ -43,7 +82,7 @@ In the borrower's check of the notary, it is the notary that first sees the two 
 
 ## Choosing
 
-The notary's greeting, with its load and a sample of others, travels with its TLS flight. Admission so takes three round trips (123 to 125 ms measured), and comparing two starting addresses dialled together takes none more. Asking a starting node for a sample and always moving on would spread load best, but costs every borrower two more round trips. Never moving on would send a whole fleet's work to its few starting addresses. The borrower stays with a notary that is at most 30% loaded, and otherwise also dials the better of two from the sample, if that looks clearly lighter. Those thresholds are guesses, not tuned.
+The notary's greeting, with its load and a sample of others, travels with its TLS flight. Admission so takes three round trips (123 to 125 ms measured), and comparing two starting addresses dialled together takes none more. Asking a starting node for a sample and always moving on would spread load best, but costs every borrower two more round trips. Never moving on would send a whole fleet's work to its few starting addresses. The borrower takes the lighter of its two, and if that is over 30% loaded also dials the better of two from the sample, if that looks clearly lighter. [scale.md](scale.md#the-tail-at-70) has the numbers.
 
 A silent address gets 200 ms before the next is dialled beside it. With one at the head of the list, a proof took 1.94 to 1.95 s.
 

@@ -66,7 +66,7 @@ impl Demand {
         let bytes = request_capacity as u64;
         Self {
             work: 0.03 + 1e-5 * bytes as f64,
-            traffic: 4_700_000 + 900 * bytes,
+            traffic: 4_500_000 + 980 * bytes,
             memory: (12 << 20) + 3584 * bytes,
         }
     }
