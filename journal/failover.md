@@ -54,7 +54,7 @@ gaps of 500 ms, and they are now 250. A heartbeat every 100 ms would save anothe
 Two generators ran side by side against eight notaries, each with five borrowers a second for a minute on the reference
 link. Every 5 s, two notaries were frozen for 2.5 s. The machine's load average was about 30.
 
-| Client | Undisturbed | Hit | Their median | Their longest |
+| Client | Median of all | Hit | Their median | Their longest |
 |---|---|---|---|---|
 | `c317c2a`, no spare | 1.77 s | 21 | 3.75 s | 4.87 s |
 | With the spare, on the same protocol | 1.78 s | 25 | 3.12 s | 4.31 s |

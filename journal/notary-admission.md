@@ -28,6 +28,14 @@ control group's quota then lowers the rate of admission without being measured. 
 slow borrowers, so bandwidth is the one room that must be configured; without it, a full link slows sessions until their
 memory closes the door.
 
+## What is advertised
+
+The forecast is right for refusing, and was wrong for choosing: it forgets a session as soon as the thread could have
+done its work, though the kernel may have taken half of the core. [scale.md](scale.md#the-tail-at-70) has the numbers.
+The greeting's load now adds a quarter of the work of unfinished sessions. Admission doesn't, and that term alone can't reach
+100%. A session on a 1 Mbit/s link is unfinished for a quarter of a minute and needs no more processor for it, so a
+notary with many of those would refuse while idle. That is by reasoning; we didn't build the other way.
+
 ## Fairness
 
 | Rule | Why not (by reasoning; only the last was built) |

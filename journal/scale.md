@@ -34,8 +34,16 @@ with its first notary unless that is loaded, and leaving costs two round trips. 
 | All 200 (with faults besides) | 1.81 s | 2.15 s | 1 in 89,802 | |
 
 The first misses the 3 s target. Always hopping to a second notary would spread the load too, at 80 ms for everyone, so
-the list grew to 200 instead: about 5 kB. A fleet of 1,000 behind one shared list would be uneven again, five to one
-rather than twelve to one; a fresh sample for each borrower avoids that. We have not measured either.
+the list grew to 200 instead: about 5 kB.
+
+With 1,000 notary processes that was as uneven as we suspected: at 25 borrowers a second, 199 notaries did all the work.
+Now the file lists up to 2,000 and each proof draws its own 200, and the spread is that of a uniform choice. It costs
+about 25 bytes a notary. A notary that is in nobody's list still gets only overflow. With a single notary listed, the
+busiest served 67 of 508 borrowers and 212 others the rest, with no refusal.
+
+We ran the thousand three times and never had the machine to ourselves throughout. All 7,652 proofs verified. With a
+tenth of the fleet killed or frozen, the median wait was 1.6, 3.1 and 10.7 s and p99 3.1, 4.4 and 18.3 s, at load averages
+of about 60, 90 and 100 on 18 cores. So we have no clean figure for that wait.
 
 ## Slow nodes
 With three busy loops beside a quarter of the notaries, those took 2.0 proofs a second against 2.7 for the others, and
@@ -70,12 +78,60 @@ faults, p99 rose from 2.15 to 2.87 s and the longest wait from 4.89 to 6.09 s. A
 the notaries' machines 70% busy. We left both misses as they fell. Scaling was 102% of linear this time, so the 11%
 above was probably the hosts' too.
 
+## The tail at 70%
+We expected plain queueing, to be cured by comparing more notaries. A simulation said otherwise. It replays one real
+session's steps on ten notaries that take 233 ms a proof, and with equal notaries gave a p99 of 2.50 s, which no
+way of choosing brought under 2.42. The samples of the run that gave 3.05 s showed three things that it lacked:
+
+- **The notaries were unequal.** Saturated, they made 64 to 117 proofs in 20 s, but at 70% they got near equal shares.
+- **They looked lighter than they were.** The advertised backlog drains at the compute thread's speed, and the process had only
+  half of the machine's 233 ms. The 14 slowest borrowers had each joined a notary that took four to eight others in the
+  1.3 s before, when an average one could serve 5.6. Any load under 30% was taken without a look at the second greeting.
+- **One generator of four was slow,** by 0.2 s at the median, and had 10 of the 14 longest waits. That part isn't the fleet's.
+
+With speeds from 0.75 to 1.4, and half the work hidden from the backlog, the simulation gave (12,000 borrowers a row):
+
+| Choice, and order of steps | p50 | p99 |
+|---|---|---|
+| A random notary | 2.24 s | 3.92 s |
+| As it was (`c317c2a`): the first greeting unless it is over 30%; the oldest session first | 2.16 s | 2.66 s |
+| That, with steps in order of arrival | 2.24 s | 2.85 s |
+| That, with the oldest first and steps cut into 4 ms | 2.07 s | 2.69 s |
+| Always the lighter of two, by the backlog | 2.14 s | 2.64 s |
+| The lightest of four, by the backlog | 2.12 s | 2.51 s |
+| The lighter of two by unfinished sessions alone, and a third above 30% | 2.19 s | 2.67 s |
+| **The lighter of two by the backlog plus a quarter of unfinished work, and a third above 30%** | 2.13 s | 2.48 s |
+| The lightest of three, by the same | 2.11 s | 2.47 s |
+
+So a better signal is worth as much as twice the handshakes. Running the shortest step first gained 0.01 s. What is left
+is a session's 29 round trips, each of which can find the thread in another session's step.
+
+Then we tried it with real processes: six one-thread notaries, made five times slower by sleeping after each step, and unequal as above.
+They did 27 proofs a second saturated, and were offered 19 for 55 s, on six cores that ran nothing else. Old and new alternated.
+
+| Seed | Before: p50, p99, longest | After (`6c35c40`) |
+|---|---|---|
+| 1 | 1.87, 2.88, 3.90 s | 1.83, **2.67**, 2.99 s |
+| 2 | 1.83, 2.59, 3.06 s | 1.83, **2.36**, 2.53 s |
+
+Five earlier pairs on busy cores showed only the other work, with a p99 of 3.7 s and up either way. The change hasn't yet been
+measured on separate machines.
+
 ## What we feared and didn't meet
 - **The log under 200 writers.** An append took 5.4 ms on average over the last leader's 122,670.
 - **Losing the leader.** It cost the borrowers in progress 0.15 s at the median and broke no session, because an append
   is retried with the same bytes.
 - **Memory for waiting sessions.** With 30 waiting on each notary, none had passed 244 MiB.
 
+## The systemd unit
+The fleet's machines had no systemd, so there the nodes ran as the unprivileged user, from the files and paths in the
+guide. The unit itself ran in an emulated Debian 12 with systemd 252, with one replica and one notary installed as the
+guide says, last at `734409e`. Both work under its restrictions. `systemctl restart` waited for a session, and its proof
+verified. Both nodes came back after SIGKILL and after a reboot, and a drained notary stayed down. A revoked one restarts
+and fails every few seconds for ever, so the guide now says to disable it first.
+
+The first proofs there failed with a garbled response. QEMU 7.2 computes the upper half of a 256-bit `VAESENC` wrongly,
+as a six-line C program confirmed, so the runs had `-cpu max,-vaes`.
+
 ## Not tried
-The machines had no systemd, so the unit was only checked by `systemd-analyze verify`; nodes ran as the unprivileged
-user, from the files and paths in the guide. Backup and restore were rehearsed on one machine only.
+Backup and restore were rehearsed on one machine only.
