@@ -1,5 +1,7 @@
 //! Who gets in, by which transport, and who loses their place.
 
+use std::time::Duration;
+
 use blindnotary_net::FleetDir;
 use blindnotary_session::borrower::Opening;
 use blindnotary_trust::{Ticket, testing::Fleet};
@@ -99,6 +101,17 @@ async fn one_tenant_cannot_take_the_last_seats_and_silent_sessions_lose_theirs()
         assert_eq!(borrower.link.watch().await, Fault::Aborted(Abort::TooSlow(Phase::Setup)));
     }
     stage.proved().await;
+}
+
+/// The notary sleeps until the kilobytes that it awaits have come, and these few bytes never reach that mark.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_short_wrong_message_is_answered_though_more_was_awaited() {
+    let stage = Stage::new(1, &[]);
+    let borrower = Borrower::admit(&stage).await;
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    borrower.link.send_message(Message::NotLogged);
+    let fault = borrower.link.watch().await;
+    assert!(matches!(fault, Fault::Aborted(Abort::Malformed(_))), "{fault}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
