@@ -56,6 +56,42 @@ which expands to the one `setsockopt` call.
 The same profile had P-384 arithmetic in a notary, about 0.6 ms a connection. rustls's ring provider lists P-384 first,
 and we had kept its default. Node TLS now offers only X25519.
 
+## No hand-over
+
+A later profile of one session at a time still gave the socket threads 22% of the process, and the kernel under the
+compute threads 9%. `strace` showed why. Each 29 KB batch of the upload woke a socket thread for its header and again
+for its body, and that thread then woke a compute thread. Bytes that came while the session computed woke the socket
+thread for nothing. On an idle virtual machine a wake-up cost an estimated 70 µs, cold caches included.
+
+Since `31d5e50` idle compute threads all sleep in one epoll instance, which holds each admitted socket for one event
+at a time. The thread that the kernel wakes runs the session. Linux wakes the last to have slept, which is the order
+that we wanted anyway. Between polls a thread collects the other ready sockets, so the oldest session still goes
+first. The session also tells its link how many bytes it lacks, and that becomes the low-water mark.
+
+| One session at a time, 17 s of `perf` | Before | After |
+|---|--:|--:|
+| Context switches a proof | 340 | 175 |
+| Socket threads' share of the process | 22% | 6% |
+| Kernel's share, all threads | 22% | 16% |
+| CPU a proof, in a separate run side by side | 77.5 ms | 73.8 ms |
+
+The wait was 1.68 s in both. The gain in milliseconds is smaller than the shares suggest, and is from one run on a
+shared machine; `perf` itself makes switches dearer.
+
+Writing stays with the socket threads, so that downloads and heartbeats go on while every compute thread is busy.
+Tokio has no safe way to watch a socket for writing alone, except as a pipe's sending end, so that is what it becomes.
+
+Two things had to be put back. A short abort or wrong message never reaches a high mark, so a session that has slept
+for a whole heartbeat is woken to look. Without that, the test's borrower hears after 10 s that it was too slow. And a
+session whose bytes have come but which has no thread must not count as waiting for its borrower.
+
+Not built, with estimates:
+
+- A leader thread that waits and then names a successor. Waking the successor is the hand-over again.
+- A notice of how much bulk follows a message would let the notary sleep through it: 50 wake-ups and 2 ms, for a
+  change to the protocol.
+- Joining a flight's frames into fewer writes: 1 ms.
+
 ## Waiting
 
 200 sessions that waited 45 s for the bank held 62 KiB of heap each, by glibc's `mallinfo2` as they left one by one (`5d176b1`).
