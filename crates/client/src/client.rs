@@ -169,9 +169,28 @@ impl<P: Platform> Client<P> {
     async fn drive(
         &self,
         fleet: Fleet,
+        first: Option<(Admitted<P>, Start)>,
+        request: &Request,
+        options: &Options,
+    ) -> Result<Proved, Error> {
+        let mut answered = false;
+        self.run_sessions(fleet, first, request, options, &mut answered).await.map_err(|error| {
+            // Whatever failed after a redirect, a caller that tried again would start from this request.
+            if !answered || request.is_repeatable() || error.retry_after().is_none() {
+                return error;
+            }
+            error.final_because(&format!("the server has already answered the {}", request.method_name()))
+        })
+    }
+
+    /// Sets `answered` once the server has redirected the request.
+    async fn run_sessions(
+        &self,
+        fleet: Fleet,
         mut first: Option<(Admitted<P>, Start)>,
         request: &Request,
         options: &Options,
+        answered: &mut bool,
     ) -> Result<Proved, Error> {
         let started = self.platform.now();
         let name: ServerName = request.host().parse()?;
@@ -205,8 +224,17 @@ impl<P: Platform> Client<P> {
             let mut stage = Stage::Setup;
             // Boxed, or every future around this one would be as large, and be copied across the stack.
             let run = Box::pin(session.run(self, &fleet, start, &job, &mut stage));
-            let stand_by =
-                |spare: Admitted<P>, opening| async move { (spare.stand_by(self, opening).await, spare) };
+            let stand_by = |spare: Admitted<P>, opening| {
+                let fleet = &fleet;
+                async move {
+                    let start = spare.stand_by(self, opening).await;
+                    // At once, since the spare may be dropped and its error never seen.
+                    if start.as_ref().is_err_and(|error| error.kind() == MISBEHAVED) {
+                        fleet.known().directory.ban(&spare.notary.name);
+                    }
+                    (start, spare)
+                }
+            };
             let (outcome, spare) = match repeatable {
                 true => Box::pin(covering(self, &fleet, &session.notary, bytes.len(), run, stand_by)).await,
                 false => (run.await, None),
@@ -227,6 +255,7 @@ impl<P: Platform> Client<P> {
                     return Ok(*proved);
                 }
                 Ok(Outcome::Redirect { status, location, set_cookies }) => {
+                    *answered = true;
                     let stop = |why: &dyn std::fmt::Display| {
                         Error::new(
                             "redirect",

@@ -15,6 +15,8 @@ const STARTING_ENTRIES: usize = 200;
 const MAX_FAILURES: u32 = 4;
 /// The pause after an address's first failure. It doubles with each further one.
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
+/// No failure keeps an address waiting for longer. Only a refusal's hint can.
+pub const LONGEST_PAUSE: Duration = FIRST_PAUSE.saturating_mul(1 << MAX_FAILURES);
 /// How much lighter another notary must be to be worth two more round trips, in thousandths.
 const WORTH_A_HOP: u16 = 150;
 

@@ -18,7 +18,7 @@ use futures::{FutureExt, StreamExt, join, stream::FuturesUnordered};
 use crate::{
     Client, Error, Party, Platform, Progress,
     attempt::Admitted,
-    directory::{Directory, Purpose},
+    directory::{Directory, LONGEST_PAUSE, Purpose},
     error::SOON,
     meter::Meter,
     notary::{DialError, MISBEHAVED, Notary, Phase},
@@ -48,6 +48,8 @@ pub struct Known {
     patience: u32,
     /// Why the last dial or hello came to nothing.
     last_failure: Error,
+    /// The last refusal with a hint, whether of a session, a spare or a lookup.
+    last_refusal: Option<Error>,
 }
 
 /// How a dial went, and its address.
@@ -64,7 +66,7 @@ pub enum Answer<P: Platform> {
 impl Fleet {
     pub fn new(directory: Directory) -> Self {
         let last_failure = Error::new("unreachable", Party::Notary, "no other notary is known");
-        let known = Known { directory, refusals: 0, patience: 1, last_failure };
+        let known = Known { directory, refusals: 0, patience: 1, last_failure, last_refusal: None };
         Self { meter: Arc::default(), known: known.into() }
     }
 
@@ -90,6 +92,11 @@ impl Fleet {
                 match &refused {
                     Some((refusal, deadline)) if chance > *deadline => return Err(refusal.clone()),
                     Some((cause, _)) => client.report(Progress::Retrying { cause }),
+                    // A hint from before this call has no deadline yet, and may be of any length.
+                    None if chance - now > client.retry_for.max(LONGEST_PAUSE) => {
+                        let known = self.known();
+                        return Err(known.last_refusal.as_ref().unwrap_or(&known.last_failure).clone());
+                    }
                     None => {}
                 }
                 platform.sleep(chance - now).await;
@@ -281,7 +288,7 @@ impl Known {
         self.refusals += 1;
         self.directory.learn(others);
         self.directory.refused(&notary.address, now + wait, load);
-        error.refused_for(wait)
+        self.last_refusal.insert(error.refused_for(wait)).clone()
     }
 
     /// Records how a dial went, and returns the notary if it may serve.

@@ -7,14 +7,17 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    thread,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
+use blindnotary_client::{Options, Request};
 use blindnotary_net::{Credentials, tls};
 use blindnotary_session as session;
 use blindnotary_trust::{NodeId, Role, SessionId};
 use blindnotary_wire::{
-    Connection, Greeting, HEADER_LEN, Header, Hello, Load, MAX_PEERS, Message, Peer, Side,
+    Connection, Greeting, HEADER_LEN, Header, Hello, Link, Load, MAX_PEERS, Message, Peer, Reason, Refusal,
+    Side,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -23,7 +26,10 @@ use tokio::{
 use tokio_rustls::server::TlsStream;
 use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
 
-use crate::rig::Stage;
+use crate::{
+    rig::Stage,
+    tap::{Fate, tap},
+};
 
 /// Passes a session on to the real notary, and spoils the second megabyte of what that sends.
 async fn cheat(borrower: TcpStream, credentials: Credentials, notary: SocketAddr) -> io::Result<()> {
@@ -110,11 +116,17 @@ impl Stage {
 const MINUTE_MS: i64 = 60_000;
 const DAY_MS: i64 = 24 * 60 * MINUTE_MS;
 
-/// Admits a session that is dated this far from now, and runs it through the request's tag.
-async fn tag_request(mut link: Borrower, hello: Hello, offset_ms: i64) -> Result<(), session::Error> {
+/// Admits a session that is dated this far from now.
+fn admit(link: &Borrower, offset_ms: i64) -> SessionId {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
     let id = SessionId::mint(now.saturating_add_signed(offset_ms), NodeId::from_bytes([0; 8]));
     link.send_message(Message::Admitted(id));
+    id
+}
+
+/// Admits such a session, and runs it through the request's tag.
+async fn tag_request(mut link: Borrower, hello: Hello, offset_ms: i64) -> Result<(), session::Error> {
+    let id = admit(&link, offset_ms);
     let heart = link.clone();
     let beat = async {
         loop {
@@ -202,4 +214,80 @@ async fn a_notary_with_many_addresses_gets_no_more_hellos_than_one_address_would
     stage.start_from(vec![stage.impostor(aliases, hang_up).await]);
     stage.prove("/api/accounts", &[]).failed(1, "notary");
     assert_eq!(hellos.load(Ordering::Relaxed), 4);
+}
+
+async fn refuse(link: Borrower, retry_after_ms: u32) {
+    let refusal = Refusal { reason: Reason::Busy, retry_after_ms: Some(retry_after_ms), others: Vec::new() };
+    link.send_message(Message::Refused(refusal));
+    link.watch().await;
+}
+
+/// Once the honest notary has failed a session, the borrower prefers to wait for the one that refused.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hint_of_49_days_does_not_put_a_later_session_to_sleep() {
+    let stage = Stage::new(2, &[]);
+    let cheater = stage.impostor(|_| Vec::new(), |link, _| refuse(link, u32::MAX)).await;
+    let client = stage.client().only_notaries(vec![cheater, stage.failing_after_request(1, Fate::Cut)]);
+    let (request, options) = (stage.request(), Options::default());
+    let proving = tokio::time::timeout(Duration::from_secs(60), client.prove(&request, &options));
+    // On a slow machine the second address may win the first race, and the refusal then comes last.
+    assert_eq!(proving.await.expect("the borrower is asleep").err().unwrap().kind(), "busy");
+}
+
+/// The POST's answer is a redirect, and the notary refuses the session that would follow it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_after_a_redirected_post_does_not_advise_sending_it_again() {
+    let stage = Stage::new(1, &[]);
+    let refusing = stage.impostor(|_| Vec::new(), |link, _| refuse(link, 1000)).await;
+    let bank = stage.bank.clone();
+    let once = tap(stage.notary(0), move |chunk| {
+        if chunk.connection > 0 && !bank.exchanges().is_empty() { Fate::Cut } else { Fate::Pass }
+    });
+    let post = ["-d", "user=a", "--reveal-request-body", "-L", "--retry-max-time", "2"];
+    let ran = stage.prove("/login", &[&post[..], &["--notary", &once, "--notary", &refusing]].concat());
+    let error = ran.failed(1, "notary");
+    assert_eq!(stage.bank.exchanges().len(), 1);
+    assert!(error["retry_after_ms"].is_null(), "{error}");
+}
+
+/// The first notary falls silent until the spare's has been caught, then speaks, and then fails.
+/// A busy machine can miss those moments, so there are several tries.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_notary_caught_in_a_spare_that_was_dropped_gets_no_session() {
+    const MOMENT: Duration = Duration::from_millis(200);
+    let stage = Stage::new(2, &[]);
+    // The page is slow, so that the first session fails while it waits, with nothing to look up.
+    let request = Request::new(&stage.bank.url("/login?delay_ms=2000")).unwrap();
+    for _ in 0..10 {
+        let hellos = Arc::new(AtomicUsize::new(0));
+        let (counter, seen) = (hellos.clone(), hellos.clone());
+        let spoil = move |mut link: Borrower, _| {
+            counter.fetch_add(1, Ordering::Relaxed);
+            async move {
+                admit(&link, 0);
+                link.send(vec![0xff; 8]).await.unwrap();
+                link.watch().await;
+            }
+        };
+        let cheater = stage.impostor(|_| Vec::new(), spoil).await;
+        let (bank, requests, mut spoke) = (stage.bank.clone(), stage.bank.exchanges().len(), false);
+        let first = tap(stage.notary(1), move |chunk| {
+            if chunk.connection > 0 || chunk.from_client || bank.exchanges().len() == requests {
+                return Fate::Pass;
+            }
+            let since = Instant::now();
+            while seen.load(Ordering::Relaxed) == 0 && since.elapsed() < 10 * MOMENT {
+                thread::sleep(Duration::from_millis(2));
+            }
+            thread::sleep(MOMENT);
+            if std::mem::replace(&mut spoke, true) { Fate::Cut } else { Fate::Pass }
+        });
+        let client = stage.client().only_notaries(vec![first, cheater]);
+        let setbacks = client.prove(&request, &Options::default()).await.unwrap().stats.setbacks;
+        let kinds: Vec<_> = setbacks.iter().map(|setback| setback.kind()).collect();
+        if (hellos.load(Ordering::Relaxed), &kinds[..]) == (1, &["notary_lost"]) {
+            return;
+        }
+    }
+    panic!("the cheater always got another hello, or its spare was never dropped");
 }

@@ -20,7 +20,7 @@ const POST: [&str; 3] = ["-d", "month=3", "--reveal-request-body"];
 
 impl Stage {
     /// A way to a notary on which everything meets `fate` once the bank has had one more request.
-    fn failing_after_request(&self, notary: usize, fate: Fate) -> String {
+    pub fn failing_after_request(&self, notary: usize, fate: Fate) -> String {
         let (bank, mut before) = (self.bank.clone(), Vec::new());
         tap(self.notary(notary), move |chunk| {
             let requests = bank.exchanges().len();
