@@ -49,6 +49,19 @@ fn a_batch_is_bound_to_its_bytes_and_its_number() {
     }
 }
 
+/// Later challenges see nothing else of the batch, and its corrections can choose its bits.
+#[test]
+fn a_batchs_hash_covers_the_set_up_its_number_and_every_byte() {
+    let (holder, _) = pair();
+    let Batch { message, hash, .. } = holder.extend(5, 256);
+    let (corrections, response) = message.split_at(message.len() - 64);
+    let challenge = blake3::keyed_hash(&holder.setup_hash(), &[corrections, &5_u64.to_le_bytes()].concat());
+    assert_eq!(
+        hash,
+        blake3::derive_key("blindnotary 1 ot batch", &[challenge.as_bytes(), response].concat())
+    );
+}
+
 #[test]
 fn a_holder_that_gives_trees_different_bits_is_caught() {
     let (holder, keeper) = pair();

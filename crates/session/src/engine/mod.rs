@@ -16,6 +16,8 @@ mod powers;
 mod quicksilver;
 mod release;
 mod supply;
+#[cfg(test)]
+mod tests;
 mod transfer;
 mod wires;
 

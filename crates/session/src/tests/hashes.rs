@@ -2,10 +2,13 @@
 
 use blindnotary_proof::Statement;
 use blindnotary_tls::record::ContentType;
+use hmac::{Hmac, KeyInit, Mac};
+use sha2::Sha256;
 
 use super::cheat::{Change, Deviation, Kind, SCRIPT};
 use super::cheaters::{HIDDEN_TURN, cheat, deviations, failed_check, scheme, turns};
-use super::harness::Case;
+use super::harness::{Case, run};
+use crate::circuit::hmac::{padded, public_addends};
 use crate::role::Role::{self, Borrower, Notary};
 
 /// How many hashes a party announced in the last session.
@@ -42,6 +45,23 @@ fn a_notary_that_repeats_a_hash_does_not_get_the_hidden_one() {
         let change = Change::Repeat(Kind::Told, a1);
         let outcome = cheat(Deviation { role: Notary, kind: Kind::Told, turn: a2, change }, None);
         assert_eq!((failed_check(&outcome.borrower), told(Borrower)), (Some("outer hashes"), announced));
+    }
+}
+
+/// The next test falsifies every proof that there is, and so can't see that one is missing.
+#[test]
+fn the_borrower_proves_the_inner_hashes_of_the_key_block_and_of_finished() {
+    SCRIPT.take();
+    let seen = run(&Case::default()).seen;
+    let (keys, exchange) = (seen.server_keys.unwrap(), seen.exchange.unwrap());
+    let script = SCRIPT.take();
+    let proved = script.values(Borrower, Kind::Message);
+    for seed in [&exchange.key_block_seed()[..], &exchange.client_finished_seed()] {
+        let mac = Hmac::<Sha256>::new_from_slice(&keys.master_secret).unwrap();
+        let a1 = mac.chain_update(seed).finalize().into_bytes();
+        for block in padded(&[&a1[..], seed].concat()).as_chunks().0 {
+            assert!(proved.iter().any(|inputs| inputs.ends_with(&public_addends(block))));
+        }
     }
 }
 

@@ -116,6 +116,20 @@ fn before_the_release_the_notary_opens_only_what_the_records_need() {
     assert_eq!(script.values(Notary, Kind::Told).len(), 8);
 }
 
+/// The notary uses it from the first garbled circuit on. A borrower that knew it could make its errors cancel.
+#[test]
+fn the_notarys_challenge_is_fresh_and_first_leaves_in_the_release() {
+    let [a, b] = [(); 2].map(|()| {
+        let mut outcome = run(&Case::default());
+        assert_correct(&outcome);
+        let release = outcome.ends[1].sent.pop().unwrap();
+        let challenge: [u8; 16] = *release.last_chunk().unwrap();
+        assert!(!outcome.ends.iter().any(|end| holds(end, &challenge)));
+        challenge
+    });
+    assert_ne!(a, b);
+}
+
 #[test]
 fn a_receipt_for_another_digest_releases_nothing() {
     let honest = run(&Case::default());

@@ -5,6 +5,8 @@ mod lift;
 mod linear;
 mod one_hot;
 mod plan;
+#[cfg(test)]
+mod tests;
 
 use std::mem::take;
 

@@ -205,7 +205,7 @@ fn the_challenge_depends_on_every_earlier_commitment() {
     let (keeper, reply) = ot::KeeperSetup::new(&CONTEXT, &first).unwrap();
     let (holder, trees) = setup.finish(&CONTEXT, &reply).unwrap();
     let keeper = keeper.finish(&trees).unwrap();
-    let challenge = |input: u8| {
+    let challenge = |input: u8, public: u8| {
         let (mut channel, [mut link, _far]) = (channel(), ends(&|_, _, _| ()));
         let (keeper_setup, reverse) = holder.reverse();
         let their_keeper = keeper_setup.finish(&keeper.reverse(&reverse).unwrap().1).unwrap();
@@ -218,7 +218,8 @@ fn the_challenge_depends_on_every_earlier_commitment() {
         for bits in [[input], [0]] {
             futures::executor::block_on(engine.announce(&mut link, &bits)).unwrap();
         }
-        engine.hashed_challenge(&[])
+        engine.hashed_challenge(&[public])
     };
-    assert!(challenge(0) == challenge(0) && challenge(0) != challenge(1));
+    let first = challenge(0, 0);
+    assert!(first == challenge(0, 0) && first != challenge(1, 0) && first != challenge(0, 1));
 }

@@ -1,0 +1,56 @@
+//! A constraint that both parties drop fails no honest session, so the vectorised fold is compared with a
+//! plain one.
+
+use blindnotary_crypto::{Gf128, Prg, gf8};
+
+use super::lift::CHUNK;
+use super::*;
+use crate::engine::check::Constraints;
+use crate::engine::quicksilver::Verifier;
+
+/// The x and y of each S-box that a use constrains.
+fn operands(plan: &Plan, used: &Use, bytes: &Bytes<&[u8]>) -> Vec<[Gf128; 2]> {
+    let outputs: Vec<(usize, u8)> = match *used {
+        Use::Column { sources, key, next } => {
+            let mixed = std::array::from_fn(|row| bytes.inputs[next + row] ^ bytes.round_keys[key + row]);
+            sources.into_iter().zip(mix_column(mix_column(mix_column(mixed)))).collect()
+        }
+        Use::Single { source, key, constant, result } => {
+            vec![(source, bytes[result] ^ bytes.round_keys[key] ^ constant)]
+        }
+    };
+    let pair = |(source, output): (usize, u8)| {
+        let Sbox(input, constant) = plan.sboxes[source];
+        [bytes[input] ^ constant, (0..=u8::MAX).find(|&y| gf8::affine(y) == output).unwrap()].map(gf8::embed)
+    };
+    outputs.into_iter().map(pair).collect()
+}
+
+/// Random bytes violate nearly every constraint, and with MACs of zero the verifier's sum is E·Δ².
+#[test]
+fn the_fold_has_both_constraints_of_every_use_under_coefficients_of_their_own() {
+    for blocks in (1..=9).chain([260]) {
+        let mut prg = Prg::new(Gf128(blocks.into()));
+        let (delta, seed) = (prg.block(), prg.block());
+        let stream = |key, counters| Stream { key, prefix: *b"twelve bytes", counters };
+        let plan = Plan::new(&[stream(1, 0..1), stream(0, 1..1 + blocks)]);
+        let wires = [plan.sboxes.len(), ROUND_KEYS * (ROUNDS + 1), 16 * plan.blocks].map(|len| {
+            let (mut shares, mut keys) = (vec![0; len], vec![Gf128::ZERO; 8 * len]);
+            prg.fill_bytes(&mut shares);
+            shift_keys(&mut keys, &shares, delta);
+            Wires { shares, macs: Vec::new(), keys }
+        });
+
+        let (bytes, mut chi) = (wires.each_ref().map(|wires| &wires.shares[..]).into(), Prg::new(seed));
+        let mut error = Gf128::ZERO;
+        for uses in plan.uses.chunks(CHUNK) {
+            let pairs: Vec<_> = uses.iter().flat_map(|used| operands(&plan, used, &bytes)).collect();
+            pairs.iter().for_each(|&[x, y]| error ^= chi.block() * ((x * x * y) ^ x));
+            pairs.iter().for_each(|&[x, y]| error ^= chi.block() * ((x * y * y) ^ y));
+        }
+
+        let mut verifier = Verifier::new(&[Gf128::ZERO; 128], delta, seed);
+        SharedBlocks { plan, wires }.fold_keys(&mut verifier);
+        assert_eq!(verifier.finish().linear_term(Gf128::ZERO), error * delta, "{blocks} blocks");
+    }
+}
