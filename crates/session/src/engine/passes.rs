@@ -1,7 +1,7 @@
 //! Runs of a circuit over committed wires. With every gate's result committed, all that is left
 //! is linear, so the same run serves shares, MACs and keys.
 
-use blindnotary_crypto::{Gf128, prefetch_after};
+use blindnotary_crypto::{Gf128, prefetch_after, wipe};
 
 use super::check::Constraints;
 use super::quicksilver::{Prover, Verifier, truncate};
@@ -93,16 +93,17 @@ impl Constraints for SharedCircuit {
     }
 
     fn fold_keys(&self, verifier: &mut Verifier) {
-        fold_keys(self.circuit, [&self.inputs.keys, &self.results.keys], verifier);
+        wipe(&mut fold_keys(self.circuit, [&self.inputs.keys, &self.results.keys], verifier));
     }
 
     fn fold_macs(&self, prover: &mut Prover, values: &[&[u8]]) -> Secret<u64> {
-        let (_, operands) = run_bits(self.circuit, [values[0], values[1]], true);
+        let (mut outputs, operands) = run_bits(self.circuit, [values[0], values[1]], true);
+        wipe(&mut outputs);
         let mut weights = Secret::new(Vec::with_capacity(2 * LANES * operands.len()));
         let macs = [&self.inputs.macs[..], &self.results.macs];
-        fold_macs(self.circuit, macs, &operands, prover, |[a, b]| {
+        wipe(&mut fold_macs(self.circuit, macs, &operands, prover, |[a, b]| {
             weights.extend(a.iter().chain(b).map(|&weight| truncate(weight)))
-        });
+        }));
         self.circuit.pull_back(weights.as_chunks().0.as_chunks().0).into()
     }
 }

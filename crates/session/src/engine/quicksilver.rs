@@ -4,7 +4,7 @@
 //! Σ χ(Ka·Kb + Kc·Δ) = A0 + A1·Δ + E·Δ², where A0 = Σ χ·Ma·Mb, A1 = Σ χ(a·Mb + b·Ma + Mc), and
 //! E = Σ χ(a·b + c) is zero if every constraint holds.
 
-use blindnotary_crypto::{Gf128, Lanes, Prg, Vectorized, dot, lift, vectorized};
+use blindnotary_crypto::{Gf128, Lanes, Prg, Vectorized, dot, lift, vectorized, wipe};
 use subtle::ConstantTimeEq;
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
@@ -24,6 +24,14 @@ pub(super) fn truncate(element: Gf128) -> u64 {
 /// Σ Xⁱ·tagᵢ over the 128 MACs or keys of a field element.
 pub(super) fn lift_slice(tags: &[Gf128]) -> Gf128 {
     lift(tags.try_into().expect("a field element has 128 wires"))
+}
+
+/// Sets the length of scratch space, and leaves nothing behind if it has to move.
+fn resize(scratch: &mut Vec<Gf128>, len: usize) {
+    if len > scratch.capacity() {
+        wipe(scratch);
+    }
+    scratch.resize(len, Gf128::ZERO);
 }
 
 /// Gives Σ χ·a·b and Σ χ·c. Sets `on_a` to χ·b, and `on_b` to χ·a unless it is empty.
@@ -118,7 +126,7 @@ impl Prover {
     }
 
     fn weigh(&mut self, [a, b, c]: [&[Gf128]; 3]) {
-        self.scratch.resize(3 * a.len(), Gf128::ZERO);
+        resize(&mut self.scratch, 3 * a.len());
         let (chi, weights) = self.scratch.split_at_mut(a.len());
         let (on_a, on_b) = weights.split_at_mut(a.len());
         self.challenge.fill(chi);
@@ -161,7 +169,7 @@ impl Verifier {
     }
 
     pub fn fold(&mut self, [a, b, c]: [&[Gf128]; 3]) {
-        self.scratch.resize(2 * a.len(), Gf128::ZERO);
+        resize(&mut self.scratch, 2 * a.len());
         let (chi, on_a) = self.scratch.split_at_mut(a.len());
         self.challenge.fill(chi);
         let [products, results] = vectorized(Fold { chi, tags: [a, b, c], on_a, on_b: &mut [] });
