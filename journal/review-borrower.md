@@ -91,3 +91,46 @@ The papers' texts weren't at hand, so these are comparisons with public implemen
 - The vector kernels, and the sumcheck's prover, on which soundness doesn't depend.
 - The HTML reader's agreement with browsers, beyond what it does with hidden bytes.
 - Certificate chains, the log, admission, and the rest of the transport.
+
+## A second review, after most local proofs were removed
+
+Model-reviewed, by another model that wrote none of the code, at 7e61c38. It read the session, the OT extension, the garbled gate, the conversion, the x86 kernels and the verifier's use of the statement. It found no way to forge, to get the attested keys early, to learn the notary's offset or to crash it.
+
+### Found
+
+**The notary freed its key shares unwiped (low, fixed in 585c12f).** Folding a garbled circuit recomputes its outputs, and dropped them as plain vectors: the notary's shares of the pre-master secret and of both write keys, with their MACs and keys. Using that takes a second flaw that shows the heap. The fix has no test, because safe code can't read freed memory. The BLAKE3 state that hashes the MACs is still not wiped.
+
+**Nine guards were not reliably tested (medium, tests added in 72cdc9c).** Both parties run one program, so what both leave out fails no honest session, and a cheater that flips one bit usually breaks several constraints. We took out 26 guards, one at a time, and ran the tests of `mpc` and `session`. Seventeen failed a test. These didn't, and now do:
+
+| Taken out | Note |
+|---|---|
+| x²·y = x, or x·y² = y | Either alone lets an S-box's x or y be zero wrongly |
+| One lane of every fold | A test of damaged frames caught it by luck, in 5 runs of 12 |
+| The transfers' tweak, or the counter in their keys | |
+| The randomness of the notary's secret challenge | The protocol didn't mark its secrecy as load-bearing either |
+| The public inputs in a local proof's challenge | |
+| The challenge, or the response, in a batch's hash | We know no attack on either alone |
+
+The folds are now compared with plain ones on random wires. Leaving out the proof of the key block's or Finished's inner hash failed only a test that is about something else, so that has its own too.
+
+### Tried without result
+
+On paper, unless a run is named.
+
+| Attempt | Why it fails |
+|---|---|
+| Announce the hidden hash before it is hidden, or under the other secret | Earlier ones wait for the same proof of difference. The two secrets have unrelated outer states |
+| Get it finished in a second session | That needs the same pre-master secret under another dN, and so a point that solves Diffie-Hellman |
+| Get the server's keys by a decoy, then renegotiate or resume towards the attested ones | Those hash the signed server random, which only that one handshake has |
+| A false hash for the IVs | The borrower can't choose the notary's answer, and then has no tag for the server's nonce |
+| Use the request's tag for another Finished | The additional data and the lengths are coefficients of GHASH |
+| Choose bits after the challenge, now that it has only a batch's hash | That covers the corrections, through their challenge, and the response. The earlier forgery's test fails when the hash is left out |
+| Overlap the spaced counters, or break the shared rounds | A place is byte 0 and a run is bytes 1 to 4, on different diagonals; batches differ in the high half. Making batches or passes overlap fails a test |
+| A bit of Δ outside the trees | 14·7 + 5·6 = 8·6 + 16·5 = 128 |
+| Read secrets from the garbler's idle lanes | The next gates overwrite their rows, and the last group is cleared |
+| Move one-hot steps by settling early or late | Each string has its own pad, and nothing is opened until the AES outputs are committed |
+| A lane that only one kernel drops | Ran the new comparisons and the borrower's false commitments and S-box inputs at all five kernel levels |
+| Exhaust the committed bits or the allowance | Ran honest sessions at all 1,024 capacities, a third of them settled first: all correct |
+| Memory errors in the kernels | They use checked slices only, and each width's detection includes the narrower ones' |
+
+Not examined: the bitsliced and shuffled AES, the lender's zero-knowledge proof, the notary's transport and allocator, and side channels. No new adaptive cheater was written, for want of an attack to run.
