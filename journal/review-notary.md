@@ -98,3 +98,50 @@ I couldn't get the papers' texts, so these are comparisons with public code that
 - The vector kernels, the sumcheck's tables, and what the HTML reader discloses.
 - Certificate parsing, socket options, the log, the relay and the extension's pages.
 - No cheater in the tests adapts to the linear test's seeds. That it gains nothing is the argument above.
+
+## Second review: after the speed work
+
+Model-reviewed, by another model that wrote none of the code, at `7e61c38`. It asked the first question above of what had changed: the unproved outer hashes, Finished's open keystream, the one-hot steps inside the key schedule, the spaced counters and 24 trees, the vectorised gates and folds, the spare session and the second greeting. Again nothing was found in the joint computation, and three things in the client. Each test failed before the fix, which is `ef51549`.
+
+| Finding | Fix | Test |
+|---|---|---|
+| Medium. A refusal's hint had a deadline only in the admission that got it. A notary refused with a hint of 49 days, the next notary failed a session, and the borrower slept on the hint with no message. A spare's hello or a lookup could plant one too | An old hint longer than the borrower's patience ends the proof with that refusal | `a_hint_of_49_days_does_not_put_a_later_session_to_sleep` |
+| Medium. After a POST was answered with a redirect, a failure of the next session kept its advice to retry. A notary had only to refuse, and a script that obeys exit code 75 sent the POST again | No later error advises a retry | `a_refusal_after_a_redirected_post_does_not_advise_sending_it_again` |
+| Low. A notary caught cheating in a spare's set-up went unbanned if the spare was dropped | It is banned at once | `a_notary_caught_in_a_spare_that_was_dropped_gets_no_session` |
+
+The docs left out that the server's random and the extended master secret help to narrow down the bank, and said that no request byte has left when a notary is caught, which is false of the release.
+
+Two limits stay, both found by reading:
+
+- A notary that lies in the key schedule ends the `prove` with the server blamed, and one that always claims no load is chosen whenever it is among the first two. The borrower can't tell that from a server's refusal: even the release wouldn't show a false pre-master share.
+- A notary can list TCP proxies to an honest one and cut each hello. Four of those rule the honest one out for that proof, so the cheater may get all three attempts, but no fourth.
+
+### Guards taken out
+
+| Change | Session tests that failed |
+|---|--:|
+| The borrower announces the hidden hash if asked | 1 |
+| No check of the keys after the release | 2 |
+| The linear test always passes | 4 |
+| No check of opened shares; of a tag's share | 1; 1 |
+| The last constraint of each fold has a zero coefficient | 4 |
+| A fixed seed for the coefficients | 1 |
+| The linear test compares 16 bits | **0**. `the_linear_test_compares_42_bits` now fails at 41 |
+| No x·y² = y | **0**. The folds are now compared with plain ones, in `engine/aes/tests.rs` |
+
+Those comparisons, the gate's tests and the notary's cheaters passed at all five kernel levels.
+
+### Tried on paper, without result
+
+| Attempt | Why it fails |
+|---|---|
+| Choose the client's IV so that Finished's open keystream is H, a fingerprint or part of the request's | H and the fingerprints have counter 0, and the two records have other explicit nonces. The S-boxes' plan doesn't depend on the IV's value |
+| Alter the hellos, and choose the Finished that the server expects | That needs an inner hash of another transcript. No chosen value lands where the transcript's hash does, and no announced message with its padding starts one |
+| Run the decoy under the pre-master secret | It gives the first 32 bytes of the server's master secret, but the true A(2), and so the last 16, is never computed |
+| Answer in the server's place with a decoy's keys | Until the release the borrower only frames and counts records. Redirects and the length to wait for come after the check of the keys |
+| Abort after seeing a POST's ciphertext, and deliver it during the retry | The notary lacks the borrower's share of the tag |
+| Guess for free in spares | A set-up's checks depend on that session's offset and the conversion's choices, never on a bit that masks a share, and a session gets two spares |
+| Guess the offset tree by tree, now that trees are shallow | A wrong guess is final, so the offsets that pass everything are still among the 2⁸⁷ that pass the test |
+| Find a keystream block repeated by the shared rounds | A block's place is in byte 0 and its run in bytes 1 to 4, which lie on other diagonals. `sums` refuses a carry into byte 5 |
+
+Not examined: compiled code and timing, the portable and bitsliced kernels' source, the circuit compiler, the conversion (unchanged), message decoding, certificates, the browser's transport. The docs give every step and check, but not the hashes' labels or each circuit's gates, so they are enough to rebuild the protocol and not to interoperate with it.

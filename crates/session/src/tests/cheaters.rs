@@ -115,6 +115,20 @@ fn a_notary_that_opens_a_false_share_gets_no_request() {
     notary_is_caught(Kind::Opening);
 }
 
+/// A much narrower test would still catch every cheater here. A bit stays zero with chance 2⁻⁶⁴.
+#[test]
+fn the_linear_test_compares_42_bits() {
+    SCRIPT.take();
+    let (all, mut seen) = ((1 << 42) - 1, 0);
+    let covered = (0..64).any(|_| {
+        let [borrower, _] = run(&Case::default()).ends;
+        // The request, the commitment and the proof follow the borrower's side of the test.
+        seen |= u64::from_le_bytes(borrower.sent[borrower.sent.len() - 4][2..].try_into().unwrap());
+        seen == all
+    });
+    assert!(covered, "{seen:#x}");
+}
+
 #[test]
 fn a_zero_factor_which_would_expose_the_hash_key_is_caught() {
     let zero = |role| Deviation { role, kind: Kind::Factor, turn: 0, change: Change::Zero };
