@@ -144,4 +144,4 @@ Those comparisons, the gate's tests and the notary's cheaters passed at all five
 | Guess the offset tree by tree, now that trees are shallow | A wrong guess is final, so the offsets that pass everything are still among the 2⁸⁷ that pass the test |
 | Find a keystream block repeated by the shared rounds | A block's place is in byte 0 and its run in bytes 1 to 4, which lie on other diagonals. `sums` refuses a carry into byte 5 |
 
-Not examined: compiled code and timing, the portable and bitsliced kernels' source, the circuit compiler, the conversion (unchanged), message decoding, certificates, the browser's transport. The docs give every step and check, but not the hashes' labels or each circuit's gates, so they are enough to rebuild the protocol and not to interoperate with it.
+Not examined: compiled code and timing, the portable and bitsliced kernels' source, the circuit compiler, the transposition, the conversion outside its products, message decoding, certificates, the browser's transport. The docs give every step and check, but not the hashes' labels or each circuit's gates, so they are enough to rebuild the protocol and not to interoperate with it.
