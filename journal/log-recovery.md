@@ -39,6 +39,8 @@ Since commit `63afd02`, a leader that commits nothing for 1.5 s steps down. open
 
 Reading the code again for other leaders that never leave turned up one whose disk hangs, since heartbeats need no disk. It now hands over. With its journal's writes delayed by `strace`, the longest append took 0.71 s.
 
+A second way to halt showed up as one failure of `every_disk_in_turn_is_emptied_and_rejoins` on a busy machine. Running 24 copies on 8 cores gave 11 halts in 192 runs, each just after a seat was swapped. A swap passes through a roster in which both the old voters and the new must agree, and the new replica called itself a follower as soon as it saw that roster. Whoever then emptied the next disk left the old set with one voter of three, for good. A replica now stays a learner, and not ready, until it is in every set. The same 192 runs then had no such halt. One run before and five after never got going, because a replica failed to open; the copies draw ports from overlapping ranges, which is the likely cause.
+
 ## Log time
 
 With two live clocks there is no median, so the expected time breaks the tie. I first took that from the last applied entry, which lags by a commit: with one slow clock, every batch would have lost that much. The leader now carries its own last proposal forward.

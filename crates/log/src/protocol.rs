@@ -62,7 +62,7 @@ pub enum State {
     Recovering,
     /// It had caught up, but has seen no commit lately: it is cut off, or the log has no quorum.
     Stalled,
-    /// It follows a leader, but has no vote yet.
+    /// It follows a leader, but its vote doesn't count in full yet.
     Learner,
     /// It follows a leader.
     Follower,

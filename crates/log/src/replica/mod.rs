@@ -214,7 +214,10 @@ impl Core {
             ServerState::Leader if last_batch.is_some_and(|id| id.leader_id == raft.vote.leader_id) => {
                 State::Leader
             }
-            ServerState::Learner => State::Learner,
+            // Halfway through a swap the old voters must still agree, so the log can't yet spare another.
+            _ if !raft.membership_config.get_joint_config().iter().all(|set| set.contains(&self.id)) => {
+                State::Learner
+            }
             _ => State::Follower,
         });
         state.unwrap_or(State::Recovering)

@@ -1,7 +1,10 @@
 //! Restarts with good, old and empty disks.
 
+use std::time::Duration;
+
 use blindnotary_log::{LogClient, Replica, ReplicaError, State, WallClock};
 use blindnotary_trust::{Entry, Trust};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     failover::Traffic,
@@ -33,6 +36,30 @@ async fn every_disk_in_turn_is_emptied_and_rejoins() {
         cluster.settle().await;
     }
     cluster.verify(&traffic.finish().await).await;
+}
+
+/// A seat changes hands in two steps, and between them the old voters must still be a quorum. An operator
+/// who took the next replica down as soon as this one was ready would halt the log.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_emptied_replica_is_ready_only_when_it_can_stand_in_for_another() {
+    let mut cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    let [_, emptied, other] = cluster.seats().await[..] else { unreachable!() };
+    cluster.wipe(emptied);
+    cluster.boot(emptied);
+    let caught_up = async || cluster.state(emptied).await.filter(|&state| state != State::Recovering);
+    until("it has caught up", caught_up).await;
+
+    cluster.isolate(other);
+    let watch = a_while();
+    while Instant::now() < watch {
+        if cluster.state(emptied).await == Some(State::Follower) {
+            notary.issue(1).await;
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+    cluster.heal();
+    cluster.verify(&notary.issue(1).await).await;
 }
 
 /// Without the recovery rule, the two replicas that lack the entry would elect each other and overwrite it.
