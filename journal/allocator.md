@@ -24,11 +24,11 @@ Growth a session in MiB, in single runs at `c317c2a` on 8 cores of a shared AMD 
 | **glibc, one arena, never trimmed** | 23 | 18 | About 20 page faults a session |
 | and with huge pages | 23 | 17 | No gain in CPU that we could measure, here or later |
 
-So `2c26486` dropped mimalloc. A borrower fell from 52 to 36 MiB.
+So `9655184` dropped mimalloc. A borrower fell from 52 to 36 MiB.
 
 ## Its lock
 
-`malloc` and `free` were about 2% of the profile, which we expected to hurt only with nearly all 32 threads busy. It hurt at ten, in a run where the borrowers competed for the cores. These are medians of three on a freshly booted 32-core machine, at `501472e`, which has every variant behind two variables:
+`malloc` and `free` were about 2% of the profile, which we expected to hurt only with nearly all 32 threads busy. It hurt at ten, in a run where the borrowers competed for the cores. These are medians of three on a freshly booted 32-core machine, at `b3737de`, which has every variant behind two variables:
 
 | Saturated | Proofs a second | CPU a proof | Lone, MiB (shared machine) |
 |---|--:|--:|--:|
@@ -41,7 +41,7 @@ So `2c26486` dropped mimalloc. A borrower fell from 52 to 36 MiB.
 | up to 70 KB | not run | | 39 |
 | mimalloc alone | 82 | 103 ms | not run |
 
-No fixed split wins both. But the two cases never occur together: with few sessions nobody queues for the lock, and with many, what each thread retains is divided among them. So since `03b1eb4` blocks under 128 KiB go to mimalloc only for 15 s after a second with more than 20 admissions, and a block's address says who frees it. We didn't tune the 20. On a fresh machine, with huge pages still on for mimalloc, that gave 88 proofs a second (78 to 90) at 90 ms, with 22 MiB for a lone session and 14.7 for each of twelve. The price is an `unsafe` implementation of `GlobalAlloc`, which only forwards.
+No fixed split wins both. But the two cases never occur together: with few sessions nobody queues for the lock, and with many, what each thread retains is divided among them. So since `01c6898` blocks under 128 KiB go to mimalloc only for 15 s after a second with more than 20 admissions, and a block's address says who frees it. We didn't tune the 20. On a fresh machine, with huge pages still on for mimalloc, that gave 88 proofs a second (78 to 90) at 90 ms, with 22 MiB for a lone session and 14.7 for each of twelve. The price is an `unsafe` implementation of `GlobalAlloc`, which only forwards.
 
 The other commands always send small blocks to mimalloc, since a replica makes about a million a second. With its huge pages a borrower on 32 cores took 58 MiB, and without them 37.
 
@@ -55,4 +55,4 @@ We considered binding each session to a thread with its own arena, and didn't bu
 
 - We blamed a fresh machine's 111 to 134 ms on slow page faults. Removing the faults changed little, and a profile there showed the 256-bit kernels: that machine had no AVX-512.
 - We thought that only less live memory could meet 24 MiB. The allocator was most of the excess.
-- We expected a borrower to miss mimalloc's retained pages. Keeping glibc's pages took it from 37 to 50 MiB and its wait from 1.558 to 1.554 s, which is noise. On a fresh machine `2c26486` did wait 12 ms longer than its parent (medians of three, with overlapping ranges), and we haven't repeated that comparison with the final allocator.
+- We expected a borrower to miss mimalloc's retained pages. Keeping glibc's pages took it from 37 to 50 MiB and its wait from 1.558 to 1.554 s, which is noise. On a fresh machine `9655184` did wait 12 ms longer than its parent (medians of three, with overlapping ranges), and we haven't repeated that comparison with the final allocator.

@@ -16,7 +16,7 @@ The first four rows are the ways to get the second 128 multiples from curve25519
 | A table of our own with no inversions, on its additions; not committed | 2.7 ms |
 | Its variable-base multiplication, AVX2 | 3.6 ms |
 | The same with its AVX-512 backend, which needs a build flag | 2.0 ms |
-| Our kernel, for the whole reply (commit 734409e) | 0.6 ms in place of 3.6 |
+| Our kernel, for the whole reply (commit 7b948af) | 0.6 ms in place of 3.6 |
 | 64 OTs of one in four | About 1.3 ms less, for 2 KB more and a new protocol (estimate) |
 
 Its tables use only scalar code, whatever the backend. The AVX-512 row would gain 0.7 ms where those instructions exist and lose 0.9 ms where they don't.

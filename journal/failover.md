@@ -58,7 +58,7 @@ link. Every 5 s, two notaries were frozen for 2.5 s. The machine's load average 
 |---|---|---|---|---|
 | `c317c2a`, no spare | 1.77 s | 21 | 3.75 s | 4.87 s |
 | With the spare, on the same protocol | 1.78 s | 25 | 3.12 s | 4.31 s |
-| `6c35c40`, a later run with a shorter protocol | 1.51 s | 25 | 3.13 s | 3.71 s |
+| `c5be795`, a later run with a shorter protocol | 1.51 s | 25 | 3.13 s | 3.71 s |
 
 With no faults, 141 proofs over six links from 20/100/40 down to 1/1/100 and 5/20/300 opened no spare at all. Those links
 lose no packets. We haven't counted needless spares on one that does, nor yet measured this on separate machines.

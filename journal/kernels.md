@@ -79,4 +79,4 @@ We also took lifting to be arithmetic, and rewrote it twice for nothing before r
 
 `Zeroizing<Vec<T>>` clears each element and then the whole capacity again. Long secrets now have a type that does only the second.
 
-Over all of this, [ot-speed.md](ot-speed.md), the gates in lanes and the protocol's loss of some local proofs, the loop went from 48 to 57 ms a session (a930ac2) to 29 to 32 (af7524c), in four alternating runs. What remains is 4 ms each for the extension's AES and the curve, 3 for copying and clearing, and nothing else over 2.
+Over all of this, [ot-speed.md](ot-speed.md), the gates in lanes and the protocol's loss of some local proofs, the loop went from 48 to 57 ms a session (a930ac2) to 29 to 32 (727e633), in four alternating runs. What remains is 4 ms each for the extension's AES and the curve, 3 for copying and clearing, and nothing else over 2.

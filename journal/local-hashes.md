@@ -22,7 +22,7 @@ The notary's time is for the session alone, in a warm loop with glibc's allocato
 |---|--:|--:|--:|--:|
 | Prove everything (`c317c2a`) | 602,000 | 429,000 | 1.83, 6.60 MB | 54 to 55 ms |
 | Drop only the notary's proofs (counted) | 602,000 | 295,000 | 1.83, 6.3 MB | |
-| **Prove the differences and two inner hashes** (`0a4c3d9`) | 388,000 | 295,000 | 1.39, 6.28 MB | 46 to 48 ms |
+| **Prove the differences and two inner hashes** (`e0b123d`) | 388,000 | 295,000 | 1.39, 6.28 MB | 46 to 48 ms |
 | Prove the differences and Finished only (counted) | 354,000 | 295,000 | 1.32, 6.28 MB | |
 
 The last row may be sound too. But to exclude a resumed connection we had to count how many free queries the borrower has (four) against how many the attack needs (six, or fewer with guesses at the IVs). An argument that breaks when someone adds an HMAC isn't worth 1 ms. With the key block's hash proved, the keys depend on a random that the server signed and used once.
@@ -33,7 +33,7 @@ The bytes that this freed went on shallower trees in the OT extension: see [soft
 
 **Finished was never checked.** The borrower encrypted it alone, and the notary tagged whatever came. That was safe only because the borrower couldn't compute another Finished. With free queries it might, so both parties now encrypt it. That also saves a flight.
 
-**We claimed that a false hash only gives keys that no server has.** A model that reviewed the change before it landed found a scheme in two steps. The notary gives a false A(1), so the hidden hash is a decoy, and then the true A(1) as A(2), so the borrower announces the key block's true inner hash. The notary now has the server's real keys. It can't read the request, which is under the decoy's. But if it sits on the link and guesses the client's IV (2⁻³²), it can answer in the server's place, and we compared only the IVs after the release. The borrower now checks both fingerprints as well (`5214134`).
+**We claimed that a false hash only gives keys that no server has.** A model that reviewed the change before it landed found a scheme in two steps. The notary gives a false A(1), so the hidden hash is a decoy, and then the true A(1) as A(2), so the borrower announces the key block's true inner hash. The notary now has the server's real keys. It can't read the request, which is under the decoy's. But if it sits on the link and guesses the client's IV (2⁻³²), it can answer in the server's place, and we compared only the IVs after the release. The borrower now checks both fingerprints as well (`c076407`).
 
 A borrower can run the same scheme, and so learn the real keys early. The attested keys are then the decoy's, so it has only what a connection of its own would give it. The promise had to be reworded: it is the *attested* key that stays secret.
 

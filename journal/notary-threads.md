@@ -63,7 +63,7 @@ compute threads 9%. `strace` showed why. Each 29 KB batch of the upload woke a s
 for its body, and that thread then woke a compute thread. Bytes that came while the session computed woke the socket
 thread for nothing. On an idle virtual machine a wake-up cost an estimated 70 µs, cold caches included.
 
-Since `31d5e50` idle compute threads all sleep in one epoll instance, which holds each admitted socket for one event
+Since `1b9af55` idle compute threads all sleep in one epoll instance, which holds each admitted socket for one event
 at a time. The thread that the kernel wakes runs the session. Linux wakes the last to have slept, which is the order
 that we wanted anyway. Between polls a thread collects the other ready sockets, so the oldest session still goes
 first. The session also tells its link how many bytes it lacks, and that becomes the low-water mark.

@@ -49,9 +49,9 @@ We searched the same model over which steps go before the dial, beside it, or af
 
 | Order | Wait, ms |
 |---|--:|
-| Three steps before the dial and three beside it (`5214134`) | 1,615 |
+| Three steps before the dial and three beside it (`c076407`) | 1,615 |
 | No step in the key schedule: the best other point found | 1,642 |
-| **One before, two beside, three in the key schedule, each ahead of other bulk** (`c0c53ea`) | 1,443 to 1,455 |
+| **One before, two beside, three in the key schedule, each ahead of other bulk** (`1efe959`) | 1,443 to 1,455 |
 
 The last step follows just before AES in every row. The best 14 points all had the same places in the key schedule and let steps jump the queue, while their flights' sizes varied widely, so each party keeps one size. With real sockets the median went from 1.68 to 1.52 s.
 

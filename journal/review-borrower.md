@@ -94,13 +94,13 @@ The papers' texts weren't at hand, so these are comparisons with public implemen
 
 ## A second review, after most local proofs were removed
 
-Model-reviewed, by another model that wrote none of the code, at 7e61c38. It read the session, the OT extension, the garbled gate, the conversion, the x86 kernels and the verifier's use of the statement. It found no way to forge, to get the attested keys early, to learn the notary's offset or to crash it.
+Model-reviewed, by another model that wrote none of the code, at 9f21b76. It read the session, the OT extension, the garbled gate, the conversion, the x86 kernels and the verifier's use of the statement. It found no way to forge, to get the attested keys early, to learn the notary's offset or to crash it.
 
 ### Found
 
-**The notary freed its key shares unwiped (low, fixed in 585c12f).** Folding a garbled circuit recomputes its outputs, and dropped them as plain vectors: the notary's shares of the pre-master secret and of both write keys, with their MACs and keys. Using that takes a second flaw that shows the heap. The fix has no test, because safe code can't read freed memory. The BLAKE3 state that hashes the MACs is still not wiped.
+**The notary freed its key shares unwiped (low, fixed in f2f27cd).** Folding a garbled circuit recomputes its outputs, and dropped them as plain vectors: the notary's shares of the pre-master secret and of both write keys, with their MACs and keys. Using that takes a second flaw that shows the heap. The fix has no test, because safe code can't read freed memory. The BLAKE3 state that hashes the MACs is still not wiped.
 
-**Nine guards were not reliably tested (medium, tests added in 72cdc9c).** Both parties run one program, so what both leave out fails no honest session, and a cheater that flips one bit usually breaks several constraints. We took out 26 guards, one at a time, and ran the tests of `mpc` and `session`. Seventeen failed a test. These didn't, and now do:
+**Nine guards were not reliably tested (medium, tests added in baa6b69).** Both parties run one program, so what both leave out fails no honest session, and a cheater that flips one bit usually breaks several constraints. We took out 26 guards, one at a time, and ran the tests of `mpc` and `session`. Seventeen failed a test. These didn't, and now do:
 
 | Taken out | Note |
 |---|---|

@@ -101,7 +101,7 @@ I couldn't get the papers' texts, so these are comparisons with public code that
 
 ## Second review: after the speed work
 
-Model-reviewed, by another model that wrote none of the code, at `7e61c38`. It asked the first question above of what had changed: the unproved outer hashes, Finished's open keystream, the one-hot steps inside the key schedule, the spaced counters and 24 trees, the vectorised gates and folds, the spare session and the second greeting. Again nothing was found in the joint computation, and three things in the client. Each test failed before the fix, which is `ef51549`.
+Model-reviewed, by another model that wrote none of the code, at `9f21b76`. It asked the first question above of what had changed: the unproved outer hashes, Finished's open keystream, the one-hot steps inside the key schedule, the spaced counters and 24 trees, the vectorised gates and folds, the spare session and the second greeting. Again nothing was found in the joint computation, and three things in the client. Each test failed before the fix, which is `d369c02`.
 
 | Finding | Fix | Test |
 |---|---|---|

@@ -109,7 +109,7 @@ is a session's 29 round trips, each of which can find the thread in another sess
 Then we tried it with real processes: six one-thread notaries, made five times slower by sleeping after each step, and unequal as above.
 They did 27 proofs a second saturated, and were offered 19 for 55 s, on six cores that ran nothing else. Old and new alternated.
 
-| Seed | Before: p50, p99, longest | After (`6c35c40`) |
+| Seed | Before: p50, p99, longest | After (`c5be795`) |
 |---|---|---|
 | 1 | 1.87, 2.88, 3.90 s | 1.83, **2.67**, 2.99 s |
 | 2 | 1.83, 2.59, 3.06 s | 1.83, **2.36**, 2.53 s |
@@ -126,7 +126,7 @@ measured on separate machines.
 ## The systemd unit
 The fleet's machines had no systemd, so there the nodes ran as the unprivileged user, from the files and paths in the
 guide. The unit itself ran in an emulated Debian 12 with systemd 252, with one replica and one notary installed as the
-guide says, last at `734409e`. Both work under its restrictions. `systemctl restart` waited for a session, and its proof
+guide says, last at `7b948af`. Both work under its restrictions. `systemctl restart` waited for a session, and its proof
 verified. Both nodes came back after SIGKILL and after a reboot, and a drained notary stayed down. A revoked one restarts
 and fails every few seconds for ever, so the guide now says to disable it first.
 
