@@ -26,7 +26,7 @@ A client with many receipts under one checkpoint checks its six signatures once.
 2. **Ed25519 in the judge.** Judging is serial, and a signature costs several times all the rest. Letting only the leader check would be faster still, but then a cosignature would vouch for nothing. Batch verification accepts signatures that the lender's strict check refuses. So each replica checks them ahead, in parallel, and leaves any failure to the judge.
 3. **Lockstep, and the snapshot's sync.** My guess was the index lookups, but they were about 5% of the leader's profile. Timing the stages alone gave 34 µs an attestation, room for 29,000 a second, and stalls of up to 130 ms. The four batches were applied together and so left the network idle, and fjall stops writers while it syncs. The last row changes three things at once, so I can't say what each gave.
 
-Over eight minutes p99 is 42 to 51 ms, against 28 to 36 in the first ten seconds: the goal of 50 ms is met with no margin. All five replicas share one disk there, and flush and compact at the same moments. That is the likely cause, and was not confirmed.
+Over eight minutes p99 is 42 to 51 ms, against 28 to 36 in the first ten seconds: the goal of 50 ms is met with no margin. All five replicas share one disk there, and flush and compact at the same moments. That seemed the likely cause. [Separate machines showed otherwise](log-latency.md).
 
 At low rates the cost is in wake-ups: a third of a core at 200 appends a second, over 40% of it in the kernel.
 

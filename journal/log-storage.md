@@ -13,6 +13,8 @@ The rules need to know about earlier entries: a session's digest, a key's standi
 
 The second also gives a late retry its receipt, where a table would have forgotten the id. Session ids begin with their time, so the index grows at its end.
 
+The newest sessions have since been [put in memory as well](log-latency.md), in front of the index.
+
 It makes every row a function of the committed entries. Writing a row twice or early is then harmless, provided that reads ignore rows beyond the head. Three things follow:
 
 - Applying needs no transaction and no sync. After a crash the head goes back to the last snapshot, and the same rows are written again.
