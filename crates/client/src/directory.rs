@@ -90,6 +90,11 @@ impl Directory {
         ready.into_iter().map(|entry| entry.address.clone()).collect()
     }
 
+    /// Whether the address is to be left alone for now.
+    pub fn is_resting(&self, address: &str, now: Duration) -> bool {
+        self.entries.iter().any(|entry| entry.address == address && entry.not_before > now)
+    }
+
     /// When there will next be a candidate, if ever.
     pub fn next_chance(&self, purpose: Purpose) -> Option<Duration> {
         self.pool(purpose).map(|entry| entry.not_before).min()

@@ -1,6 +1,7 @@
 //! One proof's dealings with the fleet: choosing a notary, being admitted, and looking up an attestation.
 
 use std::{
+    collections::HashMap,
     pin::pin,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
@@ -13,7 +14,7 @@ use blindnotary_wire::{
     Reason::{Draining, LogUnavailable},
     Refusal,
 };
-use futures::{FutureExt, StreamExt, join, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, join, lock, stream::FuturesUnordered};
 
 use crate::{
     Client, Error, Party, Platform, Progress,
@@ -50,6 +51,8 @@ pub struct Known {
     last_failure: Error,
     /// The last refusal with a hint, whether of a session, a spare or a lookup.
     last_refusal: Option<Error>,
+    /// By name, held from a hello or a lookup to its answer.
+    turns: HashMap<String, Arc<lock::Mutex<()>>>,
 }
 
 /// How a dial went, and its address.
@@ -59,19 +62,31 @@ type Dialled<P> = (Result<Notary<P>, DialError>, String);
 pub enum Answer<P: Platform> {
     Admitted(Box<(Admitted<P>, Opening)>),
     Refused(Error),
-    /// The notary failed, and that has been noted.
+    /// The notary failed, or has refused a lookup since it was chosen. That has been noted.
     None,
 }
 
 impl Fleet {
     pub fn new(directory: Directory) -> Self {
         let last_failure = Error::new("unreachable", Party::Notary, "no other notary is known");
-        let known = Known { directory, refusals: 0, patience: 1, last_failure, last_refusal: None };
+        let known = Known {
+            directory,
+            refusals: 0,
+            patience: 1,
+            last_failure,
+            last_refusal: None,
+            turns: HashMap::new(),
+        };
         Self { meter: Arc::default(), known: known.into() }
     }
 
     pub fn known(&self) -> MutexGuard<'_, Known> {
         self.known.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// A notary is asked one thing at a time, or a hello could cross a refusal and ignore its hint.
+    fn turn(&self, notary: &str) -> lock::OwnedMutexLockFuture<()> {
+        self.known().turns.entry(notary.to_owned()).or_default().clone().lock_owned()
     }
 
     /// Gets a session for a request of up to `capacity` bytes, obeying refusals.
@@ -139,6 +154,10 @@ impl Fleet {
         notary: Notary<P>,
         opening: Opening,
     ) -> Answer<P> {
+        let _turn = self.turn(&notary.name).await;
+        if self.known().directory.is_resting(&notary.address, client.platform.now()) {
+            return Answer::None;
+        }
         let hello = Hello { ticket: client.ticket.clone(), offer: opening.offer().to_vec() };
         notary.link.send_message(Message::Hello(hello));
         let answer = notary.receive(Phase::ADMISSION).await;
@@ -170,6 +189,7 @@ impl Fleet {
         let mut pause = PAUSE;
         loop {
             if let Some(notary) = self.choose(client, Purpose::Lookup).await {
+                let _turn = self.turn(&notary.name).await;
                 notary.link.send_message(Message::Lookup(Lookup { ticket: client.ticket.clone(), session }));
                 match notary.receive(Phase::LOOKUP).await {
                     Ok(Message::Attestation(attestation)) if check(&attestation) => {

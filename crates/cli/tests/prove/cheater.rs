@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     thread,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
@@ -19,6 +19,7 @@ use blindnotary_wire::{
     Connection, Greeting, HEADER_LEN, Header, Hello, Link, Load, MAX_PEERS, Message, Peer, Reason, Refusal,
     Side,
 };
+use futures::future::OptionFuture;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -90,6 +91,22 @@ impl Stage {
         others: impl FnOnce(u16) -> Vec<Peer>,
         serve: impl Fn(Borrower, Hello) -> F + Clone + Send + 'static,
     ) -> String {
+        let hellos_only = move |link, first| {
+            OptionFuture::from(if let Message::Hello(hello) = first {
+                Some(serve(link, hello))
+            } else {
+                None
+            })
+        };
+        self.impostor_for_all(others, hellos_only).await
+    }
+
+    /// The same, but `serve` gets whatever a borrower sends first.
+    async fn impostor_for_all<F: Future<Output: Send> + Send>(
+        &self,
+        others: impl FnOnce(u16) -> Vec<Peer>,
+        serve: impl Fn(Borrower, Message) -> F + Clone + Send + 'static,
+    ) -> String {
         let credentials = Credentials::load(&self.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
@@ -103,8 +120,8 @@ impl Stage {
                     let (link, pump) = Connection::new(borrower.compat(), Side::Notary);
                     tokio::spawn(pump);
                     link.send_message(Message::Greeting(greeting));
-                    if let Ok(Message::Hello(hello)) = link.recv_message().await {
-                        serve(link, hello).await;
+                    if let Ok(first) = link.recv_message().await {
+                        serve(link, first).await;
                     }
                 });
             }
@@ -232,6 +249,40 @@ async fn a_hint_of_49_days_does_not_put_a_later_session_to_sleep() {
     let proving = tokio::time::timeout(Duration::from_secs(60), client.prove(&request, &options));
     // On a slow machine the second address may win the first race, and the refusal then comes last.
     assert_eq!(proving.await.expect("the borrower is asleep").err().unwrap().kind(), "busy");
+}
+
+/// A lost last reply starts a lookup and a spare at once, and both have only one notary to go to.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spares_hello_does_not_cross_the_refusal_of_a_lookup() {
+    let stage = Stage::new(2, &[]);
+    let mut looked_up = 0;
+    for _ in 0..30 {
+        let (asked, early) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
+        let flags = (asked.clone(), early.clone());
+        let serve = move |link: Borrower, first| {
+            let (asked, early) = flags.clone();
+            async move {
+                if let Message::Lookup(_) = first {
+                    asked.store(true, Ordering::Relaxed);
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    refuse(link, 60_000).await;
+                } else {
+                    early.fetch_or(asked.load(Ordering::Relaxed), Ordering::Relaxed);
+                    refuse(link, 1).await;
+                }
+            }
+        };
+        let slow = stage.impostor_for_all(|_| Vec::new(), serve).await;
+        let client = stage.client().only_notaries(vec![stage.losing_last_reply(1).0, slow]);
+        // Whether the borrower then goes back to the first notary doesn't matter here.
+        drop(client.prove(&stage.request(), &Options::default()).await);
+        assert!(!early.load(Ordering::Relaxed), "a hello came before the lookup's hint had passed");
+        looked_up += usize::from(asked.load(Ordering::Relaxed));
+        if looked_up == 3 {
+            return;
+        }
+    }
+    panic!("the lookup hardly ever came first");
 }
 
 /// The POST's answer is a redirect, and the notary refuses the session that would follow it.

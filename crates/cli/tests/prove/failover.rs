@@ -31,7 +31,7 @@ impl Stage {
 
     /// A way to a notary that loses the first session's last reply: whatever follows the release and the
     /// borrower's answer to it.
-    fn losing_last_reply(&self, notary: usize) -> (String, Arc<AtomicBool>) {
+    pub fn losing_last_reply(&self, notary: usize) -> (String, Arc<AtomicBool>) {
         let (bank, lost) = (self.bank.clone(), Arc::new(AtomicBool::new(false)));
         let (before, flag, mut released, mut answered) = (bank.exchanges().len(), lost.clone(), false, false);
         let address = tap(self.notary(notary), move |Chunk { connection, from_client, length, .. }| {
