@@ -46,7 +46,7 @@ const MAX_OVERRUN: f64 = 4.0;
 /// The seconds over which refusals are counted, for the retry hint.
 const PRESSURE_WINDOW: f64 = 2.0;
 /// The retry hint of a notary that is barely full, and the most that it grows to.
-const RETRY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(8));
+const RETRY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(12));
 
 /// What a session is expected to take, up to its request's tag.
 #[derive(Clone, Copy, Debug)]
@@ -279,12 +279,13 @@ impl Admission {
         (self.next_seat, evicted)
     }
 
-    /// The hint keeps refusals from eating the processor, so it grows with their number for each session
+    /// The hint keeps refusals from eating the processor, so it grows steeply with their number for each session
     /// that the threads can serve. A notary that is only out of seats asks for little patience.
     fn refuse(&mut self, usage: f64, limit: f64) -> Full {
         self.refused += 1.0;
         let servable = PRESSURE_WINDOW * self.capacity.threads as f64 / self.typical_work;
-        let retry_after = RETRY.0.mul_f64(1.0 + self.refused / servable).min(RETRY.1);
+        let crowd = self.refused / servable;
+        let retry_after = RETRY.0.mul_f64(1.0 + crowd + crowd * crowd).min(RETRY.1);
         let others_fit = (limit..1.0).contains(&usage);
         Full { reason: if others_fit { Reason::OverShare } else { Reason::Busy }, retry_after }
     }
