@@ -285,7 +285,7 @@ impl Admission {
         self.refused += 1.0;
         let servable = PRESSURE_WINDOW * self.capacity.threads as f64 / self.typical_work;
         let crowd = self.refused / servable;
-        let retry_after = RETRY.0.mul_f64(1.0 + crowd + crowd * crowd).min(RETRY.1);
+        let retry_after = RETRY.0.mul_f64(1.0 + crowd.max(crowd * crowd)).min(RETRY.1);
         let others_fit = (limit..1.0).contains(&usage);
         Full { reason: if others_fit { Reason::OverShare } else { Reason::Busy }, retry_after }
     }
