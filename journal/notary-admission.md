@@ -62,14 +62,33 @@ flood and be refused like it; in simulation that was 7 to 10% of the hellos of a
 It first grew with the refusals for each admission. The fault tester found the flaw: after the log had halted, a backlog
 filled every seat, admissions fell to nothing, and hints reached 5.6 s while seats were free again within one. A hint
 exists to keep refusals from eating the processor, so it now grows with the refusals for each session that the threads
-could serve. The two rules agree when the processor is what is scarce. The overload figures were taken with the first.
+could serve. The two rules agree when the processor is what is scarce.
 
 ## Measuring overload
 
 My first comparisons of goodput at five and more times capacity against its peak gave 88%, 85% and 97%, side by side on
 the shared machine. Six runs at once starved the load generator and measured nothing. A short `--timeout` in `bench`
-made borrowers abandon a quarter of the admitted sessions, which looked like the notary's fault. The figures in
-[notary.md](../docs/notary.md) are from an idle machine. I had expected about 22 proofs a second from one core there,
+made borrowers abandon a quarter of the admitted sessions, which looked like the notary's fault. The next
+figures were from an idle machine. I had expected about 22 proofs a second from one core there,
 and chose the rates for that, so the runs fell at 3, 4 and 16 times capacity and none at 5. The core did 7.9: a saturated
 notary, with some twenty sessions in flight and the load generator busy on neighbouring cores, took 106 to 131 ms a
 proof. I didn't find why. Cold caches and shared physical cores are the first things to rule out.
+
+Once a core did about 20 proofs a second, we measured at exactly five times that, and missed the target of 90%. A
+refusal costs a TLS handshake whatever a proof costs, so cheaper proofs make refusals a larger share. These are runs of
+60 s with the command in [notary.md](../docs/notary.md#under-overload), on a shared machine; p is as defined there.
+
+| Hint, in units of 250 ms | Steady proofs a second at capacity | At five times | Refusals in such a run |
+|---|---|---|---|
+| 1 + p, up to 8 s (`fb288c5`) | 18.7, 19.0, 19.1 | 16.0, 16.7, 15.3, 16.1 | 18,500 to 19,100 |
+| The same, with a second core for the sockets | 21.7 | 20.9 | 23,600 |
+| 1 + p + p², up to 12 s (as in `5b4a6ca`) | 20.0 | 17.1, 18.9 | 8,700, 8,900 |
+| 1 + p + 4p², up to 16 s (not committed) | not run | 19.8 | 6,400 |
+| **1 + max(p, p²), up to 12 s** (`8040c2b`) | 20.6, 22.1 | 17.7, 16.7, 18.1 | 9,500 to 9,700 |
+
+The second row shows that the loss was the refusals' processor time. The steeper hint halves them; about 4,200 would be
+left if no borrower ever asked twice. From the third row we expected 90 to 94%, and the final runs gave 82%, or 89% over
+whole runs. The host's speed drifted by a tenth between runs, as much as the effect, and the machine was busier for the
+last row. So the fall in refusals is certain and the gain in goodput isn't. Goodput times CPU a proof also left the core
+about a tenth idle in the last row, against 7% in the first. We suspect that long hints bring borrowers back in bursts,
+and didn't confirm it. The steepest hint was left out because it can pass the 15 s for which a borrower waits by default.

@@ -45,7 +45,7 @@ download for a 2 KB request (inferred from the time below).
 | 0.4 / 0.4 / 200 | 2 KB | no proof | aborted at 25 s |
 
 The last two are clean aborts before a bank's 30 s, as promised, but they come after minutes of set-up. So the real
-floor is about 0.65 Mbit/s down for 2 KB, and not the 0.26 that the least rate suggests. The notary could refuse such a
+floor is about 0.65 Mbit/s down for 2 KB (later, 0.7 worked and 0.6 didn't), and not the 0.26 that the least rate suggests. The notary could refuse such a
 link early, from the rate of its set-up; it doesn't yet.
 
 ## Heartbeats
