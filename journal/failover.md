@@ -61,7 +61,10 @@ link. Every 5 s, two notaries were frozen for 2.5 s. The machine's load average 
 | `c5be795`, a later run with a shorter protocol | 1.51 s | 25 | 3.13 s | 3.71 s |
 
 With no faults, 141 proofs over six links from 20/100/40 down to 1/1/100 and 5/20/300 opened no spare at all. Those links
-lose no packets. We haven't counted needless spares on one that does, nor yet measured this on separate machines.
+lose no packets. We haven't counted needless spares on one that does.
+
+On 200 separate machines at `fb288c5`, the 78 borrowers of frozen notaries waited about 3.1 s at the median and 3.92 s at
+most, against 4.39 and 6.09 s before. Those hosts were also faster, so not all of the gain is the spare's.
 
 A POST gets no spare. Before it leaves one would help, but after that it never can, and one rule is simpler.
 

@@ -2,6 +2,21 @@
 
 The figures and the set-up are in [docs/scale.md](../docs/scale.md). This is what we expected, and what we found.
 
+We ran three fleets of 200 one-core notaries, each on other hosts. The docs give only the third. Unless a section names
+it, the section is about the first two.
+
+| | First, `0864724` | Second, `f3563fc` | Third, `fb288c5` |
+|---|---|---|---|
+| AES on a notary | Not measured | 6.9 to 8.2 GB/s | 6.6 to 12.4, median 10.7 |
+| A notary's CPU a proof, saturated | 65 to 72 ms | 112 to 117 ms | 47 ms |
+| Proofs a second on 10 and on 200 | 84, 1,499 | 43, 887 | 105, 1,906 |
+| 300 at once, p99 | 1.90 s | 2.25 s | 1.90 s |
+| 500 a second with faults: p50, p99, longest | 1.81, 2.15, 4.89 s | 2.14, 2.87, **6.09** s | 1.63, 2.51, 4.83 s |
+| Near 70% of capacity: p50, p99 | 2.16, 2.71 s at 65% | 2.31, **3.05** s | 2.35, **3.19** s |
+
+We had called the second fleet's hosts Zen 5 without recording their processor. A later machine that was about as slow had
+no AVX-512, so they probably weren't. For the third we read the family and the flags on every node.
+
 ## Congestion control, not the protocol, sets the wait on a lossy link
 We had tuned against a proxy with no loss, on machines whose kernel happens to default to BBR. Over real TCP without
 loss the choice made no difference: 1.83 s either way. With 1% loss each way:
@@ -21,6 +36,8 @@ for the mobile users it is meant for, with every benchmark green.
 | Tell operators to set a sysctl (commit `3a28472` asks for nothing) | Needed anyway where the module isn't loaded, but not a safe default |
 | **Ask for BBR on each socket, and carry on if refused** | One call. Checked with both systems' default set to CUBIC: 2.36 s |
 | Several TCP connections, or QUIC with our own control | Would also help the upload from browsers and other systems. Not built |
+
+At `fb288c5`, with a smaller upload, the last two rows are 3.39 and 2.17 s. We didn't repeat the first.
 
 Putting the bulk on the download turns out to have a second benefit: it is the direction whose sender we control.
 
@@ -43,7 +60,8 @@ busiest served 67 of 508 borrowers and 212 others the rest, with no refusal.
 
 We ran the thousand three times and never had the machine to ourselves throughout. All 7,652 proofs verified. With a
 tenth of the fleet killed or frozen, the median wait was 1.6, 3.1 and 10.7 s and p99 3.1, 4.4 and 18.3 s, at load averages
-of about 60, 90 and 100 on 18 cores. So we have no clean figure for that wait.
+of about 60, 90 and 100 on 18 cores. On quiet cores, at `fb288c5`, they were 1.55 and 1.62 s, so the other work was the likely cause.
+In that run a single listed notary served 237 of 508 borrowers itself.
 
 ## Slow nodes
 With three busy loops beside a quarter of the notaries, those took 2.0 proofs a second against 2.7 for the others, and
@@ -57,6 +75,10 @@ The log was not the limit: its leader used half a core.
 
 At saturation a one-core notary's machine was only 78% busy, at every fleet size. Time stolen by the hypervisor
 explains about 7 points (one node's counters). We did not find the rest; more borrowers only brought refusals.
+
+On the third fleet we read every node's counters, and stolen time is all of it: 77% busy and 22% stolen on ten saturated
+notaries, against 1% stolen under light load. It looks like a cap on the virtual machine, but we can't see the hosts.
+That fleet lost 9% from 10 to 200. The process's 47 ms didn't move, and the machine's went from 73 to 79.
 
 ## The same binary on other hosts costs twice as much
 We repeated the runs after the CPU work, on a new set of machines of the same kind, and expected a gain. Ten notaries
@@ -114,8 +136,34 @@ They did 27 proofs a second saturated, and were offered 19 for 55 s, on six core
 | 1 | 1.87, 2.88, 3.90 s | 1.83, **2.67**, 2.99 s |
 | 2 | 1.83, 2.59, 3.06 s | 1.83, **2.36**, 2.53 s |
 
-Five earlier pairs on busy cores showed only the other work, with a p99 of 3.7 s and up either way. The change hasn't yet been
-measured on separate machines.
+Five earlier pairs on busy cores showed only the other work, with a p99 of 3.7 s and up either way.
+
+### On separate machines it still misses
+We expected about 2.5 s from the better choice of notary. The third fleet gave 3.19 s, with 181 of 4,386 borrowers over
+3 s, spread over all eight generators and most of the minute. We didn't repeat the run.
+
+| The same ten notaries | Proofs a second | Process, a proof | Machine, a proof | Busy | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| Saturated, no link | 105 | 47 ms | 73 ms | 77% | 22% | 1% |
+| 70% of that, reference link | 73 | 53 ms | 101 ms | 74% | 22% | 4% |
+
+So the choice did its job: the notaries took 5.9 to 8.3 proofs a second, roughly by their speed, and each machine was
+71 to 76% busy. There was no lighter one to choose. Our wrong guess was that a proof costs the same at any load and over
+any link. Over the link it cost 28 ms more, 22 of them outside our process. The proxy paces the bytes, so
+we suspect many small writes, each a trip through the kernel and the tunnel; we took no profile. The cheaper our own
+code gets, the more this weighs, which may be why the median rose while the notary's CPU more than halved.
+
+Capacity measured over the reference link would be lower, and 70% of it an easier test. We kept the earlier definition
+and count the miss. After seeing it we added one run at 50%, for sizing, and its p99 was 2.12 s. What we'd try next is
+a profile of the kernel's share, and the same run on machines with a real network card.
+
+## One slow generator sets a fleet's p99
+The third fleet's p99 at 500 a second was worse than the first's, on a better median. Of its 48 generators, 46 had a
+median of at most 1.68 s, one 1.92 and one 2.39. One generator is 2% of the borrowers, enough to own the percentile. In the
+mix of links, 93 of the 97 reference borrowers over 2.5 s came from a single generator. The docs leave them all in.
+
+We also tried for a point at 100 notaries, by listing only half of the fleet. That measures nothing: borrowers found the
+other half through the greetings' samples, and gave it 223 of the 1,197 proofs a second.
 
 ## What we feared and didn't meet
 - **The log under 200 writers.** An append took 5.4 ms on average over the last leader's 122,670.
