@@ -27,7 +27,7 @@ The notary's time is for the session alone, in a warm loop with glibc's allocato
 
 The last row may be sound too. But to exclude a resumed connection we had to count how many free queries the borrower has (four) against how many the attack needs (six, or fewer with guesses at the IVs). An argument that breaks when someone adds an HMAC isn't worth 1 ms. With the key block's hash proved, the keys depend on a random that the server signed and used once.
 
-The bytes that this freed went on shallower trees in the OT extension: see [softspoken.md](softspoken.md).
+The bytes that this freed went on shallower trees in the OT extension: see [ot-speed.md](ot-speed.md).
 
 ## What we got wrong
 

@@ -62,3 +62,7 @@ Only the last was built. `log-load` used to mint each id at the moment of its co
 ## Testing a hung disk
 
 A named pipe in the place of fjall's next manifest blocks a real flush in the kernel, with the database locked, and needs no privileges. Writing behind had changed this promise: a leader would now go on from memory for 32,768 entries, which at a low rate is hours. So it also hands over when one write has taken 2 s. With the hand-over taken out, the test fails.
+
+## Old against new on one quiet machine
+
+Three alternating runs of `log-load --rate 10000 --seconds 25 --rounds steady,steady,wipe` gave a receipt's p99 as 33 to 68 ms at `c317c2a` and 20 to 24 ms at `fb288c5`, and during the catch-up 48 to 64 against 29 to 33. Lookups went the other way, from a p99 under 1 ms to between 10 and 22, but the generator changed too: it now looks up during the load.

@@ -21,7 +21,7 @@ A profile of the live node had no single culprit:
 
 The machine (AMD EPYC Zen 5 virtual machine, 32 cores) ran at a load of 60 to 120, and one binary read anywhere from 85 to 100 ms. So we ran old and new at the same moment, or compared a function's `perf` samples with those of the AES kernel in the same profile. Gains for single changes below come from such profiles, and are good to about half a millisecond.
 
-## Result
+## The first round
 
 Commit 58ff268 against 7393937, which also has a security fix that hashes every batch of OTs once more. The load is `bench --notaries 1 --notary-setting threads=1 --rate 8 --borrower library`, with 200 proofs on the shared machine and 160 on the other. Ranges are of three runs, after their median.
 
@@ -34,7 +34,7 @@ Commit 58ff268 against 7393937, which also has a security fix that hashes every 
 | Median wait of those 7 proofs | 1.706 s | 1.694 s |
 | Traffic, up and down | 1.83 and 6.49 MB | 1.83 and 6.60 MB |
 
-So the limit of 75 ms holds for a busy, pinned notary on the shared machine, and in none of the other cases. Most of the runs under load saturated the notary's one thread at times, and their figures include the connections that it refused. We didn't profile the fresh machine. Its first touch of a page is known to be slow, and each run grows a heap of about 400 MiB, but that is a guess at the cause.
+So the limit of 75 ms holds for a busy, pinned notary on the shared machine, and in none of the other cases. Most of the runs under load saturated the notary's one thread at times, and their figures include the connections that it refused. We guessed that the fresh machine was slow to touch new pages. A later profile showed that it had no AVX-512.
 
 ## What worked
 
@@ -63,13 +63,23 @@ So the limit of 75 ms holds for a busy, pinned notary on the shared machine, and
 | Software prefetch in lifting, the linear test and circuit passes | Lifting went from 2.8% to 3.4% of the profile, the linear test from 1.6% to 1.9%, and circuits gained under 0.5 ms. The hot instructions were loads, so we had expected 3 ms |
 | Passing the running sum as AES's last round key, which saves eight XORs a key | 14.55 ns an OT against 14.73 |
 
-## Not tried
+## The second round
 
-These are estimates.
+We had concluded that only fewer committed bits would get much lower, so we counted them by use, and went on from there. On Zen 5, one proof at a time went from 89 ms (one run at `c317c2a`) to between 52 and 67.
 
-- **Challenging AES in stages** would hide most of the 70 ms in which the linear test's last 0.86 MB travels. The key schedule would have to be committed round by round, and the bytes at each boundary belong to two stages: their weights must be carried over, or cost about 0.1 MB that the traffic limit doesn't have.
-- **Folding the notary's keys when a group is challenged**, under its secret seed, and hashing the MACs then too, would let it drop each group while it is still in the cache: 1.5 ms, and less memory late in the handshake. The peak, at the end of the set-up, would stay.
-- **Batches cut to fit each draw** would save copying every MAC once: 1 ms.
-- **Not waking a session for bulk that it doesn't need yet** would save about 50 hand-overs between threads: 1.3 ms.
+| Change | Gain | Where |
+|---|--:|---|
+| 350,000 of a million committed bits were proofs that nothing needed | 7 ms | [local-hashes.md](local-hashes.md) |
+| Shallower OT trees, paid for with the bytes that freed; garbling and lifting in vector registers; one wipe in place of two | about 15 ms | [ot-speed.md](ot-speed.md), [garbling.md](garbling.md), [kernels.md](kernels.md) |
+| Compute threads wait on their own sockets | 4 ms | [notary-threads.md](notary-threads.md) |
+| The notary folds each group's keys when it is challenged, and drops the group | not timed alone | `release.rs` |
 
-None of these gets near 40 ms. A session has about a million committed bits of 16 bytes each, and makes, moves, reads and wipes them all. Only fewer bits would change that.
+The first two gains are for the session alone in a warm loop, which now takes 29 to 32 ms. The rest of a live node's time is TLS, the kernel, cold caches, and idle work that few proofs share.
+
+## Why not 40 ms, 10 MiB and 6.5 MB
+
+Those were the aims beyond the limits, and two of them pull against each other.
+
+- **Bytes.** Of 8.07 MB, the garbled tables are 3.0, the linear test 1.6, the OT extensions 1.7 and the one-hot strings 1.2. With 16 and 18 trees the total was 7.67 MB, and the notary took an estimated 4 ms more. Only silent OT would remove enough, and one public implementation is reported to take 0.5 s for a million.
+- **Time.** A saturated one-core notary takes 47 ms. The largest item left that we know how to cut is the base OTs, at 3.6 ms, and we [took our kernel for them out again](base-ots.md). Batches cut to fit each draw would save an estimated 1 ms of copying.
+- **Memory.** A lone session has about 14 MiB live, at the end of the set-up: all the notary's MACs (4.7 MB), the S-boxes' keys and vectors (3.5 MB), and tables and batches not yet sent (3.7 MB). Garbling each circuit later would save under 1 MB by our count, since the download needs a steady supply. Sessions that overlap don't peak together, and average 9 to 15 MiB.
