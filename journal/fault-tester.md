@@ -90,6 +90,37 @@ A model that wrote neither the fleet nor the tester read the changes to `tools/f
 one on late refusals, below. Storms were excused from the time limits in the commit that added them. The stall that is
 open at a record's end no longer runs to a refused rival, which comes 2 s late by design.
 
+## A second check, after the speed work
+
+Another model that wrote none of the code listed the promises afresh, which added ten rows to the table, and read the
+log's new write path. It found no acknowledgement before a sync: a receipt needs Raft's log on a quorum of disks, and
+that log is purged only behind a synced snapshot. A stale follower is a safe source, because it serves only committed
+entries, and the floor still comes from a leader. One suspicion was wrong: that fjall might flush the count of staged
+entries ahead of their rows. It syncs its journal before every flush.
+
+| Run | Commit | Finding | What we did |
+|---|---|---|---|
+| Seeds 7, 8 and 31, at a load average of up to 130 | 79318a0 | 7.33, 8.02 and 7.15 s after losing a notary. Untouched neighbours took 3 to 5.4 s | Nothing to the product. With idle cores, seeds 7 and 8 gave 3.75 s at d9e0d6b. The manual keeps both |
+| `every_disk_in_turn_is_emptied_and_rejoins`, under load | before adaf429 | A halt for good. A new replica was ready while the roster was still joint, so the next wipe left the old voters without a quorum | It stays a learner until every half of the roster has it. The tester does one fault at a time, with 3 s between, and never met this |
+| 18 storms, seed 34 | fb288c5 | One of 1,950 refusals was ignored. A lookup was refused with a hint of 767 ms, and a spare's hello reached the same notary 14 ms later | ba478f2: a notary is asked one thing at a time, and a hello checks the hint again after its dial |
+
+That hello had left before the refusal arrived, so the checker could have excused it. We changed the client instead: it
+had made the race itself, and it also ignored a hint that arrived during a dial. The race is too rare for a passing
+seed 34 to prove much, so it has a test of its own, which fails without the fix. A lookup that is cancelled before its answer
+can still lose a hint; no run has shown that.
+
+At fb288c5 the other runs kept everything, with these waits after losing a notary: 4.51 s on separate machines, and 3.79,
+4.32, 3.60 and 4.25 s for seeds 7, 8, 31 and 32. All were repeated at 8040c2b, for the manual.
+
+The tester's own log stays under the 65,536 entries past which an old disk copies from a follower. So the run on separate
+machines first adds 600,000 with `log-load`, and slows the copy until power cuts land inside it. The same on one machine,
+with 20 seeded kills and pauses during catch-ups of 490,000 entries, lost nothing at 79318a0, fb288c5 or 8040c2b.
+
+**Spare sessions changed the tester** (c5be795, e8df0a4), but no limit, workload or seed. Promises 1 to 5 still cover
+every admitted session, spares included. Only the group of borrowers who lost their notary is narrower. Judged by the old
+rule, seed 32 at fb288c5 has 131 of them in place of 125, with the same 99th percentile; the six waited 2.3 to 2.9 s. Seed 8
+there and seed 31 at 79318a0 do not change. One gap is older: the waits of borrowers who keep their session are printed, and not judged.
+
 ## Where the tester was wrong
 
 - It charged the client with ignoring a hint. The refusal had come from a paused notary 3.3 s late, when the client had
