@@ -154,8 +154,13 @@ we suspect many small writes, each a trip through the kernel and the tunnel; we 
 code gets, the more this weighs, which may be why the median rose while the notary's CPU more than halved.
 
 Capacity measured over the reference link would be lower, and 70% of it an easier test. We kept the earlier definition
-and count the miss. After seeing it we added one run at 50%, for sizing, and its p99 was 2.12 s. What we'd try next is
-a profile of the kernel's share, and the same run on machines with a real network card.
+and count the miss. After seeing it we added one run at 50%, for sizing, and its p99 was 2.12 s.
+
+We then measured both capacities on ten new notaries, in an order fixed beforehand: 117 a second with no link and 90
+on the reference link. The notary's own process took 43 to 49 ms a proof either way, and had only 40% of a saturated
+machine; the tunnel, the rest of the system and the hypervisor had the other 60. At 70% of 90, p99 was 1.99 to 2.19 s.
+At 70% of 117 it was 2.55 and 2.77 s, in runs half as long as the one that missed. The second definition came after the
+miss, so the docs give all the runs. Machines with a real network card are untried.
 
 ## One slow generator sets a fleet's p99
 The third fleet's p99 at 500 a second was worse than the first's, on a better median. Of its 48 generators, 46 had a
