@@ -49,8 +49,8 @@ We had rejected joint decryption for charging every response. It can wait for a 
 
 | Design | Commit | Why it was withdrawn |
 |---|---|---|
-| The notary garbles AES for a few counter blocks, and only the borrower decodes. One round trip, 118 KB a block | `3bd0658` | [A review](review-looks.md) showed that by flipping the output a notary makes the borrower parse a page of its editing. Whether the borrower then commits tells it, say, how the balance compares with a figure. We had bounded that at 9 bits, but had believed that they concern the page only for a notary that sees the records |
-| A second small engine with table S-boxes, whose notary is checked before the borrower reads. About 12 round trips, 17 KB a block | `23225cc` | [A second review](review-looks2.md) showed that the same edit can be made in the ciphertext, by a relay or anyone on the path, since no tag has been checked yet. And the linear test gives a cheating notary 42 chosen bits as it fails, which is harmless only before a request has left |
+| The notary garbles AES for a few counter blocks, and only the borrower decodes. One round trip, 118 KB a block | `3bd0658` | [A review](reviews/looks.md) showed that by flipping the output a notary makes the borrower parse a page of its editing. Whether the borrower then commits tells it, say, how the balance compares with a figure. We had bounded that at 9 bits, but had believed that they concern the page only for a notary that sees the records |
+| A second small engine with table S-boxes, whose notary is checked before the borrower reads. About 12 round trips, 17 KB a block | `23225cc` | [A second review](reviews/looks2.md) showed that the same edit can be made in the ciphertext, by a relay or anyone on the path, since no tag has been checked yet. And the linear test gives a cheating notary 42 chosen bits as it fails, which is harmless only before a request has left |
 | The same with the records' tags checked, private blocks, and a linear test each way. 13 round trips, 3.4 MB down and 1.3 MB up | `92c143d` | It meets the target's wait on the reference link, and two reviews found no forgery and no practical attack. But [it still weakens a bound](#why-the-third-design-went-too) |
 
 The first two times we guarded the keystream and forgot that the borrower's reaction is an oracle on unauthenticated text. Each commit has its argument in docs/spec/end-of-response.md, and its cheater tests.
@@ -78,7 +78,7 @@ Cold waits for a POST with a 32 KB page, from `bench --method POST` in a release
 
 A look took the notary about 100 ms and 12 MiB more.
 
-[The third review](review-looks3.md) found that a borrower could fault the look's AES and get the server's key before committing, though never an attestation. We had taken that for harmless, since the client's key is guarded in the same way. The reverse test closed it, and raised a look's upload from 0.25 MB to 1.3. [The fourth](review-looks4.md) found that test sound, and four guarantees weaker all the same:
+[The third review](reviews/looks3.md) found that a borrower could fault the look's AES and get the server's key before committing, though never an attestation. We had taken that for harmless, since the client's key is guarded in the same way. The reverse test closed it, and raised a look's upload from 0.25 MB to 1.3. [The fourth](reviews/looks4.md) found that test sound, and four guarantees weaker all the same:
 
 | What gets weaker | By | Can it be mended? |
 |---|---|---|

@@ -30,7 +30,7 @@ Execute, then check. With AES in a garbled circuit (commit `8e66ca6`) it took 2.
 
 **Who proves local hashing, and when.** The first plan put both parties' local hashes in the final list, and added an immediate proof for the borrower's. But if each is proved at once, the list doesn't need it, and its MACs can be dropped on the spot. That takes about 410,000 of a million committed bits out of both checks and out of the release. One function serves both parties.
 
-The price was a second line of defence. Our first hashed challenge didn't cover the OT batches, and with these hashes off the list, the final check couldn't catch a borrower who exploited that. [review-borrower.md](review-borrower.md) has the forgery and its fix.
+The price was a second line of defence. Our first hashed challenge didn't cover the OT batches, and with these hashes off the list, the final check couldn't catch a borrower who exploited that. [review-borrower.md](reviews/borrower.md) has the forgery and its fix.
 
 Most of those proofs later turned out to be unnecessary: see [local-hashes.md](local-hashes.md).
 

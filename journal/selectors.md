@@ -48,7 +48,7 @@ Nested JSON could have been decoded into a second tape. Its length would depend 
 | 32 KB | about 230 KB, 7 ms | 408 KB, 68 ms |
 | 1 MB | 1.3 MB, 22 ms | 2.0 MB of zero knowledge and 1.4 s more |
 
-The 7 ms is an id's, at the start of as much HTML. In WebAssembly 32 KB of rest adds 1.2 s. Without a bound, the name at the top of a long statement would take most of a minute in a browser, so at first the rest was proved only up to 256 KiB. That left a hole: a bank that repeats a key on a longer page, and a prover who alters the program. Proving only the inner objects of such a page doesn't help, since the prover would choose how far. The bound is gone; [review-lender.md](review-lender.md) has what that costs.
+The 7 ms is an id's, at the start of as much HTML. In WebAssembly 32 KB of rest adds 1.2 s. Without a bound, the name at the top of a long statement would take most of a minute in a browser, so at first the rest was proved only up to 256 KiB. That left a hole: a bank that repeats a key on a longer page, and a prover who alters the program. Proving only the inner objects of such a page doesn't help, since the prover would choose how far. The bound is gone; [review-lender.md](reviews/lender.md) has what that costs.
 
 ## Old proofs
 

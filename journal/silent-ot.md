@@ -42,7 +42,7 @@ The extension took 8 and 5 ns on a quiet core. With the masks' extra OTs, a sess
 - We estimated 8 ns in all on a quiet core, from counting accesses. The count left out the five passes over each group's leaves, and clearing 4 MiB twice for each draw.
 - We left the row additions to the compiler. It turned them into gathers and byte extractions, which was the 24.9.
 - We took the shuffles for the whole cost, and planned to do them in buckets that fit the second-level cache. They are under half of it, and by our count buckets would add as many moves as they save misses. Aligning the leaves to cache lines and keeping sums in registers gave 1.3 ns.
-- Our first bound on grinding the check proved only 2⁻³⁰, and then argued the rest from a cost that was false. [The review](review-engine.md) gave the direct one.
+- Our first bound on grinding the check proved only 2⁻³⁰, and then argued the rest from a cost that was false. [The review](reviews/engine.md) gave the direct one.
 
 ## Memory
 

@@ -44,7 +44,7 @@ Every page in our set of failing inputs gave its right result through the comman
 3. **With `--url`, a hidden cookie may choose the page**: one that reorders accounts made `/accounts/0/balance` a loan's. Templates fix the cookies.
 4. **A template's author can still choose badly**, by reading: a link that the server only copies from the request, one `any` field beside a fixed row, or a login or a setting under a name that our lists lack.
 
-A token that was only in a request's body was no credential, so `--reveal body` showed it if the page echoed it. It is one now, [if it has a secret's name](lender-defaults.md#credentials).
+A token that was only in a request's body was no credential, so `--reveal body` showed it if the page echoed it. It is one now, [if it has a secret's name](../lender-defaults.md#credentials).
 
 ## Not checked
 

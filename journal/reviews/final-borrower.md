@@ -16,7 +16,7 @@ Model-reviewed, by a model that wrote none of the code, at a997332. It is no aud
 | The first input label of each of 3 or 5 garbled circuits | That circuit's offset, and so the keys, with no constraint violated |
 | A proof's salt, also with a head start | The prover's forest, and so the client's key and the login |
 
-The first two add up to at most 6Q·2⁻¹²⁸ for each session. The argument counted such searches only while a session is open, and left seeds out of claim 1: its example was about 2⁻⁴⁴·⁶, not 2⁻⁴⁶. By the third, whoever held m proofs found one login m times sooner. [An earlier review](review-argument.md) had stated the same of the borrower's scalar in the base OTs. None of this is within anyone's reach, and none of it was run.
+The first two add up to at most 6Q·2⁻¹²⁸ for each session. The argument counted such searches only while a session is open, and left seeds out of claim 1: its example was about 2⁻⁴⁴·⁶, not 2⁻⁴⁶. By the third, whoever held m proofs found one login m times sooner. [An earlier review](argument.md) had stated the same of the borrower's scalar in the base OTs. None of this is within anyone's reach, and none of it was run.
 
 | Fix | Verdict |
 |---|---|

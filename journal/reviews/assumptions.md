@@ -1,6 +1,6 @@
 # Review: what we assume of TLS, HTTP, JSON, HTML and browsers, and the lender's page
 
-Model-reviewed, by a reader who wrote none of the code. I listed what the verifier, the page readers and the borrower's extension take for granted, and held each against a specification, its source, or a real program on loopback: Chromium 156, Firefox 153, HAProxy 2.6.12, Jetty 9.4.57, Node 20 and OpenSSL 3.0. [review-fleet.md](review-fleet.md) has openraft and fjall.
+Model-reviewed, by a reader who wrote none of the code. I listed what the verifier, the page readers and the borrower's extension take for granted, and held each against a specification, its source, or a real program on loopback: Chromium 156, Firefox 153, HAProxy 2.6.12, Jetty 9.4.57, Node 20 and OpenSSL 3.0. [review-fleet.md](fleet.md) has openraft and fjall.
 
 Each fault's test failed before its fix, except where the text says otherwise. For the faults of TLS and HTTP, the server's behaviour and the verifier's acceptance were seen apart: I made no whole proof through those servers.
 

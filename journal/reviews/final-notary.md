@@ -1,6 +1,6 @@
 # Last review, as a cheating notary
 
-Model-reviewed, by a model that wrote none of the code, at `a997332`. It is no audit. The question was whether a notary, on or off the server's link and perhaps with a lender or a relay, can get the login, the page, or more guesses than [the bound](../docs/security.md#the-bounded-leak) allows. Most of the time went to what had changed since [the earlier reviews](review-notary.md): silent OT's memory, the stock of committed bits, the paths for WebAssembly, the worker, and shared hints.
+Model-reviewed, by a model that wrote none of the code, at `a997332`. It is no audit. The question was whether a notary, on or off the server's link and perhaps with a lender or a relay, can get the login, the page, or more guesses than [the bound](../../docs/security.md#the-bounded-leak) allows. Most of the time went to what had changed since [the earlier reviews](notary.md): silent OT's memory, the stock of committed bits, the paths for WebAssembly, the worker, and shared hints.
 
 Nothing was found in the joint computation. Both holes were in the count of lost sessions.
 

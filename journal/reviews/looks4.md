@@ -1,6 +1,6 @@
 # Review: looks with a reverse test
 
-Model-reviewed, by a model that wrote none of the code. It is no audit and no proof. I read the change that became 92c143d, and ran none of it. It follows [the first review](review-looks.md), [the second](review-looks2.md) and [the third](review-looks3.md).
+Model-reviewed, by a model that wrote none of the code. It is no audit and no proof. I read the change that became 92c143d, and ran none of it. It follows [the first review](looks.md), [the second](looks2.md) and [the third](looks3.md).
 
 **It should not become the default.** I found no forgery and no practical attack, and the reverse test is sound. But findings 1 to 4 each make a stated guarantee weaker than it is without looks, for a saving of about 9 s on one kind of request. The project's rule is that no saving may weaken a guarantee. Finding 1 can be narrowed in code. Findings 2 and 4 come with any look, so they need the owner to waive the rule.
 
@@ -23,7 +23,7 @@ The offers also give it the targets. Round 1's announced inputs are in no constr
 
 Claim 2's total of 2⁻⁴¹ is thus false as written. Nobody can do 2¹¹⁴ calls, but 12 bits or more of lasting margin are gone, with AES-256 too. N needs the ciphertext, from the link or a proof. The client's key isn't touched.
 
-**Mend.** Hash the reverse transfers with no gain from many targets, as by BLAKE3. P's silent trees then still give Δ in [about 2¹²⁰](../docs/spec/silent-ot.md#against-a-cheating-holder), so they need more keys too. Put what is left under Q in the table.
+**Mend.** Hash the reverse transfers with no gain from many targets, as by BLAKE3. P's silent trees then still give Δ in [about 2¹²⁰](../../docs/spec/silent-ot.md#against-a-cheating-holder), so they need more keys too. Put what is left under Q in the table.
 
 ### 2. Counting looks in n is correct, and the bound is weaker (medium)
 

@@ -1,6 +1,6 @@
 # Review of the security argument
 
-Model-reviewed, by a model that wrote none of it: [the argument](../docs/spec/argument.md) and [security.md](../docs/security.md), against the code at 99a5742. It was read once as a borrower who wants a forged page, and once as a notary who wants the login. **It is reading and arithmetic only: nothing was built or run.** It is no outside audit.
+Model-reviewed, by a model that wrote none of it: [the argument](../../docs/spec/argument.md) and [security.md](../../docs/security.md), against the code at 99a5742. It was read once as a borrower who wants a forged page, and once as a notary who wants the login. **It is reading and arithmetic only: nothing was built or run.** It is no outside audit.
 
 **Verdict.** No practical attack was found, and no change to the product is needed. Two searches are cheaper than the argument said, one guess lay outside its model, and some sentences were stronger than the code. The four totals stand for honest notaries and one session.
 
@@ -41,6 +41,6 @@ Model-reviewed, by a model that wrote none of it: [the argument](../docs/spec/ar
 
 - E7 is still a sketch and A3 an assumption. Neither was reduced to anything.
 - The silent code, its bound of 2⁻⁹⁰, and the estimate for false trees, which were taken from their page.
-- In `crates/zk`, only the verifier's side was read, without its layout, plan, circuits and automata. Those and the prover rest on [their own review](review-zero-knowledge.md).
+- In `crates/zk`, only the verifier's side was read, without its layout, plan, circuits and automata. Those and the prover rest on [their own review](zero-knowledge.md).
 - Of the page readers, only the tape, HTTP and the search of JSON. Not HTML, escapes in nested text, amounts or the search for credentials.
 - The SHA-2 circuits, the kernels, the packing of tables, the channel's parcels, certificate paths, the notary's service, the log, and side channels.

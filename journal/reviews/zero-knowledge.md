@@ -1,6 +1,6 @@
 # Review of the zero-knowledge proof, version 2
 
-Model-reviewed, by a model that wrote none of it: `crates/zk`, `crates/proof/src/relation` and `crates/page/src/amount` at 2c5f41e, against [the specification](../docs/spec/zero-knowledge.md). It is no outside audit, and the composition still has no published proof.
+Model-reviewed, by a model that wrote none of it: `crates/zk`, `crates/proof/src/relation` and `crates/page/src/amount` at 2c5f41e, against [the specification](../../docs/spec/zero-knowledge.md). It is no outside audit, and the composition still has no published proof.
 
 **Verdict.** No way was found to prove something false, or to learn hidden text from a proof. Three faults let a small proof cost far more work than it should. They are fixed.
 

@@ -1,14 +1,14 @@
 # Review: looks, second design
 
-Model-reviewed, by a model that wrote none of the code. It is no audit and no proof. I checked the design in which a second engine computes a look's keystream and the borrower checks it (an earlier form of 23225cc), as a cheating borrower, a cheating notary and an attacker on the path. It follows [the first review](review-looks.md).
+Model-reviewed, by a model that wrote none of the code. It is no audit and no proof. I checked the design in which a second engine computes a look's keystream and the borrower checks it (an earlier form of 23225cc), as a cheating borrower, a cheating notary and an attacker on the path. It follows [the first review](looks.md).
 
-**It weakens guarantees of [the threat model](../docs/security.md), and should not land.** A notary can read 42 chosen bits of the key or the page, and a relay can ask questions about the page. The first has a small mend. For the second I see none.
+**It weakens guarantees of [the threat model](../../docs/security.md), and should not land.** A notary can read 42 chosen bits of the key or the page, and a relay can ask questions about the page. The first has a small mend. For the second I see none.
 
 ## Findings
 
 ### 1. The linear test hands a cheating notary 42 chosen bits (high)
 
-`check_notary` sends vP in the clear. [equality.md](../docs/spec/equality.md) allows that because vP depends on P's shares only if N cheated, "and then the session ends with no request sent". In a look the request has gone, and the page is already encrypted under that key.
+`check_notary` sends vP in the clear. [equality.md](../../docs/spec/equality.md) allows that because vP depends on P's shares only if N cheated, "and then the session ends with no request sent". In a look the request has gone, and the page is already encrypted under that key.
 
 N computes honestly, and adds 2ʲ to its offer for each of 42 wires. Then vP + vN is P's shares of those wires. This is no guess: it works every time, and N can feign a crash in place of opening.
 

@@ -1,6 +1,6 @@
 # Review: looks, third design
 
-Model-reviewed, by a model that wrote none of the code. It is no audit and no proof. I checked the design in which a look also verifies its records' tags (docs/spec/end-of-response.md in an earlier form of 92c143d), on paper and against the code. It follows [the first review](review-looks.md) and [the second](review-looks2.md).
+Model-reviewed, by a model that wrote none of the code. It is no audit and no proof. I checked the design in which a look also verifies its records' tags (docs/spec/end-of-response.md in an earlier form of 92c143d), on paper and against the code. It follows [the first review](looks.md) and [the second](looks2.md).
 
 **I found no forgery, and no way to the key, the page or the login beyond a counted guess. But it should not become the default as it stands.** Findings 1, 4, 5 and 6 need code. Findings 2, 3 and 7 weaken stated guarantees a little, and I see no cheap mend, so they take a decision. The change leaves security.md, argument.md, model.md and guards.md as they were.
 
@@ -38,7 +38,7 @@ The client's key is in no look, so the login keeps its bound unless the page rep
 
 The spec concedes the faults, and such a session is never attested. But any borrower can do this in any session, so these are now false:
 
-- [The model's](../docs/spec/model.md) forgery property, which bears a snapshot taken after the request's tag. The borrower faults a look, hangs up, and commits a forged page to the restored notary with no look. The log sees one commitment. argument.md claims the same below F7.
+- [The model's](../../docs/spec/model.md) forgery property, which bears a snapshot taken after the request's tag. The borrower faults a look, hangs up, and commits a forged page to the restored notary with no look. The log sees one commitment. argument.md claims the same below F7.
 - Claim 1's "the binding was fixed before P could read it". It reads 7 KB first, with no cheating. K4's last sentence and the table of leakage are outdated too.
 - security.md's "in TLS 1.3 to 64 bits about the server's" key. It is the whole key, in every mode.
 
