@@ -54,7 +54,7 @@ pub use blindnotary_page::Threshold;
 pub use blindnotary_page::{Field, MAX_BODY, survey};
 use blindnotary_page::{body as page, error, http, selector, tape};
 pub use blindnotary_statement::{
-    Facts, Statement, client_random, fingerprint_block, received_hash, sent_hash,
+    Facts, Statement, Timed, client_random, fingerprint_block, received_hash, sent_hash,
 };
 pub use blindnotary_template::{self as template, MaxAge, Pins, Template, Values};
 pub use blindnotary_tls::Roots;

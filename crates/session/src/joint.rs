@@ -2,7 +2,7 @@
 
 use blindnotary_engine::{Channel, Connecting, Engine, Frozen, Owned, Role, Secret, Start};
 use blindnotary_mpc::{Error, Link};
-use blindnotary_statement::{Facts, Statement, fingerprint_block, sent_hash};
+use blindnotary_statement::{Facts, Statement, Timed, fingerprint_block, sent_hash};
 use blindnotary_tls::{Iv, KeyExchange, Point, Version};
 use blindnotary_trust::SessionId;
 
@@ -295,6 +295,6 @@ impl Witness {
             received_hash,
             binding,
         };
-        Statement::V2 { facts, random_salt: self.random_salt, sent_ms, committed_ms }
+        Statement::V3(Timed { facts, random_salt: self.random_salt, sent_ms, committed_ms })
     }
 }

@@ -9,4 +9,4 @@ pub mod v1;
 
 pub use facts::Facts;
 pub use hashes::{client_random, fingerprint_block, hash, received_hash, sent_hash};
-pub use statement::Statement;
+pub use statement::{Statement, Timed};

@@ -17,17 +17,25 @@ pub enum Statement {
     /// TLS 1.2 with P-256 and AES-128, and a client random of the borrower's choice.
     /// Stored proofs have it, and no notary attests it any more.
     V1(#[serde(with = "layout_v1::facts")] Facts),
-    /// Any mode, and a client random that hashes the session's id.
-    V2 {
-        /// What the notary saw.
-        facts: Facts,
-        /// The salt of [`client_random`].
-        random_salt: [u8; 32],
-        /// The notary's time as it was about to tag the request, in milliseconds since 1970.
-        sent_ms: u64,
-        /// Its time once the commitment to the response had come.
-        committed_ms: u64,
-    },
+    /// Any mode, and a client random that hashes the session's id. Stored proofs have it.
+    V2(Timed),
+    /// Version 2's layout under stricter rules: the hello asks for no session ticket, and a template's hidden
+    /// values are compared in every notary's session. Only the notary chooses the version, so a borrower
+    /// can't choose the older rules.
+    V3(Timed),
+}
+
+/// A session's [`Facts`], tied to its id and to the notary's clock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timed {
+    /// What the notary saw.
+    pub facts: Facts,
+    /// The salt of [`client_random`].
+    pub random_salt: [u8; 32],
+    /// The notary's time as it was about to tag the request, in milliseconds since 1970.
+    pub sent_ms: u64,
+    /// Its time once the commitment to the response had come.
+    pub committed_ms: u64,
 }
 
 impl Statement {
@@ -35,7 +43,24 @@ impl Statement {
     pub fn digest(&self, salt: &[u8; 32]) -> Digest {
         match self {
             Self::V1(facts) => hash("blindnotary statement v1", &[salt, &layout_v1::encode(facts)]),
-            Self::V2 { .. } => hash("blindnotary statement v2", &[salt, &canonical::encode(self)]),
+            Self::V2(_) => hash("blindnotary statement v2", &[salt, &canonical::encode(self)]),
+            Self::V3(_) => hash("blindnotary statement v3", &[salt, &canonical::encode(self)]),
+        }
+    }
+
+    /// The version's number, from 1.
+    pub fn version(&self) -> u8 {
+        match self {
+            Self::V1(_) => 1,
+            Self::V2(_) => 2,
+            Self::V3(_) => 3,
+        }
+    }
+
+    fn timed(&self) -> Option<&Timed> {
+        match self {
+            Self::V1(_) => None,
+            Self::V2(timed) | Self::V3(timed) => Some(timed),
         }
     }
 
@@ -46,18 +71,12 @@ impl Statement {
 
     /// The random that the ClientHello must have. Version 1 leaves it to the borrower.
     pub fn client_random(&self) -> Option<[u8; 32]> {
-        match self {
-            Self::V1(_) => None,
-            Self::V2 { facts, random_salt, .. } => Some(client_random(&facts.session, random_salt)),
-        }
+        self.timed().map(|timed| client_random(&self.session, &timed.random_salt))
     }
 
     /// Between which times the request left and the response came. Version 1 has only the session's start.
     pub fn times(&self) -> Option<RangeInclusive<u64>> {
-        match *self {
-            Self::V1(_) => None,
-            Self::V2 { sent_ms, committed_ms, .. } => Some(sent_ms..=committed_ms),
-        }
+        self.timed().map(|timed| timed.sent_ms..=timed.committed_ms)
     }
 }
 
@@ -65,14 +84,14 @@ impl Deref for Statement {
     type Target = Facts;
 
     fn deref(&self) -> &Facts {
-        let (Self::V1(facts) | Self::V2 { facts, .. }) = self;
+        let (Self::V1(facts) | Self::V2(Timed { facts, .. }) | Self::V3(Timed { facts, .. })) = self;
         facts
     }
 }
 
 impl DerefMut for Statement {
     fn deref_mut(&mut self) -> &mut Facts {
-        let (Self::V1(facts) | Self::V2 { facts, .. }) = self;
+        let (Self::V1(facts) | Self::V2(Timed { facts, .. }) | Self::V3(Timed { facts, .. })) = self;
         facts
     }
 }

@@ -24,8 +24,6 @@ pub struct Collector {
     details: Details,
     /// TLS 1.2's unencrypted messages, until the server's ChangeCipherSpec.
     clear: Option<Stream>,
-    /// The NewSessionTicket message, which the server's Finished covers.
-    ticket: Vec<u8>,
     /// Encrypted records, of which the first `whole` bytes are complete ones.
     wire: Vec<u8>,
     whole: usize,
@@ -72,7 +70,6 @@ impl Collector {
             transcript,
             details,
             clear: None,
-            ticket: Vec::new(),
             peek: Default::default(),
             wire: Vec::new(),
             whole: 0,
@@ -144,22 +141,13 @@ impl Collector {
     fn read_clear(&mut self, bytes: &[u8]) -> Result<(), Error> {
         let Some(stream) = &mut self.clear else { return Ok(()) };
         stream.push(bytes);
-        while let Some(event) = stream.next()? {
-            match event {
-                Event::Message(message) if self.details.session_ticket && self.ticket.is_empty() => {
-                    let mut messages = Reader::new(&message, "handshake");
-                    let mut ticket = messages.message(kind::NEW_SESSION_TICKET, "NewSessionTicket")?;
-                    ticket.take(4)?;
-                    ticket.last_vector(2)?;
-                    self.ticket = message;
-                }
-                Event::Message(_) => return Err(Error::Missing("ChangeCipherSpec from the server")),
-                Event::Alert(alert) => return Err(self.rejection(alert)),
-                Event::ChangeCipherSpec => {
-                    self.wire = stream.unread().into();
-                    self.clear = None;
-                    break;
-                }
+        match stream.next()? {
+            None => {}
+            Some(Event::Message(_)) => return Err(Error::Missing("ChangeCipherSpec from the server")),
+            Some(Event::Alert(alert)) => return Err(self.rejection(alert)),
+            Some(Event::ChangeCipherSpec) => {
+                self.wire = stream.unread().into();
+                self.clear = None;
             }
         }
         Ok(())
@@ -231,7 +219,7 @@ impl Collector {
                 return Err(alert.map_or(Error::Closed, Error::Alert));
             }
             KeyExchange::Tls12(exchange) => {
-                let expected = exchange.server_finished(keys, &self.transcript, &self.ticket);
+                let expected = exchange.server_finished(keys, &self.transcript);
                 if !bool::from(handshake.ct_eq(&expected)) {
                     return Err(Error::BadFinished);
                 }

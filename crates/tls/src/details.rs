@@ -17,8 +17,10 @@ pub struct Details {
     pub extended_master: bool,
     /// Whether it stapled an OCSP response. The response is not checked.
     pub ocsp_staple: bool,
-    /// Whether it promised a session ticket, as only TLS 1.2 does. A ticket is never used.
-    pub session_ticket: bool,
+    /// Whether it agreed to HTTP/1.1 by ALPN. A server that ignores ALPN may be no web server.
+    pub alpn: bool,
+    /// Every DNS name in its own certificate, wildcards included.
+    pub names: Vec<String>,
     /// Whether it asked for a client certificate. It gets an empty one.
     pub asks_for_certificate: bool,
 }

@@ -110,7 +110,6 @@ impl Offer {
             extensions.extend([
                 (RENEGOTIATION_INFO, FIRST_HANDSHAKE.into()),
                 (EXTENDED_MASTER_SECRET, Vec::new()),
-                (SESSION_TICKET, Vec::new()),
                 (EC_POINT_FORMATS, vec![1, 0]),
             ]);
         }

@@ -13,7 +13,8 @@ use webpki::{EndEntityCert, KeyUsage};
 
 use crate::authorities::{FORMER, Former};
 use crate::error::{CertificateError, Error, Lack};
-use crate::mode::Signer;
+use crate::hello::{Extensions, extension};
+use crate::mode::{Signer, Version};
 
 const MAX_CERTIFICATES: usize = 64;
 
@@ -190,14 +191,25 @@ pub struct Peer {
     pub key_sha256: [u8; 32],
     /// Whether the client may have presented a certificate of its own, unseen. Only TLS 1.3 allows that.
     pub may_know_client: bool,
+    /// The version of TLS.
+    pub version: Version,
+    /// Whether the server agreed to HTTP/1.1 by ALPN.
+    pub alpn: bool,
+    /// Whether the client asked for a TLS 1.2 session ticket, which carries the master secret across the
+    /// client's link under a key of the server's. Releases before 0.3.0 did.
+    pub asked_for_ticket: bool,
 }
 
 impl Leaf<'_> {
-    pub fn peer(&self, may_know_client: bool) -> Peer {
+    /// The server whose checked extensions are `answers`, facing a client with no certificate and no ticket.
+    pub fn peer(&self, version: Version, answers: &Extensions<'_>) -> Peer {
         Peer {
             names: self.0.valid_dns_names().map(str::to_ascii_lowercase).collect(),
             key_sha256: Sha256::digest(self.0.subject_public_key_info()).into(),
-            may_know_client,
+            may_know_client: false,
+            version,
+            alpn: answers.has(extension::ALPN),
+            asked_for_ticket: false,
         }
     }
 

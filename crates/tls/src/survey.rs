@@ -21,6 +21,7 @@ const OTHER_SCHEMES: [u16; 7] = [0x0603, 0x0808, 0x0809, 0x080a, 0x080b, 0x0201,
 pub struct Survey {
     name: ServerName,
     round: Round,
+    only_tls13: bool,
     /// Why each earlier inquiry came to nothing.
     refusals: Vec<Error>,
 }
@@ -45,7 +46,12 @@ fn asking(suite: Suite, groups: &'static [u16]) -> Terms {
 impl Survey {
     /// A survey of this server.
     pub fn new(name: &ServerName) -> Self {
-        Self { name: name.clone(), round: Round::First, refusals: Vec::new() }
+        Self { name: name.clone(), round: Round::First, only_tls13: false, refusals: Vec::new() }
+    }
+
+    /// A survey that accepts no TLS 1.2, for a lender who requires 1.3.
+    pub fn of_tls13(name: &ServerName) -> Self {
+        Self { round: Round::Others, only_tls13: true, ..Self::new(name) }
     }
 
     /// The next round. Its inquiries may run side by side. Each value of `random` is used once.
@@ -75,7 +81,8 @@ impl Survey {
             }
             Inquiry::new(terms, &offer, &self.name, &random())
         };
-        asked.into_iter().map(inquiry).collect()
+        let is_wanted = |terms: &Terms| !self.only_tls13 || terms.mode.suite.version() == Version::Tls13;
+        asked.into_iter().filter(is_wanted).map(inquiry).collect()
     }
 
     /// Takes a round's inquiries, answered or not. There is no result if another round is due.

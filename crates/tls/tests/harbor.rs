@@ -128,6 +128,16 @@ fn client_and_verifier_agree_with_rustls_on_every_shape_of_handshake() {
         let exchange = session.verify(session.collector.transcript()).unwrap();
         assert_eq!(&exchange, session.collector.key_exchange());
         let KeyExchange::Tls12(exchange) = exchange else { panic!("another version") };
+        let peer = verify_transcript(
+            Version::Tls12,
+            session.collector.transcript(),
+            &name(),
+            &session.roots,
+            now_ms(),
+        )
+        .unwrap()
+        .peer;
+        assert!(peer.alpn && !peer.asked_for_ticket);
         assert_eq!(exchange.extended_master, !flags.contains("unknown"));
         assert_eq!(session.bank.client_randoms(), [exchange.client_random]);
     }

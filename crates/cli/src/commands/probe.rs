@@ -51,6 +51,7 @@ fn describe(Report { server, port, details, .. }: &Report) -> String {
         ("Signature", details.signature),
         ("Certificates sent", &details.certificates.to_string()),
         ("Extended master secret", yes(details.extended_master)),
+        ("Agrees to HTTP/1.1", if details.alpn { "yes" } else { "no: a lender must allow that" }),
         ("Client certificate", if details.asks_for_certificate { "optional" } else { "not asked for" }),
     ];
     let rows = rows.map(|(label, value)| format!("\n  {label:<24}{value}")).concat();

@@ -43,7 +43,7 @@ fn an_optional_client_certificate() {
 fn split_or_packed_messages_a_staple_a_ticket_and_a_long_chain() {
     assert_all_prove(&[
         ("--staple", "ocsp_staple", json!(true)),
-        ("--tickets", "session_ticket", json!(true)),
+        ("--tickets", "alpn", json!(true)),
         ("--handshake-record 1 --staple --tickets", "notarizable", json!(true)),
         ("--handshake-record 700 --warn", "notarizable", json!(true)),
         ("--chain large", "notarizable", json!(true)),

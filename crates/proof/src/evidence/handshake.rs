@@ -21,6 +21,8 @@ impl Transcript {
         let is_fresh = statement.client_random().is_none_or(|random| random == handshake.client_random);
         Kind::Statement
             .unless(is_fresh, "the server signed a handshake that wasn't made for this session")?;
+        let problem = "the hello asked for a session ticket, which may have given the borrower the keys";
+        Kind::Handshake.unless(statement.version() < 3 || !handshake.peer.asked_for_ticket, problem)?;
         Ok(handshake.peer)
     }
 }

@@ -60,6 +60,10 @@ impl Flight {
         let leaf = roots.check(&chain, name, time_ms)?;
         leaf.check_signature(scheme, &covered, signed.signature)?;
 
+        let peer = Peer {
+            asked_for_ticket: client.extensions.has(extension::SESSION_TICKET),
+            ..leaf.peer(Version::Tls12, &server.extensions)
+        };
         let details = Details {
             version: Version::Tls12.name(),
             suite: chosen.name,
@@ -68,7 +72,8 @@ impl Flight {
             certificates: chain.len(),
             extended_master: server.extensions.has(extension::EXTENDED_MASTER_SECRET),
             ocsp_staple: staple.is_some(),
-            session_ticket: server.extensions.has(extension::SESSION_TICKET),
+            alpn: peer.alpn,
+            names: peer.names.clone(),
             asks_for_certificate: request.is_some(),
         };
         Ok(Self {
@@ -77,7 +82,7 @@ impl Flight {
             client_random: client.random,
             server_random: server.random,
             details,
-            peer: leaf.peer(false),
+            peer,
         })
     }
 

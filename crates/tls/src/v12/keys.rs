@@ -68,9 +68,9 @@ impl Exchange {
         finished_message(&self.prf(&keys.master_secret, &self.client_finished_seed(), VERIFY_DATA_LEN))
     }
 
-    /// The Finished message that the server owes after `transcript`, the client's Finished and `ticket`.
-    pub(crate) fn server_finished(&self, keys: &Keys, transcript: &[u8], ticket: &[u8]) -> Vec<u8> {
-        let hash = self.suite.hash(&[transcript, &self.client_finished(keys), ticket].concat());
+    /// The Finished message that the server owes after `transcript` and the client's Finished.
+    pub(crate) fn server_finished(&self, keys: &Keys, transcript: &[u8]) -> Vec<u8> {
+        let hash = self.suite.hash(&[transcript, &self.client_finished(keys)].concat());
         let seed = [b"server finished".as_slice(), &hash].concat();
         finished_message(&self.prf(&keys.master_secret, &seed, VERIFY_DATA_LEN))
     }

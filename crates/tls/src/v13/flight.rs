@@ -112,8 +112,9 @@ impl Flight {
         let server_point = hellos.server_point()?;
         let hello_hash = transcript_hash(messages.read_of(transcript));
 
-        let answers = messages.message(kind::ENCRYPTED_EXTENSIONS, "EncryptedExtensions")?;
-        hellos.client.check_answers(&Extensions::parse(answers)?)?;
+        let answers =
+            Extensions::parse(messages.message(kind::ENCRYPTED_EXTENSIONS, "EncryptedExtensions")?)?;
+        hellos.client.check_answers(&answers)?;
         let request = messages.optional(kind::CERTIFICATE_REQUEST, "CertificateRequest")?;
         if let Some(mut request) = request {
             request.vector(1)?.end()?;
@@ -132,6 +133,8 @@ impl Flight {
         let leaf = roots.check(&chain, name, time_ms)?;
         let covered = [&[b' '; 64][..], b"TLS 1.3, server CertificateVerify\0", &signed_hash].concat();
         leaf.check_signature(scheme, &covered, signature)?;
+        // The borrower alone writes the client's second flight, and no key depends on it.
+        let peer = Peer { may_know_client: request.is_some(), ..leaf.peer(Version::Tls13, &answers) };
         let details = Details {
             version: Version::Tls13.name(),
             suite: hellos.suite.name,
@@ -140,14 +143,14 @@ impl Flight {
             certificates: chain.len(),
             extended_master: true,
             ocsp_staple,
-            session_ticket: false,
+            alpn: peer.alpn,
+            names: peer.names.clone(),
             asks_for_certificate: request.is_some(),
         };
         Ok(Self {
             exchange: Exchange { server_point, hello_hash, handshake_hash: transcript_hash(transcript) },
             client_random: hellos.client.random,
-            // The borrower alone writes the client's second flight, and no key depends on it.
-            peer: leaf.peer(request.is_some()),
+            peer,
             details,
         })
     }

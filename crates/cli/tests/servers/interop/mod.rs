@@ -107,7 +107,7 @@ fn nginx() {
                 "notarizable",
                 true.into(),
             ),
-            ("ssl_buffer_size 1400; ssl_session_tickets off;", "session_ticket", false.into()),
+            ("ssl_buffer_size 1400; ssl_session_tickets off;", "alpn", true.into()),
             ("ssl_conf_command Options -ExtendedMasterSecret;", "extended_master", false.into()),
             ("ssl_protocols TLSv1.3; ssl_ecdh_curve prime256v1;", "group", "P-256".into()),
             ("ssl_protocols TLSv1.3; ssl_verify_client optional_no_ca;", "asks_for_certificate", true.into()),
@@ -152,7 +152,7 @@ fn apache() {
 
 #[test]
 fn haproxy() {
-    assert_interoperates(&HAPROXY, "", &[("strict-sni no-tls-tickets", "session_ticket", false.into())]);
+    assert_interoperates(&HAPROXY, "", &[("strict-sni no-tls-tickets", "alpn", true.into())]);
     let aes256 = format!("ssl-max-ver TLSv1.2 ciphers {AES256}");
     assert_hardened(&HAPROXY, ["ssl-min-ver TLSv1.3", &aes256, "curves X25519"], spaced);
 }

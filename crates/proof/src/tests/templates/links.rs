@@ -5,7 +5,7 @@ use blindnotary_tls::{Group, Mode, Suite};
 use blindnotary_trust::{Role, SigningKey, testing::Fleet};
 
 use super::*;
-use crate::Statement;
+use crate::{Statement, Timed};
 
 const TLS_13: Mode = Mode { suite: Suite::Tls13Aes128, group: Group::P256 };
 
@@ -33,7 +33,7 @@ fn money(owner: &str) -> Exchange {
 
 fn at(sent: u64, committed: u64) -> impl FnOnce(&mut Recording) {
     move |recording| {
-        let Statement::V2 { sent_ms, committed_ms, .. } = &mut recording.statement else {
+        let Statement::V3(Timed { sent_ms, committed_ms, .. }) = &mut recording.statement else {
             panic!("an old statement")
         };
         *sent_ms = sent;
