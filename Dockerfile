@@ -2,7 +2,7 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .
-RUN cargo install --locked --path crates/cli --root /usr/local
+RUN cargo install --locked --no-default-features --path crates/cli --root /usr/local
 
 FROM debian:bookworm-slim
 RUN useradd --system --uid 10001 blindnotary && install -d -o blindnotary -m 700 /fleet /node /nodes /var/lib/blindnotary

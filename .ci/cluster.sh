@@ -1,8 +1,8 @@
 # shellcheck shell=bash
 # Sourced by the suites that need a running fleet.
 
-cargo build --workspace --locked
-bin=$(realpath "${CARGO_TARGET_DIR:-target}/debug")
+source .ci/install.sh
+build_programs
 work=$(mktemp -d)
 # shellcheck disable=SC2086 # A suite may add its other servers to the list.
 trap 'kill ${cluster:-} 2>/dev/null || true; wait; rm -rf "$work"' EXIT

@@ -1,6 +1,11 @@
 # shellcheck shell=bash
 # Sourced by the suites that need programs besides Rust.
 
+# in_turn COMMAND...: runs an installer while no other suite runs one.
+in_turn() {
+    flock --close "${TMPDIR:-/tmp}/blindnotary-install-$EUID.lock" "$@"
+}
+
 # install_missing PROGRAM=PACKAGE...: installs Debian's package of each program that isn't on the PATH.
 install_missing() {
     local pair missing=() as_root=(env DEBIAN_FRONTEND=noninteractive)
@@ -9,15 +14,22 @@ install_missing() {
     done
     ((${#missing[@]})) || return 0
     ((EUID == 0)) || as_root=(sudo "${as_root[@]}")
-    "${as_root[@]}" apt-get update -qq
-    "${as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}"
+    in_turn "${as_root[@]}" apt-get update -qq
+    in_turn "${as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}"
 }
 
 # Puts a Python with .ci/requirements.txt, and those packages' programs, first on the PATH.
 install_python_tools() {
     local venv
     venv=$(realpath -m "${CARGO_TARGET_DIR:-target}/venv")
-    python3 -m venv "$venv"
-    "$venv/bin/python" -m pip install --quiet --disable-pip-version-check --requirement .ci/requirements.txt
+    [[ -x $venv/bin/pip ]] || in_turn python3 -m venv "$venv"
+    in_turn "$venv/bin/python" -m pip install --quiet --disable-pip-version-check --requirement .ci/requirements.txt
     export PATH=$venv/bin:$PATH
+}
+
+# Sets $bin to the folder of the workspace's programs. They are built now, unless .ci/run has done that.
+build_programs() {
+    [[ -n ${BLINDNOTARY_BIN_DIR:-} ]] || cargo build --workspace --locked
+    bin=$(realpath "${BLINDNOTARY_BIN_DIR:-${CARGO_TARGET_DIR:-target}/debug}")
+    export BLINDNOTARY_BIN_DIR=$bin
 }

@@ -1,6 +1,7 @@
 //! One module for each command. Each has an `Args` and a `run(args, output)`.
 
 // Borrowing
+#[cfg(feature = "demo")]
 mod demo;
 mod prove;
 mod relay;
@@ -33,18 +34,18 @@ mod replica;
 use crate::{failure::Failure, output::Output};
 
 macro_rules! commands {
-    ($($variant:ident => $module:ident,)*) => {
+    ($($(#[$only:meta])* $variant:ident => $module:ident,)*) => {
         /// A command's help text is the documentation of its `Args`.
         #[derive(clap::Subcommand)]
         #[allow(clippy::large_enum_variant)]
         pub enum Command {
-            $($variant($module::Args),)*
+            $($(#[$only])* $variant($module::Args),)*
         }
 
         impl Command {
             pub fn run(self, output: &Output) -> Result<(), Failure> {
                 match self {
-                    $(Self::$variant(args) => $module::run(args, output),)*
+                    $($(#[$only])* Self::$variant(args) => $module::run(args, output),)*
                 }
             }
         }
@@ -53,6 +54,7 @@ macro_rules! commands {
 
 commands! {
     // Borrowing
+    #[cfg(feature = "demo")]
     Demo => demo,
     Prove => prove,
     Relay => relay,

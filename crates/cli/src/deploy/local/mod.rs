@@ -54,6 +54,7 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     /// A loopback port that no other cluster and no outgoing connection will take while this one lives.
+    #[cfg_attr(not(feature = "demo"), expect(dead_code, reason = "only the demo needs one"))]
     pub fn spare_port(&mut self) -> std::io::Result<u16> {
         self.ports.take().map(|address| address.port())
     }
