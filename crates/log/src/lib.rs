@@ -23,6 +23,7 @@ pub mod fuzzing;
 mod judge;
 #[cfg(test)]
 mod model;
+pub mod platform;
 mod protocol;
 mod raft;
 mod replica;

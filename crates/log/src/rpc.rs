@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_net::{Connector, ServerStream, read_frame, tls};
+use blindnotary_net::{Connector, read_frame, tls};
 use blindnotary_trust::{Certificate, Role, RootKey, canonical};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -26,6 +26,7 @@ use tokio::{
 };
 
 use crate::{
+    platform,
     protocol::message::{Reply, Request},
     round_trip::RoundTrip,
 };
@@ -93,7 +94,7 @@ async fn send_all(stream: impl AsyncWrite + Unpin, mut queue: mpsc::Receiver<Vec
 ///
 /// Each answer runs up to its first wait before the next begins, so Raft gets a leader's appends in order.
 pub(crate) async fn serve<F>(
-    stream: ServerStream,
+    stream: impl AsyncRead + AsyncWrite,
     limit: usize,
     calls: usize,
     mut answer: impl FnMut(Request) -> F,
@@ -230,7 +231,7 @@ impl Remote {
             // The turn is spent first, so that an attempt which fails or is cancelled leads on to the next address.
             let turn = self.turn.fetch_add(1, Relaxed);
             let address = self.addresses.get(turn % self.addresses.len().max(1)).ok_or_else(closed)?;
-            let (stream, certificate) = self.connector.connect(address).await?;
+            let (stream, certificate) = self.connector.secure(platform::dial(address).await?).await?;
             if !(self.accepts)(&certificate) {
                 return Err(io::Error::other(format!(
                     "{} is revoked or in another seat",

@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use blindnotary_trust::Certificate;
 use rustls::{ClientConfig, ServerConfig};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::tls;
 
 /// The dialling end of a connection.
-pub type ClientStream = tokio_rustls::client::TlsStream<TcpStream>;
+pub type ClientStream<S = TcpStream> = tokio_rustls::client::TlsStream<S>;
 /// The accepting end of a connection.
-pub type ServerStream = tokio_rustls::server::TlsStream<TcpStream>;
+pub type ServerStream<S = TcpStream> = tokio_rustls::server::TlsStream<S>;
 
 /// Room for a burst of arrivals; the kernel lowers it to its own limit.
 const BACKLOG: u32 = 4096;
@@ -71,6 +72,14 @@ impl Connector {
     pub async fn connect(&self, addr: &str) -> io::Result<(ClientStream, Certificate)> {
         let socket = TcpStream::connect(addr).await?;
         socket.set_nodelay(true)?;
+        self.secure(socket).await
+    }
+
+    /// Runs the handshake over a connection that the caller has opened.
+    pub async fn secure<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+    ) -> io::Result<(ClientStream<S>, Certificate)> {
         let stream = self.0.connect(tls::server_name(), socket).await?;
         let peer = tls::peer(stream.get_ref().1).ok_or(io::ErrorKind::InvalidData)?;
         Ok((stream, peer))
@@ -90,6 +99,14 @@ impl Acceptor {
     /// Runs the handshake and returns the stream with the client's certificate, if it presented one.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(ServerStream, Option<Certificate>)> {
         socket.set_nodelay(true)?;
+        self.secure(socket).await
+    }
+
+    /// Like [`accept`](Self::accept), over any kind of connection.
+    pub async fn secure<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+    ) -> io::Result<(ServerStream<S>, Option<Certificate>)> {
         let stream = self.0.accept(socket).await?;
         let peer = tls::peer(stream.get_ref().1);
         Ok((stream, peer))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use openraft::SnapshotPolicy;
 
-use crate::{raft::types::Types, store::machine::Machine};
+use crate::{platform::sized, raft::types::Types, store::machine::Machine};
 
 pub(crate) type Raft = openraft::Raft<Types, Machine>;
 
@@ -26,8 +26,8 @@ pub(crate) fn config() -> Arc<openraft::Config> {
         // The reader of Raft's log also limits the entries in these batches.
         max_payload_entries: 1024,
         // Replicas that sync and purge at different moments leave a quorum free.
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(rand::random_range(384..=512)),
-        max_in_snapshot_log_to_keep: 4096,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(rand::random_range(sized(384..=512, 24..=96))),
+        max_in_snapshot_log_to_keep: sized(4096, 48),
         ..Default::default()
     };
     Arc::new(config.validate().expect("the constants above are consistent"))

@@ -4,17 +4,19 @@ use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
 use blindnotary_net::{Acceptor, Credentials, Lobby, Origin, tls::Clients};
 use blindnotary_trust::{Certificate, NodeId, Role};
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::{
-    net::{TcpListener, TcpStream},
     sync::Notify,
     task::JoinSet,
     time::{sleep, timeout},
 };
 
 use super::requests::Desk;
-use crate::rpc;
+use crate::{
+    platform::{Listener, Socket},
+    rpc,
+};
 
 /// The largest request from anyone but a replica.
 const MAX_REQUEST: usize = 4096;
@@ -32,13 +34,12 @@ struct Door {
     callers: Mutex<HashMap<Option<NodeId>, Lobby>>,
 }
 
-pub(super) async fn accept(listener: TcpListener, credentials: Credentials, desk: Arc<Desk>) {
+pub(super) async fn accept(mut listener: Listener, credentials: Credentials, desk: Arc<Desk>) {
     let acceptor = credentials.acceptor(Clients::Anyone);
     let door =
         Arc::new(Door { acceptor, desk, unfinished: Lobby::new(UNFINISHED), callers: Mutex::default() });
     let mut connections = JoinSet::new();
-    loop {
-        let (socket, from) = blindnotary_net::accept(&listener).await;
+    while let Some((socket, from)) = listener.next().await {
         while connections.try_join_next().is_some() {}
         let served = door.clone().serve(socket, from.ip().into());
         connections.spawn(served.map(move |ended| {
@@ -54,10 +55,10 @@ fn crowded() -> io::Error {
 }
 
 impl Door {
-    async fn serve(self: Arc<Self>, socket: TcpStream, origin: Origin) -> io::Result<()> {
+    async fn serve(self: Arc<Self>, socket: Socket, origin: Origin) -> io::Result<()> {
         let (place, lost) = self.unfinished.enter(origin);
         let (stream, caller) = tokio::select! {
-            accepted = timeout(rpc::HANDSHAKE_TIME, self.acceptor.accept(socket)) => accepted??,
+            accepted = timeout(rpc::HANDSHAKE_TIME, self.acceptor.secure(socket)) => accepted??,
             () = lost => return Err(crowded()),
         };
         drop(place);

@@ -43,10 +43,8 @@ use self::{
 use crate::{
     config::ReplicaConfig,
     error::ReplicaError,
-    store::{
-        database::blocking,
-        folder::{self, Folder},
-    },
+    platform::{self, Listener, blocking},
+    store::folder::{self, Folder},
 };
 
 /// How long the databases' threads may take to let go of the folder.
@@ -57,7 +55,7 @@ pub struct Replica {
     config: ReplicaConfig,
     core: Arc<Core>,
     folder: Folder,
-    listener: TcpListener,
+    listener: Listener,
     http: Option<TcpListener>,
 }
 
@@ -87,7 +85,7 @@ impl Replica {
         };
         let (folder, found) = open.await.map_err(|error| folder::refusal(&config.data_dir, error))?;
         Ok(Self {
-            listener: blindnotary_net::listen(config.listen)?,
+            listener: platform::listen(config.listen)?,
             http: config.http.map(blindnotary_net::listen).transpose()?,
             core: Arc::new(Core::new(credentials, config.replicas.clone(), &folder, found, clock, metrics)),
             config: config.clone(),

@@ -15,6 +15,8 @@ use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions};
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
+pub(crate) use crate::platform::blocking;
+
 pub(super) const MIB: u64 = 1 << 20;
 /// Begins the text of every error that means damage. Raft passes on nothing of an error but its text.
 const DAMAGED: &str = "damaged data: ";
@@ -158,11 +160,4 @@ pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 
 pub(super) fn get<T: DeserializeOwned>(keyspace: &Keyspace, key: impl AsRef<[u8]>) -> io::Result<Option<T>> {
     keyspace.get(key).map_err(failed)?.map(|bytes| decode(&bytes)).transpose()
-}
-
-/// Runs disk work off the async threads.
-pub(crate) async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await.map_err(io::Error::other)?
 }

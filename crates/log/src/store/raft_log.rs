@@ -1,6 +1,6 @@
 //! Raft's own log and vote.
 //!
-//! One thread does all writes, in order, with one sync for whatever has queued up. Entries are readable from
+//! All writes are done in order, with one sync for whatever has queued up. Entries are readable from
 //! memory at once, so a leader sends them to its followers while its own disk is still busy.
 
 use std::{
@@ -9,7 +9,7 @@ use std::{
     io,
     ops::{Bound, Range, RangeBounds},
     path::Path,
-    sync::{Arc, mpsc},
+    sync::Arc,
 };
 
 use fjall::{AbstractTree, Database, Keyspace, PersistMode};
@@ -24,9 +24,12 @@ use super::{
     database::{self, MIB, blocking, damaged, failed, keyspace_options, verify_tables},
     mark::Mark,
 };
-use crate::raft::{
-    format::{Format, Written, encode},
-    types::{LogId, RaftEntry, Types, Vote},
+use crate::{
+    platform,
+    raft::{
+        format::{Format, Written, encode},
+        types::{LogId, RaftEntry, Types, Vote},
+    },
 };
 
 pub(super) const KEYSPACES: usize = 2;
@@ -82,16 +85,37 @@ pub(crate) struct RaftLog {
     writer: Arc<Writer>,
 }
 
-/// The writing thread. Dropping this waits for it, so that the folder is free afterwards.
-struct Writer {
-    jobs: Option<mpsc::Sender<Job>>,
-    thread: Option<std::thread::JoinHandle<()>>,
-}
+/// Dropping this finishes the queued writes, so that the folder is free afterwards.
+struct Writer(Arc<Queue>);
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        self.jobs = None;
-        self.thread.take().map(std::thread::JoinHandle::join);
+        self.0.drain();
+        *self.0.target.lock() = Err(stopped().to_string());
+    }
+}
+
+struct Queue {
+    jobs: Mutex<Vec<Job>>,
+    /// Held during a write. After a failed write or sync nothing is known about the disk, so this turns into the
+    /// error, and every later job fails untried.
+    target: Mutex<Result<Arc<Shared>, String>>,
+}
+
+impl Queue {
+    fn drain(&self) {
+        let mut target = self.target.lock();
+        let (writes, callbacks): (Vec<_>, Vec<_>) =
+            std::mem::take(&mut *self.jobs.lock()).into_iter().unzip();
+        if let Ok(shared) = &*target
+            && !writes.is_empty()
+            && let Err(error) = shared.write(&writes)
+        {
+            *target = Err(error.to_string());
+        }
+        for done in callbacks {
+            done(target.as_ref().map(drop).map_err(|why| io::Error::other(why.clone())));
+        }
     }
 }
 
@@ -110,11 +134,8 @@ impl RaftLog {
         let memory = Memory { vote: get(&meta, VOTE)?, purged: get(&meta, PURGED)?, tail: BTreeMap::new() };
         let shared =
             Arc::new(Shared { database, entries, meta, memory: Mutex::new(memory), mark: Mutex::default() });
-        let (jobs, queue) = mpsc::channel();
-        let for_thread = shared.clone();
-        let thread =
-            std::thread::Builder::new().name("raft-log".into()).spawn(move || for_thread.run(queue))?;
-        Ok(Self { shared, writer: Arc::new(Writer { jobs: Some(jobs), thread: Some(thread) }) })
+        let queue = Queue { jobs: Mutex::default(), target: Mutex::new(Ok(shared.clone())) };
+        Ok(Self { shared, writer: Arc::new(Writer(Arc::new(queue))) })
     }
 
     /// Writes the first entry of a new log.
@@ -190,14 +211,20 @@ impl RaftLog {
         .await
     }
 
-    fn submit(&self, write: Write, done: impl FnOnce(io::Result<()>) + Send + 'static) -> io::Result<()> {
-        let sent = self.writer.jobs.as_ref().and_then(|jobs| jobs.send((write, Box::new(done))).ok());
-        sent.ok_or_else(stopped)
+    fn submit(&self, write: Write, done: impl FnOnce(io::Result<()>) + Send + 'static) {
+        let queue = &self.writer.0;
+        let mut jobs = queue.jobs.lock();
+        jobs.push((write, Box::new(done)));
+        // Otherwise a drain has been started already, and has yet to take the jobs.
+        if jobs.len() == 1 {
+            let queue = queue.clone();
+            platform::background(move || queue.drain());
+        }
     }
 
     async fn write(&self, write: Write) -> io::Result<()> {
         let (done, result) = oneshot::channel();
-        self.submit(write, |result| drop(done.send(result)))?;
+        self.submit(write, |result| drop(done.send(result)));
         result.await.map_err(|_| stopped())?
     }
 }
@@ -215,22 +242,10 @@ fn take(batches: impl Iterator<Item = io::Result<RaftEntry>>, limit: usize) -> i
 }
 
 fn stopped() -> io::Error {
-    io::Error::other("an earlier write to Raft's log failed")
+    io::Error::other("Raft's log is closed")
 }
 
 impl Shared {
-    /// After a failed write or sync nothing is known about the disk, so every later job fails untried.
-    fn run(&self, queue: mpsc::Receiver<Job>) {
-        let mut failure = None;
-        while let Ok(first) = queue.recv() {
-            let (writes, callbacks): (Vec<_>, Vec<_>) = [first].into_iter().chain(queue.try_iter()).unzip();
-            failure = failure.or_else(|| self.write(&writes).err().map(|error| error.to_string()));
-            for done in callbacks {
-                done(failure.clone().map_or(Ok(()), |why| Err(io::Error::other(why))));
-            }
-        }
-    }
-
     /// A crash leaves a prefix of the writes, each whole or absent. Nobody has been told of any of them.
     fn write(&self, writes: &[Write]) -> io::Result<()> {
         let mut mark = self.mark.lock();
@@ -336,7 +351,8 @@ impl RaftLogStorage<Types> for RaftLog {
             .lock()
             .tail
             .extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
-        self.submit(Write::Append(entries), |result| callback.io_completed(result))
+        self.submit(Write::Append(entries), |result| callback.io_completed(result));
+        Ok(())
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
@@ -350,7 +366,8 @@ impl RaftLogStorage<Types> for RaftLog {
         let mut memory = self.shared.memory.lock();
         memory.purged = Some(upto);
         memory.tail = memory.tail.split_off(&(upto.index + 1));
-        self.submit(Write::Purge(upto), drop)
+        self.submit(Write::Purge(upto), drop);
+        Ok(())
     }
 }
 
