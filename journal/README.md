@@ -1,0 +1,100 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and why we chose. The figures are from the day of the decision; [performance.md](../docs/performance.md) has today's. [reviews/](reviews) holds the reviews, all of them by models.
+
+A decision is *current* if the product follows it, *replaced* if a later one took its place, and *rejected* if we tried the idea and left it out.
+
+## The joint computation
+
+| Decision | State |
+|---|---|
+| [Which protocol splits the keys](protocol.md) | Current |
+| [Garbling: three halves in place of half-gates](garbling.md) | Current |
+| [Table S-boxes or garbled AES](table-sbox.md) | Current |
+| [The tower S-box](tower-sbox.md) | Rejected |
+| [Which way the borrower's check travels](linear-test.md) | Current |
+| [Which local hashes need a proof](local-hashes.md) | Current |
+| [Searching the key schedule's unproved hashes](substitutions.md) | Current |
+| [Point conversion: three checked products, all made at set-up](point-conversion.md) | Current |
+| [Correlated OT: tree depth, the check, and base OTs](softspoken.md) | Current |
+| [Silent OT, and which code](silent-ot.md) | Current |
+| [The OT extension: fewer than ten AES rounds a block, and more trees](ot-speed.md) | Current |
+| [Base OTs: a curve kernel of our own, built and taken out](base-ots.md) | Rejected |
+| [Keeping the uplink busy during the round trips](overlap.md) | Current |
+| [The slowest borrowers' wait](slow-links.md) | Current |
+| [Removing the leak to a guessing notary](bounded-leak.md) | Rejected |
+| [Holding the bound on a notary's guesses](guess-budget.md) | Current |
+| [A model that a machine checks](symbolic-model.md) | Current |
+| [Checking that no secret steers a notary](constant-time.md) | Current |
+| [Kernels: one source for three register widths, and AES without AES instructions](kernels.md) | Current |
+| [Arm's kernels, and products in a browser](portable-kernels.md) | Current |
+
+## TLS
+
+| Decision | State |
+|---|---|
+| [The TLS client](tls-client.md) | Current |
+| [TLS 1.3 in a split key schedule](tls13.md) | Current |
+| [AES-256, X25519, and choosing a mode](suites.md) | Current |
+| [Knowing when a response has ended](end-of-response.md) | Current |
+
+## Proofs and templates
+
+| Decision | State |
+|---|---|
+| [Proving AES to a lender: a sumcheck instead of a witness per block](zero-knowledge.md) | Current |
+| [Shapes inside the sumcheck: automata, and states committed once in eight bytes](scan.md) | Current |
+| [What a proof binds, and what it costs](proof-format.md) | Current |
+| [Proving where a field is, while its surroundings stay hidden](disclosure.md) | Current |
+| [Selectors that search, on pages that stay hidden](selectors.md) | Current |
+| [Amounts as the bank spells them](amounts.md) | Current |
+| [What `verify` requires unasked, and what `prove` keeps back](lender-defaults.md) | Current |
+| [Templates, and tying pages to one person](templates.md) | Current |
+| [Running a template's sessions](template-sessions.md) | Current |
+| [The lender's proof in a browser](proving-speed.md) | Current |
+
+## Borrowers and browsers
+
+| Decision | State |
+|---|---|
+| [Choosing a notary, and leaving one](failover.md) | Current |
+| [Reaching notaries and relays on port 443](reachability.md) | Current |
+| [From the marketplace's page to a proof](borrower-flow.md) | Current |
+| [The extension and the lender's page](extension.md) | Current |
+| [The browser's wait](browser-speed.md) | Current |
+| [A worker, and what is left of the browser's wait](browser-worker.md) | Current |
+| [Python and Kotlin](bindings.md) | Current |
+
+## Notaries
+
+| Decision | State |
+|---|---|
+| [Admitting sessions by real room](notary-admission.md) | Current |
+| [Telling a slow borrower from one that holds a place](notary-deadlines.md) | Current |
+| [Where a notary's sessions run](notary-threads.md) | Current |
+| [The notary's processor time](notary-cpu.md) | Current |
+| [The allocator, and the memory that a notary holds](allocator.md) | Current |
+| [One root, seats, and certificates of our own](trust.md) | Current |
+| [What a revocation voids](revocation.md) | Current |
+| [What limited the fleet](scale.md) | Current |
+| [The runs on 200 notaries](fleet-runs.md) | Current |
+
+## The log
+
+| Decision | State |
+|---|---|
+| [A log of any length, in constant memory](log-storage.md) | Current |
+| [Receipts in a few milliseconds, and 10,000 attestations a second](log-receipts.md) | Current |
+| [Keeping the log's tail under 50 ms](log-latency.md) | Current |
+| [A replica that can't trust its own disk](log-recovery.md) | Current |
+| [Replicas that are alive and of no use](grey-failures.md) | Current |
+| [Knowing that a store is whole](store-integrity.md) | Current |
+| [Fuzzing a replica's data folder](damaged-folders.md) | Current |
+
+## Testing
+
+| Decision | State |
+|---|---|
+| [Measuring the wait](benchmark.md) | Current |
+| [The fault tester](fault-tester.md) | Current |
+| [No guard without a test](mutation-testing.md) | Current |
