@@ -228,9 +228,10 @@ fn seed_fleet(fleet: &Fleet, Capture { attestation, .. }: &Capture) -> Result {
     seed("relay", browser(&ticket))?;
 
     let load = wire::Load(500);
-    let others = vec![wire::Peer { name: "notary-1".into(), addr: "127.0.0.1:7001".into(), load }];
+    let region = Some("eu".to_owned());
+    let others = vec![wire::Peer { region: region.clone(), name: "notary-1".into(), addr: "127.0.0.1:7001".into(), load }];
     for message in [
-        Message::Greeting(wire::Greeting { name: "notary-0".into(), load, others: others.clone() }),
+        Message::Greeting(wire::Greeting { protocol: 1, region, name: "notary-0".into(), load, others: others.clone() }),
         Message::Hello(wire::Hello { ticket: ticket.clone(), offer: vec![1; 40] }),
         Message::Lookup(wire::Lookup { ticket: ticket.clone(), session }),
         Message::Refused(wire::Refusal { reason: wire::Reason::Busy, retry_after_ms: Some(300), others }),

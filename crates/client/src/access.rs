@@ -30,7 +30,11 @@ impl Access {
             connector: Arc::new(blindnotary_net::tls::client_config(root, Role::Notary)).into(),
             trust: Trust::new(root),
             ticket: config.ticket.trim().to_owned(),
-            addresses: config.notaries.clone(),
+            addresses: config
+                .notaries
+                .iter()
+                .map(|entry| blindnotary_net::Listed::split(entry).address.into())
+                .collect(),
         })
     }
 

@@ -234,7 +234,7 @@ mod tests {
     }
 
     fn peer(name: &str, load: u16) -> Peer {
-        Peer { name: name.into(), addr: format!("{name}:1"), load: Load(load) }
+        Peer { region: None, name: name.into(), addr: format!("{name}:1"), load: Load(load) }
     }
 
     #[test]

@@ -38,7 +38,7 @@ pub use config::ReplicaConfig;
 pub use error::{LogError, ReplicaError};
 pub use judge::{ID_LEAD, ID_LIFETIME, Refusal};
 pub use protocol::{
-    load::{Load, MAX_DETAIL_LEN, NotaryLoad, REPORT_INTERVAL},
+    load::{Load, MAX_DETAIL_LEN, NotaryLoad, Pool, REPORT_INTERVAL, Sampled},
     status::{Seat, Signed, State, Status},
 };
 pub use replica::{Replica, clock::WallClock};

@@ -1,9 +1,50 @@
 //! The form of a node's address, and who is behind a client's.
 
+use std::fmt;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 /// The longest address of a notary or a relay, in bytes.
 const MAX_ENDPOINT: usize = 260;
+/// The longest name of a region, in bytes.
+const MAX_REGION: usize = 32;
+
+/// Checks the name of a region: the operator's word for a place whose nodes are all near one another.
+pub fn check_region(name: &str) -> Result<(), String> {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    if (1..=MAX_REGION).contains(&name.len()) && name.bytes().all(is_plain) {
+        Ok(())
+    } else {
+        Err(format!(
+            "{name:?} is no region's name: use 1 to {MAX_REGION} letters, digits, dots, dashes and underscores"
+        ))
+    }
+}
+
+/// An entry in a borrower's list of notaries or relays: `ADDRESS`, or `REGION=ADDRESS`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Listed<'a> {
+    /// Where the node is, if the list says.
+    pub region: Option<&'a str>,
+    /// What to dial, which [`Endpoint::parse`] reads.
+    pub address: &'a str,
+}
+
+impl<'a> Listed<'a> {
+    /// Takes an entry apart. Text before an `=` that is no region's name stays in the address, which then doesn't parse.
+    pub fn split(text: &'a str) -> Self {
+        match text.split_once('=') {
+            Some((region, address)) if check_region(region).is_ok() => Self { region: Some(region), address },
+            _ => Self { region: None, address: text },
+        }
+    }
+}
+
+impl fmt::Display for Listed<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.region.map_or(Ok(()), |region| write!(f, "{region}="))?;
+        f.write_str(self.address)
+    }
+}
 
 /// Checks a node's list of the log's replicas.
 pub fn check_replicas(replicas: &[String]) -> Result<(), String> {
@@ -94,6 +135,17 @@ impl From<IpAddr> for Origin {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_listed_address_may_have_a_region() {
+        for (text, region) in
+            [("n.test:1", None), ("eu-1=wss://n.test/a", Some("eu-1")), ("=n:1", None), ("e u=n:1", None)]
+        {
+            let listed = Listed::split(text);
+            assert_eq!((listed.region, listed.to_string().as_str()), (region, text));
+            assert_eq!(Endpoint::parse(listed.address).is_ok(), text.contains("test"));
+        }
+    }
 
     #[test]
     fn an_endpoint_is_a_port_or_a_websocket() {

@@ -1,11 +1,12 @@
 //! The operator's folder, which `init` makes and `--dir` names.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use blindnotary_trust::{Role, RootKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Credentials, FileError, disk};
+use crate::{Credentials, FileError, Listed, disk};
 
 const VERSION: u32 = 1;
 
@@ -25,6 +26,9 @@ pub struct FleetDir {
     /// The enrolled relays' addresses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relays: Vec<String>,
+    /// The region of each address that was enrolled with one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub regions: BTreeMap<String, String>,
     #[serde(skip)]
     path: PathBuf,
 }
@@ -46,6 +50,7 @@ impl FleetDir {
             replicas,
             notaries: Vec::new(),
             relays: Vec::new(),
+            regions: BTreeMap::new(),
             path: dir.to_owned(),
         }
     }
@@ -59,6 +64,14 @@ impl FleetDir {
     pub fn save(&self) -> Result<(), FileError> {
         let path = self.path.join(Self::FILE);
         disk::write_text(&path, &toml::to_string_pretty(self).map_err(FileError::at(&path))?)
+    }
+
+    /// Addresses as a borrower's list has them, each with its region if it has one.
+    pub fn listed<'a>(&self, addresses: impl IntoIterator<Item = &'a String>) -> Vec<String> {
+        let listed = |address: &String| {
+            Listed { region: self.regions.get(address).map(String::as_str), address }.to_string()
+        };
+        addresses.into_iter().map(listed).collect()
     }
 
     /// The folder.

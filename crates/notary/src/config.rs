@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use blindnotary_net::web::WebSettings;
-use blindnotary_net::{Endpoint, FileError, check_replicas, disk};
+use blindnotary_net::{Endpoint, FileError, check_region, check_replicas, disk};
 use serde::{Deserialize, Serialize};
 
 const VERSION: u32 = 1;
@@ -28,6 +28,8 @@ pub struct NotaryConfig {
     pub listen: SocketAddr,
     /// The `HOST:PORT` or `wss://` URL that others are told to dial.
     pub advertise: String,
+    /// Where the notary is. Borrowers whom it passes on go mostly to notaries of the same region.
+    pub region: Option<String>,
     /// The log's replicas, as `HOST:PORT`.
     pub replicas: Vec<String>,
     /// Where to serve metrics, health, readiness and the fleet's page. Off if absent.
@@ -73,6 +75,7 @@ impl NotaryConfig {
             credentials: credentials.into(),
             listen,
             advertise: advertise.into(),
+            region: None,
             replicas,
             http: None,
             threads: None,
@@ -128,6 +131,7 @@ impl NotaryConfig {
     fn check(&self) -> Result<(), String> {
         check_replicas(&self.replicas)?;
         Endpoint::parse(&self.advertise)?;
+        self.region.as_deref().map_or(Ok(()), check_region)?;
         if self.memory_mib.is_some_and(|mib| mib.get() < MIN_MEMORY_MIB) {
             return Err(format!("memory_mib must be at least {MIN_MEMORY_MIB}"));
         }
@@ -165,6 +169,7 @@ mod tests {
             (good.replace("log:7000", "log"), "HOST:PORT"),
             (good.replace("version = 1", "version = 2"), "version 2"),
             (format!("{good}thread = 1"), "unknown field"),
+            (format!("{good}region = 'e u'"), "no region's name"),
             (format!("{good}threads = 0"), "nonzero"),
             (format!("{good}memory_mib = 64"), "at least"),
         ] {

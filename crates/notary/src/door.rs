@@ -95,6 +95,8 @@ impl Door {
 
     async fn receive(&self, socket: TcpStream, peer: IpAddr, place: &mut Place) -> Option<Next> {
         let greeting = || Greeting {
+            protocol: self.others.pool.protocol,
+            region: self.others.pool.region.clone(),
             name: self.certificate.name().to_owned(),
             load: self.readiness.load(),
             others: self.others.sample(),
@@ -176,6 +178,8 @@ impl Door {
         tracing::debug!(reason = reason.label(), "refused");
         let jittered = retry_after.mul_f64(rand::random_range(0.5..1.5));
         let retry_after_ms = reason.is_temporary().then_some(jittered.as_millis() as u32);
-        Message::Refused(Refusal { reason, retry_after_ms, others: self.others.sample() })
+        // The others speak the same version, so they would refuse that borrower too.
+        let others = if reason == Reason::Version { Vec::new() } else { self.others.sample() };
+        Message::Refused(Refusal { reason, retry_after_ms, others })
     }
 }

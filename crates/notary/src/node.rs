@@ -21,6 +21,7 @@ use crate::control::Controls;
 use crate::door::{Door, LOOKUPS};
 use crate::keys::Keys;
 use crate::metrics::Metrics;
+use crate::others::Others;
 use crate::readiness::Readiness;
 use crate::report::Reporter;
 use crate::room::Room;
@@ -93,7 +94,7 @@ impl Notary {
                 room: room.clone(),
                 draining: draining.clone(),
             },
-            others: Arc::default(),
+            others: Arc::new(Others::new(config.region.clone())),
             lookups: Semaphore::new(LOOKUPS),
             running: TaskTracker::new(),
             controls: Controls {

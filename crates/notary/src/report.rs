@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_log::REPORT_INTERVAL;
+use blindnotary_log::{LogError, REPORT_INTERVAL};
 use blindnotary_trust::{Certificate, KeyId};
 use blindnotary_wire::Load;
 use serde::{Deserialize, Serialize};
@@ -23,8 +23,12 @@ const RATE_WINDOW: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     version: u32,
-    /// The release that it runs. The first release didn't say.
+    /// The release that it runs.
     pub release: Option<String>,
+    /// The version of the protocol that it speaks with borrowers. Release 0.2.0 doesn't say.
+    pub protocol: Option<u8>,
+    /// Where it is, if its operator has said.
+    pub region: Option<String>,
     /// Whether it is finishing its sessions and taking no more.
     pub draining: bool,
     /// How much of its room is taken.
@@ -36,7 +40,6 @@ pub struct Report {
     /// That key's age.
     pub key_age_s: Option<u64>,
     /// Signing keys that another process registered under its identity.
-    #[serde(default)]
     pub foreign_keys: u64,
     /// Sessions that ended in an attestation.
     pub attested: u64,
@@ -87,8 +90,9 @@ impl Reporter {
                 accepting: load != Load::CLOSED,
                 detail: serde_json::to_vec(&report).expect("plain numbers"),
             };
-            match log.report(summary, next).await {
+            match log.report_in(self.others.pool.clone(), summary, next).await {
                 Ok(live) => self.others.replace(self.certificate.name(), live),
+                Err(error @ LogError::Refused(_)) => tracing::warn!(%error, "no borrower is sent here"),
                 Err(error) => tracing::debug!(%error, "can't report"),
             }
             if log.is_revoked(&self.certificate) {
@@ -119,6 +123,8 @@ impl Reporter {
         Report {
             version: VERSION,
             release: Some(blindnotary_net::VERSION.to_owned()),
+            protocol: Some(self.others.pool.protocol),
+            region: self.others.pool.region.clone(),
             draining: self.readiness.draining.is_cancelled(),
             usage,
             sessions,

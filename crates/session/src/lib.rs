@@ -34,5 +34,6 @@ mod warm;
 
 pub use blindnotary_mpc::{Error, Link, LinkError, MAX_FRAME};
 pub use blindnotary_tls::Mode;
+pub use message::VERSION;
 pub use plan::{Cost, MAX_REQUEST, Plan};
 pub use warm::WARM_UPS;

@@ -76,7 +76,10 @@ impl Ask {
     fn check(&self) -> Result<(), Error> {
         let others = self.other_fleets.iter().map(|fleet| &fleet.notaries);
         let mut lists = [&self.notaries, &self.relays].into_iter().chain(others);
-        let is_websocket = |relay: &String| relay.starts_with("wss://") || relay.starts_with("ws://");
+        let is_websocket = |relay: &String| {
+            let url = relay.split_once('=').map_or(&**relay, |(_region, url)| url);
+            url.starts_with("wss://") || url.starts_with("ws://")
+        };
         let fault = if self.expires_s as f64 >= LAST_S {
             "an ask's exp is in seconds since 1970, not in milliseconds"
         } else if !(1..=MAX_BIND_LEN).contains(&self.bind.len()) {

@@ -1,7 +1,9 @@
 //! The version of the messages, and why bytes may not be one.
 
-/// The first byte of every message. The session's protocol has its own version, in the offer.
-pub const VERSION: u8 = 1;
+/// The first byte of every message. The session's protocol has its own version, in the greeting and the offer.
+///
+/// The log sorts notaries by that version alone, so a release that changes this one changes that one too.
+pub const VERSION: u8 = 2;
 
 /// Why a peer's bytes aren't a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

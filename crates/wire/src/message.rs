@@ -38,11 +38,15 @@ pub enum Message {
 /// Who the notary is, how busy it is, and who else is there.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Greeting {
+    /// The version of the two-party protocol that it speaks. It refuses an offer of any other.
+    pub protocol: u8,
     /// The notary's name.
     pub name: String,
+    /// Where it is, if its operator has said.
+    pub region: Option<String>,
     /// Its load right now.
     pub load: Load,
-    /// A random sample of other live notaries, with the load that each last reported.
+    /// A random sample of other live notaries of the same protocol, most of them in the same region.
     pub others: Vec<Peer>,
 }
 
@@ -53,6 +57,8 @@ pub struct Peer {
     pub name: String,
     /// Where to dial it, as `HOST:PORT`.
     pub addr: String,
+    /// Where it is, if its operator has said.
+    pub region: Option<String>,
     /// The load that it last reported.
     pub load: Load,
 }
@@ -321,11 +327,15 @@ impl Message {
     }
 
     fn is_within_limits(&self) -> bool {
+        let region = |name: &Option<String>| name.as_deref().is_none_or(is_plain);
         let peers = |all: &[Peer]| {
-            all.len() <= MAX_PEERS && all.iter().all(|p| is_plain(&p.name) && is_plain(&p.addr))
+            all.len() <= MAX_PEERS
+                && all.iter().all(|p| is_plain(&p.name) && is_plain(&p.addr) && region(&p.region))
         };
         match self {
-            Self::Greeting(greeting) => is_plain(&greeting.name) && peers(&greeting.others),
+            Self::Greeting(greeting) => {
+                is_plain(&greeting.name) && region(&greeting.region) && peers(&greeting.others)
+            }
             Self::Refused(refusal) => peers(&refusal.others),
             Self::Hello(hello) => hello.ticket.len() <= MAX_TICKET_LEN && hello.offer.len() <= MAX_OFFER,
             Self::Lookup(lookup) => lookup.ticket.len() <= MAX_TICKET_LEN,

@@ -142,6 +142,8 @@ async fn bad_frames_are_faults() {
 async fn a_name_with_control_characters_is_refused() {
     let (borrower, notary) = pair().await;
     notary.send_message(Message::Greeting(Greeting {
+        protocol: 0,
+        region: None,
         name: "a\x1b[2J".into(),
         load: Load(0),
         others: vec![],

@@ -33,6 +33,9 @@ enum Command {
         /// How many relays for browsers [default: as many as DIR has, or 1 with --allow]
         #[arg(long, value_parser = clap::value_parser!(u8).range(..=64))]
         relays: Option<u8>,
+        /// A region. Repeat it, and new notaries and relays are enrolled in each in turn. It adds no delay
+        #[arg(long = "region", value_name = "NAME", value_parser = crate::deploy::authority::region)]
+        regions: Vec<String>,
         #[command(flatten)]
         servers: AllowArgs,
         /// A line of TOML to set in every notary's configuration, such as 'max_sessions = 2'
@@ -42,11 +45,12 @@ enum Command {
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
-    let Command::Up { dir, notaries, replicas, relays, servers, notary_settings } = args.command;
+    let Command::Up { dir, notaries, replicas, relays, regions, servers, notary_settings } = args.command;
     let plan = Plan {
         notaries: notaries.map(usize::from),
         replicas: replicas.map(usize::from),
         relays: relays.map(usize::from),
+        regions,
         servers,
         notary_settings: notary_settings.into_iter().flatten().collect(),
     };

@@ -8,7 +8,7 @@ use blindnotary_trust::Role;
 use serde_json::json;
 
 use crate::deploy::AllowArgs;
-use crate::deploy::authority::{Authority, Location, Member, Placement, endpoint};
+use crate::deploy::authority::{Authority, Location, Member, Placement, endpoint, region};
 use crate::{failure::Failure, output::Output};
 
 /// Certify a new member of the fleet, and write its credentials and configuration to DIR/nodes/NAME
@@ -28,6 +28,9 @@ pub struct Args {
     /// What others dial to reach the node: HOST:PORT, or for browsers wss://HOST [default for a replica: its seat's address]
     #[arg(long, value_parser = endpoint, required_if_eq_any([("role", "notary"), ("role", "relay")]))]
     addr: Option<String>,
+    /// Where the node is, such as eu-west. Borrowers prefer notaries and relays of the nearest region
+    #[arg(long, value_name = "NAME", value_parser = region)]
+    region: Option<String>,
     /// Where the node listens [default: that port, on every interface]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -52,7 +55,8 @@ pub struct Args {
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let mut authority = Authority::open(&args.location)?;
-    let placed = args.listen.is_some() || args.http.is_some() || args.data_dir.is_some();
+    let placed =
+        args.listen.is_some() || args.http.is_some() || args.data_dir.is_some() || args.region.is_some();
     let data_dir = args.data_dir.as_deref().unwrap_or("data").into();
     let web = WebSettings { certificate: args.web_certificate, key: args.web_key, proxies: args.proxies };
     let serves_tls = !web.is_empty();
@@ -62,7 +66,8 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     if args.servers.pinned()?.is_empty() == (args.role == Role::Relay) {
         return Err(Failure::usage("a relay needs at least one --allow, and no other role has one"));
     }
-    let place = |addr| Placement { addr, listen: args.listen, http: args.http, data_dir, web };
+    let place =
+        |addr| Placement { addr, region: args.region, listen: args.listen, http: args.http, data_dir, web };
     let is_wss = args.addr.as_ref().is_some_and(|addr| addr.starts_with("wss://"));
     if is_wss && !serves_tls {
         return Err(Failure::usage(
@@ -84,7 +89,9 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         (Role::Operator, None, None) if !placed => Member::Operator,
         (Role::TicketIssuer, None, None) if !placed => Member::TicketIssuer,
         _ => {
-            return Err(Failure::usage("only a replica has a seat or data, and only a node has addresses"));
+            return Err(Failure::usage(
+                "only a replica has a seat or data, and only a node has addresses or a region",
+            ));
         }
     };
     let folder = authority.enroll(&args.name, member)?;

@@ -54,6 +54,7 @@ impl Location {
 pub struct Placement {
     /// What others dial.
     pub addr: String,
+    pub region: Option<String>,
     /// By default, `addr`'s port on every interface.
     pub listen: Option<SocketAddr>,
     pub http: Option<SocketAddr>,
@@ -137,11 +138,16 @@ impl Authority {
     /// Makes a member's credentials, and a node's configuration, in `DIR/nodes/NAME`, which it returns.
     pub fn enroll(&mut self, name: &str, member: Member) -> Result<PathBuf, Failure> {
         let mut fleet = self.fleet.clone();
+        if let Member::Notary(at) | Member::Relay(at, _) | Member::Replica { placement: at, .. } = &member {
+            fleet.regions.remove(&at.addr);
+            fleet.regions.extend(at.region.clone().map(|region| (at.addr.clone(), region)));
+        }
         let (role, seat, config) = match member {
             Member::Operator => (Role::Operator, None, None),
             Member::TicketIssuer => (Role::TicketIssuer, None, None),
             Member::Notary(at) => {
                 let mut config = NotaryConfig::new(".", at.listen(), &at.addr, fleet.replicas.clone());
+                config.region = at.region;
                 config.http = at.http;
                 config.web = at.web;
                 if !fleet.notaries.contains(&at.addr) {
@@ -247,6 +253,11 @@ pub fn address(text: &str) -> Result<String, String> {
 /// Parses the address of a notary or a relay, which may be a URL.
 pub fn endpoint(text: &str) -> Result<String, String> {
     Endpoint::parse(text).map(|_| text.to_owned())
+}
+
+/// Parses the name of a region.
+pub fn region(text: &str) -> Result<String, String> {
+    blindnotary_net::check_region(text).map(|()| text.to_owned())
 }
 
 fn record(fleet: &FleetDir, name: &str) -> PathBuf {

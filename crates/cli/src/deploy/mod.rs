@@ -72,10 +72,10 @@ pub fn mint_ticket(issuer: &Credentials, tenant: &str, lifetime: Duration) -> Re
 
 /// The text of a `client.toml` that starts from a sample of `notaries`.
 pub fn client_config(fleet: &FleetDir, notaries: &[String], ticket: String) -> String {
-    let mut sample: Vec<_> = notaries.sample(&mut rand::rng(), STARTING_ADDRESSES).cloned().collect();
+    let mut sample = fleet.listed(notaries.sample(&mut rand::rng(), STARTING_ADDRESSES));
     sample.sort();
     let mut config = Config::new(fleet.root.to_string(), sample, fleet.replicas.clone(), ticket);
-    config.relays.clone_from(&fleet.relays);
+    config.relays = fleet.listed(&fleet.relays);
     config.to_toml()
 }
 

@@ -267,3 +267,24 @@ async fn a_borrower_that_goes_silent_loses_its_place_while_one_with_a_slow_bank_
     assert_eq!(stage.metric("aborted_total{by=\"notary\",reason=\"too_slow\",phase=\"response\""), 1.0);
     patient.finish(fetched).await.verify(&stage.trust).unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn regions_reach_the_borrowers_list_and_the_greeting() {
+    let flags = ["--region", "eu", "--region", "us"].map(String::from).into();
+    let stage = Stage::with_flags(3, &[], flags);
+    let listed = |index, region| format!("{region}={}", stage.notary(index));
+    let mut expected = [listed(0, "eu"), listed(1, "us"), listed(2, "eu")];
+    expected.sort();
+    assert_eq!(stage.config.notaries, expected);
+    until("a sample of the others", async || {
+        let (_, greeting) = greeted(secure(&stage, connect(stage.notary(0)).await).await).await;
+        assert_eq!((greeting.protocol, greeting.region), (blindnotary_session::VERSION, Some("eu".into())));
+        let others =
+            greeting.others.into_iter().map(|peer| format!("{}={}", peer.region.unwrap(), peer.addr));
+        let others: Vec<_> = others.collect();
+        others.len() == 2 && others.contains(&listed(1, "us")) && others.contains(&listed(2, "eu"))
+    })
+    .await;
+    let enroll = ["enroll", "--dir", ".", "--name", "x", "--role"];
+    stage.run(&[&enroll[..], &["operator", "--region", "eu"]].concat()).refused(2, "region");
+}

@@ -40,10 +40,14 @@ impl Stage {
 
     /// The same, with relays that may reach the first bank.
     pub fn with_relays(notaries: usize, settings: &[&str], relays: usize) -> Self {
+        Self::with_flags(notaries, settings, vec![format!("--relays={relays}")])
+    }
+
+    /// A stage whose `cluster up` gets these flags too.
+    pub fn with_flags(notaries: usize, settings: &[&str], mut flags: Vec<String>) -> Self {
         let bank = Arc::new(Bank::start("--key p256".parse().unwrap()).unwrap());
         let server = format!("{}:{}", bank.host(), bank.addr().port());
-        let flags = format!("--relays {relays} --allow {server} --resolve {server}:127.0.0.1");
-        let flags = flags.split(' ').map(String::from).collect();
+        flags.extend([format!("--allow={server}"), format!("--resolve={server}:127.0.0.1")]);
         let notary_settings = ["threads = 2"].iter().chain(settings).map(|&line| line.to_owned()).collect();
         let options = testbed::Options { notaries, notary_settings, flags, ..Default::default() };
         let cluster = Cluster::start(BINARY, &options).unwrap();

@@ -22,7 +22,7 @@ use crate::{
     error::LogError,
     judge::{Refusal, bars},
     protocol::{
-        load::{Load, NotaryLoad, Sender},
+        load::{Load, NotaryLoad, Pool, Sampled, Sender},
         message::{Obstacle, Reply, Request},
         status::{State, Status},
     },
@@ -150,10 +150,28 @@ impl LogClient {
         .await
     }
 
-    /// Reports the calling notary's or relay's load, and returns a random sample of up to 16 notaries that accept sessions.
+    /// Reports the load of a caller that serves no pool of borrowers, such as a relay. It returns a random sample of
+    /// up to 16 notaries that accept sessions and report in this way too, as those of release 0.2.0 do.
     pub async fn report(&self, load: Load, deadline: Instant) -> Result<Vec<NotaryLoad>, LogError> {
-        let sender = Sender { process: self.0.process, round_trips_ms: self.0.tracker.round_trips_ms() };
-        self.ask(Request::Report(load, Some(sender)), deadline, notaries).await
+        self.ask(Request::Report(load, self.sender()), deadline, notaries).await
+    }
+
+    /// Reports the calling notary's load. It returns a random sample of up to 16 notaries that accept sessions and
+    /// speak its protocol, three quarters of them from its own region.
+    pub async fn report_in(
+        &self,
+        pool: Pool,
+        load: Load,
+        deadline: Instant,
+    ) -> Result<Vec<Sampled>, LogError> {
+        self.ask(Request::ReportInPool(load, self.sender(), pool), deadline, |reply| {
+            if let Reply::Sample(sample) = reply { Some(sample) } else { None }
+        })
+        .await
+    }
+
+    fn sender(&self) -> Sender {
+        Sender { process: self.0.process, round_trips_ms: self.0.tracker.round_trips_ms() }
     }
 
     /// Every notary and relay that has reported in the last 3 seconds, by name.

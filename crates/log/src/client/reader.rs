@@ -7,7 +7,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     error::LogError,
-    judge::Refusal,
     protocol::{
         message::{Reply, Request},
         status::{Signed, Status},
@@ -73,9 +72,6 @@ impl Reader {
     /// admitted before `end_ms`. They come on this replica's word, some at a time, with the session to go on from.
     pub async fn attested(&self, name: &str, first: SessionId, end_ms: u64) -> Result<Listing, LogError> {
         let request = Request::Attested { notary: name.into(), first, end_ms };
-        if self.status().await?.level < request.level() {
-            return Err(Refusal::Outdated.into());
-        }
         match self.ask(request).await? {
             Reply::Attested(listing) => Ok(listing),
             _ => Err(self.failed(unexpected())),

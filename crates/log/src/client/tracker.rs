@@ -29,7 +29,6 @@ use tokio::{
 
 use crate::{
     protocol::{
-        level,
         message::{Reply, Request},
         status::{State, Status},
     },
@@ -165,9 +164,7 @@ impl Tracker {
             let (status, prompt) = self.ask(&route).await;
             match &status {
                 Ok(status) => {
-                    let forwards = status.level > level::FIRST
-                        && status.state.is_current()
-                        && status.state != State::Leader;
+                    let forwards = status.state.is_current() && status.state != State::Leader;
                     let seen =
                         Sighting { seat: status.seat, round_trip_ms: route.remote.round_trip_ms(), forwards };
                     self.sightings.lock().insert(address.into(), seen)
@@ -290,7 +287,7 @@ mod tests {
             members: vec![Seat { address: names, alive: true, ..Seat::default() }],
             revocations: Vec::new(),
             clock_ms: 0,
-            level: level::FIRST,
+            level: crate::protocol::level::CURRENT,
             taking_over: false,
         }
     }

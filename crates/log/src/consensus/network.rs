@@ -29,7 +29,6 @@ use tokio::time::Instant;
 use super::peers::Peers;
 use crate::{
     protocol::{
-        level,
         message::MAX_READ,
         peer::{PeerReply, PeerRequest, RaftRequest},
     },
@@ -82,12 +81,11 @@ impl Channel {
         self.network.peers.shared(self.to).call(request, PATIENCE).await.map_err(unreachable)
     }
 
-    /// How many appends may be under way. To a quick follower, more would only be smaller ones, and a replica of the first level
-    /// takes a connection's requests in any order.
+    /// How many appends may be under way. To a quick follower, more would only be smaller ones.
     fn window(&self) -> usize {
         let peers = &self.network.peers;
         let waits = self.slow.load(Relaxed) || peers.shared(self.to).is_far();
-        if waits && peers.level(self.to) > level::FIRST { WINDOW } else { 1 }
+        if waits { WINDOW } else { 1 }
     }
 
     async fn append(&self, request: AppendEntriesRequest<Types>) -> Appended {

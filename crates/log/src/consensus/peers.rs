@@ -3,7 +3,6 @@
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
 use blindnotary_net::Connector;
-use blindnotary_trust::PublicKey;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -50,15 +49,8 @@ struct Known {
 struct Heard {
     pass: u64,
     clock_ms: u64,
-    key: PublicKey,
-    health: Option<Health>,
+    health: Health,
     at: Instant,
-}
-
-impl Heard {
-    fn level(&self) -> u8 {
-        self.health.as_ref().map_or(level::FIRST, |health| health.level)
-    }
 }
 
 /// A connection to whoever holds a seat.
@@ -77,10 +69,10 @@ impl Peer {
         self.unwrap(self.ask(Request::Peer(request), patience).await?)
     }
 
-    /// Asks for its [`Hello`], which also measures the way to it, and gives that with its key.
-    pub async fn greet(&self, patience: Duration) -> io::Result<(Hello, PublicKey)> {
+    /// Asks for its [`Hello`], which also measures the way to it.
+    pub async fn greet(&self, patience: Duration) -> io::Result<Hello> {
         match self.unwrap(self.remote.probe(&Request::Peer(PeerRequest::Hello), patience).await?)? {
-            PeerReply::Hello(hello) => Ok((hello, self.remote.certificate().await?.key())),
+            PeerReply::Hello(hello) => Ok(hello),
             _ => Err(unexpected()),
         }
     }
@@ -182,12 +174,11 @@ impl Peers {
         }
     }
 
-    pub fn learn(&self, hello: &Hello, key: PublicKey) {
+    pub fn learn(&self, hello: &Hello) {
         self.learn_roster(&hello.roster);
         let heard = Heard {
             pass: hello.pass,
             clock_ms: hello.clock_ms,
-            key,
             health: hello.health.clone(),
             at: Instant::now(),
         };
@@ -219,22 +210,19 @@ impl Peers {
         id == self.own || self.known.lock().heard.get(&id).is_some_and(|heard| heard.at.elapsed() < ALIVE)
     }
 
-    /// How `id` said it was doing, if it is alive and of a level that says.
+    /// How `id` said it was doing, if it is alive.
     pub fn health(&self, id: RaftId) -> Option<Health> {
-        self.known.lock().heard.get(&id).filter(|heard| heard.at.elapsed() < ALIVE)?.health.clone()
+        self.known
+            .lock()
+            .heard
+            .get(&id)
+            .filter(|heard| heard.at.elapsed() < ALIVE)
+            .map(|heard| heard.health.clone())
     }
 
-    /// The level that `id` last showed, or the first.
+    /// The level that `id` last showed, or the oldest.
     pub fn level(&self, id: RaftId) -> u8 {
-        self.known.lock().heard.get(&id).map_or(level::FIRST, Heard::level)
-    }
-
-    /// The lowest level among the live replicas, leaving out the one with this key.
-    pub fn lowest_level(&self, except: Option<PublicKey>) -> u8 {
-        let known = self.known.lock();
-        let others =
-            known.heard.values().filter(|heard| heard.at.elapsed() < ALIVE && Some(heard.key) != except);
-        others.map(Heard::level).fold(level::CURRENT, u8::min)
+        self.known.lock().heard.get(&id).map_or(level::OLDEST, |heard| heard.health.level)
     }
 
     /// The round trip within which `count` other replicas answer.

@@ -1,32 +1,22 @@
-//! How messages grow without breaking an older release.
+//! How messages grow while two neighbouring releases share a log.
 //!
-//! A field is added only at the very end of a frame, where an older reader ignores it. A new kind of request goes
-//! only to a replica that has shown a level high enough.
+//! A message's bytes never change. Something new is a new kind of request, which goes only to a replica that has
+//! shown a *level* high enough to read it.
 
-use blindnotary_trust::{Entry, Scope};
-use serde::{Deserialize, Deserializer};
-
-/// The level of release 0.1.0, which names none.
-pub(crate) const FIRST: u8 = 1;
+/// The level of release 0.2.0, the oldest that this release talks to.
+pub(crate) const OLDEST: u8 = 2;
 /// This release's level.
-pub(crate) const CURRENT: u8 = 2;
+pub(crate) const CURRENT: u8 = 3;
 
-/// Reads a field that an older release leaves out.
-pub(crate) fn trailing<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
-    from: D,
-) -> Result<Option<T>, D::Error> {
-    Ok(Option::deserialize(from).unwrap_or(None))
-}
+/// A field that is always there, but that the wire spells as an `Option`.
+pub(crate) mod present {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-/// The level that a replica needs to read and judge `entry`.
-pub(crate) fn of_entry(entry: &Entry) -> u8 {
-    match entry {
-        Entry::Revocation(revocation) if !matches!(revocation.scope, Scope::FromIndex(_)) => 2,
-        Entry::TimeReset { .. } => 2,
-        Entry::Commitment { .. }
-        | Entry::Attestation { .. }
-        | Entry::KeyRegistered(_)
-        | Entry::KeyRetired { .. }
-        | Entry::Revocation(_) => FIRST,
+    pub fn serialize<S: Serializer, T: Serialize>(value: &T, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_some(value)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<T, D::Error> {
+        Option::deserialize(from)?.ok_or_else(|| D::Error::custom("a field is missing"))
     }
 }

@@ -27,6 +27,26 @@ pub struct Load {
     pub detail: Vec<u8>,
 }
 
+/// Which borrowers a notary is for. A sample of other notaries is drawn to suit it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Pool {
+    /// The version of the protocol that it speaks with borrowers.
+    pub protocol: u8,
+    /// Where it is, if its operator has said.
+    pub region: Option<String>,
+}
+
+/// A notary in a sample. It accepts sessions, and speaks the protocol of the notary that asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sampled {
+    /// The name in its certificate.
+    pub name: String,
+    /// Where it is, if its operator has said.
+    pub region: Option<String>,
+    /// Its latest report, with `detail` empty.
+    pub load: Load,
+}
+
 /// What the log's client adds to a [`Load`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sender {
@@ -51,28 +71,24 @@ pub struct NotaryLoad {
     pub twin: Option<String>,
 }
 
-/// A list of [`NotaryLoad`] on the wire: the fields of level 1, and then the rest.
+/// A list of [`NotaryLoad`] on the wire: every name, load and age, and then every role and twin.
 pub(super) mod wire {
     use serde::{Deserializer, Serializer};
 
     use super::*;
-    use crate::protocol::level::trailing;
+    use crate::protocol::level::present;
 
     #[derive(Serialize, Deserialize)]
-    struct Form(
-        Vec<(String, Load, u32)>,
-        #[serde(deserialize_with = "trailing")] Option<Vec<(Role, Option<String>)>>,
-    );
+    struct Form(Vec<(String, Load, u32)>, #[serde(with = "present")] Vec<(Role, Option<String>)>);
 
     pub fn serialize<S: Serializer>(all: &[NotaryLoad], to: S) -> Result<S::Ok, S::Error> {
         let split = |NotaryLoad { name, load, age_ms, role, twin }| ((name, load, age_ms), (role, twin));
         let (reports, more) = all.iter().cloned().map(split).unzip();
-        Form(reports, Some(more)).serialize(to)
+        Form(reports, more).serialize(to)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<NotaryLoad>, D::Error> {
         let Form(reports, more) = Form::deserialize(from)?;
-        let more = more.into_iter().flatten().chain(std::iter::repeat((Role::Notary, None)));
         let join = |((name, load, age_ms), (role, twin))| NotaryLoad { name, load, age_ms, role, twin };
         Ok(reports.into_iter().zip(more).map(join).collect())
     }

@@ -4,8 +4,8 @@ use blindnotary_trust::{Certificate, Checkpoint, Entry, KeyCertificate, KeyId, R
 use serde::{Deserialize, Serialize};
 
 use super::{
-    level::{self, trailing},
-    load::{self, Load, NotaryLoad, Sender},
+    level::{self, present},
+    load::{self, Load, NotaryLoad, Pool, Sampled, Sender},
     peer::{PeerReply, PeerRequest},
     status::{self, Signed, Status},
 };
@@ -19,7 +19,8 @@ pub(crate) enum Request {
     Status,
     Append(Entry),
     Lookup(SessionId),
-    Report(Load, #[serde(deserialize_with = "trailing")] Option<Sender>),
+    /// The load of a node in no [`Pool`]: a relay, or a notary of release 0.2.0.
+    Report(Load, #[serde(with = "present")] Sender),
     Notaries,
     /// The calling notary's keys that are not retired.
     ActiveKeys,
@@ -42,19 +43,16 @@ pub(crate) enum Request {
         first: SessionId,
         end_ms: u64,
     },
+    /// A notary's load, which is answered with a sample for its pool.
+    ReportInPool(Load, Sender, Pool),
 }
 
 impl Request {
     /// The level that a replica needs to read it.
     pub fn level(&self) -> u8 {
         match self {
-            Self::Append(entry) => level::of_entry(entry),
-            Self::Forward(_)
-            | Self::Forwarded(..)
-            | Self::KeysRegistered
-            | Self::Keyholders
-            | Self::Attested { .. } => 2,
-            _ => level::FIRST,
+            Self::ReportInPool(..) => 3,
+            _ => level::OLDEST,
         }
     }
 }
@@ -75,6 +73,7 @@ pub(crate) enum Reply {
     Count(u64),
     Names(Vec<String>),
     Attested(Listing),
+    Sample(Vec<Sampled>),
 }
 
 /// Why a replica can't serve a request at the moment.

@@ -5,7 +5,7 @@ use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, V
 use serde::{Deserialize, Serialize};
 
 use super::{
-    level::trailing,
+    level::present,
     status::{Signed, State},
 };
 use crate::{
@@ -76,9 +76,8 @@ pub(crate) struct Hello {
     #[serde(with = "format")]
     pub roster: Roster,
     pub signed: Option<Signed>,
-    /// Release 0.1.0 neither sends nor reads this.
-    #[serde(deserialize_with = "trailing")]
-    pub health: Option<Health>,
+    #[serde(with = "present")]
+    pub health: Health,
 }
 
 /// How a replica is doing.

@@ -1,4 +1,5 @@
-//! Pins the bytes that replicas exchange and store. Release 0.1.0 wrote `tests/fixtures/messages-v1.txt`.
+//! Pins the bytes that replicas exchange and store. In `tests/fixtures`, release 0.1.0 wrote
+//! `messages-v1.txt`, and release 0.2.0 wrote those that had changed by then to `messages-v2.txt`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,9 +10,9 @@ use openraft::{
 };
 
 use super::{
-    load::{Load, NotaryLoad},
+    load::{Load, NotaryLoad, Sender},
     message::{Reply, Request},
-    peer::{Hello, PeerReply, PeerRequest, RaftRequest, Testimony},
+    peer::{Health, Hello, PeerReply, PeerRequest, RaftRequest, Testimony},
     status::{Seat, State, Status},
 };
 use crate::{
@@ -51,20 +52,29 @@ fn messages() -> (Named<Request>, Named<Reply>) {
         head: Head { time_ms: 77, ..Head::default() },
     };
     let load = Load { address: "n:7".into(), sessions: 1, capacity: 2, accepting: true, detail: vec![3] };
+    let health = Health {
+        level: 2,
+        version: "0.2.0".into(),
+        state: State::Lagging,
+        applied: Some(id(12)),
+        lag_ms: 6,
+        fit: true,
+        quorum_ms: Some(7),
+    };
     let raft =
         |message| Request::Peer(PeerRequest::Raft { to: c, pass: Some(4), message: Box::new(message) });
     let peer = |reply| Reply::Peer(Box::new(reply));
     let status = Status {
         name: "r".into(),
         seat: 1,
-        state: State::Follower,
+        state: State::Lagging,
         size: 2,
         time_ms: 3,
         term: 4,
         members: vec![Seat { address: "r:7".into(), alive: true, ..Seat::default() }],
         revocations: Vec::new(),
         clock_ms: 3,
-        level: 1,
+        level: 2,
         taking_over: false,
     };
     let notary = NotaryLoad {
@@ -72,7 +82,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
         load: load.clone(),
         age_ms: 9,
         role: blindnotary_trust::Role::Notary,
-        twin: None,
+        twin: Some("m:7".into()),
     };
     let requests = vec![
         ("append", raft(RaftRequest::Append(append))),
@@ -80,7 +90,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
         ("vote", raft(RaftRequest::Vote(sponsored))),
         ("install", raft(RaftRequest::Install(leader, saved))),
         ("transfer", raft(RaftRequest::Transfer(TransferLeaderRequest::new(leader, b, Some(id(13)))))),
-        ("report", Request::Report(load, None)),
+        ("report", Request::Report(load, Sender { process: 8, round_trips_ms: vec![(1, 40)] })),
     ];
     let replies = vec![
         ("appended", peer(PeerReply::Appended(Some(id(13))))),
@@ -102,7 +112,14 @@ fn messages() -> (Named<Request>, Named<Reply>) {
         ),
         (
             "hello",
-            peer(PeerReply::Hello(Hello { id: c, pass: 4, clock_ms: 5, roster, signed: None, health: None })),
+            peer(PeerReply::Hello(Hello {
+                id: c,
+                pass: 4,
+                clock_ms: 5,
+                roster,
+                signed: None,
+                health: health.clone(),
+            })),
         ),
         (
             "hello-empty",
@@ -112,7 +129,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
                 clock_ms: 5,
                 roster: Roster::default(),
                 signed: None,
-                health: None,
+                health,
             })),
         ),
         ("status", Reply::Status(status)),
@@ -121,20 +138,20 @@ fn messages() -> (Named<Request>, Named<Reply>) {
     (requests, replies)
 }
 
-/// The sample reads as `message`, and `message` is written as the sample, with at most new fields after it.
+/// The sample reads as `message`, and `message` is written as the sample.
 fn check<T: serde::Serialize + serde::de::DeserializeOwned>(name: &str, message: &T) {
-    let mut samples = include_str!("../../tests/fixtures/messages-v1.txt").lines();
+    let newer = include_str!("../../tests/fixtures/messages-v2.txt").lines();
+    let mut samples = newer.chain(include_str!("../../tests/fixtures/messages-v1.txt").lines());
     let sample =
         hex::decode(samples.find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')).unwrap()).unwrap();
     let written = rpc::encode(1, message);
-    let grown = ["report", "hello", "hello-empty", "status", "notaries"].contains(&name);
-    assert_eq!(written[..if grown { sample.len() } else { written.len() }], sample, "{name}");
+    assert_eq!(written, sample, "{name}");
     let (_, read): (_, T) = rpc::decode(&sample).unwrap();
     assert_eq!(rpc::encode(1, &read), written, "{name}");
 }
 
 #[test]
-fn messages_keep_the_bytes_of_the_first_release() {
+fn messages_keep_the_bytes_of_the_last_release() {
     let (requests, replies) = messages();
     requests.iter().for_each(|(name, request)| check(name, request));
     replies.iter().for_each(|(name, reply)| check(name, reply));

@@ -42,7 +42,7 @@ impl State {
     }
 }
 
-/// One seat of the log, as a replica sees it. The optional parts are unknown for a silent holder, and for release 0.1.0.
+/// One seat of the log, as a replica sees it. The optional parts are unknown for a silent holder.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seat {
     /// Where its holder is reached.
@@ -104,26 +104,26 @@ impl Status {
     }
 }
 
-/// A [`Status`] on the wire: the fields of level 1, and then the rest.
+/// A [`Status`] on the wire: two parts, in the order in which their fields were added.
 pub(super) mod wire {
     use serde::{Deserializer, Serializer};
 
     use super::*;
-    use crate::protocol::level::{self, trailing};
+    use crate::protocol::level::present;
 
     #[derive(Serialize, Deserialize)]
     struct Form {
         name: String,
         seat: u8,
-        /// Never [`State::Lagging`].
+        /// Never [`State::Lagging`]. Readers take [`More::state`].
         state: State,
         size: u64,
         time_ms: u64,
         term: u64,
         members: Vec<(String, bool)>,
         revocations: Vec<Revocation>,
-        #[serde(deserialize_with = "trailing")]
-        more: Option<More>,
+        #[serde(with = "present")]
+        more: More,
     }
 
     #[derive(Serialize, Deserialize)]
@@ -153,22 +153,15 @@ pub(super) mod wire {
             .into_iter()
             .map(|seat| ((seat.address, seat.alive), (seat.state, seat.version, seat.lag_ms)))
             .unzip();
-        let more = Some(More { level, state, clock_ms, members: details, taking_over });
+        let more = More { level, state, clock_ms, members: details, taking_over };
         let state = if state == State::Lagging { State::Stalled } else { state };
         Form { name, seat, state, size, time_ms, term, members, revocations, more }.serialize(to)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Status, D::Error> {
-        let Form { name, seat, state, size, time_ms, term, members, revocations, more } =
+        let Form { name, seat, size, time_ms, term, members, revocations, more, .. } =
             Form::deserialize(from)?;
-        let More { level, state, clock_ms, members: details, taking_over } = more.unwrap_or(More {
-            level: level::FIRST,
-            state,
-            clock_ms: time_ms,
-            members: Vec::new(),
-            taking_over: false,
-        });
-        let details = details.into_iter().chain(std::iter::repeat_with(Default::default));
+        let More { level, state, clock_ms, members: details, taking_over } = more;
         let members = members.into_iter().zip(details);
         let members = members
             .map(|((address, alive), (state, version, lag_ms))| Seat {

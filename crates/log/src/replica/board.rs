@@ -2,14 +2,22 @@
 
 use std::{collections::HashMap, time::Duration};
 
+use blindnotary_net::check_region;
 use blindnotary_trust::{Certificate, NodeId, Role};
-use rand::seq::IndexedRandom;
+use rand::seq::index;
 use tokio::time::Instant;
 
-use crate::protocol::load::{Load, NotaryLoad, REPORT_INTERVAL, Sender};
+use crate::{
+    judge::Refusal,
+    protocol::load::{
+        Load, MAX_ADDRESS_LEN, MAX_DETAIL_LEN, NotaryLoad, Pool, REPORT_INTERVAL, Sampled, Sender,
+    },
+};
 
 const LIFETIME: Duration = REPORT_INTERVAL.saturating_mul(3);
 const SAMPLE: usize = 16;
+/// How much of a sample is kept for other regions, where borrowers go when their own is full or lost.
+const FROM_AFAR: usize = 4;
 const RELIST: Duration = Duration::from_millis(100);
 /// How often the reports under one key must go back to an earlier process before that counts as a twin. Once may
 /// be a late report from before a restart.
@@ -21,8 +29,9 @@ const OUT_OF_REACH_MS: u32 = 500;
 
 struct Report {
     load: Load,
-    /// Release 0.1.0 sends none.
-    sender: Option<Sender>,
+    sender: Sender,
+    /// Relays name none. Nor do notaries of release 0.2.0, which thereby form a pool of their own.
+    pool: Option<Pool>,
     at: Instant,
 }
 
@@ -31,8 +40,8 @@ impl Report {
         self.at.elapsed() < LIFETIME
     }
 
-    fn process(&self) -> (Option<u64>, &str) {
-        (self.sender.as_ref().map(|sender| sender.process), &self.load.address)
+    fn process(&self) -> (u64, &str) {
+        (self.sender.process, &self.load.address)
     }
 }
 
@@ -73,26 +82,66 @@ impl Reporter {
         }
     }
 
-    fn takes_sessions(&self) -> bool {
-        self.role == Role::Notary && self.latest.load.accepting
+    /// The report as a sample has it.
+    fn brief(&self) -> Load {
+        let load = &self.latest.load;
+        Load { address: load.address.clone(), detail: Vec::new(), ..*load }
+    }
+
+    /// The pool whose samples it belongs in, if it takes sessions.
+    fn listing(&self) -> Option<Option<Pool>> {
+        (self.role == Role::Notary && self.latest.load.accepting).then(|| self.latest.pool.clone())
     }
 }
 
 #[derive(Default)]
 pub(super) struct Board {
     reporters: HashMap<NodeId, Reporter>,
-    /// Whom to draw samples from, and since when. It spares each report a walk over all the others.
-    listed: Option<(Vec<NodeId>, Instant)>,
+    /// The notaries that take sessions, in order of pool. It spares each report a walk over all the others.
+    listed: Vec<(Option<Pool>, NodeId)>,
+    /// When that list was made.
+    listed_at: Option<Instant>,
 }
 
 impl Board {
-    /// Notes a report, and draws a sample.
-    pub fn report(&mut self, node: &Certificate, load: Load, sender: Option<Sender>) -> Vec<NotaryLoad> {
-        let latest = Report { load, sender, at: Instant::now() };
+    /// Notes a report that names no pool, and draws a sample of the notaries that name none either.
+    pub fn report(
+        &mut self,
+        node: &Certificate,
+        load: Load,
+        sender: Sender,
+    ) -> Result<Vec<NotaryLoad>, Refusal> {
+        self.note(node, Report { load, sender, pool: None, at: Instant::now() })?;
+        Ok(self.draw(&None).map(|notary| NotaryLoad { load: notary.brief(), ..notary.shown() }).collect())
+    }
+
+    /// Notes a notary's report, and draws a sample for its pool.
+    pub fn report_in(
+        &mut self,
+        pool: Pool,
+        node: &Certificate,
+        load: Load,
+        sender: Sender,
+    ) -> Result<Vec<Sampled>, Refusal> {
+        pool.region.as_deref().map_or(Ok(()), check_region).map_err(|_| Refusal::TooLarge)?;
+        let pool = Some(pool);
+        self.note(node, Report { load, sender, pool: pool.clone(), at: Instant::now() })?;
+        let sampled = |notary: &Reporter| Sampled {
+            name: notary.name.clone(),
+            region: notary.latest.pool.as_ref().and_then(|pool| pool.region.clone()),
+            load: notary.brief(),
+        };
+        Ok(self.draw(&pool).map(sampled).collect())
+    }
+
+    fn note(&mut self, node: &Certificate, latest: Report) -> Result<(), Refusal> {
+        if latest.load.detail.len() > MAX_DETAIL_LEN || latest.load.address.len() > MAX_ADDRESS_LEN {
+            return Err(Refusal::TooLarge);
+        }
         let changed = if let Some(reporter) = self.reporters.get_mut(&node.node_id()) {
-            let before = reporter.takes_sessions();
+            let before = reporter.listing();
             reporter.update(latest);
-            before != reporter.takes_sessions()
+            before != reporter.listing()
         } else {
             let reporter = Reporter {
                 name: node.name().into(),
@@ -104,17 +153,32 @@ impl Board {
             self.reporters.insert(node.node_id(), reporter);
             true
         };
-        self.listed.take_if(|(_, since)| changed || since.elapsed() > RELIST);
-        let (ids, _) = self.listed.get_or_insert_with(|| {
+        if changed || self.listed_at.is_none_or(|at| at.elapsed() > RELIST) {
             self.reporters.retain(|_, reporter| reporter.latest.is_live());
-            let accepting = self.reporters.iter().filter(|(_, reporter)| reporter.takes_sessions());
-            (accepting.map(|(id, _)| *id).collect(), Instant::now())
-        });
-        let sample =
-            ids.sample(&mut rand::rng(), SAMPLE).filter_map(|id| self.reporters.get(id)).map(Reporter::shown);
-        sample
-            .map(|notary| NotaryLoad { load: Load { detail: Vec::new(), ..notary.load }, ..notary })
-            .collect()
+            let listed = self.reporters.iter().filter_map(|(id, reporter)| Some((reporter.listing()?, *id)));
+            self.listed = listed.collect();
+            self.listed.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+            self.listed_at = Some(Instant::now());
+        }
+        Ok(())
+    }
+
+    /// Notaries of the pool's protocol. Those of its region and those of others each fill what the rest leave.
+    fn draw(&self, pool: &Option<Pool>) -> impl Iterator<Item = &Reporter> {
+        let protocol = |pool: &Option<Pool>| pool.as_ref().map(|pool| pool.protocol);
+        let from = self.listed.partition_point(|(other, _)| protocol(other) < protocol(pool));
+        let to = self.listed.partition_point(|(other, _)| protocol(other) <= protocol(pool));
+        let matching = &self.listed[from..to];
+        let (before, rest) = matching.split_at(matching.partition_point(|(other, _)| other < pool));
+        let (near, after) = rest.split_at(rest.partition_point(|(other, _)| other == pool));
+
+        let far = before.len() + after.len();
+        let from_near = near.len().min(SAMPLE - far.min(FROM_AFAR));
+        let pick = |among, count| index::sample(&mut rand::rng(), among, count).into_iter();
+        let far = pick(far, far.min(SAMPLE - from_near));
+        let far = far.map(move |at| before.get(at).unwrap_or_else(|| &after[at - before.len()]));
+        let drawn = pick(near.len(), from_near).map(move |at| &near[at]).chain(far);
+        drawn.filter_map(|(_, id)| self.reporters.get(id))
     }
 
     pub fn all(&self) -> Vec<NotaryLoad> {
@@ -130,8 +194,7 @@ impl Board {
             let times = sender.round_trips_ms.iter().filter(|(to, _)| *to == seat);
             times.map(|(_, ms)| *ms).fold(OUT_OF_REACH_MS, u32::min)
         };
-        let times: Vec<_> =
-            notaries.filter_map(|notary| notary.latest.sender.as_ref()).map(to_seat).collect();
+        let times: Vec<_> = notaries.map(|notary| to_seat(&notary.latest.sender)).collect();
         times.iter().sum::<u32>().checked_div(times.len() as u32)
     }
 
@@ -152,15 +215,51 @@ mod tests {
         let mut board = Board::default();
         let mut shown = Vec::new();
         for &process in processes {
-            board.report(
-                fleet.notary.certificate(),
-                Load::default(),
-                Some(Sender { process, ..Sender::default() }),
-            );
+            board
+                .report(fleet.notary.certificate(), Load::default(), Sender { process, ..Sender::default() })
+                .unwrap();
             shown.push(board.all()[0].twin.is_some());
             tokio::time::advance(REPORT_INTERVAL / 2).await;
         }
         shown
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sample_keeps_to_its_protocol_and_mostly_to_its_region() {
+        let fleet = Fleet::new();
+        let mut board = Board::default();
+        let load = || Load { accepting: true, ..Load::default() };
+        let node = |name: &str| fleet.root.enroll(name, Role::Notary, None).unwrap().certificate().clone();
+        let old = node("old");
+        board.report(&old, load(), Sender::default()).unwrap();
+        let mut report = |name: &str, protocol, region: &str| {
+            let pool = Pool { protocol, region: Some(region.into()) };
+            board.report_in(pool, &node(name), load(), Sender::default())
+        };
+        for (protocol, region) in [(7, "a"), (7, "b"), (7, "d"), (6, "b"), (8, "b")] {
+            for n in 0..20 {
+                report(&format!("v{protocol}-{region}-{n}"), protocol, region).unwrap();
+            }
+        }
+        for (region, neighbours) in [("a", 12), ("b", 12), ("c", 1), ("d", 12)] {
+            let sample = report("v7-asker", 7, region).unwrap();
+            assert!(sample.len() == 16 && sample.iter().all(|notary| notary.name.starts_with("v7")));
+            assert_eq!(sample.iter().filter(|it| it.region.as_deref() == Some(region)).count(), neighbours);
+        }
+        assert_eq!(report("v8-asker", 8, "b").unwrap().len(), 16);
+        assert_eq!(report("v7-asker", 7, &"x".repeat(33)), Err(Refusal::TooLarge));
+        let sample = board.report(&old, load(), Sender::default()).unwrap();
+        assert_eq!(sample.iter().map(|notary| &notary.name).collect::<Vec<_>>(), ["old"]);
+
+        // The same identity, upgraded, leaves its old pool's samples at once.
+        board.report_in(Pool { protocol: 7, region: None }, &old, load(), Sender::default()).unwrap();
+        assert!(
+            board
+                .report(&node("older"), load(), Sender::default())
+                .unwrap()
+                .iter()
+                .all(|it| it.name == "older")
+        );
     }
 
     #[tokio::test(start_paused = true)]

@@ -2,7 +2,6 @@
 
 use std::{collections::HashSet, io, sync::Arc, time::Duration};
 
-use blindnotary_trust::PublicKey;
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::LogIdOptionExt;
 use tokio::time::{MissedTickBehavior, interval};
@@ -26,7 +25,7 @@ pub(super) fn hello(core: &Core) -> Hello {
         clock_ms: core.clock.now_ms(),
         roster: core.peers.roster(),
         signed,
-        health: Some(core.health()),
+        health: core.health(),
     }
 }
 
@@ -53,13 +52,13 @@ pub(super) async fn run(core: Arc<Core>, claims: Claims) {
     }
 }
 
-fn hear(core: &Core, claims: &Claims, reply: io::Result<(Hello, PublicKey)>) {
+fn hear(core: &Core, claims: &Claims, reply: io::Result<Hello>) {
     match reply {
-        Ok((hello, key)) => {
-            core.peers.learn(&hello, key);
+        Ok(hello) => {
+            core.peers.learn(&hello);
             // A replica that sees no commits may have been left over from before the log was restored.
-            if hello.health.as_ref().is_none_or(|health| health.state.is_current()) {
-                let applied = hello.health.and_then(|health| health.applied);
+            if hello.health.state.is_current() {
+                let applied = hello.health.applied;
                 core.lag.lock().hear(applied.next_index());
                 hello.signed.into_iter().for_each(|signed| claims.offer(signed, applied));
             }

@@ -16,8 +16,7 @@ use super::{
 use crate::{
     judge::{History, Refusal, Subject},
     protocol::{
-        level,
-        load::{MAX_ADDRESS_LEN, MAX_DETAIL_LEN, REPORT_INTERVAL},
+        load::REPORT_INTERVAL,
         message::{MAX_READ, Obstacle, Reply, Request},
         peer::PeerReply,
         status::State,
@@ -153,14 +152,13 @@ impl Desk {
                 self.member(caller)?;
                 Ok(Reply::Names(core.read(Ledger::keyholders).await?))
             }
-            Request::Report(load, _)
-                if load.detail.len() > MAX_DETAIL_LEN || load.address.len() > MAX_ADDRESS_LEN =>
-            {
-                Err(Refusal::TooLarge.into())
-            }
             Request::Report(load, sender) => {
                 let node = self.in_role(caller, &[Role::Notary, Role::Relay])?;
-                Ok(Reply::Notaries(self.board.lock().report(node, load, sender)))
+                Ok(Reply::Notaries(self.board.lock().report(node, load, sender)?))
+            }
+            Request::ReportInPool(load, sender, pool) => {
+                let node = self.in_role(caller, &[Role::Notary])?;
+                Ok(Reply::Sample(self.board.lock().report_in(pool, node, load, sender)?))
             }
             Request::Notaries => {
                 let since =
@@ -203,18 +201,6 @@ impl Desk {
         };
         if !allowed {
             return Err(Refusal::NotYours.into());
-        }
-        if level::of_entry(&entry) > level::FIRST {
-            // A stolen key must not hold off its own revocation by claiming an old release.
-            let revoked = match &entry {
-                Entry::Revocation(revocation) if revocation.verify(&core.credentials.root()).is_ok() => {
-                    Some(revocation.key)
-                }
-                _ => None,
-            };
-            if core.peers.lowest_level(revoked) < level::of_entry(&entry) {
-                return Err(Refusal::Outdated.into());
-            }
         }
         let commits = matches!(entry, Entry::Commitment { .. });
         let (_, verdict) = self.issuer.submit(Some(entry)).await?;

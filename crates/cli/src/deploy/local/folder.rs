@@ -29,10 +29,18 @@ pub struct Plan {
     pub replicas: Option<usize>,
     /// By default as before, and at least one if a server is allowed.
     pub relays: Option<usize>,
+    /// New notaries are enrolled in these in turn, and so are new relays.
+    pub regions: Vec<String>,
     /// What the relays may reach. With none, as before.
     pub servers: AllowArgs,
     /// Set in every notary's configuration.
     pub notary_settings: toml::Table,
+}
+
+impl Plan {
+    fn region(&self, index: usize) -> Option<String> {
+        self.regions.iter().cycle().nth(index).cloned()
+    }
 }
 
 /// Makes whatever keys and files are missing. Returns the fleet, with only the nodes to start, and its ports.
@@ -88,7 +96,7 @@ pub fn prepare(dir: &Path, plan: &Plan) -> Result<(FleetDir, Ports), Failure> {
         let mut settings = plan.notary_settings.clone();
         if index >= enrolled {
             let placement = place(&name, take(&mut ports)?.to_string(), &mut ports)?;
-            authority.enroll(&name, Member::Notary(placement))?;
+            authority.enroll(&name, Member::Notary(Placement { region: plan.region(index), ..placement }))?;
             settings.entry("threads").or_insert((share as i64).into());
         }
         amend(&config, settings)?;
@@ -109,8 +117,11 @@ fn prepare_relays(authority: &mut Authority, plan: &Plan, ports: &mut Ports) -> 
         let name = node_name(Role::Relay, index);
         if index >= enrolled {
             let listen = take(ports)?;
-            let placement =
-                Placement { listen: Some(listen), ..place(&name, format!("ws://{listen}"), ports)? };
+            let placement = Placement {
+                listen: Some(listen),
+                region: plan.region(index),
+                ..place(&name, format!("ws://{listen}"), ports)?
+            };
             authority.enroll(&name, Member::Relay(placement, plan.servers.clone()))?;
         } else if allows {
             let path = config_path(authority.fleet.path(), Role::Relay, index);
@@ -143,6 +154,7 @@ fn place(name: &str, addr: String, ports: &mut Ports) -> Result<Placement, Failu
     Ok(Placement {
         listen: addr.parse().ok(),
         addr,
+        region: None,
         http: Some(take(ports)?),
         data_dir,
         web: Default::default(),
