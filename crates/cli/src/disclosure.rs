@@ -56,6 +56,7 @@ impl Flags {
         Ok(Choices {
             picks: self.pick.iter().cloned().collect(),
             show_credentials: self.show_credential.clone(),
+            ..Choices::default()
         })
     }
 

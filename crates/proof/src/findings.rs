@@ -107,6 +107,7 @@ impl Findings {
             }
         }
         report.holes = self.shown_holes().map(|(name, value)| (name.clone(), value.clone())).collect();
+        report.chosen = self.template.chosen();
         report.template = Some(summary);
     }
 }
@@ -114,6 +115,9 @@ impl Findings {
 impl fmt::Display for Findings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Template  {}", escape(self.template.title().unwrap_or("(no title)")))?;
+        for (name, place) in self.template.chosen() {
+            write!(f, "\nChosen    {}, by the borrower: {}", escape(&name), escape(&place))?;
+        }
         for (name, value) in self.shown_holes() {
             write!(f, "\nValue     {name} = {}", escape(value))?;
         }

@@ -20,6 +20,7 @@
 
 mod age;
 mod alphabet;
+mod chosen;
 mod field;
 mod hole;
 mod json;
@@ -29,6 +30,8 @@ mod observe;
 mod parse;
 mod pins;
 mod request;
+mod response;
+mod rules;
 mod signature;
 mod template;
 mod url;

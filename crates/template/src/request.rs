@@ -7,7 +7,7 @@ use crate::{
     json::Json,
     logins::{has_secrets_name, lists},
     pins::Pins,
-    url::Url,
+    url::{Url, hole_name},
 };
 
 /// A request with holes, and what its response must hold.
@@ -24,6 +24,10 @@ pub struct Request {
     pub(crate) optional_cookies: Vec<String>,
     pub(crate) body: Option<Body>,
     pub(crate) status: u16,
+    /// The media type that the response must have.
+    pub(crate) content_type: Option<String>,
+    /// Whether the response may be an attachment.
+    pub(crate) attachment: bool,
     pub(crate) repeatable: bool,
     pub(crate) certificate: Pins,
     pub(crate) fields: Vec<Field>,
@@ -90,12 +94,33 @@ impl Request {
     /// browser's own, or under a secret's name.
     pub fn may_log_in_with(&self, name: &str) -> bool {
         const BROWSERS: [&str; 3] = ["origin", "referer", "user-agent"];
-        self.holes().filter(|(other, _)| *other == name).any(|(_, place)| match place {
+        let is_login = |place: &Place| match place {
             Place::Cookie(_) => true,
             Place::Header(header) => !BROWSERS.iter().any(|own| own.eq_ignore_ascii_case(header)),
-            Place::Query(key) | Place::Form(key) => has_secrets_name(key) || has_secrets_name(name),
             _ => has_secrets_name(name),
-        })
+        };
+        self.holes().any(|(other, place)| other == name && is_login(place))
+            || self.keys_above(name).concat().into_iter().any(has_secrets_name)
+    }
+
+    /// For each place of the hole `name` in the query or the body, the keys that lead to it, outermost first.
+    pub(crate) fn keys_above(&self, name: &str) -> Vec<Vec<&str>> {
+        fn search<'j>(json: &'j Json, name: &str, above: &[&'j str]) -> Vec<Vec<&'j str>> {
+            match json {
+                Json::String(text) if hole_name(text) == Some(name) => vec![above.to_vec()],
+                Json::Array(items) => items.iter().flat_map(|item| search(item, name, above)).collect(),
+                Json::Object(members) => (members.iter())
+                    .flat_map(|(key, value)| search(value, name, &[above, &[key]].concat()))
+                    .collect(),
+                _ => Vec::new(),
+            }
+        }
+        let named = self.holes().filter(|(other, _)| *other == name).filter_map(|(_, place)| match place {
+            Place::Query(key) | Place::Form(key) => Some(vec![key.as_str()]),
+            _ => None,
+        });
+        let json = self.body.iter().filter_map(|body| body.json.as_ref());
+        named.chain(json.flat_map(|json| search(json, name, &[]))).collect()
     }
 
     /// Whether a cookie with this name may go along, besides the template's own.

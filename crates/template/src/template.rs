@@ -9,7 +9,7 @@ use crate::{
     MAX_TEMPLATE, age::MaxAge, field::Field, hole::Hole, json::Json, request::Request, values::Values,
 };
 
-/// All that a lender needs proved. Only [`Template::parse`] makes one, so each is free of mistakes.
+/// All that a lender needs proved. Only [`Template::parse`] makes one. See also [`Template::check_rules`].
 #[derive(Clone, Debug)]
 pub struct Template {
     /// Its members as they were written, without the signature.
@@ -19,6 +19,7 @@ pub struct Template {
     pub(crate) login: Option<String>,
     pub(crate) max_age: MaxAge,
     pub(crate) link: Option<String>,
+    pub(crate) link_by_login: bool,
     pub(crate) notaries: usize,
     pub(crate) fleets: usize,
     pub(crate) holes: Vec<Hole>,

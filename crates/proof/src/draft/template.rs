@@ -14,7 +14,7 @@ use crate::{
     disclosure::show_harmless,
     error::{Kind, Result},
     evidence::{Evidence, Texts},
-    http::Response,
+    http::{Header, Response},
     tape::Tape,
 };
 
@@ -27,6 +27,9 @@ pub struct Choices {
     pub picks: BTreeMap<String, usize>,
     /// The holes and cookies whose values may appear in what is shown.
     pub show_credentials: Vec<String>,
+    /// What the borrower permits that is otherwise refused: a host that may get their values, or a request
+    /// that isn't a GET, as in `POST bank.example/search`.
+    pub allow: Vec<String>,
 }
 
 impl Recording {
@@ -130,8 +133,17 @@ fn evidence(
     let response = Response::walk(&mut tape, request.method(), texts.closed)?;
     answers::walk(template, request, picks, &response, &mut tape)?;
     show_harmless(&response, &mut tape)?;
+    for Header { value, .. } in dispositions(&response) {
+        // The file's name, which follows, may be the customer's.
+        let len = texts.data()[value.clone()].iter().take_while(|&&byte| byte != b';').count();
+        tape.show(value.start..value.start + len)?;
+    }
     credentials.add_response(&response, texts.data());
     recording.evidence(texts, &in_request, &tape.hidden())
+}
+
+fn dispositions(response: &Response) -> impl Iterator<Item = &Header> {
+    response.head.headers.iter().filter(|header| header.is("content-disposition"))
 }
 
 /// Lets `read` see the whole body. Nothing that it looks at is disclosed.
@@ -143,7 +155,11 @@ fn read_openly(
     let mut tape = Tape::open(texts.data());
     let response = Response::walk(&mut tape, request.method(), texts.closed)?;
     answers::check_status(request, &response)?;
-    Disclosure::body().fields()?.walk_response_and(&response, &mut tape, Some(read)).map(drop)
+    // A missing field says more of a login page than its type does, so that error comes first.
+    Disclosure::body().fields()?.walk_response_and(&response, &mut tape, Some(read))?;
+    let dispositions: Vec<_> =
+        dispositions(&response).map(|header| header.text(&mut tape)).collect::<Result<_>>()?;
+    request.check_response_kind(&response.content_types, &dispositions)
 }
 
 /// Finds each field, and says which match is meant. The holes that fields equal join `values`.

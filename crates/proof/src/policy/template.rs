@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use blindnotary_template::Template;
+use blindnotary_template::{Request, Template};
 
 use super::{check_certificate, check_server, expect, roughly, unmet};
 use crate::{Verified, View, error::Result};
@@ -24,7 +24,16 @@ pub(super) fn check(expected: &Template, proof: &Verified) -> Result<()> {
     };
     let problem = format_args!("the proof was made from another template{which}");
     expect("template", template.hash() == expected.hash(), problem)?;
+    expected
+        .check_rules()
+        .map_err(|mistakes| unmet("template", format!("the template is unsafe: {mistakes}")))?;
     check_sessions(expected, proof)
+}
+
+/// Fails unless the response's type and disposition are those that `request` expects.
+fn check_response_kind(request: &Request, view: &View) -> Result<()> {
+    let [types, dispositions] = ["content-type", "content-disposition"].map(|name| view.header_starts(name));
+    request.check_response_kind(&types, &dispositions).map_err(|error| unmet("content_type", error))
 }
 
 /// The checks that need the handshakes and the attestations. `proof` was made from `template`.
@@ -36,6 +45,7 @@ pub(crate) fn check_sessions(template: &Template, proof: &Verified) -> Result<()
             template.requests().len() > 1 && !template.link().is_some_and(|link| request.answers(link));
         for view in views {
             check_certificate(view, request.certificate())?;
+            check_response_kind(request, view)?;
             let may_know_client = view.peer.as_ref().is_none_or(|peer| peer.may_know_client);
             let problem =
                 "the server asked for a certificate, which may have been another person's than the link";

@@ -41,6 +41,8 @@ pub struct Report {
     pub labels: BTreeMap<String, String>,
     /// The value of each hole that a template shows.
     pub holes: BTreeMap<String, String>,
+    /// Every value in a template's requests that the borrower chose, and where it stands in words.
+    pub chosen: BTreeMap<String, String>,
     /// The template that the proof was made from.
     pub template: Option<TemplateReport>,
     /// With a template, every session.
@@ -170,6 +172,7 @@ impl View {
             equals: BTreeMap::new(),
             labels: BTreeMap::new(),
             holes: BTreeMap::new(),
+            chosen: BTreeMap::new(),
             template: None,
             sessions: Vec::new(),
             trust: None,

@@ -3,6 +3,16 @@
 use super::{HeaderReport, Piece, ResponseReport, View};
 
 impl View {
+    /// Of each of the response's headers with this name, the text before its first gap.
+    pub(crate) fn header_starts(&self, name: &str) -> Vec<String> {
+        let named = self.response.headers.iter().filter(|header| header.name.eq_ignore_ascii_case(name));
+        let start = |header: &HeaderReport| match header.value.first() {
+            Some(Piece::Text(text)) => text.clone(),
+            _ => String::new(),
+        };
+        named.map(start).collect()
+    }
+
     /// Each stretch of disclosed text. The body comes both as bytes and decoded.
     pub(crate) fn shown_texts(&self) -> impl Iterator<Item = Vec<u8>> {
         let mut texts = vec![self.request.target.clone()];

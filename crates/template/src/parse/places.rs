@@ -60,6 +60,11 @@ fn fixed(pattern: &mut Pattern, text: &str, whole: &str) -> Result<()> {
     pattern.text(text);
     let Some(at) = text.find("{{") else { return Ok(()) };
     let braces = text[at..].split_inclusive("}}").next().unwrap_or_default();
+    if let Some(name) = braces.strip_prefix("{{?") {
+        return Err(format!(
+            "{braces} is undecided. Write its text in its place, or {{{{{name} if the borrower may choose it"
+        ));
+    }
     Err(match hole_name(braces) {
         Some(_) => format!("{braces} must be {whole}"),
         None => "a hole is written {{name}}, with 1 to 64 letters, digits, _ and - for its name".to_owned(),

@@ -24,6 +24,8 @@ const KEYS: &[&str] = &[
     "headers",
     "body",
     "status",
+    "content_type",
+    "attachment",
     "optional_cookies",
     "repeatable",
     "certificate",
@@ -58,6 +60,8 @@ pub(super) fn read(json: &Json, at: String, mistakes: &mut Mistakes) -> Option<R
     let status = object.number("status", 200..=599, mistakes).unwrap_or(200) as u16;
     let repeatable = object.flag("repeatable", mistakes).unwrap_or(["GET", "HEAD"].contains(&method));
     let certificate = certificate(&object, mistakes).unwrap_or_default();
+    let content_type = object.text("content_type", mistakes).map(str::to_owned);
+    let attachment = object.flag("attachment", mistakes).unwrap_or(false);
     let fields = fields::read(&object, mistakes);
     let request = Request {
         method: method.to_owned(),
@@ -68,6 +72,8 @@ pub(super) fn read(json: &Json, at: String, mistakes: &mut Mistakes) -> Option<R
         optional_cookies,
         body,
         status,
+        content_type,
+        attachment,
         repeatable,
         certificate,
         fields,

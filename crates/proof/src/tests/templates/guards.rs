@@ -68,7 +68,8 @@ fn pages_that_inflate_beyond_the_limit_together_are_refused() {
     };
     let prove = |lens: &[usize]| {
         let requests = Vec::from_iter((0..lens.len()).map(request));
-        let mut loan = Loan::new(json!({"version": 1, "link": "login", "requests": requests}));
+        let mut loan =
+            Loan::new(json!({"version": 1, "link": "login", "link_by_login": true, "requests": requests}));
         for (number, &len) in lens.iter().enumerate() {
             fetch_compressed(
                 &mut loan,

@@ -92,7 +92,9 @@ fn by_credential() -> Loan {
         let url = format!("https://harbor.test/{path}");
         json!({"url": url, "headers": {"Cookie": "S={{session}}"}, "fields": {path: {"select": "/a"}}})
     };
-    Loan::new(json!({"version": 1, "link": "session", "requests": [request("me"), request("money")]}))
+    Loan::new(
+        json!({"version": 1, "link": "session", "link_by_login": true, "requests": [request("me"), request("money")]}),
+    )
 }
 
 fn as_user(path: &str, session: &str) -> Exchange {
