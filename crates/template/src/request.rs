@@ -30,6 +30,8 @@ pub struct Request {
     pub(crate) attachment: bool,
     pub(crate) repeatable: bool,
     pub(crate) certificate: Pins,
+    pub(crate) allow_no_alpn: bool,
+    pub(crate) require_tls13: bool,
     pub(crate) fields: Vec<Field>,
 }
 
@@ -76,6 +78,16 @@ impl Request {
     /// What the server's own certificate must be.
     pub fn certificate(&self) -> &Pins {
         &self.certificate
+    }
+
+    /// Whether the server need not say, by ALPN, that it speaks HTTP/1.1.
+    pub fn allows_no_alpn(&self) -> bool {
+        self.allow_no_alpn
+    }
+
+    /// Whether the session must use TLS 1.3.
+    pub fn requires_tls13(&self) -> bool {
+        self.require_tls13
     }
 
     /// What the response must hold.

@@ -29,6 +29,8 @@ const KEYS: &[&str] = &[
     "optional_cookies",
     "repeatable",
     "certificate",
+    "allow_no_alpn",
+    "require_tls13",
     "fields",
 ];
 /// Headers that the prover writes itself, or can't send.
@@ -62,6 +64,8 @@ pub(super) fn read(json: &Json, at: String, mistakes: &mut Mistakes) -> Option<R
     let certificate = certificate(&object, mistakes).unwrap_or_default();
     let content_type = object.text("content_type", mistakes).map(str::to_owned);
     let attachment = object.flag("attachment", mistakes).unwrap_or(false);
+    let [allow_no_alpn, require_tls13] =
+        ["allow_no_alpn", "require_tls13"].map(|key| object.flag(key, mistakes).unwrap_or(false));
     let fields = fields::read(&object, mistakes);
     let request = Request {
         method: method.to_owned(),
@@ -76,6 +80,8 @@ pub(super) fn read(json: &Json, at: String, mistakes: &mut Mistakes) -> Option<R
         attachment,
         repeatable,
         certificate,
+        allow_no_alpn,
+        require_tls13,
         fields,
     };
     if mistakes.0.len() == mistakes_before {
