@@ -45,7 +45,7 @@ A set-up whose steps passed 2 s used to hang up on the bank, settle, fold and di
 
 We had expected to keep the connection, but that passes the 10 s that some servers allow. A second dial is nearly free, since it hides behind the bulk: only on 5/10/300 did it cost more than 0.2 s, and there 0.6. So the client still hangs up at 2 s, and settles only if it forecasts over 9 s for the bank.
 
-The forecast (`crates/client/src/gauge.rs`) is the rest of the download at the steps' rate, or 24 round trips if those take longer, and then 4 round trips more. In twelve further cases, with round trips up to 310 ms and every suite, it was at most 0.3 s short.
+The forecast (`crates/client/src/session/gauge.rs`) is the rest of the download at the steps' rate, or 24 round trips if those take longer, and then 4 round trips more. In twelve further cases, with round trips up to 310 ms and every suite, it was at most 0.3 s short.
 
 The command was `bench --notaries 1 --replicas 1 --warmup 0 --proofs 1 --link L --request R`. One build had both rules and noted the times of the dial and the request. Cells give the range of three runs, with 24 at once at a load of 50 to 60 on 32 cores. We tuned on the first four rows and on none of the others.
 

@@ -7,25 +7,23 @@ use blindnotary_session::{Mode, Plan, borrower};
 use blindnotary_tls::Roots;
 
 use crate::{
-    access::Access,
-    budget::{Budget, Budgets},
-    claims::Claims,
     config::Config,
     context::Context,
-    directory::Directory,
-    errand::Errand,
     error::{Error, Kind, Party},
-    fleet::{Admitted, Notaries},
-    handshake::Start,
+    fetch::{
+        Fetch,
+        budget::{Budget, Budgets},
+        retry::Attempts,
+    },
+    fleet::{Admitted, Fleet, access::Access, claims::Claims, directory::Directory, turns::Turns},
     options::{Options, Proved},
     page,
     platform::Platform,
     progress::Progress,
     request::{MAX_REQUEST, Request},
-    retry::Attempts,
-    survey::Surveys,
+    server::survey::Surveys,
+    session::Start,
     template::{self, Login, TemplateOptions},
-    turns::Turns,
 };
 
 /// A borrower's way to a fleet. It holds no connection, and may make any number of proofs at once, though
@@ -39,7 +37,7 @@ pub struct Client<P> {
 
 /// A session whose set-up is done, waiting for its request. Dropping it frees the notary.
 pub struct Prepared<P: Platform> {
-    fleet: Notaries,
+    fleet: Fleet,
     session: Admitted<P>,
     state: borrower::Ready,
     capacity: usize,
@@ -142,9 +140,9 @@ impl<P: Platform> Client<P> {
         let fleet = self.fleet(0, None, Turns::default())?;
         let capacity = request_bytes.clamp(1, MAX_REQUEST);
         let plan = Plan::new(mode, capacity).map_err(Error::usage)?;
-        let mut errand = Errand::new(&self.context, &fleet, Attempts::new(Budget::default(), false), None);
-        let (session, state) = errand.prepare(plan).await.map_err(|error| errand.attempts.conclude(error))?;
-        drop(errand);
+        let mut fetch = Fetch::new(&self.context, &fleet, Attempts::new(Budget::default(), false), None);
+        let (session, state) = fetch.prepare(plan).await.map_err(|error| fetch.attempts.conclude(error))?;
+        drop(fetch);
         Ok(Prepared { fleet, session, state, capacity })
     }
 
@@ -199,13 +197,13 @@ impl<P: Platform> Client<P> {
         self.context.idle_work.along(&*self.context.platform, proof).await
     }
 
-    fn fleet(&self, index: usize, siblings: Option<Claims>, turns: Turns) -> Result<Notaries, Error> {
+    fn fleet(&self, index: usize, siblings: Option<Claims>, turns: Turns) -> Result<Fleet, Error> {
         let access = self.fleets[index].clone();
         let addresses = self.fixed.as_ref().unwrap_or(&access.addresses);
         if addresses.is_empty() {
             return Err(Error::new(Kind::Config, Party::Local, "the client configuration lists no notary"));
         }
         let directory = Directory::new(addresses, self.fixed.is_some());
-        Ok(Notaries::new(access, directory, siblings, turns))
+        Ok(Fleet::new(access, directory, siblings, turns))
     }
 }

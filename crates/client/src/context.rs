@@ -5,12 +5,11 @@ use std::{sync::Arc, time::Duration};
 use blindnotary_tls::{Roots, ServerName};
 
 use crate::{
-    budget::{Budget, Budgets},
-    idle::IdleWork,
+    fetch::budget::{Budget, Budgets},
+    platform::idle::IdleWork,
     progress::Progress,
     request::Request,
-    server::Target,
-    survey::Surveys,
+    server::{Target, survey::Surveys},
 };
 
 pub struct Context<P> {

@@ -6,17 +6,15 @@ use blindnotary_proof::Binding;
 
 use crate::{
     answer::check_redirected_path,
-    attempt::{Fetched, Redirect, Served},
     context::Context,
-    errand::{Errand, Ready},
     error::{Error, Kind, Party},
-    fleet::Notaries,
-    job::Order,
+    fetch::{Fetch, Order, Unused, retry::Attempts},
+    fleet::Fleet,
     options::{Options, Proved},
     platform::Platform,
     progress::{Progress, Stats},
     request::Request,
-    retry::Attempts,
+    session::{Fetched, Redirect, Served},
 };
 
 /// Redirects that one proof follows.
@@ -24,18 +22,18 @@ const MAX_REDIRECTS: u32 = 5;
 
 pub async fn prove<P: Platform>(
     context: &Context<P>,
-    fleet: &Notaries,
-    ready: Option<Ready<P>>,
+    fleet: &Fleet,
+    ready: Option<Unused<P>>,
     request: &Request,
     options: &Options,
 ) -> Result<Proved, Error> {
     let started = context.platform.now();
     let attempts = Attempts::new(context.budget(request), request.own_budget().is_some());
-    let mut errand = Errand::new(context, fleet, attempts, ready);
+    let mut fetch = Fetch::new(context, fleet, attempts, ready);
     let mut hop = Hop { request: request.clone(), options: options.clone(), redirects: 0 };
     let outcome = async {
         let fetched = loop {
-            let served = errand.fetch(&hop.order()?).await?;
+            let served = fetch.run(&hop.order()?).await?;
             match served {
                 Served::Page(fetched) => break fetched,
                 Served::Redirect(redirect) => {
@@ -49,9 +47,9 @@ pub async fn prove<P: Platform>(
     match outcome.await {
         Ok(proved) => {
             let elapsed = context.platform.now() - started;
-            Ok(Proved { stats: Stats { redirects: hop.redirects, elapsed, ..errand.stats() }, ..proved })
+            Ok(Proved { stats: Stats { redirects: hop.redirects, elapsed, ..fetch.stats() }, ..proved })
         }
-        Err(error) => Err(errand.attempts.conclude(error)),
+        Err(error) => Err(fetch.attempts.conclude(error)),
     }
 }
 
@@ -100,7 +98,7 @@ impl Hop {
     }
 
     /// `typed` is the path and query that the caller gave.
-    fn finish(&self, fleet: &Notaries, fetched: Fetched, typed: &str) -> Result<Proved, Error> {
+    fn finish(&self, fleet: &Fleet, fetched: Fetched, typed: &str) -> Result<Proved, Error> {
         let Fetched { capture, answer, checked } = fetched;
         let attached = checked.expect("the order had a disclosure").and_then(|checked| {
             checked.attach(slice::from_ref(&capture.attestation), slice::from_ref(&fleet.access.trust))

@@ -17,17 +17,14 @@ use futures::{
 pub use self::draft::{Drafted, draft_template};
 use self::standby::Cue;
 use crate::{
-    attempt::{Fetched, Served},
-    budget::Budget,
     context::Context,
-    errand::Errand,
     error::Error,
-    fleet::Notaries,
-    job::Order,
+    fetch::{Fetch, Order, budget::Budget, retry::Attempts},
+    fleet::Fleet,
     options::Proved,
     platform::Platform,
     progress::{Progress, Stats},
-    retry::Attempts,
+    session::{Fetched, Served},
 };
 
 /// What the borrower's login gave.
@@ -57,7 +54,7 @@ pub struct TemplateOptions {
 /// Sessions are numbered by request, and then by fetch. `fleets` has an entry for each.
 pub async fn prove<P: Platform>(
     context: &Context<P>,
-    fleets: &[Notaries],
+    fleets: &[Fleet],
     template: &Template,
     login: impl Future<Output = Result<Login, Error>>,
     options: &TemplateOptions,
@@ -68,19 +65,19 @@ pub async fn prove<P: Platform>(
         let (cue, cued) = oneshot::channel();
         cues.push(Some(cue));
         sessions.push(async move {
-            let mut errand = Errand::new(context, fleet, Attempts::new(Budget::default(), false), None);
+            let mut fetch = Fetch::new(context, fleet, Attempts::new(Budget::default(), false), None);
             let outcome =
-                standby::fetch_on_cue(&mut errand, template, number / template.fetches(), cued).await;
-            (number, errand, outcome)
+                standby::fetch_on_cue(&mut fetch, template, number / template.fetches(), cued).await;
+            (number, fetch, outcome)
         });
     }
     let login = match select(pin!(login), sessions.next()).await {
         Either::Left((login, _)) => login?,
         Either::Right((ended, _)) => {
-            let Some((_, errand, Err(error))) = ended else {
+            let Some((_, fetch, Err(error))) = ended else {
                 unreachable!("only a failure comes before its cue")
             };
-            return Err(errand.attempts.conclude(error));
+            return Err(fetch.attempts.conclude(error));
         }
     };
 
@@ -89,12 +86,12 @@ pub async fn prove<P: Platform>(
     let mut stats = Stats::default();
     let mut failure = run.cue_those_ready().err();
     // After a failure those under way are seen through. Dropped, each would cost the login a session.
-    while let Some((number, errand, outcome)) = {
+    while let Some((number, fetch, outcome)) = {
         run.cues.iter_mut().filter(|_| failure.is_some()).for_each(|cue| *cue = None);
         sessions.next().await
     } {
-        stats.add(errand.stats());
-        run.attempts.absorb(errand.attempts);
+        stats.add(fetch.stats());
+        run.attempts.absorb(fetch.attempts);
         let outcome = outcome.and_then(|served| served.map_or(Ok(()), |served| run.note(number, served)));
         if let Err(error) = outcome {
             failure = Some(Attempts::graver(failure.take(), error));
@@ -188,7 +185,7 @@ impl<'a> Run<'a> {
 
 async fn disclose<P: Platform>(
     context: &Context<P>,
-    fleets: &[Notaries],
+    fleets: &[Fleet],
     template: &Template,
     options: &TemplateOptions,
     fetched: Vec<Option<Box<Fetched>>>,

@@ -14,14 +14,11 @@ use futures::{
 };
 
 use crate::{
-    attempt::Served,
-    errand::{Errand, Ready},
     error::Error,
-    handshake::Start,
-    job::Order,
+    fetch::{Fetch, Order, Unused, retry::Attempts},
     platform::{Platform, race},
     progress::Progress,
-    retry::Attempts,
+    session::{Served, Start},
 };
 
 /// The pause before each set-up. A notary ends idle sessions when it needs the room, so replacements slow down
@@ -38,30 +35,30 @@ type Cued<'a> = MaybeDone<oneshot::Receiver<Cue<'a>>>;
 
 /// Fetches the request with this index once it is cued. There is no answer if the cue is called off.
 pub async fn fetch_on_cue<P: Platform>(
-    errand: &mut Errand<'_, P>,
+    fetch: &mut Fetch<'_, P>,
     template: &Template,
     index: usize,
     cued: oneshot::Receiver<Cue<'_>>,
 ) -> Result<Option<Served>, Error> {
     let mut cued = maybe_done(cued);
     let capacity = template.request_len(index);
-    let ready = stand_by(errand, &template.requests()[index], capacity, &mut cued).await?;
+    let ready = stand_by(fetch, &template.requests()[index], capacity, &mut cued).await?;
     (&mut cued).await;
     let Some(Ok(Cue { order, attempts })) = Pin::new(&mut cued).take_output() else { return Ok(None) };
-    let so_far = std::mem::replace(&mut errand.attempts, attempts);
-    errand.attempts.absorb(so_far);
-    errand.ready = ready.filter(|_| order.request.len() <= capacity);
-    errand.fetch(&order).await.map(Some)
+    let so_far = std::mem::replace(&mut fetch.attempts, attempts);
+    fetch.attempts.absorb(so_far);
+    fetch.unused = ready.filter(|_| order.request.len() <= capacity);
+    fetch.run(&order).await.map(Some)
 }
 
 /// Returns at the cue or when it stops trying, and fails only where waiting can't help.
 async fn stand_by<P: Platform>(
-    errand: &mut Errand<'_, P>,
+    fetch: &mut Fetch<'_, P>,
     request: &Request,
     capacity: usize,
     cued: &mut Cued<'_>,
-) -> Result<Option<Ready<P>>, Error> {
-    let Errand { context, fleet, .. } = *errand;
+) -> Result<Option<Unused<P>>, Error> {
+    let Fetch { context, fleet, .. } = *fetch;
     let name = request.host().parse()?;
     for pause in PAUSES_MS.map(Duration::from_millis) {
         let pause = async {
@@ -75,7 +72,7 @@ async fn stand_by<P: Platform>(
         let prepare = async {
             let terms =
                 context.surveys.terms(&*context.platform, context.target(&name, request.port())).await?;
-            errand.prepare(Plan::new(terms.mode, capacity).map_err(Error::usage)?).await
+            fetch.prepare(Plan::new(terms.mode, capacity).map_err(Error::usage)?).await
         };
         let prepared = match select(pin!(prepare), &mut *cued).await {
             Either::Left((prepared, _)) => prepared,
@@ -86,7 +83,7 @@ async fn stand_by<P: Platform>(
                     .map(|(session, state)| Some((session, Start::Prepared(state.into()))));
             }
         };
-        errand.attempts.forget_mishaps();
+        fetch.attempts.forget_mishaps();
         match prepared {
             Ok((session, state)) => {
                 context.report(Progress::Prepared);

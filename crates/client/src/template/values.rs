@@ -5,7 +5,10 @@ use blindnotary_proof::{
     template::{Observed, Place},
 };
 
-use crate::{address::Address, error::Error, request::Request};
+use crate::{
+    error::Error,
+    request::{Request, address::Address},
+};
 
 impl Request {
     /// Takes values for a template's holes from this request, which is never sent: all that it has for the
@@ -73,7 +76,7 @@ pub fn check(template: &Template, values: &Values) -> Result<Option<[u8; 32]>, E
         let mut login: Vec<_> = login.filter_map(|(name, _)| values.get(name)).map(str::as_bytes).collect();
         login.sort_unstable();
         login.dedup();
-        crate::budget::login_hash(login)
+        crate::fetch::budget::login_hash(login)
     };
     Ok(hash_of(|place| matches!(place, Place::Cookie(_) | Place::Header(_))).or_else(|| hash_of(|_| true)))
 }

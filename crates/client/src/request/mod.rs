@@ -1,16 +1,18 @@
 //! The HTTP request that a borrower has notarized.
 
+pub mod address;
+pub mod cookies;
+
 use std::fmt;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use blindnotary_proof::{Credentials, is_token};
 use zeroize::Zeroizing;
 
+use self::{address::Address, cookies::CookieJar};
 use crate::{
-    address::Address,
-    budget::{self, Budget},
-    cookies::CookieJar,
     error::{RequestError, refuse},
+    fetch::budget::{self, Budget},
 };
 
 /// The longest request, headers and body together. It has to fit in one TLS record.
@@ -150,7 +152,7 @@ impl Request {
         &self.address
     }
 
-    /// Whether the request may be sent again after a failure.
+    /// Whether sending it twice is harmless.
     pub(crate) fn is_repeatable(&self) -> bool {
         matches!(self.method_name(), "GET" | "HEAD")
     }

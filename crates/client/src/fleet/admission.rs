@@ -9,17 +9,16 @@ use futures::FutureExt;
 use crate::{
     context::Context,
     error::Error,
-    fleet::{Admitted, Notaries},
-    platform::{Platform, race, within},
+    fleet::{Admitted, Fleet},
+    platform::{Platform, meanwhile, race, within},
     server::Target,
-    spare::meanwhile,
 };
 
 /// How long a notary that is ready waits for a server's first answer. After that the cheapest mode is
 /// assumed, since nearly every server has it, and a wrong guess costs only the start of a set-up.
 const GRACE: Duration = Duration::from_millis(25);
 
-impl Notaries {
+impl Fleet {
     /// Gets a session for a request of up to `capacity` bytes to `target`, whose `survey` runs beside the
     /// dial to the notary. The survey may be left unfinished, and the session's mode is then a guess.
     pub async fn admit_for<P: Platform>(

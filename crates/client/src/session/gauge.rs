@@ -19,7 +19,7 @@ pub enum Course {
     /// Go on with a new connection, which starts the server's clock anew.
     Redial,
     /// Move the rest of the bulk, and only then dial.
-    Settle,
+    Complete,
 }
 
 /// The link as the set-up's steps found it.
@@ -43,7 +43,7 @@ impl Gauge {
         } else if self.forecast() <= LONGEST_WAIT {
             Course::Redial
         } else {
-            Course::Settle
+            Course::Complete
         }
     }
 
@@ -72,29 +72,29 @@ mod tests {
     };
 
     #[test]
-    fn only_a_link_that_would_keep_the_server_too_long_settles() {
+    fn only_a_link_that_would_keep_the_server_too_long_completes_the_set_up_first() {
         assert_eq!(Gauge { steps: SLOW_SETUP, download: SLOW_SETUP, ..WEAK }.course(), Course::CarryOn);
         assert_eq!(WEAK.course(), Course::Redial);
-        assert_eq!(Gauge { steps: 2900 * MS, download: 2900 * MS, ..WEAK }.course(), Course::Settle);
-        assert_eq!(Gauge { expected: 14_000_000, ..WEAK }.course(), Course::Settle);
+        assert_eq!(Gauge { steps: 2900 * MS, download: 2900 * MS, ..WEAK }.course(), Course::Complete);
+        assert_eq!(Gauge { expected: 14_000_000, ..WEAK }.course(), Course::Complete);
     }
 
     #[test]
     fn round_trips_count_beside_the_download_and_after_it() {
-        assert_eq!(Gauge { round_trip: 250 * MS, ..WEAK }.course(), Course::Settle);
+        assert_eq!(Gauge { round_trip: 250 * MS, ..WEAK }.course(), Course::Complete);
         let little_left = Gauge { expected: 2 * WEAK.received, ..WEAK };
         assert_eq!(Gauge { round_trip: 300 * MS, ..little_left }.course(), Course::Redial);
-        assert_eq!(Gauge { round_trip: 350 * MS, ..little_left }.course(), Course::Settle);
+        assert_eq!(Gauge { round_trip: 350 * MS, ..little_left }.course(), Course::Complete);
     }
 
     #[test]
     fn bytes_that_piled_up_before_the_steps_do_not_make_the_link_look_faster() {
-        assert_eq!(Gauge { download: 5000 * MS, ..WEAK }.course(), Course::Settle);
+        assert_eq!(Gauge { download: 5000 * MS, ..WEAK }.course(), Course::Complete);
     }
 
     #[test]
     fn any_count_of_bytes_gives_a_course() {
-        assert_eq!(Gauge { received: 0, ..WEAK }.course(), Course::Settle);
+        assert_eq!(Gauge { received: 0, ..WEAK }.course(), Course::Complete);
         assert_eq!(Gauge { received: 2 * WEAK.expected, ..WEAK }.course(), Course::Redial);
     }
 }

@@ -1,10 +1,8 @@
-//! What one session is for.
+//! What one fetch is for.
 
 use blindnotary_proof::{Binding, Disclosure};
 use blindnotary_tls::ServerName;
 use zeroize::Zeroizing;
-
-use crate::response::Expectation;
 
 /// A request as it will be sent, and what is wanted of its answer.
 pub struct Order<'a> {
@@ -19,12 +17,4 @@ pub struct Order<'a> {
     /// What to prove of it, if it is a proof's only page.
     pub disclosure: Option<Disclosure>,
     pub follow_redirects: bool,
-}
-
-/// One attempt at an order.
-pub struct Job<'a> {
-    pub order: &'a Order<'a>,
-    pub expectation: Expectation,
-    /// Whether another session may follow a failure of this one, once the request is out.
-    pub repeatable: bool,
 }

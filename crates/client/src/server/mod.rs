@@ -1,5 +1,9 @@
 //! The connection to the server that is being notarized.
 
+mod probe;
+pub mod response;
+pub mod survey;
+
 use std::{io, time::Duration};
 
 use blindnotary_tls::{self as tls, Point, Roots, ServerName, Terms, Version, v12, v13};
@@ -45,7 +49,7 @@ pub enum Greeting {
 }
 
 /// A hello for a session.
-pub struct Hail {
+pub struct ClientHello {
     pub terms: Terms,
     pub random: [u8; 32],
     /// The session's key share, which only a hello of TLS 1.3 needs.
@@ -68,7 +72,7 @@ impl Target<'_> {
         &self,
         platform: &'a P,
         route: P::Route,
-        Hail { terms, random, share, time_ms }: Hail,
+        ClientHello { terms, random, share, time_ms }: ClientHello,
     ) -> Result<Said<(Server<'a, P>, Greeting)>, Error> {
         self.in_time(platform, async {
             let mut server = self.dial(platform, route).await?;

@@ -1,15 +1,19 @@
 //! What the borrower's flow needs from its surroundings.
 
-use std::{io, pin::pin, time::Duration};
+pub mod idle;
+pub mod meter;
+#[cfg(feature = "tokio")]
+pub mod native;
+mod wait;
+
+use std::{io, time::Duration};
 
 use blindnotary_proof::HeadStart;
-use futures::{
-    future::{Either, select},
-    io::{AsyncRead, AsyncWrite},
-};
+use futures::io::{AsyncRead, AsyncWrite};
 use futures_rustls::client::TlsStream;
 
-use crate::meter::Metered;
+use self::meter::Metered;
+pub use self::wait::{meanwhile, output, race, within};
 
 /// A future that writes a connection's queued bytes, and ends with the connection.
 pub type Pump<S> = blindnotary_wire::Pump<TlsStream<Metered<S>>>;
@@ -56,25 +60,6 @@ pub trait Platform: 'static {
 
     /// Runs long arithmetic, on another thread if there is one.
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T;
-}
-
-/// The output of whichever future ends first. If both are ready, `first` wins.
-pub(crate) async fn race<T>(first: impl Future<Output = T>, second: impl Future<Output = T>) -> T {
-    match select(pin!(first), pin!(second)).await {
-        Either::Left((output, _)) | Either::Right((output, _)) => output,
-    }
-}
-
-/// The output of `work`, unless `limit` passes first.
-pub(crate) async fn within<T>(
-    platform: &impl Platform,
-    limit: Duration,
-    work: impl Future<Output = T>,
-) -> Option<T> {
-    match select(pin!(work), pin!(platform.sleep(limit))).await {
-        Either::Left((output, _)) => Some(output),
-        Either::Right(_) => None,
-    }
 }
 
 /// Bytes from the operating system's generator.

@@ -11,8 +11,10 @@ use futures_rustls::{TlsConnector, client::TlsStream};
 
 use crate::{
     Error, Kind, Party, Platform,
-    meter::{Meter, Metered},
-    platform::{race, within},
+    platform::{
+        meter::{Meter, Metered},
+        race, within,
+    },
 };
 
 /// From dialling to the greeting.
@@ -52,8 +54,8 @@ impl Phase {
     }
 
     /// Giving up on a silent notary gains nothing unless another session can follow.
-    pub fn patient_unless(self, repeatable: bool) -> Self {
-        Self { least_silence: if repeatable { Duration::ZERO } else { LAST_SILENCE }, ..self }
+    pub fn patient_unless(self, replaceable: bool) -> Self {
+        Self { least_silence: if replaceable { Duration::ZERO } else { LAST_SILENCE }, ..self }
     }
 }
 

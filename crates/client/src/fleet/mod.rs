@@ -1,5 +1,12 @@
 //! One proof's dealings with the fleet: choosing a notary, being admitted, and looking up an attestation.
 
+pub mod access;
+mod admission;
+pub mod claims;
+pub mod directory;
+pub mod notary;
+pub mod turns;
+
 use std::{
     pin::pin,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
@@ -15,18 +22,19 @@ use blindnotary_wire::{
 };
 use futures::{FutureExt, StreamExt, join, stream::FuturesUnordered};
 
-use crate::{
-    Error, Kind, Party, Platform, Progress,
+use self::{
     access::Access,
     claims::{Claim, Claims},
-    context::Context,
     directory::{Directory, LONGEST_PAUSE, Purpose},
-    error::SOON,
-    meter::Meter,
     notary::{DialError, Notary, Phase},
-    platform::{race, within},
-    retry::Setback,
     turns::{Refused, Turn, Turns},
+};
+use crate::{
+    Error, Kind, Party, Platform, Progress,
+    context::Context,
+    error::SOON,
+    fetch::retry::Setback,
+    platform::{meter::Meter, race, within},
 };
 
 /// How long an address may stay silent before the next is dialled beside it.
@@ -39,7 +47,7 @@ const REFUSALS_IN_A_ROW: u32 = 3;
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// A session's lookup and the search for its spare may run at once, so both work through `&self`.
-pub struct Notaries {
+pub struct Fleet {
     pub access: Arc<Access>,
     pub meter: Arc<Meter>,
     /// The notaries of the other fetches of the same request, if there are any.
@@ -71,14 +79,14 @@ pub struct Admitted<P: Platform> {
 }
 
 /// What became of a hello.
-pub enum Answer<P: Platform> {
+pub enum HelloOutcome<P: Platform> {
     Admitted(Box<(Admitted<P>, Proposal)>),
     Refused(Error),
     /// The notary failed, or has refused a lookup since it was chosen. That has been noted.
     None,
 }
 
-impl Notaries {
+impl Fleet {
     pub fn new(access: Arc<Access>, directory: Directory, siblings: Option<Claims>, turns: Turns) -> Self {
         let last_failure = Error::new(Kind::Unreachable, Party::Notary, "no other notary is known");
         let known = Known { directory, refusals: 0, patience: 1, last_failure, last_refusal: None };
@@ -148,8 +156,8 @@ impl Notaries {
                 proposal = Proposal::new(likely);
             }
             match self.hello(context, notary, proposal).await {
-                Answer::Admitted(admitted) => return Ok(*admitted),
-                Answer::Refused(error) => {
+                HelloOutcome::Admitted(admitted) => return Ok(*admitted),
+                HelloOutcome::Refused(error) => {
                     let wait = error.retry_after().ok_or_else(|| error.clone())?;
                     let deadline =
                         refused.map_or(now.saturating_add(context.retry_for), |(_, deadline)| deadline);
@@ -158,7 +166,7 @@ impl Notaries {
                     }
                     refused = Some((error, deadline));
                 }
-                Answer::None => {}
+                HelloOutcome::None => {}
             }
         }
     }
@@ -180,23 +188,23 @@ impl Notaries {
         context: &Context<P>,
         notary: Notary<P>,
         proposal: Proposal,
-    ) -> Answer<P> {
+    ) -> HelloOutcome<P> {
         let mut turn = self.turns.take(&notary.name).await;
         if self.known().directory.is_resting(&notary.address, context.platform.now()) {
-            return Answer::None;
+            return HelloOutcome::None;
         }
         // Another session of this proof was refused.
         if let Some(Refused { refusal, at, .. }) =
             turn.as_ref().filter(|it| it.until > context.platform.now())
         {
-            return Answer::Refused(self.known().note_refusal(&notary, refusal, *at));
+            return HelloOutcome::Refused(self.known().note_refusal(&notary, refusal, *at));
         }
         let Some(claim) = self.siblings.clone().unwrap_or_default().claim(&notary.name) else {
             let mut known = self.known();
             known.directory.failed(&notary.address, context.platform.now());
             let message = "the template asks for more different notaries than the fleet has in service";
             known.last_failure = Error::new(Kind::TooFewNotaries, Party::Notary, message).transient();
-            return Answer::None;
+            return HelloOutcome::None;
         };
         let hello = Hello { ticket: self.access.ticket.clone(), offer: proposal.offer().to_vec() };
         notary.link.send_message(Message::Hello(hello));
@@ -205,12 +213,12 @@ impl Notaries {
         let now = context.platform.now();
         let failure = match answer {
             Ok(Message::Admitted(id)) => {
-                return Answer::Admitted((Admitted { notary, id, claim }, proposal).into());
+                return HelloOutcome::Admitted((Admitted { notary, id, claim }, proposal).into());
             }
             Ok(Message::Refused(refusal)) => {
                 let reason = refusal.reason;
                 let error = known.hear_refusal(&notary, refusal, now, &mut turn);
-                return Answer::Refused(match reason {
+                return HelloOutcome::Refused(match reason {
                     TicketInvalid => self.access.explain_ticket(error, context.platform.wall_clock()),
                     _ => error,
                 });
@@ -222,7 +230,7 @@ impl Notaries {
         known.directory.failed_hello(&notary.name);
         known.directory.failed(&notary.address, now);
         known.last_failure = failure;
-        Answer::None
+        HelloOutcome::None
     }
 
     /// Asks for a logged attestation that passes `check`, at least once, and again until the time `until`.

@@ -1,8 +1,8 @@
 //! The rules for trying again: a state machine without I/O, one for each request of a proof.
 
 use crate::{
-    budget::{Budget, Stage, Stake},
     error::{Advice, Error, Kind, Party},
+    fetch::budget::{Budget, Permit, Stage},
 };
 
 /// Sessions of one request that may fail at any stage.
@@ -56,8 +56,8 @@ impl Attempts {
     }
 
     /// Waits until the budget allows one more session.
-    pub async fn stake(&self) -> Result<Stake, Error> {
-        self.budget.stake().await.ok_or_else(|| {
+    pub async fn permit(&self) -> Result<Permit, Error> {
+        self.budget.permit().await.ok_or_else(|| {
             let message = format!("{} sessions with this login have failed", Budget::LIMIT);
             Error::new(Kind::LoginSpent, Party::Local, message)
         })
@@ -74,8 +74,8 @@ impl Attempts {
         self.delivered = Some(method.to_owned());
     }
 
-    /// Records a failed session, whose stake has been settled. Returns the error to end with, unless another
-    /// session may follow. `repeatable` is about the session's own request.
+    /// Records a failed session, whose permit has been dropped. Returns the error to end with, unless another
+    /// session may follow. `repeatable` says whether its request may be sent twice.
     pub fn failed(&mut self, setback: Setback, repeatable: bool) -> Result<&Setback, Error> {
         let another_may_do_better = matches!(setback.error.party(), Party::Notary | Party::Log)
             || matches!(setback.error.cause(), Kind::RelayLost | Kind::Paused);
@@ -144,10 +144,8 @@ impl Attempts {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
-    use crate::error::SOON;
+    use crate::{error::SOON, fetch::budget::tests::run_to};
 
     /// How far the session got, if there was one, and the error.
     type Failure = (Option<Stage>, Error);
@@ -155,7 +153,7 @@ mod tests {
     /// Every way in which one session can fail, or be refused.
     fn failures() -> Vec<Failure> {
         let mut all = vec![(None, Error::new("busy", Party::Notary, "busy").refused_for(SOON))];
-        for stage in [Stage::SetUp, Stage::Announced, Stage::Sent] {
+        for stage in [Stage::SetUp, Stage::Exposed, Stage::Sent] {
             all.extend(
                 [
                     Error::new(Kind::NotaryLost, Party::Notary, "lost").transient(),
@@ -172,12 +170,10 @@ mod tests {
     /// Plays the failures until the call ends. Returns its error, and the failures that it met.
     fn play<'a>(mut attempts: Attempts, script: &[&'a Failure]) -> Option<(Error, Vec<&'a Failure>)> {
         for (index, (stage, error)) in script.iter().enumerate() {
-            let mut stake = attempts.stake().now_or_never().unwrap().unwrap();
             let end = match *stage {
                 None => Some(error.clone()),
                 Some(stage) => {
-                    stake.stage = stage;
-                    drop(stake);
+                    drop(run_to(&attempts.budget, stage));
                     attempts.failed(Setback { stage, error: error.clone() }, true).err()
                 }
             };

@@ -7,8 +7,7 @@ use blindnotary_tls::{self as tls, Alone, Details, Version, record::ContentType}
 use crate::{
     error::Error,
     platform::{Platform, random, within},
-    server::Target,
-    survey::Surveys,
+    server::{Target, survey::Surveys},
 };
 
 /// How long a server of TLS 1.3 gets to object to an empty certificate.

@@ -1,6 +1,6 @@
 //! The bound on a notary's guesses about one login.
 //!
-//! From the borrower's first announcement on, a notary can test a guess about the session's secrets, at the
+//! From the borrower's first message of the key exchange on, a notary can test a guess about the session's secrets, at the
 //! price of failing the session if the guess is wrong. It can make that look like anybody's fault. So every
 //! session that gets that far and doesn't end well is counted, whatever the cause seemed to be.
 
@@ -10,6 +10,8 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     task::{Poll, Waker},
 };
+
+use crate::session::Passed;
 
 /// The sessions that one login may still lose. Clones share the count.
 ///
@@ -22,7 +24,7 @@ pub struct Budget(Arc<Mutex<Count>>);
 struct Count {
     spent: u32,
     /// Sessions under way. Each might fail, so with `spent` they never pass the limit.
-    staked: u32,
+    running: u32,
     waiting: Vec<Waker>,
 }
 
@@ -46,20 +48,23 @@ impl Budget {
     }
 
     /// Waits until one more session may run. There is none once the budget is spent.
-    pub(crate) async fn stake(&self) -> Option<Stake> {
+    pub(crate) async fn permit(&self) -> Option<Permit> {
         poll_fn(|context| {
             let mut count = self.count();
             if count.spent == Self::LIMIT {
                 return Poll::Ready(None);
             }
-            if count.spent + count.staked == Self::LIMIT {
+            if count.spent + count.running == Self::LIMIT {
                 if !count.waiting.iter().any(|waker| waker.will_wake(context.waker())) {
                     count.waiting.push(context.waker().clone());
                 }
                 return Poll::Pending;
             }
-            count.staked += 1;
-            Poll::Ready(Some(Stake { budget: self.clone(), stage: Stage::SetUp }))
+            count.running += 1;
+            Poll::Ready(Some(Permit {
+                budget: self.clone(),
+                stage: StageView(Arc::new(Stage::SetUp.into())),
+            }))
         })
         .await
     }
@@ -70,35 +75,76 @@ impl Budget {
 }
 
 /// How far a session got.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
     SetUp,
-    /// The notary has had an announcement, and could have tested a guess with it.
-    Announced,
+    /// The notary has had the key exchange's first message, and could have tested a guess with it.
+    Exposed,
     /// The server may have acted on the request.
     Sent,
     /// The notary passed every check.
-    Served,
+    Cleared,
 }
 
 impl Stage {
     /// Whether a session that ends here is one of its login's few.
     pub fn is_costly(self) -> bool {
-        matches!(self, Self::Announced | Self::Sent)
+        matches!(self, Self::Exposed | Self::Sent)
     }
 }
 
-/// One session's claim on a budget. It is settled when dropped, so a cancelled session is counted.
-pub struct Stake {
-    budget: Budget,
-    pub stage: Stage,
+/// Lets others see how far a session has got. Only the session's [`Permit`] moves it on.
+#[derive(Clone)]
+pub struct StageView(Arc<Mutex<Stage>>);
+
+impl StageView {
+    pub fn get(&self) -> Stage {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
-impl Drop for Stake {
+/// Leave to run one session. Dropping it costs the login nothing.
+pub struct Permit {
+    budget: Budget,
+    stage: StageView,
+}
+
+/// A session in which the notary can test a guess. The key exchange can't begin without one. However it is
+/// dropped, as by cancelling, it counts against the login, unless it was [cleared](Self::clear).
+pub struct Exposure(Permit);
+
+impl Permit {
+    pub fn view(&self) -> StageView {
+        self.stage.clone()
+    }
+
+    pub fn expose(mut self) -> Exposure {
+        self.reach(Stage::Exposed);
+        Exposure(self)
+    }
+
+    fn reach(&mut self, stage: Stage) {
+        *self.stage.0.lock().unwrap_or_else(PoisonError::into_inner) = stage;
+    }
+}
+
+impl Exposure {
+    /// Call it before the request's first byte leaves.
+    pub fn request_leaves(&mut self) {
+        self.0.reach(Stage::Sent);
+    }
+
+    /// Ends the session at no cost to the login.
+    pub fn clear(mut self, _: Passed) {
+        self.0.reach(Stage::Cleared);
+    }
+}
+
+impl Drop for Permit {
     fn drop(&mut self) {
         let mut count = self.budget.count();
-        count.staked -= 1;
-        count.spent += u32::from(self.stage.is_costly());
+        count.running -= 1;
+        count.spent += u32::from(self.stage.get().is_costly());
         let waiting = std::mem::take(&mut count.waiting);
         drop(count);
         waiting.into_iter().for_each(Waker::wake);
@@ -127,37 +173,37 @@ impl Budgets {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use futures::FutureExt;
 
     use super::*;
 
-    fn stake(budget: &Budget, stage: Stage) -> Stake {
-        let mut stake = budget.stake().now_or_never().unwrap().unwrap();
-        stake.stage = stage;
-        stake
+    pub fn run_to(budget: &Budget, stage: Stage) -> Permit {
+        let mut permit = budget.permit().now_or_never().unwrap().unwrap();
+        permit.reach(stage);
+        permit
     }
 
     #[test]
     fn sessions_side_by_side_cannot_overdraw_it() {
         let budget = Budget::default();
         let [first, second, third] =
-            [Stage::Sent, Stage::Served, Stage::Announced].map(|at| stake(&budget, at));
-        assert!(budget.stake().now_or_never().is_none());
+            [Stage::Sent, Stage::Cleared, Stage::Exposed].map(|at| run_to(&budget, at));
+        assert!(budget.permit().now_or_never().is_none());
         drop(first);
-        assert!(budget.stake().now_or_never().is_none());
+        assert!(budget.permit().now_or_never().is_none());
         drop(second);
-        drop(stake(&budget, Stage::SetUp));
-        drop((third, stake(&budget, Stage::Announced)));
+        drop(run_to(&budget, Stage::SetUp));
+        drop((third, run_to(&budget, Stage::Exposed)));
         assert_eq!(budget.left(), 0);
-        assert!(budget.stake().now_or_never().unwrap().is_none());
+        assert!(budget.permit().now_or_never().unwrap().is_none());
     }
 
     #[test]
     fn a_login_is_forgotten_only_if_it_lost_nothing() {
         let budgets = Budgets::default();
-        drop(stake(&budgets.of([1; 32]), Stage::Sent));
-        drop(stake(&budgets.of([2; 32]), Stage::Served));
+        drop(run_to(&budgets.of([1; 32]), Stage::Sent));
+        drop(run_to(&budgets.of([2; 32]), Stage::Cleared));
         assert_eq!(budgets.of([1; 32]).spent(), 1);
         assert_eq!(budgets.0.lock().unwrap().len(), 1);
     }

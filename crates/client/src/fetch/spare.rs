@@ -2,13 +2,10 @@
 //!
 //! Leaving a notary takes over a second of silence, since it costs one of a proof's few attempts. Setting
 //! up a spare costs only work, so that starts at the first overdue heartbeat. A spare meets no server and
-//! makes no announcement until the first session has failed, and is dropped if the notary speaks again.
+//! begins no key exchange until the first session has failed, and is dropped if the notary speaks again.
 //! If the borrower's own link has stalled, the spare's dial stalls too, and no bulk is added to it.
 
-use std::{
-    future::pending,
-    pin::{Pin, pin},
-};
+use std::pin::{Pin, pin};
 
 use blindnotary_session::{Plan, borrower::Proposal};
 use futures::{
@@ -17,12 +14,11 @@ use futures::{
 };
 
 use crate::{
-    Platform,
+    Error, Platform,
     context::Context,
-    directory::Purpose,
-    fleet::{Admitted, Answer, Notaries},
-    notary::Notary,
-    platform::race,
+    fleet::{Admitted, Fleet, HelloOutcome, directory::Purpose, notary::Notary},
+    platform::{meanwhile, output, race},
+    session::Start,
 };
 
 /// For each spare that one session may get, how many times the usual silence it takes.
@@ -32,7 +28,7 @@ const PATIENCE: [u32; 2] = [1, 2];
 /// with the same `plan`: its `set_up`, as far as that has got.
 pub async fn covering<P: Platform, T, F: Future>(
     context: &Context<P>,
-    fleet: &Notaries,
+    fleet: &Fleet,
     notary: &Notary<P>,
     plan: Plan,
     session: impl Future<Output = T>,
@@ -49,7 +45,7 @@ pub async fn covering<P: Platform, T, F: Future>(
         let needless = race(session.as_mut(), speaks.as_mut()).map(|()| None);
         let Some((other, proposal)) = race(needless, approach).await else { continue };
         let answer = race(meanwhile(session.as_mut()), fleet.hello(context, other, proposal)).await;
-        let Answer::Admitted(admitted) = answer else { continue };
+        let HelloOutcome::Admitted(admitted) = answer else { continue };
 
         let mut set_up = Box::pin(maybe_done(set_up(admitted.0, admitted.1)));
         let ended = race(session.as_mut().map(|()| true), speaks.map(|()| false));
@@ -61,14 +57,18 @@ pub async fn covering<P: Platform, T, F: Future>(
     (output(session).await, spare)
 }
 
-/// Keeps `work` going, and never ends.
-pub async fn meanwhile<T>(work: impl Future<Output = ()>) -> T {
-    work.await;
-    pending().await
-}
-
-/// Sees `work` through.
-pub async fn output<F: Future>(mut work: Pin<&mut MaybeDone<F>>) -> F::Output {
-    work.as_mut().await;
-    work.take_output().expect("it has ended, and is taken once")
+/// Runs a spare's set-up.
+pub async fn set_up<P: Platform>(
+    context: &Context<P>,
+    fleet: &Fleet,
+    spare: Admitted<P>,
+    proposal: Proposal,
+) -> (Admitted<P>, Result<Start, Error>) {
+    let start = spare.stand_by(context, proposal).await;
+    // At once, since the spare may be dropped and its error never seen.
+    if let Err(error) = &start {
+        fleet.known().ban_if_caught(&spare.notary.name, error);
+        spare.notary.leave();
+    }
+    (spare, start)
 }

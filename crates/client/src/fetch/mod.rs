@@ -1,0 +1,176 @@
+//! One request, from the choice of a notary to its answer, through sessions that fail.
+
+pub mod budget;
+mod order;
+pub mod retry;
+mod spare;
+
+use std::future::{Pending, pending, ready};
+
+use blindnotary_session::{Plan, borrower};
+use blindnotary_tls::Terms;
+use futures::{FutureExt, future::Either};
+
+pub use self::order::Order;
+use self::{
+    budget::Stage,
+    retry::{Attempts, Setback},
+    spare::covering,
+};
+use crate::{
+    context::Context,
+    error::{Error, Kind, Party},
+    fleet::{Admitted, Fleet},
+    platform::{Platform, output},
+    progress::Stats,
+    server::response::Expectation,
+    session::{Outcome, Served, Session, Start},
+};
+
+/// Sessions that one fetch may leave because they were set up for another mode than the server's.
+const MAX_MISFITS: u32 = 3;
+
+/// A session that needn't be asked for, since it was prepared or was a spare.
+pub type Unused<P> = (Admitted<P>, Start);
+
+/// Its errors must pass through [`Attempts::conclude`] before a caller sees them.
+pub struct Fetch<'a, P: Platform> {
+    pub context: &'a Context<P>,
+    pub fleet: &'a Fleet,
+    pub attempts: Attempts,
+    pub unused: Option<Unused<P>>,
+    expectation: Expectation,
+    round_trips: u32,
+    misfits: u32,
+}
+
+impl<'a, P: Platform> Fetch<'a, P> {
+    pub fn new(
+        context: &'a Context<P>,
+        fleet: &'a Fleet,
+        attempts: Attempts,
+        unused: Option<Unused<P>>,
+    ) -> Self {
+        Self { context, fleet, attempts, unused, expectation: Expectation::EAGER, round_trips: 0, misfits: 0 }
+    }
+
+    /// Runs a whole set-up.
+    pub async fn prepare(&mut self, plan: Plan) -> Result<(Admitted<P>, borrower::Ready), Error> {
+        loop {
+            let (session, proposal) = self.fleet.admit(self.context, plan, ready(Ok(plan))).await?;
+            match Box::pin(session.set_up(self.context, proposal)).await {
+                Ok(state) => return Ok((session, state)),
+                Err(error) => self.failed(&session, Stage::SetUp, error, true)?,
+            }
+        }
+    }
+
+    /// Runs sessions until one is served, or no other may follow.
+    pub async fn run(&mut self, order: &Order<'_>) -> Result<Served, Error> {
+        let Self { context, fleet, .. } = *self;
+        self.expectation = Expectation::EAGER;
+        loop {
+            let permit = self.attempts.permit().await?;
+            let stage = permit.view();
+            let survey = context.surveys.terms(&*context.platform, context.target(&order.name, order.port));
+            let (admitted, start, survey) = self.next_session(order, Box::pin(survey).shared()).await?;
+            let plan = start.plan();
+            let replaceable = order.repeatable && !self.attempts.is_last_chance();
+            let expectation = if replaceable { self.expectation } else { self.expectation.last_resort() };
+            let session = Session { context, fleet, admitted: &admitted, order, expectation, replaceable };
+            // Boxed, or every future around this one would be as large, and be copied across the stack.
+            let run = Box::pin(session.run(start, survey, permit));
+            let set_up = |spare, proposal| spare::set_up(context, fleet, spare, proposal);
+            let (outcome, spare) = match replaceable && !fleet.has_siblings() {
+                true => Box::pin(covering(context, fleet, &admitted.notary, plan, run, set_up)).await,
+                false => (run.await, None),
+            };
+            if stage.get() >= Stage::Sent && !order.repeatable {
+                self.attempts.delivered(&order.method);
+            }
+
+            let error = match outcome {
+                Ok(Outcome::Served(served)) => {
+                    self.round_trips = admitted.notary.link.traffic().round_trips;
+                    admitted.claim.keep();
+                    return Ok(served);
+                }
+                Ok(Outcome::OtherMode) if self.misfits < MAX_MISFITS => {
+                    self.misfits += 1;
+                    admitted.notary.leave();
+                    continue;
+                }
+                Ok(Outcome::OtherMode) => Error::from(blindnotary_tls::Error::OtherGroup),
+                Ok(Outcome::TooEarly(expectation)) => {
+                    self.expectation = expectation;
+                    Error::new(Kind::Paused, Party::Server, "the server paused in the middle of the page")
+                }
+                Err(error) => error,
+            };
+            self.failed(&admitted, stage.get(), error, order.repeatable)?;
+            if let Some(mut spare) = spare {
+                admitted.notary.leave();
+                self.adopt(output(spare.as_mut()).await)?;
+            }
+        }
+    }
+
+    /// The unused session if it suits the server, or else a new one. With it comes what is left of the `survey`.
+    async fn next_session<S: Future<Output = Result<Terms, Error>> + Clone>(
+        &mut self,
+        order: &Order<'_>,
+        survey: S,
+    ) -> Result<(Admitted<P>, Start, Either<Pending<S::Output>, S>), Error> {
+        let Self { context, fleet, .. } = *self;
+        let target = context.target(&order.name, order.port);
+        let fits = |start: &Start| {
+            context.surveys.known(target).is_none_or(|terms| terms.mode == start.plan().mode())
+        };
+        if let Some((admitted, start)) = self.unused.take().filter(|(_, start)| fits(start)) {
+            // Its own hello will tell as soon as a survey would.
+            return Ok((admitted, start, Either::Left(pending())));
+        }
+        let (admitted, proposal) =
+            fleet.admit_for(context, target, order.request.len(), survey.clone()).await?;
+        Ok((admitted, Start::Cold(proposal), Either::Right(survey)))
+    }
+
+    /// Makes a spare the next session, unless its set-up failed.
+    fn adopt(&mut self, (spare, start): (Admitted<P>, Result<Start, Error>)) -> Result<(), Error> {
+        spare.report(self.context);
+        match start {
+            Ok(start) => self.unused = Some((spare, start)),
+            Err(error) => self.failed(&spare, Stage::SetUp, error, true)?,
+        }
+        Ok(())
+    }
+
+    fn failed(
+        &mut self,
+        session: &Admitted<P>,
+        stage: Stage,
+        error: Error,
+        repeatable: bool,
+    ) -> Result<(), Error> {
+        let setback = Setback { stage, error };
+        let setback = self.attempts.failed(setback, repeatable)?;
+        self.fleet.learn_from(self.context, &session.notary, setback);
+        Ok(())
+    }
+
+    /// What its sessions have cost.
+    pub fn stats(&self) -> Stats {
+        let (bytes_up, bytes_down) = self.fleet.meter.totals();
+        let setbacks: Vec<_> = self.attempts.errors().cloned().collect();
+        Stats {
+            attempts: 1 + setbacks.len() as u32,
+            setbacks,
+            sessions_lost: self.attempts.sessions_lost(),
+            refusals: self.fleet.known().refusals,
+            round_trips: self.round_trips,
+            bytes_up,
+            bytes_down,
+            ..Stats::default()
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! Ways to wait for several things at once.
+
+use std::{
+    future::pending,
+    pin::{Pin, pin},
+    time::Duration,
+};
+
+use futures::future::{Either, MaybeDone, select};
+
+use super::Platform;
+
+/// The output of whichever future ends first. If both are ready, `first` wins.
+pub async fn race<T>(first: impl Future<Output = T>, second: impl Future<Output = T>) -> T {
+    match select(pin!(first), pin!(second)).await {
+        Either::Left((output, _)) | Either::Right((output, _)) => output,
+    }
+}
+
+/// The output of `work`, unless `limit` passes first.
+pub async fn within<T>(
+    platform: &impl Platform,
+    limit: Duration,
+    work: impl Future<Output = T>,
+) -> Option<T> {
+    match select(pin!(work), pin!(platform.sleep(limit))).await {
+        Either::Left((output, _)) => Some(output),
+        Either::Right(_) => None,
+    }
+}
+
+/// Keeps `work` going, and never ends.
+pub async fn meanwhile<T>(work: impl Future<Output = ()>) -> T {
+    work.await;
+    pending().await
+}
+
+/// Sees `work` through.
+pub async fn output<F: Future>(mut work: Pin<&mut MaybeDone<F>>) -> F::Output {
+    work.as_mut().await;
+    work.take_output().expect("it has ended, and is taken once")
+}

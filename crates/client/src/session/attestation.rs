@@ -1,0 +1,116 @@
+//! A session's last round trip, in which the notary checks the borrower and attests.
+
+use std::{pin::pin, time::Duration};
+
+use blindnotary_proof::{Binding, Capture, Recording, WriteKeys};
+use blindnotary_session::borrower;
+use blindnotary_tls::Collector;
+use blindnotary_trust::{Attestation, Digest};
+use blindnotary_wire::Message;
+use futures::{
+    FutureExt,
+    future::{Either, maybe_done, select},
+    try_join,
+};
+
+use super::{Fetched, Session, handshake::SentRecords};
+use crate::{
+    Error, Platform, Progress,
+    answer::Answer,
+    fleet::notary::Phase,
+    platform::{output, race, within},
+};
+
+/// How long after the borrower's last message a lost attestation is still expected to reach the log,
+/// when a new session would do as well.
+const BRIEF_LOOKUP: Duration = Duration::from_millis(300);
+/// The same otherwise: past the notary's own deadline for logging it.
+const LAST_LOOKUP: Duration = Duration::from_secs(12);
+/// How much longer the last lookup may take.
+const LOOKUP_GRACE: Duration = Duration::from_secs(2);
+
+/// All that the borrower keeps of a session, but for its attestation.
+pub fn recording(
+    released: &borrower::Released,
+    binding: Binding,
+    sent: SentRecords,
+    collector: Collector,
+) -> Recording {
+    Recording {
+        statement: released.statement.clone(),
+        statement_salt: released.statement_salt,
+        received_salt: released.received_salt,
+        binding,
+        handshake: collector.transcript().to_vec(),
+        finished_record: sent.finished,
+        request_record: sent.request,
+        keys: WriteKeys::from(&released.keys),
+        records: collector.into_records(),
+    }
+}
+
+impl<P: Platform> Session<'_, P> {
+    /// Gets the attestation. The lender's proof needs none, so it is made while the last round trip is in flight.
+    pub(super) async fn attest(
+        &self,
+        released: borrower::Released,
+        recording: Recording,
+        answer: Answer,
+    ) -> Result<Fetched, Error> {
+        let Self { context, order, .. } = *self;
+        context.report(Progress::Proving);
+        let wanted = order.disclosure.clone().map(|disclosure| (context.idle_work.take(), disclosure));
+        let roots = context.roots.clone();
+        let checked = context.platform.compute(move || {
+            let checked = wanted.map(|(head_start, disclosure)| {
+                recording.disclose_from(head_start, &disclosure)?.check(&roots)
+            });
+            (recording, checked)
+        });
+        let (attestation, (recording, checked)) = try_join!(self.prove_honesty(released), checked.map(Ok))?;
+        Ok(Fetched { capture: Capture { recording, attestation }, answer, checked })
+    }
+
+    /// Proves to the notary that the borrower computed honestly, which it answers with the attestation.
+    async fn prove_honesty(&self, mut released: borrower::Released) -> Result<Attestation, Error> {
+        let notary = &self.admitted.notary;
+        let digest = released.statement.digest(&released.statement_salt);
+        notary.step(Phase::ATTESTATION, released.prove(&mut notary.link.clone())).await?;
+        drop(released);
+        self.attestation(digest).await
+    }
+
+    /// The session's last message or, if that is lost, the same from the log.
+    async fn attestation(&self, digest: Digest) -> Result<Attestation, Error> {
+        let Self { context, fleet, admitted, replaceable, .. } = *self;
+        let is_ours = |attestation: &Attestation| {
+            attestation
+                .verify(&fleet.access.trust)
+                .is_ok_and(|attested| (attested.session, attested.digest) == (admitted.id, digest))
+        };
+        let sent = context.platform.now();
+        let lookup = pin!(async {
+            fleet.known().directory.doubt(&admitted.notary.address);
+            let until = sent + if replaceable { BRIEF_LOOKUP } else { LAST_LOOKUP };
+            let limit = until.saturating_sub(context.platform.now()) + LOOKUP_GRACE;
+            within(&*context.platform, limit, fleet.look_up(context, admitted.id, until, is_ours))
+                .await
+                .flatten()
+        });
+        let mut reply = pin!(maybe_done(admitted.notary.receive(Phase::ATTESTATION).map(|reply| {
+            match reply? {
+                Message::Attestation(attestation) if is_ours(&attestation) => Ok(*attestation),
+                _ => Err(admitted
+                    .notary
+                    .misbehaved(Phase::ATTESTATION, "it sent no valid attestation of this session")),
+            }
+        })));
+        // The log is asked from the first overdue heartbeat on, while the notary may still answer.
+        race(reply.as_mut(), admitted.notary.falters(1)).await;
+        match select(pin!(output(reply)), lookup).await {
+            Either::Left((Ok(attestation), _)) | Either::Right((Some(attestation), _)) => Ok(attestation),
+            Either::Left((Err(failure), lookup)) => lookup.await.ok_or(failure),
+            Either::Right((None, reply)) => reply.await,
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The response: collecting it encrypted, committing to it, and seeing what it was.
+
+use std::time::Duration;
+
+use blindnotary_proof::{Binding, Completeness, completeness};
+use blindnotary_session::borrower;
+use blindnotary_tls::{Collector, Keys, Plaintext};
+
+use super::{Redirect, Session};
+use crate::{
+    Error, Kind, Party, Platform, Progress,
+    answer::Answer,
+    fleet::notary::Phase,
+    platform::{random, within},
+    server::response::{End, Expectation, Response, truncated},
+};
+
+/// How long to see an unfinished response through.
+const READ_ON: Duration = Duration::from_secs(300);
+
+/// Shows that a session's notary passed every check, and that the server's records have their right tags.
+pub struct Passed(());
+
+/// What the records held when they were committed to.
+pub enum Contents {
+    Page(Answer),
+    /// A redirect that is to be followed.
+    Redirect(Redirect),
+    /// Only the start of a response, since the server had merely paused.
+    Unfinished,
+}
+
+impl<P: Platform> Session<'_, P> {
+    /// Collects the response, still encrypted, until it seems to have ended.
+    pub(super) async fn receive(&self, response: &mut Response<'_, P>) -> Result<End, Error> {
+        self.context.report(Progress::Waiting);
+        let reading =
+            response.read(self.expectation, |bytes| self.context.report(Progress::Receiving { bytes }));
+        self.admitted.notary.beside(Phase::RESPONSE.patient_unless(self.replaceable), reading).await
+    }
+
+    /// Commits to the records, and gets the keys once the log has that.
+    pub(super) async fn commit(
+        &self,
+        sent: borrower::Sent,
+        collector: &Collector,
+        binding: &Binding,
+    ) -> Result<borrower::Released, Error> {
+        self.context.report(Progress::Attesting);
+        let notary = &self.admitted.notary;
+        let link = &mut notary.link.clone();
+        let commit = sent.commit(link, collector.records(), binding.digest());
+        notary.step(Phase::COMMITMENT.patient_unless(self.replaceable), commit).await
+    }
+
+    /// Decrypts the records. Fails if they hold less than a response, and no other session can do better.
+    pub(super) fn open(
+        &self,
+        collector: &Collector,
+        released: &borrower::Released,
+        end: End,
+    ) -> Result<(Contents, Passed), Error> {
+        let plaintext = collector.open(&released.keys)?;
+        let contents = match judge(&plaintext, &self.order.method)? {
+            Completeness::Incomplete { missing } if end == End::Closed => return Err(cut_short(missing)),
+            Completeness::Incomplete { .. } if self.replaceable => Contents::Unfinished,
+            Completeness::Incomplete { .. } => {
+                return Err(truncated(
+                    "the server paused for so long that its response was taken to have ended",
+                ));
+            }
+            Completeness::Complete {
+                status: status @ (301..=303 | 307 | 308),
+                location: Some(location),
+                set_cookies,
+                ..
+            } if self.order.follow_redirects => {
+                Contents::Redirect(Redirect { status, location, set_cookies })
+            }
+            Completeness::Complete { status, content_type, .. } => {
+                Contents::Page(Answer::new(status, content_type.as_deref(), &plaintext.data))
+            }
+        };
+        Ok((contents, Passed(())))
+    }
+
+    /// Sees an unfinished response through, to learn what the next session must wait for.
+    pub(super) async fn read_on(
+        &self,
+        mut response: Response<'_, P>,
+        keys: &Keys,
+    ) -> Result<Expectation, Error> {
+        let Self { context, order, .. } = *self;
+        self.admitted.notary.leave();
+        let reading = async {
+            loop {
+                let end = response
+                    .read(Expectation::EAGER, |bytes| context.report(Progress::Receiving { bytes }))
+                    .await?;
+                match judge(&response.collector.open(keys)?, &order.method)? {
+                    Completeness::Complete { .. } => {
+                        return Ok(Expectation::learned(
+                            response.collector.data_len(),
+                            end,
+                            response.longest_pause,
+                        ));
+                    }
+                    Completeness::Incomplete { missing } if end == End::Closed => {
+                        return Err(cut_short(missing));
+                    }
+                    Completeness::Incomplete { .. } => {}
+                }
+            }
+        };
+        let late = || Err(Error::new(Kind::Timeout, Party::Server, "the server's response never ended"));
+        within(&*context.platform, READ_ON, reading).await.unwrap_or_else(late)
+    }
+
+    /// For a server that failed before any of its response came. A notary can bring that about with false
+    /// keys, and the release shows whether it did. Returns the error to report.
+    pub(super) async fn find_fault(
+        &self,
+        sent: borrower::Sent,
+        collector: &Collector,
+        failure: Error,
+    ) -> Error {
+        let link = &mut self.admitted.notary.link.clone();
+        let commit = sent.commit(link, collector.records(), random());
+        let released = match self.admitted.notary.step(Phase::COMMITMENT, commit).await {
+            Ok(released) => released,
+            Err(error) => return error.noting(format_args!("before that, {failure}")),
+        };
+        self.admitted.notary.leave();
+        // In TLS 1.3 the server's reason is encrypted.
+        match collector.open(&released.keys) {
+            Err(reason) if collector.finished() => reason.into(),
+            _ => failure,
+        }
+    }
+}
+
+/// Whether the records so far hold a whole response.
+fn judge(plaintext: &Plaintext, method: &str) -> Result<Completeness, Error> {
+    completeness(plaintext, method).map_err(|error| Error::new(error.kind(), Party::Server, error))
+}
+
+fn cut_short(missing: Option<u64>) -> Error {
+    match missing {
+        Some(missing) => truncated(format!("the server cut its response short by {missing} bytes")),
+        None => {
+            truncated("the server closed the connection with nothing to show that its response was complete")
+        }
+    }
+}

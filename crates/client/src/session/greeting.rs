@@ -1,0 +1,103 @@
+//! Dialling the server and checking its hello, beside whatever is left of the set-up.
+
+use std::pin::pin;
+
+use blindnotary_session::borrower::{self, ClientRandom};
+use blindnotary_tls::{self as tls, Terms};
+use futures::{
+    future::{Either, select},
+    try_join,
+};
+
+use super::{Session, Start, set_up::Dialling};
+use crate::{
+    Error, Platform, Progress,
+    fleet::notary::Phase,
+    server::{ClientHello, Greeting, Server},
+};
+
+/// A session whose server has answered its hello.
+pub struct Greeted<'a, P: Platform> {
+    pub server: Server<'a, P>,
+    pub prepared: borrower::Ready,
+    pub random: ClientRandom,
+    pub greeting: Greeting,
+}
+
+impl<'a, P: Platform> Session<'a, P> {
+    /// Dials the server and checks its hello, beside whatever is left of the set-up. There is no result if
+    /// the server needs another mode than the session's. `survey` may say so early, but isn't waited for.
+    pub(super) async fn greet_server(
+        &self,
+        start: Start,
+        survey: impl Future<Output = Result<Terms, Error>>,
+    ) -> Result<Option<Greeted<'a, P>>, Error> {
+        let Self { context, admitted, order, .. } = *self;
+        let platform = &*context.platform;
+        admitted.notary.check_time(admitted.id)?;
+        let target = context.target(&order.name, order.port);
+        let mode = start.plan().mode();
+        let ready =
+            pin!(async { try_join!(target.locate(platform), admitted.before_dialling(context, start)) });
+        let (route, dialling) = match select(pin!(survey), ready).await {
+            Either::Left((terms, _)) if terms.clone()?.mode != mode => return Ok(None),
+            Either::Left((_, ready)) => ready.await?,
+            Either::Right((ready, _)) => ready?,
+        };
+
+        context.report(Progress::Handshake);
+        let terms = context.surveys.known(target).filter(|terms| terms.mode == mode).unwrap_or(mode.into());
+        // The certificate is judged at the notary's time, as the lender will judge it.
+        let hello = |terms, random: &ClientRandom, share| ClientHello {
+            terms,
+            random: random.bytes(),
+            share,
+            time_ms: admitted.id.time_ms(),
+        };
+        let greet_again = async |hello| target.greet(platform, target.locate(platform).await?, hello).await;
+        let mut random = ClientRandom::new(admitted.id);
+        let (mut said, prepared) = match dialling {
+            Dialling::AfterSetUp(prepared) => {
+                let greeting = target.greet(
+                    platform,
+                    route,
+                    hello(terms, &random, Some(prepared.client_point().clone())),
+                );
+                (admitted.notary.beside(Phase::HANDSHAKE, greeting).await?, *prepared)
+            }
+            Dialling::BesideSetUp(begun) => {
+                let greeting = target.greet(platform, route, hello(terms, &random, None));
+                match admitted.beside_set_up(context, *begun, greeting).await? {
+                    (Some(said), prepared) => (said, prepared),
+                    (None, prepared) => {
+                        random = ClientRandom::new(admitted.id);
+                        (
+                            admitted
+                                .notary
+                                .beside(Phase::HANDSHAKE, greet_again(hello(terms, &random, None)))
+                                .await?,
+                            prepared,
+                        )
+                    }
+                }
+            }
+        };
+        if let Err(tls::Error::Refused(..) | tls::Error::Lacks(_) | tls::Error::OtherGroup) = said {
+            let found =
+                admitted.notary.beside(Phase::HANDSHAKE, context.surveys.renew(platform, target)).await?;
+            if found.mode != mode {
+                return Ok(None);
+            }
+            // Only in TLS 1.2 can one mode have other terms, so no key share goes out twice.
+            if found != terms {
+                random = ClientRandom::new(admitted.id);
+                said = admitted
+                    .notary
+                    .beside(Phase::HANDSHAKE, greet_again(hello(found, &random, None)))
+                    .await?;
+            }
+        }
+        let (server, greeting) = said?;
+        Ok(Some(Greeted { server, prepared, random, greeting }))
+    }
+}

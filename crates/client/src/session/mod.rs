@@ -1,0 +1,107 @@
+//! One session, from its set-up to its attestation.
+//!
+//! [`Session::run`] is the whole order of events. Each step is in the module that bears its name.
+
+mod attestation;
+mod commitment;
+mod gauge;
+mod greeting;
+mod handshake;
+mod set_up;
+
+use blindnotary_proof::{Capture, Checked};
+use blindnotary_tls::Terms;
+
+use self::{attestation::recording, commitment::Contents};
+pub use self::{commitment::Passed, set_up::Start};
+use crate::{
+    Error, Party, Platform,
+    answer::Answer,
+    context::Context,
+    fetch::{Order, budget::Permit},
+    fleet::{Admitted, Fleet},
+    server::response::{Expectation, Response},
+};
+
+/// One attempt at an order, with the notary that admitted it.
+pub struct Session<'a, P: Platform> {
+    pub context: &'a Context<P>,
+    pub fleet: &'a Fleet,
+    pub admitted: &'a Admitted<P>,
+    pub order: &'a Order<'a>,
+    pub expectation: Expectation,
+    /// Whether another session may follow a failure of this one, once the request is out.
+    pub replaceable: bool,
+}
+
+/// A response that points elsewhere.
+pub struct Redirect {
+    pub status: u16,
+    pub location: String,
+    pub set_cookies: Vec<Vec<u8>>,
+}
+
+/// An attested session.
+pub struct Fetched {
+    pub capture: Capture,
+    pub answer: Answer,
+    /// The proof of the order's disclosure, if it has one.
+    pub checked: Option<Result<Checked, blindnotary_proof::Error>>,
+}
+
+/// The server's whole answer.
+pub enum Served {
+    Page(Box<Fetched>),
+    Redirect(Redirect),
+}
+
+/// How a session ended, if no party failed.
+pub enum Outcome {
+    Served(Served),
+    /// It committed during a pause in the response.
+    TooEarly(Expectation),
+    /// It was set up for another mode than the server needs, and ended before the key exchange.
+    OtherMode,
+}
+
+impl<P: Platform> Session<'_, P> {
+    /// Runs the session. `survey` may show early that the server needs another mode, but isn't waited for.
+    pub async fn run(
+        &self,
+        start: Start,
+        survey: impl Future<Output = Result<Terms, Error>>,
+        permit: Permit,
+    ) -> Result<Outcome, Error> {
+        let Some(greeted) = self.greet_server(start, survey).await? else { return Ok(Outcome::OtherMode) };
+
+        // From here on, any way out but `clear` counts against the login.
+        let mut exposure = permit.expose();
+        let keyed = self.derive_keys(greeted, &exposure).await?;
+        let (mut response, sent, records) = self.send_request(keyed, &mut exposure).await?;
+        let end = match self.receive(&mut response).await {
+            Err(error) if error.party() == Party::Server && response.collector.data_len() == 0 => {
+                return Err(self.find_fault(sent, &response.collector, error).await);
+            }
+            end => end?,
+        };
+
+        let binding = (self.order.binding)();
+        let released = self.commit(sent, &response.collector, &binding).await?;
+        let (contents, passed) = self.open(&response.collector, &released, end)?;
+        let served = match contents {
+            Contents::Unfinished => {
+                exposure.clear(passed);
+                return self.read_on(response, &released.keys).await.map(Outcome::TooEarly);
+            }
+            Contents::Redirect(redirect) => Served::Redirect(redirect),
+            Contents::Page(answer) => {
+                let Response { collector, server, .. } = response;
+                drop(server);
+                let recording = recording(&released, binding, records, collector);
+                Served::Page(self.attest(released, recording, answer).await?.into())
+            }
+        };
+        exposure.clear(passed);
+        Ok(Outcome::Served(served))
+    }
+}

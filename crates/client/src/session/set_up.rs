@@ -1,0 +1,160 @@
+//! The set-up: the part of a session that needs no server and no request.
+
+use std::{pin::pin, time::Duration};
+
+use blindnotary_session::{Plan, borrower};
+use blindnotary_tls::Version;
+use futures::future::{Either, select};
+
+use super::gauge::{Course, Gauge, SLOW_SETUP};
+use crate::{
+    Error, Platform, Progress,
+    context::Context,
+    fleet::{Admitted, notary::Phase},
+};
+
+/// A session that is about to dial the server.
+pub enum Start {
+    Cold(borrower::Proposal),
+    Prepared(Box<borrower::Ready>),
+}
+
+impl Start {
+    pub fn plan(&self) -> Plan {
+        match self {
+            Self::Cold(proposal) => proposal.plan(),
+            Self::Prepared(prepared) => prepared.plan(),
+        }
+    }
+}
+
+/// A session whose notary has what it needs to start on the bulk.
+pub struct Begun {
+    preparing: borrower::Preparing,
+    at: Duration,
+}
+
+/// When the server is dialled.
+pub enum Dialling {
+    AfterSetUp(Box<borrower::Ready>),
+    BesideSetUp(Box<Begun>),
+}
+
+impl<P: Platform> Admitted<P> {
+    /// Runs the whole set-up.
+    pub async fn set_up(
+        &self,
+        context: &Context<P>,
+        proposal: borrower::Proposal,
+    ) -> Result<borrower::Ready, Error> {
+        self.report(context);
+        let (prepared, _) = self.finish_set_up(context, self.begin_set_up(context, proposal).await?).await?;
+        self.complete(prepared).await
+    }
+
+    /// Runs as much of the set-up as a cold start would before its key exchange, and reports nothing.
+    pub async fn stand_by(&self, context: &Context<P>, proposal: borrower::Proposal) -> Result<Start, Error> {
+        Ok(Start::Prepared(self.set_up_enough(context, proposal).await?.into()))
+    }
+
+    async fn set_up_enough(
+        &self,
+        context: &Context<P>,
+        proposal: borrower::Proposal,
+    ) -> Result<borrower::Ready, Error> {
+        let (prepared, course) =
+            self.finish_set_up(context, self.begin_set_up(context, proposal).await?).await?;
+        self.follow(course, prepared).await
+    }
+
+    /// Tells the caller that this is the session from now on.
+    pub fn report(&self, context: &Context<P>) {
+        context.report(Progress::Preparing { notary: &self.notary.name });
+    }
+
+    async fn begin_set_up(&self, context: &Context<P>, proposal: borrower::Proposal) -> Result<Begun, Error> {
+        let preparing =
+            self.notary.step(Phase::SETUP, proposal.prepare(&mut self.notary.link.clone(), self.id)).await?;
+        Ok(Begun { preparing, at: context.platform.now() })
+    }
+
+    /// Leaves most of the bulk to travel with the handshake. Also says whether the link is too slow for that.
+    async fn finish_set_up(
+        &self,
+        context: &Context<P>,
+        begun: Begun,
+    ) -> Result<(borrower::Ready, Course), Error> {
+        let notary = &self.notary;
+        let started = context.platform.now();
+        let before = notary.link.traffic().received;
+        let prepared = notary.step(Phase::SETUP, begun.preparing.finish(&mut notary.link.clone())).await?;
+        let now = context.platform.now();
+        let gauge = Gauge {
+            steps: now - started,
+            download: now - begun.at,
+            received: notary.link.traffic().received - before,
+            expected: prepared.plan().cost().traffic as u64,
+            round_trip: notary.dial_time / 2,
+        };
+        Ok((prepared, gauge.course()))
+    }
+
+    /// Does what `course` puts before the next dial.
+    async fn follow(&self, course: Course, prepared: borrower::Ready) -> Result<borrower::Ready, Error> {
+        match course {
+            Course::CarryOn | Course::Redial => Ok(prepared),
+            Course::Complete => self.complete(prepared).await,
+        }
+    }
+
+    /// Moves the rest of the bulk now.
+    async fn complete(&self, prepared: borrower::Ready) -> Result<borrower::Ready, Error> {
+        self.notary.step(Phase::SETUP, prepared.complete(&mut self.notary.link.clone())).await
+    }
+
+    /// Runs as much of the set-up as must come before the server is dialled. A hello of TLS 1.3 carries the
+    /// key share, so it waits for that, and is never sent on a connection that might be given up.
+    pub(super) async fn before_dialling(
+        &self,
+        context: &Context<P>,
+        start: Start,
+    ) -> Result<Dialling, Error> {
+        let proposal = match start {
+            Start::Cold(proposal) => proposal,
+            Start::Prepared(prepared) => return Ok(Dialling::AfterSetUp(prepared)),
+        };
+        self.report(context);
+        match proposal.plan().mode().suite.version() {
+            Version::Tls12 => Ok(Dialling::BesideSetUp(self.begin_set_up(context, proposal).await?.into())),
+            Version::Tls13 => Ok(Dialling::AfterSetUp(self.set_up_enough(context, proposal).await?.into())),
+        }
+    }
+
+    /// Finishes the set-up while the server is greeted. If the link proves slow, this hangs up on the
+    /// server, completes the set-up if it must, and there is no greeting.
+    pub(super) async fn beside_set_up<T>(
+        &self,
+        context: &Context<P>,
+        begun: Begun,
+        greeting: impl Future<Output = Result<T, Error>>,
+    ) -> Result<(Option<T>, borrower::Ready), Error> {
+        let started = context.platform.now();
+        let (prepared, course) = match select(pin!(greeting), pin!(self.finish_set_up(context, begun))).await
+        {
+            Either::Left((Err(error), _)) if context.platform.now() - started <= SLOW_SETUP => {
+                return Err(error);
+            }
+            Either::Left((said, set_up)) => match set_up.await? {
+                (prepared, Course::CarryOn) => return Ok((Some(said?), prepared)),
+                slow => slow,
+            },
+            Either::Right((set_up, greeting)) => match set_up? {
+                (prepared, Course::CarryOn) => {
+                    return Ok((Some(self.notary.beside(Phase::HANDSHAKE, greeting).await?), prepared));
+                }
+                slow => slow,
+            },
+        };
+        Ok((None, self.follow(course, prepared).await?))
+    }
+}
