@@ -127,7 +127,6 @@ pub fn verify(proof: Vec<u8>, expected: Expected) -> Result<Verdict, Failure> {
         inspect: expected.inspect,
         bind: Some(expected.bind).filter(|text| text != UNBOUND),
         max_age: expected.max_age,
-        max_age_seconds: None,
         get: expected.get,
         at_least: expected.at_least,
         amount: expected.amount,
@@ -139,6 +138,7 @@ pub fn verify(proof: Vec<u8>, expected: Expected) -> Result<Verdict, Failure> {
         cacert: expected.cacert,
         certificate_names: expected.certificate_names,
         certificate_keys: expected.certificate_keys,
+        ..VerifyOptions::default()
     })?;
     let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     on_own_stack(|| Ok(blindnotary_proof::verify(&proof, &policy, now_ms)?.report()?.into()))

@@ -70,13 +70,13 @@ pub use error::{Error, Kind};
 pub use evidence::{Recording, WriteKeys};
 pub use format::MAX_FILE;
 pub use http::is_token;
-pub use policy::{ExpectedBody, ExpectedPage, Form, Policy, VerifyOptions, roughly};
+pub use policy::{ExpectedBody, ExpectedPage, Form, HandshakeRules, Policy, VerifyOptions, roughly};
 pub use selector::Selector;
 pub use verified::Verified;
 pub use verify::{attestations, named_server, verify};
 pub use view::{
     CertificateReport, HeaderReport, Piece, Report, RequestReport, ResponseReport, SessionReport, Summary,
-    TemplateReport, TrustReport, View, escape,
+    TemplateReport, TlsReport, TrustReport, View, escape,
 };
 
 /// The most selectors in one proof, and the most thresholds.

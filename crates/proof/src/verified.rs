@@ -1,11 +1,11 @@
 //! A genuine proof, and who vouches for it.
 
-use std::{fmt, ops::Deref};
+use std::{collections::BTreeSet, fmt, ops::Deref};
 
 use blindnotary_trust::{Attestation, Attested, RootKey, Trust};
 
 use crate::{
-    Contents, Report, Selector, Threshold,
+    Contents, Report, Selector, Threshold, View,
     error::{Kind, Result},
     evidence::Transcript,
     view::{TrustReport, rfc3339},
@@ -105,6 +105,12 @@ impl Verified {
         Some(TrustReport { issued: rfc3339(issued_ms), age_ms })
     }
 
+    /// A sentence for each way in which the proof's handshakes are weaker than usual, each once.
+    pub fn cautions(&self) -> Vec<String> {
+        let cautions: BTreeSet<_> = self.views().iter().flat_map(View::cautions).collect();
+        cautions.into_iter().map(str::to_owned).collect()
+    }
+
     /// All that the proof shows, for programs. Its `fields` are those that the policy asked for, or
     /// with none the ones that the borrower chose.
     pub fn report(&self) -> Result<Report> {
@@ -123,7 +129,13 @@ impl Verified {
             session.log_index = Some(attested.log_index);
             session.notary = Some(attested.notary.clone());
         }
-        Ok(Report { valid: self.is_valid().then_some(true), genuine: true, trust: self.trust(), ..report })
+        Ok(Report {
+            valid: self.is_valid().then_some(true),
+            genuine: true,
+            trust: self.trust(),
+            cautions: self.cautions(),
+            ..report
+        })
     }
 }
 

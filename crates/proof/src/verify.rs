@@ -20,7 +20,8 @@ pub fn verify(proof: &[u8], policy: &Policy, now_ms: u64) -> Result<Verified> {
     // The attestations come first, so that no parser of pages sees what no notary saw.
     let witnesses = check_attestations(&transcripts, &attestations, &policy.trust)?;
     let Reading { relations, mut contents } = claim.read()?;
-    contents.check_handshakes(&transcripts, &policy.roots)?;
+    let roots = if policy.is_inspection() { &policy.roots.ignoring_key_usage() } else { &policy.roots };
+    contents.check_handshakes(&transcripts, roots)?;
     relations.verify(&context, &zero_knowledge)?;
     let mut verified = Verified::new(contents, witnesses);
     policy.check(&verified, now_ms)?;

@@ -14,6 +14,9 @@ pub enum Error {
     /// The caller's root certificates are unusable.
     #[error("the CA file {0}")]
     BadRoots(String),
+    /// A user's certificate revocation list is unusable.
+    #[error("the revocation list {0}")]
+    BadRevocationList(String),
     /// The peer's first bytes are not a TLS record.
     #[error("the server does not speak TLS on this port")]
     NotTls,
@@ -199,6 +202,15 @@ pub enum CertificateError {
     /// Its issuer may not issue certificates.
     #[error("was signed by a certificate that is not an authority")]
     IssuerIsNotAuthority,
+    /// The key usage of an intermediate authority above it doesn't allow signing certificates.
+    #[error("was signed with a key that is not for signing certificates")]
+    IssuerKeyUsage,
+    /// It, or one above it, is on one of the user's revocation lists.
+    #[error("has been revoked")]
+    Revoked,
+    /// The user gave revocation lists, but none of its issuer's that was still current at the given time.
+    #[error("is covered by none of the given revocation lists that was still current")]
+    NoRevocationList,
     /// Any other fault, as the path builder names it.
     #[error("is invalid: {0}")]
     Other(String),

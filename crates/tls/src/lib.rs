@@ -17,6 +17,7 @@ mod error;
 mod exchange;
 mod hello;
 mod inquiry;
+mod issuers;
 mod keys;
 mod mode;
 mod pki;

@@ -3,20 +3,24 @@
 use std::borrow::Cow;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustls_pki_types::pem::PemObject;
 use rustls_pki_types::{CertificateDer, SignatureVerificationAlgorithm, TrustAnchor, UnixTime};
 use sha2::{Digest, Sha256};
 use webpki::ring as algorithms;
-use webpki::{EndEntityCert, KeyUsage};
+use webpki::{CertRevocationList, EndEntityCert, KeyUsage, RevocationOptions, VerifiedPath};
 
 use crate::authorities::{FORMER, Former};
 use crate::error::{CertificateError, Error, Lack};
 use crate::hello::{Extensions, extension};
+use crate::issuers::{check_revocation, may_sign_certificates, revocation_lists};
 use crate::mode::{Signer, Version};
 
 const MAX_CERTIFICATES: usize = 64;
+/// The path builder has no error for an issuer's key usage, so the nearest one stands for it.
+const BAD_KEY_USAGE: webpki::Error = webpki::Error::ExtensionValueInvalid;
 
 /// A DNS name, in lower case and without a final dot, or an IP address.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,11 +64,19 @@ pub struct Roots {
     pub(crate) former: Vec<Former>,
     /// The user's own certificates, any of which a server may present as its own.
     pinned: Vec<CertificateDer<'static>>,
+    revocation_lists: Vec<Arc<CertRevocationList<'static>>>,
+    checks_key_usage: bool,
 }
 
 impl Default for Roots {
     fn default() -> Self {
-        Self { anchors: webpki_roots::TLS_SERVER_ROOTS.into(), former: FORMER.clone(), pinned: Vec::new() }
+        Self {
+            anchors: webpki_roots::TLS_SERVER_ROOTS.into(),
+            former: FORMER.clone(),
+            pinned: Vec::new(),
+            revocation_lists: Vec::new(),
+            checks_key_usage: true,
+        }
     }
 }
 
@@ -87,7 +99,19 @@ impl Roots {
             .map(|certificate| webpki::anchor_from_trusted_cert(certificate).map(|anchor| anchor.to_owned()))
             .collect::<Result<_, _>>()
             .map_err(|error| Error::BadRoots(format!("holds a certificate that does not parse: {error}")))?;
-        Ok(Self { anchors, former: Vec::new(), pinned })
+        Ok(Self { anchors, former: Vec::new(), pinned, ..Self::default() })
+    }
+
+    /// Adds the certificate revocation lists in a PEM text. Once there is one, a server's own certificate
+    /// needs a current list of its issuer's, and no certificate of its chain may be on any list.
+    pub fn add_revocation_lists(&mut self, pem: &[u8]) -> Result<(), Error> {
+        self.revocation_lists.extend(revocation_lists(pem)?.into_iter().map(Arc::new));
+        Ok(())
+    }
+
+    /// These roots, judging a chain as releases before 0.3.0 did, so that an auditor can open their proofs.
+    pub fn ignoring_key_usage(&self) -> Self {
+        Self { checks_key_usage: false, ..self.clone() }
     }
 
     /// Checks a chain, the server's own certificate first and the others in any order.
@@ -109,8 +133,18 @@ impl Roots {
         let former =
             self.former.iter().filter(|former| time_ms < former.left_ms).map(|former| &former.anchor);
         let anchors: Vec<_> = self.anchors.iter().chain(former).cloned().collect();
-        match leaf.verify_for_usage(all, &anchors, others, time, usage, None, None) {
-            Ok(_) => {}
+        let check_key_usage = |path: &VerifiedPath<'_>| {
+            let mut issuers = path.intermediate_certificates();
+            let may_sign = issuers.all(|issuer| may_sign_certificates(&issuer.der()) == Ok(true));
+            if may_sign || !self.checks_key_usage { Ok(()) } else { Err(BAD_KEY_USAGE) }
+        };
+        let validate = |revocation: Option<RevocationOptions<'_>>| {
+            leaf.verify_for_usage(all, &anchors, others, time, usage, revocation, Some(&check_key_usage))
+                .map(drop)
+        };
+        let lists: Vec<_> = self.revocation_lists.iter().map(Arc::as_ref).collect();
+        match validate(None) {
+            Ok(()) => check_revocation(&lists, validate).map_err(refused)?,
             // `openssl req -x509` marks its self-signed certificates as authorities. curl accepts one that
             // is in the CA file, and so do we. The dates are checked before this error can arise.
             Err(webpki::Error::CaUsedAsEndEntity) if self.pinned.contains(own) => {}
@@ -128,6 +162,9 @@ fn describe(error: webpki::Error, name: &ServerName) -> CertificateError {
         CertNotValidYet { .. } => CertificateError::NotYetValid,
         CertNotValidForName(_) => CertificateError::WrongName(name.to_string()),
         UnknownIssuer | CaUsedAsEndEntity => CertificateError::UnknownRoot,
+        error if error == BAD_KEY_USAGE => CertificateError::IssuerKeyUsage,
+        CertRevoked => CertificateError::Revoked,
+        UnknownRevocationStatus => CertificateError::NoRevocationList,
         EndEntityUsedAsCa => CertificateError::IssuerIsNotAuthority,
         InvalidSignatureForPublicKey => CertificateError::Other("an issuer's signature is wrong".into()),
         UnsupportedSignatureAlgorithmContext(_) | UnsupportedSignatureAlgorithmForPublicKeyContext(_) => {

@@ -308,6 +308,7 @@ fn client_and_verifier_both_refuse_a_bad_chain() {
         ("not-yet-valid", CertificateError::NotYetValid),
         ("wrong-name", CertificateError::WrongName(harbor::HOST.into())),
         ("unknown-root", CertificateError::UnknownRoot),
+        ("wrong-key-usage", CertificateError::IssuerKeyUsage),
         ("signed-by-leaf", CertificateError::IssuerIsNotAuthority),
     ] {
         let bank = Bank::start(format!("--key p256 --chain {chain}").parse().unwrap()).unwrap();

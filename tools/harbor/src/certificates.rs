@@ -137,6 +137,10 @@ fn issue(options: &Options) -> Result<Identity, rcgen::Error> {
             issuer.params.is_ca = IsCa::ExplicitNoCa;
             issuer.signed_by(&root)?
         }
+        Chain::WrongKeyUsage => {
+            issuer.params.key_usages = vec![KeyUsagePurpose::DigitalSignature, KeyUsagePurpose::CrlSign];
+            issuer.signed_by(&root)?
+        }
         _ => issuer.signed_by(&root)?,
     };
     Ok(Identity { ca_pem, chain_pem: server.signed_by(&issuer)? + &above, key_pem })

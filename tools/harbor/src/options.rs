@@ -48,6 +48,9 @@ pub struct Options {
     /// Staple an OCSP response.
     #[arg(long)]
     pub staple: bool,
+    /// Ignore ALPN, as a file or mail server may.
+    #[arg(long)]
+    pub no_alpn: bool,
     /// Issue session tickets.
     #[arg(long)]
     pub tickets: bool,
@@ -154,6 +157,8 @@ pub enum Chain {
     UnknownRoot,
     /// Invalid: issued by another server's certificate.
     SignedByLeaf,
+    /// Invalid: issued by an authority whose key is not for signing certificates.
+    WrongKeyUsage,
 }
 
 /// A server's attitude to RFC 7627.

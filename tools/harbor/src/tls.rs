@@ -58,7 +58,9 @@ fn build(
 
     let mut config = builder.with_cert_resolver(Arc::new(SingleCertAndKey::from(certified)));
     config.require_ems = options.extended_master == ExtendedMaster::Required;
-    config.alpn_protocols = vec![if only(Only::Http2) { "h2" } else { "http/1.1" }.into()];
+    if !options.no_alpn {
+        config.alpn_protocols = vec![if only(Only::Http2) { "h2" } else { "http/1.1" }.into()];
+    }
     config.session_storage = Arc::new(NoServerSessionStorage {});
     if options.tickets {
         config.ticketer = ring::Ticketer::new()?;

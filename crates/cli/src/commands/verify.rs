@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, path::PathBuf, time::Duration};
 
-use blindnotary_proof::{Error, MAX_FILE, Policy, Trust, Verified, VerifyOptions, roughly, verify};
+use blindnotary_proof::{Error, MAX_FILE, Policy, Trust, Verified, VerifyOptions, View, roughly, verify};
 
 use crate::{
     failure::{Failure, Party},
@@ -37,7 +37,7 @@ pub struct Args {
     /// Require the proof to be bound to this text. Without it, a bound proof is refused
     #[arg(long, value_name = "TEXT")]
     bind: Option<String>,
-    /// Refuse a session older than this, such as 15m or 30d, or accept any [default: 24h, or the template's]
+    /// Refuse a page older than this, such as 15m or 30d, or accept any [default: 24h, or the template's]
     #[arg(long, value_name = "DURATION|any")]
     max_age: Option<String>,
     /// The request's method [default: GET]
@@ -77,6 +77,21 @@ pub struct Args {
     /// Require the server's public key to have this SHA-256, or another given this way
     #[arg(long, value_name = "SHA256")]
     certificate_key: Vec<String>,
+    /// Refuse a certificate on this revocation list, in PEM. One list must be of the server's issuer
+    #[arg(long, value_name = "FILE")]
+    crl: Vec<PathBuf>,
+    /// Accept a server that didn't agree to HTTP/1.1 by ALPN. Only for a bank that never does
+    #[arg(long)]
+    allow_no_alpn: bool,
+    /// With --url, accept a session of release 0.1.0, which isn't tied to the server's signature
+    #[arg(long)]
+    allow_v1_sessions: bool,
+    /// Refuse a session that asked for a TLS 1.2 ticket, as releases before 0.3.0 did
+    #[arg(long)]
+    refuse_tls_tickets: bool,
+    /// Refuse a session of TLS 1.2
+    #[arg(long)]
+    require_tls13: bool,
 }
 
 impl Args {
@@ -106,6 +121,11 @@ impl Args {
             amount: self.amount.clone(),
             certificate_names: self.certificate_name.clone(),
             certificate_keys: self.certificate_key.clone(),
+            crl: self.crl.iter().map(text).collect::<Result<_, _>>()?,
+            allow_no_alpn: self.allow_no_alpn,
+            allow_v1_sessions: self.allow_v1_sessions,
+            refuse_tls_tickets: self.refuse_tls_tickets,
+            require_tls13: self.require_tls13,
         };
         Policy::from_options(&options).map_err(Failure::usage)
     }
@@ -122,7 +142,7 @@ fn check(args: &Args, output: &Output) -> Result<(), Failure> {
     };
     if let Some(path) = &args.body_out {
         files::check_outputs(
-            args.trust.iter().chain([&args.proof]).chain(&args.cacert).chain(&args.template),
+            args.trust.iter().chain([&args.proof]).chain(&args.cacert).chain(&args.template).chain(&args.crl),
             [path],
         )?;
     }
@@ -153,15 +173,16 @@ fn verdict(verified: &Verified) -> String {
     } else {
         "\nThe proof is genuine. Whether it is of the right page is for you to judge."
     });
-    for attested in verified.attested() {
+    for (attested, tls) in verified.attested().zip(verified.views().iter().filter_map(View::tls)) {
         text += &format!("\nAttested by {}, log entry {}.", escape(&attested.notary), attested.log_index);
+        text += &format!(" The session used {}.", tls.version);
     }
     for certificate in verified.certificates() {
         let names = escape(&certificate.names.join(", "));
         text += &format!("\nThe certificate is for {names}; its key's SHA-256 is {}.", certificate.key);
-        if certificate.may_know_client {
-            text += "\nThe server asked for a client certificate, so it may have known the borrower by one.";
-        }
+    }
+    for caution in verified.cautions() {
+        text += &format!("\n{caution}");
     }
     text + &match verified.trust() {
         Some(trust) => format!("\ntrust.json is {} old.", roughly(Duration::from_millis(trust.age_ms))),

@@ -6,9 +6,10 @@ use blindnotary_tls::Roots;
 use blindnotary_trust::{Attestation, Trust};
 
 use crate::{
-    Contents, Disclosure, HeadStart, Recording, Verified, claim::Claim, credentials::Credentials,
-    disclosure::show_harmless, error::Result, evidence::Transcript, format::Unsigned, http::Response,
-    policy::check_sessions, reading::Reading, tape::Tape, verified::check_attestations,
+    Contents, Disclosure, HandshakeRules, HeadStart, Recording, Verified, claim::Claim,
+    credentials::Credentials, disclosure::show_harmless, error::Result, evidence::Transcript,
+    format::Unsigned, http::Response, policy::check_sessions, reading::Reading, tape::Tape,
+    verified::check_attestations,
 };
 
 impl Recording {
@@ -94,7 +95,9 @@ impl Checked {
         let witnesses = check_attestations(&Vec::from_iter(&self.0.transcripts), attestations, trust)?;
         let (proof, contents) = self.0.complete(attestations)?;
         let verified = Verified::new(contents, witnesses);
-        verified.template().map_or(Ok(()), |template| check_sessions(template, &verified))?;
+        verified
+            .template()
+            .map_or(Ok(()), |template| check_sessions(template, &verified, HandshakeRules::default()))?;
         Ok((proof, verified))
     }
 }

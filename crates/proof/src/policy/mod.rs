@@ -2,7 +2,9 @@
 
 mod options;
 mod page;
+mod server;
 mod template;
+mod time;
 
 use std::time::Duration;
 
@@ -11,15 +13,14 @@ use blindnotary_tls::{Roots, ServerName};
 use blindnotary_trust::Trust;
 pub use options::VerifyOptions;
 pub use page::{ExpectedBody, ExpectedPage};
+pub use server::HandshakeRules;
+use server::check_certificate;
 pub(crate) use template::check_sessions;
 
 use crate::{
     Selector, Threshold, Verified, View,
     error::{Error, Kind, Result},
 };
-
-/// A clock that is further behind than a wrong time zone explains would make old proofs look new.
-const MAX_AHEAD: Duration = Duration::from_secs(24 * 3600);
 
 /// What a lender requires of a proof. Each constructor sets the defaults of its form.
 #[derive(Clone)]
@@ -32,10 +33,12 @@ pub struct Policy {
     pub form: Form,
     /// The text that the proof must be bound to. Without it only an inspection takes a bound proof.
     pub bind: Option<String>,
-    /// How long ago the oldest session may have begun.
+    /// How long ago each page may have been made, by its session's time and by its own `Age` and `Date`.
     pub max_age: MaxAge,
     /// What each server's own certificate must be.
     pub certificate: Pins,
+    /// What each handshake must be.
+    pub handshake: HandshakeRules,
     /// The parts that the proof must establish, and that its report then holds.
     pub get: Vec<Selector>,
     /// The bounds that the proof must establish.
@@ -69,6 +72,7 @@ impl Policy {
             bind: None,
             max_age,
             certificate: Pins::default(),
+            handshake: HandshakeRules::default(),
             get: Vec::new(),
             at_least: Vec::new(),
         }
@@ -88,7 +92,10 @@ impl Policy {
     /// For auditors: accepts any genuine proof of what `server` said.
     pub fn inspect(trust: Trust, server: &str) -> Result<Self> {
         let server = server.parse().map_err(|error| Kind::Usage.error(error))?;
-        Ok(Self::new(trust, Form::Inspect { server, method: None, status: None }, MaxAge::Any))
+        let form = Form::Inspect { server, method: None, status: None };
+        let handshake =
+            HandshakeRules { allow_no_alpn: true, allow_v1_sessions: true, ..HandshakeRules::default() };
+        Ok(Self { handshake, ..Self::new(trust, form, MaxAge::Any) })
     }
 
     pub(crate) fn is_inspection(&self) -> bool {
@@ -98,7 +105,7 @@ impl Policy {
     /// Judges a genuine proof.
     pub(crate) fn check(&self, proof: &Verified, now_ms: u64) -> Result<()> {
         match &self.form {
-            Form::Template(expected) => template::check(expected, proof)?,
+            Form::Template(expected) => template::check(expected, proof, self.handshake)?,
             Form::Url(page) => {
                 let problem = "the proof was made from a template; give yours with --template";
                 expect("template", proof.template().is_none(), problem)?;
@@ -110,19 +117,18 @@ impl Policy {
                 status.iter().try_for_each(|&status| check_status(proof, status))?;
             }
         }
+        // A template's requests may each loosen or tighten the rules, so it has checked them itself.
+        if !matches!(self.form, Form::Template(_)) {
+            proof.views().iter().try_for_each(|view| self.handshake.check(view))?;
+        }
         proof.views().iter().try_for_each(|view| check_certificate(view, &self.certificate))?;
         self.check_binding(proof.bind())?;
-        if let MaxAge::Limit(limit) = self.max_age {
-            let began_ms = proof.views().iter().map(|view| view.session().time_ms()).min().unwrap_or(0);
-            let age = Duration::from_millis(now_ms.saturating_sub(began_ms));
-            let problem = format_args!("the proof is {} old, more than {}", roughly(age), roughly(limit));
-            expect("age", age <= limit, problem)?;
-            let ahead = Duration::from_millis(began_ms.saturating_sub(now_ms));
-            let problem = format_args!(
-                "the proof is dated {} ahead, so its age is unknown. Check your clock",
-                roughly(ahead)
-            );
-            expect("clock", ahead <= MAX_AHEAD, problem)?;
+        for view in proof.views() {
+            match self.max_age {
+                MaxAge::Limit(limit) => time::check_age(view, limit, now_ms)?,
+                MaxAge::Any if self.is_inspection() => {}
+                MaxAge::Any => _ = time::Stamps::of(view)?,
+            }
         }
         let field = |error| unmet("field", error);
         self.get.iter().try_for_each(|selector| proof.get(selector).map(drop)).map_err(field)?;
@@ -158,11 +164,6 @@ fn expect(reason: &'static str, holds: bool, message: impl std::fmt::Display) ->
 fn check_server(view: &View, server: &str) -> Result<()> {
     let actual = view.server();
     expect("server", actual == server, format_args!("the proof is of the server {actual}, not of {server}"))
-}
-
-fn check_certificate(view: &View, pins: &Pins) -> Result<()> {
-    let peer = view.peer.as_ref().ok_or_else(|| Kind::Handshake.error("the handshake wasn't checked"))?;
-    pins.check(&peer.names, &peer.key_sha256).map_err(|error| error.because("certificate"))
 }
 
 fn check_method(view: &View, method: &str) -> Result<()> {

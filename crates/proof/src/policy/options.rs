@@ -75,6 +75,16 @@ pub struct VerifyOptions {
     pub certificate_names: Vec<String>,
     /// The keys of which the server's certificate must have one.
     pub certificate_keys: Vec<String>,
+    /// Certificate revocation lists, each text in PEM. One must be of the server's issuer.
+    pub crl: Vec<String>,
+    /// Whether to accept a server that didn't agree to HTTP/1.1 by ALPN.
+    pub allow_no_alpn: bool,
+    /// Whether `url` accepts a session of release 0.1.0.
+    pub allow_v1_sessions: bool,
+    /// Whether to refuse a session that asked for a TLS 1.2 ticket, as releases before 0.3.0 did.
+    pub refuse_tls_tickets: bool,
+    /// Whether to refuse a session of TLS 1.2.
+    pub require_tls13: bool,
 }
 
 fn not_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
@@ -118,6 +128,13 @@ impl Policy {
         if let Some(pem) = &options.cacert {
             policy.roots = Roots::from_pem(pem.as_bytes()).map_err(usage)?;
         }
+        for pem in &options.crl {
+            policy.roots.add_revocation_lists(pem.as_bytes()).map_err(usage)?;
+        }
+        policy.handshake.allow_no_alpn |= options.allow_no_alpn;
+        policy.handshake.allow_v1_sessions |= options.allow_v1_sessions;
+        policy.handshake.refuse_tls_tickets = options.refuse_tls_tickets;
+        policy.handshake.require_tls13 = options.require_tls13;
         policy.bind = options.bind.clone();
         policy.max_age = options.max_age()?.unwrap_or(policy.max_age);
         options.certificate_names.iter().try_for_each(|name| policy.certificate.add_name(name))?;

@@ -4,14 +4,11 @@ use std::collections::HashSet;
 
 use blindnotary_template::{Request, Template};
 
-use super::{check_certificate, check_server, expect, roughly, unmet};
+use super::{HandshakeRules, check_certificate, check_server, expect, time::check_window, unmet};
 use crate::{Verified, View, error::Result};
 
-/// The longest time from one request to the commitment of another. Money takes longer to change accounts.
-const WINDOW_MS: u64 = 60_000;
-
 /// Fails unless `proof` is of `expected`, and meets it.
-pub(super) fn check(expected: &Template, proof: &Verified) -> Result<()> {
+pub(super) fn check(expected: &Template, proof: &Verified, rules: HandshakeRules) -> Result<()> {
     let is_expected = |view: &View| expected.requests().iter().any(|request| request.host() == view.server());
     if !proof.views().iter().any(is_expected) {
         check_server(proof, expected.requests()[0].host())?;
@@ -27,7 +24,7 @@ pub(super) fn check(expected: &Template, proof: &Verified) -> Result<()> {
     expected
         .check_rules()
         .map_err(|mistakes| unmet("template", format!("the template is unsafe: {mistakes}")))?;
-    check_sessions(expected, proof)
+    check_sessions(expected, proof, rules)
 }
 
 /// Fails unless the response's type and disposition are those that `request` expects.
@@ -37,13 +34,19 @@ fn check_response_kind(request: &Request, view: &View) -> Result<()> {
 }
 
 /// The checks that need the handshakes and the attestations. `proof` was made from `template`.
-pub(crate) fn check_sessions(template: &Template, proof: &Verified) -> Result<()> {
+pub(crate) fn check_sessions(template: &Template, proof: &Verified, rules: HandshakeRules) -> Result<()> {
     let fetches = template.fetches();
     let by_request = proof.views().chunks(fetches).zip(proof.witnesses.chunks(fetches));
     for (request, (views, witnesses)) in template.requests().iter().zip(by_request) {
         let is_tied_by_credential =
             template.requests().len() > 1 && !template.link().is_some_and(|link| request.answers(link));
+        let rules = HandshakeRules {
+            allow_no_alpn: rules.allow_no_alpn || request.allows_no_alpn(),
+            require_tls13: rules.require_tls13 || request.requires_tls13(),
+            ..rules
+        };
         for view in views {
+            rules.check(view)?;
             check_certificate(view, request.certificate())?;
             check_response_kind(request, view)?;
             let may_know_client = view.peer.as_ref().is_none_or(|peer| peer.may_know_client);
@@ -62,25 +65,5 @@ pub(crate) fn check_sessions(template: &Template, proof: &Verified) -> Result<()
             expect(what, found >= needed, problem)?;
         }
     }
-    check_window(proof, fetches)
-}
-
-/// A page was served between its request's tag and its commitment, and the borrower chooses when. So each
-/// commitment is measured from every other request, not from the other commitments.
-fn check_window(proof: &Verified, fetches: usize) -> Result<()> {
-    let spans =
-        || proof.views().iter().enumerate().map(|(number, view)| (number / fetches, view.times.as_ref()));
-    for (index, first) in spans() {
-        for (_, second) in spans().filter(|(other, _)| *other != index) {
-            let apart = first
-                .zip(second)
-                .map_or(u64::MAX, |(first, second)| second.end().saturating_sub(*first.start()));
-            let [apart_text, limit] =
-                [apart, WINDOW_MS].map(|ms| roughly(std::time::Duration::from_millis(ms)));
-            let problem =
-                format_args!("the pages were fetched up to {apart_text} apart, and the limit is {limit}");
-            expect("window", apart <= WINDOW_MS, problem)?;
-        }
-    }
-    Ok(())
+    check_window(proof.views(), fetches)
 }

@@ -1,7 +1,7 @@
 //! The verifier's reading of a template's sessions, and the relations that tie them together.
 
 use std::{
-    collections::{HashMap, HashSet, hash_map::Entry},
+    collections::{HashMap, HashSet},
     ops::Range,
 };
 
@@ -38,7 +38,8 @@ impl TemplateClaim {
             findings: Findings::new(template.clone()),
             texts: Vec::new(),
             bodies_len: 0,
-            first_places: HashMap::new(),
+            references: HashMap::new(),
+            compares_every_fetch: self.sessions.iter().any(|it| it.transcript.statement.version() >= 3),
         };
         let sessions = self.sessions.iter().zip(&opened).zip(&self.picks).enumerate();
         let views = sessions
@@ -69,6 +70,9 @@ impl TemplateClaim {
 /// Some bytes of a direction: its index among [`Linker::texts`], and their places in it.
 type Place = (usize, Vec<Range<usize>>);
 
+/// A hole's name and, if it is fresh, its session's number.
+type HoleKey<'t> = (&'t str, Option<usize>);
+
 /// Reads sessions one after another, and ties each to those before it.
 struct Linker<'t, 'e> {
     template: &'t Template,
@@ -77,8 +81,14 @@ struct Linker<'t, 'e> {
     /// Both directions of each session so far.
     texts: Vec<Sealed<'e>>,
     bodies_len: usize,
-    /// Where each hidden hole first stood. A fresh one is listed for each session apart.
-    first_places: HashMap<(&'t str, Option<usize>), Place>,
+    /// What each later place of a hidden hole must equal: where the hole first stood in each fetch of the first
+    /// request that has it, with that session's number.
+    ///
+    /// A dishonest notary can give its session two keys, and so two texts. Only one fetch of each request need
+    /// be an honest notary's, so a comparison through a single fetch would prove nothing.
+    references: HashMap<HoleKey<'t>, Vec<(usize, Place)>>,
+    /// False if all statements are older than version 3. Their proofs compare with the first fetch alone.
+    compares_every_fetch: bool,
 }
 
 impl<'t, 'e> Linker<'t, 'e> {
@@ -165,15 +175,16 @@ impl<'t, 'e> Linker<'t, 'e> {
         let here = (&self.texts[text], &ranges[..]);
         self.relations.require(here, Shape::within(ByteSet::of(&alphabet.bytes())))?;
         let Some(hole) = hole else { return Ok(()) };
-        match self.first_places.entry((&hole.name, hole.fresh.then_some(number))) {
-            Entry::Occupied(first) => {
-                self.relations.equal((&self.texts[first.get().0], &first.get().1), here)
-            }
-            Entry::Vacant(first) => {
-                first.insert((text, ranges));
-                Ok(())
-            }
+        let references = self.references.entry((&hole.name, hole.fresh.then_some(number))).or_default();
+        for (_, (reference, places)) in references.iter() {
+            self.relations.equal((&self.texts[*reference], places), here)?;
         }
+        let fetches = self.template.fetches();
+        let is_another_fetch = |other: usize| other != number && other / fetches == number / fetches;
+        if references.last().is_none_or(|&(last, _)| self.compares_every_fetch && is_another_fetch(last)) {
+            references.push((number, (text, ranges)));
+        }
+        Ok(())
     }
 }
 

@@ -4,6 +4,7 @@
 mod fixture;
 mod forgeries;
 mod guards;
+mod handshakes;
 mod liar;
 mod lies;
 mod linking;

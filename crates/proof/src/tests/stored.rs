@@ -5,7 +5,7 @@ use blindnotary_trust::SessionId;
 use super::fixture::*;
 use crate::*;
 
-fn sample(name: &str) -> Vec<u8> {
+pub fn sample(name: &str) -> Vec<u8> {
     std::fs::read(format!("../cli/tests/fixtures/{name}")).unwrap()
 }
 
@@ -18,7 +18,7 @@ fn a_proof_of_format_1_verifies_and_is_marked_as_one() {
     assert_eq!(get(&verified, "/name").unwrap(), "Hiro Lindqvist");
     assert_eq!((verified.log_index(), verified.notary()), (3, "notary-0"));
     assert_eq!(verified.time(), "2027-01-05T00:29:11Z");
-    assert!(verified.to_string().contains("a session of release 0.1.0"));
+    assert!(verified.cautions().concat().contains("session is of release 0.1.0"));
 }
 
 /// The notary learns this block's encryption. That of zero or of a counter block would let it forge or read.

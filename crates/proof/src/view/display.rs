@@ -122,9 +122,6 @@ impl fmt::Display for Summary<'_> {
         writeln!(f, "Server    {}", escape(&view.server()))?;
         writeln!(f, "Time      {}", view.time())?;
         writeln!(f, "Session   {}", view.session)?;
-        if !view.fresh_handshake {
-            writeln!(f, "Note      a session of release 0.1.0: the server's signature isn't tied to it")?;
-        }
         if let Some(text) = view.bind() {
             writeln!(f, "Bound to  {}", escape(text))?;
         }

@@ -1,6 +1,7 @@
 //! What a proof shows, and the questions that a lender can ask of it.
 
 mod display;
+mod handshake;
 mod report;
 mod shown;
 
@@ -13,6 +14,7 @@ use blindnotary_trust::SessionId;
 pub(crate) use display::quoted;
 pub use display::{Summary, escape};
 use encoding_rs::{Encoding, UTF_8};
+pub use handshake::TlsReport;
 pub(crate) use report::rfc3339;
 pub use report::{
     CertificateReport, HeaderReport, Piece, Report, RequestReport, ResponseReport, SessionReport,
@@ -44,7 +46,8 @@ pub struct View {
     body: Body,
     body_encoding: &'static Encoding,
     key_disclosed: bool,
-    fresh_handshake: bool,
+    /// The version of the notary's statement: 1 in release 0.1.0, 2 in 0.2.0, and 3 since.
+    pub(crate) statement_version: u8,
     /// The request's body, if all of it is disclosed.
     request_body: Option<Vec<u8>>,
     /// The server, once the handshake has been checked.
@@ -80,7 +83,7 @@ impl View {
             bind: evidence.transcript.binding.text.clone(),
             fields: fields.clone(),
             request_body: request.body.iter().all(is_text).then(|| sent.bytes[layout.body.clone()].to_vec()),
-            fresh_handshake: evidence.transcript.statement.is_bound(),
+            statement_version: evidence.transcript.statement.version(),
             peer: None,
             times: evidence.transcript.statement.times(),
             layout,
@@ -214,6 +217,14 @@ impl View {
 
     pub(crate) fn request_body(&self) -> Option<&[u8]> {
         self.request_body.as_deref()
+    }
+
+    pub(crate) fn response_headers(&self) -> &[HeaderReport] {
+        &self.response.headers
+    }
+
+    pub(crate) fn checked_peer(&self) -> Result<&Peer> {
+        self.peer.as_ref().ok_or_else(|| Kind::Handshake.error("the handshake wasn't checked"))
     }
 
     pub(crate) fn has_content_range(&self) -> bool {

@@ -6,7 +6,7 @@ use blindnotary_trust::SessionId;
 use serde::Serialize;
 use serde_json::Value;
 
-use super::View;
+use super::{TlsReport, View};
 use crate::{Selector, error::Result};
 
 /// A stretch of text, or a gap: `{"text": "…"}` or `{"hidden": 12}`.
@@ -50,6 +50,8 @@ pub struct Report {
     pub sessions: Vec<SessionReport>,
     /// The age of the lender's `trust.json`, if that says when it was issued.
     pub trust: Option<TrustReport>,
+    /// A sentence for each way in which a verified proof's handshakes are weaker than usual.
+    pub cautions: Vec<String>,
     /// The first session.
     #[serde(flatten)]
     pub first: SessionReport,
@@ -103,6 +105,8 @@ pub struct SessionReport {
     pub notary: Option<String>,
     /// Whether the server's signature is tied to this session. In sessions of release 0.1.0 it isn't.
     pub fresh_handshake: bool,
+    /// The handshake, once that is verified.
+    pub tls: Option<TlsReport>,
     /// The server's certificate, once that is verified.
     pub certificate: Option<CertificateReport>,
     /// The final response's status.
@@ -176,6 +180,7 @@ impl View {
             template: None,
             sessions: Vec::new(),
             trust: None,
+            cautions: Vec::new(),
             first: self.session_report(),
         })
     }
@@ -189,7 +194,8 @@ impl View {
             session: self.session,
             log_index: None,
             notary: None,
-            fresh_handshake: self.fresh_handshake,
+            fresh_handshake: self.statement_version > 1,
+            tls: self.tls(),
             certificate: self.certificate(),
             status: self.status,
             request: self.request.clone(),

@@ -10,7 +10,7 @@ use crate::{Statement, Timed};
 const TLS_13: Mode = Mode { suite: Suite::Tls13Aes128, group: Group::P256 };
 
 /// Each response says whose it is.
-fn by_field() -> Loan {
+pub(super) fn by_field() -> Loan {
     Loan::new(json!({"version": 1, "link": "customer", "requests": [{
         "url": "https://harbor.test/me",
         "headers": {"Authorization": "Bearer {{token}}"},
@@ -23,11 +23,11 @@ fn by_field() -> Loan {
 }
 
 /// `id` is a JSON value.
-fn me(id: &str) -> Exchange {
+pub(super) fn me(id: &str) -> Exchange {
     get("/me", "Authorization: Bearer «ann»\r\n", &format!(r#"{{"name":"Ann","id":{id}}}"#))
 }
 
-fn money(owner: &str) -> Exchange {
+pub(super) fn money(owner: &str) -> Exchange {
     get("/money", "Cookie: S=«sid»\r\n", &format!(r#"{{"balance":«9000»,"owner":{owner}}}"#))
 }
 
@@ -249,4 +249,50 @@ fn a_statement_of_the_first_version_serves_no_template() {
         recording.statement = Statement::V1((*recording.statement).clone());
     });
     refused(loan.lie(), Kind::Statement, "new format");
+}
+
+#[test]
+fn every_request_needs_a_server_that_agreed_to_http() {
+    let mut loan = Loan { world: World::in_mode(Mode::default(), "--no-alpn"), ..by_field() };
+    let proof = loan.fetch(me("1")).fetch(money("1")).lying_proof();
+    refused(verify(&proof, &loan.policy(), loan.world.now_ms), Kind::Policy, "didn't agree");
+    let mut lenient = loan.policy();
+    lenient.handshake.allow_no_alpn = true;
+    assert!(verify(&proof, &lenient, loan.world.now_ms).unwrap().is_valid());
+
+    let mut template: Value = serde_json::from_str(&loan.template.to_json()).unwrap();
+    let mut with_key = |request: usize, key: &str| {
+        template["requests"][request][key] = true.into();
+        loan.template = Template::parse(&template.to_string()).unwrap();
+        loan.fetch(me("1")).fetch(money("1")).lie()
+    };
+    refused(with_key(0, "allow_no_alpn"), Kind::Policy, "didn't agree");
+    assert!(with_key(1, "allow_no_alpn").is_ok());
+    refused(with_key(1, "require_tls13"), Kind::Policy, "TLS 1.3 is required");
+}
+
+/// A dishonest notary's session can read as two texts, so it must not be all that joins two honest ones.
+#[test]
+fn a_hidden_link_is_compared_with_every_fetch_once_any_statement_is_of_version_3() {
+    let mut template: Value = serde_json::from_str(&by_field().template.to_json()).unwrap();
+    template["notaries"] = 2.into();
+    let mut loan = Loan::new(template);
+    for exchange in [me("«4711»"), me("«4711»"), money("«4711»"), money("«4711»")] {
+        change_notary(&mut loan).fetch_with(exchange, as_version_2);
+    }
+    let old_sessions = loan.sessions.clone();
+    let old = crate::format::Parsed::new(&loan.lying_proof()).unwrap().claim;
+    let through_first_fetch = old.read().unwrap().relations;
+    for renewed in 0..4 {
+        let mut claim = old.clone();
+        let statement = &mut claim.sessions_mut()[renewed].transcript.statement;
+        let Statement::V2(timed) = statement.clone() else { panic!("another version") };
+        *statement = Statement::V3(timed);
+        let relations = claim.read().unwrap().relations;
+        let keys = Vec::from_iter(old_sessions.iter().map(|(capture, _)| &capture.recording));
+        let [weak, strong] = [&through_first_fetch, &relations]
+            .map(|it| it.prove(Default::default(), &keys, &[0; 32]).unwrap());
+        refused(relations.verify(&[0; 32], &weak), Kind::Disclosure, UNPROVED);
+        assert!(relations.verify(&[0; 32], &strong).is_ok());
+    }
 }

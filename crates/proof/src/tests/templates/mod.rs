@@ -1,5 +1,6 @@
 //! Borrowers who don't meet a template, or whose friend does, and who prove as much as is true.
 
+mod caches;
 mod fields;
 mod guards;
 mod holes;

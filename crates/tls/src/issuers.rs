@@ -1,0 +1,151 @@
+//! What a path's validation leaves out: the issuers' key usage, and revocation by a user's own lists.
+
+use der::asn1::{AnyRef, BitStringRef};
+use der::{Decode, Reader, SliceReader, Tagged};
+use rustls_pki_types::CertificateRevocationListDer;
+use rustls_pki_types::pem::PemObject;
+use webpki::{
+    CertRevocationList, ExpirationPolicy, OwnedCertRevocationList, RevocationCheckDepth, RevocationOptions,
+    RevocationOptionsBuilder, UnknownStatusPolicy,
+};
+
+use crate::error::Error;
+
+/// The object identifier 2.5.29.15.
+const KEY_USAGE: &[u8] = &[0x55, 0x1d, 0x0f];
+/// The bit `keyCertSign`, in the usage's first byte.
+const KEY_CERT_SIGN: u8 = 0x04;
+
+/// Whether an authority's certificate lets its key sign certificates. One that lists no key usage does.
+pub(crate) fn may_sign_certificates(certificate: &[u8]) -> der::Result<bool> {
+    let parts = items(AnyRef::from_der(certificate)?)?;
+    let fields = parts.into_iter().next().map_or(Ok(Vec::new()), items)?;
+    let is_extensions = |field: &AnyRef| field.tag().is_context_specific() && field.tag().number().0 == 3;
+    let Some(extensions) = fields.into_iter().find(is_extensions) else { return Ok(true) };
+    for extension in items(AnyRef::from_der(extensions.value())?)? {
+        if let [id, .., usage] = items(extension)?[..]
+            && id.value() == KEY_USAGE
+        {
+            let bits = BitStringRef::from_der(usage.value())?.raw_bytes();
+            return Ok(bits.first().is_some_and(|first| first & KEY_CERT_SIGN != 0));
+        }
+    }
+    Ok(true)
+}
+
+fn items(sequence: AnyRef<'_>) -> der::Result<Vec<AnyRef<'_>>> {
+    let mut reader = SliceReader::new(sequence.value())?;
+    let mut items = Vec::new();
+    while !reader.is_finished() {
+        items.push(reader.decode()?);
+    }
+    Ok(items)
+}
+
+/// Reads the certificate revocation lists in a PEM text.
+pub(crate) fn revocation_lists(pem: &[u8]) -> Result<Vec<CertRevocationList<'static>>, Error> {
+    let bad = |error: &dyn std::fmt::Display| Error::BadRevocationList(format!("does not parse: {error}"));
+    let lists = CertificateRevocationListDer::pem_slice_iter(pem).map(|list| {
+        let list = list.map_err(|error| bad(&error))?;
+        OwnedCertRevocationList::from_der(&list).map(Into::into).map_err(|error| bad(&error))
+    });
+    let lists: Vec<_> = lists.collect::<Result<_, _>>()?;
+    if lists.is_empty() {
+        return Err(Error::BadRevocationList("is not in PEM; `openssl crl -inform DER` converts one".into()));
+    }
+    Ok(lists)
+}
+
+/// Fails if any of `lists` revokes a certificate of the chain, or if none is a current list of the leaf's
+/// issuer. `validate` checks the chain under some of them.
+pub(crate) fn check_revocation(
+    lists: &[&CertRevocationList<'_>],
+    validate: impl Fn(Option<RevocationOptions<'_>>) -> Result<(), webpki::Error>,
+) -> Result<(), webpki::Error> {
+    let Ok(all) = RevocationOptionsBuilder::new(lists) else { return Ok(()) };
+    validate(Some(all.with_status_policy(UnknownStatusPolicy::Allow).build()))?;
+    // A validation reads only an issuer's first list. Each gets a turn, so that an old one hides no newer one.
+    let mut covered = Err(webpki::Error::UnknownRevocationStatus);
+    for list in lists.chunks(1).flat_map(RevocationOptionsBuilder::new) {
+        validate(Some(list.with_status_policy(UnknownStatusPolicy::Allow).build()))?;
+        let current = list
+            .with_depth(RevocationCheckDepth::EndEntity)
+            .with_expiration_policy(ExpirationPolicy::Enforce);
+        if covered.is_err() && validate(Some(current.build())).is_ok() {
+            covered = Ok(());
+        }
+    }
+    covered
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{
+        BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer, DnType, IsCa,
+        KeyIdMethod, KeyPair, RevokedCertParams, date_time_ymd,
+    };
+
+    use crate::{CertificateError, Error, Roots};
+
+    type Authority = CertifiedIssuer<'static, KeyPair>;
+
+    /// In January 2027.
+    const NOW_MS: u64 = 1_799_000_000_000;
+    const ISSUER: u64 = 2;
+    const LEAF: u64 = 3;
+
+    /// An authority lists no key usage, which allows every use.
+    fn params(name: &str, serial: u64, is_authority: bool) -> CertificateParams {
+        let mut params = CertificateParams::new([name.to_owned()]).unwrap();
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.serial_number = Some(serial.into());
+        params.is_ca = if is_authority { IsCa::Ca(BasicConstraints::Unconstrained) } else { IsCa::NoCa };
+        params
+    }
+
+    fn list(issuer: &Authority, until_year: i32, revoked: &[u64]) -> String {
+        let entry = |&serial: &u64| RevokedCertParams {
+            serial_number: serial.into(),
+            revocation_time: date_time_ymd(2020, 1, 1),
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let params = CertificateRevocationListParams {
+            this_update: date_time_ymd(2020, 1, 1),
+            next_update: date_time_ymd(until_year, 1, 1),
+            crl_number: 1.into(),
+            issuing_distribution_point: None,
+            revoked_certs: revoked.iter().map(entry).collect(),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        params.signed_by(issuer).unwrap().pem().unwrap()
+    }
+
+    #[test]
+    fn a_chain_needs_a_current_list_of_its_issuers_and_must_be_on_none() {
+        let key = || KeyPair::generate().unwrap();
+        let root = Authority::self_signed(params("root", 1, true), key()).unwrap();
+        let [issuer, impostor] =
+            [(); 2].map(|()| Authority::signed_by(params("issuer", ISSUER, true), key(), &root).unwrap());
+        let leaf = params("bank.test", LEAF, false).signed_by(&key(), &issuer).unwrap();
+        let chain = [leaf.der().clone(), issuer.der().clone()];
+        let judge = |lists: &[&String]| {
+            let mut roots = Roots::from_pem(root.pem().as_bytes()).unwrap();
+            lists.iter().for_each(|list| roots.add_revocation_lists(list.as_bytes()).unwrap());
+            roots.check(&chain, &"bank.test".parse().unwrap(), NOW_MS).err()
+        };
+        let (clean, outdated) = (&list(&issuer, 2030, &[9]), &list(&issuer, 2021, &[]));
+        for lists in [&[][..], &[clean], &[outdated, clean], &[clean, &list(&root, 2030, &[LEAF])]] {
+            assert_eq!(judge(lists), None);
+        }
+        let revoking = &list(&issuer, 2030, &[LEAF]);
+        for lists in [&[revoking][..], &[clean, revoking], &[clean, &list(&root, 2030, &[ISSUER])]] {
+            assert_eq!(judge(lists), Some(Error::Certificate(CertificateError::Revoked)));
+        }
+        for lists in [[outdated], [&list(&root, 2030, &[])]] {
+            assert_eq!(judge(&lists), Some(Error::Certificate(CertificateError::NoRevocationList)));
+        }
+        assert!(judge(&[&list(&impostor, 2030, &[])]).is_some());
+        assert!(matches!(Roots::default().add_revocation_lists(b"0\x82"), Err(Error::BadRevocationList(_))));
+    }
+}
