@@ -36,6 +36,9 @@ pub struct Flags {
     /// For a template's field with `any`, take match number N, from 1 [default: the first that serves]
     #[arg(long, value_name = "FIELD=N", value_parser = pick)]
     pick: Vec<(String, usize)>,
+    /// Let a template send your values to this host, or make this request, as in 'POST bank.example/search'
+    #[arg(long, value_name = "HOST or REQUEST")]
+    allow: Vec<String>,
 }
 
 fn pick(text: &str) -> Result<(String, usize), &'static str> {
@@ -56,14 +59,14 @@ impl Flags {
         Ok(Choices {
             picks: self.pick.iter().cloned().collect(),
             show_credentials: self.show_credential.clone(),
-            ..Choices::default()
+            allow: self.allow.clone(),
         })
     }
 
     /// For a proof of one page.
     pub fn disclosure(&self) -> Result<Disclosure, Failure> {
-        if !self.pick.is_empty() {
-            return Err(Failure::usage("--pick goes with a template"));
+        if !(self.pick.is_empty() && self.allow.is_empty()) {
+            return Err(Failure::usage("--pick and --allow go with a template"));
         }
         self.options().disclosure().map_err(Failure::usage)
     }

@@ -9,22 +9,27 @@ use serde_json::Value;
 use zeroize::Zeroizing;
 
 use crate::{
-    Contents,
+    Contents, Selector,
     error::{Kind, Result},
     headers::is_ordinary,
     http::{Request, Response},
+    selector::Part,
     tape::Tape,
+    tokens::{self, TOKEN_WORDS},
 };
 
 /// A shorter value turns up in pages by chance, and is too short to be a login.
 const MIN_LEN: usize = 16;
 const IN_BODY: &str = "request body's field";
-/// What names a response's header that hands out a login. `auth` and `key` also name a customer or a cache's entry.
-const TOKEN_WORDS: [&str; 4] = ["authorization", "jwt", "session", "token"];
+const IN_PAGE: &str = "page's field";
 
 /// The values of a session with which someone could log in.
 #[derive(Clone, Default, PartialEq, Eq)]
-pub struct Credentials(Vec<Credential>);
+pub struct Credentials {
+    found: Vec<Credential>,
+    /// Each range of a body that is to be shown, with the rest of the words that it cuts.
+    cut: Vec<Zeroizing<Vec<u8>>>,
+}
 
 #[derive(Clone, PartialEq, Eq)]
 struct Credential {
@@ -36,7 +41,7 @@ struct Credential {
 
 impl fmt::Debug for Credentials {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_list().entries(self.0.iter().map(|credential| &credential.name)).finish()
+        f.debug_list().entries(self.found.iter().map(|credential| &credential.name)).finish()
     }
 }
 
@@ -52,14 +57,14 @@ impl Credentials {
 
     /// Each one's value.
     pub fn values(&self) -> impl Iterator<Item = &[u8]> {
-        self.0.iter().map(|credential| &credential.value[..])
+        self.found.iter().map(|credential| &credential.value[..])
     }
 
     pub(crate) fn add(&mut self, what: &'static str, name: &str, value: &[u8]) {
         let value = value.trim_ascii();
         let value = value.strip_prefix(b"\"").and_then(|rest| rest.strip_suffix(b"\"")).unwrap_or(value);
         if value.len() >= MIN_LEN {
-            self.0.push(Credential { what, name: name.to_owned(), value: value.to_vec().into() });
+            self.found.push(Credential { what, name: name.to_owned(), value: value.to_vec().into() });
         }
     }
 
@@ -128,8 +133,13 @@ impl Credentials {
         }
     }
 
-    /// Adds the cookies and the tokens that the headers of the response in `text` hand out.
-    pub(crate) fn add_response(&mut self, response: &Response, text: &[u8]) {
+    /// Adds the cookies and the tokens that the response in `text` hands out. `selectors` are to be shown of it.
+    pub(crate) fn add_response<'s>(
+        &mut self,
+        response: &Response,
+        text: &[u8],
+        selectors: impl IntoIterator<Item = &'s Selector>,
+    ) {
         let headers = response.interim.iter().chain([&response.head]).flat_map(|head| &head.headers);
         for header in headers.chain(&response.trailers) {
             let name = header.name.to_ascii_lowercase();
@@ -139,6 +149,27 @@ impl Credentials {
             } else if TOKEN_WORDS.iter().any(|word| name.contains(word)) {
                 self.add_header(&header.name, value);
             }
+        }
+        let body = Tape::open(text).gather(&response.body);
+        // A body that doesn't inflate can't be shown either.
+        let Ok(body) = blindnotary_page::inflate(body, &response.codings).map(Zeroizing::new) else { return };
+        for (name, value) in tokens::named_or_signed(&body) {
+            self.add(IN_PAGE, &name, value);
+        }
+        for selector in selectors {
+            // A range may end inside a login, and the next one show the rest.
+            if let Part::Bytes(range) = &selector.part {
+                self.cut.extend(tokens::whole_words(&body, range).map(|text| text.to_vec().into()));
+            }
+        }
+    }
+
+    /// Adds whatever looks like a token in a whole object, body or range that a template shows. Nobody has said
+    /// what such a text holds, and the borrower didn't choose it.
+    pub(crate) fn add_unread(&mut self, field: &str, text: &[u8]) {
+        let cut = self.cut.clone();
+        for word in cut.iter().map(|text| &text[..]).chain([text]).flat_map(tokens::random_words) {
+            self.add("token in the field", field, word);
         }
     }
 
@@ -167,8 +198,9 @@ impl Credentials {
                 _ => *name == credential.name,
             })
         };
-        let released: Vec<_> = self.0.iter().filter(is_named).map(|credential| &credential.value).collect();
-        let kept = self.0.iter().filter(|credential| !released.contains(&&credential.value));
+        let released: Vec<_> =
+            self.found.iter().filter(is_named).map(|credential| &credential.value).collect();
+        let kept = self.found.iter().filter(|credential| !released.contains(&&credential.value));
         let (owners, needles): (Vec<_>, Vec<_>) = kept
             .flat_map(|credential| credential.spellings().map(move |needle| (credential, needle)))
             .unzip();
@@ -180,7 +212,8 @@ impl Credentials {
             .kind(Some(AhoCorasickKind::NoncontiguousNFA))
             .build(needles.iter().map(|needle| needle.as_slice()))
             .map_err(|_| Kind::TooLarge.error("the session has too many credentials to look for"))?;
-        let found = contents.shown_texts().find_map(|text| search(&searcher, &text, 2));
+        let found = (contents.shown_texts().find_map(|text| search(&searcher, &text, 2)))
+            .or_else(|| self.cut.iter().find_map(|text| search(&searcher, text, 2)));
         let Some(Credential { what, name, .. }) = found.map(|index| owners[index]) else { return Ok(()) };
         Err(Kind::Credential.error(format!(
             "the proof would show the value of the {what} {name}, with which someone might log in as you. \

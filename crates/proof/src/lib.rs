@@ -45,6 +45,7 @@ mod reading;
 mod relation;
 #[cfg(test)]
 mod tests;
+mod tokens;
 mod verified;
 mod verify;
 mod view;

@@ -25,12 +25,14 @@ pub struct Observed<'a> {
 type Found = Vec<(String, String)>;
 
 impl Observed<'_> {
-    fn header(&self, name: &str) -> impl Iterator<Item = &str> {
+    /// The value of each header with this name.
+    pub fn header(&self, name: &str) -> impl Iterator<Item = &str> {
         let named = self.headers.iter().filter(move |(other, _)| other.eq_ignore_ascii_case(name));
         named.map(|(_, value)| value.trim())
     }
 
-    fn cookies(&self) -> impl Iterator<Item = (&str, &str)> {
+    /// The name and the value of each cookie.
+    pub fn cookies(&self) -> impl Iterator<Item = (&str, &str)> {
         self.header("cookie")
             .flat_map(|value| value.split(';'))
             .filter_map(|pair| pair.trim().split_once('='))

@@ -102,6 +102,29 @@ impl Request {
         [&self.target].into_iter().chain(headers).chain([&self.cookies]).chain(body).flat_map(Pattern::holes)
     }
 
+    /// The name of each header but Cookie and the prover's own.
+    pub fn header_names(&self) -> impl Iterator<Item = &str> {
+        self.headers.iter().map(|(name, _)| name.as_str())
+    }
+
+    /// Whether it has a body.
+    pub fn has_body(&self) -> bool {
+        self.body.as_ref().is_some_and(|body| !body.text.is_empty())
+    }
+
+    /// Whether its body is one GraphQL request whose text has no mutation.
+    pub fn is_graphql_query(&self) -> bool {
+        let Some(Json::Object(members)) = self.body.as_ref().and_then(|body| body.json.as_ref()) else {
+            return false;
+        };
+        let is_query = |(key, value): &(String, Json)| {
+            key == "query"
+                && matches!(value, Json::String(text) if text.contains('{') && !text.contains("mutation"))
+        };
+        let is_rest = |(key, _): &(String, Json)| ["operationName", "variables"].contains(&key.as_str());
+        members.iter().any(is_query) && members.iter().all(|member| is_query(member) || is_rest(member))
+    }
+
     /// Whether the hole `name` stands where a login would: in a cookie, in a header that isn't the
     /// browser's own, or under a secret's name.
     pub fn may_log_in_with(&self, name: &str) -> bool {

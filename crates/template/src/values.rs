@@ -4,12 +4,24 @@ use std::{collections::BTreeMap, fmt};
 
 use zeroize::Zeroizing;
 
+use crate::observe::Observed;
+
 /// The values of holes, and the optional cookies at hand. They are wiped on drop and never printed.
 #[derive(Clone, Default)]
 pub struct Values {
     holes: BTreeMap<String, Zeroizing<String>>,
     /// By host and name.
     cookies: BTreeMap<(String, String), Zeroizing<String>>,
+    seen: Vec<Seen>,
+}
+
+/// A real request, kept.
+#[derive(Clone)]
+struct Seen {
+    method: String,
+    url: Zeroizing<String>,
+    headers: Zeroizing<Vec<(String, String)>>,
+    body: Zeroizing<Vec<u8>>,
 }
 
 impl Values {
@@ -28,7 +40,23 @@ impl Values {
         self.cookies.insert((host.to_owned(), name.to_owned()), value.to_owned().into());
     }
 
-    pub(crate) fn cookies_for(&self, host: &str) -> impl Iterator<Item = (&str, &str)> {
+    /// Notes a request that the borrower made or pasted. It shows where its values belong.
+    pub fn saw(&mut self, request: &Observed) {
+        self.seen.push(Seen {
+            method: request.method.to_owned(),
+            url: request.url.to_owned().into(),
+            headers: request.headers.to_vec().into(),
+            body: request.body.to_vec().into(),
+        });
+    }
+
+    /// The requests that were given to [`Values::saw`].
+    pub fn seen(&self) -> impl Iterator<Item = Observed<'_>> {
+        self.seen.iter().map(|Seen { method, url, headers, body }| Observed { method, url, headers, body })
+    }
+
+    /// The name and the value of each cookie that was offered to `host`.
+    pub fn cookies_for(&self, host: &str) -> impl Iterator<Item = (&str, &str)> {
         let offered = self.cookies.iter().filter(move |((other, _), _)| other == host);
         offered.map(|((_, name), value)| (name.as_str(), value.as_str()))
     }

@@ -106,6 +106,7 @@ impl Sources {
         for (at, Seen { method, url, headers, body }) in self.requests.iter().enumerate() {
             let observed = Observed { method, url, headers, body: body.as_bytes() };
             template.take_login(&observed, &mut values);
+            values.saw(&observed);
             for (index, matches) in matches.iter_mut().enumerate() {
                 matches.extend(template.take(index, &observed, &mut values).then_some(at));
             }
@@ -130,6 +131,9 @@ pub fn take_values(template: &str, sources: &str) -> Result<String, Failure> {
     let taken = json!({
         "values": BTreeMap::from_iter(known),
         "missing": template.missing(&values),
+        "hindrance": blindnotary_client::check_sending(&template, &values, &Default::default())
+            .err()
+            .map(|error| error.to_string()),
         "matches": matches,
         "filled": Vec::from_iter(template.requests().iter().enumerate().map(filled)),
     });

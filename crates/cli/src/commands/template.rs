@@ -3,7 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use blindnotary_client::{Drafted, draft_template};
-use blindnotary_proof::{Template, template::SCHEMA};
+use blindnotary_proof::{
+    Template,
+    template::{Mistakes, SCHEMA},
+};
 use blindnotary_trust::SecretKey;
 use serde_json::json;
 
@@ -69,7 +72,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     match args.command {
         Command::New(new) => draft(&new, output),
         Command::Check { file } => {
-            let template = read(&file).map_err(|failure| failure.with("valid", false))?;
+            let template = read_checked(&file).map_err(|failure| failure.with("valid", false))?;
             if let Err(error) = template.check_shows_no_login() {
                 output.note(format_args!("warning: it can't be signed: {error}"));
             }
@@ -79,7 +82,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             let signed = signed.as_ref().unwrap_or(&file);
             files::check_outputs([&key], [signed])?;
             let key = files::parse(&key, "key", SecretKey::from_pem)?;
-            let template = read(&file)?;
+            let template = read_checked(&file)?;
             template
                 .check_shows_no_login()
                 .map_err(|error| Failure::local("template", format!("{}: {error}", file.display())))?;
@@ -110,10 +113,18 @@ fn draft(args: &New, output: &Output) -> Result<(), Failure> {
 
 /// Reads a template. A failure lists its mistakes, one a line.
 pub fn read(path: &Path) -> Result<Template, Failure> {
-    Template::parse(&files::read_text(path, files::SMALL)?).map_err(|mistakes| {
-        Failure::local("template", format!("{}: {mistakes}", path.display()))
-            .with("mistakes", json!(mistakes))
-    })
+    Template::parse(&files::read_text(path, files::SMALL)?).map_err(|mistakes| mistaken(path, &mistakes))
+}
+
+/// Reads a template for its author, who must also keep to the rules that are newer than some templates.
+fn read_checked(path: &Path) -> Result<Template, Failure> {
+    let template = read(path)?;
+    template.check_rules().map_err(|mistakes| mistaken(path, &mistakes))?;
+    Ok(template)
+}
+
+fn mistaken(path: &Path, mistakes: &Mistakes) -> Failure {
+    Failure::local("template", format!("{}: {mistakes}", path.display())).with("mistakes", json!(mistakes))
 }
 
 fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), Failure> {
@@ -129,6 +140,9 @@ fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), 
         lines.extend(request.fields().iter().map(|field| format!("  {}: {}", field.name, field.selector)));
     }
     lines.extend((!given.is_empty()).then(|| format!("The borrower supplies: {}", given.join(", "))));
+    lines.extend(
+        template.chosen().iter().map(|(name, place)| format!("The borrower chooses {name}: {place}")),
+    );
     lines.extend(signer.map(|key| format!("Signed by {key}")));
     let report = json!({
         "valid": true,
@@ -136,6 +150,7 @@ fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), 
         "hash": hex::encode(template.hash()),
         "sessions": template.requests().len() * template.fetches(),
         "holes": given,
+        "chosen": template.chosen(),
         "fields": fields,
         "key": signer.map(|key| key.to_string()),
     });

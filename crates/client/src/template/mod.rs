@@ -1,6 +1,7 @@
 //! The proof of a template: a session for each fetch of each request, side by side where they can be.
 
 mod draft;
+mod sending;
 mod standby;
 mod values;
 
@@ -14,8 +15,11 @@ use futures::{
     stream::FuturesUnordered,
 };
 
-pub use self::draft::{Drafted, draft_template};
 use self::standby::Cue;
+pub use self::{
+    draft::{Drafted, draft_template},
+    sending::check_sending,
+};
 use crate::{
     context::Context,
     error::Error,
@@ -126,7 +130,7 @@ impl<'a> Run<'a> {
         Login { values, budget }: Login,
         cues: Vec<Option<oneshot::Sender<Cue<'a>>>>,
     ) -> Result<Self, Error> {
-        let login = values::check(template, &values)?;
+        let login = values::check(template, &values, &options.choices)?;
         let caller_counts = budget.is_some();
         let budget = budget.or_else(|| login.map(|login| context.budgets.of(login))).unwrap_or_default();
         Ok(Self {

@@ -1,10 +1,11 @@
 //! The values of a template's holes: taking them from a request, and checking them before anything is sent.
 
 use blindnotary_proof::{
-    Template, Values,
+    Choices, Template, Values,
     template::{Observed, Place},
 };
 
+use super::sending::{check_sending, site_of};
 use crate::{
     error::Error,
     request::{Request, address::Address},
@@ -23,10 +24,12 @@ impl Request {
             // A cookie file knows which host each cookie is for.
             let is_own_host = request.host() == host;
             let headers = if is_own_host { self.headers_for(&address) } else { self.jar_for(&address) };
-            template.take_login(
-                &Observed { method: "GET", url: &address.url(), headers: &headers, body: &[] },
-                values,
-            );
+            let url = address.url();
+            let login = Observed { method: "", url: &url, headers: &headers, body: &[] };
+            template.take_login(&login, values);
+            if site_of(request.host()) == site_of(&host) {
+                values.saw(&login);
+            }
         }
         let headers = self.headers_for(self.address());
         let url = self.address().url();
@@ -35,6 +38,7 @@ impl Request {
         for index in 0..template.requests().len() {
             template.take(index, &observed, values);
         }
+        values.saw(&observed);
         Ok(())
     }
 
@@ -55,7 +59,8 @@ impl Request {
 
 /// Fails unless the values will do, so that no request is spent in vain. Returns a hash of those that are the
 /// login: in cookies and headers, or all of them if none is there.
-pub fn check(template: &Template, values: &Values) -> Result<Option<[u8; 32]>, Error> {
+pub fn check(template: &Template, values: &Values, choices: &Choices) -> Result<Option<[u8; 32]>, Error> {
+    template.check_rules().map_err(|mistakes| Error::usage(format!("the template is unsafe: {mistakes}")))?;
     let places = || template.requests().iter().flat_map(|request| request.holes());
     let describe = |name: &str| match places().find(|(other, _)| *other == name) {
         Some((_, place)) => format!("{{{{{name}}}}} ({place})"),
@@ -71,6 +76,7 @@ pub fn check(template: &Template, values: &Values) -> Result<Option<[u8; 32]>, E
     for hole in template.holes() {
         values.get(&hole.name).map_or(Ok(()), |value| hole.check(value.as_bytes())).map_err(Error::usage)?;
     }
+    check_sending(template, values, choices)?;
     let hash_of = |is_login: fn(&Place) -> bool| {
         let login = places().filter(|(_, place)| is_login(place));
         let mut login: Vec<_> = login.filter_map(|(name, _)| values.get(name)).map(str::as_bytes).collect();

@@ -36,7 +36,7 @@ impl Recording {
         let response = Response::walk(&mut tape, &method, texts.closed)?;
         fields.walk_response(&response, &mut tape)?;
         show_harmless(&response, &mut tape)?;
-        credentials.add_response(&response, texts.data());
+        credentials.add_response(&response, texts.data(), &disclosure.reveal);
         let evidence = Box::new(self.evidence(&texts, &in_request, &tape.hidden())?);
         Ok((Claim::Page { evidence, fields }, credentials))
     }

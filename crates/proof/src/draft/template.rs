@@ -15,6 +15,7 @@ use crate::{
     error::{Kind, Result},
     evidence::{Evidence, Texts},
     http::{Header, Response},
+    selector::Part,
     tape::Tape,
 };
 
@@ -67,8 +68,15 @@ impl Draft {
         recordings: &[&Recording],
         choices: &Choices,
     ) -> Result<Self> {
-        let (claim, credentials) = plan(template, recordings, choices)?;
+        let (claim, mut credentials) = plan(template, recordings, choices)?;
         let reading = claim.read()?;
+        for field in template.fields() {
+            let is_bulk = matches!(field.selector.part, Part::Body | Part::Bytes(_));
+            let texts = reading.contents.field(&field.name).unwrap_or_default().iter();
+            for text in texts.filter(|text| is_bulk || text.trim_start().starts_with(['{', '['])) {
+                credentials.add_unread(&field.name, text.as_bytes());
+            }
+        }
         credentials.check(&reading.contents, &choices.show_credentials)?;
         Self::new(head_start, claim, reading, recordings)
     }
@@ -138,7 +146,7 @@ fn evidence(
         let len = texts.data()[value.clone()].iter().take_while(|&&byte| byte != b';').count();
         tape.show(value.start..value.start + len)?;
     }
-    credentials.add_response(&response, texts.data());
+    credentials.add_response(&response, texts.data(), request.fields().iter().map(|field| &field.selector));
     recording.evidence(texts, &in_request, &tape.hidden())
 }
 

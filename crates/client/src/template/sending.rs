@@ -1,0 +1,217 @@
+//! Rules that keep a lender's template from turning a login against its owner. They apply before anything is
+//! sent.
+//!
+//! A value is either typed by the borrower or taken from a real request that was [seen](Values::saw). A typed
+//! value goes to one site. A taken one goes only where it was seen going. The borrower can allow more.
+
+use std::collections::BTreeSet;
+
+use blindnotary_proof::{
+    Choices, Template, Values,
+    template::{Observed, Place, Request, Url},
+};
+use public_suffix::{DEFAULT_PROVIDER, EffectiveTLDProvider};
+
+use crate::error::{Error, Party};
+
+/// A shorter value is too short to be a login.
+const LOGIN_LEN: usize = 16;
+/// Headers that the prover writes itself, or that don't change what a request does. So are all of `Sec-`.
+const INERT_HEADERS: &[&str] = &[
+    "accept",
+    "accept-encoding",
+    "accept-language",
+    "cache-control",
+    "connection",
+    "content-length",
+    "cookie",
+    "host",
+    "user-agent",
+];
+
+/// Fails if running `template` with `values` could show the login, send a value of the borrower's to a stranger,
+/// or act in the borrower's name. [`Client::prove_template`](crate::Client::prove_template) makes this check.
+pub fn check_sending(template: &Template, values: &Values, choices: &Choices) -> Result<(), Error> {
+    let rules = Rules { template, values, seen: values.seen().collect() };
+    let is_allowed = |what: &str| choices.allow.iter().any(|allowed| allowed.eq_ignore_ascii_case(what));
+    let refuse = |problem: String| Err(Error::new("credential", Party::Local, problem));
+    for hole in template.holes().iter().filter(|hole| hole.shown) {
+        if !choices.show_credentials.contains(&hole.name) && rules.may_be_login(&hole.name) {
+            return refuse(format!(
+                "the template shows {hole} to the lender, and it may be your login. If it is no secret, add \
+                 --show-credential {}",
+                hole.name
+            ));
+        }
+    }
+    for (index, request) in template.requests().iter().enumerate() {
+        let host = request.host();
+        if let Some(value) = rules.stray_value(index).filter(|_| !is_allowed(host)) {
+            return refuse(format!(
+                "the template would send {value} to {host}, and nothing shows that it belongs there. If {host} \
+                 is your bank's own, add --allow {host}"
+            ));
+        }
+        let url = url_of(request);
+        let action = format!("{} {host}{}", request.method(), url.path_and_query().0);
+        if !(rules.only_reads(index) || rules.was_made(index) || is_allowed(&action)) {
+            return refuse(format!(
+                "the template would send {action} in your name, which may change something at the bank, and you \
+                 haven't made that request yourself. If it is harmless, add --allow '{action}'"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// The registered domain of a host, or the host itself if it has none.
+pub(super) fn site_of(host: &str) -> &str {
+    if host.parse::<std::net::IpAddr>().is_ok() {
+        return host;
+    }
+    DEFAULT_PROVIDER.effective_tld_plus_one(host).unwrap_or(host)
+}
+
+fn url_of(request: &Request) -> Url {
+    request.url().parse().expect("a template's URL has been parsed once")
+}
+
+fn is_header(place: &Place) -> bool {
+    matches!(place, Place::Cookie(_) | Place::Header(_))
+}
+
+struct Rules<'a> {
+    template: &'a Template,
+    values: &'a Values,
+    seen: Vec<Observed<'a>>,
+}
+
+impl Rules<'_> {
+    /// Whether the hole `name` stands where a login would, or has a long value that the borrower never typed.
+    fn may_be_login(&self, name: &str) -> bool {
+        let is_time = |value: &str| value.chars().all(|c| !c.is_ascii_alphabetic() || "TZ".contains(c));
+        let is_taken_token =
+            |value: &str| value.len() >= LOGIN_LEN && !is_time(value) && self.was_seen(value);
+        self.template.requests().iter().any(|request| request.may_log_in_with(name))
+            || self.values.get(name).is_some_and(is_taken_token)
+    }
+
+    fn was_seen(&self, value: &str) -> bool {
+        self.seen.iter().any(|seen| {
+            seen.url.contains(value)
+                || seen.headers.iter().any(|(_, text)| text.contains(value))
+                || String::from_utf8_lossy(seen.body).contains(value)
+        })
+    }
+
+    /// The requests that were seen going to the host and port of `request`.
+    fn seen_to(&self, request: &Request) -> impl Iterator<Item = &Observed<'_>> {
+        let authority = url_of(request).authority();
+        self.seen
+            .iter()
+            .filter(move |seen| seen.url.parse::<Url>().is_ok_and(|url| url.authority() == authority))
+    }
+
+    /// The seen requests that have the method, path and body of request `index`, with the values in each.
+    fn matching(&self, index: usize) -> impl Iterator<Item = (&Observed<'_>, Values)> {
+        self.seen.iter().filter_map(move |seen| {
+            let mut found = Values::default();
+            self.template.take(index, seen, &mut found).then_some((seen, found))
+        })
+    }
+
+    /// In words, a value that request `index` would carry to where it isn't known to belong.
+    fn stray_value(&self, index: usize) -> Option<String> {
+        let request = &self.template.requests()[index];
+        let sites =
+            BTreeSet::from_iter(self.template.requests().iter().map(|request| site_of(request.host())));
+        let is_banks = sites.len() == 1 || self.seen_to(request).next().is_some();
+        for (name, place) in request.holes() {
+            let value = self.values.get(name);
+            let is_taken = !self.seen.is_empty() && value.is_none_or(|value| self.was_seen(value));
+            let may_move = is_banks && !(is_taken && self.must_stay(name));
+            if !may_move && !value.is_some_and(|value| self.was_seen_at(index, name, place, value)) {
+                return Some(format!("{{{{{name}}}}}, as {place},"));
+            }
+        }
+        let mut cookies =
+            self.values.cookies_for(request.host()).filter(|(name, _)| request.allows_cookie(name));
+        cookies.next().filter(|_| !is_banks).map(|(name, _)| format!("the cookie {name}"))
+    }
+
+    fn was_seen_at(&self, index: usize, name: &str, place: &Place, value: &str) -> bool {
+        let mut to_host = self.seen_to(&self.template.requests()[index]);
+        match place {
+            Place::Header(header) => {
+                to_host.any(|seen| seen.header(header).any(|text| text.ends_with(value)))
+            }
+            Place::Cookie(cookie) => to_host.any(|seen| {
+                seen.cookies().any(|(other, text)| other == cookie && text.trim_matches('"') == value)
+            }),
+            _ => self.matching(index).any(|(_, found)| found.get(name) == Some(value)),
+        }
+    }
+
+    /// Any value may be a credential, one from a response too. So only one that stays out of headers may move:
+    /// on one host, or within one site if it is the link in paths and bodies, such as a customer's number.
+    fn must_stay(&self, name: &str) -> bool {
+        let mut uses = Vec::new();
+        for request in self.template.requests() {
+            let places = request.holes().filter(|(other, _)| *other == name).map(|(_, place)| place);
+            let answers = request.fields().iter().filter(|field| field.hole() == Some(name));
+            uses.extend(places.chain(answers.map(|_| &Place::Field)).map(|place| (request, place)));
+        }
+        let is_plain_link = self.template.link() == Some(name)
+            && !uses.iter().any(|(_, place)| matches!(place, Place::Query(_)));
+        let scope = |request: &Request| match is_plain_link {
+            true => site_of(request.host()).to_owned(),
+            false => url_of(request).authority(),
+        };
+        uses.iter().any(|(request, place)| is_header(place) || scope(request) != scope(uses[0].0))
+    }
+
+    /// Whether the form of request `index` says that it changes nothing.
+    fn only_reads(&self, index: usize) -> bool {
+        let request = &self.template.requests()[index];
+        let url = url_of(request);
+        let (path, query) = url.path_and_query();
+        let names_method = query.is_some_and(|query| query.to_ascii_lowercase().contains("_method="))
+            || request.header_names().any(|name| name.to_ascii_lowercase().contains("method"));
+        let is_graphql =
+            request.method() == "POST" && path.ends_with("/graphql") && !path.contains([';', '%']);
+        // Where real requests can be seen, nothing has to be inferred.
+        let is_query = is_graphql && query.is_none() && request.is_graphql_query() && self.seen.is_empty();
+        !names_method && (["GET", "HEAD"].contains(&request.method()) || is_query)
+    }
+
+    /// Whether that very request was seen. A query, a header or a cookie can change what one does, too.
+    fn was_made(&self, index: usize) -> bool {
+        let Ok(filled) = self.template.fill(index, self.values) else { return false };
+        let text = String::from_utf8_lossy(&filled);
+        let mut lines = text.split("\r\n").take_while(|line| !line.is_empty());
+        let target = lines.next().and_then(|line| line.split(' ').nth(1)).unwrap_or_default();
+        let pairs = lines.filter_map(|line| line.split_once(": "));
+        let headers =
+            Vec::from_iter(pairs.map(|(name, value)| (name.to_ascii_lowercase(), value.to_owned())));
+        let own = Observed { method: "", url: target, headers: &headers, body: &[] };
+        let chosen =
+            headers.iter().filter(|(name, _)| !name.starts_with("sec-") && !INERT_HEADERS.contains(&&**name));
+        self.matching(index).any(|(seen, found)| {
+            let mut holes = self.template.requests()[index].holes().filter(|(_, place)| !is_header(place));
+            // A browser keeps some cookies from another site's requests. Within a site, new ones may have come.
+            let is_within_site = seen.header("sec-fetch-site").any(|from| from.starts_with("same-"));
+            holes.all(|(name, _)| found.get(name) == self.values.get(name))
+                && sorted_query(seen.url) == sorted_query(target)
+                && (seen.body.is_empty() || self.template.requests()[index].has_body())
+                && chosen.clone().all(|(name, value)| seen.header(name).any(|other| other == value))
+                && (is_within_site || own.cookies().all(|(name, _)| seen.cookies().any(|(it, _)| it == name)))
+        })
+    }
+}
+
+fn sorted_query(url: &str) -> Vec<&str> {
+    let query = url.split('#').next().and_then(|url| url.split_once('?')).map_or("", |(_, query)| query);
+    let mut parts = Vec::from_iter(query.split('&'));
+    parts.sort_by_key(|part| part.split('=').next());
+    parts
+}
