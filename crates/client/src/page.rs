@@ -72,6 +72,7 @@ impl Hop {
         Ok(Order {
             name: self.request.host().parse()?,
             port: self.request.port(),
+            only_tls13: self.request.is_only_tls13(),
             method: self.request.method_name().to_owned(),
             request,
             repeatable: self.request.is_repeatable(),

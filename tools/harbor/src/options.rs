@@ -48,6 +48,9 @@ pub struct Options {
     /// Staple an OCSP response.
     #[arg(long)]
     pub staple: bool,
+    /// Support TLS 1.3 beside TLS 1.2, as most servers do.
+    #[arg(long)]
+    pub also_tls13: bool,
     /// Ignore ALPN, as a file or mail server may.
     #[arg(long)]
     pub no_alpn: bool,

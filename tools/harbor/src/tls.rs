@@ -35,7 +35,8 @@ fn build(
         ..ring::default_provider()
     });
     let version = if only(Only::Tls13) { &rustls::version::TLS13 } else { &rustls::version::TLS12 };
-    let builder = ServerConfig::builder_with_provider(provider.clone()).with_protocol_versions(&[version])?;
+    let versions = if options.also_tls13 { rustls::ALL_VERSIONS } else { &[version] };
+    let builder = ServerConfig::builder_with_provider(provider.clone()).with_protocol_versions(versions)?;
 
     let builder = builder.with_client_cert_verifier(match options.client_certificate {
         None => WebPkiClientVerifier::no_client_auth(),
@@ -81,6 +82,7 @@ fn suites(options: &Options) -> Vec<SupportedCipherSuite> {
             vec![TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256, TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256]
         }
         _ if options.extended_master == ExtendedMaster::Unknown => standard.map(legacy::suite).into(),
+        _ if options.also_tls13 => [&standard[..], &[TLS13_AES_128_GCM_SHA256]].concat(),
         _ => standard.into(),
     }
 }

@@ -53,6 +53,9 @@ pub struct RequestArgs {
     /// Keep /./ and /../ in the URL's path
     #[arg(long)]
     path_as_is: bool,
+    /// Use TLS 1.3 even if the server has the cheaper TLS 1.2, for a lender who requires it
+    #[arg(long = "tlsv1.3")]
+    only_tls13: bool,
     /// Accepted without effect: parts of a compressed page can't be hidden, so none is asked for
     #[arg(long, aliases = ["http1.1", "show-error"], short_alias = 'S', action = ArgAction::Count)]
     compressed: u8,
@@ -89,6 +92,9 @@ impl RequestArgs {
         }
         if let Some(method) = self.method.as_deref().or(self.head.then_some("HEAD")) {
             request = request.method(method)?;
+        }
+        if self.only_tls13 {
+            request = request.only_tls13();
         }
         if let Some(login) = &self.user {
             if !login.as_encoded_bytes().contains(&b':') {

@@ -21,6 +21,30 @@ fn a_template_links_two_sessions_in_each_suite_with_no_wasted_set_up() {
     }
 }
 
+#[test]
+fn a_bank_with_both_versions_is_reached_over_tls13_where_the_lender_requires_it() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--also-tls13");
+    stage.prove("/api/accounts", &[]).ok();
+    stage.verify(&["--require-tls13"]).refused(1, "TLS 1.3 is required");
+    stage.prove("/api/accounts", &["--tlsv1.3"]).ok();
+    assert_eq!(stage.verify(&["--require-tls13"]).ok()["tls"]["version"], "TLS 1.3");
+
+    let template = json!({ "version": 1, "requests": [{
+        "url": stage.bank.api_url("/v2/me"),
+        "headers": { "Authorization": "Bearer {{token}}" },
+        "require_tls13": true,
+        "fields": { "name": { "select": "/name" } }
+    }] });
+    stage.write("template.json", &template.to_string());
+    stage.prove_template(&["--var", &stage.token_flag()]).ok();
+    assert_eq!(stage.verify_template(&[]).ok()["tls"]["version"], "TLS 1.3");
+    assert_eq!(stage.metric("admitted"), 3.0);
+
+    stage.change_bank("");
+    stage.prove("/api/accounts", &["--tlsv1.3"]).refused(1, "TLS 1.3");
+}
+
 /// The borrower alone could have given a certificate in one of the two sessions.
 #[test]
 fn sessions_of_tls13_that_were_asked_for_a_certificate_are_not_linked_by_a_credential() {

@@ -72,7 +72,7 @@ impl<'a, P: Platform> Fetch<'a, P> {
         loop {
             let permit = self.attempts.permit().await?;
             let stage = permit.view();
-            let survey = context.surveys.terms(&*context.platform, context.target(&order.name, order.port));
+            let survey = context.surveys.terms(&*context.platform, order.target(context));
             let (admitted, start, survey) = self.next_session(order, Box::pin(survey).shared()).await?;
             let plan = start.plan();
             let replaceable = order.repeatable && !self.attempts.is_last_chance();
@@ -122,7 +122,7 @@ impl<'a, P: Platform> Fetch<'a, P> {
         survey: S,
     ) -> Result<(Admitted<P>, Start, Either<Pending<S::Output>, S>), Error> {
         let Self { context, fleet, .. } = *self;
-        let target = context.target(&order.name, order.port);
+        let target = order.target(context);
         let fits = |start: &Start| {
             context.surveys.known(target).is_none_or(|terms| terms.mode == start.plan().mode())
         };

@@ -4,10 +4,14 @@ use blindnotary_proof::{Binding, Disclosure};
 use blindnotary_tls::ServerName;
 use zeroize::Zeroizing;
 
+use crate::{context::Context, server::Target};
+
 /// A request as it will be sent, and what is wanted of its answer.
 pub struct Order<'a> {
     pub name: ServerName,
     pub port: u16,
+    /// Whether the lender requires TLS 1.3.
+    pub only_tls13: bool,
     pub method: String,
     pub request: Zeroizing<Vec<u8>>,
     /// Whether sending it twice is harmless.
@@ -17,4 +21,11 @@ pub struct Order<'a> {
     /// What to prove of it, if it is a proof's only page.
     pub disclosure: Option<Disclosure>,
     pub follow_redirects: bool,
+}
+
+impl Order<'_> {
+    /// The server that the request goes to.
+    pub fn target<'a, P>(&'a self, context: &'a Context<P>) -> Target<'a> {
+        Target { only_tls13: self.only_tls13, ..context.target(&self.name, self.port) }
+    }
 }

@@ -34,7 +34,7 @@ impl Fleet {
         let settled = async move {
             let quick = within(&*context.platform, GRACE, answer.clone()).await;
             match quick {
-                None if !context.surveys.has_heard_from(target) => Ok(likely),
+                None if !target.only_tls13 && !context.surveys.has_heard_from(target) => Ok(likely),
                 _ => plan(answer.await?),
             }
         };

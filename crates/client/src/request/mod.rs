@@ -34,6 +34,7 @@ pub struct Request {
     jar: Option<CookieJar>,
     credentials: Option<Zeroizing<String>>,
     budget: Option<Budget>,
+    only_tls13: bool,
 }
 
 impl Request {
@@ -59,6 +60,7 @@ impl Request {
             jar: None,
             credentials: None,
             budget: None,
+            only_tls13: false,
         };
         match login {
             Some(login) => request.basic_auth(&login),
@@ -119,6 +121,16 @@ impl Request {
     pub fn budget(mut self, budget: Budget) -> Self {
         self.budget = Some(budget);
         self
+    }
+
+    /// Uses TLS 1.3 even if the server has the cheaper TLS 1.2, for a lender who requires it.
+    pub fn only_tls13(mut self) -> Self {
+        self.only_tls13 = true;
+        self
+    }
+
+    pub(crate) fn is_only_tls13(&self) -> bool {
+        self.only_tls13
     }
 
     pub(crate) fn own_budget(&self) -> Option<&Budget> {

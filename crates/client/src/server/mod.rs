@@ -28,6 +28,8 @@ pub struct Target<'a> {
     pub port: u16,
     /// The authorities that may vouch for it.
     pub roots: &'a Roots,
+    /// Whether to use TLS 1.3 even if it has the cheaper TLS 1.2.
+    pub only_tls13: bool,
 }
 
 /// An open connection to a server.

@@ -22,9 +22,16 @@ const MAX_RELAYS_LOST: usize = 3;
 /// How many servers a client remembers.
 const MAX_KNOWN: usize = 1024;
 
-/// What a client has learned about servers, by name and port.
+/// A server's name and port, and whether only TLS 1.3 will do.
+type Key = (String, u16, bool);
+
+fn key(target: Target<'_>) -> Key {
+    (target.name.to_string(), target.port, target.only_tls13)
+}
+
+/// What a client has learned about servers.
 #[derive(Default)]
-pub struct Surveys(Mutex<HashMap<(String, u16), Finding>>);
+pub struct Surveys(Mutex<HashMap<Key, Finding>>);
 
 #[derive(Clone, Copy)]
 enum Finding {
@@ -34,7 +41,7 @@ enum Finding {
 }
 
 impl Surveys {
-    fn findings(&self) -> MutexGuard<'_, HashMap<(String, u16), Finding>> {
+    fn findings(&self) -> MutexGuard<'_, HashMap<Key, Finding>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -43,12 +50,12 @@ impl Surveys {
         if findings.len() == MAX_KNOWN {
             findings.clear();
         }
-        findings.insert((target.name.to_string(), target.port), finding);
+        findings.insert(key(target), finding);
     }
 
     /// The terms that the server last took.
     pub fn known(&self, target: Target<'_>) -> Option<Terms> {
-        match self.findings().get(&(target.name.to_string(), target.port)) {
+        match self.findings().get(&key(target)) {
             Some(Finding::Takes(terms)) => Some(*terms),
             _ => None,
         }
@@ -56,7 +63,7 @@ impl Surveys {
 
     /// Whether the server has answered at all, so that there is no point in guessing.
     pub fn has_heard_from(&self, target: Target<'_>) -> bool {
-        self.findings().contains_key(&(target.name.to_string(), target.port))
+        self.findings().contains_key(&key(target))
     }
 
     /// The known terms, or else those that a survey finds.
@@ -75,7 +82,8 @@ impl Surveys {
 
     /// Asks the server afresh. If no terms will do, the error names what it lacks.
     pub async fn renew(&self, platform: &impl Platform, target: Target<'_>) -> Result<Terms, Error> {
-        let mut survey = Survey::new(target.name);
+        let mut survey =
+            if target.only_tls13 { Survey::of_tls13(target.name) } else { Survey::new(target.name) };
         let mut inquiries = survey.inquiries(random);
         let began = platform.now();
         target.in_time(platform, ask(platform, target, &mut inquiries[0])).await?;

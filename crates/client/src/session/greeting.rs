@@ -35,8 +35,11 @@ impl<'a, P: Platform> Session<'a, P> {
         let Self { context, admitted, order, .. } = *self;
         let platform = &*context.platform;
         admitted.notary.check_time(admitted.id)?;
-        let target = context.target(&order.name, order.port);
+        let target = order.target(context);
         let mode = start.plan().mode();
+        if target.only_tls13 && mode.suite.version() != tls::Version::Tls13 {
+            return Ok(None);
+        }
         let ready =
             pin!(async { try_join!(target.locate(platform), admitted.before_dialling(context, start)) });
         let (route, dialling) = match select(pin!(survey), ready).await {

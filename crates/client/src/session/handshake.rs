@@ -81,7 +81,7 @@ impl<'a, P: Platform> Session<'a, P> {
         let link = &mut notary.link.clone();
         let secrets = prepared.handshake_secrets(link, random, &greeted.server_point, greeted.hello_hash);
         let (secrets, reading) = notary.step(Phase::HANDSHAKE, secrets).await?;
-        let target = self.context.target(&self.order.name, self.order.port);
+        let target = self.order.target(self.context);
         let flight = target.finish_tls13(&mut server, greeted.unlock(secrets)?, self.admitted.id.time_ms());
         let verified = match notary.beside(Phase::HANDSHAKE, flight).await? {
             // False secrets would look just like this.

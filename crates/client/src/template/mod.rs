@@ -153,6 +153,7 @@ impl<'a> Run<'a> {
             let order = Order {
                 name: request.host().parse()?,
                 port: request.port(),
+                only_tls13: request.requires_tls13(),
                 method: request.method().to_owned(),
                 request: template.fill(index, values)?,
                 repeatable: request.repeatable(),

@@ -18,6 +18,7 @@ use crate::{
     fetch::{Fetch, Order, Unused, retry::Attempts},
     platform::{Platform, race},
     progress::Progress,
+    server::Target,
     session::{Served, Start},
 };
 
@@ -70,8 +71,9 @@ async fn stand_by<P: Platform>(
             break;
         }
         let prepare = async {
-            let terms =
-                context.surveys.terms(&*context.platform, context.target(&name, request.port())).await?;
+            let target =
+                Target { only_tls13: request.requires_tls13(), ..context.target(&name, request.port()) };
+            let terms = context.surveys.terms(&*context.platform, target).await?;
             fetch.prepare(Plan::new(terms.mode, capacity).map_err(Error::usage)?).await
         };
         let prepared = match select(pin!(prepare), &mut *cued).await {

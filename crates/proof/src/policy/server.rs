@@ -31,7 +31,8 @@ impl HandshakeRules {
                        lender can accept that with \"allow_no_alpn\": true in the template's request, or with \
                        --allow-no-alpn";
         expect("alpn", self.allow_no_alpn || peer.alpn, problem)?;
-        let problem = "the session used TLS 1.2, and TLS 1.3 is required. `prove --tlsv1.3` uses it";
+        let problem = "the session used TLS 1.2, and TLS 1.3 is required. The borrower gets that with --tlsv1.3, or \
+                       from \"require_tls13\": true in the template's request";
         expect("tls_version", !self.require_tls13 || peer.version == Version::Tls13, problem)?;
         let problem = "the session asked for a TLS 1.2 ticket, as releases before 0.3.0 did";
         expect("tls_ticket", !(self.refuse_tls_tickets && peer.asked_for_ticket), problem)
