@@ -1,11 +1,19 @@
 //! The versions of the readers' questions.
 
 /// Which questions are put to hidden bytes. A proof's zero-knowledge part answers exactly those of
-/// its edition.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// its edition, which is the version of the proof's format. The default is that of new proofs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Edition {
-    /// Of proofs in the first format, which have only JSON Pointers and ids.
+    /// Of release 0.1.0, which has only JSON Pointers and ids.
     V1,
-    /// Of every new proof.
+    /// Of release 0.2.0.
     V2,
+    /// Of every new proof.
+    #[default]
+    V3,
+}
+
+impl Edition {
+    /// The edition of every new proof.
+    pub const LATEST: Self = Self::V3;
 }

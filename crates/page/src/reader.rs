@@ -78,7 +78,7 @@ impl Page {
 impl<'r, 'a> Reader<'r, 'a> {
     pub(crate) fn new(page: &'r Page, tape: &'r mut Tape<'a>, edition: Edition) -> Self {
         // Where nothing is hidden, nothing is proved, and any question has its answer.
-        let edition = if tape.is_open() { Edition::V2 } else { edition };
+        let edition = if tape.is_open() { Edition::LATEST } else { edition };
         Self {
             page,
             tape,
@@ -274,7 +274,7 @@ impl<'r, 'a> Reader<'r, 'a> {
         self.stops.push(stop);
         let seen = &mut Tape::open(self.tape.bytes());
         let body = self.json.expect("it has just been searched");
-        json::glance(Json::body(seen, body, Edition::V2).keeping(&mut self.ends_seen), path)?;
+        json::glance(Json::body(seen, body, Edition::LATEST).keeping(&mut self.ends_seen), path)?;
         Ok(found)
     }
 

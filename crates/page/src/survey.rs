@@ -36,7 +36,7 @@ pub fn survey(content_type: &str, body: &[u8]) -> Result<Vec<Field>> {
     Kind::TooLarge.unless(body.len() <= MAX_BODY, problem)?;
     let page = Page::new(content_type);
     let mut tape = Tape::open(body);
-    let mut reader = page.reader(&mut tape, Edition::V2);
+    let mut reader = page.reader(&mut tape, Edition::LATEST);
     let mut fields = Vec::new();
     // Where a walk fails, so would that to any later field.
     let _ = if reader.json().is_ok() {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindnotary_page::{Markup, Match, Quantity, Reader};
+use blindnotary_page::{Edition, Markup, Match, Quantity, Reader};
 use blindnotary_template::{Alphabet, Field, Hole, Request, Template, Test};
 
 use crate::{
@@ -51,13 +51,13 @@ pub(crate) fn check_status(request: &Request, response: &Response) -> Result<()>
 pub(crate) fn walk(
     template: &Template,
     request: &Request,
-    picks: &[u32],
+    (picks, edition): (&[u32], Edition),
     response: &Response,
     tape: &mut Tape,
 ) -> Result<Walked> {
     check_status(request, response)?;
     Kind::Format.unless(picks.len() == request.fields().len(), "the proof lacks a pick for each field")?;
-    let mut outside = Fields::default();
+    let mut outside = Fields { edition, ..Fields::default() };
     let mut answers = Vec::new();
     for field in request.fields() {
         let present = match &field.selector.part {

@@ -14,7 +14,7 @@ use crate::{
     format::{Format, Versioned},
 };
 
-const CAPTURE: Format = Format { name: "capture", magic: b"BNCAPTR" };
+const CAPTURE: Format = Format { name: "capture", magic: b"BNCAPTR", version: 2 };
 
 /// An attested session, from which any number of proofs can be made offline.
 #[derive(Clone, Serialize, Deserialize)]
@@ -100,8 +100,8 @@ impl Kept {
             Versioned::V1((recording, attestation)) => {
                 Self::Page(Box::new(Capture { recording: recording.into(), attestation }))
             }
-            Versioned::V2(Stored::Page(capture)) => Self::Page(Box::new(capture)),
-            Versioned::V2(Stored::Template(text, captures)) => {
+            Versioned::Later(_, Stored::Page(capture)) => Self::Page(Box::new(capture)),
+            Versioned::Later(_, Stored::Template(text, captures)) => {
                 Self::Template(Box::new(TemplateCapture { template: stored_template(&text)?, captures }))
             }
         })

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use blindnotary_page::Edition;
 use blindnotary_template::Template;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
@@ -33,6 +34,15 @@ impl Claim {
         self.sessions().iter().map(|evidence| &evidence.transcript).collect()
     }
 
+    /// The same claim, as a proof of this `edition` makes it.
+    pub fn of_edition(mut self, edition: Edition) -> Self {
+        match &mut self {
+            Self::Page { fields, .. } => fields.edition = edition,
+            Self::Template(claim) => claim.edition = edition,
+        }
+        self
+    }
+
     pub fn sessions_mut(&mut self) -> &mut [Evidence] {
         match self {
             Self::Page { evidence, .. } => std::slice::from_mut(evidence),
@@ -52,6 +62,9 @@ pub(crate) struct TemplateClaim {
     /// For each session and each of its fields, which match is meant, if the field has `any`.
     #[serde(deserialize_with = "few")]
     pub picks: Vec<Vec<u32>>,
+    /// The version of the proof's format.
+    #[serde(skip)]
+    pub edition: Edition,
 }
 
 /// Reads the template that a file holds.
@@ -73,9 +86,9 @@ pub(crate) struct Fields {
     pub reveal: Vec<Selector>,
     #[serde(deserialize_with = "few")]
     pub at_least: Vec<Threshold>,
-    /// Whether they come from a proof of version 1, whose relation is that of version 1's walks.
+    /// The version of the proof's format.
     #[serde(skip)]
-    pub from_v1: bool,
+    pub edition: Edition,
 }
 
 /// Reads a list of at most [`MAX_SELECTORS`] items, each of which takes more room than its bytes.

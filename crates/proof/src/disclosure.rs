@@ -124,7 +124,7 @@ impl Disclosure {
             "choose what the lender sees: --reveal SELECTOR for a field, --at-least SELECTOR=AMOUNT for a \
              bound, or --reveal body for the whole page",
         )?;
-        Ok(Fields { reveal: self.reveal.clone(), at_least: self.at_least.clone(), from_v1: false })
+        Ok(Fields { reveal: self.reveal.clone(), at_least: self.at_least.clone(), ..Fields::default() })
     }
 
     /// The request's method, and what stays hidden of it. Its credentials join `credentials`.

@@ -1,7 +1,7 @@
 //! Walking to each field of a proof. The prover does it to learn what to disclose, and the
 //! verifier to learn what that establishes.
 
-use blindnotary_page::{Edition, Reader, Value};
+use blindnotary_page::{Reader, Value};
 
 use crate::{
     Selector,
@@ -95,11 +95,10 @@ impl Fields {
                 all_ascii &= body.show(range.clone())?.is_ascii();
             }
         }
-        let edition = if self.from_v1 { Edition::V1 } else { Edition::V2 };
         if !all_ascii {
-            page.establish_encoding(body, edition)?;
+            page.establish_encoding(body, self.edition)?;
         }
-        let mut reader = page.reader(body, edition);
+        let mut reader = page.reader(body, self.edition);
         let mut values = Vec::new();
         for selector in self.reveal.iter().filter(|selector| selector.is_in_body()) {
             values.push((selector.clone(), reader.get(selector).map_err(|error| error.about(selector))?));

@@ -17,6 +17,12 @@ pub struct Field {
     pub any: bool,
     /// Whether every match counts.
     pub all: bool,
+    /// The author's word that one page of a longer list will do for `all` or an absence.
+    pub partial: bool,
+    /// The author's word that the amount's sign is always in its own text, and never beside it or a picture.
+    pub sign_inside: bool,
+    /// Whether the proof may show the values for which a `!=` in the selector skips rows.
+    pub shows_skipped: bool,
     /// What is established about it.
     pub test: Test,
     /// For an amount that is shown, how it must be spelled. It has no bounds.

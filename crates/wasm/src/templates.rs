@@ -165,7 +165,7 @@ pub fn has_fields(template: &str, index: usize, body: &[u8], content_type: &str)
     let request = template.requests().get(index).ok_or_else(|| usage("the template has no such request"))?;
     let page = Page::new(content_type);
     let mut tape = Tape::open(body);
-    let mut reader = page.reader(&mut tape, Edition::V2);
+    let mut reader = page.reader(&mut tape, Edition::LATEST);
     let mut fields = request.fields().iter().filter(|field| field.selector.is_in_body());
     Ok(fields.all(|field| {
         let quantity = if field.may_be_absent() { Quantity::All } else { Quantity::Any(0) };

@@ -76,7 +76,7 @@ impl Document {
             // That edition proved nothing about a template's own id.
             Edition::V1 if is_template && !tape.is_shown(value.range()) => false,
             Edition::V1 => start.element.is_none_or(in_page) && equals_in_first_edition(tape, &value, id)?,
-            Edition::V2 => value.equals(tape, id, false)?,
+            _ => value.equals(tape, id, false)?,
         };
         // A later `body` tag gives only the attributes that the first lacks.
         let gives_it =

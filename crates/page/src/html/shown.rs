@@ -27,7 +27,7 @@ enum Look {
     Unseen(String),
     /// Shows it in a way that changes its meaning, or may not show it.
     Unsure(String),
-    /// Shows it in another place than the text around it.
+    /// Shows it above the text around it.
     Shifted(String),
 }
 
@@ -192,7 +192,7 @@ impl Document {
             _ if has_shadow => Look::Unsure(format!("a <{name}> with a shadow tree")),
             "audio" | "bdo" | "canvas" | "col" | "colgroup" | "del" | "iframe" | "meter" | "object"
             | "optgroup" | "option" | "progress" | "s" | "select" | "strike" | "video" => Look::Unsure(tag()),
-            "rt" | "sub" | "sup" => Look::Shifted(tag()),
+            "rt" => Look::Shifted(tag()),
             "td" | "th" => Look::Shown(Some(Segment::Break('\t'))),
             "input" if may_be_hidden_input(self, tape, node) => Look::Shown(Some(Segment::Seam)),
             _ if is_set_apart(name) => Look::Shown(Some(Segment::Break('\n'))),
@@ -224,12 +224,24 @@ fn may_be_hidden_input(document: &Document, tape: &Tape, node: NodeRef<Content>)
 
 fn look_of_style(style: &str, name: &str) -> Option<Look> {
     let cause = |what: &str| format!("a <{name}> whose style has {what}");
-    if style.contains('\\') || style.contains("/*") {
-        return Some(Look::Unsure(cause("an escape or a comment")));
+    // Only where there is no string, address or escape does `/*` surely start a comment.
+    if style.contains("/*") && style.contains(['"', '\'', '(', '\\']) {
+        return Some(Look::Unsure(cause("a comment beside a string, a bracket or an escape")));
     }
-    let mut look = None;
+    let mut rest = style;
+    let mut style = String::new();
+    while let Some((before, comment)) = rest.split_once("/*") {
+        style.extend([before, " "]);
+        rest = comment.split_once("*/").map_or("", |(_, after)| after);
+    }
+    style += rest;
     for (property, value) in style.split(';').filter_map(|declaration| declaration.split_once(':')) {
         let property = property.trim();
+        // An escape in the value of a property such as `font-family` can't hide text.
+        let counts = matches!(property, "opacity" | "font-size") || STYLES.iter().any(|it| it.0 == property);
+        if property.contains('\\') || (counts && value.contains('\\')) {
+            return Some(Look::Unsure(cause("an escape")));
+        }
         let value = value.split('!').next().unwrap_or_default().trim();
         let has = |words: &[&str]| value.split_ascii_whitespace().any(|word| words.contains(&word));
         let is_listed = STYLES.iter().any(|&(listed, words)| listed == property && words.is_none_or(has));
@@ -238,11 +250,8 @@ fn look_of_style(style: &str, name: &str) -> Option<Look> {
         if is_listed || (is_zero && matches!(property, "opacity" | "font-size")) {
             return Some(Look::Unsure(cause(&format!("{property}: {value}"))));
         }
-        if property == "vertical-align" && has(&["super", "sub"]) {
-            look = Some(Look::Shifted(cause(&format!("{property}: {value}"))));
-        }
     }
-    look
+    None
 }
 
 /// Whether `node` is in a closed `details`, and isn't its summary.

@@ -85,7 +85,7 @@ impl<'t, 'a> Json<'t, 'a> {
 
     /// At the start of the JSON in a string, an attribute or an element.
     pub fn nested(tape: &'t mut Tape<'a>, source: Text) -> Self {
-        Self { is_body: false, ..Self::body(tape, source, Edition::V2) }
+        Self { is_body: false, ..Self::body(tape, source, Edition::LATEST) }
     }
 
     /// Walks all of the text, which must be one value, and goes back to its start.

@@ -225,8 +225,8 @@ impl<'s, 't, 'a> Search<'s, 't, 'a> {
                 Ok(key.text.decode(tape).is_ok_and(|key| key == name))
             }
             (Edition::V1, false) => key.text.has_bytes_of(tape, name),
-            (Edition::V2, true) => key.text.equals(tape, name, false),
-            (Edition::V2, false) => key.text.outer().equals(tape, name, false),
+            (_, true) => key.text.equals(tape, name, false),
+            (_, false) => key.text.outer().equals(tape, name, false),
         }
     }
 

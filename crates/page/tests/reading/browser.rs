@@ -14,7 +14,8 @@ fn count(page: &str, css: &str) -> usize {
     let page = format!("<!doctype html><div id=all>{page}");
     let selector = format!("#all >> css:{css}").parse().unwrap();
     let kind = Page::new(HTML);
-    let read = |tape: &mut Tape| Ok(kind.reader(tape, Edition::V2).select(&selector, Quantity::All)?.len());
+    let read =
+        |tape: &mut Tape| Ok(kind.reader(tape, Edition::LATEST).select(&selector, Quantity::All)?.len());
     let css = scraper::Selector::parse(&format!("#all {css}")).unwrap();
     let theirs = scraper::Html::parse_document(&page).select(&css).count();
     assert_eq!(read_every_way(&page, &vec![], read), Some(theirs));
@@ -204,7 +205,7 @@ fn only_an_early_meta_that_gives_the_type_names_the_encoding() {
     let kind = Page::new(HTML);
     let encoding = |page: &str| {
         let mut plan = Tape::planning(page.as_bytes());
-        kind.establish_encoding(&mut plan, Edition::V2).unwrap();
+        kind.establish_encoding(&mut plan, Edition::LATEST).unwrap();
         let mut bytes = page.as_bytes().to_vec();
         plan.hidden().into_iter().for_each(|run| bytes[run].fill(0));
         kind.display_encoding(&bytes, &plan.hidden())
@@ -219,10 +220,11 @@ fn only_an_early_meta_that_gives_the_type_names_the_encoding() {
     };
     assert_eq!([1023, 1024].map(|at| encoding(&late(at))), [WINDOWS_1252, UTF_8]);
     assert_eq!(encoding("<meta http-equiv=refresh content='charset=latin1'>"), UTF_8);
-    let hiding =
-        |range| kind.establish_encoding(&mut Tape::hiding(b"<meta charset=\0\0\0>", &[range]), Edition::V2);
+    let hiding = |range| {
+        kind.establish_encoding(&mut Tape::hiding(b"<meta charset=\0\0\0>", &[range]), Edition::LATEST)
+    };
     assert_eq!(hiding(14..17).map_err(|error| error.kind), Err(Kind::Disclosure));
-    assert_eq!(kind.establish_encoding(&mut Tape::open(b"<frameset>"), Edition::V2), Ok(()));
+    assert_eq!(kind.establish_encoding(&mut Tape::open(b"<frameset>"), Edition::LATEST), Ok(()));
     let page = [&b"<meta http-equiv=\0 content=a><meta charset=latin1>"[..], &[0; 3000]].concat();
     assert_eq!(kind.display_encoding(&page, &[17..18, 2900..3000]), UTF_8);
     reads("text/html;charset=utf-8", "<p>\x1b<p id=x>1", "#x", "1");

@@ -57,6 +57,20 @@ fn sloppy_html_reads_as_in_a_browser() {
 }
 
 #[test]
+fn raised_cents_are_read_where_the_decimal_mark_is_in_the_text() {
+    for inside in [
+        "$1,234<sup>.56</sup>",
+        "$1,234.<sup>56</sup>",
+        "<sup>$</sup>1,234<sub>.56</sub>",
+        "$1,234<i style='vertical-align:super'>.56</i>",
+        r"<i style='font-family:\5b8b\4f53'>$1,234.56</i>",
+        "<i style='/* display:none; */ color:red'>$1,234.56</i>",
+    ] {
+        reads(HTML, format!("<p id=b>{inside}</p>"), "#b", "$1,234.56");
+    }
+}
+
+#[test]
 fn xhtml_is_read_as_xml() {
     let page = |body| {
         format!(
@@ -76,7 +90,11 @@ fn xhtml_is_read_as_xml() {
 #[test]
 fn what_a_person_would_read_otherwise_is_refused() {
     for (inside, words) in [
-        ("12<sub>5</sub>", "<sub>"),
+        ("12<sub>5</sub>", "between two digits"),
+        ("$1,234.56<sup>1</sup>", "between two digits"),
+        ("<ruby>12<rt>.5</rt></ruby>", "<rt>"),
+        ("<i style='/*;*/display:none'>9</i>.1", ""),
+        ("<i style='display:/**/none'>9</i>.1", "display: none"),
         ("<s>99</s> 12", "<s>"),
         ("<bdo dir=rtl>21</bdo>", "<bdo>"),
         ("<select><option>99<option selected>12</select>", "<option>"),
@@ -86,7 +104,7 @@ fn what_a_person_would_read_otherwise_is_refused() {
         ("<i style='font-size:0px'>99</i>12", "font-size"),
         ("<i style='d\\69splay:none'>99</i>12", "escape"),
         ("<i hidden style='display:inline'>-</i>12", "may show"),
-        ("12<i style='vertical-align:super'>50</i>", "vertical-align"),
+        ("12<i style='vertical-align:super'>50</i>", "between two digits"),
         ("<svg><text>-</text></svg>12", "<text>"),
         ("<template shadowrootmode=open>12</template>99", "shadow"),
     ] {
@@ -189,7 +207,7 @@ fn a_hidden_value_has_its_place() {
     let place = |content_type, page: &str, selector: &str| {
         let kind = Page::new(content_type);
         let mut tape = Tape::planning(page.as_bytes());
-        let mut reader = kind.reader(&mut tape, Edition::V2);
+        let mut reader = kind.reader(&mut tape, Edition::LATEST);
         let found = reader.select(&selector.parse().unwrap(), Quantity::One).unwrap();
         let raw = reader.raw(&found[0]).ok()?;
         Some((String::from_utf8(tape.gather(&raw.ranges)).unwrap(), raw.markup))

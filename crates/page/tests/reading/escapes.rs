@@ -89,7 +89,7 @@ fn a_shown_value_answers_only_for_selectors_that_lead_through_it() {
     let page = "<p id=a t='{\"b\":{\"c\":1}}'>";
     let outer = selector("#a >> @t >> /b");
     let kind = Page::new(HTML);
-    let value = kind.reader(&mut Tape::open(page.as_bytes()), Edition::V2).get(&outer).unwrap();
+    let value = kind.reader(&mut Tape::open(page.as_bytes()), Edition::LATEST).get(&outer).unwrap();
     let text = |inner| value.text_of(&outer, &selector(inner));
     assert_eq!(text("#a >> @t >> /b/c"), Some(Ok("1".to_owned())));
     assert_eq!(

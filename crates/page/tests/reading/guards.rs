@@ -142,7 +142,7 @@ fn a_compressed_bodys_first_bytes_choose_its_decoder() {
 fn an_empty_element_is_no_run() {
     let kind = Page::new(HTML);
     let mut tape = Tape::open(b"<p id=a></p>");
-    let mut reader = kind.reader(&mut tape, Edition::V2);
+    let mut reader = kind.reader(&mut tape, Edition::LATEST);
     let found = reader.select(&"#a".parse().unwrap(), Quantity::One).unwrap();
     fails(reader.run(&found[0]), "is empty");
 }

@@ -50,7 +50,7 @@ pub fn has_late_attributes(page: &str) -> bool {
 pub fn each_match(content_type: &str, page: &str, selector: &str) -> Option<Vec<Option<String>>> {
     let mut tape = Tape::open(page.as_bytes());
     let kind = Page::new(content_type);
-    let mut reader = kind.reader(&mut tape, Edition::V2);
+    let mut reader = kind.reader(&mut tape, Edition::LATEST);
     let selector = selector.parse().unwrap();
     let mut texts = Vec::new();
     for index in 0..=page.len() + 3 {

@@ -18,7 +18,7 @@ pub fn reading<'s>(
 ) -> impl Fn(&mut Tape) -> Result<Vec<String>> + use<'s> {
     let page = Page::new(content_type);
     move |tape| {
-        let mut reader = page.reader(tape, Edition::V2);
+        let mut reader = page.reader(tape, Edition::LATEST);
         let mut texts = Vec::new();
         for selector in selectors {
             for found in reader.select(&selector.parse()?, quantity)? {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use blindnotary_page::{Quantity, Reader};
+use blindnotary_page::{Edition, Quantity, Reader};
 use blindnotary_template::{Field, Request, Template, Test, Values};
 use serde::Deserialize;
 
@@ -104,7 +104,12 @@ pub(crate) fn plan(
             values.set(&hole.name, &value);
         }
     }
-    let mut claim = TemplateClaim { template: template.to_json(), sessions: Vec::new(), picks: Vec::new() };
+    let mut claim = TemplateClaim {
+        template: template.to_json(),
+        sessions: Vec::new(),
+        picks: Vec::new(),
+        edition: Edition::LATEST,
+    };
     let mut credentials = Credentials::default();
     for ((index, texts), recording) in sessions().zip(recordings) {
         let picks = picks(template, index, texts, choices, &mut values)?;
@@ -139,7 +144,7 @@ fn evidence(
     }
     let mut tape = Tape::planning(texts.data());
     let response = Response::walk(&mut tape, request.method(), texts.closed)?;
-    answers::walk(template, request, picks, &response, &mut tape)?;
+    answers::walk(template, request, (picks, Edition::LATEST), &response, &mut tape)?;
     show_harmless(&response, &mut tape)?;
     for Header { value, .. } in dispositions(&response) {
         // The file's name, which follows, may be the customer's.

@@ -1,4 +1,4 @@
-//! The files: proofs and captures. Version 2 of each is written, and versions 1 and 2 are read.
+//! The files: proofs and captures. The latest version of each is written, and every version is read.
 
 mod proof;
 
@@ -16,23 +16,26 @@ pub const MAX_FILE: usize = MAX_RESPONSE_WIRE + (64 << 20);
 pub(crate) struct Format {
     pub name: &'static str,
     pub magic: &'static [u8; 7],
+    /// The version that is written.
+    pub version: u8,
 }
 
 /// A file's value, in the layout of its version.
-pub(crate) enum Versioned<V1, V2> {
+pub(crate) enum Versioned<V1, Later> {
     V1(V1),
-    V2(V2),
+    /// The versions from 2 on share one layout.
+    Later(u8, Later),
 }
 
 impl Format {
     pub fn encode(&self, value: &impl Serialize) -> Vec<u8> {
-        canonical::encode(&(self.magic, 2u8, value))
+        canonical::encode(&(self.magic, self.version, value))
     }
 
-    pub fn decode<V1, V2>(&self, bytes: &[u8]) -> Result<Versioned<V1, V2>>
+    pub fn decode<V1, Later>(&self, bytes: &[u8]) -> Result<Versioned<V1, Later>>
     where
         V1: Serialize + de::DeserializeOwned,
-        V2: Serialize + de::DeserializeOwned,
+        Later: Serialize + de::DeserializeOwned,
     {
         let name = self.name;
         Kind::TooLarge
@@ -42,9 +45,12 @@ impl Format {
         };
         let decoded = match version {
             1 => canonical::decode(value).map(Versioned::V1),
-            2 => canonical::decode(value).map(Versioned::V2),
+            2.. if version <= self.version => {
+                canonical::decode(value).map(|it| Versioned::Later(version, it))
+            }
             _ => {
-                let problem = format!("this {name} has version {version}; this program reads 1 and 2");
+                let problem =
+                    format!("this {name} has version {version}; this program reads 1 to {}", self.version);
                 return Err(Kind::Format.error(problem));
             }
         };

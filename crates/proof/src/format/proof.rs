@@ -1,5 +1,6 @@
 //! A proof's file: its claim, the zero-knowledge part, and an attestation for each session.
 
+use blindnotary_page::Edition;
 use blindnotary_statement::hash;
 use blindnotary_trust::{Attestation, canonical};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use crate::{
     evidence::v1,
 };
 
-const PROOF: Format = Format { name: "proof", magic: b"BNPROOF" };
+const PROOF: Format = Format { name: "proof", magic: b"BNPROOF", version: 3 };
 
 /// A proof without its attestations.
 pub(crate) struct Unsigned {
@@ -61,7 +62,7 @@ pub(crate) struct Parsed {
     pub attestations: Vec<Attestation>,
 }
 
-type V2 = (Claim, ByteBuf, Vec<Attestation>);
+type Later = (Claim, ByteBuf, Vec<Attestation>);
 
 #[derive(Serialize, Deserialize)]
 struct V1 {
@@ -78,10 +79,10 @@ struct V1 {
 impl Parsed {
     pub fn new(bytes: &[u8]) -> Result<Self> {
         let context_before = |tail: Vec<u8>| context(&bytes[..bytes.len() - tail.len()]);
-        match PROOF.decode::<V1, V2>(bytes)? {
+        match PROOF.decode::<V1, Later>(bytes)? {
             Versioned::V1(V1 { evidence, reveal, at_least, zero_knowledge, attestation }) => {
                 let at_least = at_least.iter().map(|text| text.parse()).collect::<Result<_>>()?;
-                let fields = Fields { reveal, at_least, from_v1: true };
+                let fields = Fields { reveal, at_least, edition: Edition::V1 };
                 Ok(Self {
                     claim: Claim::Page { evidence: Box::new(evidence.into()), fields },
                     context: context_before(canonical::encode(&(&zero_knowledge, &attestation))),
@@ -89,8 +90,8 @@ impl Parsed {
                     attestations: vec![attestation],
                 })
             }
-            Versioned::V2((claim, zero_knowledge, attestations)) => Ok(Self {
-                claim,
+            Versioned::Later(version, (claim, zero_knowledge, attestations)) => Ok(Self {
+                claim: claim.of_edition(if version == 2 { Edition::V2 } else { Edition::V3 }),
                 context: context_before(canonical::encode(&(&zero_knowledge, &attestations))),
                 zero_knowledge: zero_knowledge.into_vec(),
                 attestations,

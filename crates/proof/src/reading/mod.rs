@@ -3,6 +3,8 @@
 
 mod template;
 
+use blindnotary_page::Edition;
+
 use crate::{
     Contents, View,
     claim::{Claim, Fields},
@@ -29,10 +31,11 @@ impl Claim {
 
     fn read_page(evidence: &Evidence, fields: &Fields) -> Result<Reading> {
         let opened = evidence.open()?;
-        let mut relations = Relations::new(fields.from_v1);
+        let is_v1 = fields.edition == Edition::V1;
+        let mut relations = Relations::new(is_v1);
 
         let mut sent_tape = Tape::hiding(&opened.sent.bytes, &opened.sent.hidden);
-        let walk = if fields.from_v1 { Request::walk_v1 } else { Request::walk };
+        let walk = if is_v1 { Request::walk_v1 } else { Request::walk };
         let request = walk(&mut sent_tape)?;
         fields.walk_request(&request, &mut sent_tape)?;
         opened.relate_request(&mut relations, &sent_tape)?;

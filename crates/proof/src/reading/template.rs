@@ -5,6 +5,7 @@ use std::{
     ops::Range,
 };
 
+use blindnotary_page::Edition;
 use blindnotary_template::{Alphabet, Filling, Hole, Template};
 use blindnotary_zk::relation::{ByteSet, Shape};
 
@@ -34,6 +35,7 @@ impl TemplateClaim {
         let opened: Vec<_> = self.sessions.iter().map(Evidence::open).collect::<Result<_>>()?;
         let mut linker = Linker {
             template: &template,
+            edition: self.edition,
             relations: Relations::new(false),
             findings: Findings::new(template.clone()),
             texts: Vec::new(),
@@ -76,6 +78,7 @@ type HoleKey<'t> = (&'t str, Option<usize>);
 /// Reads sessions one after another, and ties each to those before it.
 struct Linker<'t, 'e> {
     template: &'t Template,
+    edition: Edition,
     relations: Relations,
     findings: Findings,
     /// Both directions of each session so far.
@@ -110,7 +113,7 @@ impl<'t, 'e> Linker<'t, 'e> {
 
         let mut tape = opened.response_tape();
         let response = Response::walk(&mut tape, request.method(), opened.closed())?;
-        let walked = answers::walk(template, request, picks, &response, &mut tape)?;
+        let walked = answers::walk(template, request, (picks, self.edition), &response, &mut tape)?;
         self.bodies_len += walked.body.text.bytes.len();
         let problem = format_args!("the pages together are larger than the limit of {MAX_BODIES} bytes");
         Kind::TooLarge.unless(self.bodies_len <= MAX_BODIES, problem)?;

@@ -87,7 +87,7 @@ fn an_element_says_what_it_shows_a_person_or_is_refused() {
         assert_eq!(get(&lie(&world, HTML, body, "#a").unwrap(), "#a").unwrap(), expected);
     }
     for (body, kind, words) in [
-        ("<p id=a>$12<sup>50</sup></p>«x»", Kind::Selector, "<sup>"),
+        ("<p id=a>$12<sup>50</sup></p>«x»", Kind::Selector, "between two digits"),
         ("<p id=a>$12<span class=«cents»>50</span></p>«x»", Kind::Selector, "between two digits"),
         ("<div hidden><p id=a>99</p></div>«x»", Kind::Selector, "hidden <div>"),
         ("<p id=a><span style='«display:none»'>99</span>12</p>«x»", Kind::Disclosure, "hides a byte"),

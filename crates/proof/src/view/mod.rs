@@ -169,7 +169,8 @@ impl View {
                 match (walked.next(), body) {
                     (Some(text), _) => text,
                     (None, Some(body)) => {
-                        let value = self.body.page.reader(&mut Tape::open(body), Edition::V2).get(selector);
+                        let value =
+                            self.body.page.reader(&mut Tape::open(body), Edition::LATEST).get(selector);
                         value.map(|value| value.text)
                     }
                     // Other bytes may happen to be disclosed, but only those fields were walked to.

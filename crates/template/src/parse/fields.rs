@@ -14,8 +14,21 @@ use crate::{
     url::hole_name,
 };
 
-const KEYS: &[&str] =
-    &["select", "label", "amount", "negative", "at_least", "at_most", "equals", "optional", "any", "all"];
+const KEYS: &[&str] = &[
+    "select",
+    "label",
+    "amount",
+    "negative",
+    "at_least",
+    "at_most",
+    "equals",
+    "optional",
+    "any",
+    "all",
+    "partial",
+    "sign_inside",
+    "shows_skipped",
+];
 
 pub(super) fn read(request: &Object, mistakes: &mut Mistakes) -> Vec<Field> {
     request.require("fields", mistakes);
@@ -75,8 +88,9 @@ fn field(name: &str, json: &Json, at: String, mistakes: &mut Mistakes) -> Option
     object.require("select", mistakes);
     let selector = object.text("select", mistakes).map(selector);
     let selector = selector.and_then(|selector| mistakes.note(&object.at("select"), selector));
-    let [optional, any, all] =
-        ["optional", "any", "all"].map(|key| object.flag(key, mistakes).unwrap_or(false));
+    let [optional, any, all, partial, sign_inside, shows_skipped] =
+        ["optional", "any", "all", "partial", "sign_inside", "shows_skipped"]
+            .map(|key| object.flag(key, mistakes).unwrap_or(false));
     let label = object.text("label", mistakes).unwrap_or(name).to_owned();
     let spelling = Spelling::new(object.text("amount", mistakes), object.text("negative", mistakes));
     let key = if object.get("amount").is_some() { "amount" } else { "negative" };
@@ -91,6 +105,9 @@ fn field(name: &str, json: &Json, at: String, mistakes: &mut Mistakes) -> Option
         optional,
         any,
         all,
+        partial,
+        sign_inside,
+        shows_skipped,
         test: test?,
         shown_amount,
     };

@@ -89,7 +89,7 @@ impl Browser {
         let mut seen = None;
         let tape = match self.edition {
             Edition::V1 => seen.insert(Tape::open(tape.bytes())),
-            Edition::V2 => tape,
+            _ => tape,
         };
         let drops_line_break = std::mem::take(&mut self.drops_line_break);
         let token = match token {

@@ -74,7 +74,12 @@ impl Loan {
         let requests = self.template.requests().iter();
         let picks =
             requests.flat_map(|it| vec![vec![0; it.fields().len()]; self.template.fetches()]).collect();
-        let claim = TemplateClaim { template: self.template.to_json(), sessions: evidence.collect(), picks };
+        let claim = TemplateClaim {
+            template: self.template.to_json(),
+            sessions: evidence.collect(),
+            picks,
+            edition: Default::default(),
+        };
         proof_of_all(&Vec::from_iter(sessions.iter().map(|(capture, _)| capture)), &Claim::Template(claim))
     }
 
