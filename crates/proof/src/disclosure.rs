@@ -35,6 +35,7 @@ pub struct Disclosure {
 /// A [`Disclosure`] as the command's flags and other languages spell it. In JSON the names are in camel case.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields, default)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS), ts(optional_fields))]
 pub struct DiscloseOptions {
     /// Selectors.
     pub reveal: Vec<String>,

@@ -22,6 +22,7 @@ use crate::{
 /// The little that a template leaves to the borrower. In JSON the names are in camel case.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields, default)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS), ts(optional_fields))]
 pub struct Choices {
     /// For a field with `any`, the index of the match that is meant, from 0. The default is the first
     /// that meets the field's test.

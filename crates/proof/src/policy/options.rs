@@ -24,6 +24,7 @@ const FORMS: &str = "say what the proof must be of, in one of three forms: --tem
 /// would skip a check that the caller meant to make.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields, default)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS), ts(optional_fields))]
 pub struct VerifyOptions {
     /// The text of each `trust.json`.
     #[serde(deserialize_with = "one_or_many")]

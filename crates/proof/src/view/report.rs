@@ -11,6 +11,7 @@ use crate::{Selector, error::Result};
 
 /// A stretch of text, or a gap: `{"text": "…"}` or `{"hidden": 12}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 pub enum Piece {
     /// Disclosed text.
@@ -21,15 +22,17 @@ pub enum Piece {
 
 /// All that a proof shows. The texts are the server's and the borrower's, and aren't escaped.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct Report {
     /// True if the proof met a lender's policy. An inspection and a preview have no such verdict.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub valid: Option<bool>,
     /// Whether this comes from a verified proof, rather than from a preview of one.
     pub genuine: bool,
     /// The text that the proof is bound to.
     pub bind: Option<String>,
     /// The text of each selector, or of each shown field of a template: a list for `all`, null if absent.
+    #[cfg_attr(feature = "typescript", ts(type = "Record<string, string | string[] | null>"))]
     pub fields: BTreeMap<String, Value>,
     /// For each selector or field with a lower bound, the amount that its number reaches.
     pub at_least: BTreeMap<String, String>,
@@ -46,7 +49,7 @@ pub struct Report {
     /// The template that the proof was made from.
     pub template: Option<TemplateReport>,
     /// With a template, every session.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sessions: Vec<SessionReport>,
     /// The age of the lender's `trust.json`, if that says when it was issued.
     pub trust: Option<TrustReport>,
@@ -59,6 +62,7 @@ pub struct Report {
 
 /// Which template a proof was made from.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct TemplateReport {
     /// Its title.
     pub title: Option<String>,
@@ -70,6 +74,7 @@ pub struct TemplateReport {
 
 /// When a `trust.json` was issued. It knows of no later revocation.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct TrustReport {
     /// In RFC 3339.
     pub issued: String,
@@ -79,6 +84,7 @@ pub struct TrustReport {
 
 /// A server's own certificate. TLS can't tell apart services that share one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct CertificateReport {
     /// Every name that it is valid for.
     pub names: Vec<String>,
@@ -90,6 +96,7 @@ pub struct CertificateReport {
 
 /// One session of a proof.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct SessionReport {
     /// The host that answered.
     pub server: String,
@@ -98,6 +105,7 @@ pub struct SessionReport {
     /// The same, in milliseconds since 1970.
     pub time_ms: u64,
     /// The session.
+    #[cfg_attr(feature = "typescript", ts(type = "string"))]
     pub session: SessionId,
     /// The attestation's position in the log, once it is verified.
     pub log_index: Option<u64>,
@@ -119,6 +127,7 @@ pub struct SessionReport {
 
 /// A request, with its gaps.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct RequestReport {
     /// The method.
     pub method: String,
@@ -132,9 +141,10 @@ pub struct RequestReport {
 
 /// A response, with its gaps.
 #[derive(Clone, Debug, Default, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct ResponseReport {
     /// The responses with a 1xx status that came first.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub interim: Vec<ResponseReport>,
     /// The status line, with control characters escaped.
     pub status_line: String,
@@ -143,7 +153,7 @@ pub struct ResponseReport {
     /// The body, without framing or compression.
     pub body: Vec<Piece>,
     /// The chunk extensions of which anything is disclosed.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub chunk_extensions: Vec<Vec<Piece>>,
     /// The trailers, in order.
     pub trailers: Vec<HeaderReport>,
@@ -151,6 +161,7 @@ pub struct ResponseReport {
 
 /// A header or trailer.
 #[derive(Clone, Debug, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct HeaderReport {
     /// The name, as it was spelled.
     pub name: String,
