@@ -15,7 +15,7 @@ use crate::failure::{Failure, Party};
 pub struct FleetArgs {
     /// The fleet's folder, from `init` or `cluster up`
     #[arg(long)]
-    dir: PathBuf,
+    pub dir: PathBuf,
 }
 
 /// A fleet, as its operator reaches it.
@@ -37,12 +37,8 @@ impl FleetArgs {
 }
 
 impl Desk {
-    pub fn enrolled(&self) -> Enrolled {
-        Enrolled { notaries: self.dir.notaries.clone(), relays: self.dir.relays.clone() }
-    }
-
     pub async fn survey(&self) -> Result<Overview, Failure> {
-        Overview::take(&self.log, &self.enrolled()).await.map_err(Failure::log_unavailable)
+        Overview::take(&self.log, &Enrolled::from(&self.dir)).await.map_err(Failure::log_unavailable)
     }
 }
 

@@ -176,8 +176,9 @@ fn routes(door: &Door) -> axum::Router {
         ]
     });
     let readiness = door.readiness.clone();
-    let page =
-        status::page(door.services.log.clone(), door.certificate.cluster().name.clone(), Default::default());
+    let page = status::page(door.services.log.clone(), door.certificate.cluster().name.clone(), || {
+        Ok(Default::default())
+    });
     http::probes(Arc::new(registry), move || readiness.check().map_err(Reason::label)).merge(page)
 }
 

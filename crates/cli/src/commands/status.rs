@@ -2,9 +2,10 @@
 
 use std::fmt::Write;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
-use blindnotary_net::http;
-use blindnotary_notary::status::{self, Overview};
+use blindnotary_net::{FleetDir, http};
+use blindnotary_notary::status::{self, Enrolled, Overview};
 
 use crate::failure::Failure;
 use crate::operator::{Desk, FleetArgs};
@@ -25,20 +26,22 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     crate::block_on(async {
         let desk = args.fleet.open()?;
         if let Some(addr) = args.serve {
-            return serve(desk, addr, output).await;
+            return serve(desk, args.fleet.dir, addr, output).await;
         }
         let fleet = desk.survey().await?;
         output.result(&fleet, describe(&fleet).trim_end())
     })
 }
 
-async fn serve(desk: Desk, addr: SocketAddr, output: &Output) -> Result<(), Failure> {
+async fn serve(desk: Desk, dir: PathBuf, addr: SocketAddr, output: &Output) -> Result<(), Failure> {
     let (listener, addr) = service::listen(addr)?;
     let url = format!("http://{addr}/");
     let stop = service::terminated();
     output.result(&serde_json::json!({ "url": url }), &url)?;
+    let enrolled =
+        move || FleetDir::load(&dir).map(|dir| Enrolled::from(&dir)).map_err(|error| error.to_string());
     tokio::select! {
-        () = http::serve(listener, status::page(desk.log.clone(), desk.dir.name.clone(), desk.enrolled())) => {}
+        () = http::serve(listener, status::page(desk.log.clone(), desk.dir.name.clone(), enrolled)) => {}
         () = stop => {}
     }
     Ok(())

@@ -1,6 +1,7 @@
 //! Rotation, draining, restarts and what an operator sees.
 
 use std::collections::HashSet;
+use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
@@ -9,6 +10,7 @@ use blindnotary_net::control::{ControlError, Operator};
 use blindnotary_net::{Credentials, FleetDir};
 use blindnotary_trust::{Attestation, Entry, Role, SigningKey, testing::Fleet};
 use blindnotary_wire::Reason;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::task::JoinSet;
 
 use crate::borrower::{Borrower, dial};
@@ -249,4 +251,27 @@ async fn a_key_that_a_thief_registers_and_retires_at_once_is_noticed() {
     until("the alert", async || stage.get(NOTARY, "/").contains("has registered a signing key as notary-0"))
         .await;
     assert_eq!(stage.metric("foreign_keys_total"), 1.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_fleets_page_is_green_only_while_every_enrolled_node_is_well() {
+    let mut stage = Stage::new(1, &[]);
+    let mut serve = tokio::process::Command::new(env!("CARGO_BIN_EXE_blindnotary"));
+    serve.args(["status", "--serve", "--dir"]).arg(stage.cluster.dir());
+    let mut server = serve.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let url = BufReader::new(server.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    let addr = url.trim_start_matches("http://").trim_end_matches('/').parse().unwrap();
+    let says = async |words: &str| {
+        let page = || String::from_utf8(testbed::http_get(addr, "/", PATIENCE).unwrap()).unwrap();
+        until(words, async || page().contains(words)).await;
+    };
+    says(r#"class="margin">The log can lose one more replica"#).await;
+
+    let relay = ["--role", "relay", "--name", "late", "--addr", "127.0.0.1:1", "--allow", "harbor.test:443"];
+    stage.run(&[&["enroll", "--dir", "."][..], &relay].concat()).ok();
+    says(r#"class="margin bad">No relay serves"#).await;
+    says("No relay reports from: ").await;
+
+    stage.cluster.kill(NOTARY).unwrap();
+    says(r#"class="margin bad">No notary serves: no proofs are issued."#).await;
 }

@@ -6,6 +6,7 @@ mod summary;
 use std::time::Duration;
 
 use blindnotary_log::{LogClient, LogError, NotaryLoad, Status};
+use blindnotary_net::FleetDir;
 use blindnotary_trust::Role;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -26,6 +27,12 @@ pub struct Enrolled {
     pub notaries: Vec<String>,
     /// The relays'.
     pub relays: Vec<String>,
+}
+
+impl From<&FleetDir> for Enrolled {
+    fn from(dir: &FleetDir) -> Self {
+        Self { notaries: dir.notaries.clone(), relays: dir.relays.clone() }
+    }
 }
 
 /// The log, and every notary and relay.

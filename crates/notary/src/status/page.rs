@@ -7,7 +7,7 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::response::Html;
 use axum::routing::get;
-use blindnotary_log::{LogClient, LogError};
+use blindnotary_log::LogClient;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -18,14 +18,25 @@ use super::{Enrolled, Overview, Row};
 const FRESH: Duration = Duration::from_secs(1);
 
 /// Serves, at `/`, the page of the fleet called `name`.
-pub fn page(log: LogClient, name: String, enrolled: Enrolled) -> Router {
+///
+/// `enrolled` is asked before each survey, since nodes are enrolled while the page is served. Its error is shown.
+pub fn page(
+    log: LogClient,
+    name: String,
+    enrolled: impl Fn() -> Result<Enrolled, String> + Clone + Send + Sync + 'static,
+) -> Router {
     let latest = Arc::new(Mutex::new(None::<(Instant, (StatusCode, Html<String>))>));
     let show = async move || {
         let mut latest = latest.lock().await;
         if let Some((_, response)) = latest.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
             return response.clone();
         }
-        let fleet = Overview::take(&log, &enrolled).await;
+        let fleet = match enrolled() {
+            Ok(enrolled) => Overview::take(&log, &enrolled)
+                .await
+                .map_err(|error| format!("No proofs can be issued from here: {error}")),
+            Err(error) => Err(format!("The list of enrolled nodes can't be read: {error}")),
+        };
         let status = if fleet.is_ok() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
         let response = (status, Html(document(&name, &fleet).into_string()));
         latest.insert((Instant::now(), response)).1.clone()
@@ -33,7 +44,7 @@ pub fn page(log: LogClient, name: String, enrolled: Enrolled) -> Router {
     Router::new().route("/", get(show))
 }
 
-fn document(name: &str, fleet: &Result<Overview, LogError>) -> Markup {
+fn document(name: &str, fleet: &Result<Overview, String>) -> Markup {
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -48,7 +59,7 @@ fn document(name: &str, fleet: &Result<Overview, LogError>) -> Markup {
                 h1 { "blindnotary fleet: " (name) }
                 @match fleet {
                     Ok(fleet) => (contents(fleet)),
-                    Err(error) => p.margin.bad { "No proofs can be issued from here: " (error) },
+                    Err(error) => p.margin.bad { (error) },
                 }
             }
         }
@@ -57,7 +68,7 @@ fn document(name: &str, fleet: &Result<Overview, LogError>) -> Markup {
 
 fn contents(fleet: &Overview) -> Markup {
     html! {
-        p.margin.bad[fleet.margin <= 0] { (fleet.headline()) }
+        p.margin.bad[!fleet.is_healthy()] { (fleet.headline()) }
         @for problem in fleet.problems() { p.bad { (problem) } }
         dl { @for (name, value) in fleet.totals() { div { dt { (name) } dd { (value) } } } }
         @for table in fleet.tables() {

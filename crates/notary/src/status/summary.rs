@@ -24,14 +24,29 @@ pub struct Row {
 }
 
 impl Overview {
-    /// How near the log is to stopping.
+    /// Whether proofs are being issued, and how near the log is to stopping.
     pub fn headline(&self) -> String {
+        let has_relays = !self.relays.is_empty() || !self.silent_relays.is_empty();
         match self.margin {
             ..0 => "Too few log replicas serve: no proofs are issued.".into(),
+            _ if self.notaries_serving() == 0 => "No notary serves: no proofs are issued.".into(),
+            _ if has_relays && self.relays.iter().all(|relay| relay.state != "serving") => {
+                "No relay serves: browsers can't make proofs.".into()
+            }
             0 => "One more failure of a log replica stops issuance.".into(),
             1 => "The log can lose one more replica and still issue.".into(),
             margin => format!("The log can lose {margin} more replicas and still issue."),
         }
+    }
+
+    /// Whether every borrower can be served, the log can lose a replica, and nothing needs an operator.
+    pub fn is_healthy(&self) -> bool {
+        let relays_serve = self.relays.is_empty() || self.relays.iter().any(|relay| relay.state == "serving");
+        self.margin > 0 && self.notaries_serving() > 0 && relays_serve && self.problems().is_empty()
+    }
+
+    fn notaries_serving(&self) -> usize {
+        self.notaries.iter().filter(|notary| notary.state == "serving").count()
     }
 
     /// Everything that needs an operator, a sentence each.
@@ -66,11 +81,10 @@ impl Overview {
     pub fn totals(&self) -> [(&'static str, String); 6] {
         let reports = || self.notaries.iter().filter_map(|notary| notary.report.as_ref());
         let rate = |of: fn(&Report) -> f64| format!("{:.1}", reports().map(of).fold(0.0, |a, b| a + b));
-        let serving = self.notaries.iter().filter(|notary| notary.state == "serving").count();
         // A dead notary is also a silent address, where the addresses are known.
         let all = self.notaries.len() + self.silent.len().max(self.dead.len());
         [
-            ("Notaries serving", format!("{serving} of {all}")),
+            ("Notaries serving", format!("{} of {all}", self.notaries_serving())),
             (
                 "Sessions open",
                 reports().map(|report| report.sessions).fold(0, usize::saturating_add).to_string(),
