@@ -37,6 +37,14 @@ fun main() {
         val page = PageRequest(url, mapOf("Authorization" to "Bearer ${read("ann")}"))
         val name = prover.prove(page, Disclosure(reveal = listOf("/name"))).file
         check(verify(name, Expected(trust, url = url, cacert = ca)).fields == mapOf("/name" to read("ann.name")))
+
+        val carla = PageRequest("$url?charset=latin1", mapOf("Authorization" to "Bearer ${read("carla")}"))
+        val whole = Disclosure(reveal = listOf("body"), revealQuery = listOf("charset"))
+        val first = prover.prove(carla, whole)
+        val body = verify(first.file, Expected(trust, url = carla.url, cacert = ca)).body
+        check(body.contentEquals(File("carla.page").readBytes()) && first.advice == null)
+        thrown { prover.prove(carla.copy(url = "${carla.url}&cut=9"), whole) }
+        check(prover.prove(carla, whole).advice == "log_in_again")
     }
     println("The Kotlin package proves and verifies.")
 }

@@ -49,10 +49,15 @@ class Package(unittest.TestCase):
         self.assertEqual(verdict.fields, {"holder": read("ann.name")})
         self.assertEqual(verdict.at_least, {"checking": "5000"})
         self.assertEqual(len(verdict.sessions), 2)
+        self.assertEqual((verdict.tls_versions, verdict.cautions), (["TLS 1.2"] * 2, []))
+        self.assertIn("token", verdict.chosen)
         self.assertEqual(json.loads(verdict.json)["bind"], "loan 1")
         self.assertNotIn(read("ann").encode(), proof)
 
         self.assertNotEqual(self.refusal(proof[:-1], expected)[0], "policy")
+        expected.require_tls13 = True
+        self.assertEqual(self.refusal(proof, expected), ("policy", "tls_version"))
+        expected.require_tls13 = False
         expected.bind = "loan 2"
         self.assertEqual(self.refusal(proof, expected), ("policy", "bind"))
 
@@ -77,6 +82,26 @@ class Package(unittest.TestCase):
         self.assertEqual(self.refusal(proof, other), ("policy", "request"))
         with self.assertRaises(TypeError):
             verify(proof, Expected(trust=TRUST, cacert=CA, url=URL, bind=None))  # type: ignore[arg-type]
+
+    def test_a_body_that_is_not_utf8_comes_as_its_bytes(self) -> None:
+        url = f"{URL}?charset=latin1"
+        page = PageRequest(url=url, headers={"Authorization": f"Bearer {read('carla')}"})
+        whole = Disclosure(reveal=["body"], reveal_query=["charset"])
+        expected = Expected(trust=TRUST, cacert=CA, url=url)
+        body = verify(PROVER.prove(page, whole).file, expected).body
+        self.assertEqual(body, Path("carla.page").read_bytes())
+        self.assertRaises(UnicodeDecodeError, (body or b"").decode)
+        part = Disclosure(reveal=["/id"], reveal_query=["charset"])
+        self.assertIsNone(verify(PROVER.prove(page, part).file, expected).body)
+
+    def test_a_proof_advises_a_new_login_once_a_session_was_lost(self) -> None:
+        headers = {"Authorization": f"Bearer {read('eve')}"}
+        name = Disclosure(reveal=["/name"])
+        self.assertIsNone(PROVER.prove(PageRequest(url=URL, headers=headers), name).advice)
+        with self.assertRaises(Failure):
+            PROVER.prove(PageRequest(url=f"{URL}?cut=9", headers=headers), name)
+        proof = PROVER.prove(PageRequest(url=URL, headers=headers), name)
+        self.assertEqual(proof.advice, "log_in_again")
 
 
 unittest.main()

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use blindnotary_client::{
-    Choices, Client, Config, DiscloseOptions, Error, Options, Proved, Request, Roots, Template,
+    Advice, Choices, Client, Config, DiscloseOptions, Error, Options, Proved, Request, Roots, Template,
     TemplateOptions, Tokio, Values,
 };
 use tokio::runtime::Runtime;
@@ -88,6 +88,9 @@ pub struct Proof {
     pub file: Vec<u8>,
     /// What the lender will see.
     pub shown: Verdict,
+    /// `log_in_again` if this login has lost a session, in which a dishonest notary could have tested a guess
+    /// at it. The proof is good, but make the next one with a new login.
+    pub advice: Option<String>,
 }
 
 /// A borrower's way to a fleet. Keep one while a login lasts: it counts that login's failed sessions.
@@ -126,20 +129,22 @@ impl Prover {
     }
 
     /// Proves what a template asks. `values` fills its holes, and `picks` chooses among the matches of
-    /// its `any` fields, from 0.
-    #[uniffi::method(default(picks = None))]
+    /// its `any` fields, from 0. `allow` permits what is otherwise refused: a host that may get the values, or a
+    /// request that isn't a GET, as in `POST bank.example/search`.
+    #[uniffi::method(default(picks = None, allow = []))]
     pub fn prove_template(
         &self,
         template: String,
         values: HashMap<String, String>,
         bind: String,
         picks: Option<HashMap<String, u32>>,
+        allow: Vec<String>,
     ) -> Result<Proof, Failure> {
         let template = Template::parse(&template).map_err(Error::usage)?;
         let mut holes = Values::default();
         values.iter().for_each(|(name, value)| holes.set(name, value));
         let picks = picks.into_iter().flatten().map(|(field, index)| (field, index as usize)).collect();
-        let options = TemplateOptions { bind, choices: Choices { picks, ..Choices::default() } };
+        let options = TemplateOptions { bind, choices: Choices { picks, allow, ..Choices::default() } };
         let login = async { Ok(holes.into()) };
         on_own_stack(|| proof(self.runtime.block_on(self.client.prove_template(&template, login, &options))?))
     }
@@ -178,5 +183,6 @@ impl Prover {
 }
 
 fn proof<Kept>(proved: Proved<Kept>) -> Result<Proof, Failure> {
-    Ok(Proof { shown: proved.verified.report().map_err(Error::from)?.into(), file: proved.proof })
+    let advice = (proved.stats.sessions_lost > 0).then(|| Advice::LogInAgain.name().to_owned());
+    Ok(Proof { shown: Verdict::of(&proved.verified).map_err(Error::from)?, file: proved.proof, advice })
 }

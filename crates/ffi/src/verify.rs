@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::UNIX_EPOCH;
 
-use blindnotary_proof::{Policy, Report, VerifyOptions};
+use blindnotary_proof::{Policy, Verified, VerifyOptions};
 use serde_json::Value;
 
 use crate::failure::Failure;
@@ -70,6 +70,21 @@ pub struct Expected {
     /// The keys of which the server's certificate must have one.
     #[uniffi(default = [])]
     pub certificate_keys: Vec<String>,
+    /// Certificate revocation lists, each text in PEM. One must be of the server's issuer.
+    #[uniffi(default = [])]
+    pub crl: Vec<String>,
+    /// Whether to accept a server that didn't agree to HTTP/1.1 by ALPN.
+    #[uniffi(default = false)]
+    pub allow_no_alpn: bool,
+    /// Whether `url` accepts a session of release 0.1.0.
+    #[uniffi(default = false)]
+    pub allow_v1_sessions: bool,
+    /// Whether to refuse a session that asked for a TLS 1.2 ticket, as releases before 0.3.0 did.
+    #[uniffi(default = false)]
+    pub refuse_tls_tickets: bool,
+    /// Whether to refuse a session of TLS 1.2.
+    #[uniffi(default = false)]
+    pub require_tls13: bool,
 }
 
 /// What a proof shows. Its texts are the page's own, so escape them wherever they are shown.
@@ -93,26 +108,43 @@ pub struct Verdict {
     pub time_ms: u64,
     /// The whole report, as `verify --json` prints it.
     pub json: String,
+    /// The exact bytes of the first response's body, if the proof shows all of them. Take a PDF from here.
+    pub body: Option<Vec<u8>>,
+    /// Each value in a template's requests that the borrower chose, and where it stands.
+    pub chosen: HashMap<String, String>,
+    /// The version of each session, such as `TLS 1.3`.
+    pub tls_versions: Vec<String>,
+    /// A sentence for each way in which the proof is weaker than usual. Show them to whoever decides.
+    pub cautions: Vec<String>,
 }
 
-impl From<Report> for Verdict {
-    fn from(report: Report) -> Self {
+impl Verdict {
+    pub(crate) fn of(verified: &Verified) -> Result<Self, blindnotary_proof::Error> {
+        let report = verified.report()?;
         let text = |value: &Value| value.as_str().map(str::to_owned);
         let texts = |value: &Value| value.as_array()?.iter().map(text).collect::<Option<Vec<_>>>();
         let fields = || report.fields.iter();
         let sessions =
             if report.sessions.is_empty() { std::slice::from_ref(&report.first) } else { &report.sessions };
-        Self {
+        Ok(Self {
+            body: verified.body().map(<[u8]>::to_vec),
             valid: report.valid == Some(true),
             fields: fields().filter_map(|(name, value)| Some((name.clone(), text(value)?))).collect(),
             lists: fields().filter_map(|(name, value)| Some((name.clone(), texts(value)?))).collect(),
             sessions: sessions.iter().map(|session| session.session.to_string()).collect(),
+            tls_versions: sessions
+                .iter()
+                .flat_map(|session| &session.tls)
+                .map(|tls| tls.version.clone())
+                .collect(),
             time_ms: report.first.time_ms,
             json: serde_json::json!(report).to_string(),
             at_least: report.at_least.into_iter().collect(),
             at_most: report.at_most.into_iter().collect(),
+            chosen: report.chosen.into_iter().collect(),
+            cautions: report.cautions,
             bind: report.bind,
-        }
+        })
     }
 }
 
@@ -138,8 +170,13 @@ pub fn verify(proof: Vec<u8>, expected: Expected) -> Result<Verdict, Failure> {
         cacert: expected.cacert,
         certificate_names: expected.certificate_names,
         certificate_keys: expected.certificate_keys,
+        crl: expected.crl,
+        allow_no_alpn: expected.allow_no_alpn,
+        allow_v1_sessions: expected.allow_v1_sessions,
+        refuse_tls_tickets: expected.refuse_tls_tickets,
+        require_tls13: expected.require_tls13,
         ..VerifyOptions::default()
     })?;
     let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    on_own_stack(|| Ok(blindnotary_proof::verify(&proof, &policy, now_ms)?.report()?.into()))
+    on_own_stack(|| Ok(Verdict::of(&blindnotary_proof::verify(&proof, &policy, now_ms)?)?))
 }
