@@ -1,70 +1,80 @@
 // Ledgerlight's back end: node dist/server.js SETTINGS.json
 
+import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
-import { dirname, resolve } from "node:path";
 
 import { serve } from "@hono/node-server";
-import { BlindnotaryError, readTemplate, signAsk, verify } from "blindnotary";
-import { Hono } from "hono";
+import { BlindnotaryError, FAILURES, signAsk, verify } from "blindnotary";
+import { type Context, Hono } from "hono";
 import { basicAuth } from "hono/basic-auth";
 import { bodyLimit } from "hono/body-limit";
+import { getCookie, setCookie } from "hono/cookie";
+import { csrf } from "hono/csrf";
 import { secureHeaders } from "hono/secure-headers";
 
-import { applyPage, officerPage } from "./pages.js";
-import { Store } from "./store.js";
+import { healthOf } from "./health.js";
+import { compareNames } from "./names.js";
+import { applyPage, installPage, officerPage } from "./pages.js";
+import { banks, installers, path, read, settings } from "./settings.js";
+import { type Application, type Decision, isStanding, Store } from "./store.js";
 
-/** Files are named from the settings' folder. */
-interface Settings {
-  /** Where borrowers' browsers find this site. */
-  origin: string;
-  /** The port to listen on, at 127.0.0.1. */
-  port: number;
-  /** A ticket issuer's folder, with identity.key and identity.cert. */
-  issuer: string;
-  trust: string;
-  notaries: string[];
-  relays: string[];
-  /** One signed template for each bank. Each shows a field named `holder`. */
-  templates: string[];
-  /** Where to get the extension. */
-  install: string;
-  /** A folder for the applications. */
-  data: string;
-  officerPassword: string;
-  testAuthority?: string;
-}
-
-const settingsFile = process.argv[2] ?? "ledgerlight.json";
-const settings = JSON.parse(readFileSync(settingsFile, "utf8")) as Settings;
-const path = (...names: string[]) => resolve(dirname(settingsFile), ...names);
-const read = (...names: string[]) => readFileSync(path(...names), "utf8");
 const { origin, notaries, relays } = settings;
-
 const issuer = { key: read(settings.issuer, "identity.key"), certificate: read(settings.issuer, "identity.cert") };
-const templates = settings.templates.map((file) => read(file));
-const banks = await Promise.all(templates.map(async (template) => (await readTemplate(template)).title ?? "A bank"));
 const store = new Store(path(settings.data));
 const app = new Hono().use(secureHeaders());
+const small = bodyLimit({ maxSize: 1000 });
+
+/** A cookie stands in for your own login. */
+function customerOf(c: Context): string {
+  const customer = getCookie(c, "customer") ?? randomUUID();
+  const secure = origin.startsWith("https:");
+  setCookie(c, "customer", customer, { httpOnly: true, sameSite: "Lax", secure, maxAge: 365 * 24 * 3600 });
+  c.header("Cache-Control", "no-store");
+  return customer;
+}
+
+function fieldsOf(c: Context): Promise<Record<string, unknown>> {
+  return c.req.json<object | null>().then(
+    (fields) => ({ ...fields }),
+    () => ({}),
+  );
+}
+
+/** The proof shows that the holder has the money. That the holder is the applicant is for us to judge. */
+function judge({ applicant }: Application, holder: string): Pick<Decision, "outcome" | "reason"> {
+  const match = compareNames(applicant, holder);
+  if (match === "different") return { outcome: "declined", reason: "The account is in another name" };
+  if (match === "similar") return { outcome: "referred", reason: "The names differ a little" };
+  const hasLoan = store
+    .all()
+    .some(
+      ({ decision }) => decision && isStanding(decision.outcome) && compareNames(decision.holder, holder) === "same",
+    );
+  if (hasLoan) return { outcome: "referred", reason: "Someone of this name has a loan, or is waiting for one" };
+  return { outcome: "approved", reason: "The names are the same" };
+}
 
 // A real marketplace takes the applicant's name from its own check of who they are, never from a form.
-app.post("/applications", bodyLimit({ maxSize: 1000 }), async (c) => {
-  const { applicant, bank } = await c.req.json<{ applicant?: unknown; bank?: unknown }>().catch(() => ({}) as never);
-  const template = typeof bank === "number" ? templates[bank] : undefined;
+app.post("/applications", small, async (c) => {
+  const { applicant, bank } = await fieldsOf(c);
+  const template = typeof bank === "number" ? banks[bank]?.template : undefined;
   if (typeof applicant !== "string" || !applicant.trim() || !template) return c.text("Give a name and a bank.", 400);
-  const { reference } = store.open(applicant.trim(), template);
+  const customer = customerOf(c);
+  if (isStanding(store.outcomeOf(customer))) return c.text("You have applied already.", 409);
+  const { reference } = store.open(customer, applicant.trim(), template);
   const signed = await signAsk({ issuer, tenant: "ledgerlight", template, bind: reference, origin, notaries, relays });
   return c.json({ reference, signed });
 });
 
 app.post("/applications/:reference/proof", bodyLimit({ maxSize: 16 << 20 }), async (c) => {
-  const application = store.find(c.req.param("reference"));
-  if (!application) return c.text("There is no such application.", 404);
+  const { reference, template } = store.find(c.req.param("reference")) ?? {};
+  if (!reference || !template) return c.text("There is no such application.", 404);
   const proof = new Uint8Array(await c.req.arrayBuffer());
   // The template and the reference are our own record's. trust.json is read anew, for its revocations.
   const verified = await verify(proof, {
     trust: read(settings.trust),
-    template: application.template,
-    bind: application.reference,
+    template,
+    bind: reference,
     cacert: settings.testAuthority && read(settings.testAuthority),
   }).catch((error: unknown) => {
     if (error instanceof BlindnotaryError && error.party === "borrower") return error;
@@ -73,23 +83,62 @@ app.post("/applications/:reference/proof", bodyLimit({ maxSize: 16 << 20 }), asy
   if (verified instanceof BlindnotaryError) return c.text(`The proof was refused: ${verified.message}.`, 422);
 
   // Nothing waits from here on, so two uploads at once can't both pass.
+  const application = store.find(reference)!;
   const sessions = verified.sessions.map(({ session }) => session);
   if (store.hasSeen(sessions)) return c.text("This proof has been used before.", 409);
-  if (store.find(application.reference)?.decision) return c.text("This application has been decided.", 409);
-  // The proof shows that the holder has the money. That the holder is the applicant is for us to check.
-  const holder = String(verified.fields.holder);
-  const approved = holder.localeCompare(application.applicant, "en", { sensitivity: "base" }) === 0;
+  if (application.decision || isStanding(store.outcomeOf(application.customer))) {
+    return c.text("This application has been decided.", 409);
+  }
+  const { holder } = verified.fields;
+  if (typeof holder !== "string") return c.text("The proof names no holder.", 422);
   const bounds = Object.entries(verified.at_least).map(
     ([name, least]) => `${verified.labels[name]}: at least ${least}`,
   );
-  store.decide(application, { approved, holder, bounds, server: verified.server, sessions }, proof);
-  return c.json({ approved, holder });
+  const decision = { ...judge(application, holder), holder, bounds, server: verified.server, sessions };
+  store.keepProof(application, proof);
+  store.decide(application, decision);
+  return c.json({ outcome: decision.outcome, holder });
 });
 
-app.get("/officer", basicAuth({ username: "officer", password: settings.officerPassword }), (c) =>
-  c.html(officerPage(store.all())),
+app.post("/applications/:reference/report", small, async (c) => {
+  const report = await fieldsOf(c);
+  const application = store.find(c.req.param("reference"));
+  if (!application) return c.text("There is no such application.", 404);
+  const failure = FAILURES.find((known) => known === report.failure);
+  const bank = banks.find(({ hash }) => hash === report.template);
+  if (!failure || bank?.template !== application.template) return c.text("That is no report on this application.", 400);
+  store.report(application, failure);
+  return c.json({});
+});
+
+app.get("/", (c) => c.html(applyPage(banks, store.outcomeOf(customerOf(c)))));
+app.get("/outcome", (c) => c.json({ outcome: store.outcomeOf(customerOf(c)) }));
+
+app.get("/install", (c) => c.html(installPage(installers)));
+for (const { browser, zip } of installers) {
+  if (!zip) continue;
+  app.get(`/install/${browser}.zip`, (c) => c.body(zip, 200, { "Content-Type": "application/zip" }));
+}
+
+app.use("/officer/*", basicAuth({ username: "officer", password: settings.officerPassword }), csrf({ origin }));
+app.get("/officer", (c) =>
+  c.html(
+    officerPage(
+      store.all(),
+      banks.map((bank) => healthOf(bank, store.all())),
+    ),
+  ),
 );
-app.get("/", (c) => c.html(applyPage(banks, settings.install)));
+app.post("/officer/:reference/:outcome", (c) => {
+  const { reference, outcome } = c.req.param();
+  const application = store.find(reference);
+  if (application?.decision?.outcome !== "referred" || (outcome !== "approved" && outcome !== "declined")) {
+    return c.text("This application isn't waiting for an officer.", 409);
+  }
+  store.decide(application, { ...application.decision, outcome, reason: "By a loan officer" });
+  return c.redirect("/officer", 303);
+});
+
 for (const [name, file, type] of [
   ["/apply.js", "./apply.js", "text/javascript"],
   ["/blindnotary-page.js", "blindnotary/page", "text/javascript"],

@@ -4,8 +4,15 @@ import { randomBytes } from "node:crypto";
 import { mkdirSync, readdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 
+import type { FailureReport } from "blindnotary";
+
+/** `referred` waits for a loan officer. */
+export type Outcome = "approved" | "declined" | "referred";
+
 export interface Decision {
-  approved: boolean;
+  outcome: Outcome;
+  /** For the officer. */
+  reason: string;
   holder: string;
   bounds: string[];
   server: string;
@@ -15,10 +22,14 @@ export interface Decision {
 export interface Application {
   /** Nobody can guess it, so it also serves as the applicant's key to the application. */
   reference: string;
+  /** Who applied. */
+  customer: string;
   applicant: string;
   template: string;
   opened: string;
-  decision?: Decision;
+  /** The last failure that the borrower chose to report. */
+  report?: { failure: FailureReport["failure"]; at: string };
+  decision?: Decision & { at: string };
 }
 
 export class Store {
@@ -32,9 +43,11 @@ export class Store {
     }
   }
 
-  open(applicant: string, template: string): Application {
+  /** Asking twice for the same gives the same application, until it is decided. */
+  open(customer: string, applicant: string, template: string): Application {
+    const same = this.of(customer).find((it) => !it.decision && it.applicant === applicant && it.template === template);
     const reference = `LL-${randomBytes(10).toString("hex")}`;
-    return this.#save({ reference, applicant, template, opened: new Date().toISOString() });
+    return same ?? this.#save({ reference, customer, applicant, template, opened: now() });
   }
 
   find(reference: string): Application | undefined {
@@ -46,14 +59,31 @@ export class Store {
     return [...this.#applications.values()].sort((a, b) => b.opened.localeCompare(a.opened));
   }
 
+  of(customer: string): Application[] {
+    return this.all().filter((application) => application.customer === customer);
+  }
+
+  /** The decision that counts for a customer: the one that wasn't declined, or else that of their newest application. */
+  outcomeOf(customer: string): Outcome | undefined {
+    const outcomes = this.of(customer).map(({ decision }) => decision?.outcome);
+    return outcomes.find(isStanding) ?? outcomes[0];
+  }
+
   hasSeen(sessions: string[]): boolean {
     return this.all().some(({ decision }) => decision?.sessions.some((session) => sessions.includes(session)));
   }
 
-  /** Keeps the proof too, since anyone can check it again later. */
-  decide(application: Application, decision: Decision, proof: Uint8Array): void {
-    writeFileSync(join(this.folder, `${application.reference}.proof`), proof, { flush: true });
-    this.#save({ ...application, decision });
+  /** Anyone can check it again later. */
+  keepProof({ reference }: Application, proof: Uint8Array): void {
+    writeFileSync(join(this.folder, `${reference}.proof`), proof, { flush: true });
+  }
+
+  decide(application: Application, decision: Decision): void {
+    this.#save({ ...application, decision: { ...decision, at: application.decision?.at ?? now() } });
+  }
+
+  report(application: Application, failure: FailureReport["failure"]): void {
+    this.#save({ ...application, report: { failure, at: now() } });
   }
 
   #save(application: Application): Application {
@@ -63,4 +93,13 @@ export class Store {
     this.#applications.set(application.reference, application);
     return application;
   }
+}
+
+/** Whether this is a loan, or may become one. Its customer can't apply for another. */
+export function isStanding(outcome: Outcome | undefined): boolean {
+  return outcome === "approved" || outcome === "referred";
+}
+
+function now(): string {
+  return new Date().toISOString();
 }

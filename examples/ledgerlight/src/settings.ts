@@ -1,0 +1,68 @@
+// The settings file, and the files that it names. A mistake in them stops the site from starting.
+
+import { readFileSync } from "node:fs";
+import { dirname, resolve } from "node:path";
+
+import { readTemplate } from "blindnotary";
+
+export const BROWSERS = { chromium: "Chrome or Edge", firefox: "Firefox" };
+
+/** Files are named from the settings' folder. */
+interface Settings {
+  /** Where borrowers' browsers find this site. */
+  origin: string;
+  /** The port to listen on, at 127.0.0.1. */
+  port: number;
+  /** A ticket issuer's folder, with identity.key and identity.cert. */
+  issuer: string;
+  trust: string;
+  notaries: string[];
+  relays: string[];
+  /** One signed template for each bank. Each shows a field named `holder`. */
+  templates: string[];
+  /** For each browser, the https address of the extension in its store, or until it is listed there its zip file. */
+  install: Record<keyof typeof BROWSERS, string>;
+  /** A folder for the applications. */
+  data: string;
+  officerPassword: string;
+  testAuthority?: string;
+}
+
+export interface Bank {
+  title: string;
+  /** The template's text. */
+  template: string;
+  hash: string;
+}
+
+const file = process.argv[2] ?? "ledgerlight.json";
+export const settings = JSON.parse(readFileSync(file, "utf8")) as Settings;
+export const path = (...names: string[]) => resolve(dirname(file), ...names);
+export const read = (...names: string[]) => readFileSync(path(...names), "utf8");
+
+function refuse(problem: string): never {
+  console.error(`error: ${problem}`);
+  process.exit(2);
+}
+
+async function readBank(name: string): Promise<Bank> {
+  const template = read(name);
+  const { title, hash, requests } = await readTemplate(template);
+  const holder = requests.flatMap(({ fields }) => fields).find((field) => field.name === "holder");
+  if (!holder || holder.all || (holder.atLeast ?? holder.atMost ?? holder.equals ?? holder.equalsHole) !== undefined) {
+    refuse(`${name} must show one text in a field named holder, or anyone's account would get the loan`);
+  }
+  return { title: title ?? "A bank", template, hash };
+}
+
+export const banks = await Promise.all(settings.templates.map(readBank));
+
+/** For each browser, the store's address or the zip file's bytes. */
+export const installers = Object.entries(BROWSERS).map(([browser, label]) => {
+  const place = settings.install?.[browser as keyof typeof BROWSERS];
+  if (!place) refuse(`the setting install.${browser} must be the extension's address in the store, or its zip file`);
+  const source: { store?: string; zip?: Uint8Array<ArrayBuffer> } = place.startsWith("https://")
+    ? { store: place }
+    : { zip: new Uint8Array(readFileSync(path(place))) };
+  return { browser, label, ...source };
+});
