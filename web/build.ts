@@ -1,4 +1,4 @@
-// From the built package, builds the lender's page, the authors' extension, and what make-extension.ts needs.
+// From the built package, bundles what make-extension.ts and make-lender.ts need.
 
 import { createHash } from "node:crypto";
 import { cpSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
@@ -24,13 +24,12 @@ function bundle(entry: string, constants: Record<string, string> = {}): string {
   return buildSync({ ...common, entryPoints: [entry], define, write: false }).outputFiles[0]!.text;
 }
 
-/** `folder` is under extension/, and `output` under dist/. */
-function buildExtension(folder: string, output: string, sources: string[], files: string[]): void {
-  const outdir = `dist/${output}`;
-  buildSync({ ...common, entryPoints: sources.map((name) => `extension/${folder}/${name}`), outdir });
+function buildExtension(): void {
+  const outdir = "dist/borrower";
+  const sources = ["background.ts", "worker.ts", "content.ts", "flow.ts", "style.css"];
+  buildSync({ ...common, entryPoints: sources.map((name) => `extension/${name}`), outdir });
   buildSync({ ...common, entryPoints: ["package/dist/helper-worker.js"], outdir });
-  for (const name of files) cpSync(`extension/${folder}/${name}`, `${outdir}/${name}`);
-  cpSync("extension/icon.png", `${outdir}/icon.png`);
+  for (const name of ["flow.html", "icon.png"]) cpSync(`extension/${name}`, `${outdir}/${name}`);
   cpSync(WASM, `${outdir}/blindnotary.wasm`);
 }
 
@@ -62,12 +61,5 @@ function buildLender(): void {
   writeFileSync("dist/lender/index.html", page);
 }
 
-const shared = ["background.ts", "worker.ts", "style.css"];
-buildExtension(
-  "author",
-  "extension",
-  [...shared, "options.ts", "panel.ts"],
-  ["manifest.json", "options.html", "panel.html"],
-);
-buildExtension("borrower", "borrower", [...shared, "content.ts", "flow.ts"], ["flow.html"]);
+buildExtension();
 buildLender();

@@ -9,8 +9,8 @@ import { checkMarketplace } from "blindnotary";
 import { zipSync } from "fflate";
 import { z } from "zod";
 
-import { patternOf } from "./extension/borrower/access.js";
-import { type Marketplace, MARKETPLACE_FILE } from "./extension/borrower/marketplace.js";
+import { patternOf } from "./extension/access.js";
+import { type Marketplace, MARKETPLACE_FILE } from "./extension/marketplace.js";
 import { siteOf } from "./extension/cookies.js";
 
 const SCRIPTS = join(import.meta.dirname, "dist/borrower");
@@ -74,6 +74,7 @@ function manifests({ name, version, origins, banks, firefoxId, testAuthority }: 
     },
     firefox: {
       ...common,
+      permissions: [...common.permissions, "webNavigation"],
       background: { scripts: ["background.js"] },
       browser_specific_settings: { gecko, gecko_android: { strict_min_version: "142.0" } },
     },

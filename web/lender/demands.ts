@@ -5,7 +5,7 @@ import type { VerifyOptions } from "blindnotary";
 export type Form = "template" | "url" | "inspect";
 
 /** All but the files. */
-export type Demands = Omit<VerifyOptions, "trust" | "template" | "cacert">;
+export type Demands = Omit<VerifyOptions, "trust" | "template" | "cacert" | "crl">;
 
 /** What is pasted often has spaces or unseen marks around it. */
 function typed(id: string): string | undefined {
@@ -17,7 +17,13 @@ export function chosenForm(): Form {
   return typed("form") as Form;
 }
 
+/** Each box's id is the name of its option. */
 export function demands(): Demands {
+  const ticked = document.querySelectorAll("label:not([hidden]) > [type=checkbox]:checked");
+  return { ...Object.fromEntries([...ticked].map(({ id }) => [id, true])), ...typedDemands() };
+}
+
+function typedDemands(): Demands {
   const bind = typed("bind");
   switch (chosenForm()) {
     case "template":

@@ -3,7 +3,7 @@
 import { byId, fill } from "../ui/dom.js";
 import { foreign } from "../ui/text.js";
 
-const SLOTS = ["proof", "trust", "template", "cacert"] as const;
+const SLOTS = ["proof", "trust", "template", "crl"] as const;
 type Slot = (typeof SLOTS)[number];
 
 export type Files = Record<Slot, File[]> & {
@@ -11,7 +11,7 @@ export type Files = Record<Slot, File[]> & {
   unused: File[];
 };
 
-const NONE: Files = { proof: [], trust: [], template: [], cacert: [], unused: [] };
+const NONE: Files = { proof: [], trust: [], template: [], crl: [], unused: [] };
 
 /** Calls `changed` whenever the files change. Returns what changes them. */
 export function watchFiles(changed: (files: Files) => void): (change: Partial<Files> | "none") => void {
@@ -31,7 +31,7 @@ export function watchFiles(changed: (files: Files) => void): (change: Partial<Fi
   function take(change: Partial<Files> | "none"): void {
     files = change === "none" ? NONE : { ...files, ...change };
     // An unused file stays in the way until the lender has made a choice of their own.
-    if (change !== "none" && (change.trust || change.template || change.cacert)) files.unused = [];
+    if (change !== "none" && (change.trust || change.template || change.crl)) files.unused = [];
     for (const { slot, label, note, hint } of slots) {
       const names = files[slot].map(({ name }) => name).join(", ");
       fill(note, names ? foreign(names) : hint);
@@ -54,9 +54,9 @@ export function watchFiles(changed: (files: Files) => void): (change: Partial<Fi
     // Web mail gives a link in place of its attachment. The last proof's verdict must not pass for that one's.
     if (dropped.length === 0) return take({ proof: [] });
     const aimed = slots.find(({ label }) => label.contains(target))?.slot;
-    const proof = dropped.find(({ name }) => !/\.(json|pem|crt)$/i.test(name));
-    // Whoever picks the trust file or the template can make any proof pass, and a borrower may send their own.
-    // So such a file counts only if it is dropped by itself on its own box, and isn't named like a proof.
+    const proof = dropped.find(({ name }) => !/\.(json|pem|crt|crl)$/i.test(name));
+    // Whoever picks the template can make any proof pass, and a borrower may send their own.
+    // So a file of the lender's counts only if it is dropped by itself on its own box, and isn't named like a proof.
     if (aimed && aimed !== "proof" && dropped.length === 1 && !proof) return take({ [aimed]: dropped });
     const unused = dropped.filter((file) => file !== proof);
     take({ ...(proof && { proof: [proof] }), unused: [...files.unused, ...unused] });

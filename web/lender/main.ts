@@ -6,6 +6,7 @@ import { busy, byId, fill, h, notice } from "../ui/dom.js";
 import { foreign } from "../ui/text.js";
 import { chosenForm, type Demands, demands } from "./demands.js";
 import { type Files, watchFiles } from "./files.js";
+import { type BuiltIn, describeFleets } from "./fleets.js";
 import { refusal, verdict } from "./verdict.js";
 import type { Verifier } from "./worker.js";
 
@@ -17,6 +18,7 @@ const TYPING_MS = 300;
 
 const form = byId("form", "inputs");
 const result = byId("main", "result");
+const builtIn = JSON.parse(byId("script", "built-in").text) as BuiltIn | null;
 const verifier = startVerifier();
 let files: Files;
 let latest = 0;
@@ -35,7 +37,6 @@ function lacking({ url, bind }: Demands): string[] {
   const chosen = chosenForm();
   return [
     files.proof.length === 0 && "the proof",
-    files.trust.length === 0 && "your trust file",
     chosen === "template" && files.template.length === 0 && "the template",
     chosen === "template" && !bind && "the application's reference",
     chosen === "url" && !url && "the address",
@@ -47,7 +48,7 @@ function aboutUnused(): HTMLElement {
   return notice(
     "warn",
     h("span", {}, "Not used: ", names),
-    "A trust file or a template decides what passes, so none is taken from a drop on the page. If this one is " +
+    "Your own files decide what passes, so none is taken from a drop on the page. If this one is " +
       "your own, put it in its box. If the borrower sent it, leave it out.",
     h("button", { type: "button", onclick: () => take({ unused: [] }) }, "Leave it out"),
   );
@@ -55,6 +56,10 @@ function aboutUnused(): HTMLElement {
 
 /** No verdict outlives a change to what it was about. */
 async function check(pauseMs = 0): Promise<void> {
+  if (!builtIn) {
+    const remedy = "Make a page for your fleet with “npm run lender”, as docs/marketplace.md describes.";
+    return void fill(result, notice("plain", "This page knows no fleet yet", remedy));
+  }
   const turn = ++latest;
   const chosen = chosenForm();
   for (const element of form.querySelectorAll<HTMLElement>("[data-forms]")) {
@@ -70,11 +75,13 @@ async function check(pauseMs = 0): Promise<void> {
   fill(result, busy("Checking the proof"));
   await new Promise((resolve) => setTimeout(resolve, pauseMs));
   if (turn !== latest) return;
-  const outcome = await verifier.verify(chosen === "template" ? files : { ...files, template: [] }, asked);
+  const outcome = await verifier.verify(builtIn, chosen === "template" ? files : { ...files, template: [] }, asked);
   if (turn !== latest) return;
   fill(
     result,
-    ...(outcome.failure ? refusal(outcome.failure) : verdict(outcome.value, asked, files.cacert.length > 0)),
+    ...(outcome.failure
+      ? refusal(outcome.failure)
+      : verdict(outcome.value.view, asked, { ...builtIn, fleets: outcome.value.fleets })),
   );
   if (pauseMs === 0) result.firstElementChild?.scrollIntoView({ block: "nearest" });
 }
@@ -90,3 +97,4 @@ form.onsubmit = (event) => event.preventDefault();
 // The fields are emptied only after this event.
 form.onreset = () => void setTimeout(() => take("none"));
 take("none");
+fill(byId("div", "fleets"), ...describeFleets(builtIn?.fleets ?? []));

@@ -7,6 +7,7 @@ import type { Failure } from "../ui/outcome.js";
 import { report } from "../ui/report.js";
 import { foreign, sentence } from "../ui/text.js";
 import type { Demands } from "./demands.js";
+import { type BuiltIn, describeFleets } from "./fleets.js";
 import { asAsked, withoutLabels } from "./values.js";
 
 /** A trust file older than this may lack a revocation. */
@@ -22,12 +23,20 @@ const UNMET: Record<string, string> = {
   age: "it is too old",
   clock: "it is dated ahead of this computer's clock",
   field: "it doesn't show what you need",
+  alpn: "it may be from another service of the bank's",
+  tls_version: "it didn't use TLS 1.3",
+  tls_ticket: "it asked for a TLS ticket",
+  v1_session: "it was made by release 0.1.0",
   notaries: "it lacks an independent check",
   fleets: "it lacks an independent check",
   window: "its pages were fetched too far apart",
 };
 
-export function verdict(view: Verified, { url, get = [], atLeast = [] }: Demands, isTest: boolean): Child[] {
+export function verdict(
+  view: Verified,
+  { url, get = [], atLeast = [] }: Demands,
+  { fleets, testAuthority }: BuiltIn,
+): Child[] {
   const servers = [...new Set((view.sessions ?? [view]).map(({ server }) => server))].join(" and ");
   const from = h("strong", {}, foreign(servers));
   const sent = h("span", {}, from, " sent what is shown below.");
@@ -45,11 +54,18 @@ export function verdict(view: Verified, { url, get = [], atLeast = [] }: Demands
             sent,
             "It has all that you asked for. Check that the account's holder is your applicant.",
           ),
-    isTest && notice("warn", "For testing only", "The bank's name rests on your test authority, not on a public one."),
-    !!staleDays && notice("warn", `Your trust file is ${staleDays} days old`, "Get a new one from the marketplace."),
+    !!testAuthority &&
+      notice("warn", "For testing only", "The bank's name rests on your test authority, not on a public one."),
+    !!staleDays &&
+      notice(
+        "warn",
+        `Your trust file is ${staleDays} days old`,
+        "Get a new one from the marketplace, and add it under “More settings”.",
+      ),
     report(view.valid && !isBare ? asAsked(view, get, atLeast) : withoutLabels(view), {
       isOpen: !view.valid || isBare,
     }),
+    h("div", "quiet", ...describeFleets(fleets)),
   ];
 }
 
@@ -72,5 +88,5 @@ export function refusal({ kind, party, reason = "", message }: Failure): Child[]
 
 /** The library's advice names the command's flags. */
 function inPlainWords(message: string): string {
-  return message.replace(/ with --bind$/, "");
+  return message.replace(/ with --bind$|[.;] [^.;"]*\s--[a-z][^"]*$/, "");
 }

@@ -1,11 +1,12 @@
 // Verifies off the page's thread, since a large proof takes seconds.
 
-import { init, namedServer, verify } from "blindnotary";
+import { init, namedServer, readTrust, verify } from "blindnotary";
 import { expose } from "comlink";
 
 import { attempt } from "../ui/outcome.js";
 import type { Demands } from "./demands.js";
 import type { Files } from "./files.js";
+import type { BuiltIn, Fleet } from "./fleets.js";
 
 /** The verifier's own limit on a proof, MAX_FILE in crates/proof. A larger file isn't even read. */
 const MAX_FILE = 192 << 20;
@@ -19,23 +20,38 @@ async function load(packed: string): Promise<void> {
   await init(await new Response(stream).arrayBuffer());
 }
 
+async function ofKnownFleet(file: File, fleets: Fleet[]): Promise<Fleet> {
+  const trust = await file.text();
+  const read = await readTrust(trust);
+  const fleet = fleets.find(({ root }) => root === read.root);
+  if (fleet) return { ...fleet, ...read, trust };
+  const names = new Intl.ListFormat("en").format(fleets.map(({ name }) => name));
+  throw new Error(`${file.name} is the trust file of another fleet, and this page accepts only ${names}`);
+}
+
 const verifier = {
   /** Takes the WebAssembly module, compressed and in Base64. */
   load: (packed: string) => (loaded = load(packed)),
 
   /** An inspection without a server is of the one that the proof names. */
-  verify: (files: Files, demands: Demands) =>
+  verify: (builtIn: BuiltIn, files: Files, demands: Demands) =>
     attempt(async () => {
       const all = Object.values(files).flat();
       const huge = all.find((file) => file.size > MAX_FILE);
       if (huge) throw new Error(`the file ${huge.name} is far too large to be the right one`);
       await loaded;
       const proof = new Uint8Array(await files.proof[0]!.arrayBuffer());
-      const trust = await Promise.all(files.trust.map((file) => file.text()));
+      const added = await Promise.all(files.trust.map((file) => ofKnownFleet(file, builtIn.fleets)));
+      // The verifier heeds every file's revocations, so an added one can't undo any.
+      const known = [...builtIn.fleets, ...added];
+      const trust = known.map((fleet) => fleet.trust);
+      const crl = await Promise.all(files.crl.map((file) => file.text()));
       const template = await files.template[0]?.text();
       const server = demands.inspect ? (demands.server ?? (await namedServer(proof, trust))) : undefined;
       const given = Object.fromEntries(Object.entries(demands).filter(([, value]) => value !== undefined));
-      return verify(proof, { ...given, server, trust, template, cacert: await files.cacert[0]?.text() });
+      const view = await verify(proof, { ...given, server, trust, template, crl, cacert: builtIn.testAuthority });
+      const newestFirst = known.toSorted((a, b) => (b.issuedMs ?? 0) - (a.issuedMs ?? 0));
+      return { view, fleets: builtIn.fleets.map(({ root }) => newestFirst.find((fleet) => fleet.root === root)!) };
     }),
 };
 

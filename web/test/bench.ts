@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Brand, Browser, choose, logIn, press, see, type } from "./browser.js";
 import { begin, LOAN, Market } from "./market.js";
-import { start, startDemo, stopAll, web } from "./stage.js";
+import { start, startDemo, stopAll } from "./stage.js";
 
 const { values: flags } = parseArgs({
   options: {
@@ -88,14 +88,8 @@ async function run(name: string, template: string, browser: Browser): Promise<vo
 
   writeFileSync(demo.file("bench.proof"), proof);
   writeFileSync(demo.file("bench-template.json"), template);
-  const lender = await browser.open(pathToFileURL(join(web, "dist/lender/index.html")).href);
-  for (const [slot, file] of Object.entries({
-    trust: "trust.json",
-    cacert: "ca.pem",
-    template: "bench-template.json",
-  })) {
-    await choose(lender, `#${slot}`, demo.file(file));
-  }
+  const lender = await browser.open(pathToFileURL(demo.file("lender.html")).href);
+  await choose(lender, "#template", demo.file("bench-template.json"));
   await type(lender, "#bind", LOAN);
   await lender.evaluate(stopwatch("It has all that you asked for"));
   const chosenAt = Date.now();

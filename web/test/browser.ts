@@ -30,8 +30,6 @@ function launchChromium(demo: Demo, userDataDir: string, extension?: string): Pr
       ...(extension ? [`--load-extension=${extension}`] : []),
       ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
       "--disable-component-update",
-      // Lets a test press the toolbar's button.
-      "--enable-unsafe-extension-debugging",
     ],
   });
 }

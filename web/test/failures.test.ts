@@ -7,7 +7,7 @@ import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, afterEach, before, describe, test } from "node:test";
 
-import { type AskOptions, verify } from "blindnotary";
+import { type AskOptions, readTemplate, verify } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
 import { BRANDS, Browser, logIn, look, press, see, textOf, textsOf } from "./browser.js";
@@ -15,6 +15,8 @@ import { BANK, begin, FLOW, LOAN, Market, request, startRelay } from "./market.j
 import { type Demo, listen, start, startDemo, stopAll, until } from "./stage.js";
 
 const REVIEW = "Share this with Ledgerlight?";
+const NAME = { name: { select: "/name" } };
+const JSON_TYPE = { "Content-Type": "application/json" };
 const THEIRS = "On Ledgerlight's side";
 
 let demo: Demo;
@@ -194,10 +196,10 @@ for (const brand of BRANDS) {
     });
 
     test("two accounts fit, and the borrower chooses if the template allows it", async () => {
-      await fails((await apply("eve")).flow, "About your account", "More than one account fits");
+      const one = JSON.parse(demo.read("harbor-app.json").replace('"any": true,', "")) as object;
+      await fails((await apply("eve", {}, market.sign(one))).flow, "About your account", "More than one account fits");
       await browser.reset();
-      const any = demo.read("harbor-app.json").replace('"at_least"', '"any": true, "at_least"');
-      const { flow } = await apply("eve", {}, market.sign(JSON.parse(any) as object));
+      const { flow } = await apply("eve");
       await press(flow, "Choose another");
       await press(flow, "$15.00");
       await see(flow, "That one doesn't meet the condition");
@@ -264,7 +266,106 @@ for (const brand of BRANDS) {
       const relays = [await startRelay(demo, [`api.harbor.test:${port}`], "127.0.0.2")];
       const template = JSON.parse(demo.read("harbor-app.json").replaceAll(`:${demo.port}/`, `:${port}/`)) as object;
       const { flow } = await apply("ann", { relays }, market.sign(template));
-      await fails(flow, "At your bank", "Your bank accepts your login only from this device");
+      await fails(flow, "At your bank", "Your bank turned the check away");
+      await press(flow, "Try again");
+      await fails(flow, "At your bank", "Your bank may accept your login only from this device");
+    });
+
+    /** A bank whose `/me` has a name. `fail` may answer a request for it instead, and says whether it did. */
+    function serveName(fail: (isNotarized: boolean, response: ServerResponse) => unknown): string {
+      const cookie = `id=${crypto.randomUUID()}`;
+      market.answer = ({ url, headers }, response) => {
+        if (url !== "/me")
+          response.writeHead(200, { "Content-Type": "text/html", "Set-Cookie": cookie }).end("Welcome");
+        else if (!fail(headers.connection === "close", response))
+          response.writeHead(200, JSON_TYPE).end('{"name":"Ann"}');
+      };
+      const requests = [{ url: `https://${market.site}/me`, headers: { Cookie: "id={{id}}" }, fields: NAME }];
+      return market.sign({ login: `https://${market.site}/`, requests });
+    }
+
+    for (const status of [503, 429]) {
+      test(`a bank's ${status} is the bank's, and passes`, async () => {
+        let isDown = true;
+        const template = serveName(
+          (isNotarized, response) => isDown && isNotarized && response.writeHead(status).end(),
+        );
+        const { flow } = await apply(undefined, {}, template);
+        await fails(flow, "At your bank", "harbor.test is busy or down");
+        isDown = false;
+        await recovers(flow);
+      });
+    }
+
+    for (const [whom, title] of [
+      ["one request", "Your bank turned the check away"],
+      ["the browser too", "Your bank showed another page"],
+    ] as const) {
+      test(`a notice of maintenance that meets ${whom} is the bank's, and passes`, async () => {
+        let state: "open" | "closed" | "reopened" = "open";
+        const template = serveName((isNotarized, response) => {
+          if (isNotarized && state === "open") state = "closed";
+          const isClosed = state === "closed" && (isNotarized || whom === "the browser too");
+          return isClosed && response.writeHead(200, { "Content-Type": "text/html" }).end("<h1>Back soon</h1>");
+        });
+        const { flow } = await apply(undefined, {}, template);
+        await fails(flow, "At your bank", title);
+        state = "reopened";
+        await recovers(flow);
+      });
+    }
+
+    test("a changed page is reported only if the borrower chooses, by template and kind", async () => {
+      const template = serveName(
+        (isNotarized, response) => isNotarized && response.writeHead(200, JSON_TYPE).end("{}"),
+      );
+      const report = { template: (await readTemplate(template)).hash, failure: "page_changed" };
+      for (const [button, told] of [
+        ["Back to Ledgerlight", {}],
+        ["Tell Ledgerlight", { report }],
+      ] as const) {
+        const { flow, answer } = await apply(undefined, {}, template);
+        await fails(flow, THEIRS, "The details couldn't be read from harbor.test");
+        await press(flow, button);
+        assert.deepEqual(await answer(), { status: "not_shared", ...told });
+        await browser.reset();
+      }
+    });
+
+    test("whether a report is offered never depends on a bound", async () => {
+      const template = JSON.parse(demo.read("harbor-classic.json")) as { requests: [{ fields: object }] };
+      const [{ fields }] = template.requests;
+      // Each template fails for Ann, who meets the balance's bound, and for Bob, who doesn't.
+      for (const [trap, isOffered] of [
+        [{ select: "css:main > h1", at_least: "1" }, false],
+        [{ select: "#gone" }, true],
+      ] as const) {
+        template.requests[0].fields = { ...fields, trap };
+        for (const user of ["ann", "bob"]) {
+          const { flow, bank } = await apply(user, {}, market.sign(template));
+          await see(bank, "Log out");
+          if (isOffered) await press(flow, "I've logged in");
+          assert.equal((await see(flow, "Back to Ledgerlight")).includes("Tell Ledgerlight"), isOffered);
+          await browser.reset();
+        }
+      }
+    });
+
+    test("a login in a pop-up window is noticed", async () => {
+      const pages: Record<string, string> = {
+        "/": `<button onclick="open('/window', 'login', 'popup,width=500,height=500')">Log in</button>`,
+        "/window": `<script>fetch("/me", { headers: { Authorization: "Bearer ${crypto.randomUUID()}" } })</script>`,
+      };
+      market.answer = ({ url = "" }, response) => {
+        if (url === "/me") response.writeHead(200, JSON_TYPE).end('{"name":"Ann"}');
+        else response.writeHead(200, { "Content-Type": "text/html" }).end(pages[url]);
+      };
+      const requests = [
+        { url: `https://${market.site}/me`, headers: { Authorization: "Bearer {{token}}" }, fields: NAME },
+      ];
+      const { flow, bank } = await apply(undefined, {}, market.sign({ login: `https://${market.site}/`, requests }));
+      await press(bank, "Log in");
+      await see(flow, REVIEW);
     });
 
     test("a cookie that is set before the login costs no session, and a changed site is named", async () => {

@@ -1,6 +1,7 @@
 // The lender's page, from file://, with proofs that the command made.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { copyFileSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { basename, join } from "node:path";
 import { after, before, describe, test } from "node:test";
@@ -13,7 +14,6 @@ import { BRANDS, Browser, choose, look, pressByKeyboard, see, textOf, textsOf, t
 import { Harbor } from "./harbor.js";
 import { type Demo, startDemo, stopAll, web } from "./stage.js";
 
-const LENDER = pathToFileURL(join(web, "dist/lender/index.html")).href;
 const LOAN = "loan-1042";
 /** What release 0.1.0 made. */
 const SAMPLES = join(web, "../crates/cli/tests/fixtures/v1");
@@ -68,6 +68,18 @@ before(async () => {
 
 after(stopAll);
 
+/** The address of a page that the demo or `makePage` made. */
+function pageAt(name: string): string {
+  return pathToFileURL(demo.file(`${name}.html`)).href;
+}
+
+/** Runs the command that a lender would. */
+function makePage(name: string, fleet: string, authority = "ca.pem"): string {
+  const flags = ["--fleet", fleet, "--test-authority", authority, "-o", `${name}.html`];
+  execFileSync("npm", ["run", "--silent", "--prefix", web, "lender", "--", ...flags], { cwd: demo.dir, stdio: "pipe" });
+  return pageAt(name);
+}
+
 /** A file's name, and its bytes in Base64. */
 type Content = readonly [string, string];
 
@@ -108,11 +120,9 @@ for (const brand of BRANDS) {
       assert.deepEqual(browser.errors, []);
     });
 
-    async function open(form: string, proof: string): Promise<Page> {
-      const page = await browser.open(LENDER);
+    async function open(form: string, proof: string, address = pageAt("lender")): Promise<Page> {
+      const page = await browser.open(address);
       await type(page, "#form", form);
-      await choose(page, "#trust", demo.file("old/trust.json"));
-      await choose(page, "#cacert", demo.file("ca.pem"));
       await choose(page, "#proof", demo.file(`${proof}.proof`));
       await type(page, "#bind", ` ${LOAN}\u200b `);
       return page;
@@ -132,7 +142,13 @@ for (const brand of BRANDS) {
       await verdict(page, "Not used: harbor-app.json");
       await drop(page, "#template", "harbor-app.json");
       assert.match(await verdict(page, "Met"), /Account holder\s+Ann Archer\s+Checking balance, USD\s+At least 5,000/);
+      assert.match(await textOf(page, ".facts"), /Chosen by the borrower[^]*token: [^]*Connection\s+TLS 1\.2/);
       await look(page, `${brand}-lender-met`);
+      await pressByKeyboard(page, "More settings");
+      await page.click("#requireTls13");
+      assert.doesNotMatch(await verdict(page, "Not met: it didn't use TLS 1.3"), /--\w/);
+      await look(page, `${brand}-lender-settings`);
+      await page.click("#requireTls13");
       for (const [template, heading] of [
         ["other-bank.json", "Not met: it is from another bank"],
         ["broken.json", "It couldn't be checked"],
@@ -191,17 +207,41 @@ for (const brand of BRANDS) {
     });
 
     test("a trust file that comes with a proof is never used", async () => {
-      const page = await browser.open(LENDER);
+      const page = await browser.open(pageAt("lender"));
       await look(page, `${brand}-lender-empty`);
       await type(page, "#form", "inspect");
-      await choose(page, "#cacert", demo.file("ca.pem"));
       for (const target of ["h1", "#proof", "#trust"]) {
         await drop(page, target, "ann.proof", "old/trust.json");
         await verdict(page, "Not used: trust.json");
         await look(page, `${brand}-lender-unused`);
         await pressByKeyboard(page, "Leave it out");
-        await verdict(page, "Add your trust file");
+        await verdict(page, "Genuine, but not checked");
       }
+    });
+
+    test("the page names its fleet, and no file makes it accept another's proof", async () => {
+      const page = await open("inspect", "ann", makePage("other", `</script>Old=${join(SAMPLES, "trust.json")}`));
+      await see(page, "Fleet </script>Old, with its trust file of an unknown date.");
+      await verdict(page, "Not genuine");
+      await choose(page, "#trust", demo.file("old/trust.json"));
+      assert.match(await verdict(page, "It couldn't be checked"), /of another fleet, and this page accepts only/);
+      await look(page, `${brand}-lender-other-fleet`);
+      assert.match(
+        await verdict(await openAccount(), "Met"),
+        /Fleet Ledgerlight, with its trust file of \w+ \d+, 2\d+/,
+      );
+      await verdict(
+        await open("inspect", "ann", pathToFileURL(join(web, "dist/lender/index.html")).href),
+        "This page knows no fleet yet",
+      );
+    });
+
+    test("an older trust file can't undo a revocation that the page was built with", async () => {
+      const page = await open("inspect", "ann", makePage("later", "Ledgerlight=trust.json"));
+      await choose(page, "#trust", demo.file("old/trust.json"));
+      await pressByKeyboard(page, "More settings");
+      await see(page, /Newer trust file\s+trust\.json/);
+      assert.match(await verdict(page, "Not genuine"), /no longer stands behind/);
     });
 
     test("a later trust file takes the verdict away until it is used, and then a revoked notary fails", async () => {
@@ -268,7 +308,7 @@ for (const brand of BRANDS) {
       const page = await open("template", "template");
       await choose(page, "#template", demo.file("harbor-app.json"));
       await verdict(page, "Met");
-      for (const box of ["#template", "#trust", "#cacert"]) {
+      for (const box of ["#template", "#trust"]) {
         await drop(page, box, "part-1.proof");
         await verdict(page, "Not genuine");
         await drop(page, box, "bobs.proof");
@@ -299,12 +339,11 @@ for (const brand of BRANDS) {
     });
 
     test("a session of release 0.1.0 comes with its caution, and isn't recent", async () => {
-      const page = await open("inspect", "ann");
-      for (const [box, name] of Object.entries({ trust: "trust.json", cacert: "ca.pem", proof: "page.proof" })) {
-        await choose(page, `#${box}`, join(SAMPLES, name));
-      }
+      const old = makePage("old", `Old=${join(SAMPLES, "trust.json")}`, join(SAMPLES, "ca.pem"));
+      const page = await open("inspect", "ann", old);
+      await choose(page, "#proof", join(SAMPLES, "page.proof"));
       await see(page, "Hiro Lindqvist");
-      assert.match(await verdict(page, "Genuine, but not checked"), /Made through an old notary/);
+      assert.match(await verdict(page, "Genuine, but not checked"), /Weaker than usual[^]*of release 0\.1\.0/);
       await type(page, "#age", "1h");
       await verdict(page, "Not met: it is (too old|dated ahead of this computer's clock)");
     });

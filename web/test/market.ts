@@ -7,7 +7,7 @@ import { createServer, type IncomingMessage, type RequestListener } from "node:h
 import { createServer as createTlsServer } from "node:https";
 import { join } from "node:path";
 
-import { type Answer, type AskOptions, signAsk, type SignedAsk } from "blindnotary";
+import { type Answer, type AskOptions, type FailureReport, signAsk, type SignedAsk } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
 import { type Browser, logIn, press } from "./browser.js";
@@ -143,7 +143,7 @@ export class Market {
 export interface Asking {
   page: Page;
   /** Waits for what `requestProof` resolves with. */
-  answer: () => Promise<{ status: Answer["status"]; proof?: Uint8Array }>;
+  answer: () => Promise<{ status: Answer["status"]; proof?: Uint8Array; report?: FailureReport }>;
 }
 
 /** Opens a page at `origin`, which calls `requestProof`. */
@@ -152,16 +152,14 @@ export async function request(browser: Browser, origin: string, signed: SignedAs
   await until("the page's script", () => tab.evaluate("'requestProof' in window"));
   const call = `requestProof(...${JSON.stringify([signed, options])})`;
   await tab.evaluate(
-    `void ${call}.then(({ status, proof }) => (window.answer = { status, proof: proof?.toBase64() }))`,
+    `void ${call}.then(({ proof, ...rest }) => (window.answer = { ...rest, proof: proof?.toBase64() }))`,
   );
   return {
     page: tab,
     async answer() {
-      const { status, proof } = (await until("the page's answer", () => tab.evaluate("window.answer"))) as Record<
-        string,
-        string
-      >;
-      return { status: status as Answer["status"], ...(proof && { proof: Buffer.from(proof, "base64") }) };
+      const sent = await until("the page's answer", () => tab.evaluate("JSON.stringify(window.answer)"));
+      const { proof, ...rest } = JSON.parse(sent as string) as { status: Answer["status"]; proof?: string };
+      return { ...rest, ...(proof && { proof: Buffer.from(proof, "base64") }) };
     },
   };
 }

@@ -12,12 +12,13 @@ export function report(view: Verified, { isOpen = false } = {}): HTMLElement {
   const { sessions = [view] } = view;
   const oldest = sessions.reduce((a, b) => (a.time_ms <= b.time_ms ? a : b));
   const servers = [...new Set(sessions.map(({ server }) => server))];
+  const versions = [...new Set(sessions.flatMap(({ tls }) => tls?.version ?? []))];
+  const chosen = Object.entries(view.chosen).map(([name, place]) => `${name}: ${place}`);
   return h(
     "div",
     "report",
     ...sessions.map(caution),
-    sessions.some((session) => !session.fresh_handshake) &&
-      notice("warn", "Made through an old notary", "Such a proof is easier to forge. Ask for a new one."),
+    view.cautions.length > 0 && notice("warn", "Weaker than usual", ...view.cautions),
     values.length > 0 && h("dl", "fields", ...values),
     h(
       "dl",
@@ -26,6 +27,8 @@ export function report(view: Verified, { isOpen = false } = {}): HTMLElement {
       fact("Made", h("time", { dateTime: oldest.time }, age(oldest.time_ms)), h("span", "quiet", time(oldest.time_ms))),
       fact("Reference", view.bind === null ? h("span", "quiet", "None: anyone could present it") : foreign(view.bind)),
       !!view.template?.title && fact("Template", foreign(view.template.title)),
+      chosen.length > 0 && fact("Chosen by the borrower", foreign(chosen.join("\n"))),
+      versions.length > 0 && fact("Connection", versions.join(", ")),
     ),
     ...sessions.map((session) => exchange(session, isOpen)),
   );

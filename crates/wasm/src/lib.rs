@@ -11,14 +11,15 @@ mod platform;
 mod settings;
 mod templates;
 
-use blindnotary_client::{Client, Config, Error};
+use blindnotary_client::{Config, Error};
 use blindnotary_proof::Policy;
+use blindnotary_trust::Trust;
 use serde_json::json;
 use wasm_bindgen::prelude::*;
 
 use crate::{
     outcome::{Failure, Outcome, usage},
-    platform::{JavaScript, now_ms},
+    platform::now_ms,
     settings::parse,
 };
 
@@ -26,8 +27,9 @@ use crate::{
 #[wasm_bindgen]
 pub fn verify(proof: &[u8], settings: &str) -> Result<Outcome, Failure> {
     let policy = Policy::from_options(&parse(settings)?).map_err(usage)?;
-    let report = blindnotary_proof::verify(proof, &policy, now_ms()).and_then(|verified| verified.report());
-    Ok(Outcome::new(json!(report.map_err(Failure::refusal)?), Vec::new(), Vec::new()))
+    let verified = blindnotary_proof::verify(proof, &policy, now_ms()).map_err(Failure::refusal)?;
+    let report = verified.report().map_err(Failure::refusal)?;
+    Ok(Outcome::new(json!(report), Vec::new(), Vec::new()).with_body(verified.body()))
 }
 
 /// The host that a proof names, which is yet to be verified.
@@ -36,12 +38,11 @@ pub fn named_server(proof: &[u8], trust: Vec<String>) -> Result<String, Failure>
     blindnotary_proof::named_server(proof, &settings::fleets(&trust)?).map_err(Failure::refusal)
 }
 
-/// Checks the settings of a borrower, without using the network.
+/// The root of the fleet whose `trust.json` this is, and when the file was issued, as JSON.
 #[wasm_bindgen]
-pub fn check_config(config: &str, cacert: Option<String>) -> Result<(), Failure> {
-    let config = Config::from_toml(config).map_err(Error::from)?;
-    Client::on(JavaScript(JsValue::NULL.into()), &config)?;
-    Ok(settings::roots(cacert.as_deref()).map(drop)?)
+pub fn read_trust(text: &str) -> Result<String, Failure> {
+    let trust = Trust::from_json(text).map_err(usage)?;
+    Ok(json!({ "root": trust.root(), "issuedMs": trust.issued_ms() }).to_string())
 }
 
 /// The relays in the text of a `client.toml`, and the ticket that they ask for, as JSON.

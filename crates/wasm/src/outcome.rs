@@ -14,6 +14,7 @@ pub struct Outcome {
     fields: Value,
     proof: Vec<u8>,
     capture: Vec<u8>,
+    body: Option<Vec<u8>>,
 }
 
 /// An [`Outcome`] that is thrown.
@@ -35,11 +36,20 @@ impl Outcome {
     pub fn capture(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.capture)
     }
+
+    /// Takes out the bytes of the response's body, if a verified proof shows all of them.
+    pub fn body(&mut self) -> Option<Vec<u8>> {
+        self.body.take()
+    }
 }
 
 impl Outcome {
     pub(crate) fn new(fields: Value, proof: Vec<u8>, capture: Vec<u8>) -> Self {
-        Self { fields, proof, capture }
+        Self { fields, proof, capture, body: None }
+    }
+
+    pub(crate) fn with_body(self, body: Option<&[u8]>) -> Self {
+        Self { body: body.map(<[u8]>::to_vec), ..self }
     }
 
     /// Adds a field, if there is a value for it.

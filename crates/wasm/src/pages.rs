@@ -21,7 +21,7 @@ struct Page {
     headers: Vec<(String, String)>,
 }
 
-pub fn request(page: &str, body: Option<Vec<u8>>) -> Result<Request, Failure> {
+fn request(page: &str, body: Option<Vec<u8>>) -> Result<Request, Failure> {
     let Page { url, method, headers } = parse(page)?;
     let build = || {
         let request =
@@ -30,12 +30,6 @@ pub fn request(page: &str, body: Option<Vec<u8>>) -> Result<Request, Failure> {
         headers.iter().try_fold(request, |request, (name, value)| request.header(name, value))
     };
     Ok(build().map_err(Error::from)?)
-}
-
-/// The fields of a page, as JSON.
-#[wasm_bindgen]
-pub fn survey(body: &[u8], content_type: &str) -> Result<String, Failure> {
-    Ok(json!(blindnotary_proof::survey(content_type, body)?).to_string())
 }
 
 /// Makes another proof from a capture.

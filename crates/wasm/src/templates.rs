@@ -4,7 +4,7 @@ use std::{cell::OnceCell, collections::BTreeMap};
 
 use blindnotary_client::{Budget, Error, Login, Party, TemplateOptions};
 use blindnotary_page::{Edition, Quantity, body::Page, tape::Tape};
-use blindnotary_proof::{DiscloseOptions, Kept, TemplateCapture};
+use blindnotary_proof::{Kept, TemplateCapture};
 use blindnotary_template::{Field, Observed, Place, Request, Template, Test, Values};
 use js_sys::Promise;
 use serde::Deserialize;
@@ -15,7 +15,6 @@ use wasm_bindgen_futures::JsFuture;
 use crate::{
     link::Link,
     outcome::{Failure, Outcome, usage},
-    pages,
     settings::{self, Settings},
 };
 
@@ -32,6 +31,7 @@ pub fn read_template(text: &str) -> Result<String, Failure> {
     let template = parse(text)?;
     let shown = template.holes().iter().filter(|hole| hole.shown).map(|hole| &hole.name);
     let described = json!({
+        "hash": hex::encode(template.hash()),
         "title": template.title(),
         "login": template.login(),
         "link": template.link(),
@@ -171,17 +171,6 @@ pub fn has_fields(template: &str, index: usize, body: &[u8], content_type: &str)
         let quantity = if field.may_be_absent() { Quantity::All } else { Quantity::Any(0) };
         reader.select(&field.selector, quantity).is_ok()
     }))
-}
-
-/// The text of a template that asks for what this disclosure of this request shows.
-#[wasm_bindgen]
-pub fn draft_template(page: &str, body: Option<Vec<u8>>, settings: &str) -> Result<String, Failure> {
-    let mut settings = Settings::new(settings)?;
-    let title: Option<String> = settings.take("title")?;
-    let disclosure: DiscloseOptions = settings.rest()?;
-    Ok(blindnotary_client::draft_template(&pages::request(page, body)?, &disclosure, title.as_deref())?
-        .template
-        .to_json())
 }
 
 /// Proves a template. Its sessions are prepared until `login` resolves, with the JSON of its sources.

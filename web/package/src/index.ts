@@ -1,24 +1,32 @@
 // Proving and verifying.
 
 import { keep, split, take, withFleet } from "./fleet.js";
-import { bytes, call, encode, rust, unpack } from "./module.js";
+import { bytes, call, encode, rust, text, unpack } from "./module.js";
 import type {
   Choices,
   Disclosed,
   Disclosure,
-  Field,
   PageRequest,
   Prepared,
   PrepareOptions,
   Proved,
   ProveOptions,
+  TrustFile,
   Verified,
   VerifyOptions,
 } from "./types.js";
 
 export * from "./ask.js";
 export { init } from "./module.js";
-export { type Answer, type ExtensionStatus, extensionStatus, requestProof, type SignedAsk } from "./page.js";
+export {
+  type Answer,
+  type ExtensionStatus,
+  type FailureReport,
+  extensionStatus,
+  FAILURES,
+  requestProof,
+  type SignedAsk,
+} from "./page.js";
 export * from "./templates.js";
 export * from "./types.js";
 
@@ -26,10 +34,14 @@ export * from "./types.js";
 export function verify(
   proof: Uint8Array,
   options: VerifyOptions & { template: string },
-): Promise<Verified & Required<Pick<Verified, "template" | "labels" | "sessions">>>;
+): Promise<Verified & { [Name in "template" | "sessions"]: NonNullable<Verified[Name]> }>;
 export function verify(proof: Uint8Array, options: VerifyOptions): Promise<Verified>;
 export function verify(proof: Uint8Array, options: VerifyOptions): Promise<Verified> {
-  return call(() => unpack<Verified>(rust.verify(bytes(proof, "proof"), encode(options))).fields);
+  return call(() => {
+    const outcome = rust.verify(bytes(proof, "proof"), encode(options));
+    const body = outcome.body() as Verified["body"];
+    return { ...unpack<Verified>(outcome).fields, ...(body && { body }) };
+  });
 }
 
 /**
@@ -40,14 +52,9 @@ export function namedServer(proof: Uint8Array, trust: string | string[]): Promis
   return call(() => rust.named_server(bytes(proof, "proof"), [trust].flat()));
 }
 
-/** The first 2,000 fields that a proof of this body could show: JSON's values, or HTML's short elements with an id. */
-export function survey(body: Uint8Array, contentType: string): Promise<Field[]> {
-  return call(() => JSON.parse(rust.survey(bytes(body, "body"), contentType)) as Field[]);
-}
-
-/** Rejects unless `prove` could read this `client.toml` and these PEM certificates. It uses no network. */
-export function checkConfig(config: string, cacert?: string): Promise<void> {
-  return call(() => rust.check_config(config, cacert));
+/** Says which fleet a `trust.json` is of, and how old it is. It rejects a file that `verify` would. */
+export function readTrust(trust: string): Promise<TrustFile> {
+  return call(() => JSON.parse(rust.read_trust(text(trust, "the trust file"))) as TrustFile);
 }
 
 /** Makes another proof from a capture, offline. A template's capture takes only `Choices`. */

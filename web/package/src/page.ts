@@ -16,9 +16,34 @@ export interface SignedAsk {
  */
 export type ExtensionStatus = "ready" | "not_installed" | "outdated" | "unsupported";
 
-/** `not_shared` never says why: the page could otherwise find a balance by trying bounds. */
+/**
+ * The kinds of failure that a borrower can choose to report. None depends on whether a bound was met.
+ * - `login_not_seen`: the bank's pages didn't send what the template needs.
+ * - `page_changed`: the bank's answer doesn't have the template's fields, or can't be read.
+ * - `turned_away`: the bank refused the request, though it accepts the login from the browser.
+ * - `bank_unavailable`: the bank is down or busy.
+ * - `service_unavailable`: the notaries or the relays are down, busy or not set up for this bank.
+ */
+export const FAILURES = [
+  "login_not_seen",
+  "page_changed",
+  "turned_away",
+  "bank_unavailable",
+  "service_unavailable",
+] as const;
+
+/** What a borrower chose to tell the marketplace about a failure. It is their word, and proves nothing. */
+export interface FailureReport {
+  /** The template's hash. */
+  template: string;
+  failure: (typeof FAILURES)[number];
+}
+
+/** Without the borrower's `report`, `not_shared` doesn't say why: the page could find a balance by trying bounds. */
 export type Answer =
-  { status: "shared"; proof: Uint8Array<ArrayBuffer> } | { status: "not_shared" | Exclude<ExtensionStatus, "ready"> };
+  | { status: "shared"; proof: Uint8Array<ArrayBuffer> }
+  | { status: "not_shared"; report?: FailureReport }
+  | { status: Exclude<ExtensionStatus, "ready"> };
 
 export interface RequestOptions {
   /** The oldest build of the marketplace's extension that will do, such as "1.2". */
@@ -56,12 +81,15 @@ export function requestProof(signed: SignedAsk, options: RequestOptions = {}): P
   if (status !== "ready") return Promise.resolve({ status });
   const id = crypto.randomUUID();
   return new Promise((resolve) => {
-    const stop = listen<{ id: string; proof?: string }>(EVENTS.answer, ({ id: answered, proof }) => {
-      if (answered !== id) return;
-      stop();
-      if (proof === undefined) resolve({ status: "not_shared" });
-      else resolve({ status: "shared", proof: Uint8Array.from(atob(proof), (byte) => byte.charCodeAt(0)) });
-    });
+    const stop = listen<{ id: string; proof?: string; report?: FailureReport }>(
+      EVENTS.answer,
+      ({ proof, report, ...to }) => {
+        if (to.id !== id) return;
+        stop();
+        if (proof === undefined) resolve({ status: "not_shared", ...(report && { report }) });
+        else resolve({ status: "shared", proof: Uint8Array.from(atob(proof), (byte) => byte.charCodeAt(0)) });
+      },
+    );
     tell(EVENTS.ask, { id, signed: { ask: signed.ask, ticket: signed.ticket, otherTickets: signed.otherTickets } });
   });
 }

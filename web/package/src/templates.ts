@@ -1,9 +1,9 @@
 // Templates, which say once what a lender needs. `verify` takes one too.
 
-import { pairs, split, withFleet } from "./fleet.js";
+import { pairs, withFleet } from "./fleet.js";
 import { bytes, call, encode, rust, text, unpack } from "./module.js";
 import type { Server } from "./spares.js";
-import type { Choices, Counted, Disclosure, FleetOptions, PageRequest, Proved } from "./types.js";
+import type { Choices, Counted, FleetOptions, PageRequest, Proved } from "./types.js";
 
 export interface Hole {
   name: string;
@@ -37,6 +37,8 @@ export interface TemplateRequest {
 
 /** What a template asks, for showing to a borrower. */
 export interface Template {
+  /** In hexadecimal, as `blindnotary template check` prints it. */
+  hash: string;
   title: string | null;
   login: string | null;
   link: string | null;
@@ -135,9 +137,4 @@ export function takeValues(template: string, login: TemplateLogin): Promise<Take
 /** Whether a body has the fields that the template's request at `index` needs. A login page hasn't. */
 export function hasFields(template: string, index: number, body: Uint8Array, contentType: string): Promise<boolean> {
   return call(() => rust.has_fields(text(template, "the template"), index, bytes(body, "body"), contentType));
-}
-
-/** Drafts a template from a request and what to show of its answer, as `blindnotary template new` does. */
-export function draftTemplate(request: PageRequest, options: Disclosure & { title?: string }): Promise<string> {
-  return call(() => rust.draft_template(...split(request), encode(options)));
 }

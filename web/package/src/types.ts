@@ -1,3 +1,15 @@
+// The package's types. Those in generated/ come from the Rust types, with their comments, at each build.
+
+import type { Choices as AllChoices } from "./generated/Choices.js";
+import type { DiscloseOptions } from "./generated/DiscloseOptions.js";
+import type { Report } from "./generated/Report.js";
+import type { VerifyOptions as AllVerifyOptions } from "./generated/VerifyOptions.js";
+
+export type { HeaderReport as Header } from "./generated/HeaderReport.js";
+export type { Piece } from "./generated/Piece.js";
+export type { ResponseReport as ResponseView } from "./generated/ResponseReport.js";
+export type { SessionReport as SessionView } from "./generated/SessionReport.js";
+
 /** The request to notarize. `Connection: close` and `Accept-Encoding: identity` are always sent. */
 export interface PageRequest {
   url: string;
@@ -8,36 +20,10 @@ export interface PageRequest {
 }
 
 /** What a proof shows. Name at least one thing: the rest, the login and the query's values stay hidden. */
-export interface Disclosure {
-  /** Selectors, such as a JSON Pointer, `#ID`, `css:…` or `header:NAME`. `body` is the whole page. */
-  reveal?: string[];
-  /** Amounts to prove large enough without showing them, as `SELECTOR=AMOUNT`. */
-  atLeast?: string[];
-  /** Amounts to prove small enough. */
-  atMost?: string[];
-  /** How the server spells 1234.56, such as `$1,234.56`. */
-  amount?: string;
-  /** The names of the values in the query string to show. */
-  revealQuery?: string[];
-  revealRequestBody?: boolean;
-  /** Cookies, headers or query values that may appear in what is shown. Any other credential there is an error. */
-  showCredentials?: string[];
-}
+export type Disclosure = Partial<DiscloseOptions>;
 
 /** The little that a template leaves to the borrower. */
-export interface Choices extends Pick<Disclosure, "showCredentials"> {
-  /** For a field with `any`, which match to use, from 0. The default is the first that meets its test. */
-  picks?: Record<string, number>;
-}
-
-/** A field that a page offers. */
-export interface Field {
-  selector: string;
-  /** What a lender would read. It is the server's: never use it as HTML. */
-  text: string;
-  /** Whether `atLeast` can be about it. */
-  number: boolean;
-}
+export type Choices = Partial<AllChoices>;
 
 export interface Progress {
   step:
@@ -107,106 +93,29 @@ export interface ProveOptions extends FleetOptions, Disclosure, Counted {
 }
 
 /** The options of `blindnotary verify`. Give one of `template` with `bind`; `url`; or `server` with `inspect`. */
-export interface VerifyOptions {
+export interface VerifyOptions extends Partial<Omit<AllVerifyOptions, "trust">> {
   /** The text of `trust.json`, or of several. */
   trust: string | string[];
-  /** The text of the template that the proof must meet. */
-  template?: string;
-  /** The page that the proof must be of. `{{name}}` stands for a hidden value in the query. */
-  url?: string;
-  /** The host that must have answered. */
-  server?: string;
-  /** For auditors: checks only what is given, and the verdict is `genuine` but never `valid`. */
-  inspect?: boolean;
-  /** The text that the proof must be tied to. A bound proof is refused without it. */
-  bind?: string;
-  /** PEM certificates of the authorities to trust, in place of Mozilla's list. */
-  cacert?: string;
-  /** GET by default. */
-  method?: string;
-  /** 200 by default. */
-  status?: number;
-  /** The request's exact body. By default it must have none. */
-  body?: string;
-  allowHiddenRequestBody?: boolean;
-  /** Request headers to allow besides a browser's ordinary ones. */
-  allowHeaders?: string[];
-  /** Such as `15m`, `30d` or `any`. The default is 24 hours. */
-  maxAge?: string;
-  maxAgeSeconds?: number;
-  /** Selectors that the proof must establish. Without any, `fields` has the borrower's. */
-  get?: string[];
-  /** Bounds that the proof must establish, as `SELECTOR=AMOUNT`. */
-  atLeast?: string[];
-  atMost?: string[];
-  /** How the server spells 1234.56. */
-  amount?: string;
-  /** All the names that the server's certificate must have. */
-  certificateNames?: string[];
-  /** SHA-256 hashes of public keys, of which the server's certificate must have one. */
-  certificateKeys?: string[];
-}
-
-/** Disclosed text, or a gap of so many bytes. */
-export type Piece = { text: string } | { hidden: number };
-
-export interface Header {
-  name: string;
-  value: Piece[];
-}
-
-export interface ResponseView {
-  /** The 1xx responses that came first. */
-  interim?: ResponseView[];
-  status_line: string;
-  headers: Header[];
-  body: Piece[];
-  chunk_extensions?: Piece[][];
-  trailers: Header[];
-}
-
-/** One fetch of one page. */
-export interface SessionView {
-  server: string;
-  /** When the session began, in RFC 3339. */
-  time: string;
-  time_ms: number;
-  /** Keep it, to refuse a proof that you have seen before. */
-  session: string;
-  /** Null in a preview, as are `notary` and `certificate`. */
-  log_index: number | null;
-  notary: string | null;
-  certificate: { names: string[]; key: string } | null;
-  /** False for a session of release 0.1.0, which a leaked ephemeral secret of the server's could forge. */
-  fresh_handshake: boolean;
-  status: number;
-  request: { method: string; target: string; headers: Header[]; body: Piece[] };
-  response: ResponseView;
 }
 
 /**
  * All that a proof shows, as `blindnotary verify --json` prints it, starting with its first session.
  * Its texts are other people's: never use them as HTML.
  */
-export interface Verified extends SessionView {
-  /** Absent under `inspect`, and in what a borrower is shown. */
-  valid?: true;
-  /** False in the preview that `disclose` returns. */
-  genuine: boolean;
-  bind: string | null;
-  /** By selector, or by a template's name for each: a list for `all`, and null for an absent one. */
-  fields: Record<string, string | string[] | null>;
-  at_least: Record<string, string>;
-  at_most?: Record<string, string>;
-  /** When the `trust.json` was issued, if it says. It knows of no later revocation. */
-  trust: { issued: string; age_ms: number } | null;
-  /** These five come with a template. */
-  template?: { title: string | null; hash: string; json: string };
-  labels?: Record<string, string>;
-  /** What each field equals: a text, or a `{{hole}}`. */
-  equals?: Record<string, string>;
-  holes?: Record<string, string>;
-  sessions?: SessionView[];
+export interface Verified extends Report {
+  /**
+   * The exact bytes of the first response's body, if `verify` found all of them shown. Take a PDF or a picture
+   * from here: `response.body` is decoded as text, for display.
+   */
+  body?: Uint8Array<ArrayBuffer>;
+}
+
+/** What a `trust.json` says of itself. */
+export interface TrustFile {
+  /** The public key that identifies the fleet. */
+  root: string;
+  /** When it was written, in milliseconds since 1970. It lacks every later revocation. This date isn't signed. */
+  issuedMs: number | null;
 }
 
 export interface Disclosed {

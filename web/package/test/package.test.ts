@@ -24,6 +24,12 @@ const children: ChildProcess[] = [];
 const read = (name: string) => readFileSync(join(dir, name), "utf8");
 const BALANCE = "/accounts/0/balance";
 
+const NAME = { name: { select: "/name" } };
+
+function templateOf(url: string, fields: object): string {
+  return JSON.stringify({ version: 1, requests: [{ url, headers: { Cookie: "session={{session}}" }, fields }] });
+}
+
 let api: typeof Package;
 let bank: { host: string; port: number; cookie: string; balance: string };
 let relay: string;
@@ -148,6 +154,17 @@ test("proves over WebSocket with a prepared session, and discloses again offline
   assert.deepEqual((await api.verify(proof, lender)).at_least, { [BALANCE]: "1" });
 });
 
+test("a body that isn't UTF-8 comes as its exact bytes, and one with a hidden part doesn't come", async () => {
+  const url = `${request.url}&charset=latin1`;
+  const options = { ...borrower, reveal: ["body"], revealQuery: ["size", "charset"] };
+  const { proof, capture } = await api.prove({ ...request, url }, options);
+  const { body } = await api.verify(proof, { ...lender, url });
+  assert.equal(body?.length, 32768);
+  assert.throws(() => new TextDecoder("utf-8", { fatal: true }).decode(body));
+  const part = await api.disclose(capture, { reveal: [BALANCE], revealQuery: options.revealQuery });
+  assert.equal((await api.verify(part.proof, { ...lender, url })).body, undefined);
+});
+
 test("a mistyped selector costs no second session", async () => {
   const error = await api.prove(request, { ...borrower, reveal: ["/balanse"] }).catch((error: unknown) => error);
   assert.ok(error instanceof api.BlindnotaryError && error.capture);
@@ -240,7 +257,7 @@ test("a relay is dialled ahead of a login, once, and a spare that dies or isn't 
     while (!holds()) await sleep(10);
   };
   const page = { url: request.url.replace(/\?.*/, ""), headers: request.headers };
-  const template = await api.draftTemplate(page, { reveal: ["/name"] });
+  const template = templateOf(page.url, NAME);
 
   /** Resolves with the connections that were made after the first activity. */
   const prove = async (meanwhile: () => Promise<unknown> | void) => {
@@ -279,10 +296,9 @@ test("a relay is dialled ahead of a login, once, and a spare that dies or isn't 
   await until(() => open.size === 0);
 });
 
-test("a template is drafted, prepared while its login is awaited, proved and verified", async () => {
+test("a template is prepared while its login is awaited, proved and verified", async () => {
   const page = { url: request.url.replace(/\?.*/, ""), headers: request.headers };
-  const template = await api.draftTemplate(page, { reveal: ["/name"], atLeast: [`${BALANCE}=5000`] });
-  assert.ok(!template.includes(bank.cookie.split("=")[1]!));
+  const template = templateOf(page.url, { ...NAME, balance: { select: BALANCE, at_least: "5000" } });
   const { requests } = await api.readTemplate(template);
   assert.deepEqual(requests[0]?.holes, [{ name: "session", place: "cookie", key: "session" }]);
 

@@ -6,6 +6,7 @@ use super::View;
 
 /// How a session's TLS connection was set up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct TlsReport {
     /// `TLS 1.2` or `TLS 1.3`.
     pub version: String,

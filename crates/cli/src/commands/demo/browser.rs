@@ -52,7 +52,10 @@ pub async fn serve(dir: &Path, output: &Output) -> Result<(), Failure> {
         "banks": [bank.host()],
         "testAuthority": "ca.pem",
     });
-    make_extension(&checkout, &write_json(dir, "extension.json", &extension)?, &dir.join("extension"))?;
+    write_json(dir, "extension.json", &extension)?;
+    make(&checkout, dir, "extension", &["extension.json", "extension"])?;
+    let fleet_and_bank = ["--fleet", "Ledgerlight=trust.json", "--test-authority", "ca.pem"];
+    make(&checkout, dir, "lender", &[&fleet_and_bank[..], &["-o", "lender.html"]].concat())?;
     let site = json!({
         "origin": origin,
         "port": port,
@@ -61,7 +64,7 @@ pub async fn serve(dir: &Path, output: &Output) -> Result<(), Failure> {
         "notaries": fleet.notaries,
         "relays": fleet.relays,
         "templates": TEMPLATES,
-        "install": "/",
+        "install": { "chromium": "extension/chromium-1.0.zip", "firefox": "extension/firefox-1.0.zip" },
         "data": "applications",
         "officerPassword": PASSWORD,
         "testAuthority": "ca.pem",
@@ -80,15 +83,13 @@ pub async fn serve(dir: &Path, output: &Output) -> Result<(), Failure> {
         "relay": fleet.relays.first(),
         "chromium_flags": flags,
     });
-    output.result(&report, steps(&checkout, dir, &origin, &flags))?;
+    output.result(&report, steps(dir, &origin, &flags))?;
     stopped.await;
     Ok(())
 }
 
-fn steps(checkout: &Path, dir: &Path, origin: &str, flags: &[String]) -> String {
+fn steps(dir: &Path, origin: &str, flags: &[String]) -> String {
     let flags: String = flags.iter().map(|flag| format!("\"{flag}\" \\\n         ")).collect();
-    let page = checkout.join("web/dist/lender/index.html");
-    let page = page.display();
     let dir = dir.display();
     format!(
         "\
@@ -105,9 +106,8 @@ Ledgerlight (a marketplace), Harbor Savings (a test bank) and a fleet are runnin
 
 3. Be the loan officer, at {origin}/officer. The name is officer, and the password {PASSWORD}.
 
-4. Check a proof again on the lender's page, {page}.
-   Its files are in {dir}: applications/REFERENCE.proof, trust.json,
-   {}, and under \"More settings\" ca.pem.",
+4. Check a proof again on the lender's page, {dir}/lender.html.
+   Its files are beside it: applications/REFERENCE.proof, and {}.",
         TEMPLATES.join(" or ")
     )
 }
@@ -155,12 +155,13 @@ fn write_json(dir: &Path, name: &str, value: &Value) -> Result<PathBuf, Failure>
     Ok(path)
 }
 
-fn make_extension(checkout: &Path, settings: &Path, folder: &Path) -> Result<(), Failure> {
+/// Runs web/make-`what`.ts, with arguments that name files in `dir`.
+fn make(checkout: &Path, dir: &Path, what: &str, args: &[&str]) -> Result<(), Failure> {
     let mut command = Command::new("node");
-    command.args(["--import", "tsx", "make-extension.ts"]).args([settings, folder]);
+    command.args(["--import", "tsx", &format!("make-{what}.ts")]).args(args).env("INIT_CWD", dir);
     let status = command.current_dir(checkout.join("web")).stdout(Stdio::null()).status();
     let status = status.map_err(|error| failed("run node", error))?;
-    if status.success() { Ok(()) } else { Err(failed("make the extension", status)) }
+    if status.success() { Ok(()) } else { Err(failed(&format!("run make-{what}.ts"), status)) }
 }
 
 fn chromium_flags(dir: &Path, bank: &Bank) -> Result<Vec<String>, Failure> {

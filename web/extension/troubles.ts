@@ -1,9 +1,9 @@
 // Every failure in a borrower's words: whose it is, what happened, and what to do.
 
-import type { TemplateField } from "blindnotary";
+import type { FailureReport, Template, TemplateField } from "blindnotary";
 
-import { boundsInWords } from "../../ui/fields.js";
-import type { Failure } from "../../ui/outcome.js";
+import { boundsInWords } from "../ui/fields.js";
+import type { Failure } from "../ui/outcome.js";
 
 /** Who takes part, as the borrower knows them. */
 export interface Names {
@@ -17,18 +17,39 @@ export interface Trouble {
   title: string;
   text: string;
   /** `retry` keeps the login, `login` opens the bank's page, and `another` does so to wait for a different login. */
-  buttons: { retry?: string; login?: string; another?: string; update?: string; leave: string };
+  buttons: { retry?: string; login?: string; another?: string; update?: string; report?: string; leave: string };
+  /** What the button `report` would tell the marketplace. */
+  report?: FailureReport["failure"];
   /** The library's message. */
   detail?: string;
 }
 
 /** The kinds that the extension names itself. */
-export type OwnKind = "asker_gone" | "bank_closed" | "not_logged_in" | "login_lapsed" | "tied_to_address";
+export type OwnKind =
+  | "asker_gone"
+  | "bank_closed"
+  | "not_logged_in"
+  | "login_lapsed"
+  | "bank_unavailable"
+  | "other_page"
+  | "turned_away"
+  | "tied_to_address";
 
-export function troubleOf(failure: Failure, names: Names, field?: TemplateField): Trouble {
-  const { whose, title, text, buttons } = wordsFor(failure, names, field);
+export function troubleOf(failure: Failure, names: Names, template?: Template): Trouble {
+  const field = template?.requests.flatMap(({ fields }) => fields).find(({ name }) => name === failure.field);
+  const { whose, title, text, buttons, ...words } = wordsFor(failure, names, field);
+  // Which field's failure comes first after the fetching depends on the bounds, so even its kind could tell of one.
+  const report = template && !failure.isAfterFetching ? words.report : undefined;
+  const telling = report && { report: `Tell ${names.market}` };
   const leave = failure.kind === "asker_gone" ? "Close this tab" : `Back to ${names.market}`;
-  return { whose, title, text, buttons: { ...buttons, leave }, detail: failure.message || undefined };
+  return {
+    whose,
+    title,
+    text,
+    report,
+    buttons: { ...buttons, ...telling, leave },
+    detail: failure.message || undefined,
+  };
 }
 
 type Words = Omit<Trouble, "buttons"> & { buttons?: Omit<Trouble["buttons"], "leave"> };
@@ -45,6 +66,7 @@ function wordsFor(failure: Failure, names: Names, field?: TemplateField): Words 
       `The check failed several times, so to keep your login safe it won't be used again. Log out of ${names.bank} ` +
       "and log in again. If that doesn't help, try tomorrow.",
     buttons: { another: "Go to my bank" },
+    report: words.report,
   };
 }
 
@@ -109,6 +131,7 @@ function aboutTheAccount(
         title: "Your accounts haven't appeared yet",
         text: `Finish logging in at ${bank}, and go to the page with your balances. If you are there already, please tell ${market}: your bank may have changed its site.`,
         buttons: { login: "Go to my bank" },
+        report: "login_not_seen",
       };
     case "login_lapsed":
       return {
@@ -117,11 +140,37 @@ function aboutTheAccount(
         text: `Your login at ${bank} has ended. Log in again, and the check will carry on.`,
         buttons: { login: "Log in again" },
       };
+    case "bank_unavailable":
+      return {
+        whose: "At your bank",
+        title: `${bank} is busy or down`,
+        text: "Your login is fine, and nothing was shared. Try again in a few minutes.",
+        buttons: { retry: "Try again" },
+        report: "bank_unavailable",
+      };
+    case "other_page":
+      return {
+        whose: "At your bank",
+        title: "Your bank showed another page",
+        text: `${bank} may be closed for maintenance, or may have logged you out. Look at your bank's tab, and try again once your accounts show there.`,
+        buttons: { retry: "Try again", login: "Go to my bank" },
+        report: "page_changed",
+      };
+    case "turned_away":
+      return {
+        whose: "At your bank",
+        title: "Your bank turned the check away",
+        text: "You are still logged in. This can happen during maintenance, or when a one-time code has been used up. Another try reloads your bank's page first.",
+        buttons: { login: "Try again" },
+        report: "turned_away",
+      };
     case "tied_to_address":
       return {
         whose: "At your bank",
-        title: "Your bank accepts your login only from this device",
-        text: `The check reaches ${bank} by way of ${market}'s service, and your bank turned that away. Your login is fine, but trying again won't help. Ask ${market} for another way to confirm your details.`,
+        title: "Your bank may accept your login only from this device",
+        text: `The check reaches ${bank} by way of ${market}'s service, and your bank has turned that away again. Your login is fine. If it keeps happening, ask ${market} for another way to confirm your details.`,
+        buttons: { login: "Try again" },
+        report: "turned_away",
       };
     case "unmet":
       return {
@@ -141,10 +190,19 @@ function aboutTheAccount(
 }
 
 function aboutAParty({ kind, party, advice }: Failure, { market, bank }: Names): Words {
-  const theirs = { whose: `On ${market}'s side`, buttons: { retry: "Try again" } };
+  const theirs = {
+    whose: `On ${market}'s side`,
+    buttons: { retry: "Try again" },
+    report: "service_unavailable",
+  } as const;
   const fine = "Your bank and your login are fine.";
   if (!navigator.onLine) {
-    return { ...theirs, whose: "On this device", title: "You're offline", text: "Connect, then try again." };
+    return {
+      buttons: theirs.buttons,
+      whose: "On this device",
+      title: "You're offline",
+      text: "Connect, then try again.",
+    };
   }
   if (["busy", "over_share", "draining"].includes(kind)) {
     return { ...theirs, title: `${market}'s service is busy`, text: `${fine} Try again in a minute.` };
@@ -155,21 +213,28 @@ function aboutAParty({ kind, party, advice }: Failure, { market, bank }: Names):
   }
   if (party === "relay" && advice === "give_up") {
     const text = `${fine} Please tell ${market}, or ask for another way to confirm your details.`;
-    return { whose: theirs.whose, title: `${market}'s service isn't set up for ${bank}`, text };
+    return { ...theirs, buttons: {}, title: `${market}'s service isn't set up for ${bank}`, text };
   }
   if (party === "relay") {
     return { ...theirs, title: `${market}'s connection to banks is down`, text: `${fine} Try again in a few minutes.` };
   }
   if (party === "server" && advice !== "give_up" && advice !== "fix_input") {
-    return { ...theirs, whose: "At your bank", title: `${bank} isn't answering`, text: "Try again in a few minutes." };
+    return {
+      ...theirs,
+      whose: "At your bank",
+      title: `${bank} isn't answering`,
+      text: "Try again in a few minutes.",
+      report: "bank_unavailable",
+    };
   }
   const mend = `Nothing was shared. Please tell ${market}, or ask for another way to confirm your details.`;
   if (kind === "internal") {
-    return { ...theirs, whose: "In this extension", title: "Something went wrong", text: mend };
+    return { buttons: theirs.buttons, whose: "In this extension", title: "Something went wrong", text: mend };
   }
   return {
     ...theirs,
     title: `The details couldn't be read from ${bank}`,
     text: `Your bank may have changed its site. ${mend}`,
+    report: "page_changed",
   };
 }

@@ -17,8 +17,8 @@ listen<{ id: string; signed: SignedAsk }>(EVENTS.ask, ({ id, signed }) => {
 chrome.runtime.onConnect.addListener((port) => {
   const id = port.name;
   if (!unclaimed.delete(id)) return port.disconnect();
-  port.onMessage.addListener(({ proof }: Exclude<OnPort, string>) => {
-    tell(EVENTS.answer, { id, proof });
+  port.onMessage.addListener((answer: Exclude<OnPort, string>) => {
+    tell(EVENTS.answer, { ...answer, id });
     port.disconnect();
   });
   port.onDisconnect.addListener(() => tell(EVENTS.answer, { id }));

@@ -1,4 +1,7 @@
-// The marketplace's page that asked. It hears nothing from this tab but a shared proof, or that the tab closed.
+// The marketplace's page that asked. It hears nothing from this tab but what the borrower chooses to send,
+// or that the tab closed.
+
+import type { FailureReport } from "blindnotary/page";
 
 import { type Asked, type OnPort, send } from "./messages.js";
 
@@ -6,6 +9,7 @@ export interface Asker extends Asked {
   /** Resolves when the page has closed or moved on. */
   gone: Promise<void>;
   share(proof: Uint8Array<ArrayBuffer>): Promise<void>;
+  report(report: FailureReport): Promise<void>;
 }
 
 /** Undefined if nobody is waiting for this tab, as after a reload. */
@@ -21,12 +25,14 @@ export async function meetAsker(): Promise<Asker | undefined> {
   const met = await Promise.race([isWaiting, gone]);
   await send({ type: "collected", key });
   if (!met) return undefined;
-  async function share(proof: Uint8Array<ArrayBuffer>): Promise<void> {
-    port.postMessage({ proof: await base64(proof) } satisfies OnPort);
-    // The page hangs up once it has the proof.
-    await gone;
-  }
-  return { ...asked, gone, share };
+  /** The page hangs up once it has its answer. */
+  const answer = (message: OnPort) => (port.postMessage(message), gone);
+  return {
+    ...asked,
+    gone,
+    share: async (proof) => answer({ proof: await base64(proof) }),
+    report: (report) => answer({ report }),
+  };
 }
 
 function base64(bytes: Uint8Array<ArrayBuffer>): Promise<string> {

@@ -11,27 +11,42 @@ interface Pending {
   key: string;
   asked: Asked;
   tabId?: number;
-  done: () => void;
+  /** Resolved when the tab has the ask, or has closed. */
+  opened: PromiseWithResolvers<void>;
+  /** Resolves when this is no longer the pending ask. */
+  ended: Promise<void>;
 }
 
 let pending: Pending | undefined;
+/** Counts the asks, since only the newest may open a tab. */
+let newest = 0;
 
 /** Resolves once the new tab has the ask, or never will. */
 async function open({ id, signed }: Message & { type: "ask" }, sender: chrome.runtime.MessageSender): Promise<void> {
   // The origin is the browser's word, never the page's. A match pattern covers every port, so it isn't enough.
   const { origin = "", frameId, tab } = sender;
   const { origins } = await loadMarketplace();
-  if (frameId !== 0 || tab?.id === undefined || !origins.includes(origin) || pending) return;
-  const { promise, resolve } = Promise.withResolvers<void>();
+  if (frameId !== 0 || tab?.id === undefined || !origins.includes(origin)) return;
+  const turn = ++newest;
+  // One tab is opened at a time, so that the next can end it.
+  await pending?.ended;
+  if (turn !== newest) return;
+  const ended = Promise.withResolvers<void>();
   const key = crypto.randomUUID();
-  const opening: Pending = { key, asked: { id, signed, origin, tabId: tab.id }, done: resolve };
+  const opening: Pending = {
+    key,
+    asked: { id, signed, origin, tabId: tab.id },
+    opened: Promise.withResolvers(),
+    ended: ended.promise,
+  };
   pending = opening;
   try {
     await send({ type: "superseded" });
     opening.tabId = (await chrome.tabs.create({ url: `${FLOW}#${key}`, index: tab.index + 1 })).id;
-    await promise;
+    await opening.opened.promise;
   } finally {
     pending = undefined;
+    ended.resolve();
   }
 }
 
@@ -41,13 +56,13 @@ chrome.runtime.onMessage.addListener((message: Message, sender, reply) => {
     return true;
   }
   const isExpected = "key" in message && message.key === pending?.key && sender.url?.startsWith(FLOW);
-  if (isExpected && message.type === "collected") pending?.done();
+  if (isExpected && message.type === "collected") pending?.opened.resolve();
   reply(isExpected ? pending?.asked : undefined);
   return false;
 });
 
 chrome.tabs.onRemoved.addListener((tabId) => {
-  if (tabId === pending?.tabId) pending.done();
+  if (tabId === pending?.tabId) pending.opened.resolve();
   void giveUpAccess();
 });
 chrome.runtime.onStartup.addListener(() => void giveUpAccess());

@@ -2,7 +2,7 @@
 
 import type { Hole, SeenRequest, Taken, Template, TemplateRequest } from "blindnotary";
 
-import { siteOf } from "../cookies.js";
+import { siteOf } from "./cookies.js";
 import { originOf, type Sighting } from "./bank.js";
 
 /** How long ago the bank's page may have made a request that isn't a GET. */

@@ -2,7 +2,7 @@
 
 import type { Template } from "blindnotary";
 
-import { siteOf } from "../cookies.js";
+import { siteOf } from "./cookies.js";
 
 /** Held by the tab that uses the access. */
 const LOCK = "access";

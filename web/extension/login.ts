@@ -53,7 +53,8 @@ export async function awaitLogin(
       }
       // Many banks set their cookie before the login, so having it proves nothing.
       const state = JSON.stringify([steps, login.taken.values]);
-      if (state !== rehearsed && !isUnderWay(login) && (await isAccepted(bank, prover, login))) return login;
+      if (state !== rehearsed && !isUnderWay(login) && (await rehearse(bank, prover, login)) === "accepted")
+        return login;
       if (!isUnderWay(login)) rehearsed = state;
     }
     if (!bank.isOpen) break;
@@ -73,11 +74,18 @@ function isUnderWay({ requests, taken }: Login): boolean {
   return taken.matches.flat().some((at) => requests[at]!.byScript && requests[at]!.status === undefined);
 }
 
+/**
+ * How the bank answers the browser itself.
+ * - `other_page`: with the expected status and without the fields, as a login form or a notice of maintenance does.
+ * - `untried`: no request can be made safely.
+ */
+export type Rehearsal = "accepted" | "refused" | "unavailable" | "other_page" | "untried";
+
 /** Makes the template's first possible request in the ordinary way, from the borrower's own address. */
-export async function isAccepted({ template }: Bank, prover: Remote<Prover>, login: Login): Promise<boolean> {
+export async function rehearse({ template }: Bank, prover: Remote<Prover>, login: Login): Promise<Rehearsal> {
   const { taken } = login;
   const index = taken.filled.findIndex((request, index) => request && template.requests[index]!.repeatable);
-  if (index < 0 || login.hindrance) return false;
+  if (index < 0 || login.hindrance) return "untried";
   const { url, ...request } = taken.filled[index]!;
   try {
     // The browser leaves out the headers that it reserves, and adds its own cookies for that address.
@@ -88,10 +96,13 @@ export async function isAccepted({ template }: Bank, prover: Remote<Prover>, log
       cache: "no-store",
       signal: AbortSignal.timeout(REHEARSAL_MS),
     });
-    if (response.status !== template.requests[index]!.status) return false;
+    if (response.status === 429 || response.status >= 500) return "unavailable";
+    if (response.status !== template.requests[index]!.status) return "refused";
     const body = new Uint8Array(await response.arrayBuffer());
-    return await prover.hasFields(index, body, response.headers.get("Content-Type") ?? "");
+    return (await prover.hasFields(index, body, response.headers.get("Content-Type") ?? ""))
+      ? "accepted"
+      : "other_page";
   } catch {
-    return false;
+    return "unavailable";
   }
 }

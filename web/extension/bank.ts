@@ -2,7 +2,7 @@
 
 import type { SeenRequest, Template, TemplateRequest } from "blindnotary";
 
-import { cookieHeader, siteOf } from "../cookies.js";
+import { cookieHeader, siteOf } from "./cookies.js";
 import { patternOf, sitesOf } from "./access.js";
 import { raise } from "./tabs.js";
 
@@ -47,7 +47,12 @@ export class Bank {
     webRequest.onBeforeRequest.addListener((details) => void this.#begun(details), filter, ["requestBody"]);
     webRequest.onSendHeaders.addListener((details) => this.#sent(details), filter, ["requestHeaders", ...extra]);
     webRequest.onResponseStarted.addListener((details) => this.#answered(details), filter);
-    tabs.onCreated.addListener(({ id, openerTabId }) => this.#tabs.has(openerTabId!) && this.#tabs.add(id!));
+    const adopt = (id: number, opener: number) => void (this.#tabs.has(opener) && this.#tabs.add(id));
+    tabs.onCreated.addListener(({ id, openerTabId }) => adopt(id!, openerTabId!));
+    // Firefox names no opener for a pop-up window, so its build has this permission.
+    if ("webNavigation" in chrome) {
+      chrome.webNavigation.onCreatedNavigationTarget.addListener(({ tabId, sourceTabId }) => adopt(tabId, sourceTabId));
+    }
     tabs.onRemoved.addListener((id) => this.#tabs.delete(id) && this.#changed());
   }
 

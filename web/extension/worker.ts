@@ -4,8 +4,8 @@ import * as blindnotary from "blindnotary";
 import type { SignedAsk } from "blindnotary/page";
 import { expose } from "comlink";
 
-import { attempt } from "../../ui/outcome.js";
-import { siteOf } from "../cookies.js";
+import { attempt } from "../ui/outcome.js";
+import { siteOf } from "./cookies.js";
 import { patternOf } from "./access.js";
 import type { Marketplace } from "./marketplace.js";
 

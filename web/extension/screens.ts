@@ -2,10 +2,10 @@
 
 import type { Template, TemplateField, Verified } from "blindnotary";
 
-import { arm, busy, byId, type Child, fill, h, notice } from "../../ui/dom.js";
-import { boundsInWords, provedValues } from "../../ui/fields.js";
-import { report } from "../../ui/report.js";
-import { foreign, sentence } from "../../ui/text.js";
+import { arm, busy, byId, type Child, fill, h, notice } from "../ui/dom.js";
+import { boundsInWords, provedValues } from "../ui/fields.js";
+import { report } from "../ui/report.js";
+import { foreign, sentence } from "../ui/text.js";
 import type { Names, Trouble } from "./troubles.js";
 
 const list = new Intl.ListFormat("en");
@@ -152,7 +152,7 @@ export function proving({ market, bank }: Names) {
   return { pressed: show(2, screen), tell: (message: string) => void fill(line, sentence(message)) };
 }
 
-/** `open` has the fields of which the bank shows several. Resolves with "share", or the position of one of them. */
+/** `open` has the fields of which the bank shows several. Resolves with the button's name, or the position of one of them. */
 export async function review({ market, bank }: Names, view: Verified, open: TemplateField[]) {
   const content = [
     h("p", {}, h("strong", {}, bank), ` has confirmed these details. Nothing has been shared yet.`),
@@ -161,9 +161,9 @@ export async function review({ market, bank }: Names, view: Verified, open: Temp
   ];
   const details = [h("p", {}, "This is all that the proof holds."), report(view)];
   const changes = Object.fromEntries(open.map(({ label }, index) => [`field ${index}`, `Choose another “${label}”`]));
-  const buttons = { share: "Share", leave: "Don't share", ...changes };
+  const buttons = { share: "Share", leave: "Don't share", ...changes, another: "Use another login" };
   const choice = await show<string>(3, { title: `Share this with ${market}?`, content, buttons, details });
-  return choice === "share" || choice === "leave" ? choice : numberIn(choice);
+  return choice === "share" || choice === "leave" || choice === "another" ? choice : numberIn(choice);
 }
 
 /** Resolves with the position of the chosen match. */
@@ -180,7 +180,14 @@ function numberIn(choice: string): number {
   return Number(choice.split(" ")[1]);
 }
 
-export function trouble({ whose, title, text, buttons, detail }: Trouble) {
+export function trouble({ whose, title, text, buttons, detail, report }: Trouble) {
   const details = detail === undefined ? undefined : [h("p", {}, sentence(detail))];
-  return show(undefined, { whose, title, content: [h("p", {}, text)], buttons, details });
+  const told = `“${buttons.report}” ends this check, and sends only which bank's check failed and the kind of failure: ${report?.replaceAll("_", " ")}.`;
+  return show(undefined, {
+    whose,
+    title,
+    content: [h("p", {}, text), report && h("p", "quiet", told)],
+    buttons,
+    details,
+  });
 }

@@ -3,13 +3,13 @@
 import type { Progress, Template, TemplateField } from "blindnotary";
 import { proxy, wrap } from "comlink";
 
-import { type Failure, type Outcome, ownFailure } from "../../ui/outcome.js";
-import { budgetOf } from "../budget.js";
+import { type Failure, type Outcome, ownFailure } from "../ui/outcome.js";
+import { budgetOf } from "./budget.js";
 import { askForAccess, builtInAccess, hasAccess, holdAccess, patternOf, sitesOf } from "./access.js";
 import { type Asker, meetAsker } from "./asker.js";
 import { Bank } from "./bank.js";
 import { credentials, objection } from "./deputy.js";
-import { awaitLogin, currentLogin, isAccepted, type Login } from "./login.js";
+import { awaitLogin, currentLogin, type Login, type Rehearsal, rehearse } from "./login.js";
 import { loadMarketplace } from "./marketplace.js";
 import type { Message } from "./messages.js";
 import * as screens from "./screens.js";
@@ -23,13 +23,13 @@ const worker = new Worker("worker.js");
 const prover = wrap<Prover>(worker);
 const names: Names = { market: "the marketplace", bank: "your bank" };
 let asker: Asker | undefined;
-let isSharing = false;
+let isAnswering = false;
 
 function failed(kind: OwnKind, message = ""): { failure: Failure } {
   return { failure: ownFailure(kind, message) };
 }
 
-/** Closing this tab is all that the page ever learns of a refusal or a failure. */
+/** Closing this tab is all that the page learns of a refusal or a failure, unless the borrower reports it. */
 async function leave(): Promise<never> {
   await raise(asker?.tabId);
   await closeSelf();
@@ -43,8 +43,13 @@ async function unlessLeft<Choice>(pressed: Promise<Choice | "leave">): Promise<C
 }
 
 async function explain(failure: Failure, template?: Template): Promise<Next> {
-  const field = template?.requests.flatMap(({ fields }) => fields).find(({ name }) => name === failure.field);
-  const choice = await unlessLeft(screens.trouble(troubleOf(failure, names, field)));
+  const trouble = troubleOf(failure, names, template);
+  const choice = await unlessLeft(screens.trouble(trouble));
+  if (choice === "report") {
+    isAnswering = true;
+    await asker!.report({ template: template!.hash, failure: trouble.report! });
+    return leave();
+  }
   if (choice !== "update") return choice;
   // Chromium installs it once this tab is gone. Firefox looks daily by itself.
   if ("requestUpdateCheck" in chrome.runtime) await chrome.runtime.requestUpdateCheck().catch(() => {});
@@ -90,6 +95,15 @@ async function logIn(bank: Bank, signal: AbortSignal, old?: Login): Promise<Outc
   return login.hindrance ? failed("not_logged_in", login.hindrance) : { value: login };
 }
 
+/** Why a session didn't get the page, by how the bank then answers the browser. */
+const CAUSES: Record<Rehearsal, OwnKind> = {
+  accepted: "turned_away",
+  refused: "login_lapsed",
+  untried: "login_lapsed",
+  unavailable: "bank_unavailable",
+  other_page: "other_page",
+};
+
 async function prove(bank: Bank, login: Login, proving: Proving): Promise<Outcome<Shared>> {
   const { pressed, tell } = screens.proving(names);
   void unlessLeft(pressed);
@@ -101,17 +115,19 @@ async function prove(bank: Bank, login: Login, proving: Proving): Promise<Outcom
     return proving.outcome;
   });
   const { kind = "", advice, message } = outcome.failure ?? {};
-  if (advice !== "log_in_again" || !["status", "login_page"].includes(kind)) return outcome;
-  // The bank turned the login away. Whether it still takes it from this device tells why.
-  const isLive = await isAccepted(bank, prover, await currentLogin(bank, prover));
-  return failed(isLive ? "tied_to_address" : "login_lapsed", message);
+  if (kind !== "status" && kind !== "login_page") return outcome;
+  if (advice === "give_up" || advice === "retry") return failed("bank_unavailable", message);
+  // The bank didn't give the page. What it gives this device tells why.
+  return failed(CAUSES[await rehearse(bank, prover, await currentLogin(bank, prover))], message);
 }
 
+/** Resolves with what the borrower has agreed to share. */
 async function getProof(template: Template): Promise<Shared> {
   const bank = new Bank(template);
   let proving: Proving | undefined;
   let next: Next = "login";
   let used: Login | undefined;
+  let wasTurnedAway = false;
   for (;;) {
     proving ??= begin();
     // What the bank's page "has just done" grows stale while a failure is on the screen.
@@ -124,16 +140,25 @@ async function getProof(template: Template): Promise<Shared> {
     const login = await Promise.race([loggedIn, proving.outcome.then((ended) => ({ ended }))]);
     waiting.abort();
     const outcome = "ended" in login ? login.ended : login.failure ? login : await prove(bank, login.value, proving);
-    if (!outcome.failure) return outcome.value;
     if (outcome !== login) proving = undefined;
     if ("value" in login) used = login.value;
+    if (!outcome.failure) {
+      const reviewed = await review(template, outcome.value);
+      if (reviewed !== "another") return reviewed;
+      next = reviewed;
+      continue;
+    }
+    // Once may be maintenance or a spent token. Twice running points to the relay's address.
+    const isTurnedAway = outcome.failure.kind === "turned_away";
+    if (isTurnedAway && wasTurnedAway) outcome.failure.kind = "tied_to_address";
+    wasTurnedAway = isTurnedAway;
     void raiseSelf();
     next = await explain(outcome.failure, template);
   }
 }
 
 /** Resolves with what the borrower shares. Another choice among several matches needs no new session. */
-async function review(template: Template, shared: Shared): Promise<Shared> {
+async function review(template: Template, shared: Shared): Promise<Shared | "another"> {
   const open: { field: TemplateField; candidates: string[] }[] = [];
   for (const field of template.requests.flatMap(({ fields }) => fields).filter(({ any }) => any)) {
     const candidates = await prover.candidates(field.name);
@@ -142,8 +167,9 @@ async function review(template: Template, shared: Shared): Promise<Shared> {
   const fields = open.map(({ field }) => field);
   const picks: Record<string, number> = {};
   for (;;) {
-    const choice = await unlessLeft<"share" | number>(screens.review(names, shared.view, fields));
+    const choice = await unlessLeft<"share" | "another" | number>(screens.review(names, shared.view, fields));
     if (choice === "share") return shared;
+    if (choice === "another") return choice;
     const { field, candidates } = open[choice]!;
     let outcome: Outcome<Shared> | undefined;
     while (!outcome || outcome.failure) {
@@ -160,7 +186,7 @@ async function main(): Promise<void> {
   screens.brand(marketplace.name);
   asker = await meetAsker();
   if (!asker) return stop(failed("asker_gone").failure);
-  void asker.gone.then(() => isSharing || stop(failed("asker_gone").failure));
+  void asker.gone.then(() => isAnswering || stop(failed("asker_gone").failure));
   await holdAccess();
 
   const opened = await prover.open(marketplace, asker.signed, asker.origin);
@@ -172,8 +198,8 @@ async function main(): Promise<void> {
   await prover.keepSocketsFrom([...builtInAccess(), ...sitesOf(template).map(patternOf)]);
 
   await getConsent(asker.origin, bind, template);
-  const { proof } = await review(template, await getProof(template));
-  isSharing = true;
+  const { proof } = await getProof(template);
+  isAnswering = true;
   await asker.share(proof);
   await leave();
 }

@@ -6,7 +6,7 @@
 //   tab -> background              collected
 //   background -> older tabs       superseded
 
-import type { SignedAsk } from "blindnotary/page";
+import type { FailureReport, SignedAsk } from "blindnotary/page";
 
 export type Message =
   | { type: "ask"; id: string; signed: SignedAsk }
@@ -21,8 +21,8 @@ export interface Asked {
   tabId: number;
 }
 
-/** The content script says "waiting" if it knows the port's name. The tab sends the proof in Base64. */
-export type OnPort = "waiting" | { proof: string };
+/** The content script says "waiting" if it knows the port's name. The tab sends the proof in Base64, or a report. */
+export type OnPort = "waiting" | { proof: string } | { report: FailureReport };
 
 export function send<Reply = void>(message: Message): Promise<Reply | undefined> {
   // It rejects when nobody listens.

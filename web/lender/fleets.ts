@@ -1,0 +1,35 @@
+// The fleets whose proofs this page accepts. They are built in, since whoever picks them can make any proof pass.
+
+import type { TrustFile } from "blindnotary";
+
+import { h } from "../ui/dom.js";
+import { foreign } from "../ui/text.js";
+
+export interface Fleet extends TrustFile {
+  /** What the page's builder calls it. */
+  name: string;
+  /** The text of its trust.json. */
+  trust: string;
+}
+
+/** What make-lender.ts writes into the page. */
+export interface BuiltIn {
+  fleets: Fleet[];
+  /** PEM certificates to trust in place of the public authorities. */
+  testAuthority?: string;
+}
+
+/** A line for each fleet, with its name and the date of its trust file. */
+export function describeFleets(fleets: Fleet[]): HTMLElement[] {
+  return fleets.map(({ name, root, issuedMs }) => {
+    const date =
+      issuedMs === null ? "an unknown date" : new Date(issuedMs).toLocaleDateString("en", { dateStyle: "long" });
+    return h(
+      "p",
+      { className: "fleet", title: `Root ${root}` },
+      "Fleet ",
+      h("strong", {}, foreign(name)),
+      `, with its trust file of ${date}.`,
+    );
+  });
+}

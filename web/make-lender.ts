@@ -1,0 +1,49 @@
+// Makes a lender's page that accepts the proofs of the given fleets and no others.
+
+import { readFileSync, writeFileSync } from "node:fs";
+import { join, resolve } from "node:path";
+import { parseArgs } from "node:util";
+
+import { checkMarketplace, readTrust } from "blindnotary";
+
+import type { BuiltIn } from "./lender/fleets.js";
+
+const USAGE = "usage: npm run lender -- --fleet NAME=TRUST.json [--fleet ...] [--test-authority CA.pem] -o PAGE.html";
+/** What lender/index.html has in place of the fleets. */
+const PLACE = /(?<=<script type="application\/json" id="built-in">)\s*null\s*/;
+
+// npm runs a script in the package's folder, and says where it was called from.
+const path = (file: string) => resolve(process.env.INIT_CWD ?? "", file);
+const read = (file: string) => readFileSync(path(file), "utf8");
+
+async function make(): Promise<void> {
+  const { values } = parseArgs({
+    options: {
+      fleet: { type: "string", multiple: true },
+      "test-authority": { type: "string" },
+      output: { type: "string", short: "o" },
+    },
+  });
+  if (!values.fleet || !values.output) throw new Error(USAGE);
+  const builtIn: BuiltIn = { fleets: [], testAuthority: values["test-authority"] && read(values["test-authority"]) };
+  for (const fleet of values.fleet) {
+    const [, name, file] = /^([^=]+)=(.+)$/.exec(fleet) ?? [];
+    if (!name || !file) throw new Error(USAGE);
+    const trust = read(file);
+    builtIn.fleets.push({ name, trust, ...(await readTrust(trust)) });
+  }
+  await checkMarketplace({ trust: [], templateKeys: [] }, builtIn.testAuthority);
+  // Inside a script element, only "<" can end the data.
+  const json = JSON.stringify(builtIn).replaceAll("<", "\\u003c");
+  const page = readFileSync(join(import.meta.dirname, "dist/lender/index.html"), "utf8");
+  writeFileSync(
+    path(values.output),
+    page.replace(PLACE, () => json),
+  );
+  for (const { name, root } of builtIn.fleets) console.log(`${values.output} accepts the fleet ${name}, root ${root}`);
+}
+
+await make().catch((error: Error) => {
+  console.error(`error: ${error.message}`);
+  process.exitCode = 2;
+});
