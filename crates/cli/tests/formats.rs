@@ -144,6 +144,14 @@ fn the_proofs_of_version_2_verify_and_their_captures_give_new_ones() {
     }
 }
 
+/// Its hidden link was compared with the first fetch alone.
+#[test]
+fn a_proof_of_version_2_from_two_notaries_still_meets_its_template() {
+    let lender = "--trust trust.json --cacert ca.pem --bind loan-1042 --template template.json --max-age any";
+    let report = succeed(&copy("v2-two-notaries"), &format!("verify template.proof {lender}"));
+    assert_eq!([&report["valid"], &report["fields"]["holder"]], [&json!(true), &json!("Ann Archer")]);
+}
+
 #[test]
 fn the_settings_of_version_2_load() {
     let dir = copy("v2");
