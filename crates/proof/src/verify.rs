@@ -6,6 +6,7 @@ use crate::{
     Policy, Verified,
     error::Result,
     format::Parsed,
+    policy::check_link_across_relations,
     reading::Reading,
     verified::{Verdict, check_attestations},
 };
@@ -26,6 +27,9 @@ pub fn verify(proof: &[u8], policy: &Policy, now_ms: u64) -> Result<Verified> {
     let mut verified = Verified::new(contents, witnesses);
     policy.check(&verified, now_ms)?;
     let valid = !policy.is_inspection();
+    if valid && relations.are_several() {
+        check_link_across_relations(&verified)?;
+    }
     verified.verdict =
         Some(Verdict { valid, now_ms, get: policy.get.clone(), at_least: policy.at_least.clone() });
     Ok(verified)

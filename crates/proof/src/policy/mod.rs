@@ -15,7 +15,7 @@ pub use options::VerifyOptions;
 pub use page::{ExpectedBody, ExpectedPage};
 pub use server::HandshakeRules;
 use server::check_certificate;
-pub(crate) use template::check_sessions;
+pub(crate) use template::{check_link_across_relations, check_sessions};
 
 use crate::{
     Selector, Threshold, Verified, View,

@@ -67,3 +67,15 @@ pub(crate) fn check_sessions(template: &Template, proof: &Verified, rules: Hands
     }
     check_window(proof.views(), fetches)
 }
+
+/// For a proof of several relations, fails if its link rests on one notary though its template asks for more.
+///
+/// Before version 3 of the statement, every request was compared with a single fetch. A dishonest notary can
+/// make that fetch read as another text in each relation.
+pub(crate) fn check_link_across_relations(proof: &Verified) -> Result<()> {
+    let joins_notaries = proof.template().is_some_and(|it| it.fetches() > 1 && it.requests().len() > 1);
+    let is_old = proof.views().iter().all(|view| view.statement_version < 3);
+    let problem = "the sessions are of release 0.2.0, where one dishonest notary could forge the link between \
+                   pages that are this large";
+    expect("notaries", !(joins_notaries && is_old), problem)
+}

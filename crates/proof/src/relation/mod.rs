@@ -92,6 +92,12 @@ impl Relations {
         Self { version_1, full: Vec::new(), last: Part::new(version_1), required: 0 }
     }
 
+    /// Whether there are several relations. Each has its own copy of a key, tied to the others only by the
+    /// fingerprint.
+    pub fn are_several(&self) -> bool {
+        !self.full.is_empty()
+    }
+
     fn parts(&self) -> impl Iterator<Item = &Part> {
         self.full.iter().chain([&self.last])
     }

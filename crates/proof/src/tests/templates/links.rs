@@ -271,12 +271,16 @@ fn every_request_needs_a_server_that_agreed_to_http() {
     refused(with_key(1, "require_tls13"), Kind::Policy, "TLS 1.3 is required");
 }
 
+fn by_field_twice() -> Loan {
+    let mut template: Value = serde_json::from_str(&by_field().template.to_json()).unwrap();
+    template["notaries"] = 2.into();
+    Loan::new(template)
+}
+
 /// A dishonest notary's session can read as two texts, so it must not be all that joins two honest ones.
 #[test]
 fn a_hidden_link_is_compared_with_every_fetch_once_any_statement_is_of_version_3() {
-    let mut template: Value = serde_json::from_str(&by_field().template.to_json()).unwrap();
-    template["notaries"] = 2.into();
-    let mut loan = Loan::new(template);
+    let mut loan = by_field_twice();
     for exchange in [me("«4711»"), me("«4711»"), money("«4711»"), money("«4711»")] {
         change_notary(&mut loan).fetch_with(exchange, as_version_2);
     }
@@ -295,4 +299,20 @@ fn a_hidden_link_is_compared_with_every_fetch_once_any_statement_is_of_version_3
         refused(relations.verify(&[0; 32], &weak), Kind::Disclosure, UNPROVED);
         assert!(relations.verify(&[0; 32], &strong).is_ok());
     }
+}
+
+#[test]
+fn an_old_link_through_one_fetch_is_refused_where_it_spans_two_relations() {
+    let prove = |padding: usize, change: fn(&mut Recording)| {
+        let mut loan = by_field_twice();
+        let padded = money(&format!(r#"«4711»,"padding":"{}""#, "x".repeat(padding)));
+        for exchange in [me("«4711»"), me("«4711»"), padded, money("«4711»")] {
+            change_notary(&mut loan).fetch_with(exchange, change);
+        }
+        let proof = loan.lying_proof();
+        assert!(loan.world.verify(&proof).is_ok(), "an auditor opens it");
+        verify(&proof, &loan.policy(), loan.world.now_ms)
+    };
+    refused(prove(1_600_000, as_version_2), Kind::Policy, "one dishonest notary");
+    assert!(prove(1_600_000, |_| {}).is_ok() && prove(1000, as_version_2).is_ok());
 }
