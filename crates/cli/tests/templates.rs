@@ -68,20 +68,102 @@ fn too_little_money_gives_no_proof() {
     assert!(!dir.path().join("proof").exists());
 }
 
-#[test]
-fn a_draft_leaves_the_borrower_no_choice_of_day_or_currency() {
+/// Drafts a template of `https://bank.example` and this rest of a command line. Gives its request, what
+/// `template new` reports as undecided, and whether `template check` takes it.
+fn draft(rest: &str) -> (serde_json::Value, Vec<String>, bool) {
     let dir = tempfile::tempdir().unwrap();
-    let url = "https://bank.example/on/2026-01-31/u/47110815?asOf=20260131&to=2026-01-31&dob=1980-01-01";
-    let made = rig::blindnotary(
-        &dir,
-        &format!("template new {url} -b SID=abc;currency=USD --reveal /name -o t.json"),
-    );
-    assert_eq!(made.code, 0, "{}", made.stderr);
-    let draft: serde_json::Value =
+    let line = format!("template new --json --offline --reveal /name -o t.json https://bank.example{rest}");
+    let words = Vec::from_iter(line.split(' ').map(|word| word.replace('␣', " ")));
+    let report = rig::Ran::new(&dir, &Vec::from_iter(words.iter().map(String::as_str)), "").ok();
+    let undecided = report["undecided"].as_object().into_iter().flatten().map(|(name, _)| name.clone());
+    let text: serde_json::Value =
         serde_json::from_slice(&fs::read(dir.path().join("t.json")).unwrap()).unwrap();
-    let request = &draft["requests"][0];
-    assert_eq!(request["url"], url.replace("47110815", "{{u}}").replace("1980-01-01", "{{dob}}"));
-    assert_eq!(request["headers"]["Cookie"], "SID={{SID}}; currency=USD");
+    let check = rig::blindnotary(&dir, "template check t.json");
+    assert_eq!(check.stderr.contains("is undecided"), check.code != 0, "{}", check.stderr);
+    (text["requests"][0].clone(), undecided.collect(), check.code == 0)
+}
+
+#[test]
+fn a_draft_leaves_undecided_what_may_be_a_secret_or_choose_the_answer() {
+    let json = "-H Content-Type:application/json -d";
+    for (rest, name, text) in [
+        ("/statements/2026-12", "statement", "2026"),
+        ("/accounts/10001001", "account", "10001001"),
+        ("/s/AbCdEfGhIjKlMnOpQrSt-Uv", "value", "AbCd"),
+        ("/a?at=1799107200", "at", "1799"),
+        ("/a?limit=1000", "limit", "1000"),
+        ("/a?currencyKey=USD", "currencyKey", "USD"),
+        ("/a?extensions=%7B%22persistedQuery%22:1%7D", "extensions", "persisted"),
+        ("/a -b AWSALB=abc123", "AWSALB", "abc123"),
+        ("/a -b sessionPrefs=currency-is-the-dollar", "sessionPrefs", "dollar"),
+        ("/a -H X-View:practice", "view", "practice"),
+        ("/a -d pwd=CorrectHorse", "pwd", "Horse"),
+        (&format!(r#"/a {json} {{"auth":{{"code":["abcdefgh"]}}}}"#), "code", "abcdefgh"),
+        (&format!(r#"/a {json} {{"pin":1234}}"#), "pin", "1234"),
+        (&format!(r#"/a {json} {{"query":"{{a(key:\"hush\")}}"}}"#), "query", "hush"),
+    ] {
+        let (request, undecided, is_valid) = draft(&format!("{rest} -H Authorization:Bearer␣ann-token"));
+        assert!(
+            undecided == [name] && !is_valid && !request.to_string().contains(text),
+            "{undecided:?} {request}"
+        );
+        let (request, _, is_valid) = draft(&format!("{rest} --constant {name}"));
+        assert!(is_valid && request.to_string().contains(text), "{request}");
+    }
+}
+
+#[test]
+fn a_draft_of_a_plain_request_is_ready_and_has_only_the_login_as_a_hole() {
+    let target = "/retail-v2/psd2-api/getBalancesV2?includeAuthorizations=true&view=all";
+    for (login, header, drafted) in [
+        ("-b SESSION=abc;currency=USD;_ga=GA1.2.345", "Cookie", "SESSION={{SESSION}}; currency=USD"),
+        ("-b hb=0123456789abcdef", "Cookie", "hb={{hb}}"),
+        ("-u ann:hush", "Authorization", "Basic {{token}}"),
+        ("-H X-Identity:Bearer␣e.y.J", "X-Identity", "Bearer {{identity}}"),
+    ] {
+        let (request, _, is_valid) = draft(&format!("{target} {login} -H sec-ch-ua:Chromium"));
+        assert!(is_valid && request["url"].as_str().unwrap().ends_with(target), "{request}");
+        let headers = [header, "sec-ch-ua", "Cache-Control"].map(|name| request["headers"][name].clone());
+        assert_eq!(headers, [drafted, "Chromium", "no-cache"]);
+        assert_eq!(request["content_type"], "application/json");
+    }
+}
+
+#[test]
+fn what_is_equal_in_two_logins_is_a_constant_and_what_differs_is_still_the_authors_to_decide() {
+    let other = "--next https://bank.example/accounts/2002?limit=1000 -b SID=bob;mode=live";
+    let (request, undecided, _) =
+        draft(&format!("/accounts/1001?limit=1000 -b SID=ann;mode=live;own=annlee {other}"));
+    assert_eq!(request["url"], "https://bank.example/accounts/{{?account}}?limit=1000");
+    assert!(
+        request["headers"]["Cookie"] == "SID={{SID}}; mode=live" && undecided == ["account"],
+        "{request}"
+    );
+
+    let same = "https://bank.example/?k=hush-hush -b SID=ann";
+    let line = format!("template new --json --offline --reveal /a -o t.json {same} --next {same}");
+    rig::blindnotary(tempfile::tempdir().unwrap(), &line).refused(2, "different customers");
+}
+
+#[test]
+fn trying_a_saved_page_shows_what_stands_beside_each_field() {
+    let dir = tempfile::tempdir().unwrap();
+    let attempt = |select: &str, page: &str| {
+        let fields = json!({"balance": {"select": select, "at_least": "5000"}});
+        let template =
+            json!({"version": 1, "requests": [{"url": "https://bank.example/", "fields": fields}]});
+        fs::write(dir.path().join("t.json"), template.to_string()).unwrap();
+        fs::write(dir.path().join("page"), page).unwrap();
+        rig::blindnotary(&dir, "template try t.json --response page")
+    };
+    let page = r#"{"rows":[{"Side":"Debit","Sum":{"Value":"6000.00","Currency":"GBP"}},{"Side":"Other"}]}"#;
+    let tried = attempt("/rows/0/Sum/Value", page);
+    for words in ["balance = 6000.00", r#"Side = "Debit""#, r#"Sum.Currency = "GBP""#, "is met"] {
+        assert!(tried.stdout.contains(words) && !tried.stdout.contains("Other"), "{}", tried.stdout);
+    }
+    let tried = attempt("#sum", "<!doctype html><p><img alt=overdrawn><p id=sum>300</p>");
+    assert!(tried.code == 1 && tried.stderr.contains("less than 5000"), "{}", tried.stderr);
+    assert!(tried.stdout.contains("alt=overdrawn"), "{}", tried.stdout);
 }
 
 #[test]

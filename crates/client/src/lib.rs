@@ -47,4 +47,7 @@ pub use progress::{Progress, Stats};
 pub use request::cookies::CookieJar;
 pub use request::{MAX_REQUEST, Request};
 pub use server::Target;
-pub use template::{Drafted, Login, TemplateOptions, check_sending, draft_template};
+pub use template::{
+    DraftOptions, Drafted, Login, Needs, TemplateOptions, TriedRequest, check_sending, draft_template,
+    fill_undecided, try_template,
+};

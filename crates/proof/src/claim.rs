@@ -7,7 +7,7 @@ use blindnotary_template::Template;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{
-    MAX_SELECTORS, Selector, Threshold,
+    MAX_SELECTORS, Selector, Statement, Threshold,
     error::{Kind, Result},
     evidence::{Evidence, Transcript},
 };
@@ -71,6 +71,14 @@ pub(crate) struct TemplateClaim {
 pub(crate) fn stored_template(text: &str) -> Result<Template> {
     Template::parse(text)
         .map_err(|mistakes| Kind::Format.error(mistakes).about("the file's template is invalid"))
+}
+
+/// A template as the release that made these sessions read it.
+pub(crate) fn for_sessions<'s>(
+    template: Template,
+    mut statements: impl Iterator<Item = &'s Statement>,
+) -> Template {
+    if statements.all(|statement| statement.version() < 3) { template.with_inner_equals() } else { template }
 }
 
 /// Fails with `kind` unless `template` needs this many sessions.

@@ -66,7 +66,11 @@ pub use completeness::{Completeness, completeness};
 pub use contents::Contents;
 pub use credentials::Credentials;
 pub use disclosure::{DiscloseOptions, Disclosure};
-pub use draft::{Checked, Draft, template::Choices};
+pub use draft::{
+    Checked, Draft,
+    template::Choices,
+    trial::{TriedField, TriedMatch, TriedPage},
+};
 pub use error::{Error, Kind};
 pub use evidence::{Recording, WriteKeys};
 pub use format::MAX_FILE;

@@ -43,7 +43,8 @@ fn is_tokens_name(word: &[u8]) -> bool {
 
 /// Whether a word is a time, a path or an attribute's name, which often follow a name such as `sessionExpires`.
 fn is_prose(word: &[u8]) -> bool {
-    let is_time = word.get(4) == Some(&b'-') && word.iter().all(|byte| b"0123456789-.TZ".contains(byte));
+    let is_time = [4, 7].map(|at| word.get(at)) == [Some(&b'-'); 2]
+        && word.iter().all(|byte| b"0123456789-.TZ".contains(byte));
     let is_plain = word.iter().all(|byte| byte.is_ascii_lowercase() || b"-_./".contains(byte));
     is_time || (is_plain && word.split(|byte| !byte.is_ascii_lowercase()).all(|run| run.len() < RANDOM_LEN))
 }

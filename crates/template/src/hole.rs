@@ -15,6 +15,8 @@ pub struct Hole {
     pub alphabet: Alphabet,
     /// How many it may have, which is never none.
     pub length: RangeInclusive<usize>,
+    /// Whether one or two `=` may follow those characters, as in Base64. They aren't hidden.
+    pub padded: bool,
     /// Whether the lender sees it.
     pub shown: bool,
     /// Whether it may differ from one session to the next.
@@ -25,6 +27,7 @@ impl Hole {
     /// Fails unless `value` can fill the hole. The message doesn't quote it.
     pub fn check(&self, value: &[u8]) -> Result<()> {
         self.check_length(value.len())?;
+        let value = if self.padded { without_padding(value) } else { value };
         let Some(at) = value.iter().position(|&byte| !self.alphabet.contains(byte)) else { return Ok(()) };
         if value[at] == b' ' && value[..at].eq_ignore_ascii_case(b"bearer") {
             return Err(
@@ -46,6 +49,12 @@ impl Hole {
         let problem = format_args!("{self}'s value has {len} characters, and must have {least} to {most}");
         Kind::Request.unless(self.length.contains(&len), problem)
     }
+}
+
+/// A value without the one or two `=` that Base64 may end in.
+pub(crate) fn without_padding(value: &[u8]) -> &[u8] {
+    let unpadded = value.strip_suffix(b"==").or(value.strip_suffix(b"="));
+    unpadded.filter(|rest| !rest.is_empty()).unwrap_or(value)
 }
 
 impl fmt::Display for Hole {

@@ -24,6 +24,12 @@ pub fn has_secrets_name(name: &str) -> bool {
     SECRET_WORDS.iter().any(|word| name.contains(word))
 }
 
+/// Whether a common server gives its login's cookie this name.
+pub fn is_login_cookie(name: &str) -> bool {
+    let name = name.to_ascii_lowercase();
+    LOGIN_COOKIES.contains(&name.trim_start_matches("__host-").trim_start_matches("__secure-"))
+}
+
 /// Whether an entry of `optional_cookies` covers a name that logins usually have.
 pub(crate) fn may_cover_login(entry: &str) -> bool {
     let entry = entry.to_ascii_lowercase();

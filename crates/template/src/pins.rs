@@ -34,8 +34,8 @@ impl Pins {
         Ok(())
     }
 
-    /// Fails unless a leaf with these names and this key meets every pin.
-    pub fn check(&self, names: &[String], key: &[u8; 32]) -> Result<()> {
+    /// Fails unless a leaf with these names meets the pin of its names.
+    pub fn check_names(&self, names: &[String]) -> Result<()> {
         let names: BTreeSet<_> = names.iter().map(|name| name.to_ascii_lowercase()).collect();
         let list = |names: &BTreeSet<String>| Vec::from_iter(names.iter().cloned()).join(", ");
         Kind::Policy.unless(
@@ -45,7 +45,12 @@ impl Pins {
                 list(&names),
                 list(&self.names)
             ),
-        )?;
+        )
+    }
+
+    /// Fails unless a leaf with these names and this key meets every pin.
+    pub fn check(&self, names: &[String], key: &[u8; 32]) -> Result<()> {
+        self.check_names(names)?;
         Kind::Policy.unless(
             self.keys.is_empty() || self.keys.contains(key),
             format_args!("the server's key, {}, isn't a pinned one", hex::encode(key)),

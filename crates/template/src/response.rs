@@ -30,13 +30,20 @@ impl Request {
         Ok(())
     }
 
-    /// Without `content_type`, the selectors imply one wherever the borrower has a say in what is fetched.
+    /// The media type of the page: the template's `content_type`, or else the one that its selectors imply.
+    pub fn page_type(&self) -> Option<&str> {
+        let in_body = self.fields.iter().find(|field| field.selector.is_in_body());
+        self.content_type
+            .as_deref()
+            .or(in_body.map(|field| if field.selector.is_html() { HTML } else { JSON }))
+    }
+
+    /// Some banks label their JSON as text, so an implied type binds only where the borrower has a say in what is
+    /// fetched.
     fn expected_type(&self) -> Option<&str> {
         let borrower_steers =
             self.holes().any(|(_, place)| !matches!(place, Place::Cookie(_) | Place::Header(_)));
-        let in_body = self.fields.iter().find(|field| field.selector.is_in_body());
-        let implied = in_body.map(|field| if field.selector.is_html() { HTML } else { JSON });
-        self.content_type.as_deref().or(implied.filter(|_| borrower_steers))
+        self.page_type().filter(|_| borrower_steers || self.content_type.is_some())
     }
 }
 

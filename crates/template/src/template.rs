@@ -23,6 +23,8 @@ pub struct Template {
     pub(crate) notaries: usize,
     pub(crate) fleets: usize,
     pub(crate) holes: Vec<Hole>,
+    /// See [`Template::with_inner_equals`].
+    pub(crate) inner_equals: bool,
     pub(crate) requests: Vec<Request>,
 }
 

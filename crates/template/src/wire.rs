@@ -8,7 +8,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     alphabet::Alphabet,
-    hole::{Hole, Part, Pattern},
+    hole::{Hole, Part, Pattern, without_padding},
     request::Request,
     template::Template,
     values::Values,
@@ -16,6 +16,9 @@ use crate::{
 
 /// What [`Template::request_len`] takes a value's length to be, where the template doesn't say.
 const USUAL_VALUE: usize = 512;
+
+/// What an optional cookie's value may have before its padding.
+const OPTIONAL_COOKIE: Alphabet = Alphabet::COOKIE.without(b"=");
 
 /// One value of the borrower's in a request that was sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -106,7 +109,9 @@ impl Pass for Writer<'_> {
 /// Writes a request with whatever `values` has, unchecked.
 pub(crate) fn write(request: &Request, values: &Values) -> Result<Zeroizing<Vec<u8>>> {
     let goes_along = |(name, value): &(&str, &str)| {
-        request.allows_cookie(name) && !value.is_empty() && Alphabet::COOKIE.spells(value.as_bytes())
+        request.allows_cookie(name)
+            && !value.is_empty()
+            && OPTIONAL_COOKIE.spells(without_padding(value.as_bytes()))
     };
     let cookies = values.cookies_for(request.host()).filter(goes_along).collect::<Vec<_>>().into_iter();
     let empty = Pattern::default();
@@ -160,6 +165,13 @@ impl<'a> Matcher<'_, 'a> {
         }
     }
 
+    /// Passes over up to two `=`, and says how many there were.
+    fn padding(&mut self) -> usize {
+        let len = self.shown().iter().take(2).take_while(|&&byte| byte == b'=').count();
+        self.at += len;
+        len
+    }
+
     fn differs(&self) -> Error {
         Kind::Request.error(format!("the request isn't the template's: it differs from byte {} on", self.at))
     }
@@ -175,7 +187,9 @@ impl Pass for Matcher<'_, '_> {
     fn hole(&mut self, name: &str) -> Result<()> {
         let hole = self.template.hole(name);
         let range = if hole.shown { self.take_while(hole.alphabet) } else { self.secret(hole.alphabet)? };
-        hole.check_length(range.len())?;
+        let padding = if hole.padded { self.padding() } else { 0 };
+        hole.check_length(range.len() + padding)?;
+        let range = if hole.shown { range.start..self.at } else { range };
         self.found.push(Filling { hole: Some(hole), name: name.to_owned(), range, alphabet: hole.alphabet });
         Ok(())
     }
@@ -189,8 +203,10 @@ impl Pass for Matcher<'_, '_> {
         let problem = format_args!("the request has the cookie {name}, which the template doesn't allow");
         Kind::Request.unless(self.request.allows_cookie(&name), problem)?;
         self.text("=")?;
-        let range = self.secret(Alphabet::COOKIE)?;
-        self.found.push(Filling { hole: None, name: name.into_owned(), range, alphabet: Alphabet::COOKIE });
+        let alphabet = if self.template.inner_equals { Alphabet::COOKIE } else { OPTIONAL_COOKIE };
+        let range = self.secret(alphabet)?;
+        self.padding();
+        self.found.push(Filling { hole: None, name: name.into_owned(), range, alphabet });
         Ok(true)
     }
 

@@ -189,3 +189,40 @@ fn an_author_is_told_only_of_a_shown_hole_that_may_be_a_login() {
     };
     assert_eq!(["day", "s"].map(check), [true, false]);
 }
+
+#[test]
+fn no_hole_chooses_a_stored_graphql_query() {
+    let rules =
+        |name: &str| of_request(json!({"url": format!("bank.example/?{name}={{{{x}}}}")})).check_rules();
+    assert!(rules("extensions").is_err() && rules("account").is_ok());
+}
+
+#[test]
+fn a_shown_hole_under_a_secrets_key_in_json_may_be_a_login() {
+    let check =
+        |body| parse(json!({"holes": {"x": {"shown": true}}}), post(body)).unwrap().check_shows_no_login();
+    assert!(check(r#"{"auth":{"a":["{{x}}"]}}"#).is_err() && check(r#"{"auth":1,"day":"{{x}}"}"#).is_ok());
+}
+
+#[test]
+fn a_cookie_or_a_querys_value_has_an_equals_sign_only_as_padding() {
+    let request =
+        json!({"url": "bank.example/?q={{q}}", "headers": {"Cookie": "S={{s}}"}, "optional_cookies": ["o"]});
+    let template = of_request(request.clone());
+    for name in ["q", "s"] {
+        let fits = |template: &Template, value: &str| template.hole(name).check(value.as_bytes()).is_ok();
+        assert_eq!(
+            ["ab", "ab==", "ab===", "mode=demo"].map(|it| fits(&template, it)),
+            [true, true, false, false]
+        );
+        assert!(fits(&template.clone().with_inner_equals(), "mode=demo"));
+        let newer = of_request(with(request.clone(), json!({"content_type": "text/html"})));
+        assert!(!fits(&newer.with_inner_equals(), "mode=demo"));
+    }
+    let mut values = Values::default();
+    ["q", "s"].into_iter().for_each(|name| values.set(name, "a"));
+    for (cookie, is_sent) in [("YQ==", true), ("mode=demo", false)] {
+        values.offer_cookie("bank.example", "o", cookie);
+        assert_eq!(str::from_utf8(&template.fill(0, &values).unwrap()).unwrap().contains(cookie), is_sent);
+    }
+}

@@ -51,3 +51,29 @@ fn no_second_login_goes_along_with_a_credential_that_links() {
         );
     }
 }
+
+#[test]
+fn a_login_links_only_on_the_authors_word_and_on_one_host() {
+    let broken = |link: &str, host: &str, answers: bool, vouched: bool| {
+        let request = |name: &str, host: &str| {
+            let field = json!({"select": "/a", "equals": format!("{{{{{link}}}}}")});
+            let field = if answers { field } else { json!({"select": "/a"}) };
+            json!({"url": host, "headers": {"Cookie": "SID={{session}}"}, "fields": {name: field}})
+        };
+        let requests = [request("me", "a.example"), request("money", host)];
+        let template = json!({"version": 1, "link": link, "link_by_login": vouched, "requests": requests});
+        Template::parse(&template.to_string())
+            .unwrap()
+            .check_rules()
+            .err()
+            .map(|mistakes| mistakes.to_string())
+    };
+    for answers in [false, true] {
+        assert!(broken("session", "a.example", answers, false).unwrap().contains("link_by_login"));
+        assert_eq!(broken("session", "a.example", answers, true), None);
+        for host in ["b.a.example", "a.example:8443"] {
+            assert!(broken("session", host, answers, true).unwrap().contains("can't link"));
+        }
+    }
+    assert_eq!(broken("customer", "b.a.example", true, false), None);
+}

@@ -54,7 +54,7 @@ fn only_the_templates_own_parts_of_a_real_request_are_sent() {
     );
     let found = template.locate(0, &sent, None).unwrap();
     let texts: Vec<_> = found.iter().map(|it| str::from_utf8(&sent[it.range.clone()]).unwrap()).collect();
-    assert_eq!(texts, ["c-1", "a.b=", "e.y.J", "s%3A1", "2", "12", "x_1"]);
+    assert_eq!(texts, ["c-1", "a.b", "e.y.J", "s%3A1", "2", "12", "x_1"]);
     assert!(template.request_len(0) > sent.len());
     let other_host = template.fill(1, &values).unwrap();
     assert!(!str::from_utf8(&other_host).unwrap().contains("Cookie"), "a cookie stays with its host");

@@ -10,7 +10,7 @@ use std::{
 };
 
 use blindnotary_client::{
-    Advice, Client, Config, Error, Kept, Options, Progress, Proved, Template, TemplateOptions, Tokio, Values,
+    Advice, Client, Config, Error, Kept, Options, Progress, Proved, TemplateOptions, Tokio,
 };
 use indicatif::ProgressBar;
 use serde_json::json;
@@ -146,7 +146,9 @@ impl Args {
     fn prove_template(&self, path: &Path, output: &Output) -> Result<Proved<Kept>, Failure> {
         let template = template::read(path)?;
         let mut sources = Sources::default();
-        let login = std::future::ready(Ok(self.values(&template, &mut sources)?.into()));
+        let pasted = self.request.url().map(|_| self.request.build(&mut sources)).transpose()?;
+        let values = template::values(&template, pasted, &self.request, &self.var, &mut sources)?;
+        let login = std::future::ready(Ok(values.into()));
         let options = TemplateOptions {
             bind: self.bind.clone().unwrap_or_default(),
             choices: self.disclosure.choices()?,
@@ -155,34 +157,6 @@ impl Args {
             client.prove_template(&template, login, &options).await
         })?;
         Ok(proved.map_capture(|capture| Kept::Template(capture.into())))
-    }
-
-    /// The holes' values, from curl's flags and then from `--var`.
-    fn values(&self, template: &Template, sources: &mut Sources) -> Result<Values, Failure> {
-        let mut values = Values::default();
-        match self.request.url() {
-            Some(_) => self.request.build(sources)?.give_values(template, &mut values)?,
-            None => self
-                .request
-                .build_for(&template.requests()[0].url(), sources)?
-                .give_login(template, &mut values)?,
-        }
-        for variable in &self.var {
-            let names: Vec<_> = template.holes().iter().map(|hole| hole.name.as_str()).collect();
-            // What was typed isn't quoted, since it may be the secret itself.
-            let Some((name, value)) = variable.split_once('=').filter(|(name, _)| names.contains(name))
-            else {
-                let names = names.join(", ");
-                return Err(Failure::usage(format!("--var takes NAME=VALUE, where NAME is one of: {names}")));
-            };
-            match value.strip_prefix('@') {
-                Some(path) => {
-                    values.set(name, String::from_utf8_lossy(&sources.read_lines(path.as_bytes())?).trim())
-                }
-                None => values.set(name, value),
-            }
-        }
-        Ok(values)
     }
 
     /// Runs `work` under the spinner and `--max-time`, and keeps the capture of a proof that fails.

@@ -273,23 +273,32 @@ fn a_draft_holds_no_secret_and_proves_another_customers_page() {
     };
     let bound = "$.accounts[?@.type=='SAVINGS'].balance=500";
     let fields = [
-        &["--reveal", "#name"][..],
-        &["--reveal", "/accounts/0/currency", "--at-least", bound, "--amount", "$1,234.56"],
-        &["--reveal", "/data/customer/name"],
+        &["--reveal", "#name", "--omit=bm_sz"][..],
+        &[
+            "--reveal",
+            "/accounts/0/currency",
+            "--at-least",
+            bound,
+            "--amount",
+            "$1,234.56",
+            "--hole=customer",
+        ],
+        &["--reveal", "/data/customer/name", "--hole=customer"],
     ];
     let author = harbor::Login::of("carla");
     for ((authors, borrowers), fields) in curls(&author).iter().zip(&curls(&stage.login)).zip(fields) {
         let [authors, borrowers] =
             [authors, borrowers].map(|curl| Vec::from_iter(curl.iter().map(String::as_str)));
-        stage.run(&[&["template", "new", "-o", "template.json"], fields, &authors].concat()).ok();
+        let resolve = format!("*:{}:127.0.0.1", stage.bank.addr().port());
+        let new = ["template", "new", "-o", "template.json", "--cacert", "ca.pem", "--resolve", &resolve];
+        stage.run(&[&new[..], fields, &authors].concat()).ok();
         let text = fs::read_to_string(stage.cluster.path("template.json")).unwrap();
         let cookie = author.cookie.split_once('=').unwrap().1;
         assert!(
-            [cookie, &author.token, &author.customer, "_ga", "sec-fetch"]
-                .iter()
-                .all(|part| !text.contains(part)),
+            [cookie, &author.token, &author.customer, "_ga"].iter().all(|part| !text.contains(part)),
             "{text}"
         );
+        assert!(text.contains("\"www.harbor.test\""), "{text}");
         assert_eq!(text.contains("repeatable"), text.contains("graphql"));
         stage.prove_template(&borrowers).ok();
         stage.verify_template(&[]).ok();
@@ -318,4 +327,46 @@ fn a_check_names_each_mistake_and_a_signature_lasts_until_a_change() {
     Template::parse(&text).unwrap().check_signature(&[key.public()]).unwrap();
     stage.write("template.json", &text.replace("5000", "50"));
     assert!(check()["key"].is_null());
+}
+
+#[test]
+fn trying_a_draft_finds_what_the_bank_needs_and_repeats_only_what_is_repeatable() {
+    let stage = Stage::new(1, &[]);
+    let resolve = format!("*:{}:127.0.0.1", stage.bank.addr().port());
+    let url = stage.bank.url("/api/accounts");
+    let cookies = format!("theme=midnight; {}", stage.login.cookie);
+    let curl = [&url, "-b", &cookies, "--cacert", "ca.pem", "--resolve", &resolve];
+    let new = ["template", "new", "-o", "t.json", "--reveal", crate::rig::BALANCE];
+    assert_eq!(
+        stage.run(&[&new[..], &curl].concat()).ok()["undecided"],
+        json!({"theme": "the cookie theme"})
+    );
+    let attempt =
+        || stage.run(&[&["template", "try", "t.json"][..], &curl].concat()).ok()["requests"][0].take();
+    let needs = attempt()["needs"].take();
+    assert_eq!(needs["needed"], json!(["the cookie session"]));
+    assert_eq!(needs["needless"], json!(["the header User-Agent", "the header Accept", "the cookie theme"]));
+
+    let text = fs::read_to_string(stage.cluster.path("t.json")).unwrap();
+    stage.write("t.json", &text.replace("\"method\"", "\"repeatable\": false, \"method\""));
+    let before = stage.bank.exchanges().len();
+    assert!(attempt()["needs"].is_null());
+    assert_eq!(stage.bank.exchanges().len(), before + 1);
+}
+
+#[test]
+fn a_post_is_sent_only_if_the_borrower_allows_it() {
+    let stage = Stage::new(1, &[]);
+    let query = json!({ "query": harbor::GRAPHQL_QUERY, "variables": { "customer": stage.login.customer } });
+    let request = json!({
+        "method": "POST", "url": stage.bank.api_url("/graphql?a=b"), "body": query.to_string(), "repeatable": true,
+        "headers": {"Authorization": "Bearer {{token}}", "Content-Type": "application/json"},
+        "fields": {"name": {"select": "/data/customer/name"}}
+    });
+    stage.write("template.json", &json!({"version": 1, "requests": [request]}).to_string());
+    stage
+        .prove_template(&["--var", &stage.token_flag()])
+        .refused(1, "--allow 'POST api.harbor.test/graphql'");
+    assert_eq!(stage.bank.request_bytes(), 0);
+    stage.prove_template(&["--var", &stage.token_flag(), "--allow", "POST api.harbor.test/graphql"]).ok();
 }

@@ -3,6 +3,7 @@
 mod draft;
 mod sending;
 mod standby;
+mod trial;
 mod values;
 
 use std::pin::pin;
@@ -17,8 +18,9 @@ use futures::{
 
 use self::standby::Cue;
 pub use self::{
-    draft::{Drafted, draft_template},
+    draft::{DraftOptions, Drafted, draft_template, fill_undecided},
     sending::check_sending,
+    trial::{Needs, TriedRequest, try_template},
 };
 use crate::{
     context::Context,

@@ -1,6 +1,7 @@
 //! Making a proof, which can be done before its attestations exist.
 
 pub(crate) mod template;
+pub(crate) mod trial;
 
 use blindnotary_tls::Roots;
 use blindnotary_trust::{Attestation, Trust};

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use super::Draft;
 use crate::{
     Disclosure, HeadStart, Recording, answers,
-    claim::{Claim, TemplateClaim, check_count},
+    claim::{Claim, TemplateClaim, check_count, for_sessions},
     credentials::Credentials,
     disclosure::show_harmless,
     error::{Kind, Result},
@@ -89,6 +89,7 @@ pub(crate) fn plan(
     choices: &Choices,
 ) -> Result<(Claim, Credentials)> {
     check_count(template, recordings.len(), Kind::Usage)?;
+    let template = &for_sessions(template.clone(), recordings.iter().map(|recording| &recording.statement));
     for name in choices.picks.keys() {
         let is_open = template.fields().any(|field| field.any && field.name == *name);
         Kind::Usage.unless(is_open, format_args!("the template has no field {name} with any"))?;
@@ -161,7 +162,7 @@ fn dispositions(response: &Response) -> impl Iterator<Item = &Header> {
 }
 
 /// Lets `read` see the whole body. Nothing that it looks at is disclosed.
-fn read_openly(
+pub(super) fn read_openly(
     request: &Request,
     texts: &Texts,
     read: &mut dyn FnMut(&mut Reader) -> Result<()>,
@@ -177,7 +178,7 @@ fn read_openly(
 }
 
 /// Finds each field, and says which match is meant. The holes that fields equal join `values`.
-fn picks(
+pub(super) fn picks(
     template: &Template,
     index: usize,
     texts: &Texts,

@@ -13,7 +13,7 @@ use super::Reading;
 use crate::{
     Contents, MAX_BODY, View,
     answers::{self, Answer},
-    claim::{TemplateClaim, check_count, stored_template},
+    claim::{TemplateClaim, check_count, for_sessions, stored_template},
     error::{Kind, Result},
     evidence::{Evidence, Opened},
     excerpt::Redacted,
@@ -28,7 +28,10 @@ const MAX_BODIES: usize = 4 * MAX_BODY;
 
 impl TemplateClaim {
     pub fn read(&self) -> Result<Reading> {
-        let template = stored_template(&self.template)?;
+        let template = for_sessions(
+            stored_template(&self.template)?,
+            self.sessions.iter().map(|it| &it.transcript.statement),
+        );
         check_count(&template, self.sessions.len(), Kind::Format)?;
         check_count(&template, self.picks.len(), Kind::Format)?;
         self.check_bindings(&template)?;

@@ -13,8 +13,15 @@ const KEYS: &[&str] = &["alphabet", "length", "shown", "fresh"];
 const MAX_LENGTH: usize = 8192;
 const MAX_HOLES: usize = 64;
 
-/// Every hole of `requests`. If those are `whole`, `holes` may describe no other.
-pub(super) fn read(top: &Object, requests: &[Request], whole: bool, mistakes: &mut Mistakes) -> Vec<Hole> {
+/// Every hole of `requests`. If those are `whole`, `holes` may describe no other. With `inner_equals`, a
+/// value in a cookie or the query may by default have `=` anywhere.
+pub(super) fn read(
+    top: &Object,
+    requests: &[Request],
+    whole: bool,
+    inner_equals: bool,
+    mistakes: &mut Mistakes,
+) -> Vec<Hole> {
     let mut uses: Vec<(&str, Vec<&Place>, Alphabet)> = Vec::new();
     for request in requests {
         let in_fields = request.fields.iter().filter_map(Field::hole).map(|name| (name, &Place::Field));
@@ -40,7 +47,7 @@ pub(super) fn read(top: &Object, requests: &[Request], whole: bool, mistakes: &m
         let at = format!("holes.{name}");
         let json = described.as_ref().and_then(|object| object.get(name));
         let object = json.and_then(|json| Object::with_keys(json, at.clone(), KEYS, mistakes));
-        hole(name, places, *default, &object.unwrap_or(Object { at, members: &[] }), mistakes)
+        hole(name, places, *default, inner_equals, &object.unwrap_or(Object { at, members: &[] }), mistakes)
     });
     holes.collect()
 }
@@ -63,11 +70,27 @@ fn default_alphabet(request: &Request, place: &Place) -> Alphabet {
     }
 }
 
-fn hole(name: &str, places: &[&Place], default: Alphabet, object: &Object, mistakes: &mut Mistakes) -> Hole {
+fn hole(
+    name: &str,
+    places: &[&Place],
+    default: Alphabet,
+    inner_equals: bool,
+    object: &Object,
+    mistakes: &mut Mistakes,
+) -> Hole {
+    // A gateway that searches the whole header or query for `mode=` would find it inside a value.
+    let is_searched =
+        !inner_equals && places.iter().any(|place| matches!(place, Place::Cookie(_) | Place::Query(_)));
+    let padded = is_searched
+        && default.contains(b'=')
+        && object.get("alphabet").is_none()
+        && !places.contains(&&Place::Field);
+    let default = if is_searched { default.without(b"=") } else { default };
     let hole = Hole {
         name: name.to_owned(),
         alphabet: (object.parsed("alphabet", mistakes)).unwrap_or(default),
         length: object.range("length", MAX_LENGTH, mistakes).unwrap_or(1..=MAX_LENGTH),
+        padded,
         shown: object.flag("shown", mistakes).unwrap_or(false),
         fresh: object.flag("fresh", mistakes).unwrap_or(false),
     };

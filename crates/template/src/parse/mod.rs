@@ -9,7 +9,6 @@ mod request;
 use std::collections::HashSet;
 
 use object::Object;
-pub use places::is_steering;
 
 use crate::{
     MAX_FETCHES, MAX_FIELDS, MAX_REQUESTS, MAX_TEMPLATE, json::Json, logins::may_cover_login,
@@ -37,6 +36,17 @@ impl Template {
         let mut mistakes = Mistakes::default();
         let template = read(text, &mut mistakes);
         template.filter(|_| mistakes.0.is_empty()).ok_or(mistakes)
+    }
+
+    /// This template as release 0.2.0 read it, for that release's sessions: a value in a cookie or the query may
+    /// have `=` anywhere. A template with `content_type` is newer than that release, and stays as it is.
+    pub fn with_inner_equals(self) -> Self {
+        if self.requests.iter().any(|request| request.content_type.is_some()) {
+            return self;
+        }
+        let top = Object { at: String::new(), members: &self.members };
+        let holes = holes::read(&top, &self.requests, true, true, &mut Mistakes::default());
+        Self { holes, inner_equals: true, ..self }
     }
 }
 
@@ -82,7 +92,8 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
         link_by_login: top.flag("link_by_login", mistakes).unwrap_or(false),
         notaries: top.number("notaries", 1..=MAX_FETCHES, mistakes).unwrap_or(1),
         fleets: top.number("fleets", 1..=MAX_FETCHES, mistakes).unwrap_or(1),
-        holes: holes::read(&top, &requests, requests_are_whole, mistakes),
+        holes: holes::read(&top, &requests, requests_are_whole, false, mistakes),
+        inner_equals: false,
         requests,
     };
     if requests_are_whole {

@@ -47,7 +47,7 @@ const STEERING_NAMES: &[&str] =
     &["query", "operationName", "queryId", "documentId", "doc_id", "sha256Hash", "_method", "callback"];
 
 /// Whether a value with this name in a query or a body can't be a hole.
-pub fn is_steering(name: &str) -> bool {
+fn is_steering(name: &str) -> bool {
     STEERING_NAMES.iter().any(|steering| steering.eq_ignore_ascii_case(name))
 }
 
@@ -81,6 +81,10 @@ fn value(pattern: &mut Pattern, text: &str, place: Place, whole: &str) -> Result
 }
 
 pub(super) fn target(url: &Url) -> Result<Pattern> {
+    // The mark of an undecided value would be taken for the start of the query.
+    if let Some(at) = url.target().find("{{?") {
+        fixed(&mut Pattern::default(), &url.target()[at..], "decided")?;
+    }
     let (path, query) = url.path_and_query();
     let mut pattern = Pattern::default();
     for segment in path.split('/').skip(1) {

@@ -6,6 +6,7 @@ mod guards;
 mod holes;
 mod links;
 mod picks;
+mod responses;
 
 use blindnotary_template::Template;
 use serde_json::{Value, json};

@@ -1,8 +1,11 @@
 //! `blindnotary template`
 
+mod draft;
+mod trial;
+
 use std::path::{Path, PathBuf};
 
-use blindnotary_client::{Drafted, draft_template};
+use blindnotary_client::{Request, Values};
 use blindnotary_proof::{
     Template,
     template::{Mistakes, SCHEMA},
@@ -12,13 +15,12 @@ use serde_json::json;
 
 use crate::{
     curl::{RequestArgs, Sources},
-    disclosure,
     failure::Failure,
     files,
     output::{Output, escape},
 };
 
-/// Draft, check or sign a template: what a lender needs, said once for the prover and the verifier
+/// Draft, try, check or sign a template: what a lender needs, said once for the prover and the verifier
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -27,10 +29,15 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Draft a template from a pasted curl command. Nothing is sent
+    /// Draft a template from a pasted curl command. The request isn't sent
     ///
-    /// Cookies, tokens and identifiers become holes. Tracking cookies are left out.
-    New(Box<New>),
+    /// The login becomes a hole. A value that might be a secret, or might choose the answer, is left undecided.
+    New(Box<draft::Args>),
+    /// Run a template against your own login or a saved page, with no fleet
+    ///
+    /// It shows each field with its neighbours. It sends a repeatable request again without each cookie and header,
+    /// to find which of them the bank needs.
+    Try(Box<trial::Args>),
     /// Name each mistake in a template, and where it is
     Check {
         /// The template
@@ -51,26 +58,10 @@ enum Command {
     Schema,
 }
 
-#[derive(clap::Args)]
-struct New {
-    /// Where to write the template
-    #[arg(short = 'o', long = "output", value_name = "FILE")]
-    template: PathBuf,
-    /// What the borrower's screens call it [default: the host]
-    #[arg(long, value_name = "TEXT")]
-    title: Option<String>,
-    #[command(flatten)]
-    disclosure: disclosure::Flags,
-    #[command(flatten)]
-    request: RequestArgs,
-    /// So that the flags of a `prove` can be pasted.
-    #[arg(long, alias = "resolve", hide = true)]
-    cacert: Vec<String>,
-}
-
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     match args.command {
-        Command::New(new) => draft(&new, output),
+        Command::New(args) => draft::run(&args, output),
+        Command::Try(args) => trial::run(&args, output),
         Command::Check { file } => {
             let template = read_checked(&file).map_err(|failure| failure.with("valid", false))?;
             if let Err(error) = template.check_shows_no_login() {
@@ -94,23 +85,6 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     }
 }
 
-fn draft(args: &New, output: &Output) -> Result<(), Failure> {
-    let mut sources = Sources::default();
-    let request = args.request.build(&mut sources)?;
-    files::check_outputs(sources.paths(), [&args.template])?;
-    let Drafted { template, left_out } =
-        draft_template(&request, &args.disclosure.options(), args.title.as_deref())?;
-    files::write(&args.template, template.to_json().as_bytes())?;
-    if !left_out.is_empty() {
-        output.note(format_args!("Left out: {}.", escape(&left_out.join(", "))));
-    }
-    let done = format!(
-        "Wrote {}. Check that nothing of your own is left in it, and set `login` to the login page.",
-        args.template.display()
-    );
-    describe(&template, &done, output)
-}
-
 /// Reads a template. A failure lists its mistakes, one a line.
 pub fn read(path: &Path) -> Result<Template, Failure> {
     Template::parse(&files::read_text(path, files::SMALL)?).map_err(|mistakes| mistaken(path, &mistakes))
@@ -118,9 +92,12 @@ pub fn read(path: &Path) -> Result<Template, Failure> {
 
 /// Reads a template for its author, who must also keep to the rules that are newer than some templates.
 fn read_checked(path: &Path) -> Result<Template, Failure> {
-    let template = read(path)?;
-    template.check_rules().map_err(|mistakes| mistaken(path, &mistakes))?;
-    Ok(template)
+    parse_checked(path, &files::read_text(path, files::SMALL)?)
+}
+
+fn parse_checked(path: &Path, text: &str) -> Result<Template, Failure> {
+    let checked = Template::parse(text).and_then(|template| template.check_rules().map(|()| template));
+    checked.map_err(|mistakes| mistaken(path, &mistakes))
 }
 
 fn mistaken(path: &Path, mistakes: &Mistakes) -> Failure {
@@ -155,4 +132,34 @@ fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), 
         "key": signer.map(|key| key.to_string()),
     });
     output.result(&report, lines.iter().map(|line| escape(line)).collect::<Vec<_>>().join("\n"))
+}
+
+/// The holes' values: from the `pasted` request, or without one from curl's `flags`, and then from `--var`.
+pub fn values(
+    template: &Template,
+    pasted: Option<Request>,
+    flags: &RequestArgs,
+    variables: &[String],
+    sources: &mut Sources,
+) -> Result<Values, Failure> {
+    let mut values = Values::default();
+    match pasted {
+        Some(request) => request.give_values(template, &mut values)?,
+        None => flags.build_for(&template.requests()[0].url(), sources)?.give_login(template, &mut values)?,
+    }
+    for variable in variables {
+        let names: Vec<_> = template.holes().iter().map(|hole| hole.name.as_str()).collect();
+        // What was typed isn't quoted, since it may be the secret itself.
+        let Some((name, value)) = variable.split_once('=').filter(|(name, _)| names.contains(name)) else {
+            let names = names.join(", ");
+            return Err(Failure::usage(format!("--var takes NAME=VALUE, where NAME is one of: {names}")));
+        };
+        match value.strip_prefix('@') {
+            Some(path) => {
+                values.set(name, String::from_utf8_lossy(&sources.read_lines(path.as_bytes())?).trim())
+            }
+            None => values.set(name, value),
+        }
+    }
+    Ok(values)
 }

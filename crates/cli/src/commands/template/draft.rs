@@ -1,0 +1,120 @@
+//! `blindnotary template new`
+
+use std::{ffi::OsString, path::PathBuf};
+
+use blindnotary_client::{DraftOptions, Drafted, Error, Request, Target, draft_template};
+use blindnotary_tls::Details;
+use clap::Parser;
+use serde_json::json;
+
+use crate::{
+    curl::{RequestArgs, Sources},
+    disclosure,
+    failure::Failure,
+    files,
+    output::{Output, escape},
+    resolve::ServerArgs,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to write the template
+    #[arg(short = 'o', long = "output", value_name = "FILE")]
+    template: PathBuf,
+    /// What the borrower's screens call it [default: the host]
+    #[arg(long, value_name = "TEXT")]
+    title: Option<String>,
+    /// Write this value into the template, for every borrower to send and to read
+    #[arg(long, value_name = "NAME")]
+    constant: Vec<String>,
+    /// Let the borrower choose this value
+    #[arg(long, value_name = "NAME")]
+    hole: Vec<String>,
+    /// Leave out this cookie or header
+    #[arg(long, value_name = "NAME")]
+    omit: Vec<String>,
+    /// Make no handshake with the server, and so pin no certificate
+    #[arg(long)]
+    offline: bool,
+    #[command(flatten)]
+    server: ServerArgs,
+    #[command(flatten)]
+    disclosure: disclosure::Flags,
+    #[command(flatten)]
+    request: RequestArgs,
+    /// The same request from another customer's login, as the last arguments. What is equal becomes a constant
+    #[arg(long, value_name = "URL AND FLAGS", num_args = 1.., allow_hyphen_values = true)]
+    next: Vec<OsString>,
+}
+
+/// What follows `--next`.
+#[derive(Parser)]
+#[command(name = "--next", no_binary_name = true)]
+struct Next {
+    #[command(flatten)]
+    request: RequestArgs,
+}
+
+pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
+    let mut sources = Sources::default();
+    let request = args.request.build(&mut sources)?;
+    let next = (!args.next.is_empty()).then(|| Next::try_parse_from(&args.next)).transpose();
+    let next = next.map_err(|error| {
+        Failure::usage(format!("after --next, give only a URL and curl's flags: {}", error.kind()))
+    })?;
+    let mut options = DraftOptions {
+        fields: args.disclosure.options(),
+        title: args.title.clone(),
+        constants: args.constant.clone(),
+        holes: args.hole.clone(),
+        omitted: args.omit.clone(),
+        other_login: next.map(|next| next.request.build(&mut sources)).transpose()?,
+        server: None,
+    };
+    files::check_outputs(sources.paths(), [&args.template])?;
+    if !args.offline {
+        // A mistake in the flags shouldn't have to wait for the server.
+        draft_template(&request, &options)?;
+        options.server = handshake(&request, &args.server, output)?;
+    }
+    let Drafted { text, undecided, shared, left_out } = draft_template(&request, &options)?;
+    files::write(&args.template, text.as_bytes())?;
+    for (what, places) in
+        [("Left out", left_out), ("Equal in both logins, so written into the draft", shared)]
+    {
+        if !places.is_empty() {
+            output.note(format_args!("{what}: {}.", escape(&places.join(", "))));
+        }
+    }
+    let path = args.template.display();
+    let next_step =
+        "Set `login` to the login page, and run `template try` to see what stands beside each field.";
+    if undecided.is_empty() {
+        return super::describe(&super::read(&args.template)?, &format!("Wrote {path}. {next_step}"), output);
+    }
+    let lines = undecided.iter().map(|(name, place)| format!("  {{{{?{name}}}}}: {}\n", escape(place)));
+    let text = format!(
+        "Wrote {path}, in which these are undecided:\n{}For each, run this again with --constant NAME if every \
+         borrower must send your value, --hole NAME if a borrower may send any, or --omit NAME if the bank \
+         doesn't need that cookie or header. A hole for a date, a setting or an account lets the borrower choose what the page says.\n{next_step}",
+        String::from_iter(lines)
+    );
+    let undecided =
+        serde_json::Map::from_iter(undecided.into_iter().map(|(name, place)| (name, place.into())));
+    output.result(&json!({ "valid": false, "undecided": undecided }), text)
+}
+
+/// What the server's handshake shows, or nothing if there is none. No request is sent.
+fn handshake(request: &Request, server: &ServerArgs, output: &Output) -> Result<Option<Details>, Failure> {
+    let name = request.host().parse().map_err(Error::from)?;
+    let target = Target { name: &name, port: request.port(), roots: &server.roots()?, only_tls13: false };
+    let now_ms = crate::now().as_millis() as u64;
+    crate::block_on(async {
+        let probed = target.probe(&server.platform(), now_ms).await;
+        let note = |error: Error| {
+            output
+                .note(format_args!("warning: the draft pins no certificate: {}", escape(&error.to_string())))
+        };
+        Ok(probed.map_err(note).ok())
+    })
+}

@@ -1,0 +1,84 @@
+//! Responses that aren't the bank's own page, and pages that hold a login.
+
+use super::*;
+
+/// A template for a document that the borrower chooses, with more keys for its request.
+fn of_document(more: Value) -> Loan {
+    let mut request = json!({"url": "https://harbor.test/{{id}}", "fields": {"a": {"select": "/a"}}});
+    request.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+    Loan::new(json!({"version": 1, "requests": [request]}))
+}
+
+fn document(headers: &str) -> Exchange {
+    let response = format!("HTTP/1.1 200 OK\r\n{headers}\r\nContent-Length: 7\r\n\r\n{{\"a\":1}}");
+    (get("/«7»", "", "").0, response)
+}
+
+#[test]
+fn a_response_has_the_expected_type_and_is_no_attachment() {
+    let disposed =
+        |how| format!("Content-Type: application/json\r\nContent-Disposition: {how}; filename=«ann»");
+    for (more, headers, problem) in [
+        (json!({}), "Content-Type: application/hal+json; charset=utf-8", None),
+        (json!({}), "Content-Type: text/plain", Some("content_type")),
+        (json!({"content_type": "text/plain"}), "Content-Type: text/plain", None),
+        (json!({"content_type": "text/plain"}), "Content-Type: application/json", Some("content_type")),
+        (json!({}), &disposed("inline"), None),
+        (json!({}), &disposed("attachment"), Some("attachment")),
+        (json!({"attachment": true}), &disposed("attachment"), None),
+    ] {
+        let mut loan = of_document(more);
+        let [honest, lying] = [loan.fetch(document(headers)).prove(), loan.fetch(document(headers)).lie()];
+        match problem {
+            Some(words) => {
+                refused(honest, Kind::Response, words);
+                refused(lying, Kind::Policy, words);
+            }
+            None => assert!(lying.is_ok() && !honest.unwrap().to_string().contains("ann")),
+        }
+    }
+    let mut loan = of_document(json!({}));
+    let proof = loan.fetch(document(&disposed("«attachment»"))).lying_proof();
+    refused(verify(&proof, &loan.policy(), loan.world.now_ms), Kind::Policy, "attachment");
+    let inspected = loan.world.verify(&proof);
+    assert_eq!(report(inspected)["chosen"], json!({"id": "a segment of the path /{{id}}"}));
+}
+
+#[test]
+fn a_hidden_cookie_holds_no_second_cookie() {
+    let mut loan = of_document(json!({"headers": {"Cookie": "S={{s}}"}, "optional_cookies": ["o"]}));
+    let with = |cookies: &str| get("/«7»", &format!("Cookie: {cookies}\r\n"), r#"{"a":1}"#);
+    assert!(loan.fetch(with("S=«YQ»==; o=«YWI»=")).lie().is_ok());
+    assert!(loan.fetch(with("S=YQ==; o=YWI=")).prove().is_ok());
+    for cookies in ["S=«mode=demo»", "S=«a»; o=«mode=demo»"] {
+        refused(loan.fetch(with(cookies)).lie(), Kind::Disclosure, UNPROVED);
+    }
+}
+
+#[test]
+fn a_token_that_the_page_hands_out_is_not_shown() {
+    let prove = |selectors: &[&str], body: &str| {
+        let fields = selectors.iter().enumerate().map(|(name, it)| (name.to_string(), json!({"select": it})));
+        let request = json!({
+            "url": "https://harbor.test/", "headers": {"Authorization": "Bearer {{token}}"},
+            "fields": serde_json::Map::from_iter(fields)
+        });
+        let mut loan = Loan::new(json!({"version": 1, "requests": [request]}));
+        loan.fetch(get("/", "Authorization: Bearer ann-token-0123456789\r\n", body)).prove()
+    };
+    for (selectors, body) in [
+        (&["/u"][..], r#"{"u":{"refresh_token":"refresh-0123456789"}}"#),
+        (&["/u/sessionId"], r#"{"u":{"sessionId":"123e4567-e89b-12d3-a456-426614174000"}}"#),
+        (&["/t"], r#"{"t":"eyJhIjoxfQ.eyJiIjoyfQ.c2ln"}"#),
+        (&["/u"], r#"{"u":["9f86d081884c7d659a2f"]}"#),
+        (&["body"], r#"<input name="token" value="0000-1111-2222-3333">"#),
+        (&["bytes:0-16", "bytes:17-28"], r#"{"t":"ann-token-0123456789"}"#),
+        (&["bytes:6-15", "bytes:16-26"], r#"{"t":"9f86d081884c7d659a2f"}"#),
+    ] {
+        refused(prove(selectors, body), Kind::Credential, "--show-credential");
+    }
+    let honest = r#"{"name":"Ann","token":"ann-token-0123456789","u":{"iban":"GB29NWBK60161331926819",
+        "sessionExpires":"2027-01-05T13:26:33.000Z","id":"123e4567-e89b-12d3-a456-426614174000",
+        "token":null,"availableBalanceAmount":5}}"#;
+    assert!(prove(&["/name", "/u"], honest).is_ok() && prove(&["bytes:0-13"], honest).is_ok());
+}
