@@ -232,7 +232,7 @@ fn seed_fleet(fleet: &Fleet, Capture { attestation, .. }: &Capture) -> Result {
     let others = vec![wire::Peer { region: region.clone(), name: "notary-1".into(), addr: "127.0.0.1:7001".into(), load }];
     for message in [
         Message::Greeting(wire::Greeting { protocol: 1, region, name: "notary-0".into(), load, others: others.clone() }),
-        Message::Hello(wire::Hello { ticket: ticket.clone(), offer: vec![1; 40] }),
+        Message::Hello(wire::Hello { ticket: ticket.clone(), offer: vec![1; 40], low_priority: false }),
         Message::Lookup(wire::Lookup { ticket: ticket.clone(), session }),
         Message::Refused(wire::Refusal { reason: wire::Reason::Busy, retry_after_ms: Some(300), others }),
         Message::Admitted(session),
@@ -241,7 +241,7 @@ fn seed_fleet(fleet: &Fleet, Capture { attestation, .. }: &Capture) -> Result {
     ] {
         seed(
             "wire",
-            [Frame::Message(message), Frame::Heartbeat, Frame::Protocol(vec![1; 9])]
+            [Frame::Message(message), Frame::Heartbeat, Frame::Ack, Frame::Protocol(vec![1; 9])]
                 .map(Frame::encode)
                 .concat(),
         )?;

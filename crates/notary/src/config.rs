@@ -40,7 +40,7 @@ pub struct NotaryConfig {
     pub memory_mib: Option<NonZeroU32>,
     /// The most sessions at once. By default 8,192, or fewer if the limit on open files is low.
     pub max_sessions: Option<NonZeroU32>,
-    /// What the notary's own link can send. By default only memory limits what is in flight.
+    /// The most that admitted sessions may add up to. By default the notary finds out what its link can send.
     pub bandwidth_mbit: Option<NonZeroU32>,
     /// How often the signing key is replaced. By default, hourly.
     pub rotate_every_s: Option<NonZeroU32>,
@@ -58,7 +58,7 @@ pub struct Capacity {
     pub memory: u64,
     /// Sessions at once.
     pub sessions: usize,
-    /// Bytes sent a second, if known.
+    /// Bytes sent a second, if the operator has set a limit.
     pub bandwidth: Option<u64>,
 }
 

@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, timeout};
 use tokio_util::task::TaskTracker;
 
-use crate::admission::{Demand, Full, Owner};
+use crate::admission::{Full, Owner};
 use crate::control::Controls;
 use crate::others::Others;
 use crate::readiness::Readiness;
@@ -135,11 +135,11 @@ impl Door {
         }
         let offer = Offer::parse(&hello.offer).map_err(|_| Reason::Malformed)?;
         let owner = Owner { tenant: ticket.tenant.into(), origin };
-        let (slot, evicted) = (self.services.room.lock())
-            .admit(owner.clone(), Demand::from(offer.plan()))
+        let (slot, orders) = (self.services.room)
+            .admit(owner.clone(), offer.plan().cost(), hello.low_priority)
             .map_err(|Full { reason, retry_after }| Denial(reason, retry_after))?;
         let id = SessionId::mint(now_ms, self.certificate.node_id());
-        let admitted = Admitted { id, tenant: owner.tenant, slot, evicted, _running: running };
+        let admitted = Admitted { id, tenant: owner.tenant, slot, orders, _running: running };
         Ok((Session::new(self.services.clone(), link.clone(), admitted), offer))
     }
 

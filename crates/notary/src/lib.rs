@@ -6,14 +6,14 @@
 //! |---|---|
 //! | `transport` | TLS 1.3, bare or inside a WebSocket |
 //! | `door` | the greeting, the ticket, refusals and lookups |
-//! | `admission` | the ledger of room, and its fair division |
+//! | `admission` | the ledger of room, its fair division, and whose turn it is on the link |
 //! | `session` | commit, release, check and sign, under deadlines |
 //! | `compute` | the threads that do a session's arithmetic |
 //!
 //! Beside them, `keys` rotates the signing key, `report` tells the log how the node is doing, and
 //! `control` takes an operator's commands. [`Notary`] puts them together.
 
-mod admission;
+pub mod admission;
 mod compute;
 mod config;
 mod control;

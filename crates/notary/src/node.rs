@@ -8,7 +8,6 @@ use blindnotary_log::{LogClient, LogError};
 use blindnotary_net::web::Front;
 use blindnotary_net::{Credentials, FileError, ListenError, Lobby, http, listen};
 use blindnotary_trust::Role;
-use blindnotary_wire::Reason;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -161,13 +160,16 @@ fn routes(door: &Door) -> axum::Router {
     let compute = door.services.compute.clone();
     let mut registry = door.services.metrics.registry();
     http::register_gauges(&mut registry, move || {
-        let (usage, sessions) = readiness.room.lock().summary();
+        let room = readiness.room.lock();
+        let (usage, sessions, held_back) = (room.usage(), room.sessions(), room.held_back());
+        drop(room);
         let key_age = readiness.keys.current().map_or(0.0, |(_, age)| age.as_secs_f64());
         vec![
-            ("ready", "Whether sessions can start.", u8::from(readiness.check().is_ok()).into()),
+            ("ready", "Whether sessions can start.", u8::from(readiness.ready().is_ok()).into()),
             ("sessions", "Sessions open.", sessions as f64),
             ("lobby", "Connections without a session.", lobby.count() as f64),
             ("queued", "Sessions waiting for a compute thread.", compute.queued() as f64),
+            ("held_back", "Sessions waiting for their turn on the link.", held_back as f64),
             ("processor_use", "The part of the room in processor time that is taken.", usage.processor),
             ("bandwidth_use", "The part of the room in bandwidth that is taken.", usage.bandwidth),
             ("memory_use", "The part of the room in memory that is taken.", usage.memory),
@@ -179,7 +181,7 @@ fn routes(door: &Door) -> axum::Router {
     let page = status::page(door.services.log.clone(), door.certificate.cluster().name.clone(), || {
         Ok(Default::default())
     });
-    http::probes(Arc::new(registry), move || readiness.check().map_err(Reason::label)).merge(page)
+    http::probes(Arc::new(registry), move || readiness.ready()).merge(page)
 }
 
 /// How many files and sockets the process may have open.

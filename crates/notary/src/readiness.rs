@@ -30,6 +30,12 @@ impl Readiness {
         }
     }
 
+    /// Why borrowers should not be sent here, as a label. One who comes despite a slow link is still admitted.
+    pub fn ready(&self) -> Result<(), &'static str> {
+        self.check().map_err(Reason::label)?;
+        if self.room.lock().is_link_sick() { Err("slow_link") } else { Ok(()) }
+    }
+
     pub fn load(&self) -> Load {
         self.check().map_or(Load::CLOSED, |()| self.room.lock().load())
     }

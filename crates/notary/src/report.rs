@@ -31,6 +31,9 @@ pub struct Report {
     pub region: Option<String>,
     /// Whether it is finishing its sessions and taking no more.
     pub draining: bool,
+    /// Whether its own link seems too slow to be of use.
+    #[serde(default)]
+    pub slow_link: bool,
     /// How much of its room is taken.
     pub usage: Usage,
     /// Sessions open.
@@ -87,7 +90,7 @@ impl Reporter {
                 // In thousandths of whichever kind of room is scarcest.
                 sessions: load.0.into(),
                 capacity: Load::FULL.0.into(),
-                accepting: load != Load::CLOSED,
+                accepting: self.readiness.ready().is_ok(),
                 detail: serde_json::to_vec(&report).expect("plain numbers"),
             };
             match log.report_in(self.others.pool.clone(), summary, next).await {
@@ -118,7 +121,9 @@ impl Reporter {
         let mut waits = self.metrics.recent_waits();
         waits.sort_unstable();
         let percentile = |p: usize| waits.get(waits.len() * p / 100).map(|wait| wait.as_millis() as u64);
-        let (usage, sessions) = self.readiness.room.lock().summary();
+        let room = self.readiness.room.lock();
+        let (usage, sessions, slow_link) = (room.usage(), room.sessions(), room.is_link_sick());
+        drop(room);
         let key = self.readiness.keys.current();
         Report {
             version: VERSION,
@@ -126,6 +131,7 @@ impl Reporter {
             protocol: Some(self.others.pool.protocol),
             region: self.others.pool.region.clone(),
             draining: self.readiness.draining.is_cancelled(),
+            slow_link,
             usage,
             sessions,
             key_id: key.map(|(id, _)| id),

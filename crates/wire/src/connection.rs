@@ -25,11 +25,14 @@ const FRAME_OVERHEAD: usize = 128;
 const FRAMES_PER_POLL: usize = 64;
 /// A borrower answers one in this many heartbeats.
 const ANSWER_EVERY: u32 = 8;
+/// A borrower acknowledges protocol frames in steps of this many bytes. Buffers and proxies on the way can hold
+/// megabytes, so only this tells a notary how fast its bytes really arrive.
+pub const ACK_STEP: u64 = 128 * 1024;
 
 /// Which end of the connection this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
-    /// Answers some of the heartbeats that it reads, to show that it is still there.
+    /// Answers some of the heartbeats that it reads, to show that it is still there, and acknowledges bulk.
     Borrower,
     /// Takes a heartbeat for a fault, unless it answers one of its own.
     Notary,
@@ -71,6 +74,8 @@ pub struct Traffic {
     pub sent: u64,
     /// Bytes waiting for the stream to take them.
     pub queued: u64,
+    /// On a notary's side, the bytes of protocol frames that the borrower has acknowledged.
+    pub delivered: u64,
     /// Bytes read.
     pub received: u64,
     /// How often a receive followed a send: an upper bound on the round trips waited for.
@@ -107,12 +112,16 @@ struct State<S> {
     fault: Option<Fault>,
     /// The notary's heartbeats that the borrower hasn't answered.
     unanswered: u32,
+    /// The bytes of protocol frames that a borrower has read and not yet acknowledged.
+    unacknowledged: u64,
 
     pump: Waker,
     outbox: VecDeque<Vec<u8>>,
     /// How much of the outbox's first frame the stream has taken.
     written: usize,
     unflushed: bool,
+    /// Whether protocol frames are being [held back](Connection::hold).
+    held: bool,
     writable: bool,
     sent_since_receive: bool,
 
@@ -143,9 +152,20 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
         if !self.writable {
             return;
         }
+        let overtakes = matches!(frame, Frame::Heartbeat) && self.is_stopped();
         let bytes = frame.encode();
         self.traffic.queued += bytes.len() as u64;
-        self.outbox.push_back(bytes);
+        self.outbox.insert(if overtakes { 0 } else { self.outbox.len() }, bytes);
+        self.drain();
+    }
+
+    /// Whether the next frame is one that is held back.
+    fn is_stopped(&self) -> bool {
+        self.held && self.written == 0 && self.outbox.front().is_some_and(|frame| Frame::is_protocol(frame))
+    }
+
+    /// Hands the stream what it will take now, and leaves the rest to the pump.
+    fn drain(&mut self) {
         let pump = self.pump.clone();
         let _ = self.poll_drain(&mut Context::from_waker(&pump));
     }
@@ -166,7 +186,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
     }
 
     fn poll_write_all(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while let Some(frame) = self.outbox.front() {
+        while !self.is_stopped()
+            && let Some(frame) = self.outbox.front()
+        {
             let taken = ready!(Pin::new(&mut self.stream).poll_write(cx, &frame[self.written..]))?;
             if taken == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
@@ -232,7 +254,21 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
     }
 
     fn keep(&mut self, frame: Frame, cost: usize) -> Result<(), Fault> {
+        if let (Frame::Protocol(bytes), Side::Borrower) = (&frame, self.side) {
+            self.unacknowledged += bytes.len() as u64;
+            if let Some(rest) = self.unacknowledged.checked_sub(ACK_STEP) {
+                self.unacknowledged = rest;
+                self.push(Frame::Ack);
+            }
+        }
         match frame {
+            Frame::Ack
+                if self.side == Side::Notary && self.traffic.delivered + ACK_STEP <= self.traffic.sent =>
+            {
+                self.traffic.delivered += ACK_STEP;
+                Ok(())
+            }
+            Frame::Ack => Err(FrameError::Malformed("an acknowledgement of bytes that weren't sent").into()),
             Frame::Heartbeat if self.side == Side::Borrower => {
                 self.unanswered = (self.unanswered + 1) % ANSWER_EVERY;
                 if self.unanswered == 0 {
@@ -287,10 +323,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             traffic: Traffic::default(),
             fault: None,
             unanswered: 0,
+            unacknowledged: 0,
             pump: Waker::noop().clone(),
             outbox: VecDeque::new(),
             written: 0,
             unflushed: false,
+            held: false,
             writable: true,
             sent_since_receive: false,
             header: None,
@@ -351,9 +389,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     /// Sends a heartbeat, unless a frame is on its way.
     pub fn heartbeat(&self) {
         let mut state = lock(&self.state);
-        if state.outbox.is_empty() && !state.unflushed {
+        if (state.outbox.is_empty() || state.is_stopped()) && !state.unflushed {
             state.unanswered = state.unanswered.saturating_add(1);
             state.push(Frame::Heartbeat);
+        }
+    }
+
+    /// Keeps protocol frames from leaving, so that other connections get the link, or lets them go again.
+    /// Heartbeats and an abort still leave.
+    pub fn hold(&self, held: bool) {
+        let mut state = lock(&self.state);
+        if mem::replace(&mut state.held, held) && state.writable {
+            state.drain();
         }
     }
 
@@ -371,6 +418,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         poll_fn(|cx| {
             let mut state = lock(&self.state);
             state.writable = false;
+            state.held = false;
             ready!(state.poll_drain(cx));
             Pin::new(&mut state.stream).poll_close(cx).map(drop)
         })

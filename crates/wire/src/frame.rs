@@ -13,6 +13,7 @@ pub const MAX_MESSAGE: usize = 16 * 1024;
 const MESSAGE: u8 = 1;
 const PROTOCOL: u8 = 2;
 const HEARTBEAT: u8 = 3;
+const ACK: u8 = 4;
 
 /// One unit of the stream.
 pub enum Frame {
@@ -22,6 +23,8 @@ pub enum Frame {
     Protocol(Vec<u8>),
     /// The sender is alive, and has nothing to say.
     Heartbeat,
+    /// The borrower has read another [`ACK_STEP`](crate::ACK_STEP) bytes of protocol frames.
+    Ack,
 }
 
 /// A header whose kind is known and whose length is within that kind's limits.
@@ -38,7 +41,7 @@ impl Header {
         let allowed = match kind {
             MESSAGE => 1..=MAX_MESSAGE,
             PROTOCOL => 1..=MAX_FRAME,
-            HEARTBEAT => 0..=0,
+            HEARTBEAT | ACK => 0..=0,
             _ => return Err(FrameError::Malformed("a frame of an unknown kind")),
         };
         if allowed.contains(&len) {
@@ -61,6 +64,7 @@ impl Frame {
             Self::Message(message) => (MESSAGE, message.encode()),
             Self::Protocol(bytes) => (PROTOCOL, bytes),
             Self::Heartbeat => (HEARTBEAT, Vec::new()),
+            Self::Ack => (ACK, Vec::new()),
         };
         let [_, a, b, c] = (bytes.len() as u32).to_be_bytes();
         // Left to itself, a full vector would double.
@@ -69,11 +73,17 @@ impl Frame {
         bytes
     }
 
+    /// Whether these encoded bytes are a protocol frame.
+    pub(crate) fn is_protocol(encoded: &[u8]) -> bool {
+        encoded.first() == Some(&PROTOCOL)
+    }
+
     /// The frame that `header` and the `header.payload_len()` bytes after it spell.
     pub fn decode(header: Header, payload: Vec<u8>) -> Result<Self, FrameError> {
         match header.kind {
             MESSAGE => Message::decode(&payload).map(Self::Message),
             PROTOCOL => Ok(Self::Protocol(payload)),
+            ACK => Ok(Self::Ack),
             _ => Ok(Self::Heartbeat),
         }
     }

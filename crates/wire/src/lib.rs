@@ -5,6 +5,7 @@
 //! borrower Hello | Lookup            may be sent without waiting for the greeting
 //! notary   Admitted | Refused        or, for a lookup, Attestation | NotLogged | Refused
 //! both     protocol frames           and heartbeats: the notary's when it is quiet, the borrower's in answer
+//! borrower acks                      one for every 128 KiB that it has read
 //! notary   Attestation | Abort
 //! ```
 //!
@@ -17,11 +18,11 @@ mod frame;
 mod message;
 
 pub use blindnotary_mpc::{Link, LinkError, MAX_FRAME};
-pub use connection::{Connection, Fault, MAX_READ_AHEAD, Pump, Side, Traffic};
+pub use connection::{ACK_STEP, Connection, Fault, MAX_READ_AHEAD, Pump, Side, Traffic};
 pub use error::{FrameError, VERSION};
 pub use frame::{Frame, HEADER_LEN, Header, MAX_MESSAGE};
 pub use message::{
-    Abort, Greeting, Hello, Load, Lookup, MAX_OFFER, MAX_PEERS, Message, Peer, Phase, Reason, Refusal,
+    Abort, FRESH, Greeting, Hello, Load, Lookup, MAX_OFFER, MAX_PEERS, Message, Peer, Phase, Reason, Refusal,
     is_plain,
 };
 

@@ -43,7 +43,42 @@ async fn both_sides_send_more_than_the_sockets_hold_before_either_reads() {
     }
     let up = borrower.traffic();
     let down = notary.traffic();
-    assert_eq!((up.sent, up.queued, up.round_trips), (down.received, 0, 1));
+    // The notary stopped reading before the acknowledgements, which came behind the borrower's bulk.
+    let acks = (0..400).map(|i| frame(i).len() as u64).sum::<u64>() / ACK_STEP;
+    assert_eq!((up.sent, up.queued, up.round_trips), (down.received + acks * HEADER_LEN as u64, 0, 1));
+}
+
+#[tokio::test]
+async fn a_notary_learns_what_was_read_and_believes_no_more_than_it_sent() {
+    let (mut borrower, mut notary) = pair().await;
+    for _ in 0..7 {
+        notary.send(vec![0; ACK_STEP as usize / 2]).await.unwrap();
+    }
+    for _ in 0..5 {
+        borrower.recv().await.unwrap();
+    }
+    borrower.send(vec![1]).await.unwrap();
+    notary.recv().await.unwrap();
+    assert_eq!(notary.traffic().delivered, 2 * ACK_STEP);
+
+    let (mut liar, notary) = sockets().await;
+    liar.write_all(&Frame::Ack.encode()).await.unwrap();
+    assert!(end(notary, Side::Notary).watch().await.to_string().contains("weren't sent"));
+}
+
+#[tokio::test]
+async fn held_frames_wait_in_order_while_heartbeats_pass() {
+    let (mut borrower, mut notary) = pair().await;
+    notary.hold(true);
+    notary.send(vec![1]).await.unwrap();
+    notary.heartbeat();
+    notary.send(vec![2]).await.unwrap();
+    assert_eq!(
+        (notary.traffic().sent, notary.traffic().queued),
+        (HEADER_LEN as u64, 2 * (HEADER_LEN as u64 + 1))
+    );
+    notary.hold(false);
+    assert_eq!([borrower.recv().await.unwrap(), borrower.recv().await.unwrap()], [[1], [2]]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -50,7 +50,12 @@ async fn bad_tickets_offers_and_versions_are_refused_with_the_reason() {
     let foreign = Ticket::mint(&Fleet::new().issuer, "a", FAR_FUTURE).unwrap();
     let offer = crate::borrower::proposal().offer().to_vec();
     let offering = |ticket: &str, offer: &[u8]| {
-        Frame::Message(Message::Hello(Hello { ticket: ticket.to_owned(), offer: offer.to_vec() })).encode()
+        Frame::Message(Message::Hello(Hello {
+            ticket: ticket.to_owned(),
+            offer: offer.to_vec(),
+            low_priority: false,
+        }))
+        .encode()
     };
     let hello = |ticket: &str| offering(ticket, &offer);
     let mut other_version = hello(&stage.config.ticket);

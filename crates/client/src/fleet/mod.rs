@@ -206,7 +206,11 @@ impl Fleet {
             known.last_failure = Error::new(Kind::TooFewNotaries, Party::Notary, message).transient();
             return HelloOutcome::None;
         };
-        let hello = Hello { ticket: self.access.ticket.clone(), offer: proposal.offer().to_vec() };
+        let hello = Hello {
+            ticket: self.access.ticket.clone(),
+            offer: proposal.offer().to_vec(),
+            low_priority: false,
+        };
         notary.link.send_message(Message::Hello(hello));
         let answer = notary.receive(Phase::ADMISSION).await;
         let mut known = self.known();

@@ -34,6 +34,11 @@ impl<K: Eq + Hash> Shares<K> {
         self.held.get(key).copied().unwrap_or(0)
     }
 
+    /// Whether nobody but `key` holds anything.
+    pub fn is_only(&self, key: &K) -> bool {
+        self.held(key) == self.total
+    }
+
     /// What `key` holds, as a part of what the largest holder does.
     pub fn of_largest(&self, key: &K) -> f64 {
         self.held(key) as f64 / self.held.values().copied().max().unwrap_or(1) as f64

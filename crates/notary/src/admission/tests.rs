@@ -4,15 +4,23 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 
 use rand::{RngExt, SeedableRng};
-use tokio::sync::oneshot::error::TryRecvError;
 
 use super::*;
 
-const ROOMY: Capacity = Capacity { threads: 1, memory: 64 << 30, sessions: 100_000, bandwidth: None };
+pub const ROOMY: Capacity = Capacity { threads: 1, memory: 64 << 30, sessions: 100_000, bandwidth: None };
 const SECONDS: u32 = 120;
 
-fn owner(tenant: &str, address: u32) -> Owner {
+pub fn cost(request_len: usize) -> Cost {
+    Plan::new(Mode::default(), request_len).unwrap().cost()
+}
+
+pub fn owner(tenant: &str, address: u32) -> Owner {
     Owner { tenant: tenant.into(), origin: IpAddr::from(address.to_be_bytes()).into() }
+}
+
+/// Reports a session's download as done, for tests in which the link is no limit.
+fn deliver(ledger: &mut Admission, slot: Slot) {
+    ledger.progress(slot, Progress { delivered: cost(2048).traffic as u64, ..Progress::default() });
 }
 
 /// A tenant, its first address, how many addresses it has, and its arrivals a second.
@@ -22,20 +30,20 @@ type Source = (&'static str, u32, u32, f64);
 /// seconds of a thread on average, every fifth three times that, and lasts two.
 fn simulate(capacity: Capacity, work: f64, sources: &[Source]) -> Vec<(f64, f64)> {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-    let start = Instant::now();
-    let mut ledger = Admission::new(capacity, start);
+    let mut ledger = Admission::new(capacity);
     let mut running = VecDeque::new();
     let mut counts = vec![(0.0, 0.0); sources.len()];
     for ms in 0..SECONDS * 1000 {
-        ledger.advance(start + Duration::from_millis(ms.into()), 0);
+        ledger.advance(Duration::from_millis(ms.into()), 0);
         while let Some((_, slot)) = running.pop_front_if(|(end, _)| *end <= ms) {
             ledger.shrink(slot, Duration::from_secs_f64(work * if slot % 5 == 0 { 3.0 } else { 0.5 }));
             ledger.leave(slot, None);
         }
         for (&(tenant, first, addresses, rate), (admitted, refused)) in sources.iter().zip(&mut counts) {
             if rng.random_bool(rate / 1000.0) {
-                match ledger.admit(owner(tenant, first + rng.random_range(0..addresses)), Demand::of(2048)) {
-                    Ok((slot, _)) => {
+                match ledger.admit(owner(tenant, first + rng.random_range(0..addresses)), cost(2048), false) {
+                    Ok(slot) => {
+                        deliver(&mut ledger, slot);
                         running.push_back((ms + 2000, slot));
                         *admitted += 1.0;
                     }
@@ -61,7 +69,7 @@ fn a_flood_is_cut_to_what_the_machine_really_does() {
 
 #[test]
 fn a_flood_is_cut_to_the_bandwidth() {
-    let capacity = Capacity { bandwidth: Some(5 * Demand::of(2048).traffic), ..ROOMY };
+    let capacity = Capacity { bandwidth: Some(5 * cost(2048).traffic as u64), ..ROOMY };
     let (rate, _) = simulate(capacity, 0.02, &[("a", 0, 1000, 50.0)])[0];
     assert!((4.5..5.0).contains(&rate), "{rate}");
 }
@@ -96,37 +104,36 @@ fn two_flooding_tenants_get_about_the_same() {
 
 #[test]
 fn only_idle_sessions_give_way_and_the_largest_tenants_first() {
-    let mut ledger = Admission::new(Capacity { sessions: 4, ..ROOMY }, Instant::now());
-    let mut slots =
-        ["small", "large", "large", "large"].map(|t| ledger.admit(owner(t, 1), Demand::of(0)).unwrap());
-    assert_eq!(ledger.admit(owner("new", 2), Demand::of(0)).unwrap_err().reason, Reason::Busy);
+    let mut ledger = Admission::new(Capacity { sessions: 4, ..ROOMY });
+    let slots =
+        ["small", "large", "large", "large"].map(|t| ledger.admit(owner(t, 1), cost(0), false).unwrap());
+    assert_eq!(ledger.admit(owner("new", 2), cost(0), false).unwrap_err().reason, Reason::Busy);
 
-    ledger.set_idle(slots[0].0, true);
-    assert!(ledger.admit(owner("large", 2), Demand::of(0)).is_err());
-    ledger.set_idle(slots[2].0, true);
-    ledger.admit(owner("new", 2), Demand::of(0)).unwrap();
-    let evicted = slots.each_mut().map(|(_, stay)| stay.try_recv() == Err(TryRecvError::Closed));
-    assert_eq!(evicted, [false, false, true, false]);
+    ledger.set_idle(slots[0], true);
+    assert!(ledger.admit(owner("large", 2), cost(0), false).is_err());
+    ledger.set_idle(slots[2], true);
+    ledger.admit(owner("new", 2), cost(0), false).unwrap();
+    assert_eq!(ledger.take_orders(), [(slots[2], Order::Evict)]);
 }
 
 #[test]
 fn the_retry_hint_grows_with_the_crowd_and_has_a_cap() {
-    let mut ledger = Admission::new(Capacity { sessions: 1, ..ROOMY }, Instant::now());
-    ledger.admit(owner("a", 1), Demand::of(0)).unwrap();
+    let mut ledger = Admission::new(Capacity { sessions: 1, ..ROOMY });
+    ledger.admit(owner("a", 1), cost(0), false).unwrap();
     let hints: Vec<_> =
-        (0..3000).map(|_| ledger.admit(owner("a", 1), Demand::of(0)).unwrap_err().retry_after).collect();
+        (0..3000).map(|_| ledger.admit(owner("a", 1), cost(0), false).unwrap_err().retry_after).collect();
     assert!(hints.is_sorted() && hints[50] < Duration::from_millis(500) && hints[2999] == RETRY.1);
 }
 
 #[test]
 fn unfinished_sessions_are_advertised_after_their_backlog_has_drained_but_refuse_nobody() {
-    let start = Instant::now();
-    let mut ledger = Admission::new(ROOMY, start);
+    let mut ledger = Admission::new(ROOMY);
     let mut slots = Vec::new();
     let mut loads = vec![ledger.load()];
     for second in 1..=100 {
-        slots.push(ledger.admit(owner("a", 0), Demand::of(2048)).unwrap().0);
-        ledger.advance(start + Duration::from_secs(second), 0);
+        slots.push(ledger.admit(owner("a", 0), cost(2048), false).unwrap());
+        deliver(&mut ledger, second);
+        ledger.advance(Duration::from_secs(second), 0);
         loads.push(ledger.load());
     }
     assert!(loads.is_sorted_by(|less, more| less < more));
@@ -140,42 +147,72 @@ fn unfinished_sessions_are_advertised_after_their_backlog_has_drained_but_refuse
 
 #[test]
 fn the_retry_hint_is_short_again_soon_after_any_crowd() {
-    let start = Instant::now();
-    let mut ledger = Admission::new(Capacity { sessions: 1, ..ROOMY }, start);
-    ledger.admit(owner("a", 1), Demand::of(0)).unwrap();
-    (0..100_000).for_each(|_| drop(ledger.admit(owner("a", 1), Demand::of(0))));
-    ledger.advance(start + Duration::from_secs(4), 0);
-    assert!(ledger.admit(owner("a", 1), Demand::of(0)).unwrap_err().retry_after < Duration::from_millis(600));
+    let mut ledger = Admission::new(Capacity { sessions: 1, ..ROOMY });
+    ledger.admit(owner("a", 1), cost(0), false).unwrap();
+    (0..100_000).for_each(|_| drop(ledger.admit(owner("a", 1), cost(0), false)));
+    ledger.advance(Duration::from_secs(4), 0);
+    assert!(
+        ledger.admit(owner("a", 1), cost(0), false).unwrap_err().retry_after < Duration::from_millis(600)
+    );
 }
 
 #[test]
 fn a_session_that_has_only_just_rested_gives_way_to_no_newcomer() {
-    let mut ledger = Admission::new(Capacity { sessions: 1, ..ROOMY }, Instant::now());
-    let (slot, _stay) = ledger.admit(owner("a", 1), Demand::of(2048)).unwrap();
+    let mut ledger = Admission::new(Capacity { sessions: 1, ..ROOMY });
+    let slot = ledger.admit(owner("a", 1), cost(2048), false).unwrap();
     ledger.rest(slot);
-    assert_eq!(ledger.memory, Demand::of(2048).resting);
-    assert!(ledger.admit(owner("b", 2), Demand::of(2048)).is_err());
+    assert_eq!(ledger.memory, cost(2048).resting as u64);
+    assert!(ledger.admit(owner("b", 2), cost(2048), false).is_err());
     ledger.set_idle(slot, true);
-    assert!(ledger.admit(owner("b", 2), Demand::of(2048)).is_ok());
+    assert!(ledger.admit(owner("b", 2), cost(2048), false).is_ok());
 }
 
 #[test]
 fn sessions_that_wait_for_a_login_take_little_room_and_never_overfill_it_by_waking() {
-    let start = Instant::now();
-    let mut ledger = Admission::new(Capacity { memory: 1 << 30, ..ROOMY }, start);
+    let mut ledger = Admission::new(Capacity { memory: 1 << 30, ..ROOMY });
     let mut waiting = Vec::new();
     for second in 0..300 {
-        ledger.advance(start + Duration::from_secs(second), 0);
-        let (slot, stay) = ledger.admit(owner("a", 1), Demand::of(2048)).unwrap();
+        ledger.advance(Duration::from_secs(second), 0);
+        let slot = ledger.admit(owner("a", 1), cost(2048), false).unwrap();
+        deliver(&mut ledger, slot);
         ledger.rest(slot);
         ledger.set_idle(slot, second % 2 == 0);
-        waiting.push((slot, stay));
+        waiting.push(slot);
     }
-    assert_eq!(ledger.summary().1, 300);
-    for (slot, stay) in waiting.iter_mut().rev() {
-        let stayed = stay.try_recv() == Err(TryRecvError::Empty);
-        ledger.wake(*slot);
-        assert_eq!(stay.try_recv() == Err(TryRecvError::Empty), stayed);
-        assert!(ledger.memory <= (1 << 30) + Demand::of(2048).memory);
+    assert_eq!(ledger.sessions(), 300);
+    for slot in waiting.into_iter().rev() {
+        ledger.wake(slot);
+        assert!(!ledger.take_orders().contains(&(slot, Order::Evict)));
+        assert!(ledger.memory <= (1 << 30) + cost(2048).memory as u64);
     }
+}
+
+#[test]
+fn idle_sessions_beyond_half_of_the_room_give_way_to_any_tenant_but_not_to_more_waiting() {
+    let mut ledger = Admission::new(Capacity { sessions: 10, ..ROOMY });
+    for _ in 0..2 {
+        ledger.admit(owner("large", 1), cost(0), false).unwrap();
+    }
+    for small in 2..8 {
+        let slot = ledger.admit(owner(&small.to_string(), small), cost(0), true).unwrap();
+        ledger.set_idle(slot, true);
+    }
+    ledger.admit(owner("large", 1), cost(0), false).unwrap();
+    assert!(ledger.admit(owner("large", 1), cost(0), true).is_err());
+    assert_eq!(ledger.take_orders(), []);
+    ledger.admit(owner("large", 1), cost(0), false).unwrap();
+    assert_eq!(ledger.take_orders(), [(3, Order::Evict)]);
+    assert!(ledger.admit(owner("large", 1), cost(0), false).is_err());
+}
+
+#[test]
+fn a_hello_of_low_priority_leaves_room_for_others_and_hears_of_no_share() {
+    let mut ledger = Admission::new(ROOMY);
+    let refusal = (0..).find_map(|_| ledger.admit(owner("a", 1), cost(2048), true).err()).unwrap();
+    let spare = ledger.sessions();
+    assert!(spare > 4 && refusal.reason == Reason::Busy);
+    while ledger.admit(owner("a", 1), cost(2048), false).is_ok() {}
+    assert!(ledger.sessions() >= 2 * spare - 1);
+    assert_eq!(ledger.admit(owner("a", 1), cost(2048), true).unwrap_err().reason, Reason::Busy);
+    assert!(ledger.admit(owner("b", 2), cost(2048), true).is_ok());
 }

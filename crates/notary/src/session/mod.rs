@@ -13,14 +13,14 @@ use std::time::Duration;
 use blindnotary_log::{LogClient, LogError};
 use blindnotary_session::notary::Offer;
 use blindnotary_trust::{Attestation, SessionId};
-use blindnotary_wire::{Abort, Fault, HEARTBEAT, Message, Phase};
-use tokio::sync::oneshot;
+use blindnotary_wire::{Abort, Fault, HEARTBEAT, Message, Phase, Traffic};
+use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::pace::Pace;
-use crate::admission::Slot;
+use crate::admission::{Order, Progress, Slot};
 use crate::compute::{Compute, Lost, Stopwatch};
 use crate::keys::Keys;
 use crate::metrics::{DISCONNECTED, Metrics};
@@ -56,7 +56,7 @@ pub(crate) struct Admitted {
     pub id: SessionId,
     pub tenant: Arc<str>,
     pub slot: Slot,
-    pub evicted: oneshot::Receiver<()>,
+    pub orders: watch::Receiver<Order>,
     pub _running: TaskTrackerToken,
 }
 
@@ -126,10 +126,11 @@ impl Session {
             }
         }
         // The slot bounds connections too, so it is kept until this one has closed.
+        self.report_progress(false);
         self.services.room.lock().set_idle(self.admitted.slot, true);
         tokio::select! {
             () = farewell(&self.link) => {}
-            _ = &mut self.admitted.evicted, if !self.admitted.evicted.is_terminated() => {}
+            _ = self.admitted.orders.wait_for(|order| *order == Order::Evict) => {}
         }
     }
 
@@ -146,9 +147,11 @@ impl Session {
         };
         let started = self.compute(Phase::Prepared, start).await?;
         services.room.lock().wake(self.admitted.slot);
+        self.report_progress(true);
         let waiting = self
             .compute(Phase::Handshake, |mut link| async move { started.handshake(&mut link, now_ms).await })
             .await?;
+        self.report_progress(false);
         services.room.lock().shrink(self.admitted.slot, self.stopwatch.elapsed());
         let committed = self
             .compute(Phase::Response, |mut link| async move { waiting.commitment(&mut link, now_ms).await })
@@ -164,6 +167,12 @@ impl Session {
         // A crash after the append leaves an attestation that the borrower can look up.
         self.enter(Phase::Attest);
         self.ask_log(services.keys.attest(passed, self.deadline)).await
+    }
+
+    /// Tells admission how far the session's bytes have come, and whether it wants the link.
+    fn report_progress(&self, transferring: bool) {
+        let progress = progress(self.link.traffic(), transferring);
+        self.services.room.lock().progress(self.admitted.slot, progress);
     }
 
     fn enter(&mut self, phase: Phase) {
@@ -215,7 +224,14 @@ impl Session {
         loop {
             tokio::select! {
                 biased;
-                _ = &mut self.admitted.evicted => return Err(Abort::Evicted),
+                Ok(()) = self.admitted.orders.changed() => {
+                    let order = *self.admitted.orders.borrow_and_update();
+                    if order == Order::Evict {
+                        return Err(Abort::Evicted);
+                    }
+                    self.link.hold(order == Order::Hold);
+                    continue;
+                }
                 done = &mut work => {
                     self.services.metrics.phase(self.phase, start.elapsed());
                     self.wait += if waited { start.elapsed() } else { Duration::ZERO };
@@ -225,9 +241,17 @@ impl Session {
             }
             self.link.heartbeat();
             let mut traffic = self.link.traffic();
-            traffic.waiting &= !self.stopwatch.is_queued();
+            traffic.waiting &= !self.stopwatch.is_queued() && *self.admitted.orders.borrow() != Order::Hold;
             let behind = pace.is_behind(HEARTBEAT, traffic);
             self.line.nudge();
+            match self.phase {
+                Phase::Setup | Phase::Handshake => self.report_progress(true),
+                // It may be completing its set-up, or only waiting.
+                Phase::Prepared => {
+                    self.report_progress(traffic.queued > 0 || progress(traffic, true).is_backed_up())
+                }
+                _ => {}
+            }
             match self.phase {
                 // The log's client keeps this deadline, and says why it was missed.
                 Phase::Commit | Phase::Attest => {}
@@ -251,9 +275,13 @@ impl Session {
     }
 }
 
+fn progress(traffic: Traffic, transferring: bool) -> Progress {
+    Progress { produced: traffic.sent + traffic.queued, delivered: traffic.delivered, transferring }
+}
+
 impl Drop for Session {
     fn drop(&mut self) {
-        self.services.room.lock().leave(self.admitted.slot, Some(self.stopwatch.elapsed()));
+        self.services.room.leave(self.admitted.slot, self.stopwatch.elapsed());
         self.services.metrics.ended(self.stopwatch.elapsed(), self.link.traffic());
     }
 }

@@ -22,7 +22,8 @@ pub(super) const fn limit(phase: Phase) -> Option<Duration> {
     }
 }
 
-/// A borrower's credit of time: waiting for it spends the credit, and bytes earn it back.
+/// A borrower's credit of time: waiting for it spends the credit, and bytes earn it back. Bytes sent count once the
+/// borrower has acknowledged them, since a slow link's buffers can take more than [`SLACK`] to empty.
 pub(super) struct Pace {
     credit: Duration,
     moved: u64,
@@ -32,14 +33,14 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn new(traffic: Traffic) -> Self {
-        let moved = traffic.sent + traffic.received;
+        let moved = traffic.delivered + traffic.received;
         Self { credit: SLACK, moved, received: traffic.received, silence: Duration::ZERO }
     }
 
     /// Whether the borrower is behind, `elapsed` after the last call. Time that the session spent
     /// computing, or waiting for a thread, isn't held against it.
     pub fn is_behind(&mut self, elapsed: Duration, traffic: Traffic) -> bool {
-        let moved = traffic.sent + traffic.received;
+        let moved = traffic.delivered + traffic.received;
         let earned = Duration::from_secs_f64((moved - self.moved) as f64 / LEAST_RATE);
         let spent = if traffic.waiting { elapsed } else { Duration::ZERO };
         self.moved = moved;
@@ -57,6 +58,8 @@ impl Pace {
 
 #[cfg(test)]
 mod tests {
+    use blindnotary_wire::ACK_STEP;
+
     use super::*;
 
     /// The second at which a borrower that moves `rate(second)` bytes is first behind.
@@ -76,6 +79,20 @@ mod tests {
         assert_eq!(behind_at(true, |second| if second == 1 { 1 << 30 } else { 0 }), Some(11));
         assert_eq!(behind_at(true, |_| 40_000), None);
         assert_eq!(behind_at(false, |_| 0), None);
+    }
+
+    #[test]
+    fn a_slow_link_behind_a_large_buffer_is_judged_by_what_arrives() {
+        let behind_at = |bytes_a_second: u64| {
+            let mut traffic = Traffic { waiting: true, ..Traffic::default() };
+            let mut pace = Pace::new(traffic);
+            traffic.sent = 4 << 20;
+            (1..=30).find(|second| {
+                traffic.delivered = second * bytes_a_second / ACK_STEP * ACK_STEP;
+                pace.is_behind(Duration::from_secs(1), traffic)
+            })
+        };
+        assert_eq!([125_000, 33_000, 0].map(behind_at), [None, None, Some(10)]);
     }
 
     #[test]

@@ -140,7 +140,7 @@ impl Tap {
                     return Fate::Cut;
                 }
             }
-            Frame::Heartbeat => {}
+            Frame::Heartbeat | Frame::Ack => {}
         }
         Fate::Pass(frame)
     }

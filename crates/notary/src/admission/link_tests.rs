@@ -1,0 +1,169 @@
+//! The ledger on a link whose rate it isn't told, in simulated time.
+
+use std::collections::BTreeMap;
+
+use blindnotary_wire::ACK_STEP;
+use rand::{RngExt, SeedableRng};
+
+use super::tests::{ROOMY, cost, owner};
+use super::*;
+
+const TICK: Duration = Duration::from_millis(10);
+/// The bytes a second that a session reaches on a home link, and on a poor one.
+const HOME: f64 = 5e6;
+const POOR: f64 = 125e3;
+
+/// One second of the world.
+#[derive(Clone, Copy)]
+struct World {
+    link_mbit: f64,
+    arrivals: f64,
+    /// The part of the arrivals whose own link is poor.
+    poor: f64,
+}
+
+/// What became of the sessions that arrived or ended in one second.
+#[derive(Clone, Default)]
+struct Second {
+    refused: f64,
+    /// The times from admission to the end, of those on home links.
+    waits: Vec<f64>,
+    most_held: usize,
+    sick: bool,
+}
+
+struct Session {
+    own_rate: f64,
+    delivered: f64,
+    began: u32,
+    held: bool,
+}
+
+/// The link is shared equally among the sessions that may send and can use it.
+fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
+    let mut sessions: BTreeMap<Slot, Session> = BTreeMap::new();
+    let mut history = vec![Second::default(); seconds];
+    let cost = cost(2048);
+    for tick in 0..seconds as u32 * 100 {
+        let World { link_mbit, arrivals, poor } = world(tick as usize / 100);
+        let second = &mut history[tick as usize / 100];
+        ledger.advance(tick * TICK, 0);
+        if rng.random_bool(arrivals / 100.0) {
+            let own_rate = if rng.random_bool(poor) { POOR } else { HOME };
+            match ledger.admit(owner("a", 1), cost, false) {
+                Ok(slot) => drop(
+                    sessions.insert(slot, Session { own_rate, delivered: 0.0, began: tick, held: false }),
+                ),
+                Err(_) => second.refused += 1.0,
+            }
+        }
+        let mut running: Vec<_> = sessions.values_mut().filter(|session| !session.held).collect();
+        running.sort_by(|a, b| a.own_rate.total_cmp(&b.own_rate));
+        let mut left = link_mbit * 125e3;
+        for (others, session) in (1..=running.len()).rev().zip(running) {
+            let rate = session.own_rate.min(left / others as f64);
+            left -= rate;
+            session.delivered += rate * TICK.as_secs_f64();
+        }
+        sessions.retain(|&slot, session| {
+            let transferring = session.delivered < cost.traffic as f64;
+            if (tick - session.began) % 25 == 0 || !transferring {
+                let delivered = session.delivered as u64 / ACK_STEP * ACK_STEP;
+                ledger
+                    .progress(slot, Progress { produced: delivered + 4 * ACK_STEP, delivered, transferring });
+            }
+            if !transferring {
+                ledger.shrink(slot, Duration::from_millis(40));
+                ledger.leave(slot, None);
+                second
+                    .waits
+                    .extend((session.own_rate == HOME).then_some(f64::from(tick - session.began) / 100.0));
+            }
+            transferring
+        });
+        for (slot, order) in ledger.take_orders() {
+            sessions.entry(slot).and_modify(|session| session.held = order == Order::Hold);
+        }
+        second.most_held = second.most_held.max(ledger.held_back());
+        second.sick |= ledger.is_link_sick();
+    }
+    history
+}
+
+fn longest_wait(seconds: &[Second]) -> f64 {
+    seconds.iter().flat_map(|second| &second.waits).copied().fold(0.0, f64::max)
+}
+
+/// The Mbit/s that ended in proofs.
+fn goodput(seconds: &[Second]) -> f64 {
+    let proofs: usize = seconds.iter().map(|second| second.waits.len()).sum();
+    (proofs * cost(2048).traffic) as f64 / 125e3 / seconds.len() as f64
+}
+
+#[test]
+fn a_flood_keeps_a_link_of_any_rate_full_and_its_queue_short() {
+    for link_mbit in [100.0, 250.0, 1000.0, 2000.0] {
+        let history = simulate(120, |_| World { link_mbit, arrivals: 95.0, poor: 0.0 });
+        let steady = &history[40..];
+        assert!(goodput(steady) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(steady));
+        assert!(longest_wait(steady) < 5.0, "{} s at {link_mbit}", longest_wait(steady));
+    }
+}
+
+#[test]
+fn waits_are_usual_again_soon_after_a_burst() {
+    let arrivals = |second| if (20..35).contains(&second) { 30.0 } else { 2.5 };
+    let history = simulate(70, |second| World { link_mbit: 250.0, arrivals: arrivals(second), poor: 0.0 });
+    assert!(longest_wait(&history[42..]) < 2.0, "{}", longest_wait(&history[42..]));
+    assert!(history[42..].iter().all(|second| second.refused == 0.0));
+}
+
+#[test]
+fn a_link_that_degrades_and_recovers_is_followed() {
+    let link_mbit = |second| if (20..70).contains(&second) { 200.0 } else { 1000.0 };
+    let history = simulate(100, |second| World { link_mbit: link_mbit(second), arrivals: 12.0, poor: 0.0 });
+    assert!(goodput(&history[45..70]) > 180.0 && longest_wait(&history[45..70]) < 5.0);
+    assert!(history[80..].iter().all(|second| second.refused == 0.0 && second.most_held == 0));
+}
+
+#[test]
+fn borrowers_who_are_slow_by_themselves_cost_the_others_little() {
+    // With half of them poor, they take half of the bytes, and only experiments show that the link isn't full.
+    for (poor, tolerated) in [(0.0, 0.0), (0.02, 0.0), (0.1, 0.0), (0.5, 0.05)] {
+        let history = simulate(300, |_| World { link_mbit: 10_000.0, arrivals: 10.0, poor });
+        let refused: f64 = history.iter().map(|second| second.refused).sum();
+        let waits = || history.iter().flat_map(|second| &second.waits);
+        let delayed = waits().filter(|&&wait| wait > 2.0).count() as f64 / waits().count() as f64;
+        assert!(
+            refused / 3000.0 <= tolerated && delayed <= tolerated,
+            "{poor}: {refused} refused, {delayed} delayed"
+        );
+        assert!(history.iter().all(|second| !second.sick));
+    }
+}
+
+#[test]
+fn a_sick_link_is_noticed_and_a_mended_one_too() {
+    let link_mbit = |second| if (10..30).contains(&second) { 2.0 } else { 1000.0 };
+    let history = simulate(40, |second| World { link_mbit: link_mbit(second), arrivals: 2.0, poor: 0.0 });
+    let sick: Vec<_> = (0..40).filter(|&second| history[second].sick).collect();
+    assert!((11..=16).contains(&sick[0]) && sick.len() > 12 && sick.last() < Some(&33), "{sick:?}");
+}
+
+#[test]
+fn two_slow_borrowers_are_no_sick_link() {
+    let mut ledger = Admission::new(ROOMY);
+    let slots = [1, 2].map(|address| ledger.admit(owner("a", address), cost(2048), false).unwrap());
+    for second in 0..100 {
+        ledger.advance(Duration::from_secs(second), 0);
+        for slot in slots {
+            ledger.progress(
+                slot,
+                Progress { produced: 1 << 22, delivered: second * 40_000, transferring: true },
+            );
+        }
+        assert!(!ledger.is_link_sick());
+    }
+}
