@@ -7,6 +7,7 @@ use blindnotary_session::{Mode, Plan, borrower};
 use blindnotary_tls::Roots;
 
 use crate::{
+    choice::{Chooser, Memory},
     config::Config,
     context::Context,
     error::{Error, Kind, Party},
@@ -15,10 +16,10 @@ use crate::{
         budget::{Budget, Budgets},
         retry::Attempts,
     },
-    fleet::{Admitted, Fleet, access::Access, claims::Claims, directory::Directory, turns::Turns},
+    fleet::{Admitted, Fleet, access::Access, claims::Claims, turns::Turns},
     options::{Options, Proved},
     page,
-    platform::Platform,
+    platform::{Platform, random},
     progress::Progress,
     request::{MAX_REQUEST, Request},
     server::survey::Surveys,
@@ -61,6 +62,7 @@ impl<P: Platform> Client<P> {
             retry_for: Duration::from_secs(15),
             observer: Box::new(|_| {}),
             budgets: Budgets::default(),
+            memory: Memory::default(),
             surveys: Surveys::default(),
         };
         Ok(Self { context, fleets: vec![Access::new(config)?.into()], fixed: None })
@@ -98,6 +100,12 @@ impl<P: Platform> Client<P> {
     /// Shares the count of each login's lost sessions with other clients.
     pub fn budgets(mut self, budgets: Budgets) -> Self {
         self.context.budgets = budgets;
+        self
+    }
+
+    /// Shares with other clients what is known of notaries' distances and failures. They must have one clock.
+    pub fn memory(mut self, memory: Memory) -> Self {
+        self.context.memory = memory;
         self
     }
 
@@ -203,7 +211,11 @@ impl<P: Platform> Client<P> {
         if addresses.is_empty() {
             return Err(Error::new(Kind::Config, Party::Local, "the client configuration lists no notary"));
         }
-        let directory = Directory::new(addresses, self.fixed.is_some());
-        Ok(Fleet::new(access, directory, siblings, turns))
+        let Context { memory, platform, .. } = &self.context;
+        let chooser = match self.fixed {
+            Some(_) => Chooser::fixed(addresses),
+            None => Chooser::new(addresses, memory.clone(), u64::from_le_bytes(random()), platform.now()),
+        };
+        Ok(Fleet::new(access, chooser, siblings, turns))
     }
 }

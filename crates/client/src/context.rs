@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use blindnotary_tls::{Roots, ServerName};
 
 use crate::{
+    choice::Memory,
     fetch::budget::{Budget, Budgets},
     platform::idle::IdleWork,
     progress::Progress,
@@ -19,6 +20,7 @@ pub struct Context<P> {
     pub retry_for: Duration,
     pub observer: Box<dyn Fn(&Progress<'_>) + Send + Sync>,
     pub budgets: Budgets,
+    pub memory: Memory,
     pub surveys: Surveys,
     pub idle_work: IdleWork,
 }

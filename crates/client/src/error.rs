@@ -45,6 +45,8 @@ pub enum Kind {
     UntrustedNotary,
     /// The notary speaks another version of the protocol.
     Version,
+    /// A notary named another at an address that may be in a private network, so it wasn't dialled.
+    PrivateAddress,
     /// The notary's time is far from this machine's.
     Clock,
     /// The notary failed a check, or broke the protocol.
@@ -86,6 +88,7 @@ impl Kind {
             Self::Timeout => "timeout",
             Self::UntrustedNotary => "untrusted_notary",
             Self::Version => "version",
+            Self::PrivateAddress => "private_address",
             Self::Clock => "clock",
             Self::NotaryMisbehaved => "notary_misbehaved",
             Self::NotarySilent => "notary_silent",

@@ -11,10 +11,12 @@
 //! | `fetch` | Gets one request answered, through sessions that fail, within the bound on a notary's guesses |
 //! | `session` | One session's life, from the set-up to the attestation |
 //! | `fleet` | Dials notaries, gets admitted, and notices when one fails |
+//! | [`choice`] | Decides, with no I/O, which notary or relay to dial and to take |
 //! | `server` | The connection to the server that is being notarized |
 //! | `platform` | Sockets, timers and threads |
 
 mod answer;
+pub mod choice;
 mod client;
 mod config;
 mod context;

@@ -1,7 +1,7 @@
 //! The form of a node's address, and who is behind a client's.
 
 use std::fmt;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 /// The longest address of a notary or a relay, in bytes.
 const MAX_ENDPOINT: usize = 260;
@@ -119,6 +119,44 @@ impl<'a> Endpoint<'a> {
     }
 }
 
+/// Who can reach an IP address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// Anyone on the internet.
+    Public,
+    /// The machines of one home, office or provider.
+    Private,
+    /// Only the machine itself.
+    Loopback,
+    /// Link-local, multicast and reserved addresses. A cloud's metadata service is among them.
+    Special,
+}
+
+impl Scope {
+    /// The scope of an address. An IPv4 address has the same one when it is written as IPv6.
+    pub fn of(address: IpAddr) -> Self {
+        match address.to_canonical() {
+            address if address.is_loopback() => Self::Loopback,
+            IpAddr::V4(address) => match address.octets() {
+                [0 | 224.., ..] | [169, 254, ..] => Self::Special,
+                [10, ..] | [172, 16..32, ..] | [192, 168, ..] | [100, 64..128, ..] | [198, 18..20, ..] => {
+                    Self::Private
+                }
+                _ => Self::Public,
+            },
+            IpAddr::V6(address) => match address.segments() {
+                // A NAT64 gateway leads to the IPv4 address in the last 32 bits.
+                [0x64, 0xff9b, 0, 0, 0, 0, ..] => {
+                    Self::of(Ipv4Addr::from_bits(address.to_bits() as u32).into())
+                }
+                [0x2000..0x4000, ..] => Self::Public,
+                [0xfc00..0xfe00, ..] => Self::Private,
+                _ => Self::Special,
+            },
+        }
+    }
+}
+
 /// An address as fairness counts it: one IPv4 address, or one IPv6 /64, which a subscriber commonly holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Origin(IpAddr);
@@ -144,6 +182,21 @@ mod tests {
             let listed = Listed::split(text);
             assert_eq!((listed.region, listed.to_string().as_str()), (region, text));
             assert_eq!(Endpoint::parse(listed.address).is_ok(), text.contains("test"));
+        }
+    }
+
+    #[test]
+    fn each_address_has_its_scope() {
+        for (scope, addresses) in [
+            (Scope::Public, "192.0.2.1 100.128.0.1 172.32.0.1 2001:db8::1 64:ff9b::192.0.2.1"),
+            (
+                Scope::Private,
+                "10.1.2.3 100.64.0.1 172.16.0.1 192.168.1.1 ::ffff:10.0.0.1 64:ff9b::10.0.0.1 fd00::1",
+            ),
+            (Scope::Loopback, "127.0.0.1 127.9.9.9 ::1 ::ffff:127.0.0.1"),
+            (Scope::Special, "0.0.0.0 169.254.1.1 224.0.0.1 :: fe80::1 ff02::1"),
+        ] {
+            assert_eq!(addresses.split(' ').find(|text| Scope::of(text.parse().unwrap()) != scope), None);
         }
     }
 

@@ -26,7 +26,7 @@ pub mod tls;
 #[cfg(feature = "dial")]
 pub mod web;
 
-pub use address::{Endpoint, Listed, Origin, Scheme, check_address, check_region, check_replicas};
+pub use address::{Endpoint, Listed, Origin, Scheme, Scope, check_address, check_region, check_replicas};
 #[cfg(feature = "node")]
 pub use {
     credentials::Credentials,

@@ -166,7 +166,7 @@ impl<'a, P: Platform> Fetch<'a, P> {
             attempts: 1 + setbacks.len() as u32,
             setbacks,
             sessions_lost: self.attempts.sessions_lost(),
-            refusals: self.fleet.known().refusals,
+            refusals: self.fleet.refusals(),
             round_trips: self.round_trips,
             bytes_up,
             bytes_down,

@@ -15,8 +15,9 @@ use futures::{
 
 use crate::{
     Error, Platform,
+    choice::{Purpose, Search},
     context::Context,
-    fleet::{Admitted, Fleet, HelloOutcome, directory::Purpose, notary::Notary},
+    fleet::{Admitted, Fleet, HelloOutcome, notary::Notary},
     platform::{meanwhile, output, race},
     session::Start,
 };
@@ -41,7 +42,8 @@ pub async fn covering<P: Platform, T, F: Future>(
             break;
         }
         let mut speaks = pin!(notary.speaks());
-        let approach = fleet.approach(context, Purpose::Spare(&notary.name), plan);
+        let mut search = Search::new(Purpose::Spare(&notary.name), std::time::Duration::ZERO);
+        let approach = fleet.approach(context, &mut search, plan).map(Result::ok);
         let needless = race(session.as_mut(), speaks.as_mut()).map(|()| None);
         let Some((other, proposal)) = race(needless, approach).await else { continue };
         let answer = race(meanwhile(session.as_mut()), fleet.hello(context, other, proposal)).await;
@@ -67,7 +69,7 @@ pub async fn set_up<P: Platform>(
     let start = spare.stand_by(context, proposal).await;
     // At once, since the spare may be dropped and its error never seen.
     if let Err(error) = &start {
-        fleet.known().ban_if_caught(&spare.notary.name, error);
+        fleet.ban_if_caught(&spare.notary.name, error);
         spare.notary.leave();
     }
     (spare, start)

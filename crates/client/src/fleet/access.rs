@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use blindnotary_trust::{MAX_TICKET_LEN, Role, RootKey, Ticket, Trust};
 use futures_rustls::TlsConnector;
 
+use super::reach::Reach;
 use crate::{
     config::Config,
     error::{Error, Kind, Party},
@@ -14,8 +15,9 @@ pub struct Access {
     pub connector: TlsConnector,
     pub trust: Trust,
     pub ticket: String,
-    /// Notaries to start from.
+    /// Notaries to start from, each perhaps with its region.
     pub addresses: Vec<String>,
+    pub(super) reach: Reach,
 }
 
 impl Access {
@@ -30,11 +32,8 @@ impl Access {
             connector: Arc::new(blindnotary_net::tls::client_config(root, Role::Notary)).into(),
             trust: Trust::new(root),
             ticket: config.ticket.trim().to_owned(),
-            addresses: config
-                .notaries
-                .iter()
-                .map(|entry| blindnotary_net::Listed::split(entry).address.into())
-                .collect(),
+            addresses: config.notaries.clone(),
+            reach: Reach::new(&config.notaries),
         })
     }
 

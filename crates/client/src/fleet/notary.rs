@@ -1,16 +1,21 @@
 //! The connection to one notary: dialling it, and noticing when it fails.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use blindnotary_net::tls;
-use blindnotary_session::borrower::{self, Failure};
+use blindnotary_session::{
+    VERSION,
+    borrower::{self, Failure},
+};
 use blindnotary_trust::SessionId;
-use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Greeting, Message, Side};
+use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Message, Side};
 use futures::FutureExt;
 use futures_rustls::{TlsConnector, client::TlsStream};
 
+use super::dialling::DialError;
 use crate::{
     Error, Kind, Party, Platform,
+    choice::Reply,
     platform::{
         meter::{Meter, Metered},
         race, within,
@@ -64,7 +69,6 @@ pub struct Notary<P: Platform> {
     pub address: String,
     /// The name in its certificate.
     pub name: String,
-    pub greeting: Greeting,
     /// From dialling to the greeting: two round trips.
     pub dial_time: Duration,
     pub link: Connection<TlsStream<Metered<P::Stream>>>,
@@ -73,20 +77,15 @@ pub struct Notary<P: Platform> {
     platform: Arc<P>,
 }
 
-/// Why a dial failed.
-pub struct DialError {
-    pub error: Error,
-    /// Whether to dial that address again.
-    pub worth_retrying: bool,
-}
-
 impl<P: Platform> Notary<P> {
+    /// Connects to `address`, at an IP address that is `allowed`, and reads the greeting.
     pub async fn dial(
         platform: &Arc<P>,
         connector: &TlsConnector,
         meter: &Arc<Meter>,
         address: &str,
-    ) -> Result<Self, DialError> {
+        allowed: impl Fn(Option<IpAddr>) -> bool,
+    ) -> Result<(Self, Reply), DialError> {
         let failure = |kind: Kind, worth_retrying, cause: &dyn std::fmt::Display| DialError {
             error: Error::new(kind, Party::Notary, format!("can't reach the notary at {address}: {cause}")),
             worth_retrying,
@@ -97,7 +96,10 @@ impl<P: Platform> Notary<P> {
         };
         let started = platform.now();
         let greet = async {
-            let stream = platform.dial_notary(address).await.map_err(|error| unreachable(&error, true))?;
+            let stream =
+                platform.dial_notary_if(address, allowed).await.map_err(|error| unreachable(&error, true))?;
+            let private = "another notary named it, and it may be in a private network";
+            let stream = stream.ok_or_else(|| failure(Kind::PrivateAddress, false, &private))?;
             let stream = connector.connect(tls::server_name(), meter.wrap(stream)).await.map_err(
                 |error| match error.kind() {
                     io::ErrorKind::InvalidData => {
@@ -114,15 +116,24 @@ impl<P: Platform> Notary<P> {
             let (link, pump) = Connection::new(stream, Side::Borrower);
             platform.spawn(pump);
             match link.recv_message().await {
-                Ok(Message::Greeting(greeting)) => Ok(Self {
-                    address: address.to_owned(),
-                    name: certificate.name().to_owned(),
-                    greeting,
-                    dial_time: platform.now() - started,
-                    link,
-                    patience: 1,
-                    platform: platform.clone(),
-                }),
+                Ok(Message::Greeting(greeting)) if greeting.protocol != VERSION => {
+                    let cause = format!(
+                        "it speaks version {} of the protocol, and this program {VERSION}",
+                        greeting.protocol
+                    );
+                    Err(failure(Kind::Version, false, &cause))
+                }
+                Ok(Message::Greeting(greeting)) => {
+                    let notary = Self {
+                        address: address.to_owned(),
+                        name: certificate.name().to_owned(),
+                        dial_time: platform.now() - started,
+                        link,
+                        patience: 1,
+                        platform: platform.clone(),
+                    };
+                    Ok((notary, Reply::of(certificate.name(), greeting)))
+                }
                 Ok(_) => Err(failure(Kind::NotaryMisbehaved, false, &"it sent no greeting")),
                 Err(Fault::Frame(error @ FrameError::Version { .. })) => {
                     Err(failure(Kind::Version, false, &error))

@@ -6,7 +6,7 @@ pub mod meter;
 pub mod native;
 mod wait;
 
-use std::{io, time::Duration};
+use std::{io, net::IpAddr, time::Duration};
 
 use blindnotary_proof::HeadStart;
 use futures::io::{AsyncRead, AsyncWrite};
@@ -39,6 +39,17 @@ pub trait Platform: 'static {
 
     /// Connects to the notary at `HOST:PORT`.
     async fn dial_notary(&self, address: &str) -> io::Result<Self::Stream>;
+
+    /// Connects to a notary at an IP address that is `allowed`, or returns `None` if it has no such address. This
+    /// keeps a notary from sending the borrower into its own private network. A platform that can resolve names
+    /// should ask about each address that it finds, and dial only those. The default asks about the name alone.
+    async fn dial_notary_if(
+        &self,
+        address: &str,
+        allowed: impl Fn(Option<IpAddr>) -> bool,
+    ) -> io::Result<Option<Self::Stream>> {
+        if allowed(None) { self.dial_notary(address).await.map(Some) } else { Ok(None) }
+    }
 
     /// Does whatever can be done towards reaching a server without the server's noticing.
     async fn locate_server(&self, host: &str, port: u16) -> io::Result<Self::Route>;

@@ -3,7 +3,7 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr},
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use blindnotary_net::{
@@ -11,7 +11,10 @@ use blindnotary_net::{
     web::{self, Carrier},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::{
+    net::{TcpStream, lookup_host},
+    time::Instant,
+};
 use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
 
 use crate::{Platform, Pump};
@@ -46,9 +49,21 @@ impl Platform for Tokio {
     type Route = Vec<SocketAddr>;
 
     async fn dial_notary(&self, address: &str) -> io::Result<Self::Stream> {
+        self.dial_notary_if(address, |_| true).await?.ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    async fn dial_notary_if(
+        &self,
+        address: &str,
+        allowed: impl Fn(Option<IpAddr>) -> bool,
+    ) -> io::Result<Option<Self::Stream>> {
         let endpoint = Endpoint::parse(address).map_err(io::Error::other)?;
-        let socket = connect(lookup_host((endpoint.host, endpoint.port)).await?.collect()).await?;
-        Ok(web::carry(&endpoint, socket).await?.compat())
+        let found = lookup_host((endpoint.host, endpoint.port)).await?;
+        let found: Vec<_> = found.filter(|socket| allowed(Some(socket.ip()))).collect();
+        if found.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some(web::carry(&endpoint, connect(found).await?).await?.compat()))
     }
 
     async fn locate_server(&self, host: &str, port: u16) -> io::Result<Self::Route> {

@@ -90,7 +90,7 @@ impl<P: Platform> Session<'_, P> {
         };
         let sent = context.platform.now();
         let lookup = pin!(async {
-            fleet.known().directory.doubt(&admitted.notary.address);
+            fleet.chooser.lock().doubt(&admitted.notary.address, context.platform.now());
             let until = sent + if replaceable { BRIEF_LOOKUP } else { LAST_LOOKUP };
             let limit = until.saturating_sub(context.platform.now()) + LOOKUP_GRACE;
             within(&*context.platform, limit, fleet.look_up(context, admitted.id, until, is_ours))

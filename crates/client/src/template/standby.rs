@@ -92,10 +92,10 @@ async fn stand_by<P: Platform>(
                 if race((&mut *cued).map(|()| true), session.notary.lost().map(|()| false)).await {
                     return Ok(Some((session, Start::Prepared(state.into()))));
                 }
-                fleet.known().directory.doubt(&session.notary.address);
+                fleet.chooser.lock().doubt(&session.notary.address, context.platform.now());
             }
             Err(error) if error.retry_after().is_none() => return Err(error),
-            Err(_) => fleet.known().directory.forget_failures(),
+            Err(_) => fleet.chooser.lock().forget_failures(),
         }
     }
     Ok(None)

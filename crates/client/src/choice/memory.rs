@@ -1,0 +1,74 @@
+//! What a client remembers about nodes from one proof to the next.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use super::Distance;
+
+/// How long a dial's time is believed. The device may move to another network.
+const MEASURED_FOR: Duration = Duration::from_secs(600);
+/// How long a node that failed a session, or was too slow for one, is tried last.
+const DOUBTED_FOR: Duration = Duration::from_secs(60);
+/// Addresses remembered. At this many, all are forgotten.
+const MAX_ADDRESSES: usize = 2048;
+
+/// How far nodes are, and which have lately failed. It only orders addresses, and never rules one out.
+/// Clones share it, and must be given times from one clock.
+#[derive(Clone, Default)]
+pub struct Memory(Arc<Mutex<HashMap<String, Note>>>);
+
+#[derive(Default)]
+struct Note {
+    region: Option<String>,
+    distance: Option<Distance>,
+    measured_until: Duration,
+    doubted_until: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Recalled {
+    pub region: Option<String>,
+    pub distance: Option<Distance>,
+    pub doubted: bool,
+}
+
+impl Memory {
+    pub(super) fn recall(&self, address: &str, now: Duration) -> Recalled {
+        self.notes().get(address).map_or_else(Recalled::default, |note| Recalled {
+            region: note.region.clone(),
+            distance: note.distance.filter(|_| now < note.measured_until),
+            doubted: now < note.doubted_until,
+        })
+    }
+
+    pub(super) fn note_distance(
+        &self,
+        address: &str,
+        region: Option<String>,
+        distance: Distance,
+        now: Duration,
+    ) {
+        self.change(address, |note| {
+            (note.region, note.distance, note.measured_until) = (region, Some(distance), now + MEASURED_FOR);
+        });
+    }
+
+    pub(super) fn doubt(&self, address: &str, now: Duration) {
+        self.change(address, |note| note.doubted_until = now + DOUBTED_FOR);
+    }
+
+    fn change(&self, address: &str, change: impl FnOnce(&mut Note)) {
+        let nodes = &mut self.notes();
+        if nodes.len() == MAX_ADDRESSES {
+            nodes.clear();
+        }
+        change(nodes.entry(address.to_owned()).or_default());
+    }
+
+    fn notes(&self) -> MutexGuard<'_, HashMap<String, Note>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

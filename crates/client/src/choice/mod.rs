@@ -1,0 +1,415 @@
+//! Choosing a notary or a relay. Nothing here does I/O: it is told the time and what happened, and says what to
+//! dial next. So it is the same on every platform, and a simulation can drive it as the client does.
+//!
+//! A [`Chooser`] knows the nodes, and predicts how long a session would take at each. A [`Search`] uses it to find
+//! one node. A [`Memory`] carries what was measured from one proof to the next.
+//!
+//! ```
+//! use std::time::Duration;
+//! use blindnotary_client::choice::{Chooser, Memory, Purpose, Search, Step};
+//!
+//! let listed = ["eu=a.example:7001".to_owned(), "us=b.example:7001".to_owned()];
+//! let mut chooser = Chooser::new(&listed, Memory::default(), 7, Duration::ZERO);
+//! let mut search = Search::new(Purpose::Session, Duration::from_secs(15));
+//! while let Step::Dial(_) = search.next(&mut chooser, Duration::ZERO) {}
+//!
+//! let now = Duration::from_millis(80);
+//! search.answered(&mut chooser, "b.example:7001", &Default::default(), now);
+//! assert_eq!(search.next(&mut chooser, now), Step::Take("b.example:7001".into()));
+//! ```
+
+mod memory;
+mod search;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::BTreeMap,
+    hash::{DefaultHasher, Hash, Hasher},
+    time::Duration,
+};
+
+use blindnotary_net::{Endpoint, Listed};
+use blindnotary_wire::{Greeting, Load, Peer, Reason, Refusal};
+
+pub use self::{
+    memory::Memory,
+    search::{GiveUp, Search, Step},
+};
+
+/// Addresses kept, however many the notaries name.
+const MAX_NODES: usize = 256;
+/// How many of a list's addresses one proof starts from, shared among its regions. That leaves room for news.
+const STARTING_NODES: usize = 200;
+/// Failures after which an address is given up, and failed hellos after which a notary is.
+const MAX_FAILURES: u32 = 4;
+/// The pause after an address's first failure. It doubles with each further one.
+const FIRST_PAUSE: Duration = Duration::from_millis(200);
+/// A session waits for about 26 round trips, and a dial for two.
+const DIALS_IN_A_SESSION: u32 = 13;
+/// The load that a node is taken to have until it says, and up to which no lighter one is looked for.
+const LIGHT: Load = Load(300);
+/// How much later room is expected, for each refusal from about as far away.
+const WAIT_PER_REFUSAL: Duration = Duration::from_millis(400);
+
+/// Why a node is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose<'a> {
+    /// A notary for a session.
+    Session,
+    /// A session to stand in for the one at the notary of this name. Only a fresh notary will do.
+    Spare(&'a str),
+    /// Any notary can fetch an attestation, which is checked anyway.
+    Lookup,
+    /// A relay for one connection to a server.
+    Relay,
+}
+
+/// What a node said when it answered a dial. A relay says none of it.
+#[derive(Clone, Debug, Default)]
+pub struct Reply {
+    /// The name in its certificate.
+    pub name: String,
+    /// Where it is.
+    pub region: Option<String>,
+    /// Its load. Each unit is about a millisecond of waiting.
+    pub load: Load,
+    /// Other notaries.
+    pub others: Vec<Peer>,
+}
+
+impl Reply {
+    /// The reply of the notary whose certificate has this `name`.
+    pub fn of(name: &str, Greeting { region, load, others, .. }: Greeting) -> Self {
+        Self { name: name.to_owned(), region, load, others }
+    }
+}
+
+/// What one request has learned about the nodes that could serve it.
+pub struct Chooser {
+    nodes: Vec<Node>,
+    memory: Memory,
+    seed: u64,
+    /// Whether the caller named the only addresses to dial, and their order.
+    fixed: bool,
+    /// Notaries that had the key exchange of a failed session, and may have tested a guess with it.
+    used: Vec<String>,
+    /// Notaries that were caught misbehaving, or failed too many hellos.
+    banned: Vec<String>,
+    /// The notary of each hello that was neither admitted nor refused.
+    failed_hellos: Vec<String>,
+    /// How long the dial took, for each refusal.
+    refusals: Vec<Duration>,
+}
+
+#[derive(Default)]
+struct Node {
+    address: String,
+    /// Whether the borrower's own list has it. Otherwise only a notary has named it.
+    listed: bool,
+    region: Option<String>,
+    /// The name in the certificate that answered there. Several addresses may lead to one notary.
+    name: Option<String>,
+    /// Whether the notary there said itself that it admits nobody.
+    closed: bool,
+    /// Perhaps hearsay, so it only orders the addresses.
+    load: Option<Load>,
+    distance: Option<Distance>,
+    failures: u32,
+    not_before: Duration,
+    /// Its place among equals.
+    place: u64,
+}
+
+/// The time from a dial to its answer. Of a region's, the least in this order counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Distance {
+    Measured(Duration),
+    /// For a dial that another outran.
+    Guessed(Duration),
+}
+
+impl Distance {
+    fn dial_time(self) -> Duration {
+        let (Self::Measured(time) | Self::Guessed(time)) = self;
+        time
+    }
+}
+
+/// A node that could be dialled, and what is expected of it.
+struct Prospect<'a> {
+    node: &'a Node,
+    /// Nodes that have been used or have failed come after all others, however near they are.
+    class: (bool, u32),
+    /// The node's own, or else its region's.
+    dial_time: Option<Duration>,
+    /// The predicted time of a session there, with no load.
+    unloaded: Duration,
+}
+
+impl Prospect<'_> {
+    fn predicted(&self) -> Duration {
+        self.unloaded + queue(self.node.load.unwrap_or(LIGHT))
+    }
+}
+
+impl Chooser {
+    /// Starts from a random sample of a list whose entries are `ADDRESS` or `REGION=ADDRESS`.
+    pub fn new(listed: &[String], memory: Memory, seed: u64, now: Duration) -> Self {
+        let mut chooser = Self::empty(memory, seed, false);
+        let mut regions = BTreeMap::<_, Vec<_>>::new();
+        for Listed { region, address } in listed.iter().map(|entry| Listed::split(entry)) {
+            regions.entry(region).or_default().push((chooser.draw(address), address));
+        }
+        let share = STARTING_NODES.div_ceil(regions.len().max(1));
+        for (region, mut addresses) in regions {
+            addresses.sort_unstable();
+            for (_, address) in addresses.into_iter().take(share) {
+                chooser.add_listed(Listed { region, address }, now);
+            }
+        }
+        chooser
+    }
+
+    /// Tries only these addresses, in this order.
+    pub fn fixed(listed: &[String]) -> Self {
+        let mut chooser = Self::empty(Memory::default(), 0, true);
+        listed.iter().for_each(|entry| chooser.add_listed(Listed::split(entry), Duration::ZERO));
+        chooser
+    }
+
+    fn empty(memory: Memory, seed: u64, fixed: bool) -> Self {
+        let (nodes, used, banned, failed_hellos, refusals) = Default::default();
+        Self { nodes, memory, seed, fixed, used, banned, failed_hellos, refusals }
+    }
+
+    /// Whether the borrower's own list has this address.
+    pub fn is_listed(&self, address: &str) -> bool {
+        self.node(address).is_some_and(|node| node.listed)
+    }
+
+    /// Whether the address is to be left alone for now.
+    pub fn is_resting(&self, address: &str, now: Duration) -> bool {
+        self.node(address).is_some_and(|node| node.not_before > now)
+    }
+
+    /// Whether any address is left that has never failed.
+    pub fn has_sound_node(&self) -> bool {
+        self.nodes.iter().any(|node| node.failures == 0)
+    }
+
+    /// The address failed. It goes to the back, and is left alone for a moment.
+    pub fn failed(&mut self, address: &str, now: Duration) {
+        self.update(address, |node| {
+            node.not_before = now + FIRST_PAUSE * (1 << node.failures.min(MAX_FAILURES));
+            node.failures += 1;
+        });
+    }
+
+    /// The address failed a session, or was too slow for one. It goes to the back, for the next proofs too.
+    pub fn doubt(&mut self, address: &str, now: Duration) {
+        self.update(address, |node| node.failures = node.failures.max(1));
+        self.memory.doubt(address, now);
+    }
+
+    /// After an outage, every address is worth another try.
+    pub fn forget_failures(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.failures = 0);
+    }
+
+    /// Dialling the address again can't help, as when it speaks another version.
+    pub fn give_up(&mut self, address: &str) {
+        self.update(address, |node| node.failures = MAX_FAILURES);
+    }
+
+    /// The notary refused for now. Returns how long it is left alone.
+    pub fn refused(&mut self, address: &str, refusal: &Refusal, now: Duration) -> Duration {
+        let hint = Duration::from_millis(refusal.retry_after_ms.unwrap_or(1000).max(100).into());
+        let closed = matches!(refusal.reason, Reason::Draining | Reason::LogUnavailable);
+        self.learn(&refusal.others, now);
+        self.refusals.extend(self.node(address).and_then(|node| node.distance).map(Distance::dial_time));
+        // Behind every drawn place, so that refusals go round the notaries.
+        let last = (!self.fixed).then_some(u64::from(u32::MAX) + self.refusals.len() as u64);
+        self.update(address, |node| {
+            (node.not_before, node.failures, node.closed) = (now + hint, 0, closed);
+            node.load = Some(if closed { Load::CLOSED } else { Load::FULL });
+            node.place = last.unwrap_or(node.place);
+        });
+        hint
+    }
+
+    /// The notary neither admitted nor refused. It is counted by name, since it can have any number of addresses.
+    pub fn failed_hello(&mut self, name: &str) {
+        self.failed_hellos.push(name.to_owned());
+        if self.failed_hellos.iter().filter(|failed| *failed == name).count() >= MAX_FAILURES as usize {
+            self.ban(name);
+        }
+    }
+
+    /// The notary may have tested a guess, so it gets another session only if no other seems to be in service.
+    pub fn mark_used(&mut self, name: &str) {
+        self.used.push(name.to_owned());
+    }
+
+    /// The notary gets no more sessions.
+    pub fn ban(&mut self, name: &str) {
+        self.banned.push(name.to_owned());
+    }
+
+    /// Notes who answered at an address, and returns whether that node may serve.
+    fn answered(
+        &mut self,
+        purpose: Purpose,
+        address: &str,
+        reply: &Reply,
+        took: Duration,
+        now: Duration,
+    ) -> bool {
+        self.learn(&reply.others, now);
+        self.update(address, |node| {
+            node.name = Some(reply.name.clone());
+            node.region = node.region.take().or_else(|| reply.region.clone());
+            (node.load, node.closed) = (Some(reply.load), reply.load == Load::CLOSED);
+        });
+        self.note_distance(address, Distance::Measured(took), now);
+        self.pool(purpose).any(|node| node.address == address)
+    }
+
+    fn note_distance(&mut self, address: &str, distance: Distance, now: Duration) {
+        self.update(address, |node| node.distance = Some(distance));
+        let region = self.node(address).and_then(|node| node.region.clone());
+        self.memory.note_distance(address, region, distance, now);
+    }
+
+    /// Takes in a notary's sample of the others. It may lie, so nothing in it rules an address out.
+    fn learn(&mut self, peers: &[Peer], now: Duration) {
+        if self.fixed {
+            return;
+        }
+        // A browser makes a URL of an address, so a path in one would be a request of the notary's choice.
+        for peer in peers.iter().filter(|peer| Endpoint::parse(&peer.addr).is_ok()) {
+            self.add(&peer.addr, now);
+            self.update(&peer.addr, |node| {
+                node.load = Some(peer.load);
+                node.region = node.region.take().or_else(|| peer.region.clone());
+            });
+        }
+    }
+
+    /// The nodes worth dialling now or later, best first. A reported load is old, and other borrowers have seen
+    /// it too, so it counts here only if it says that the node is full.
+    fn prospects(&self, purpose: Purpose) -> Vec<Prospect<'_>> {
+        let mut regions = BTreeMap::<&str, Distance>::new();
+        for node in &self.nodes {
+            if let (Some(region), Some(time)) = (&node.region, node.distance) {
+                regions.entry(region).and_modify(|least| *least = time.min(*least)).or_insert(time);
+            }
+        }
+        let nearest = self.nearest();
+        let prospect = |node: &'_ Node| {
+            let of_region = node.region.as_deref().and_then(|region| regions.get(region).copied());
+            let dial_time = of_region.or(node.distance).map(Distance::dial_time);
+            (dial_time, self.unloaded(dial_time.unwrap_or_default(), nearest))
+        };
+        let mut all: Vec<_> = self
+            .pool(purpose)
+            .map(|node| {
+                let (dial_time, unloaded) = prospect(node);
+                let class = (purpose == Purpose::Session && self.is_used(node), node.failures);
+                Prospect { node, class, dial_time, unloaded }
+            })
+            .collect();
+        all.sort_by_key(|it| {
+            let load = it.node.load.filter(|&load| load >= Load::FULL).unwrap_or(LIGHT);
+            (it.class, it.unloaded + queue(load), it.node.place)
+        });
+        all
+    }
+
+    /// The longest dial that counts as no longer than the shortest, since a dial's time is noisy.
+    fn nearest(&self) -> Duration {
+        let shortest = self
+            .nodes
+            .iter()
+            .filter_map(|node| node.distance)
+            .min()
+            .map_or(Duration::ZERO, Distance::dial_time);
+        shortest * 5 / 4 + Duration::from_millis(10)
+    }
+
+    /// The predicted time of a session at an unloaded node whose dial takes this long.
+    fn unloaded(&self, dial_time: Duration, nearest: Duration) -> Duration {
+        if self.fixed {
+            return Duration::ZERO;
+        }
+        let dial_time = dial_time.max(nearest);
+        let is_as_far = |other: &&Duration| nearest.max(**other).abs_diff(dial_time) <= dial_time / 4;
+        dial_time * DIALS_IN_A_SESSION
+            + WAIT_PER_REFUSAL * self.refusals.iter().filter(is_as_far).count() as u32
+    }
+
+    /// The nodes worth waiting for. A notary gets a second session only if no other seems to be in service.
+    fn pool(&self, purpose: Purpose) -> impl Iterator<Item = &Node> {
+        let usable = move |node: &&Node| {
+            let is_banned = node.name.as_ref().is_some_and(|name| self.banned.contains(name));
+            let may_serve = node.failures < MAX_FAILURES && !is_banned;
+            match purpose {
+                Purpose::Session => may_serve,
+                Purpose::Spare(of) => may_serve && !self.is_used(node) && node.name.as_deref() != Some(of),
+                // These have a deadline of their own, and may be a proof's only chance.
+                Purpose::Lookup | Purpose::Relay => true,
+            }
+        };
+        let is_other = |node: &Node| !self.is_used(node) && node.failures == 0 && !node.closed;
+        let avoid_used = purpose == Purpose::Session && self.nodes.iter().filter(usable).any(is_other);
+        self.nodes.iter().filter(usable).filter(move |node| !(avoid_used && self.is_used(node)))
+    }
+
+    fn is_used(&self, node: &Node) -> bool {
+        node.name.as_ref().is_some_and(|name| self.used.contains(name))
+    }
+
+    fn add_listed(&mut self, Listed { region, address }: Listed, now: Duration) {
+        self.add(address, now);
+        self.update(address, |node| {
+            node.listed = true;
+            node.region = region.map(str::to_owned).or(node.region.take());
+        });
+    }
+
+    fn add(&mut self, address: &str, now: Duration) {
+        if self.nodes.len() < MAX_NODES && self.node(address).is_none() {
+            let place = if self.fixed { self.nodes.len() as u64 } else { self.draw(address) };
+            let memory::Recalled { region, distance, doubted } = self.memory.recall(address, now);
+            let address = address.to_owned();
+            self.nodes.push(Node {
+                address,
+                region,
+                distance,
+                failures: doubted.into(),
+                place,
+                ..Node::default()
+            });
+        }
+    }
+
+    /// A random place for an address.
+    fn draw(&self, address: &str) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        (self.seed, address).hash(&mut hasher);
+        hasher.finish() >> 32
+    }
+
+    fn node(&self, address: &str) -> Option<&Node> {
+        self.nodes.iter().find(|node| node.address == address)
+    }
+
+    fn update(&mut self, address: &str, change: impl FnOnce(&mut Node)) {
+        self.nodes.iter_mut().find(|node| node.address == address).map(change);
+    }
+}
+
+/// The wait that a load stands for.
+fn queue(load: Load) -> Duration {
+    Duration::from_millis(load.0.into())
+}

@@ -1,0 +1,294 @@
+//! The chooser against nodes that answer after a set time.
+
+use super::{Purpose::*, *};
+
+const MS: Duration = Duration::from_millis(1);
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// A node as the borrower finds it.
+#[derive(Clone)]
+struct Fake {
+    address: String,
+    region: String,
+    /// None if it is silent.
+    dial_ms: Option<u32>,
+    reply: Reply,
+}
+
+/// `each` nodes for every dial time, in a region of their own.
+fn fleet(each: usize, dial_ms: &[u32]) -> Vec<Fake> {
+    let node = |(region, &ms), index| {
+        let name = format!("n{region}-{index}");
+        let reply = Reply { name: name.clone(), ..Reply::default() };
+        Fake { address: format!("{name}:1"), region: format!("r{region}"), dial_ms: Some(ms), reply }
+    };
+    dial_ms.iter().enumerate().flat_map(|region| (0..each).map(move |index| node(region, index))).collect()
+}
+
+fn list(nodes: &[Fake], labelled: bool) -> Vec<String> {
+    let entry = |node: &Fake| {
+        if labelled { format!("{}={}", node.region, node.address) } else { node.address.clone() }
+    };
+    nodes.iter().map(entry).collect()
+}
+
+fn peer(node: &Fake, load: u16) -> Peer {
+    Peer { name: node.reply.name.clone(), addr: node.address.clone(), region: None, load: Load(load) }
+}
+
+struct Borrower {
+    chooser: Chooser,
+    now: Duration,
+    dials: usize,
+}
+
+impl Borrower {
+    fn new(listed: &[String], memory: &Memory, seed: u64) -> Self {
+        Self {
+            chooser: Chooser::new(listed, memory.clone(), seed, Duration::ZERO),
+            now: Duration::ZERO,
+            dials: 0,
+        }
+    }
+
+    fn cold(nodes: &[Fake], labelled: bool, seed: u64) -> Self {
+        Self::new(&list(nodes, labelled), &Memory::default(), seed)
+    }
+
+    fn fixed(nodes: &[Fake]) -> Self {
+        Self { chooser: Chooser::fixed(&list(nodes, false)), now: Duration::ZERO, dials: 0 }
+    }
+
+    fn find<'n>(&mut self, purpose: Purpose, nodes: &'n [Fake]) -> Result<&'n Fake, GiveUp> {
+        self.run(&mut Search::new(purpose, PATIENCE), nodes)
+    }
+
+    fn run<'n>(&mut self, search: &mut Search, nodes: &'n [Fake]) -> Result<&'n Fake, GiveUp> {
+        let at = |address: &str| nodes.iter().find(|node| node.address == address).unwrap();
+        let mut pending: Vec<(Duration, &Fake)> = Vec::new();
+        loop {
+            match search.next(&mut self.chooser, self.now) {
+                Step::Dial(address) => {
+                    self.dials += 1;
+                    pending.push((self.now + MS * at(&address).dial_ms.unwrap_or(8000), at(&address)));
+                    pending.sort_by_key(|(time, _)| *time);
+                }
+                Step::Wait(Some(until)) if until < pending[0].0 => self.now = until,
+                Step::Wait(_) => {
+                    let (time, node) = pending.remove(0);
+                    self.now = time;
+                    match node.dial_ms {
+                        Some(_) => search.answered(&mut self.chooser, &node.address, &node.reply, time),
+                        None => search.failed(&mut self.chooser, &node.address, false, time),
+                    }
+                }
+                Step::Rest(until) => (self.now, pending) = (until, Vec::new()),
+                Step::Take(address) => return Ok(at(&address)),
+                Step::GiveUp(why) => return Err(why),
+            }
+        }
+    }
+
+    /// Asks for a session until a node `admits`. Returns that node, and how many hellos it took.
+    fn ask<'n>(
+        &mut self,
+        nodes: &'n [Fake],
+        admits: impl Fn(&Fake, Duration) -> bool,
+    ) -> (Option<&'n Fake>, u32) {
+        let mut search = Search::new(Session, PATIENCE);
+        let mut hellos = 0;
+        while let Ok(node) = self.run(&mut search, nodes) {
+            assert!(!self.chooser.is_resting(&node.address, self.now), "a hint was ignored");
+            hellos += 1;
+            self.now += MS * node.dial_ms.unwrap() / 2;
+            if admits(node, self.now) {
+                return (Some(node), hellos);
+            }
+            search.refused(self.refuse(node, Reason::Busy, 500));
+        }
+        (None, hellos)
+    }
+
+    fn refuse(&mut self, node: &Fake, reason: Reason, hint_ms: u32) -> Duration {
+        let refusal = Refusal { reason, retry_after_ms: Some(hint_ms), others: Vec::new() };
+        self.chooser.refused(&node.address, &refusal, self.now)
+    }
+}
+
+#[test]
+fn a_cold_borrower_finds_its_region_in_a_short_plain_list_or_a_long_labelled_one() {
+    for (each, labelled, longest_ms, most_dials) in [(3, false, 200, 15), (200, true, 80, 10)] {
+        let nodes = fleet(each, &[380, 240, 80, 480, 300]);
+        for seed in 0..50 {
+            let mut borrower = Borrower::cold(&nodes, labelled, seed);
+            assert_eq!(borrower.find(Session, &nodes).unwrap().region, "r2");
+            assert!(borrower.now <= MS * longest_ms && borrower.dials <= most_dials);
+        }
+    }
+}
+
+#[test]
+fn a_fleet_that_is_all_near_costs_three_dials_and_borrowers_spread_over_it() {
+    let nodes = fleet(1000, &[80]);
+    let chosen = (0..50).map(|seed| {
+        let mut borrower = Borrower::cold(&nodes, false, seed);
+        let node = borrower.find(Session, &nodes).unwrap();
+        assert_eq!(borrower.dials, 3);
+        &node.address
+    });
+    assert!(chosen.collect::<std::collections::HashSet<_>>().len() > 40);
+}
+
+#[test]
+fn a_greeting_leads_from_one_far_address_to_a_near_region() {
+    let mut nodes = fleet(1, &[300, 400, 80]);
+    nodes[0].reply.others =
+        nodes[1..].iter().map(|node| Peer { region: Some(node.region.clone()), ..peer(node, 0) }).collect();
+    assert_eq!(Borrower::cold(&nodes[..1], false, 0).find(Session, &nodes).unwrap().region, "r2");
+}
+
+#[test]
+fn a_second_proof_dials_only_its_region_and_leaves_that_when_it_is_lost() {
+    let mut nodes = fleet(20, &[240, 80, 380]);
+    let (listed, memory) = (list(&nodes, true), Memory::default());
+    Borrower::new(&listed, &memory, 0).find(Session, &nodes).unwrap();
+    let mut second = Borrower::new(&listed, &memory, 1);
+    assert_eq!((second.find(Session, &nodes).unwrap().region.as_str(), second.dials), ("r1", 2));
+
+    nodes[20..40].iter_mut().for_each(|node| node.dial_ms = None);
+    let mut third = Borrower::new(&listed, &memory, 2);
+    assert_eq!(third.find(Session, &nodes).unwrap().region, "r0");
+    assert!(third.now < 600 * MS, "{:?}", third.now);
+}
+
+#[test]
+fn a_notary_that_failed_one_proof_is_passed_over_by_the_next_for_a_minute() {
+    let nodes = fleet(2, &[80]);
+    let (listed, memory) = (list(&nodes, false), Memory::default());
+    Borrower::new(&listed, &memory, 0).chooser.doubt(&nodes[0].address, Duration::ZERO);
+    for seed in 0..20 {
+        assert_eq!(
+            Borrower::new(&listed, &memory, seed).find(Session, &nodes).unwrap().address,
+            nodes[1].address
+        );
+    }
+    assert!(Borrower::new(&listed[..1], &memory, 0).find(Session, &nodes).is_ok());
+    assert!(Chooser::new(&listed[..1], memory, 0, 61_000 * MS).has_sound_node());
+}
+
+#[test]
+fn load_decides_among_near_notaries_but_sends_nobody_far() {
+    let mut nodes = fleet(2, &[80, 240]);
+    (nodes[0].reply.load, nodes[1].reply.load, nodes[1].dial_ms) = (Load(900), Load(800), Some(95));
+    for seed in 0..20 {
+        assert_eq!(
+            Borrower::cold(&nodes, true, seed).find(Session, &nodes).unwrap().address,
+            nodes[1].address
+        );
+    }
+}
+
+#[test]
+fn only_an_open_list_grows_and_leads_to_a_lighter_notary() {
+    let mut nodes = fleet(3, &[80]);
+    nodes[0].reply.others = vec![peer(&nodes[1], 600), peer(&nodes[2], 100)];
+    for (load, open, chosen) in [(700, true, 2), (200, true, 0), (700, false, 0)] {
+        nodes[0].reply.load = Load(load);
+        let mut borrower =
+            if open { Borrower::cold(&nodes[..1], false, 0) } else { Borrower::fixed(&nodes[..1]) };
+        assert_eq!(borrower.find(Session, &nodes).unwrap().address, nodes[chosen].address);
+    }
+}
+
+#[test]
+fn a_full_region_is_waited_for_briefly_and_then_left() {
+    let nodes = fleet(3, &[80, 300]);
+    for (labelled, seed) in [true, false].into_iter().flat_map(|it| (0..20).map(move |seed| (it, seed))) {
+        for (full_for_ms, region) in [(900, "r0"), (60_000, "r1")] {
+            let mut borrower = Borrower::cold(&nodes, labelled, seed);
+            let (node, _) = borrower.ask(&nodes, |node, now| node.region == "r1" || now > MS * full_for_ms);
+            assert_eq!(node.unwrap().region, region, "{labelled} {seed}");
+            assert!(borrower.now < 6000 * MS);
+        }
+    }
+}
+
+#[test]
+fn in_a_full_fleet_a_far_borrower_gets_about_as_many_tries_as_a_near_one() {
+    let [near, far] = [[80, 380], [400, 480]].map(|dial_ms| {
+        let nodes = fleet(3, &dial_ms);
+        let mut borrower = Borrower::cold(&nodes, true, 0);
+        let (_, hellos) = borrower.ask(&nodes, |_, _| false);
+        assert!(borrower.now < PATIENCE + 1000 * MS);
+        hellos
+    });
+    assert!(far >= 18 && near <= far + 3, "{near} and {far}");
+}
+
+#[test]
+fn a_used_notary_waits_behind_a_busy_one_but_not_behind_a_dead_one() {
+    let mut nodes = fleet(2, &[10]);
+    let mut borrower = Borrower::fixed(&nodes);
+    borrower.find(Session, &nodes).unwrap();
+    borrower.chooser.mark_used("n0-0");
+    borrower.refuse(&nodes[1], Reason::Busy, 5000);
+    assert_eq!(borrower.find(Lookup, &nodes).unwrap().reply.name, "n0-0");
+    assert_eq!(borrower.find(Session, &nodes).unwrap().reply.name, "n0-1");
+    assert!(borrower.now > 5000 * MS);
+
+    nodes[1].dial_ms = None;
+    assert_eq!(borrower.find(Session, &nodes).unwrap().reply.name, "n0-0");
+}
+
+#[test]
+fn a_used_notary_waits_behind_one_that_it_calls_closed_until_that_one_agrees() {
+    let mut nodes = fleet(2, &[10]);
+    nodes[0].reply.others = vec![peer(&nodes[1], Load::CLOSED.0)];
+    let mut borrower = Borrower::cold(&nodes[..1], false, 0);
+    borrower.find(Session, &nodes).unwrap();
+    borrower.chooser.mark_used("n0-0");
+    assert_eq!(borrower.find(Session, &nodes).unwrap().reply.name, "n0-1");
+    borrower.refuse(&nodes[1], Reason::Draining, 5000);
+    assert_eq!(borrower.find(Session, &nodes).unwrap().reply.name, "n0-0");
+}
+
+#[test]
+fn a_second_address_does_not_make_a_notary_another() {
+    let mut nodes = fleet(3, &[10]);
+    nodes[1].reply.name = "n0-0".into();
+    let mut borrower = Borrower::fixed(&nodes);
+    borrower.find(Session, &nodes).unwrap();
+    assert_eq!(borrower.find(Spare("n0-0"), &nodes).unwrap().reply.name, "n0-2");
+
+    let mut borrower = Borrower::fixed(&nodes);
+    borrower.chooser.mark_used("n0-0");
+    assert_eq!(borrower.find(Session, &nodes).unwrap().reply.name, "n0-2");
+    assert_eq!(
+        borrower.find(Spare("n0-2"), &nodes).err(),
+        Some(GiveUp::NoneLeft),
+        "a spare at a used notary"
+    );
+}
+
+#[test]
+fn a_cheater_and_a_dead_address_are_given_up() {
+    let nodes = fleet(2, &[10]);
+    let mut borrower = Borrower::fixed(&nodes);
+    borrower.chooser.ban("n0-0");
+    for _ in 0..MAX_FAILURES {
+        assert_eq!(borrower.find(Session, &nodes).unwrap().reply.name, "n0-1");
+        borrower.chooser.failed(&nodes[1].address, borrower.now);
+    }
+    assert_eq!(borrower.find(Session, &nodes).err(), Some(GiveUp::NoneLeft));
+}
+
+#[test]
+fn a_long_list_leaves_room_for_news_and_a_notary_cannot_name_a_url() {
+    let mut chooser = Borrower::cold(&fleet(1000, &[80]), false, 0).chooser;
+    let named =
+        ["router.test/reboot?now=:80", "admin@router.test:80", "router.test#:80", "router.test", "b:1"];
+    let peers = named.map(|addr| Peer { addr: addr.into(), name: "b".into(), region: None, load: Load(0) });
+    chooser.learn(&peers, Duration::ZERO);
+    let news: Vec<_> = chooser.nodes.iter().filter(|node| !node.listed).map(|node| &node.address).collect();
+    assert_eq!(news, ["b:1"]);
+}
