@@ -1,0 +1,179 @@
+//! A disk that can lose what was not synced.
+//!
+//! The store works on real files. Before each write the disk keeps the bytes that it replaces, until the file is
+//! synced, and a power cut puts some of them back. Creating, renaming and removing a file count as durable at once.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    fs::File,
+    io,
+    os::{
+        fd::{AsRawFd, BorrowedFd},
+        unix::fs::{FileExt, MetadataExt},
+    },
+    rc::Rc,
+};
+
+use rand::{Rng, RngExt};
+
+use crate::system_calls::{identify, position};
+
+/// The unit that a disk writes whole or not at all.
+const SECTOR: u64 = 512;
+
+/// A system call that is about to change a file, or to make it durable.
+pub enum Call {
+    Write { at: Option<u64>, len: usize },
+    SetLen(u64),
+    Sync,
+}
+
+/// What takes one call back.
+struct Undo {
+    at: u64,
+    /// The end of what was written.
+    end: u64,
+    old_bytes: Vec<u8>,
+    old_len: u64,
+}
+
+struct Tracked {
+    file: File,
+    unsynced: Vec<Undo>,
+}
+
+#[derive(Default)]
+pub struct Disk {
+    /// In order of first use. Inode numbers differ from run to run, so they must not decide any order.
+    files: Vec<Tracked>,
+    by_inode: BTreeMap<u64, usize>,
+    /// How many more calls succeed, if that is limited. At zero the machine has stopped, and its program can change
+    /// no file on its way out.
+    calls_left: Option<u32>,
+    stopped: bool,
+}
+
+thread_local! {
+    static CURRENT: RefCell<Option<Rc<RefCell<Disk>>>> = const { RefCell::new(None) };
+}
+
+/// Runs `work` with all its files on `disk`.
+pub fn with<T>(disk: &Rc<RefCell<Disk>>, work: impl FnOnce() -> T) -> T {
+    CURRENT.set(Some(disk.clone()));
+    let result = work();
+    CURRENT.set(None);
+    result
+}
+
+/// Takes note of a call, and fails if it must not happen.
+pub fn note(fd: BorrowedFd, call: Call) -> io::Result<()> {
+    let disk = CURRENT.try_with(|current| current.borrow().clone()).ok().flatten();
+    // The standard streams may be files too.
+    disk.filter(|_| fd.as_raw_fd() > 2).map_or(Ok(()), |disk| disk.borrow_mut().note(fd, call))
+}
+
+impl Disk {
+    /// Stops the machine just ahead of a later call.
+    pub fn stop_after(&mut self, calls: u32) {
+        self.calls_left = Some(calls);
+    }
+
+    pub fn stop(&mut self) {
+        self.stopped = true;
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        self.stopped
+    }
+
+    /// Works again, for a new process. What the last one left unsynced still is.
+    pub fn resume(&mut self) {
+        self.stopped = false;
+        self.calls_left = None;
+    }
+
+    fn note(&mut self, fd: BorrowedFd, call: Call) -> io::Result<()> {
+        self.stopped |= self.calls_left == Some(0);
+        self.calls_left = self.calls_left.map(|left| left.saturating_sub(1));
+        if self.stopped {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let Some((inode, old_len)) = identify(fd) else { return Ok(()) };
+        let number = *self.by_inode.entry(inode).or_insert(self.files.len());
+        if number == self.files.len() {
+            let path = format!("/proc/self/fd/{}", fd.as_raw_fd());
+            let file =
+                File::options().read(true).write(true).open(path).expect("an open file can be opened again");
+            self.files.push(Tracked { file, unsynced: Vec::new() });
+        }
+        let Tracked { file, unsynced } = &mut self.files[number];
+        let (at, end, replaced_end) = match call {
+            Call::Sync => {
+                unsynced.clear();
+                return Ok(());
+            }
+            Call::SetLen(len) => (len, len, old_len),
+            Call::Write { at, len } => {
+                let at = at.unwrap_or_else(|| position(fd, old_len));
+                (at, at + len as u64, old_len.min(at + len as u64))
+            }
+        };
+        let mut old_bytes = vec![0; replaced_end.saturating_sub(at) as usize];
+        file.read_exact_at(&mut old_bytes, at).expect("the bytes are within the file");
+        unsynced.push(Undo { at, end, old_bytes, old_len });
+        Ok(())
+    }
+
+    /// Each file keeps some of its unsynced calls, in order, and perhaps the first sectors of the next.
+    /// Returns how many calls were lost.
+    pub fn lose_power(&mut self, rng: &mut impl Rng) -> io::Result<usize> {
+        let mut lost = 0;
+        for Tracked { file, unsynced } in std::mem::take(self).files {
+            if unsynced.is_empty() || file.metadata()?.nlink() == 0 {
+                continue;
+            }
+            let kept = if rng.random() { 0 } else { rng.random_range(0..=unsynced.len()) };
+            lost += unsynced.len() - kept;
+            for (number, undo) in unsynced.iter().enumerate().skip(kept).rev() {
+                let tear = rng.random_range(undo.at..=undo.end) / SECTOR * SECTOR;
+                let torn = number == kept && tear > undo.at;
+                let from = if torn { tear } else { undo.at };
+                file.set_len(if torn { undo.old_len.max(tear) } else { undo.old_len })?;
+                file.write_all_at(undo.old_bytes.get((from - undo.at) as usize..).unwrap_or(&[]), from)?;
+            }
+        }
+        Ok(lost)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeSet, fs, io::Write};
+
+    use rand::{SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    #[test]
+    fn a_power_cut_keeps_what_was_synced_and_any_whole_sectors_after_it() {
+        let outcomes = (0..200).map(|seed| {
+            let folder = tempfile::tempdir().unwrap();
+            let path = folder.path().join("file");
+            let disk = Rc::default();
+            with(&disk, || {
+                let mut file = File::create(&path).unwrap();
+                file.write_all(&[1; 100]).unwrap();
+                file.sync_data().unwrap();
+                file.write_all(&[2; 900]).unwrap();
+                file.write_all_at(&[3], 0).unwrap();
+                disk.borrow_mut().stop_after(0);
+                assert!(file.sync_all().is_err() && file.write_all(&[4]).is_err());
+            });
+            disk.borrow_mut().lose_power(&mut SmallRng::seed_from_u64(seed)).unwrap();
+            let bytes = fs::read(path).unwrap();
+            (bytes.len(), bytes[0])
+        });
+        assert_eq!(outcomes.collect::<BTreeSet<_>>(), [(100, 1), (512, 1), (1000, 1), (1000, 3)].into());
+    }
+}

@@ -1,0 +1,242 @@
+//! What goes wrong in a run. Faults overlap freely, within the two limits that the log states: one old or empty
+//! disk at a time, and one wrong clock.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use rand::seq::SliceRandom;
+
+use crate::{
+    fleet::{Ending, Fleet, Seat},
+    world::{Machine, MachineId, chance, draw, event, now_ms, pick, wait_ms, world},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    /// One replica stops, and starts again.
+    Restart,
+    /// Several do, at about the same moment.
+    Restarts,
+    /// All lose power, for seconds or for hours.
+    Outage,
+    /// A replica comes back with an earlier copy of its disk.
+    OldDisk,
+    EmptyDisk,
+    /// A seat gets a new key, disk and address.
+    Replacement,
+    /// A bare quorum commits, one of its members forgets that, and the others go away.
+    ForgetfulQuorum,
+    /// Nothing passes between two groups of machines, in one direction or in both.
+    Partition,
+    /// The same for random pairs.
+    Cuts,
+    BrokenConnections,
+    Freeze,
+    HungDisk,
+    WrongClock,
+}
+
+use Fault::*;
+
+impl Fault {
+    pub const ALL: [Self; 13] = [
+        Restart,
+        Restarts,
+        Outage,
+        OldDisk,
+        EmptyDisk,
+        Replacement,
+        ForgetfulQuorum,
+        Partition,
+        Cuts,
+        BrokenConnections,
+        Freeze,
+        HungDisk,
+        WrongClock,
+    ];
+}
+
+pub struct Faults {
+    fleet: Arc<Fleet>,
+    notaries: Vec<MachineId>,
+    /// The seat whose disk is old or empty, from when it is made so until the replica serves again.
+    forgetful: parking_lot::Mutex<Option<u8>>,
+    /// The only seat whose clock may be wrong, and the only one that may move, so that the notaries' list stays of use.
+    unlucky: usize,
+}
+
+/// A time around the log's own limits, which are mostly between half a second and three.
+fn a_while() -> u64 {
+    draw(0..=pick(&[100, 1000, 3000, 6000]))
+}
+
+fn an_ending() -> Ending {
+    pick(&[Ending::Terminate, Ending::Kill, Ending::PowerCut, Ending::PowerCut])
+}
+
+fn change(seat: &Seat, change: impl FnOnce(&mut Machine)) {
+    world(|world| change(&mut world.machines[seat.machine]));
+}
+
+fn cut(from: &[MachineId], to: &[MachineId], for_ms: u64) {
+    event(format_args!("machines {from:?} can't reach {to:?} for {for_ms} ms"));
+    world(|world| {
+        let until_ms = world.now_ms() + for_ms;
+        for (&from, &to) in from.iter().flat_map(|from| to.iter().map(move |to| (from, to))) {
+            world.network.cut(from, to, until_ms);
+        }
+    });
+}
+
+fn partition(one: &[MachineId], other: &[MachineId], for_ms: u64) {
+    cut(one, other, for_ms);
+    cut(other, one, for_ms);
+}
+
+fn freeze(seat: &Seat, for_ms: u64) {
+    event(format_args!("replica {} freezes for {for_ms} ms", seat.number));
+    let until_ms = now_ms() + for_ms;
+    change(seat, |machine| machine.frozen_until = until_ms.max(machine.frozen_until));
+}
+
+fn machines(seats: &[&Seat]) -> Vec<MachineId> {
+    seats.iter().map(|seat| seat.machine).collect()
+}
+
+/// Stops the replica, does `meanwhile`, and starts it again. One that is being restarted already is left alone.
+async fn restart(seat: &Seat, ending: Ending, down_ms: u64, meanwhile: impl FnOnce()) {
+    let Ok(_in_hand) = seat.in_hand.try_lock() else { return };
+    seat.stop(ending).await;
+    meanwhile();
+    wait_ms(down_ms).await;
+    seat.start();
+}
+
+impl Faults {
+    pub fn new(fleet: Arc<Fleet>, notaries: Vec<MachineId>) -> Self {
+        Self { unlucky: draw(0..fleet.seats.len()), fleet, notaries, forgetful: None.into() }
+    }
+
+    /// The seats in random order, often with the leader first.
+    fn shuffled(&self, leader_first: bool) -> Vec<&Seat> {
+        let mut seats: Vec<_> = self.fleet.seats.iter().collect();
+        world(|world| seats.shuffle(&mut world.rng));
+        let leader = self.fleet.leader().filter(|_| leader_first).map(|leader| leader.number);
+        seats.sort_by_key(|seat| Some(seat.number) != leader);
+        seats
+    }
+
+    /// Whether every disk holds all that its replica has acknowledged, as far as the log needs it to.
+    pub fn no_disk_is_old(&self) -> bool {
+        let mut forgetful = self.forgetful.lock();
+        forgetful.take_if(|seat| self.fleet.seats[usize::from(*seat)].serves());
+        forgetful.is_none()
+    }
+
+    /// Restarts the replica, and lets `lose` take something from its disk unless another's is old.
+    async fn forget(&self, seat: &Seat, ending: Ending, down_ms: u64, lose: impl FnOnce()) {
+        let meanwhile = || {
+            if self.no_disk_is_old() || *self.forgetful.lock() == Some(seat.number) {
+                *self.forgetful.lock() = Some(seat.number);
+                lose();
+            }
+        };
+        restart(seat, ending, down_ms, meanwhile).await;
+    }
+
+    /// Returns when the fault is over.
+    pub async fn inflict(self: Arc<Self>, fault: Fault) {
+        event(format_args!("fault: {fault:?}"));
+        let seats = self.shuffled(chance(50));
+        let seat = seats[0];
+        let unlucky = &self.fleet.seats[self.unlucky];
+        let for_ms = a_while();
+        let mut all = [machines(&seats), self.notaries.clone()].concat();
+        match fault {
+            Restart => return restart(seat, an_ending(), for_ms, || ()).await,
+            Restarts => {
+                let some = &seats[..draw(2..=seats.len())];
+                join_all(some.iter().map(|seat| restart(seat, an_ending(), a_while(), || ()))).await;
+                return;
+            }
+            Outage => return self.outage().await,
+            OldDisk => {
+                seat.back_up();
+                wait_ms(a_while()).await;
+                return self.forget(seat, an_ending(), for_ms, || seat.restore(chance(70))).await;
+            }
+            EmptyDisk => return self.forget(seat, an_ending(), for_ms, || seat.wipe()).await,
+            Replacement => {
+                return self.forget(unlucky, an_ending(), for_ms, || self.fleet.replace(unlucky)).await;
+            }
+            ForgetfulQuorum => return self.forgetful_quorum().await,
+            Partition => {
+                world(|world| all[1..].shuffle(&mut world.rng));
+                let (one, other) = all.split_at(draw(1..=all.len() / 2));
+                match draw(0..3) { 0 => partition(one, other, for_ms), 1 => cut(one, other, for_ms), _ => cut(other, one, for_ms), }
+            }
+            Cuts => (0..draw(1..12)).for_each(|_| cut(&[pick(&all)], &[pick(&all)], for_ms)),
+            BrokenConnections => {
+                let machine = pick(&all);
+                return world(|world| world.network.reset(machine));
+            }
+            Freeze => freeze(seat, for_ms),
+            HungDisk => {
+                event(format_args!("the disk of replica {} hangs for {for_ms} ms", seat.number));
+                let until_ms = now_ms() + for_ms;
+                change(seat, |machine| machine.disk_hangs_until = until_ms.max(machine.disk_hangs_until));
+            }
+            WrongClock => {
+                let skew_ms = pick(&[-1, 1]) * pick(&[0, 8000, 90_000, 3_600_000, 400 * 86_400_000]);
+                event(format_args!("the clock of replica {} is off by {skew_ms} ms", unlucky.number));
+                return change(unlucky, |machine| machine.skew_ms = skew_ms);
+            }
+        }
+        wait_ms(for_ms).await;
+    }
+
+    async fn outage(&self) {
+        let seats = &self.fleet.seats;
+        let Ok(_in_hand) = seats.iter().map(|seat| seat.in_hand.try_lock()).collect::<Result<Vec<_>, _>>()
+        else {
+            return;
+        };
+        join_all(seats.iter().map(|seat| seat.stop(Ending::PowerCut))).await;
+        if chance(40) {
+            // Receipts that were on their way arrive first.
+            wait_ms(500).await;
+            event("two hours pass");
+            world(|world| world.epoch_ms += 7_200_000);
+        }
+        join_all(seats.iter().map(async |seat| {
+            wait_ms(a_while()).await;
+            seat.start();
+        }))
+        .await;
+    }
+
+    /// Random faults seldom line up like this, and it is what the log's recovery is for.
+    async fn forgetful_quorum(&self) {
+        let seats = self.shuffled(true);
+        let (quorum, rest) = seats.split_at(seats.len() / 2 + 1);
+        let (&forgetful, keepers) = quorum.split_last().expect("a quorum is not empty");
+        let alone_ms = draw(50..700);
+        let away_ms = draw(3000..9000);
+        forgetful.back_up();
+        // A follower that hears nothing meanwhile has yet to acknowledge what the forgetful one did.
+        let (slow, keepers) = keepers
+            .split_last()
+            .filter(|_| chance(50))
+            .map_or((None, keepers), |(slow, keepers)| (Some(*slow), keepers));
+        cut(&machines(keepers), &machines(rest), alone_ms + away_ms + draw(0..4000));
+        slow.inspect(|slow| cut(&machines(keepers), &[slow.machine], alone_ms + away_ms - draw(0..2000)));
+        wait_ms(alone_ms).await;
+        match draw(0..3) {
+            0 => keepers.iter().for_each(|seat| freeze(seat, away_ms)),
+            1 => partition(&machines(keepers), &machines(&seats[keepers.len()..]), away_ms),
+            _ => partition(&machines(&keepers[..keepers.len().min(1)]), &machines(&seats), away_ms),
+        }
+        self.forget(forgetful, Ending::Kill, draw(0..1500), || forgetful.restore(true)).await;
+        wait_ms(away_ms + 4000).await;
+    }
+}

@@ -1,0 +1,194 @@
+//! The replicas of one run, and what an operator or an accident can do to one of them.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use blindnotary_log::{Reader, Replica, ReplicaConfig, State, WallClock};
+use blindnotary_net::Credentials;
+use blindnotary_trust::{Role, Root, SecretKey};
+use parking_lot::Mutex;
+use testbed::copy_folder;
+use tokio::sync::Notify;
+
+use crate::{
+    promises::{Promise, broken},
+    world::{self, MachineId, add_machine, draw, event, wait_ms, world},
+};
+
+pub struct Fleet {
+    pub root: Root,
+    pub seats: Vec<Seat>,
+    /// The addresses in every notary's configuration.
+    pub addresses: Vec<String>,
+    folder: PathBuf,
+}
+
+pub struct Seat {
+    pub number: u8,
+    pub machine: MachineId,
+    config: Mutex<ReplicaConfig>,
+    /// What the observer last saw its present process do.
+    pub state: Mutex<Option<State>>,
+    /// Held by the fault that stops and starts it.
+    pub in_hand: tokio::sync::Mutex<()>,
+    terminate: Mutex<Arc<Notify>>,
+    backups: Mutex<Vec<PathBuf>>,
+}
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ending {
+    /// It is asked to stop, and a leader hands over.
+    Terminate,
+    Kill,
+    PowerCut,
+}
+
+fn address(seat: u8, port: u16) -> SocketAddr {
+    ([192, 0, 2, seat], port).into()
+}
+
+impl Fleet {
+    /// Founds a log with a replica on each of `sites`, whose syncs take `sync_ms`. None is started.
+    pub fn found(folder: &Path, sites: &[usize], sync_ms: u64) -> Self {
+        let count = sites.len() as u8;
+        let root =
+            Root::new(SecretKey::generate(), "simulated", count).expect("the number of seats is valid");
+        let addresses: Vec<_> = (0..count).map(|seat| address(seat, 7000).to_string()).collect();
+        let mut fleet = Self { root, seats: Vec::new(), addresses, folder: folder.into() };
+        for (number, &site) in (0..).zip(sites) {
+            let config = fleet.enroll(number, 7000);
+            blindnotary_log::create(&config).expect("the folder is new");
+            let machine = add_machine(format!("replica {number}"), site);
+            world(|world| world.machines[machine].sync_ms = sync_ms);
+            let (state, in_hand, terminate, backups) = Default::default();
+            fleet.seats.push(Seat {
+                number,
+                machine,
+                config: config.into(),
+                state,
+                in_hand,
+                terminate,
+                backups,
+            });
+        }
+        fleet
+    }
+
+    fn enroll(&self, seat: u8, port: u16) -> ReplicaConfig {
+        let name = format!("replica-{seat}-{port}");
+        let folder = self.folder.join(&name);
+        let identity = self.root.enroll(&name, Role::Replica, Some(seat)).expect("the name is valid");
+        Credentials::from(identity).save(&folder).expect("the folder is new");
+        let mut addresses = self.addresses.clone();
+        addresses[usize::from(seat)] = address(seat, port).to_string();
+        ReplicaConfig::new(folder.clone(), folder.join("data"), address(seat, port), addresses)
+    }
+
+    /// Gives a stopped seat a new key, an empty disk, and an address that no configuration but its own names.
+    pub fn replace(&self, seat: &Seat) {
+        event(format_args!("replica {} is replaced", seat.number));
+        let port = seat.config.lock().listen.port() + 1;
+        *seat.config.lock() = self.enroll(seat.number, port);
+    }
+
+    pub fn leader(&self) -> Option<&Seat> {
+        self.seats.iter().find(|seat| *seat.state.lock() == Some(State::Leader))
+    }
+
+    pub fn reader(&self, seat: &Seat) -> Reader {
+        Reader::new(&seat.address(), self.root.key())
+    }
+}
+
+impl Seat {
+    pub fn address(&self) -> String {
+        self.config.lock().listen.to_string()
+    }
+
+    pub fn data_dir(&self) -> PathBuf {
+        self.config.lock().data_dir.clone()
+    }
+
+    pub fn serves(&self) -> bool {
+        self.state.lock().is_some_and(State::serves)
+    }
+
+    pub fn start(&self) {
+        event(format_args!("replica {} starts", self.number));
+        let Self { number, machine, .. } = *self;
+        let config = self.config.lock().clone();
+        let terminate = Arc::new(Notify::new());
+        *self.terminate.lock() = terminate.clone();
+        let clock = WallClock::new(move || {
+            world(|world| world.true_time_ms().saturating_add_signed(world.machines[machine].skew_ms))
+        });
+        world::start(machine, async move {
+            let ended = async { Replica::open(&config, clock).await?.run(terminate.notified()).await }.await;
+            let disk = world(|world| world.machines[machine].disk.clone());
+            if let (Err(error), false) = (ended, disk.borrow().has_stopped()) {
+                broken(Promise::Sound, format_args!("replica {number} exited: {error}"));
+            }
+            disk.borrow_mut().stop();
+        });
+    }
+
+    /// Ends the process. One that isn't asked is often caught between two writes, or between a write and its sync.
+    pub async fn stop(&self, ending: Ending) {
+        let machine = self.machine;
+        if ending == Ending::Terminate {
+            self.terminate.lock().notify_one();
+        } else {
+            let calls = draw(0..6);
+            world(|world| world.machines[machine].disk.borrow_mut().stop_after(calls));
+            world(|world| world.machines[machine].loses_power = ending == Ending::PowerCut);
+        }
+        let patience_ms = if ending == Ending::Terminate { 8000 } else { world::pick(&[0, 20, 250]) };
+        tokio::select! {
+            biased;
+            () = world::stopped(machine) => {}
+            () = wait_ms(patience_ms) => world(|world| world.machines[machine].disk.borrow_mut().stop()),
+        }
+        world::stopped(machine).await;
+        *self.state.lock() = None;
+        let lost = world(|world| {
+            let disk = world.machines[machine].disk.clone();
+            let lost = (ending == Ending::PowerCut).then(|| disk.borrow_mut().lose_power(&mut world.rng));
+            lost.transpose().expect("the files are open")
+        });
+        event(format_args!(
+            "replica {} has stopped: {ending:?}, {} writes lost",
+            self.number,
+            lost.unwrap_or(0)
+        ));
+    }
+
+    /// Copies the data folder as it is at this instant, as a snapshot of the machine's volume would.
+    pub fn back_up(&self) {
+        event(format_args!("replica {} is backed up", self.number));
+        let mut backups = self.backups.lock();
+        let copy = self.data_dir().with_extension(backups.len().to_string());
+        if self.data_dir().exists() {
+            copy_folder(&self.data_dir(), &copy).expect("the folder can be copied");
+            backups.push(copy);
+        }
+    }
+
+    /// Puts a backup in the place of a stopped replica's folder: the latest, or any. With none, it is left empty.
+    pub fn restore(&self, latest: bool) {
+        let backups = self.backups.lock();
+        let Some(last) = backups.len().checked_sub(1) else { return self.wipe() };
+        let number = if latest { last } else { draw(0..=last) };
+        event(format_args!("replica {} gets backup {number}", self.number));
+        copy_folder(&backups[number], &self.data_dir()).expect("the folder can be copied");
+    }
+
+    pub fn wipe(&self) {
+        event(format_args!("replica {} loses its disk", self.number));
+        fs::remove_dir_all(self.data_dir()).ok();
+    }
+}

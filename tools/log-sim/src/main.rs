@@ -1,0 +1,145 @@
+//! Runs the real replicas and the log's real client under simulated time, network and disks. Linux only.
+//!
+//! | Part | Job |
+//! |---|---|
+//! | `scenario` | draws a fleet and its faults from the seed, and ends with the checks |
+//! | `faults`, `fleet`, `notary` | what happens to the replicas, and what is asked of them |
+//! | `promises` | what must hold |
+//! | `world`, `network`, `disk`, `system_calls` | the simulated machines |
+//! | `batch` | runs many seeds, each in a process of its own |
+
+mod batch;
+mod disk;
+mod faults;
+mod fleet;
+mod network;
+mod notary;
+mod promises;
+mod regions;
+mod scenario;
+mod system_calls;
+mod world;
+
+use std::{
+    fmt,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    sync::OnceLock,
+};
+
+use anyhow::Result;
+use clap::Parser;
+use promises::{Promise, broken};
+use tracing::{Event, Level, Subscriber, field::Field};
+use tracing_subscriber::{
+    Layer,
+    filter::Targets,
+    layer::{Context, SubscriberExt},
+};
+
+/// Runs the real log under simulated time, network and disks. A seed repeats its run exactly, in the same build.
+#[derive(Parser)]
+enum Command {
+    /// Run many seeds, and list those that break a promise
+    Run {
+        /// The first seed
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        /// How many seeds
+        #[arg(long, default_value_t = 300)]
+        seeds: u64,
+        /// How many run at once [default: one for each core]
+        #[arg(long)]
+        jobs: Option<NonZeroUsize>,
+        /// Stop at the first seed that breaks a promise
+        #[arg(long)]
+        fail_fast: bool,
+    },
+    /// Run one seed, and print the hash of its trace
+    Replay {
+        seed: u64,
+        /// What to log on the way, such as `log_sim=info,blindnotary_log=info,openraft=warn`
+        #[arg(long, value_name = "FILTER")]
+        log: Option<Targets>,
+    },
+    /// Measure both appends of a session from each of three regions, 80, 150 and 200 ms apart
+    Regions {
+        /// The region of each replica
+        #[arg(long, value_delimiter = ',', default_value = "0,0,1,1,2", value_parser = clap::value_parser!(u8).range(..3))]
+        sites: Vec<u8>,
+        /// Decides, among other things, which replica is elected first
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
+}
+
+/// Where this run's files are.
+static FOLDER: OnceLock<PathBuf> = OnceLock::new();
+
+/// Ends the process at once, from any point of a run.
+fn exit(code: u8) -> ! {
+    FOLDER.get().map(std::fs::remove_dir_all);
+    std::process::exit(code.into())
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Run { from, seeds, jobs, fail_fast } => {
+            let jobs = jobs.map_or_else(std::thread::available_parallelism, Ok)?;
+            let passed = batch::run(from..from.saturating_add(seeds), jobs.get(), fail_fast)?;
+            exit(if passed { 0 } else { promises::BROKEN })
+        }
+        Command::Replay { seed, log } => simulate(seed, [2, 5, 10][seed as usize % 3], log, scenario::random),
+        Command::Regions { sites, seed } => simulate(seed, 1, None, |folder| {
+            regions::measure(folder, sites.into_iter().map(usize::from).collect())
+        }),
+    }
+}
+
+fn simulate<F: Future<Output = String> + Send + 'static>(
+    seed: u64,
+    tick_ms: u64,
+    log: Option<Targets>,
+    scenario: impl FnOnce(PathBuf) -> F + Send + 'static,
+) -> Result<()> {
+    // In memory a real sync costs nothing.
+    let parent = Some(Path::new("/dev/shm").to_owned()).filter(|path| path.is_dir());
+    let folder = tempfile::tempdir_in(parent.unwrap_or_else(std::env::temp_dir))?.keep();
+    FOLDER.get_or_init(|| folder.clone());
+    let filter = log.unwrap_or_default();
+    let errors = Targets::new().with_target("blindnotary_log", Level::ERROR);
+    let subscriber = tracing_subscriber::registry()
+        .with(Lines(|line| println!("{} {line}", world::stamp())).with_filter(filter))
+        .with(Lines(complain).with_filter(errors));
+    tracing::subscriber::set_global_default(subscriber)?;
+    std::panic::set_hook(Box::new(|panic| broken(Promise::Sound, panic.to_string().replace('\n', " "))));
+    // A new thread has drawn no random bytes yet.
+    let thread = std::thread::spawn(move || {
+        system_calls::seed_thread(seed);
+        let (summary, trace) = world::run(seed, tick_ms, scenario(folder));
+        println!("{summary}, trace {trace:016x}");
+        exit(0)
+    });
+    thread.join().map_err(|_| anyhow::anyhow!("the simulation panicked"))
+}
+
+/// A replica logs an error when it finds its folder damaged or its tree disputed, and no fault here can cause that.
+fn complain(line: String) {
+    if world::world(|world| world.machines[world.current].is_running()) {
+        broken(Promise::Sound, line);
+    }
+}
+
+/// Turns each event into a line of text.
+struct Lines(fn(String));
+
+impl<S: Subscriber> Layer<S> for Lines {
+    fn on_event(&self, event: &Event, _: Context<S>) {
+        let mut parts = Vec::new();
+        event.record(&mut |field: &Field, value: &dyn fmt::Debug| match field.name() {
+            "message" => parts.push(format!("{value:?}")),
+            name => parts.push(format!("{name}={value:?}")),
+        });
+        self.0(parts.join(" "));
+    }
+}

@@ -1,0 +1,184 @@
+//! Connections as TCP gives them: bytes arrive in order, perhaps late, or the connection breaks.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    net::SocketAddr,
+    pin::Pin,
+    sync::{Arc, Weak},
+    task::{Context, Poll, Waker, ready},
+    time::Duration,
+};
+
+use blindnotary_log::platform::{Listener, Socket};
+use futures::{FutureExt, StreamExt, channel::mpsc};
+use parking_lot::Mutex;
+use rand::RngExt;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::{Sleep, sleep},
+};
+
+use crate::world::{MachineId, OBSERVER, World, now_ms, wait_ms, world};
+
+#[derive(Default)]
+pub struct Network {
+    /// The round trip between any two sites.
+    pub round_trips_ms: Vec<Vec<u64>>,
+    /// The most that is added to each packet's delay.
+    pub jitter_ms: u64,
+    /// How many packets in 10,000 are lost once, and so come some hundred milliseconds late.
+    pub loss: u32,
+    /// Until when nothing passes from one machine to another.
+    cuts: BTreeMap<(MachineId, MachineId), u64>,
+    ports: BTreeMap<SocketAddr, (MachineId, mpsc::UnboundedSender<(Socket, SocketAddr)>)>,
+    pipes: Vec<(MachineId, Weak<Mutex<Pipe>>)>,
+}
+
+impl Network {
+    /// Holds back what `from` sends to `to`. It arrives when the cut ends, if its connection is still open.
+    pub fn cut(&mut self, from: MachineId, to: MachineId, until_ms: u64) {
+        let until = self.cuts.entry((from, to)).or_default();
+        *until = until_ms.max(*until);
+    }
+
+    /// Breaks every connection of `machine`, and drops what is on its way.
+    pub fn reset(&mut self, machine: MachineId) {
+        self.pipes.retain(|(_, pipe)| pipe.strong_count() > 0);
+        for pipe in self.pipes.iter().filter(|(of, _)| *of == machine).filter_map(|(_, pipe)| pipe.upgrade())
+        {
+            let mut pipe = pipe.lock();
+            pipe.packets.clear();
+            pipe.send(0, Vec::new());
+        }
+    }
+}
+
+/// When a packet that `from` sends now reaches `to`.
+fn arrival_ms(world: &mut World, from: MachineId, to: MachineId) -> u64 {
+    let now = world.now_ms();
+    if from == OBSERVER || to == OBSERVER {
+        return now;
+    }
+    let World { network, machines, rng, .. } = world;
+    let one_way = network.round_trips_ms[machines[from].site][machines[to].site] / 2;
+    let cut_until = network.cuts.get(&(from, to)).copied().unwrap_or(0);
+    let sent_again = cut_until > now || rng.random_ratio(network.loss, 10_000);
+    let extra = rng.random_range(0..=if sent_again { 400 } else { network.jitter_ms });
+    now.max(cut_until) + one_way + extra
+}
+
+/// One direction of a connection.
+#[derive(Default)]
+struct Pipe {
+    /// Each with its time of arrival. An empty one ends the stream.
+    packets: VecDeque<(u64, Vec<u8>)>,
+    reader: Option<Waker>,
+    reader_gone: bool,
+}
+
+impl Pipe {
+    fn send(&mut self, arrival_ms: u64, bytes: Vec<u8>) {
+        self.packets.push_back((arrival_ms, bytes));
+        self.reader.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+struct Connection {
+    own: MachineId,
+    peer: MachineId,
+    incoming: Arc<Mutex<Pipe>>,
+    outgoing: Arc<Mutex<Pipe>>,
+    /// Runs until the next packet is due.
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+pub fn listen(address: SocketAddr) -> Listener {
+    let (sender, arrivals) = mpsc::unbounded();
+    world(|world| world.network.ports.insert(address, (world.current, sender)));
+    arrivals.boxed()
+}
+
+pub async fn dial(address: SocketAddr) -> io::Result<Socket> {
+    let port = || world(|world| world.network.ports.get(&address).cloned());
+    let (peer, _) = port().ok_or(io::ErrorKind::ConnectionRefused)?;
+    let own = world(|world| world.current);
+    for (from, to) in [(own, peer), (peer, own)] {
+        wait_ms(world(|world| arrival_ms(world, from, to) - world.now_ms())).await;
+    }
+    while world(|world| world.machines[peer].is_unpowered()) {
+        wait_ms(1000).await;
+    }
+    let [up, down]: [Arc<Mutex<Pipe>>; 2] = Default::default();
+    let ends =
+        [own, peer].into_iter().flat_map(|end| [(end, Arc::downgrade(&up)), (end, Arc::downgrade(&down))]);
+    world(|world| world.network.pipes.extend(ends));
+    let accepted =
+        Connection { own: peer, peer: own, incoming: up.clone(), outgoing: down.clone(), timer: None };
+    let from = SocketAddr::from(([192, 0, 2, own as u8], 0));
+    port()
+        .and_then(|(_, port)| port.unbounded_send((Box::new(accepted), from)).ok())
+        .ok_or(io::ErrorKind::ConnectionRefused)?;
+    Ok(Box::new(Connection { own, peer, incoming: down, outgoing: up, timer: None }))
+}
+
+impl AsyncRead for Connection {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Self { incoming, timer, .. } = self.get_mut();
+        let pipe = &mut *incoming.lock();
+        let Some((arrival_ms, bytes)) = pipe.packets.front_mut() else {
+            pipe.reader = Some(context.waker().clone());
+            return Poll::Pending;
+        };
+        if let wait @ 1.. = arrival_ms.saturating_sub(now_ms()) {
+            ready!(
+                timer.get_or_insert_with(|| Box::pin(sleep(Duration::from_millis(wait)))).poll_unpin(context)
+            );
+        }
+        *timer = None;
+        let len = bytes.len().min(buffer.remaining());
+        buffer.put_slice(bytes.drain(..len).as_slice());
+        if len > 0 && bytes.is_empty() {
+            pipe.packets.pop_front();
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Connection {
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let Self { own, peer, incoming, outgoing, .. } = &*self;
+        world(|world| {
+            if bytes.is_empty() || !world.machines[*own].is_running() {
+                return;
+            }
+            // The bytes themselves differ between runs: TLS draws its keys by a system call of its own.
+            world.record((own, peer, bytes.len()));
+            if !outgoing.lock().reader_gone {
+                outgoing.lock().send(arrival_ms(world, *own, *peer), bytes.to_vec());
+            } else if !world.machines[*peer].is_unpowered() {
+                incoming.lock().send(arrival_ms(world, *peer, *own), Vec::new());
+            }
+        });
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.incoming.lock().reader_gone = true;
+        world(|world| {
+            if !world.machines[self.own].is_unpowered() {
+                self.outgoing.lock().send(arrival_ms(world, self.own, self.peer), Vec::new());
+            }
+        });
+    }
+}

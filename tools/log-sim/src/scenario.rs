@@ -1,0 +1,137 @@
+//! One run: a fleet, some seconds of faults, and then the checks.
+
+use std::{path::PathBuf, sync::Arc};
+
+use blindnotary_log::audit;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+
+use crate::{
+    faults::{Fault, Faults},
+    fleet::{Ending, Fleet},
+    notary::{Finished, Notary, Work},
+    promises::{History, Promise, broken, observe},
+    world::{self, MachineId, add_machine, chance, draw, event, now_ms, pick, wait_ms, world},
+};
+
+/// Three regions, and the round trips between them.
+pub const REGIONS: [[u64; 3]; 3] = [[0, 80, 150], [80, 0, 200], [150, 200, 0]];
+/// How long after the last fault every notary must have attested, and likewise every replica must serve.
+const RESUME_MS: u64 = 30_000;
+
+/// A running log with its notaries.
+pub struct Run {
+    pub fleet: Arc<Fleet>,
+    pub notaries: Vec<(MachineId, Finished)>,
+    history: Arc<Mutex<History>>,
+}
+
+impl Run {
+    /// Starts the replicas, and a notary on each of `sites`.
+    pub fn start(fleet: Fleet, sites: &[usize], work: Work) -> Self {
+        let fleet = Arc::new(fleet);
+        let history = Arc::<Mutex<History>>::default();
+        for (number, seat) in fleet.seats.iter().enumerate() {
+            seat.start();
+            tokio::spawn(observe(fleet.clone(), number, history.clone()));
+        }
+        let notary = |(number, &site)| {
+            let machine = add_machine(format!("notary {number}"), site);
+            let finished = Finished::default();
+            world::start(
+                machine,
+                Notary::run(fleet.clone(), number, work, history.clone(), finished.clone()),
+            );
+            (machine, finished)
+        };
+        let notaries = sites.iter().enumerate().map(notary).collect();
+        Self { fleet, notaries, history }
+    }
+
+    async fn until(&self, what: &str, holds: impl Fn() -> bool) {
+        let deadline_ms = now_ms() + RESUME_MS;
+        while !holds() {
+            if now_ms() > deadline_ms {
+                let states: Vec<_> = self.fleet.seats.iter().map(|seat| *seat.state.lock()).collect();
+                broken(
+                    Promise::Resumes,
+                    format_args!("waited in vain until {what}; the seats are {states:?}"),
+                );
+            }
+            wait_ms(50).await;
+        }
+    }
+
+    /// Waits until every notary has finished a session that began after this call.
+    async fn await_issuance(&self, what: &str) {
+        let since_ms = now_ms();
+        let issued = |finished: &Finished| finished.lock().iter().any(|(begun_ms, _)| *begun_ms >= since_ms);
+        self.until(what, || self.notaries.iter().all(|(_, finished)| issued(finished))).await;
+    }
+
+    /// Checks that the log works, and that every replica holds all that anyone was shown.
+    pub async fn check(&self) {
+        self.await_issuance("every notary attests").await;
+        self.until("every replica serves", || self.fleet.seats.iter().all(|seat| seat.serves())).await;
+        for (machine, _) in &self.notaries {
+            world(|world| world.machines[*machine].disk.borrow_mut().stop());
+        }
+        for seat in &self.fleet.seats {
+            let reader = self.fleet.reader(seat);
+            let deadline_ms = now_ms() + RESUME_MS;
+            let mut log = Vec::new();
+            while (log.len() as u64) < self.history.lock().size() && now_ms() < deadline_ms {
+                wait_ms(10).await;
+                log.extend(reader.entries(log.len() as u64, u64::MAX).await.unwrap_or_default());
+            }
+            self.history.lock().compare(&log);
+        }
+        let addresses: Vec<_> = self.fleet.seats.iter().map(|seat| seat.address()).collect();
+        if let Err(error) = audit(&addresses, self.fleet.root.key(), |_, _| ()).await {
+            broken(Promise::Verifies, error);
+        }
+    }
+}
+
+/// Draws a fleet and its faults. Each run has only some kinds of fault, so that rare mixtures get their turn.
+pub async fn random(folder: PathBuf) -> String {
+    let sites = pick(&[&[0, 1, 2][..], &[0, 0, 1, 1, 2], &[0, 0, 1, 1, 2]]);
+    let distance_percent = pick(&[0, 0, 10, 100]);
+    let (jitter_ms, loss) = (pick(&[0, 3, 20]), pick(&[0, 0, 20]));
+    world(|world| {
+        world.network.round_trips_ms =
+            REGIONS.map(|row| row.map(|ms| ms * distance_percent / 100).into()).into();
+        world.network.jitter_ms = jitter_ms;
+        world.network.loss = loss;
+    });
+    let sync_ms = pick(&[0, 2, 10, 30]);
+    event(format_args!("sites {sites:?}, {distance_percent}% of the distance, {sync_ms} ms a sync"));
+    let work = Work { gap_ms: pick(&[150, 400, 1000]), varied: true };
+    let run = Run::start(Fleet::found(&folder, sites, sync_ms), &[draw(0..3), draw(0..3)], work);
+
+    let mut kinds: Vec<_> = Fault::ALL.into_iter().filter(|_| chance(40)).collect();
+    kinds.push(pick(&Fault::ALL));
+    let faults = Arc::new(Faults::new(run.fleet.clone(), run.notaries.iter().map(|(id, _)| *id).collect()));
+    if chance(80) {
+        run.await_issuance("a new log issues").await;
+    }
+    let gap_ms = pick(&[1000, 2500, 6000]);
+    let end_ms = now_ms() + draw(4000..16_000);
+    let mut under_way = JoinSet::new();
+    while now_ms() < end_ms {
+        under_way.spawn(faults.clone().inflict(pick(&kinds)));
+        wait_ms(draw(0..gap_ms)).await;
+    }
+    let count = under_way.join_all().await.len();
+    event("the faults are over");
+
+    // Five replicas must find their way back without one of them, whichever state the others are in.
+    if sites.len() == 5 && faults.no_disk_is_old() && chance(50) {
+        let seat = &run.fleet.seats[draw(0..5)];
+        seat.stop(Ending::PowerCut).await;
+        run.await_issuance("four replicas issue").await;
+        seat.start();
+    }
+    run.check().await;
+    format!("{count} faults, {} entries, {} s", run.history.lock().size(), now_ms() / 1000)
+}
