@@ -133,7 +133,7 @@ pub(crate) fn anonymous(root: RootKey) -> Connector {
     Connector::new(tls::client_config(root, Role::Replica))
 }
 
-type Filter = Box<dyn Fn(&Certificate) -> bool + Send + Sync>;
+type Filter = Arc<dyn Fn(&Certificate) -> bool + Send + Sync>;
 
 /// A replica to call. It is dialled on first use, and again after a failure.
 pub(crate) struct Remote {
@@ -165,12 +165,18 @@ struct Calls {
 impl Remote {
     pub fn new(connector: Connector, addresses: Vec<String>) -> Self {
         let (turn, dialling, connection, round_trip) = Default::default();
-        Self { connector, addresses, turn, accepts: Box::new(|_| true), dialling, connection, round_trip }
+        Self { connector, addresses, turn, accepts: Arc::new(|_| true), dialling, connection, round_trip }
     }
 
     /// Narrows down which of the fleet's replicas may answer.
     pub fn accepting(self, accepts: impl Fn(&Certificate) -> bool + Send + Sync + 'static) -> Self {
-        Self { accepts: Box::new(accepts), ..self }
+        Self { accepts: Arc::new(accepts), ..self }
+    }
+
+    /// The same replica on a connection of its own, beginning with the address that this one has found to work.
+    pub fn another(&self) -> Self {
+        let fresh = Self::new(self.connector.clone(), self.addresses.clone());
+        Self { turn: self.turn.load(Relaxed).into(), accepts: self.accepts.clone(), ..fresh }
     }
 
     /// Turns to the next address, if there is another.

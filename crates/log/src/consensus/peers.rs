@@ -116,7 +116,7 @@ impl Peers {
 
     /// A connection of its own, for bulk that must not delay heartbeats.
     pub fn separate(&self, id: RaftId) -> Peer {
-        self.link(id, &self.known.lock().roster)
+        Peer { id, remote: self.shared(id).remote.another() }
     }
 
     fn link(&self, id: RaftId, roster: &Roster) -> Peer {
