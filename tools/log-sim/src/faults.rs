@@ -167,13 +167,24 @@ impl Faults {
             }
             EmptyDisk => return self.forget(seat, an_ending(), for_ms, || seat.wipe()).await,
             Replacement => {
-                return self.forget(unlucky, an_ending(), for_ms, || self.fleet.replace(unlucky)).await;
+                {
+                    // Until a leader has logged the new address, nobody can ask that seat to bear witness. Only the
+                    // other four of a log that has begun can recover without it.
+                    let moves = seats.len() == 5 && seats.iter().all(|seat| seat.serves());
+                    return self
+                        .forget(unlucky, an_ending(), for_ms, || self.fleet.replace(unlucky, moves))
+                        .await;
+                };
             }
             ForgetfulQuorum => return self.forgetful_quorum().await,
             Partition => {
                 world(|world| all[1..].shuffle(&mut world.rng));
                 let (one, other) = all.split_at(draw(1..=all.len() / 2));
-                match draw(0..3) { 0 => partition(one, other, for_ms), 1 => cut(one, other, for_ms), _ => cut(other, one, for_ms), }
+                match draw(0..3) {
+                    0 => partition(one, other, for_ms),
+                    1 => cut(one, other, for_ms),
+                    _ => cut(other, one, for_ms),
+                }
             }
             Cuts => (0..draw(1..12)).for_each(|_| cut(&[pick(&all)], &[pick(&all)], for_ms)),
             BrokenConnections => {

@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 
 use crate::{
     promises::{Promise, broken},
-    world::{self, MachineId, add_machine, draw, event, wait_ms, world},
+    world::{self, MachineId, add_machine, draw, event, now_ms, wait_ms, world},
 };
 
 pub struct Fleet {
@@ -80,7 +80,7 @@ impl Fleet {
     }
 
     fn enroll(&self, seat: u8, port: u16) -> ReplicaConfig {
-        let name = format!("replica-{seat}-{port}");
+        let name = format!("replica-{seat}-{}", now_ms());
         let folder = self.folder.join(&name);
         let identity = self.root.enroll(&name, Role::Replica, Some(seat)).expect("the name is valid");
         Credentials::from(identity).save(&folder).expect("the folder is new");
@@ -89,10 +89,10 @@ impl Fleet {
         ReplicaConfig::new(folder.clone(), folder.join("data"), address(seat, port), addresses)
     }
 
-    /// Gives a stopped seat a new key, an empty disk, and an address that no configuration but its own names.
-    pub fn replace(&self, seat: &Seat) {
+    /// Gives a stopped seat a new key, an empty disk and, if it `moves`, an address that no other configuration names.
+    pub fn replace(&self, seat: &Seat, moves: bool) {
         event(format_args!("replica {} is replaced", seat.number));
-        let port = seat.config.lock().listen.port() + 1;
+        let port = seat.config.lock().listen.port() + u16::from(moves);
         *seat.config.lock() = self.enroll(seat.number, port);
     }
 

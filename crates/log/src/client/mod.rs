@@ -16,7 +16,7 @@ use tokio::{
     task::AbortHandle,
     time::{Instant, sleep, timeout, timeout_at},
 };
-use tracker::Tracker;
+use tracker::{Route, Tracker};
 
 use crate::{
     error::LogError,
@@ -218,6 +218,15 @@ impl LogClient {
         self.0.verifier.lock().verify(receipt, entry).is_ok()
     }
 
+    /// While a far leader works on a session's append, asks a near follower for the same receipt. That spares the
+    /// signatures their way through the leader. If the follower fails, the leader's answer still comes.
+    async fn receipt_from_nearby(&self, leader: &Route, request: &Request) -> Option<Reply> {
+        let Request::Append(entry @ (Entry::Commitment { .. } | Entry::Attestation { .. })) = request else {
+            return None;
+        };
+        self.0.tracker.nearer_than(leader)?.call(&Request::AwaitReceipt(entry.clone()), PATIENCE).await.ok()
+    }
+
     /// Sends `request` to each leader in turn, until `accept` takes a reply.
     async fn ask<T>(
         &self,
@@ -240,8 +249,10 @@ impl LogClient {
                 {
                     return Err(Refusal::Outdated.into());
                 }
+                let nearby = async { accept(self.receipt_from_nearby(&leader, &request).await?) };
                 let reply = tokio::select! {
                     reply = leader.call(&request, PATIENCE) => reply,
+                    Some(value) = nearby => return Ok(value),
                     _ = leaders.changed() => continue,
                 };
                 let why = match reply {

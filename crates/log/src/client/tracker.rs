@@ -28,7 +28,9 @@ use tokio::{
 };
 
 use crate::{
+    consensus::peers::FAR_MS,
     protocol::{
+        level,
         message::{Reply, Request},
         status::{State, Status},
     },
@@ -84,13 +86,16 @@ struct Sighting {
     seat: u8,
     round_trip_ms: Option<u32>,
     forwards: bool,
+    /// Whether it is a follower that answers [`Request::AwaitReceipt`].
+    gives_receipts: bool,
+    remote: Arc<Remote>,
 }
 
 #[derive(Default)]
 pub(super) struct Tracker {
     /// Changes only when another replica takes over, or another way to it.
     pub leader: watch::Sender<Option<Arc<Route>>>,
-    sightings: Mutex<HashMap<String, Sighting>>,
+    sightings: Mutex<BTreeMap<String, Sighting>>,
     pub contact: Mutex<Option<Contact>>,
     /// The last thing that went wrong with each address, for error messages.
     troubles: Mutex<BTreeMap<String, String>>,
@@ -146,6 +151,16 @@ impl Tracker {
         self.sightings.lock().values().filter_map(|seen| Some((seen.seat, seen.round_trip_ms?))).collect()
     }
 
+    /// The nearest follower that gives receipts, if it is well nearer than the replica at the end of `leader`.
+    pub fn nearer_than(&self, leader: &Route) -> Option<Arc<Remote>> {
+        let worthwhile_ms = leader.remote.round_trip_ms()?.checked_sub(FAR_MS)?;
+        let sightings = self.sightings.lock();
+        let followers = sightings.values().filter(|seen| seen.gives_receipts);
+        let (round_trip_ms, nearest) =
+            followers.filter_map(|seen| Some((seen.round_trip_ms?, seen))).min_by_key(|(ms, _)| *ms)?;
+        (round_trip_ms <= worthwhile_ms).then(|| nearest.remote.clone())
+    }
+
     fn leads(&self, route: &Arc<Route>) -> bool {
         self.leader.borrow().as_ref().is_some_and(|leader| Arc::ptr_eq(leader, route))
     }
@@ -165,8 +180,13 @@ impl Tracker {
             match &status {
                 Ok(status) => {
                     let forwards = status.state.is_current() && status.state != State::Leader;
-                    let seen =
-                        Sighting { seat: status.seat, round_trip_ms: route.remote.round_trip_ms(), forwards };
+                    let seen = Sighting {
+                        seat: status.seat,
+                        round_trip_ms: route.remote.round_trip_ms(),
+                        forwards,
+                        gives_receipts: status.state == State::Follower && status.level > level::OLDEST,
+                        remote: route.remote.clone(),
+                    };
                     self.sightings.lock().insert(address.into(), seen)
                 }
                 Err(_) => self.sightings.lock().remove(address),

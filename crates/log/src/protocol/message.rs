@@ -45,13 +45,15 @@ pub(crate) enum Request {
     },
     /// A notary's load, which is answered with a sample for its pool.
     ReportInPool(Load, Sender, Pool),
+    /// Asks any replica for the receipt of a session's entry that is on its way to the leader.
+    AwaitReceipt(Entry),
 }
 
 impl Request {
     /// The level that a replica needs to read it.
     pub fn level(&self) -> u8 {
         match self {
-            Self::ReportInPool(..) => 3,
+            Self::ReportInPool(..) | Self::AwaitReceipt(_) => 3,
             _ => level::OLDEST,
         }
     }

@@ -1,6 +1,6 @@
 //! What replicas say to one another.
 
-use blindnotary_trust::{Checkpoint, Cosignature, Entry};
+use blindnotary_trust::{Checkpoint, Cosignature, Entry, Signature};
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,8 @@ pub(crate) enum PeerRequest {
     Witness { start: u64 },
     /// Asks the leader for the sender's seat. Repeated until granted.
     Join { id: RaftId, address: String },
+    /// The sender's signature on a checkpoint, for a follower of level 3 or higher.
+    Signed(Checkpoint, Signature),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

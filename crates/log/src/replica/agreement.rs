@@ -42,7 +42,7 @@ pub(super) async fn compare(core: Arc<Core>, claims: Claims) {
     while offered.wait_for(Option::is_some).await.is_ok() {
         let Some(Claim { signed, applied }) = claims.0.send_replace(None) else { continue };
         let theirs = signed.checkpoint;
-        if core.signed_size() >= Some(theirs.size)
+        if core.checkpoints.size() >= Some(theirs.size)
             || theirs.verify(&core.credentials.root(), &signed.cosignatures).is_err()
         {
             continue;
@@ -60,6 +60,6 @@ pub(super) async fn compare(core: Arc<Core>, claims: Claims) {
             let why = format!("its first {} entries are not the ones that a quorum signed", theirs.size);
             return core.halt(Halt::Flawed(Flaw::Forked, why));
         }
-        core.publish(signed);
+        core.checkpoints.publish(signed);
     }
 }

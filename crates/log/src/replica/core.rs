@@ -3,10 +3,7 @@
 use std::{
     fmt::Display,
     io,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -17,8 +14,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::{
+    checkpoints::Checkpoints,
     clock::{self, Timekeeper, WallClock},
     lag::Lag,
+    leadership::Fitness,
     metrics::Metrics,
 };
 use crate::{
@@ -32,7 +31,7 @@ use crate::{
         level,
         message::Obstacle,
         peer::{Health, Testimony},
-        status::{Seat, Signed, State, Status},
+        status::{Seat, State, Status},
     },
     raft::types::{LogId, RaftId, Types, Vote},
     store::{
@@ -82,17 +81,11 @@ pub(super) struct Core {
     pub gate: Mutex<Gate<Vote, Option<LogId>>>,
     pub caught_up: OnceLock<()>,
     pub progress: watch::Receiver<Progress>,
-    /// The latest checkpoint that a quorum has signed, and that fits this replica's tree.
-    pub signed: watch::Sender<Option<Arc<Signed>>>,
+    pub checkpoints: Checkpoints,
     pub lag: Mutex<Lag>,
-    /// Whether it leads, and gets no cosignatures.
-    pub unsigned: AtomicBool,
-    /// Whether it has lately shown none of the faults for which a leader hands over.
-    pub fit: AtomicBool,
+    pub fitness: Mutex<Fitness>,
     /// Once this is set, the replica answers nothing.
     pub halted: watch::Sender<Option<Halt>>,
-    /// The largest size at which another replica's tree differed from this one's.
-    disputed: AtomicU64,
     timekeeper: Mutex<Timekeeper>,
 }
 
@@ -120,12 +113,10 @@ impl Core {
             gate: Mutex::new(Gate::new(rand::random())),
             caught_up: OnceLock::new(),
             progress: folder.machine.progress(),
-            signed: watch::Sender::default(),
+            checkpoints: Checkpoints::default(),
             lag: Mutex::default(),
-            unsigned: AtomicBool::new(false),
-            fit: AtomicBool::new(true),
+            fitness: Mutex::default(),
             halted: watch::Sender::default(),
-            disputed: AtomicU64::new(0),
             timekeeper: Mutex::default(),
         }
     }
@@ -141,6 +132,11 @@ impl Core {
     /// Whether it is Raft's leader, which is not yet [`State::Leader`].
     pub fn is_elected(&self) -> bool {
         self.raft().is_ok_and(Raft::is_leader)
+    }
+
+    /// The replica that it takes for Raft's leader.
+    pub fn leader(&self) -> Option<RaftId> {
+        self.inspect(|raft| raft.current_leader)?
     }
 
     /// Whether it is Raft's leader, and has yet to apply a batch of its own.
@@ -181,7 +177,7 @@ impl Core {
             let progress = self.progress.borrow();
             (progress.last_batch, progress.at)
         };
-        let halting = self.unsigned.load(Relaxed) || at.is_some_and(|at| at.elapsed() > LEADER_FRESH);
+        let halting = self.fitness.lock().unsigned || at.is_some_and(|at| at.elapsed() > LEADER_FRESH);
         let state = self.inspect(|raft| match raft.state {
             _ if !fresh => State::Stalled,
             ServerState::Leader if halting => State::Stalled,
@@ -206,7 +202,7 @@ impl Core {
             state: self.state(),
             applied,
             lag_ms: self.lag().as_millis() as u64,
-            fit: self.fit.load(Relaxed),
+            fit: self.fitness.lock().is_fit(),
             quorum_ms: self.peers.round_trip_ms(self.quorum() - 1),
         }
     }
@@ -271,30 +267,6 @@ impl Core {
             roster: state.membership_state.effective().as_ref().clone(),
         });
         read.await.ok()
-    }
-
-    pub fn signed_size(&self) -> Option<u64> {
-        self.signed.borrow().as_ref().map(|signed| signed.checkpoint.size)
-    }
-
-    pub fn publish(&self, signed: Signed) {
-        self.signed.send_if_modified(|last| {
-            let newer = last.as_ref().is_none_or(|last| last.checkpoint.size < signed.checkpoint.size);
-            if newer {
-                *last = Some(Arc::new(signed));
-            }
-            newer
-        });
-    }
-
-    /// Notes that this replica or another has the wrong tree of `size` entries.
-    pub fn dispute(&self, size: u64) {
-        self.disputed.fetch_max(size, Relaxed);
-    }
-
-    /// Whether no quorum has taken this replica's side since the last dispute.
-    pub fn is_disputed(&self) -> bool {
-        self.disputed.load(Relaxed) > self.signed_size().unwrap_or(0)
     }
 
     /// The first reason counts.

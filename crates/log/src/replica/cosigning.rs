@@ -1,16 +1,23 @@
 //! Has each new tree signed by a quorum, and makes receipts from that.
+//!
+//! A replica signs only what it has applied, and so knows to be committed. The leader asks for the signatures. If
+//! its quorum is far away, each replica also sends its own to the other followers. A follower then has the signed
+//! checkpoint as soon as the leader does, or sooner, and can give a receipt to a notary in its own region.
 
 use std::{sync::Arc, time::Duration};
 
 use blindnotary_trust::{Checkpoint, Cosignature, Receipt};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tokio::time::{sleep, timeout};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 
 use super::core::{Core, PATIENCE};
 use crate::{
-    consensus::peers::Peer,
-    judge::bars,
+    consensus::peers::{FAR_MS, Peer},
     protocol::{
+        level,
         message::Obstacle,
         peer::{PeerReply, PeerRequest},
         status::Signed,
@@ -21,85 +28,133 @@ use crate::{
 const FAR_ROUNDS: usize = 8;
 const DIFFERS: &str = "its tree differs";
 
-/// While leading, has each new head cosigned. Heads that pass while no round may begin are covered by the next.
-pub(super) async fn gather(core: Arc<Core>) {
-    let mut progress = core.progress.clone();
-    let mut rounds = FuturesUnordered::new();
-    let mut asked = 0;
-    loop {
-        let head = progress.borrow_and_update().head.checkpoint;
-        let room = rounds.is_empty()
-            || head.size > asked && rounds.len() < FAR_ROUNDS && core.far_quorum().is_some();
-        if room && core.signed_size() < Some(head.size) && core.is_elected() {
-            asked = head.size;
-            rounds.push(canvass(&core, head).map(move |gathered| (head, gathered)));
-        }
-        tokio::select! {
-            Some((checkpoint, gathered)) = rounds.next() => match gathered {
-                Some(cosignatures) => core.publish(Signed { checkpoint, cosignatures }),
-                None => sleep(Duration::from_millis(20)).await,
-            },
-            changed = progress.changed() => if changed.is_err() { return },
-        }
-    }
+/// Signs this replica's trees, and collects the others' signatures.
+#[derive(Clone)]
+pub(super) struct Signer {
+    core: Arc<Core>,
+    /// What [`share`] is to send.
+    outbox: mpsc::Sender<PeerRequest>,
 }
 
-/// A quorum of signatures on `head`, from those who answer first.
-async fn canvass(core: &Core, head: Checkpoint) -> Option<Vec<Cosignature>> {
-    let cluster = core.credentials.certificate().cluster();
-    let ask = |peer: Arc<Peer>| async move { peer.call(PeerRequest::Cosign(head), PATIENCE).await };
-    let mut replies: FuturesUnordered<_> = core.peers.others().into_iter().map(ask).collect();
-    let text = head.text(cluster);
-    let revocations = core.progress.borrow().head.revocations.clone();
-    let mut gathered = Vec::<Cosignature>::new();
-    let mut next = Some(head.sign(core.credentials.identity()));
-    loop {
-        // Clients check the certificates. This check keeps one faulty replica from spoiling every receipt.
-        let usable = next.filter(|Cosignature { replica, signature }| {
-            !bars(&revocations, replica.key(), head.size.saturating_sub(1))
-                && gathered.iter().all(|other| other.replica.seat() != replica.seat())
-                && (replica == core.credentials.certificate()
-                    || replica.key().verify("checkpoint", text.as_bytes(), signature).is_ok())
-        });
-        gathered.extend(usable);
-        if gathered.len() == cluster.quorum() {
-            gathered.sort_by_key(|cosignature| cosignature.replica.seat());
-            return Some(gathered);
-        }
-        next = match replies.next().await? {
-            Ok(PeerReply::Cosigned(cosignature)) => Some(cosignature),
-            Err(error) if error.to_string() == DIFFERS => {
-                core.dispute(head.size);
-                None
+impl Signer {
+    pub fn new(core: Arc<Core>) -> (Self, mpsc::Receiver<PeerRequest>) {
+        let (outbox, to_share) = mpsc::channel(4 * FAR_ROUNDS);
+        (Self { core, outbox }, to_share)
+    }
+
+    /// While leading, has each new head cosigned. Heads that pass while no round may begin are covered by the next.
+    pub async fn gather(self) {
+        let core = &self.core;
+        let mut progress = core.progress.clone();
+        let mut rounds = FuturesUnordered::new();
+        let mut asked = 0;
+        loop {
+            let head = progress.borrow_and_update().head.checkpoint;
+            let room = rounds.is_empty()
+                || head.size > asked && rounds.len() < FAR_ROUNDS && core.far_quorum().is_some();
+            if room && core.checkpoints.size() < Some(head.size) && core.is_elected() {
+                asked = head.size;
+                rounds.push(self.canvass(head));
             }
-            _ => None,
+            tokio::select! {
+                Some(signed) = rounds.next() => if !signed { sleep(Duration::from_millis(20)).await },
+                changed = progress.changed() => if changed.is_err() { return },
+            }
+        }
+    }
+
+    /// Asks every other replica to sign `head`. Returns as soon as a quorum has, or `false` once all have answered.
+    async fn canvass(&self, head: Checkpoint) -> bool {
+        let core = &self.core;
+        let ask = |peer: Arc<Peer>| async move { peer.call(PeerRequest::Cosign(head), PATIENCE).await };
+        let mut replies: FuturesUnordered<_> = core.peers.others().into_iter().map(ask).collect();
+        self.sign(head, core.far_quorum().is_some());
+        while core.checkpoints.size() < Some(head.size) {
+            match replies.next().await {
+                Some(Ok(PeerReply::Cosigned(cosignature))) => self.receive(head, cosignature),
+                Some(Err(error)) if error.to_string() == DIFFERS => core.checkpoints.dispute(head.size),
+                Some(_) => {}
+                None => return false,
+            }
+        }
+        true
+    }
+
+    /// Signs `checkpoint` once this replica has itself applied that many entries, if its own tree agrees.
+    pub async fn cosign(&self, checkpoint: Checkpoint) -> Result<Cosignature, String> {
+        let core = &self.core;
+        let mut progress = core.progress.clone();
+        let reached = progress.wait_for(|progress| progress.head.checkpoint.size >= checkpoint.size);
+        let head =
+            timeout(Duration::from_secs(1), reached).await.ok().and_then(|at| Some(at.ok()?.head.checkpoint));
+        let head = head.ok_or("it doesn't know that much to be committed")?;
+        let root = if head.size == checkpoint.size {
+            head.root
+        } else {
+            core.root_at(checkpoint.size).await.map_err(|why| why.to_string())?
         };
+        if root != checkpoint.root {
+            tracing::error!(size = checkpoint.size, "asked to sign a tree that differs from this replica's");
+            core.checkpoints.dispute(checkpoint.size);
+            return Err(DIFFERS.into());
+        }
+        let leader = core.leader().and_then(|id| core.peers.health(id));
+        Ok(self.sign(checkpoint, leader.is_some_and(|leader| leader.quorum_ms >= Some(FAR_MS))))
+    }
+
+    /// Takes another replica's signature, if it is still of use.
+    pub fn receive(&self, checkpoint: Checkpoint, cosignature: Cosignature) {
+        let Cosignature { replica, signature } = &cosignature;
+        let text = checkpoint.text(self.core.credentials.certificate().cluster());
+        // Clients check the certificates. This check keeps one faulty replica from spoiling every receipt.
+        if self.core.checkpoints.size() < Some(checkpoint.size)
+            && replica.seat() != Some(self.core.id.seat())
+            && replica.key().verify("checkpoint", text.as_bytes(), signature).is_ok()
+        {
+            self.add(checkpoint, cosignature);
+        }
+    }
+
+    fn sign(&self, checkpoint: Checkpoint, share: bool) -> Cosignature {
+        let cosignature = checkpoint.sign(self.core.credentials.identity());
+        if share {
+            // A signature that is dropped here only leaves the receipt to the leader.
+            self.outbox.try_send(PeerRequest::Signed(checkpoint, cosignature.signature)).ok();
+        }
+        self.add(checkpoint, cosignature.clone());
+        cosignature
+    }
+
+    fn add(&self, checkpoint: Checkpoint, cosignature: Cosignature) {
+        let revocations = self.core.progress.borrow().head.revocations.clone();
+        self.core.checkpoints.add(checkpoint, cosignature, self.core.id.seat(), &revocations);
     }
 }
 
-/// Signs `checkpoint` once this replica has itself applied that many entries, if its own tree agrees.
-pub(super) async fn cosign(core: &Core, checkpoint: Checkpoint) -> Result<Cosignature, String> {
-    let mut progress = core.progress.clone();
-    let reached = progress.wait_for(|progress| progress.head.checkpoint.size >= checkpoint.size);
-    let head =
-        timeout(Duration::from_secs(1), reached).await.ok().and_then(|at| Some(at.ok()?.head.checkpoint));
-    let head = head.ok_or("it doesn't know that much to be committed")?;
-    let root = if head.size == checkpoint.size {
-        head.root
-    } else {
-        core.root_at(checkpoint.size).await.map_err(|why| why.to_string())?
-    };
-    if root != checkpoint.root {
-        tracing::error!(size = checkpoint.size, "asked to sign a tree that differs from this replica's");
-        core.dispute(checkpoint.size);
-        return Err(DIFFERS.into());
+/// Sends this replica's signatures to each live follower that can read them. The leader gets them as replies.
+pub(super) async fn share(core: Arc<Core>, mut signatures: mpsc::Receiver<PeerRequest>) {
+    let mut calls = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            signature = signatures.recv() => {
+                let Some(signature) = signature else { return };
+                let leader = core.leader();
+                for peer in core.peers.others() {
+                    let reads = core.peers.health(peer.id).is_some_and(|health| health.level > level::OLDEST);
+                    if reads && Some(peer.id) != leader {
+                        let signature = signature.clone();
+                        calls.push(async move { peer.call(signature, PATIENCE).await });
+                    }
+                }
+            }
+            Some(_) = calls.next() => {}
+        }
     }
-    Ok(checkpoint.sign(core.credentials.identity()))
 }
 
 /// The receipt for the committed entry at `index`, under the first cosigned checkpoint that covers it.
 pub(super) async fn receipt(core: &Core, index: u64) -> Result<Receipt, Obstacle> {
-    let mut watcher = core.signed.subscribe();
+    let mut watcher = core.checkpoints.latest.subscribe();
     let covering =
         watcher.wait_for(|signed| signed.as_ref().is_some_and(|signed| signed.checkpoint.size > index));
     let signed = timeout(PATIENCE, covering).await.ok().and_then(|signed| signed.ok()?.clone());

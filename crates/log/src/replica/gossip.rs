@@ -18,7 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub(super) fn hello(core: &Core) -> Hello {
     let pass = core.gate.lock().pass();
     // Read before the health, whose position must cover it.
-    let signed = core.signed.borrow().as_deref().cloned();
+    let signed = core.checkpoints.latest();
     Hello {
         id: core.id,
         pass,

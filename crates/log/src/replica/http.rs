@@ -55,7 +55,11 @@ fn gauges(core: &Core, board: &Mutex<Board>, folder: &std::path::Path) -> Vec<Ga
     let set_aside = Flaw::ALL.iter().any(|flaw| flaw.is_set_aside(folder));
     vec![
         ("entries", "Entries known to be committed", status.size as f64),
-        ("cosigned_entries", "Entries under the latest checkpoint", core.signed_size().unwrap_or(0) as f64),
+        (
+            "cosigned_entries",
+            "Entries under the latest checkpoint",
+            core.checkpoints.size().unwrap_or(0) as f64,
+        ),
         ("ready", "1 while the replica has a vote and keeps up", status.state.serves().into()),
         ("leader", "1 on the replica that takes appends", (status.state == State::Leader).into()),
         ("term", "Raft's term", status.term as f64),
@@ -82,7 +86,7 @@ async fn safe_to_stop(Shared(core): Shared<Arc<Core>>) -> (StatusCode, &'static 
 }
 
 async fn checkpoint(Shared(core): Shared<Arc<Core>>) -> Response {
-    let signed = core.signed.borrow().clone();
+    let signed = core.checkpoints.latest.borrow().clone();
     let Some(signed) = signed.filter(|_| core.state() != State::Recovering) else {
         return StatusCode::SERVICE_UNAVAILABLE.into_response();
     };
@@ -95,7 +99,7 @@ async fn tile(Shared(core): Shared<Arc<Core>>, Path(path): Path<String>) -> Resp
         return StatusCode::SERVICE_UNAVAILABLE.into_response();
     }
     // A tile is cached for good, so it holds only what a quorum has signed.
-    let signed = core.signed_size().unwrap_or(0);
+    let signed = core.checkpoints.size().unwrap_or(0);
     let Some(tile) = Tile::parse(&path).filter(|tile| tile.exists_in(signed)) else {
         return (StatusCode::NOT_FOUND, [(header::CACHE_CONTROL, "no-store")]).into_response();
     };

@@ -1,9 +1,9 @@
-//! The ways in which a leader gives up its place.
+//! The one loop that decides when a leader gives up its place, and how it does so.
+//!
+//! Raft replaces a leader only when its heartbeats stop. Those need no ledger, no signed tree and no time, and they
+//! go on from a leader that is far from everyone.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use openraft::{LogIdOptionExt, raft::VoteRequest};
 use parking_lot::Mutex;
@@ -19,6 +19,9 @@ use crate::{
     raft::types::{RaftId, Vote},
 };
 
+/// The pause between two looks at the symptoms. Distance costs a walk over all notaries, and is looked at less often.
+const LOOK: Duration = Duration::from_millis(50);
+const LOOKS_AT_DISTANCE: u64 = 10;
 /// How long the ledger may leave committed entries unapplied.
 const APPLYING: Duration = Duration::from_millis(500);
 /// How long one write to the ledger may take. A leader can go on from memory meanwhile.
@@ -34,6 +37,12 @@ const SETTLED: Duration = Duration::from_secs(5);
 /// How long something has been so, and unchanged.
 struct Wait<T>(Option<(T, Instant)>);
 
+impl<T> Default for Wait<T> {
+    fn default() -> Self {
+        Self(None)
+    }
+}
+
 impl<T: PartialEq> Wait<T> {
     fn observe(&mut self, now: Option<T>) -> Duration {
         let last = self.0.take();
@@ -42,78 +51,107 @@ impl<T: PartialEq> Wait<T> {
     }
 }
 
-/// Steps down after committing nothing for a while. openraft would lead on until it saw a higher vote, but the
-/// others may have shut this term out, and may be unable to elect anyone whose log is shorter than this one.
-pub(super) async fn resign_if_unheeded(core: Arc<Core>) {
-    let mut leading = Wait(None);
-    loop {
-        sleep(FRESH / 6).await;
-        let vote = core.inspect(|raft| raft.state.is_leader().then_some(raft.vote)).flatten();
-        if leading.observe(vote) > FRESH
-            && !core.is_fresh()
-            && let (Some(vote), Ok(raft)) = (vote, core.raft())
-            && let Some(own) = core.testimony().await
-        {
-            // A vote for nobody is always safe. It stays within the term, so it can't unseat a later leader.
-            raft.vote(VoteRequest::new(Vote::new(vote.leader_id.term, RaftId::NOBODY), own.last)).await.ok();
-        }
+/// What the loop has found, for the replica's state and for the choice of a successor.
+#[derive(Default)]
+pub(super) struct Fitness {
+    /// Whether it leads, and gets no cosignatures.
+    pub unsigned: bool,
+    /// When it last showed a fault for which a leader hands over.
+    failed: Option<Instant>,
+}
+
+impl Fitness {
+    pub fn is_fit(&self) -> bool {
+        self.failed.is_none_or(|at| at.elapsed() > PROBATION)
     }
 }
 
-/// Heartbeats need no ledger, no signed tree and no time, so nobody would replace a leader without those.
-///
-/// A follower watches its ledger too, so that it isn't chosen as a successor.
-pub(super) async fn resign_if_unfit(core: Arc<Core>) {
-    let mut applying = Wait(None);
-    let mut writing = Wait(None);
-    let mut signing = Wait(None);
-    let mut failed: Option<Instant> = None;
-    let mut tried: Option<Instant> = None;
-    loop {
-        sleep(Duration::from_millis(50)).await;
+/// For how long each symptom has lasted.
+#[derive(Default)]
+struct Symptoms {
+    leading: Wait<Vote>,
+    applying: Wait<u64>,
+    writing: Wait<u64>,
+    signing: Wait<u64>,
+    beaten: Wait<()>,
+}
+
+impl Symptoms {
+    /// The vote under which it leads, if that has brought no commit for a while.
+    fn unheeded(&mut self, core: &Core) -> Option<Vote> {
+        let vote = core.inspect(|raft| raft.state.is_leader().then_some(raft.vote)).flatten();
+        let lasted = self.leading.observe(vote);
+        vote.filter(|_| lasted > FRESH && !core.is_fresh())
+    }
+
+    /// What keeps it from giving receipts. A follower watches its ledger too, so that it isn't chosen as a successor.
+    fn fault(&mut self, core: &Core) -> Option<Handover> {
         let committed = core.inspect(|raft| raft.local_committed).flatten();
         let applied = core.progress.borrow().applied;
-        let signed = core.signed_size().unwrap_or(0);
-        let stuck = applying.observe((committed > applied).then_some(applied.next_index())) > APPLYING;
-        let hung = writing.observe(core.ledger.is_behind().then(|| core.ledger.written())) > WRITING;
+        let signed = core.checkpoints.size().unwrap_or(0);
+        let stuck = self.applying.observe((committed > applied).then_some(applied.next_index())) > APPLYING;
+        let hung = self.writing.observe(core.ledger.is_behind().then(|| core.ledger.written())) > WRITING;
         // A leader that commits nothing either is cut off, and its successor is for the others to elect.
         let commits = core.progress.borrow().at.is_some_and(|at| at.elapsed() < APPLYING);
         let awaited = commits && core.is_elected() && core.ledger.size() > signed;
-        let unsigned = signing.observe(awaited.then_some(signed)) > LEADER_FRESH;
+        let unsigned = self.signing.observe(awaited.then_some(signed)) > LEADER_FRESH;
         let timeless = core.is_elected() && core.batch_time().is_none();
         let fault = (stuck || hung).then_some(Handover::Ledger);
         let fault =
             fault.or(unsigned.then_some(Handover::Cosignatures)).or(timeless.then_some(Handover::Time));
-        failed = fault.map(|_| Instant::now()).or(failed);
-        core.unsigned.store(unsigned, Relaxed);
-        core.fit.store(failed.is_none_or(|at| at.elapsed() > PROBATION), Relaxed);
-        if let Some(reason) = fault
-            && core.is_elected()
-            && tried.is_none_or(|at| at.elapsed() > HANDING_OVER)
-        {
+        let mut fitness = core.fitness.lock();
+        *fitness = Fitness { unsigned, failed: fault.map(|_| Instant::now()).or(fitness.failed) };
+        fault
+    }
+
+    /// A follower that has for a while been much nearer to the notaries and to a quorum, and by how much.
+    fn beaten(&mut self, core: &Core, board: &Board) -> Option<(RaftId, u32)> {
+        let nearer = nearer(core, board);
+        let lasted = self.beaten.observe(nearer.map(drop));
+        nearer.filter(|_| lasted > SETTLED).inspect(|_| self.beaten = Wait::default())
+    }
+}
+
+pub(super) async fn run(core: Arc<Core>, board: Arc<Mutex<Board>>) {
+    let mut symptoms = Symptoms::default();
+    let mut tried: Option<Instant> = None;
+    let mut announced = None;
+    for look in 0u64.. {
+        sleep(LOOK).await;
+        let fault = symptoms.fault(&core).filter(|_| core.is_elected());
+        if let Some(vote) = symptoms.unheeded(&core) {
+            if announced.replace(vote) != Some(vote) {
+                tracing::warn!(
+                    term = vote.leader_id.term,
+                    "this leader has committed nothing for {FRESH:?}; stepping down"
+                );
+                core.metrics.handovers.count(&Handover::Quorum);
+            }
+            timeout(LOOK, step_down(&core, vote)).await.ok();
+        }
+        if let Some(reason) = fault.filter(|_| tried.is_none_or(|at| at.elapsed() > HANDING_OVER)) {
             tried = Some(Instant::now());
             tracing::warn!(?reason, "this leader can't give receipts; handing over");
             core.metrics.handovers.count(&reason);
             hand_over(&core).await;
         }
-    }
-}
-
-/// Hands over to a replica that has for a while been much nearer to the notaries and to a quorum.
-pub(super) async fn resign_if_far(core: Arc<Core>, board: Arc<Mutex<Board>>) {
-    let mut beaten = Wait(None);
-    loop {
-        sleep(Duration::from_millis(500)).await;
-        let nearer = nearer(&core, &board.lock());
-        if beaten.observe(nearer.map(drop)) > SETTLED
-            && let Some((successor, gain_ms)) = nearer
-        {
+        let beaten = look.is_multiple_of(LOOKS_AT_DISTANCE).then(|| symptoms.beaten(&core, &board.lock()));
+        if let Some((successor, gain_ms)) = beaten.flatten() {
             tracing::info!(seat = successor.seat(), gain_ms, "another replica is nearer; handing over");
             core.metrics.handovers.count(&Handover::Distance);
             transfer(&core, successor).await;
-            beaten = Wait(None);
         }
     }
+}
+
+/// Ends this replica's leadership under `vote`, with no successor. openraft would lead on until it saw a higher vote,
+/// but the others may have shut this term out, and may be unable to elect anyone whose log is shorter than this one.
+///
+/// openraft has no call for this, so it is asked to vote for nobody. Raising one's own vote is always safe, and within
+/// the term it can't unseat a later leader. openraft refuses while a quorum still answers its heartbeats.
+async fn step_down(core: &Core, vote: Vote) -> Option<()> {
+    let nobody = Vote::new(vote.leader_id.term, RaftId::NOBODY);
+    core.raft().ok()?.vote(VoteRequest::new(nobody, core.testimony().await?.last)).await.ok().map(drop)
 }
 
 /// The follower that would give receipts soonest, and by how much, if that is worth a hand-over.

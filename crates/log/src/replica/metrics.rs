@@ -17,6 +17,8 @@ use crate::{judge::Refusal, protocol::message::Obstacle, store::folder::Flaw};
 /// Why a leader passes its place on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Handover {
+    /// No quorum takes its entries.
+    Quorum,
     /// Its ledger takes no entries, or a write to it hangs.
     Ledger,
     /// No quorum signs its tree.
@@ -62,6 +64,7 @@ impl Default for Metrics {
             receipts: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
             failures: Reasons::default().with(&Refusal::ALL).with(&Obstacle::ALL),
             handovers: Reasons::default().with(&[
+                Handover::Quorum,
                 Handover::Ledger,
                 Handover::Cosignatures,
                 Handover::Distance,

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod board;
+mod checkpoints;
 pub(crate) mod clock;
 mod copy;
 mod core;
@@ -34,6 +35,7 @@ use self::{
     board::Board,
     clock::WallClock,
     core::{Core, Halt},
+    cosigning::Signer,
     issuer::Issuer,
     metrics::Metrics,
     peer_requests::PeerDesk,
@@ -146,7 +148,8 @@ impl Replica {
         let board = Arc::new(Mutex::new(Board::default()));
         let claims = Claims::default();
         let seating = Arc::new(Seating::new(core.clone()));
-        let peer_desk = PeerDesk::new(core.clone(), issuer.clone(), seating.clone());
+        let (signer, to_share) = Signer::new(core.clone());
+        let peer_desk = PeerDesk::new(core.clone(), issuer.clone(), seating.clone(), signer.clone());
         let desk = Desk::new(core.clone(), issuer, board.clone(), peer_desk);
         let address = config.replicas[usize::from(core.id.seat())].clone();
 
@@ -158,11 +161,10 @@ impl Replica {
         tasks.spawn(recovery::recover(core.clone(), folder.raft_log, folder.machine));
         tasks.spawn(recovery::await_floor(core.clone()));
         tasks.spawn(issuer::run(core.clone(), submissions));
-        tasks.spawn(cosigning::gather(core.clone()));
+        tasks.spawn(signer.gather());
+        tasks.spawn(cosigning::share(core.clone(), to_share));
         tasks.spawn(seating.keep(address));
-        tasks.spawn(leadership::resign_if_unheeded(core.clone()));
-        tasks.spawn(leadership::resign_if_unfit(core.clone()));
-        tasks.spawn(leadership::resign_if_far(core.clone(), board.clone()));
+        tasks.spawn(leadership::run(core.clone(), board.clone()));
         tasks.spawn(upkeep::write_behind(core.clone()));
         tasks.spawn(upkeep::watch_health(core.clone()));
         if let Some(listener) = http {

@@ -2,13 +2,14 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use blindnotary_trust::{Certificate, Cosignature};
 use openraft::{
     EntryPayload,
     raft::{AppendError, VoteResponse},
 };
 use parking_lot::Mutex;
 
-use super::{core::Core, cosigning, gossip, issuer::Issuer, seats::Seating};
+use super::{core::Core, cosigning::Signer, gossip, issuer::Issuer, seats::Seating};
 use crate::{
     protocol::{
         load::MAX_ADDRESS_LEN,
@@ -24,16 +25,18 @@ pub(super) struct PeerDesk {
     core: Arc<Core>,
     issuer: Issuer,
     seating: Arc<Seating>,
+    signer: Signer,
     /// The latest start of each seat that this replica has borne witness for.
     witnessed: Mutex<HashMap<u8, u64>>,
 }
 
 impl PeerDesk {
-    pub fn new(core: Arc<Core>, issuer: Issuer, seating: Arc<Seating>) -> Self {
-        Self { core, issuer, seating, witnessed: Mutex::default() }
+    pub fn new(core: Arc<Core>, issuer: Issuer, seating: Arc<Seating>, signer: Signer) -> Self {
+        Self { core, issuer, seating, signer, witnessed: Mutex::default() }
     }
 
-    pub async fn answer(&self, seat: u8, request: PeerRequest) -> Result<PeerReply, String> {
+    pub async fn answer(&self, caller: &Certificate, request: PeerRequest) -> Result<PeerReply, String> {
+        let seat = caller.seat().ok_or("the caller is no replica")?;
         match request {
             PeerRequest::Hello => Ok(PeerReply::Hello(gossip::hello(&self.core))),
             PeerRequest::Raft { to, .. } if to != self.core.id => Ok(PeerReply::Stranger),
@@ -47,8 +50,10 @@ impl PeerDesk {
                 .map(PeerReply::Staged)
                 .map_err(text),
             PeerRequest::Cosign(_) if self.core.caught_up.get().is_none() => Err(text(Obstacle::Recovering)),
-            PeerRequest::Cosign(checkpoint) => {
-                cosigning::cosign(&self.core, checkpoint).await.map(PeerReply::Cosigned)
+            PeerRequest::Cosign(checkpoint) => self.signer.cosign(checkpoint).await.map(PeerReply::Cosigned),
+            PeerRequest::Signed(checkpoint, signature) => {
+                self.signer.receive(checkpoint, Cosignature { replica: caller.clone(), signature });
+                Ok(PeerReply::Done)
             }
             PeerRequest::Barrier => {
                 self.issuer.submit(None).await.map(|(id, _)| PeerReply::Committed(id)).map_err(text)

@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use blindnotary_trust::{Certificate, Entry, Role, SessionId, canonical};
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 use super::{
     board::Board,
@@ -29,6 +32,8 @@ use crate::{
 const MAX_FORWARDED: usize = rpc::MAX_CALLS / 2;
 /// A client that searches for the leader soon asks again.
 const STATUS_PATIENCE: Duration = Duration::from_millis(700);
+/// An entry that takes longer to reach a follower has been refused, or its receipt comes from the leader.
+const AWAIT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Why a request gets no result.
 #[derive(Debug, thiserror::Error)]
@@ -80,8 +85,8 @@ impl Desk {
         match request {
             _ if self.core.halted.borrow().is_some() => Err(Obstacle::Stopping.into()),
             Request::Peer(request) => {
-                let seat = self.member(caller)?.seat().ok_or(Refusal::NotYours)?;
-                let reply = Box::pin(self.peers.answer(seat, request)).await;
+                let replica = self.in_role(caller, &[Role::Replica])?;
+                let reply = Box::pin(self.peers.answer(replica, request)).await;
                 Ok(Reply::Peer(Box::new(reply.unwrap_or_else(PeerReply::Declined))))
             }
             Request::Forward(bytes) if self.core.is_elected() => self.answer(caller, unpack(&bytes)?).await,
@@ -99,9 +104,8 @@ impl Desk {
         let core = &self.core;
         let patience = if bytes == canonical::encode(&Request::Status) { STATUS_PATIENCE } else { PATIENCE };
         let request = Request::Forwarded(caller.cloned().map(Box::new), bytes);
-        let leader = core.inspect(|raft| raft.current_leader).flatten();
         let leader =
-            leader.filter(|&id| core.peers.level(id) >= request.level()).ok_or(Obstacle::NotLeader)?;
+            core.leader().filter(|&id| core.peers.level(id) >= request.level()).ok_or(Obstacle::NotLeader)?;
         let _place = self.forwarding.try_acquire().map_err(|_| Obstacle::Busy)?;
         core.metrics.forwarded.inc();
         Ok(core.peers.shared(leader).ask(request, patience).await.map_err(|_| Obstacle::NotLeader)?)
@@ -113,11 +117,13 @@ impl Desk {
             Request::Peer(_) | Request::Forward(_) | Request::Forwarded(..) => Err(Refusal::NotYours.into()),
             Request::Status => Ok(Reply::Status(core.status())),
             _ if core.caught_up.get().is_none() => Err(Obstacle::Recovering.into()),
-            Request::Heads | Request::Read(_) | Request::Attested { .. } if core.is_disputed() => {
+            Request::Heads | Request::Read(_) | Request::Attested { .. }
+                if core.checkpoints.is_disputed() =>
+            {
                 Err(Obstacle::Recovering.into())
             }
             Request::Heads => {
-                let signed = core.signed.borrow().as_deref().cloned();
+                let signed = core.checkpoints.latest();
                 Ok(Reply::Heads(core.ledger.head().checkpoint, signed))
             }
             Request::Read(from) => {
@@ -128,6 +134,7 @@ impl Desk {
                 let listing = core.read(move |ledger| ledger.attested(&notary, first, end_ms)).await?;
                 Ok(Reply::Attested(listing.ok_or(Refusal::NoSuchNotary)?))
             }
+            Request::AwaitReceipt(entry) => self.await_receipt(caller, entry).await,
             _ if !self.serves(&request) => Err(Obstacle::NotLeader.into()),
             Request::Append(entry) => {
                 let begun = Instant::now();
@@ -187,9 +194,7 @@ impl Desk {
         let core = &self.core;
         let caller = self.member(caller)?;
         let allowed = match &entry {
-            Entry::Commitment { session, .. } | Entry::Attestation { session, .. } => {
-                caller.role() == Role::Notary && session.node() == caller.node_id()
-            }
+            Entry::Commitment { session, .. } | Entry::Attestation { session, .. } => owns(caller, session),
             Entry::KeyRegistered(key) => key.node() == caller,
             &Entry::KeyRetired { key_id } => {
                 let key = core.read(move |ledger| ledger.key(key_id)).await?.ok_or(Refusal::KeyNotActive)?;
@@ -209,6 +214,28 @@ impl Desk {
             self.member(Some(caller))?;
         }
         Ok(Reply::Receipt(cosigning::receipt(core, verdict.ok_or(Obstacle::NoQuorum)??).await?))
+    }
+
+    /// Waits until a quorum has signed a tree of this replica's that holds `entry`. It appends nothing.
+    async fn await_receipt(&self, caller: Option<&Certificate>, entry: Entry) -> Result<Reply, No> {
+        let core = &self.core;
+        let member = self.member(caller)?;
+        if !Subject::of(&entry).session_key().is_some_and(|(session, _)| owns(member, &session)) {
+            return Err(Refusal::NotYours.into());
+        }
+        let mut checkpoints = core.checkpoints.latest.subscribe();
+        let logged = async {
+            loop {
+                match core.ledger.recent_index(&entry) {
+                    Some(index) => return Some(index),
+                    None => checkpoints.changed().await.ok()?,
+                }
+            }
+        };
+        let index = timeout(AWAIT_PATIENCE, logged).await.ok().flatten().ok_or(Obstacle::NotLeader)?;
+        // Its revocation may have been ahead of it.
+        self.member(caller)?;
+        Ok(Reply::Receipt(cosigning::receipt(core, index).await?))
     }
 
     async fn look_up(&self, session: SessionId) -> Result<Reply, No> {
@@ -233,4 +260,8 @@ impl Desk {
         let Some((index, entry, key)) = found else { return Ok(Reply::Found(None)) };
         Ok(Reply::Found(Some(Box::new((entry, key, cosigning::receipt(core, index).await?)))))
     }
+}
+
+fn owns(caller: &Certificate, session: &SessionId) -> bool {
+    caller.role() == Role::Notary && session.node() == caller.node_id()
 }

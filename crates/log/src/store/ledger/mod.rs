@@ -324,6 +324,12 @@ impl Ledger {
         registered(self.tip.read().recent.find(Subject::Registration(id))??.1)
     }
 
+    /// The index of `entry`, if the log holds it and it is in memory.
+    pub fn recent_index(&self, entry: &Entry) -> Option<u64> {
+        let (index, logged) = self.tip.read().recent.find(Subject::of(entry))??;
+        (logged == *entry).then_some(index)
+    }
+
     /// The audit path of entry `index` in the tree of the first `size`.
     pub fn path(&self, index: u64, size: u64) -> io::Result<Vec<Digest>> {
         audit_path(index, size, |node| self.node(node))

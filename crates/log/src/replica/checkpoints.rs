@@ -1,0 +1,113 @@
+//! The latest checkpoint that a quorum has signed, and the signatures that may make up the next.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use blindnotary_trust::{Checkpoint, Cosignature, Revocation};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::{judge::bars, protocol::status::Signed};
+
+/// How many signatures of each seat wait for the others'. A far seat's come some rounds after a near one's.
+const KEPT: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Checkpoints {
+    /// It always fits this replica's own tree.
+    pub latest: watch::Sender<Option<Arc<Signed>>>,
+    /// By seat, newest first.
+    waiting: Mutex<BTreeMap<u8, VecDeque<(Checkpoint, Cosignature)>>>,
+    /// The largest size at which another replica's tree differed from this one's.
+    disputed: AtomicU64,
+}
+
+impl Checkpoints {
+    pub fn latest(&self) -> Option<Signed> {
+        self.latest.borrow().as_deref().cloned()
+    }
+
+    pub fn size(&self) -> Option<u64> {
+        self.latest.borrow().as_ref().map(|signed| signed.checkpoint.size)
+    }
+
+    /// Takes a checkpoint that a quorum has signed and that fits this replica's tree, if it is newer than the last.
+    pub fn publish(&self, signed: Signed) {
+        self.latest.send_if_modified(|last| {
+            let newer = last.as_ref().is_none_or(|last| last.checkpoint.size < signed.checkpoint.size);
+            if newer {
+                *last = Some(Arc::new(signed));
+            }
+            newer
+        });
+    }
+
+    /// Notes a valid signature. The checkpoint is published once a quorum has signed it that includes seat `own`,
+    /// whose signature shows that this replica has the entries.
+    pub fn add(&self, checkpoint: Checkpoint, cosignature: Cosignature, own: u8, revocations: &[Revocation]) {
+        let Some(seat) = cosignature.replica.seat() else { return };
+        let quorum = cosignature.replica.cluster().quorum();
+        let mut waiting = self.waiting.lock();
+        let of_seat = waiting.entry(seat).or_default();
+        of_seat.push_front((checkpoint, cosignature));
+        of_seat.truncate(KEPT);
+        let signature = |seat: &u8| {
+            waiting
+                .get(seat)?
+                .iter()
+                .find_map(|(signed, cosignature)| (*signed == checkpoint).then_some(cosignature))
+        };
+        let usable = |cosignature: &&Cosignature| {
+            !bars(revocations, cosignature.replica.key(), checkpoint.size.saturating_sub(1))
+        };
+        let signed: Vec<_> = waiting.keys().filter_map(signature).filter(usable).take(quorum).collect();
+        if signed.len() == quorum && signature(&own).is_some() {
+            self.publish(Signed { checkpoint, cosignatures: signed.into_iter().cloned().collect() });
+        }
+    }
+
+    /// Notes that this replica or another has the wrong tree of `size` entries.
+    pub fn dispute(&self, size: u64) {
+        self.disputed.fetch_max(size, Relaxed);
+    }
+
+    /// Whether no quorum has taken this replica's side since the last dispute.
+    pub fn is_disputed(&self) -> bool {
+        self.disputed.load(Relaxed) > self.size().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindnotary_trust::{Role, Root, Scope, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_needs_its_own_seat_and_a_quorum_of_unrevoked_seats_on_one_tree() {
+        let root = Root::new(SecretKey::generate(), "test", 5).unwrap();
+        let replicas = [0, 1, 2, 3, 4].map(|seat| root.enroll("replica", Role::Replica, Some(seat)).unwrap());
+        let revocations = [root.revoke(replicas[4].certificate(), Scope::FromIndex(0))];
+        let published = |signatures: &[(usize, u8)]| {
+            let checkpoints = Checkpoints::default();
+            for &(seat, tree) in signatures {
+                let checkpoint = Checkpoint { size: 7, root: [tree; 32] };
+                checkpoints.add(checkpoint, checkpoint.sign(&replicas[seat]), 0, &revocations);
+            }
+            let signed = checkpoints.latest();
+            signed
+                .inspect(|signed| signed.checkpoint.verify(&root.key(), &signed.cosignatures).unwrap())
+                .is_some()
+        };
+        assert!(published(&[(3, 1), (0, 1), (1, 1)]) && published(&[(3, 1), (2, 1), (1, 1), (0, 1)]));
+        assert!(!published(&[(3, 1), (2, 1), (1, 1)]));
+        assert!(!published(&[(0, 1), (1, 1), (1, 1)]));
+        assert!(!published(&[(0, 1), (1, 1), (2, 2)]));
+        assert!(!published(&[(0, 1), (1, 1), (4, 1)]));
+    }
+}
