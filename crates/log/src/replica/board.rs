@@ -187,14 +187,17 @@ impl Board {
         all
     }
 
-    /// The notaries' mean round trip to `seat`, if any of them says.
+    /// The mean round trip to `seat` of the quarter of the notaries that are farthest from it, if any has reported.
+    /// Their borrowers wait longest.
     pub fn round_trip_ms(&self, seat: u8) -> Option<u32> {
         let notaries = self.live().filter(|reporter| reporter.role == Role::Notary);
         let to_seat = |sender: &Sender| {
             let times = sender.round_trips_ms.iter().filter(|(to, _)| *to == seat);
             times.map(|(_, ms)| *ms).fold(OUT_OF_REACH_MS, u32::min)
         };
-        let times: Vec<_> = notaries.map(|notary| to_seat(&notary.latest.sender)).collect();
+        let mut times: Vec<_> = notaries.map(|notary| to_seat(&notary.latest.sender)).collect();
+        times.sort_unstable_by(|a, b| b.cmp(a));
+        times.truncate(times.len().div_ceil(4));
         times.iter().sum::<u32>().checked_div(times.len() as u32)
     }
 

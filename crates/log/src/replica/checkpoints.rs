@@ -51,7 +51,6 @@ impl Checkpoints {
     /// whose signature shows that this replica has the entries.
     pub fn add(&self, checkpoint: Checkpoint, cosignature: Cosignature, own: u8, revocations: &[Revocation]) {
         let Some(seat) = cosignature.replica.seat() else { return };
-        let quorum = cosignature.replica.cluster().quorum();
         let mut waiting = self.waiting.lock();
         let of_seat = waiting.entry(seat).or_default();
         of_seat.push_front((checkpoint, cosignature));
@@ -65,8 +64,9 @@ impl Checkpoints {
         let usable = |cosignature: &&Cosignature| {
             !bars(revocations, cosignature.replica.key(), checkpoint.size.saturating_sub(1))
         };
+        let Some(quorum) = signature(&own).map(|own| own.replica.cluster().quorum()) else { return };
         let signed: Vec<_> = waiting.keys().filter_map(signature).filter(usable).take(quorum).collect();
-        if signed.len() == quorum && signature(&own).is_some() {
+        if signed.len() == quorum {
             self.publish(Signed { checkpoint, cosignatures: signed.into_iter().cloned().collect() });
         }
     }

@@ -15,7 +15,7 @@ use super::{
     metrics::Handover,
 };
 use crate::{
-    protocol::{peer::Health, status::State},
+    protocol::{level, peer::Health, status::State},
     raft::types::{RaftId, Vote},
 };
 
@@ -30,8 +30,8 @@ const WRITING: Duration = Duration::from_secs(2);
 const HANDING_OVER: Duration = Duration::from_secs(1);
 /// How long after such a fault a replica is passed over as a successor.
 const PROBATION: Duration = Duration::from_secs(60);
-/// How much sooner another replica must give a receipt, on top of a tenth of the time, and for how long.
-const GAIN_MS: u32 = 30;
+/// How much sooner another replica must give a receipt, on top of a twentieth of the time, and for how long.
+const GAIN_MS: u32 = 20;
 const SETTLED: Duration = Duration::from_secs(5);
 
 /// How long something has been so, and unchanged.
@@ -163,10 +163,11 @@ fn nearer(core: &Core, board: &Board) -> Option<(RaftId, u32)> {
     let own = cost(core.id, &Some(core.health()).filter(|own| own.state == State::Leader)?)?;
     let candidates = other_voters(core).into_iter().filter_map(|id| {
         let health = core.peers.health(id).filter(|health| health.fit && health.state == State::Follower)?;
-        Some((cost(id, &health)?, id))
+        // An older release measures otherwise, and might hand straight back.
+        (health.level == level::CURRENT).then_some((cost(id, &health)?, id))
     });
     let (best, id) = candidates.min()?;
-    (own.saturating_sub(best) > GAIN_MS + own / 10).then(|| (id, own - best))
+    (own.saturating_sub(best) > GAIN_MS + own / 20).then(|| (id, own - best))
 }
 
 fn other_voters(core: &Core) -> Vec<RaftId> {
