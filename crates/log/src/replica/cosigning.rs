@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// Rounds under way at once when the quorum is far. Nearby, one at a time saves signatures and costs little.
-const FAR_ROUNDS: usize = 8;
+const FAR_ROUNDS: usize = 16;
 const DIFFERS: &str = "its tree differs";
 
 /// Signs this replica's trees, and collects the others' signatures.

@@ -21,6 +21,8 @@ use crate::{
 const MAX_QUEUED: usize = 16 * 1024;
 /// Batches on their way at once. While they all are, arrivals gather into the next, so nothing waits for a timer.
 const IN_FLIGHT: usize = 4;
+/// The same if the quorum is far. They are spread over the round trip, so more of them means a shorter wait for the next.
+const FAR_IN_FLIGHT: usize = 12;
 /// Full batches gain nothing by waiting, and more of them keep the network and the judge busy at the same time.
 const FULL_IN_FLIGHT: usize = 16;
 /// An idle leader commits an empty batch this often. That moves log time, and shows everyone that the log is alive.
@@ -64,15 +66,17 @@ pub(super) async fn run(core: Arc<Core>, mut queue: mpsc::Receiver<Submission>) 
     let mut last = Instant::now();
     loop {
         while batches.try_join_next().is_some() {}
-        while batches.len() >= if queue.len() >= MAX_BATCH { FULL_IN_FLIGHT } else { IN_FLIGHT } {
+        let far_quorum = core.far_quorum();
+        let in_flight = if far_quorum.is_some() { FAR_IN_FLIGHT } else { IN_FLIGHT };
+        while batches.len() >= if queue.len() >= MAX_BATCH { FULL_IN_FLIGHT } else { in_flight } {
             batches.join_next().await;
         }
         // Unless they are spread over the round trip, batches leave together, and then nothing can.
         if batches.len() > 1
             && queue.len() < MAX_BATCH
-            && let Some(round_trip) = core.far_quorum()
+            && let Some(round_trip) = far_quorum
         {
-            sleep_until(last + TICK.min(round_trip) / IN_FLIGHT as u32).await;
+            sleep_until(last + TICK.min(round_trip) / FAR_IN_FLIGHT as u32).await;
         }
         let mut submissions = Vec::new();
         tokio::select! {
