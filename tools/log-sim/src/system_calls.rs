@@ -7,7 +7,6 @@
 
 use std::{
     cell::RefCell,
-    io,
     os::fd::{AsRawFd, BorrowedFd},
     slice,
 };
@@ -45,9 +44,8 @@ unsafe extern "C" fn getrandom(buffer: *mut c_void, len: size_t, flags: c_uint) 
 /// Tells the disk of `call`, and makes the real one unless the disk has failed.
 fn pass(fd: c_int, call: Call, real: impl FnOnce() -> c_long) -> c_long {
     // SAFETY: the descriptor is not -1, and the caller keeps it open during its call.
-    let noted: io::Result<()> =
-        if fd < 0 { Ok(()) } else { disk::note(unsafe { BorrowedFd::borrow_raw(fd) }, call) };
-    if noted.is_ok() {
+    let file = (fd >= 0).then(|| unsafe { BorrowedFd::borrow_raw(fd) });
+    if file.is_none_or(|file| disk::note(file, call).is_ok()) {
         return real();
     }
     // SAFETY: the pointer is to this thread's `errno`.
