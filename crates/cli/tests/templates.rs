@@ -142,7 +142,8 @@ fn what_is_equal_in_two_logins_is_a_constant_and_what_differs_is_still_the_autho
 
     let same = "https://bank.example/?k=hush-hush -b SID=ann";
     let line = format!("template new --json --offline --reveal /a -o t.json {same} --next {same}");
-    rig::blindnotary(tempfile::tempdir().unwrap(), &line).refused(2, "different customers");
+    let dir = tempfile::tempdir().unwrap();
+    rig::blindnotary(&dir, &line).refused(2, "different customers");
 }
 
 #[test]
