@@ -42,7 +42,9 @@ fn a_lender_gets_a_name_and_a_bound_and_nothing_else() {
     let (shown, verdict) = checked.stdout.rsplit_once("\n\n").unwrap();
     assert!(made.stderr.contains(shown) && verdict.starts_with("The proof is valid."), "{}", checked.stdout);
     assert!(
-        shown.contains("Field     holder = Ann Lee") && !shown.contains("4711") && !shown.contains("12,345")
+        shown.contains(r#"Field     holder = "Ann Lee""#)
+            && !shown.contains("4711")
+            && !shown.contains("12,345")
     );
 
     let report = run(&format!("{LENDER} --bind loan-7 --json")).json(0);

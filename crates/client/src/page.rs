@@ -65,6 +65,7 @@ impl Hop {
     fn order(&self) -> Result<Order<'_>, Error> {
         let Options { bind, disclosure, follow_redirects } = &self.options;
         let request = self.request.to_bytes()?;
+        bind.as_deref().map_or(Ok(()), blindnotary_proof::check_reference).map_err(Error::usage)?;
         disclosure.check_request(&request).map_err(Error::usage)?;
         if !follow_redirects {
             disclosure.check_query_names(&request).map_err(Error::usage)?;

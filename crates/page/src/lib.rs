@@ -10,22 +10,22 @@ mod coding;
 mod edition;
 mod encoding;
 pub mod error;
+mod found;
 mod html;
 pub mod http;
 mod json;
 mod raw;
 mod reader;
 pub mod selector;
-mod survey;
 pub mod tape;
 mod text;
 mod threshold;
 
 pub use coding::inflate;
 pub use edition::Edition;
+pub use found::{Pick, Quantity};
 pub use raw::{Markup, Raw};
-pub use reader::{Match, Quantity, Reader, Value};
-pub use survey::{Field, survey};
+pub use reader::{Match, Reader, Value};
 pub use threshold::Threshold;
 
 /// The largest body, before and after it is inflated.

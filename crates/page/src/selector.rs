@@ -23,7 +23,7 @@ pub const MAX_SELECTOR_LEN: usize = 1024;
 /// |---|---|
 /// | `/accounts/0/balance` | the JSON value at this pointer (RFC 6901) |
 /// | `$.accounts[?@.type=='CHECKING'].balance` | the JSON values of this JSONPath (RFC 9535) |
-/// | `#balance` | the first HTML element with this id |
+/// | `#balance` | the HTML element with this id |
 /// | `css:tr.checking > td:nth-child(2)` | the HTML elements of this CSS selector |
 /// | `A >> @name`, `A >> B` | an attribute of A; what B names inside A |
 /// | `header:NAME` | the response's headers with this name, or else its trailers |
@@ -70,6 +70,11 @@ impl Selector {
     /// Whether it reads the body as HTML.
     pub fn is_html(&self) -> bool {
         self.query().is_some_and(Query::is_html)
+    }
+
+    /// Whether it searches a list, with a wildcard, a filter or CSS.
+    pub fn searches_list(&self) -> bool {
+        self.query().is_some_and(Query::searches_list)
     }
 
     /// Whether the matches of both may be the rows of one list.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindnotary_page::{Edition, Markup, Match, Quantity, Reader};
+use blindnotary_page::{Edition, Markup, Match, Pick, Quantity, Reader};
 use blindnotary_template::{Alphabet, Field, Hole, Request, Template, Test};
 
 use crate::{
@@ -33,6 +33,8 @@ pub(crate) struct Walked {
     pub body: Body,
     /// One for each of the request's fields.
     pub answers: Vec<Answer>,
+    /// For each of them, how many matches it has, or had to pick from.
+    pub counts: Vec<usize>,
 }
 
 /// Fails unless the response is the whole page that `request` expects.
@@ -67,24 +69,71 @@ pub(crate) fn walk(
         outside.reveal.extend(present.then(|| field.selector.clone()));
         answers.push(Answer::Outside { present });
     }
+    let claims_whole_list = |field: &Field, count: usize| {
+        !field.partial && (field.all || count == 0) && field.selector.searches_list()
+    };
+    let may_claim = |field: &Field| (field.all || field.may_be_absent()) && claims_whole_list(field, 0);
+    let has_link = request.fields().iter().any(may_claim) && response.links_to_next(tape, edition)?;
+    let mut counts = vec![1; answers.len()];
     let mut in_body = |reader: &mut Reader| {
-        let fields = request.fields().iter().zip(picks).zip(&mut answers);
-        for ((field, &pick), slot) in fields.filter(|((field, _), _)| field.selector.is_in_body()) {
-            *slot = answer(template, field, pick as usize, reader)
-                .map_err(|error| error.of_field(&field.name))?;
+        let mut picked = Vec::new();
+        for (index, field) in request.fields().iter().enumerate().filter(|(_, it)| it.selector.is_in_body()) {
+            let mut read = || {
+                let matches = select(field, picks[index] as usize, reader)?;
+                let pick = matches.first().and_then(|found| found.pick.clone());
+                counts[index] = pick.as_ref().map_or(matches.len(), Pick::among);
+                if claims_whole_list(field, matches.len()) && (has_link || reader.links_to_next()?) {
+                    reader.object("next_page", NEXT_PAGE)?;
+                }
+                pick.map_or(Ok(()), |pick| check_row(field, pick, &mut picked, reader))?;
+                answer(template, field, &matches, reader)
+            };
+            answers[index] = read().map_err(|error| error.of_field(&field.name))?;
         }
-        Ok(())
+        reader.check_absences()
     };
     let reads_body = request.fields().iter().any(|field| field.selector.is_in_body());
     let body = outside.walk_response_and(response, tape, reads_body.then_some(&mut in_body))?;
     let is_tied = answers.iter().any(|answer| matches!(answer, Answer::Tied(..)));
     let problem = "the server compressed the body, so no field of it can equal a hidden hole";
     Kind::Selector.unless(!is_tied || response.codings.is_empty(), problem)?;
-    Ok(Walked { outside, body, answers })
+    Ok(Walked { outside, body, answers, counts })
 }
 
-fn answer(template: &Template, field: &Field, pick: usize, reader: &mut Reader) -> Result<Answer> {
-    let matches = select(field, pick, reader)?;
+const NEXT_PAGE: &str = "the page links to a next one, or hides whether it does, so this may not be the whole \
+    list. Ask the bank for a page that has all of it, or if this page will do, give the field \"partial\": true";
+
+/// Objects if `field` is picked from another row of a list than a field that was `picked` before. Two bounds
+/// may be of different rows, since neither says whose amount it is.
+fn check_row<'f>(
+    field: &'f Field,
+    pick: Pick,
+    picked: &mut Vec<(&'f Field, Pick)>,
+    reader: &mut Reader,
+) -> Result<()> {
+    let is_bound = |field: &Field| matches!(field.test, Test::Within(_));
+    let mut earlier = picked.iter().filter(|(other, _)| !(is_bound(field) && is_bound(other)));
+    if let Some((other, _)) = earlier.find(|(_, other)| pick.is_other_row(other)) {
+        let problem = format_args!(
+            "with any, this is taken from one row and {} from another. Use a filter that matches one row, or all",
+            other.name
+        );
+        reader.object("rows", problem)?;
+    }
+    picked.push((field, pick));
+    Ok(())
+}
+
+fn answer(template: &Template, field: &Field, matches: &[Match], reader: &mut Reader) -> Result<Answer> {
+    // This protects the borrower, so only a prover checks it.
+    Kind::Disclosure.unless(
+        field.shows_skipped || !(reader.shows_skipped() && reader.tape().is_planning()),
+        "its != skips rows of this page, and proving that shows the lender what those rows say. The template \
+         must select with ==, or declare \"shows_skipped\": true, which the borrower is told",
+    )?;
+    if field.shown_amount.is_some() {
+        matches.iter().try_for_each(|found| reader.check_sign(found))?;
+    }
     match &field.test {
         Test::Within(bounds) => {
             matches.iter().try_for_each(|found| reader.bound(found, bounds))?;
@@ -101,13 +150,20 @@ fn answer(template: &Template, field: &Field, pick: usize, reader: &mut Reader) 
 pub(crate) fn select(field: &Field, pick: usize, reader: &mut Reader) -> Result<Vec<Match>> {
     let quantity = match (field.all, field.any, field.may_be_absent()) {
         (true, ..) => Quantity::All,
-        (_, true, true) if reader.select(&field.selector, Quantity::All)?.is_empty() => Quantity::All,
+        (_, true, true) if matches(field, Quantity::Candidates, reader)?.is_empty() => Quantity::All,
         (_, true, _) => Quantity::Any(pick),
         (_, _, true) => Quantity::Optional,
         _ => Quantity::One,
     };
-    let matches = reader.select(&field.selector, quantity)?;
+    let matches = matches(field, quantity, reader)?;
     Kind::Selector.unless(!matches.is_empty() || field.may_be_absent(), "it matches nothing in the page")?;
+    Ok(matches)
+}
+
+/// The matches of `field` that `quantity` means.
+pub(crate) fn matches(field: &Field, quantity: Quantity, reader: &mut Reader) -> Result<Vec<Match>> {
+    let mut matches = reader.select(&field.selector, quantity)?;
+    matches.iter_mut().for_each(|found| found.sign_inside = field.sign_inside);
     Ok(matches)
 }
 

@@ -5,6 +5,16 @@ use blindnotary_template::Template;
 use blindnotary_trust::canonical;
 use serde::{Deserialize, Serialize};
 
+use crate::error::{Kind, Result};
+
+/// Fails on a reference that is empty, as an unset variable's is, or only white space. Every lender with that
+/// mistake would accept the same proof.
+pub fn check_reference(text: &str) -> Result<()> {
+    let problem =
+        "the reference to bind is empty. Name the lender and the purpose, as in \"ledgerlight loan 4711\"";
+    Kind::Usage.unless(!text.trim().is_empty(), problem)
+}
+
 /// What ties a session to one purpose, such as a loan application.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Binding {

@@ -34,6 +34,14 @@ impl Claim {
         self.sessions().iter().map(|evidence| &evidence.transcript).collect()
     }
 
+    /// The version of the proof's format.
+    pub fn edition(&self) -> Edition {
+        match self {
+            Self::Page { fields, .. } => fields.edition,
+            Self::Template(claim) => claim.edition,
+        }
+    }
+
     /// The same claim, as a proof of this `edition` makes it.
     pub fn of_edition(mut self, edition: Edition) -> Self {
         match &mut self {

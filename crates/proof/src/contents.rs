@@ -65,6 +65,7 @@ impl Contents {
         let mut report = self.views[0].report_of(get)?;
         if let Some(findings) = &self.findings {
             findings.fill(&mut report);
+            report.also_shown = self.views.iter().flat_map(View::also_shown).collect();
             report.sessions = self.views.iter().map(View::session_report).collect();
         }
         Ok(report)

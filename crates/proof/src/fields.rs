@@ -1,6 +1,8 @@
 //! Walking to each field of a proof. The prover does it to learn what to disclose, and the
 //! verifier to learn what that establishes.
 
+use std::ops::Range;
+
 use blindnotary_page::{Reader, Value};
 
 use crate::{
@@ -19,7 +21,16 @@ pub(crate) struct Body {
     /// Without the chunks' framing, and inflated if it is all disclosed.
     pub text: Redacted,
     pub page: Page,
+    pub walk: Walk,
+}
+
+/// What the walks through a body gave.
+pub(crate) struct Walk {
     pub values: Vec<(Selector, Value)>,
+    /// The checks that a proof of an earlier format fails. One of the latest is refused instead.
+    pub objections: Vec<Error>,
+    /// The values that selectors compared with constants, and that are disclosed in whole or in part.
+    pub tested: Vec<Range<usize>>,
 }
 
 /// A further reading of a body, such as a template's.
@@ -64,10 +75,10 @@ impl Fields {
         };
         if response.body.iter().all(|piece| tape.is_shown(piece.clone())) {
             let bytes = blindnotary_page::inflate(bytes, &response.codings)?;
-            let values = self.walk_body(&page, &mut Tape::open(&bytes), more).map_err(status)?;
-            return Ok(Body { text: Redacted { bytes, hidden: Vec::new() }, page, values });
+            let walk = self.walk_body(&page, &mut Tape::open(&bytes), more).map_err(status)?;
+            return Ok(Body { text: Redacted { bytes, hidden: Vec::new() }, page, walk });
         }
-        let (values, hidden) = tape.joined(&response.body, &bytes, |body| {
+        let (walk, hidden) = tape.joined(&response.body, &bytes, |body| {
             let within = |part: &Part| matches!(part, Part::Field(_) | Part::Bytes(_));
             let unseen = more.is_none()
                 && self.at_least.is_empty()
@@ -82,10 +93,10 @@ impl Fields {
             )?;
             Ok((self.walk_body(&page, body, more).map_err(status)?, body.hidden()))
         })?;
-        Ok(Body { text: Redacted { bytes, hidden }, page, values })
+        Ok(Body { text: Redacted { bytes, hidden }, page, walk })
     }
 
-    fn walk_body(&self, page: &Page, body: &mut Tape, more: More) -> Result<Vec<(Selector, Value)>> {
+    fn walk_body(&self, page: &Page, body: &mut Tape, more: More) -> Result<Walk> {
         // Ranges come first, so that the walks meet the same disclosed bytes on both sides.
         let mut all_ascii = true;
         for selector in &self.reveal {
@@ -108,7 +119,8 @@ impl Fields {
         }
         more.map_or(Ok(()), |read| read(&mut reader))?;
         reader.finish()?;
-        Ok(values)
+        let objections = reader.objections().to_vec();
+        Ok(Walk { values, objections, tested: body.tested_and_shown() })
     }
 }
 

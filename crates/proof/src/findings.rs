@@ -10,10 +10,10 @@ use blindnotary_template::{Field, Hole, Template, Test};
 use serde_json::Value;
 
 use crate::{
-    Report, TemplateReport,
+    Finding, FindingKind, Report, TemplateReport,
     error::{Kind, Result},
     escape,
-    view::quoted,
+    view::{Scope, in_quotes},
 };
 
 /// A template, and the texts that its sessions show.
@@ -21,13 +21,15 @@ pub(crate) struct Findings {
     pub template: Template,
     /// The matches of each field that is shown.
     fields: HashMap<String, Vec<String>>,
+    /// How many matches each field has, in the fetch that has most.
+    counts: HashMap<String, usize>,
     /// The value of each hole that is shown. A fresh one is listed for each session apart.
     holes: BTreeMap<(String, Option<usize>), String>,
 }
 
 impl Findings {
     pub fn new(template: Template) -> Self {
-        Self { template, fields: HashMap::new(), holes: BTreeMap::new() }
+        Self { template, fields: HashMap::new(), counts: HashMap::new(), holes: BTreeMap::new() }
     }
 
     /// Notes a shown hole's value in the session with this `number`, which must agree with earlier ones.
@@ -61,6 +63,49 @@ impl Findings {
         }
     }
 
+    /// Notes how many matches a field has in one session.
+    pub fn add_count(&mut self, field: &Field, count: usize) {
+        let most = self.counts.entry(field.name.clone()).or_default();
+        *most = count.max(*most);
+    }
+
+    /// What is established about `field`, and about which of its matches.
+    fn about(&self, field: &Field) -> Vec<Finding> {
+        let matches = self.counts[&field.name];
+        let picked = field.any && matches > 0;
+        let finding = |kind, value: &str, item: Option<usize>| {
+            let which = match item {
+                _ if picked => Some(format!("1 of {matches}, picked by the borrower")),
+                _ if !field.all || matches == 0 => None,
+                Some(index) => Some(format!("item {} of {matches}", index + 1)),
+                None => Some(format!("each of {matches}")),
+            };
+            let parts = Vec::from_iter(
+                which.into_iter().chain(field.partial.then(|| "in a list that may go on".into())),
+            );
+            let words = (!parts.is_empty()).then(|| parts.join(", "));
+            Finding::new((&field.name, &field.label), kind, value, Scope { words, matches, picked })
+        };
+        match (&field.test, self.texts(&field.name).unwrap_or_default()) {
+            (Test::Show, []) => vec![finding(FindingKind::Absent, "", None)],
+            (Test::Show, texts) => texts
+                .iter()
+                .enumerate()
+                .map(|(index, text)| finding(FindingKind::Shown, text, Some(index)))
+                .collect(),
+            (Test::Within(bounds), _) => {
+                [(FindingKind::AtLeast, bounds.at_least()), (FindingKind::AtMost, bounds.at_most())]
+                    .into_iter()
+                    .filter_map(|(kind, amount)| Some(finding(kind, &amount?.to_string(), None)))
+                    .collect()
+            }
+            (Test::Equals(text), _) => vec![finding(FindingKind::Equals, text, None)],
+            (Test::EqualsHole(hole), _) => {
+                vec![finding(FindingKind::Linked, &self.template.hole(hole).to_string(), None)]
+            }
+        }
+    }
+
     /// The matches of the shown field with this name.
     pub fn texts(&self, name: &str) -> Option<&[String]> {
         self.fields.get(name).map(Vec::as_slice)
@@ -80,6 +125,7 @@ impl Findings {
     /// Puts the template's fields in place of the first session's.
     pub fn fill(&self, report: &mut Report) {
         report.fields.clear();
+        report.findings = self.template.fields().flat_map(|field| self.about(field)).collect();
         let summary = TemplateReport {
             title: self.template.title().map(str::to_owned),
             hash: hex::encode(self.template.hash()),
@@ -119,30 +165,10 @@ impl fmt::Display for Findings {
             write!(f, "\nChosen    {}, by the borrower: {}", escape(&name), escape(&place))?;
         }
         for (name, value) in self.shown_holes() {
-            write!(f, "\nValue     {name} = {}", escape(value))?;
+            write!(f, "\nValue     {name} = {}", in_quotes(value))?;
         }
         for field in self.template.fields() {
-            let label = quoted(&field.label);
-            match (&field.test, self.texts(&field.name).unwrap_or_default()) {
-                (Test::Show, []) => write!(f, "\nAbsent    {label}")?,
-                (Test::Show, texts) => {
-                    texts.iter().try_for_each(|text| write!(f, "\nField     {label} = {}", escape(text)))?
-                }
-                (Test::Within(bounds), _) => {
-                    bounds
-                        .at_least()
-                        .iter()
-                        .try_for_each(|amount| write!(f, "\nAt least  {label} >= {amount}"))?;
-                    bounds
-                        .at_most()
-                        .iter()
-                        .try_for_each(|amount| write!(f, "\nAt most   {label} <= {amount}"))?;
-                }
-                (Test::Equals(text), _) => write!(f, "\nEquals    {label} = {}", escape(text))?,
-                (Test::EqualsHole(hole), _) => {
-                    write!(f, "\nLinked    {label} = {}", self.template.hole(hole))?
-                }
-            }
+            self.about(field).iter().try_for_each(|finding| write!(f, "\n{finding}"))?;
             // The label is the author's word, and an auditor can't take the author for a lender.
             write!(f, "\n            from {}", escape(&field.selector.to_string()))?;
             if let Test::Within(bounds) = &field.test

@@ -50,9 +50,9 @@ mod verified;
 mod verify;
 mod view;
 
-pub use binding::Binding;
+pub use binding::{Binding, check_reference};
+pub use blindnotary_page::MAX_BODY;
 pub use blindnotary_page::Threshold;
-pub use blindnotary_page::{Field, MAX_BODY, survey};
 use blindnotary_page::{body as page, error, http, selector, tape};
 pub use blindnotary_statement::{
     Facts, Statement, Timed, client_random, fingerprint_block, received_hash, sent_hash,
@@ -80,8 +80,8 @@ pub use selector::Selector;
 pub use verified::Verified;
 pub use verify::{attestations, named_server, verify};
 pub use view::{
-    CertificateReport, HeaderReport, Piece, Report, RequestReport, ResponseReport, SessionReport, Summary,
-    TemplateReport, TlsReport, TrustReport, View, escape,
+    AlsoShown, CertificateReport, Finding, FindingKind, HeaderReport, Piece, Report, RequestReport,
+    ResponseReport, SessionReport, Summary, TemplateReport, TlsReport, TrustReport, View, escape,
 };
 
 /// The most selectors in one proof, and the most thresholds.

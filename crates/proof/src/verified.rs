@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt, ops::Deref};
 use blindnotary_trust::{Attestation, Attested, RootKey, Trust};
 
 use crate::{
-    Contents, Report, Selector, Threshold, View,
+    Contents, Finding, FindingKind, Report, Selector, Threshold, View,
     error::{Kind, Result},
     evidence::Transcript,
     view::{TrustReport, rfc3339},
@@ -105,10 +105,12 @@ impl Verified {
         Some(TrustReport { issued: rfc3339(issued_ms), age_ms })
     }
 
-    /// A sentence for each way in which the proof's handshakes are weaker than usual, each once.
+    /// A sentence for each way in which the proof is weaker than usual, each once.
     pub fn cautions(&self) -> Vec<String> {
-        let cautions: BTreeSet<_> = self.views().iter().flat_map(View::cautions).collect();
-        cautions.into_iter().map(str::to_owned).collect()
+        let handshakes = self.views().iter().flat_map(View::cautions).map(str::to_owned);
+        let cautions: BTreeSet<_> =
+            handshakes.chain(self.views().iter().flat_map(View::page_cautions)).collect();
+        cautions.into_iter().collect()
     }
 
     /// All that the proof shows, for programs. Its `fields` are those that the policy asked for, or
@@ -120,8 +122,13 @@ impl Verified {
         // A lender who says how the page spells amounts would misread the borrower's plain ones.
         if asked.iter().any(|threshold| threshold.spelling().example().is_some()) {
             report.at_least.clear();
+            report.findings.retain(|it| report.template.is_some() || it.kind != FindingKind::AtLeast);
         }
         for threshold in asked {
+            let name = threshold.selector().to_string();
+            if !report.findings.iter().any(|it| it.kind == FindingKind::AtLeast && it.name == name) {
+                report.findings.push(Finding::at_least(threshold));
+            }
             report.at_least.entry(threshold.selector().to_string()).or_insert(threshold.amount());
         }
         let sessions = report.sessions.iter_mut().zip(self.attested());

@@ -18,6 +18,14 @@ impl Template {
         if mistakes.0.is_empty() { Ok(()) } else { Err(mistakes) }
     }
 
+    /// Whether it sets a key that release 0.2.0 didn't know, so that no proof of it is in that release's format.
+    pub fn has_new_keys(&self) -> bool {
+        let is_new = |it: &Request| it.content_type.is_some() || it.attachment || it.allow_no_alpn;
+        self.link_by_login
+            || self.requests.iter().any(is_new)
+            || self.fields().any(|field| field.partial || field.sign_inside || field.shows_skipped)
+    }
+
     /// Whether the link holds only if one login is always one person. It isn't so where every response names
     /// its owner.
     fn links_by_login(&self) -> bool {

@@ -132,6 +132,7 @@ impl<'a> Run<'a> {
         Login { values, budget }: Login,
         cues: Vec<Option<oneshot::Sender<Cue<'a>>>>,
     ) -> Result<Self, Error> {
+        blindnotary_proof::check_reference(&options.bind).map_err(Error::usage)?;
         let login = values::check(template, &values, &options.choices)?;
         let caller_counts = budget.is_some();
         let budget = budget.or_else(|| login.map(|login| context.budgets.of(login))).unwrap_or_default();

@@ -15,6 +15,7 @@ use crate::Markup;
 pub(super) enum Demand<'a> {
     Nothing,
     NotNegative,
+    Not(&'a Amount),
     AtLeast(&'a Amount),
     /// And not negative, unless the spelling allows that.
     AtMost(&'a Amount),
@@ -63,7 +64,9 @@ impl<'a> Machine<'a> {
     pub fn new(spelling: &'a Spelling, medium: Medium, demand: Demand<'a>) -> Self {
         let shift = if let Decimals::Implied(count) = spelling.digits.decimals { count } else { 0 };
         let bound = match demand {
-            Demand::AtLeast(amount) | Demand::AtMost(amount) => Bound::new(amount, shift),
+            Demand::Not(amount) | Demand::AtLeast(amount) | Demand::AtMost(amount) => {
+                Bound::new(amount, shift)
+            }
             Demand::Nothing | Demand::NotNegative => Bound::ZERO,
         };
         let mut ways: Vec<_> = (b'0'..=b'9').map(|digit| (char::from(digit), vec![digit])).collect();
@@ -195,6 +198,7 @@ impl<'a> Machine<'a> {
         let met = match self.demand {
             Demand::Nothing => true,
             Demand::NotNegative => not_negative,
+            Demand::Not(_) => order.is_ne(),
             Demand::AtLeast(_) => order.is_ge(),
             Demand::AtMost(_) => order.is_le() && (not_negative || self.spelling.allows_negatives()),
         };

@@ -2,13 +2,14 @@
 //!
 //! One machine reads an amount's bytes. It checks shown text, and hidden text is proved to pass it.
 
+pub(crate) mod beside;
 mod compare;
 mod machine;
 mod medium;
 mod spelling;
 
 pub use blindnotary_zk::relation::Amount;
-use blindnotary_zk::relation::Shape;
+use blindnotary_zk::relation::{Automaton, Shape};
 
 use self::machine::{Demand, Machine};
 pub use self::{medium::Medium, spelling::Spelling};
@@ -124,6 +125,13 @@ impl Bounds {
         }
     }
 
+    /// Whether a text such as `12.000` could meet these bounds as twelve, and miss them as twelve thousand.
+    pub(crate) fn depends_on_locale(&self) -> bool {
+        let is_negative = |bound: &Amount| bound.to_string().starts_with('-');
+        self.spelling.example().is_none()
+            && (self.at_most.is_some() || self.at_least().is_some_and(is_negative))
+    }
+
     /// Fails if a bound is too long to be proved of a hidden amount.
     pub fn check_length(&self) -> Result<()> {
         let short =
@@ -134,7 +142,7 @@ impl Bounds {
     /// Roughly how long [`Bounds::shapes`] takes, in the units of a tape's effort.
     pub(crate) fn effort(&self) -> usize {
         let lens = self.at_least.iter().chain(&self.at_most).map(|bound| bound.to_string().len());
-        lens.map(|len| (len.min(MAX_BOUND_LEN) + 4).pow(2) << 18).sum()
+        lens.map(effort).sum()
     }
 
     /// Hidden bytes have all of these shapes exactly if [`Bounds::check`] passes them.
@@ -153,4 +161,32 @@ impl Bounds {
 
 fn is_at_least(amount: &Amount, bound: &Amount) -> bool {
     Shape::AtLeast(bound.clone()).admits(amount.to_string().as_bytes())
+}
+
+/// Roughly how long it takes to make the automaton for a bound of `len` characters.
+pub(crate) fn effort(len: usize) -> usize {
+    (len.min(MAX_BOUND_LEN) + 4).pow(2) << 18
+}
+
+/// The JSON numbers whose value isn't that of the decimal `plain`.
+pub(crate) fn other_than(plain: &str) -> Result<Shape> {
+    let amount = plain.parse().map_err(|error| Kind::Selector.error(error))?;
+    let automaton = Machine::new(&Spelling::default(), Medium::TEXT, Demand::Not(&amount)).automaton();
+    automaton.map(Shape::Automaton).map_err(|error| Kind::TooLarge.error(error))
+}
+
+/// Every text but those like `12.000`, whose point may separate thousands.
+pub(crate) fn one_reading() -> Shape {
+    // The digits before and after the point, or `None` once the text is unlike that.
+    let step = |state: &Option<(u8, Option<u8>)>, byte| {
+        Some(state.and_then(|state| match (state, byte) {
+            ((0, None), b'0') | ((1.., _), b'e' | b'E') => None,
+            ((whole, None), b'0'..=b'9') => (whole < 3).then_some((whole + 1, None)),
+            ((whole, Some(decimals)), b'0'..=b'9') => (decimals < 3).then_some((whole, Some(decimals + 1))),
+            ((whole, None), b'.') => Some((whole, Some(0))),
+            _ => Some(state),
+        }))
+    };
+    let automaton = Automaton::explore(Some((0, None)), step, |state| !matches!(state, Some((_, Some(3)))));
+    Shape::Automaton(automaton.expect("it has a few dozen states"))
 }

@@ -7,10 +7,11 @@ use ego_tree::{NodeId, iter::Edge};
 use encoding_rs::UTF_8;
 use html5ever::LocalName;
 
-use super::{Document, tree::Tree};
+use super::{Document, Segment, tree::Tree};
 use crate::{
-    charset,
-    error::Result,
+    Edition, charset,
+    error::{Kind, Result},
+    found::Notes,
     selector::css::{AnyCase, AttributeTest, Compound, Css, Kinship, Operator, Position},
     tape::Tape,
     text::{SPACE, Text},
@@ -81,34 +82,37 @@ impl Outline {
 }
 
 impl Document {
-    /// The elements of `css` inside those of `scope`, in the tree's order, and whether its own
-    /// container is there, if it names one. [`Document::read_all`] must have come first.
+    /// The elements of `css` inside those of `scope`, in the tree's order, and those of its own
+    /// container, if it names one. [`Document::read_all`] must have come first.
     pub fn by_css(
         &self,
         tape: &mut Tape,
         scope: &[NodeId],
         css: &Css,
-    ) -> Result<(Vec<NodeId>, Option<bool>)> {
+        notes: &mut Notes,
+    ) -> Result<(Vec<NodeId>, Option<Vec<NodeId>>)> {
         let outline = self.outline.as_ref().expect("the whole page has been read");
         let scope: HashSet<_> = scope.iter().collect();
         let mut chosen: Vec<bool> = match scope.contains(&self.root()) {
             true => (0..outline.0.len()).map(|place| place == 0).collect(),
             false => outline.0.iter().map(|entry| scope.contains(&entry.id)).collect(),
         };
-        let mut has_container = None;
+        let elements =
+            |chosen: &[bool]| outline.0.iter().zip(chosen).filter(|it| *it.1).map(|it| it.0.id).collect();
+        let mut containers = None;
         for (index, compound) in css.compounds.iter().enumerate() {
             tape.spend(8 * chosen.len() * (1 + 4 * compound.positions.len()))?;
             chosen = outline.kin(&chosen, compound.relation);
             compound.positions.iter().for_each(|&position| outline.keep_at(position, &mut chosen));
             for (entry, is_chosen) in outline.0.iter().zip(&mut chosen).filter(|(_, is_chosen)| **is_chosen) {
-                *is_chosen = self.is_match(tape, entry, compound)?;
+                *is_chosen = self.is_match(tape, entry, compound)?
+                    && (!compound.is_label || self.is_label(tape, entry.id, notes)?);
             }
             if css.container() == Some(index) {
-                has_container = Some(chosen.contains(&true));
+                containers = Some(elements(&chosen));
             }
         }
-        let found = outline.0.iter().zip(chosen).filter(|&(_, is_chosen)| is_chosen);
-        Ok((found.map(|(entry, _)| entry.id).collect(), has_container))
+        Ok((elements(&chosen), containers))
     }
 
     /// Reads to the end, which may build the elements anew.
@@ -131,11 +135,54 @@ impl Document {
             }
         }
         for words in &compound.texts {
+            self.own_texts(entry.id).iter().for_each(|text| tape.note_tested(text.range()));
             if !has_words(tape, self.own_texts(entry.id), words)? {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Whether a person sees the text that is directly in `element`, and no other text in it.
+    fn is_label(&self, tape: &mut Tape, element: NodeId, notes: &mut Notes) -> Result<bool> {
+        let own: HashSet<usize> = self.own_texts(element).iter().map(|text| text.start).collect();
+        let has_more: Result<bool> = tape.ask_new(self.edition, |tape| {
+            for segment in self.shown(tape, element)? {
+                if let Segment::Text(text) = segment
+                    && !own.contains(&text.start)
+                    && text.past(tape, text.start, SPACE)? < text.end
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        });
+        let cause = match has_more {
+            Ok(false) => return Ok(true),
+            Ok(true) => "an element has the words of :text-is, but more text in a child. If that text never \
+                         changes the meaning, write :own-text-is"
+                .to_owned(),
+            Err(error) if error.kind == Kind::Selector => {
+                format!("an element has the words of :text-is, but {error}")
+            }
+            Err(error) => return Err(error),
+        };
+        // An earlier edition took it for a match, and asked its next questions accordingly.
+        let is_match = self.edition < Edition::V3;
+        if is_match { &mut notes.mistaken } else { &mut notes.missed }.get_or_insert(cause);
+        Ok(is_match)
+    }
+
+    /// Whether a link in the page has the relation `next`.
+    pub fn links_to_next(&self, tape: &mut Tape) -> Result<bool> {
+        for start in &self.tree().tags {
+            if let Some(relations) = self.attribute_of(tape, &start.tag, "rel")
+                && includes(tape, &relations, "next", true)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn passes(&self, tape: &mut Tape, element: NodeId, test: &AttributeTest) -> Result<bool> {
@@ -152,6 +199,8 @@ impl Document {
             AnyCase::InQuirksMode => tree.quirks,
         };
         tape.spend(value.range().len())?;
+        tape.note_tested(value.range());
+        let contains = if self.edition >= Edition::V3 { contains_between_references } else { contains };
         match operator {
             Operator::Equal => value.equals(tape, wanted, any_case),
             Operator::DashMatch => Ok(value.equals(tape, wanted, any_case)?
@@ -182,7 +231,8 @@ fn includes(tape: &mut Tape, value: &Text, wanted: &str, any_case: bool) -> Resu
     Ok(false)
 }
 
-/// Whether `wanted` stands anywhere in `value`, or if `at_end` holds, at its end.
+/// Whether `wanted` stands anywhere in `value`, or if `at_end` holds, at its end. This discloses a value
+/// that has a character reference, and any value where characters aren't bytes.
 fn contains(tape: &mut Tape, value: &Text, wanted: &str, any_case: bool, at_end: bool) -> Result<bool> {
     // Where characters aren't bytes, only one who sees them all can tell where each starts.
     if !wanted.is_ascii() || !charset::keeps_ascii(value.encoding) || value.has_escape(tape, value.range())? {
@@ -194,6 +244,57 @@ fn contains(tape: &mut Tape, value: &Text, wanted: &str, any_case: bool, at_end:
         None => Ok(false),
         Some(last) if at_end => tape.spells(last, wanted.as_bytes(), any_case),
         Some(_) => tape.holds(value.range(), wanted.as_bytes(), any_case),
+    }
+}
+
+/// Like [`contains`], but of a value that doesn't match it discloses only the character references, and
+/// the parts of `wanted` that end at one.
+fn contains_between_references(
+    tape: &mut Tape,
+    value: &Text,
+    wanted: &str,
+    any_case: bool,
+    at_end: bool,
+) -> Result<bool> {
+    let encoded = |text| Some(value.encoding.encode(text)).filter(|it| !it.2).map(|it| it.0);
+    let mut at = value.start;
+    loop {
+        let end = tape.within(at..value.end, value.escapes())?;
+        let is_found = match encoded(wanted).filter(|bytes| bytes.len() <= end - at) {
+            Some(bytes) if !at_end => tape.holds(at..end, &bytes, any_case)?,
+            Some(bytes) if end == value.end => tape.spells(end - bytes.len(), &bytes, any_case)?,
+            _ => false,
+        };
+        if is_found && charset::keeps_ascii(value.encoding) {
+            return Ok(true);
+        }
+        // In the East Asian encodings, the bytes that matched may be parts of other characters.
+        if is_found {
+            return contains(tape, value, wanted, any_case, at_end);
+        }
+        if end == value.end {
+            return Ok(false);
+        }
+        let (character, next) = value.reference(tape, end)?;
+        let is_it = |own: char| own == character || (any_case && own.eq_ignore_ascii_case(&character));
+        for (offset, own) in wanted.char_indices().filter(|&(_, own)| is_it(own)) {
+            tape.spend(wanted.len())?;
+            let Some(head) = encoded(&wanted[..offset]).filter(|head| head.len() <= end - at) else {
+                continue;
+            };
+            if tape.spells(end - head.len(), &head, any_case)?
+                && let Some((last, "")) =
+                    value.strip(tape, next, &wanted[offset + own.len_utf8()..], any_case)?
+                && (!at_end || last == value.end)
+            {
+                return if charset::keeps_ascii(value.encoding) {
+                    Ok(true)
+                } else {
+                    contains(tape, value, wanted, any_case, at_end)
+                };
+            }
+        }
+        at = next;
     }
 }
 

@@ -1,18 +1,30 @@
-//! Finding the first element with an id, and reading no further than it takes to be sure of that.
+//! Finding the elements with an id. Editions before the third read only as far as the first of them.
+
+use std::collections::HashSet;
 
 use ego_tree::NodeId;
 
 use super::Document;
 use crate::{
     Edition,
-    error::Result,
+    error::{Kind, Result},
     tape::{Set, Tape},
     text::Text,
 };
 
 impl Document {
-    /// The element that a browser's `getElementById` gives.
-    pub fn by_id(&mut self, tape: &mut Tape, id: &str) -> Result<Option<NodeId>> {
+    /// The elements with this id in the tree's order, as far as the page is read. Copies that a browser makes
+    /// of one tag count once.
+    pub fn by_id(&mut self, tape: &mut Tape, id: &str) -> Result<Vec<NodeId>> {
+        if (self.edition >= Edition::V3 || tape.is_open())
+            && let Err(error) = self.read_all(tape)
+        {
+            // Only the element must be whole in a page that may be cut short, or in an earlier edition's.
+            let is_cut = self.may_be_cut && self.at >= tape.len() && error.kind == Kind::Selector;
+            if !is_cut && self.edition >= Edition::V3 {
+                return Err(error);
+            }
+        }
         // Tags, since the elements may be built anew.
         let mut matches = Vec::new();
         let mut asked = 0;
@@ -31,36 +43,19 @@ impl Document {
         tape.spend(16 * asked)?;
         let tree = self.tree();
         match matches[..] {
-            [] => Ok(None),
-            [only] if !tree.tags[only].is_copied => Ok(tree.tags[only].element),
+            [] => Ok(Vec::new()),
+            [only] if !tree.tags[only].is_copied => Ok(Vec::from_iter(tree.tags[only].element)),
             _ => {
                 tape.spend(16 * tree.size())?;
                 let is_match = |tag: usize| matches.binary_search(&tag).is_ok();
                 let merged: Vec<_> =
                     tree.merged.iter().filter(|&&(_, tag)| is_match(tag)).map(|it| it.0).collect();
-                let first = tree.nodes.root().descendants().find(|node| {
+                let mut seen = HashSet::new();
+                let found = tree.nodes.root().descendants().filter(|node| {
                     let tag = node.value().element().and_then(|element| element.tag);
-                    tag.is_some_and(is_match) || merged.contains(&node.id())
+                    tag.is_some_and(|tag| is_match(tag) && seen.insert(tag)) || merged.contains(&node.id())
                 });
-                Ok(first.map(|node| node.id()))
-            }
-        }
-    }
-
-    /// The id of the next tag from the `asked`th on that has one. It is disclosed.
-    pub fn next_id(&mut self, tape: &mut Tape, asked: &mut usize) -> Result<Option<String>> {
-        loop {
-            let tag = self.tree().tags.get(*asked).map(|start| self.attribute_of(tape, &start.tag, "id"));
-            *asked += usize::from(tag.is_some());
-            match tag {
-                Some(Some(id))
-                    if let Ok(id) = id.decode(tape)
-                        && self.has_id(tape, *asked - 1, &id)? =>
-                {
-                    return Ok(Some(id));
-                }
-                None if !self.advance(tape)? => return Ok(None),
-                _ => {}
+                Ok(found.map(|node| node.id()).collect())
             }
         }
     }

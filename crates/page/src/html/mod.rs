@@ -6,17 +6,21 @@
 mod browser;
 mod css;
 mod id;
+mod lists;
 mod shown;
+mod signs;
 mod tokens;
 mod tree;
 mod xhtml;
 
 use std::{
     cell::{Ref, RefCell},
+    collections::HashMap,
     ops::Range,
     rc::Rc,
 };
 
+use blindnotary_zk::relation::Shape;
 use browser::Browser;
 pub(crate) use ego_tree::NodeId;
 use encoding_rs::{Encoding, UTF_8};
@@ -27,6 +31,7 @@ use xhtml::Xhtml;
 
 use crate::{
     Edition,
+    amount::beside::Side,
     body::Page,
     charset,
     error::{Error, Kind, Result},
@@ -58,6 +63,8 @@ pub(crate) struct Document {
     encoding: Option<&'static Encoding>,
     /// Made once the whole page is read.
     outline: Option<css::Outline>,
+    /// The shape of a text without a sign, for each side that has been asked about.
+    signless: HashMap<Side, Shape>,
 }
 
 enum Builder {
@@ -89,6 +96,7 @@ impl Document {
             failure: None,
             encoding,
             outline: None,
+            signless: HashMap::new(),
         })
     }
 
@@ -106,15 +114,6 @@ impl Document {
     pub fn attribute(&self, tape: &Tape, element: NodeId, name: &str) -> Option<Text> {
         let tree = self.tree();
         tree.tags_of(element).find_map(|tag| self.attribute_of(tape, tag, name))
-    }
-
-    /// Whether what has been read of the page has a field for a password, as far as this side knows.
-    pub fn asks_for_password(&self, tape: &Tape) -> bool {
-        let is_password = |kind: Text| tape.bytes()[kind.range()].eq_ignore_ascii_case(b"password");
-        self.tree()
-            .tags
-            .iter()
-            .any(|start| self.attribute_of(tape, &start.tag, "type").is_some_and(is_password))
     }
 
     pub fn is_xml(&self) -> bool {
@@ -172,14 +171,14 @@ impl Document {
                 return Err(other_encoding(escape));
             }
         }
-        self.ended = matches!(token, Token::Eof);
         match &token {
             Token::End(tag) if self.is_name(&tape.bytes()[tag.name.clone()], "html") => {
                 self.may_be_cut = false
             }
             Token::Eof => {
                 let problem = "the page may have been cut short: it has no length, no chunks and no </html>";
-                Kind::Selector.unless(!self.may_be_cut, problem)?
+                Kind::Selector.unless(!self.may_be_cut, problem)?;
+                self.ended = true;
             }
             Token::Start(tag) if self.encoding.is_none() => self.encoding = self.meta_encoding(tape, tag)?,
             // In the East Asian encodings, a character's second byte can be the `]` that ends one.

@@ -21,7 +21,7 @@ pub(crate) enum Segment {
 }
 
 /// What an element does to the text in it.
-enum Look {
+pub(super) enum Look {
     /// Shows it, perhaps set apart by this.
     Shown(Option<Segment>),
     Unseen(String),
@@ -169,7 +169,7 @@ impl Document {
         Ok(())
     }
 
-    fn look(&self, tape: &mut Tape, node: NodeRef<Content>) -> Result<Look> {
+    pub(super) fn look(&self, tape: &mut Tape, node: NodeRef<Content>) -> Result<Look> {
         let Some(element) = node.value().element() else { return Ok(Look::Shown(None)) };
         let name = &*element.name;
         let tree = self.tree();

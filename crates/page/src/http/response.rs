@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{BLANK, Header, LINE_BREAK, Reader, number, value};
 use crate::{
-    MAX_BODY,
+    Edition, MAX_BODY,
     error::{Error, Kind, Result},
     tape::{Set, Tape},
 };
@@ -112,6 +112,24 @@ impl Response {
             None => value(&self.trailers, name, tape),
             found => Ok(found),
         }
+    }
+
+    /// Whether a `Link` header (RFC 8288) may name a next page. The links' addresses stay hidden.
+    pub fn links_to_next(&self, tape: &mut Tape, edition: Edition) -> Result<bool> {
+        for header in self.head.headers.iter().chain(&self.trailers).filter(|header| header.is("link")) {
+            let Range { start: mut at, end } = header.value;
+            if edition < Edition::V3 && !tape.is_shown(at..end) {
+                return Ok(true);
+            }
+            while at < end {
+                let parameters = tape.within(at..end, Set::of(b">"))?;
+                at = tape.within(parameters..end, Set::of(b"<"))?;
+                if tape.holds(parameters..at, b"next", true)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Whether the body is a range out of a page, whose first byte need not be the page's.

@@ -1,13 +1,13 @@
 //! JSON whose keys and values stay hidden: stepping over it, and searching it.
 
+mod filter;
 mod guard;
-mod leaves;
 mod rest;
 mod search;
 
 pub(crate) use guard::unguarded;
-pub(crate) use rest::check_rest;
-pub(crate) use search::{Found, Stop, glance, search};
+pub(crate) use rest::{check_rest, has_second_text};
+pub(crate) use search::{Stop, glance, search};
 
 use std::collections::HashMap;
 
@@ -84,8 +84,8 @@ impl<'t, 'a> Json<'t, 'a> {
     }
 
     /// At the start of the JSON in a string, an attribute or an element.
-    pub fn nested(tape: &'t mut Tape<'a>, source: Text) -> Self {
-        Self { is_body: false, ..Self::body(tape, source, Edition::LATEST) }
+    pub fn nested(tape: &'t mut Tape<'a>, source: Text, edition: Edition) -> Self {
+        Self { is_body: false, ..Self::body(tape, source, edition.max(Edition::V2)) }
     }
 
     /// Walks all of the text, which must be one value, and goes back to its start.
@@ -97,6 +97,11 @@ impl<'t, 'a> Json<'t, 'a> {
         }
         self.at = self.source.start;
         Ok(())
+    }
+
+    /// Where the value here ends.
+    pub fn end_of_value(&mut self) -> Result<usize> {
+        self.value().map(|()| self.at)
     }
 
     /// Steps over one value, and tells where it lies.

@@ -8,33 +8,47 @@ use super::{
     Json, SPACE,
     search::{Stop, search_to_end},
 };
-use crate::error::Result;
+use crate::{Edition, error::Result, tape::Set};
 
 /// The longest rest that one shape covers. It must fit in one relation, beside the blocks that are
 /// there already and those that records and chunks cut short.
 const MAX_SHAPED: usize = 16 * MAX_BLOCKS / 2;
 
-/// Goes on from `stops`, which are all the searches of the body that `json` is at the start of.
-pub(crate) fn check_rest(mut json: Json, stops: &[Stop]) -> Result<()> {
-    let Some(last) = stops.iter().max_by_key(|stop| stop.at) else { return Ok(()) };
-    let containers = containers(&json, last, stops);
-    let has_keys = containers.iter().any(|container| *container != Container::Array);
-    let rest = if has_keys { hidden_rest(&mut json, last.at, &containers[0])? } else { None };
+/// Goes on from `stops`, which are all the searches of the body that `json` is at the start of. Gives where
+/// the JSON ends, if it was walked to there.
+pub(crate) fn check_rest(json: &mut Json, stops: &[Stop]) -> Result<Option<usize>> {
+    let Some(last) = stops.iter().max_by_key(|stop| stop.at) else { return Ok(None) };
+    let containers = containers(json, last, stops);
+    // Earlier editions looked only for repeated keys, and not for the end of an array.
+    let is_read = containers.iter().any(|it| *it != Container::Array || json.edition >= Edition::V3);
+    let rest = if is_read { hidden_rest(json, last.at, &containers[0])? } else { None };
     let shape = rest.clone().filter(|rest| rest.len() <= MAX_SHAPED).and_then(|rest| {
         let admits = |shape: &Shape| json.tape.known(rest).is_none_or(|text| shape.admits(text));
         Shape::json_rest(&containers).ok().filter(admits)
     });
     // Where the shape can't follow the rest, it is walked, which shows its punctuation.
-    if !has_keys || shape.is_some() {
+    if !is_read || shape.is_some() {
         json.limit = last.at;
     }
-    stops.iter().try_for_each(|stop| search_to_end(&mut json, &stop.path))?;
+    stops.iter().try_for_each(|stop| search_to_end(json, &stop.path))?;
     match (rest, shape) {
-        (Some(rest), Some(shape)) => json.tape.require(vec![rest], shape),
+        (Some(rest), Some(shape)) => return json.tape.require(vec![rest], shape).map(|()| None),
         // A verifier tells a walked rest by a disclosed byte in it, even if the JSON ended at its first.
-        (Some(rest), None) if json.at <= rest.start + 1 => json.tape.byte(json.at).map(drop),
-        _ => Ok(()),
+        (Some(rest), None) if json.at <= rest.start + 1 => drop(json.tape.byte(json.at)?),
+        _ => {}
     }
+    Ok(if is_read { Some(json.at) } else { containers.is_empty().then_some(last.at) })
+}
+
+/// Whether an object or an array may follow the body's JSON, which ends at `end`.
+pub(crate) fn has_second_text(json: &mut Json, end: usize) -> Result<bool> {
+    /// Room for two line breaks, and too little for an object with a member.
+    const HARMLESS: usize = 4;
+    let after = end..json.source.end;
+    if json.edition < Edition::V3 && !json.tape.is_shown(after.clone()) {
+        return Ok(after.len() > HARMLESS);
+    }
+    Ok(json.tape.within(after, Set::of(b"{["))? < json.source.end)
 }
 
 /// The containers that are open at `last`, outermost first, with the keys of all `stops` in them.

@@ -2,25 +2,13 @@
 
 use std::collections::HashSet;
 
-use super::{Json, Key, Node};
+use super::{Json, Key, Node, filter};
 use crate::{
     Edition,
     error::{Error, Kind, Result},
-    selector::{
-        MAX_SELECTOR_LEN,
-        path::{Constant, Path, Step, Test},
-    },
-    tape::{Set, Tape},
-    text::Text,
+    found::{Ancestor, Ancestry, Found, Notes},
+    selector::path::{Path, Step, Test},
 };
-
-/// What a search found.
-#[derive(Default)]
-pub(crate) struct Found {
-    pub nodes: Vec<Node>,
-    /// Whether the path's container is there.
-    pub has_container: bool,
-}
 
 /// Where a search of the body ended, with the rest of its containers unread.
 pub(crate) struct Stop {
@@ -39,9 +27,11 @@ pub(super) struct Open {
 
 /// Adds the values of `path` in the text that `json` is at the start of. In the body it goes no
 /// further than it must, and leaves the rest to [`check_rest`](super::check_rest).
-pub(crate) fn search(mut json: Json, path: &Path, found: &mut Found) -> Result<Stop> {
+pub(crate) fn search(mut json: Json, path: &Path, around: Ancestry, found: &mut Found<Node>) -> Result<Stop> {
     let to_end = !json.is_body;
-    let mut search = Search::new(&mut json, found, path.steps_in_container());
+    let in_list = found.notes.in_list;
+    let mut search =
+        Search { ancestry: around, in_list, ..Search::new(&mut json, found, path.steps_in_container()) };
     search.walk(&path.steps, to_end)?;
     Ok(Stop { path: path.clone(), open: search.open, at: json.at })
 }
@@ -49,7 +39,7 @@ pub(crate) fn search(mut json: Json, path: &Path, found: &mut Found) -> Result<S
 /// Fails if what this side has of the body, which `json` reads as if all of it were disclosed, shows
 /// a repeat of a key of `path`. That holds whether or not the rest will be proved.
 pub(crate) fn glance(mut json: Json, path: &Path) -> Result<()> {
-    let mut unused = Found::default();
+    let mut unused = Found::new(Notes::default());
     let mut search = Search::new(&mut json, &mut unused, 0);
     let _ = search.walk(early_steps(path), true);
     search.repeat.map_or(Ok(()), Err)
@@ -64,45 +54,71 @@ fn early_steps(path: &Path) -> &[Step] {
 /// Follows `path` again, and goes on to the end of each container, or to the limit.
 pub(super) fn search_to_end(json: &mut Json, path: &Path) -> Result<()> {
     json.at = json.source.start;
-    Search::new(json, &mut Found::default(), 0).walk(early_steps(path), true)
+    Search::new(json, &mut Found::new(Notes::default()), 0).walk(early_steps(path), true)
 }
 
-struct Search<'s, 't, 'a> {
-    json: &'s mut Json<'t, 'a>,
-    found: &'s mut Found,
+pub(super) struct Search<'s, 't, 'a> {
+    pub json: &'s mut Json<'t, 'a>,
+    pub found: &'s mut Found<Node>,
     /// How many steps are left at the path's container.
     in_container: usize,
     /// The containers that it stopped in.
     open: Vec<Open>,
     /// The error, if a repeated key ended the search.
     repeat: Option<Error>,
+    ancestry: Ancestry,
+    /// Whether it is in an item of a list, where each step must find something.
+    in_list: bool,
+    /// The value that stood where a step expected an object or an array.
+    in_the_way: Option<Node>,
 }
 
 impl<'s, 't, 'a> Search<'s, 't, 'a> {
-    fn new(json: &'s mut Json<'t, 'a>, found: &'s mut Found, in_container: usize) -> Self {
-        Self { json, found, in_container, open: Vec::new(), repeat: None }
+    fn new(json: &'s mut Json<'t, 'a>, found: &'s mut Found<Node>, in_container: usize) -> Self {
+        Self {
+            json,
+            found,
+            in_container,
+            open: Vec::new(),
+            repeat: None,
+            ancestry: Vec::new(),
+            in_list: false,
+            in_the_way: None,
+        }
     }
 
     /// Follows `steps` from the value here. Unless `to_end` holds, it may stop inside that value.
     fn walk(&mut self, steps: &[Step], to_end: bool) -> Result<()> {
         let Some((step, rest)) = steps.split_first() else {
-            self.found.nodes.push(self.json.node()?);
+            self.found.matches.push((self.json.node()?, self.ancestry.clone()));
             return Ok(());
         };
         let opener = self.json.delimiter()?;
-        let is_container = match (opener, step) {
+        self.ancestry.push(Ancestor::Json(self.json.at));
+        let (is_container, has_step) = match (opener, step) {
             (Some(b'{'), Step::Name(name) | Step::NameOrIndex(name, _)) => {
-                self.member(name, rest, to_end).map(|()| true)?
+                (true, self.member(name, rest, to_end)?)
             }
             (Some(b'['), Step::Index(index) | Step::NameOrIndex(_, index)) => {
-                self.element(*index, rest, to_end).map(|()| true)?
+                if !rest.is_empty() && steps.len() > self.in_container && rest.iter().all(Step::is_single) {
+                    self.found.notes.weak_container = Some("an item of a list, which may be an error's");
+                }
+                (true, self.element(*index, rest, to_end)?)
             }
-            (Some(b'['), Step::Each(tests)) => self.each(b']', tests, rest).map(|_| true)?,
+            (Some(b'['), Step::Each(tests)) => self.each(b']', tests, rest).map(|_| (true, true))?,
             // Where a list is expected, an object with something else in it is likely an error's.
-            (Some(b'{'), Step::Each(tests)) => self.each(b'}', tests, rest)? == 0,
-            _ => self.json.value().map(|()| false)?,
+            (Some(b'{'), Step::Each(tests)) => (self.each(b'}', tests, rest)? == 0, true),
+            _ => {
+                self.in_the_way = Some(self.json.node()?);
+                (false, false)
+            }
         };
-        self.found.has_container |= is_container && steps.len() == self.in_container;
+        self.ancestry.pop();
+        let notes = &mut self.found.notes;
+        notes.has_container |= is_container && steps.len() == self.in_container;
+        if self.in_list && !has_step {
+            notes.missed.get_or_insert_with(|| format!("an item of the list has no {step}"));
+        }
         Ok(())
     }
 
@@ -117,7 +133,8 @@ impl<'s, 't, 'a> Search<'s, 't, 'a> {
         Ok(to_end)
     }
 
-    fn member(&mut self, name: &str, rest: &[Step], to_end: bool) -> Result<()> {
+    /// Follows `rest` from the member with this `name`, and tells whether there is one.
+    fn member(&mut self, name: &str, rest: &[Step], to_end: bool) -> Result<bool> {
         let start = self.json.at;
         let mut seen = false;
         let mut more = self.json.enter(b'}')?;
@@ -133,10 +150,11 @@ impl<'s, 't, 'a> Search<'s, 't, 'a> {
             }
             more = self.json.comma_or(b'}')?;
         }
-        Ok(())
+        Ok(seen)
     }
 
-    fn element(&mut self, index: i64, rest: &[Step], to_end: bool) -> Result<()> {
+    /// Follows `rest` from the element at `index`, and tells whether there is one.
+    fn element(&mut self, index: i64, rest: &[Step], to_end: bool) -> Result<bool> {
         let start = self.json.at;
         let mut more = self.json.enter(b']')?;
         let mut starts = Vec::new();
@@ -149,7 +167,7 @@ impl<'s, 't, 'a> Search<'s, 't, 'a> {
                 self.json.value()?;
             } else if !self.descend(rest, to_end)? {
                 self.open.push(Open { start, name: None });
-                break;
+                return Ok(true);
             }
             place += 1;
             more = self.json.comma_or(b']')?;
@@ -159,7 +177,7 @@ impl<'s, 't, 'a> Search<'s, 't, 'a> {
             self.walk(rest, true)?;
             self.json.at = end;
         }
-        Ok(())
+        Ok((-place..place).contains(&index))
     }
 
     /// Follows `rest` from each item that passes `tests`, and tells how many items there are.
@@ -167,10 +185,11 @@ impl<'s, 't, 'a> Search<'s, 't, 'a> {
         let mut passed = Vec::new();
         let mut failed = Vec::new();
         let mut count = 0;
+        let was_in_list = std::mem::replace(&mut self.in_list, true);
         let mut more = self.json.enter(closer)?;
         while more {
             let key = if closer == b'}' { Some(self.json.key()?) } else { None };
-            if self.passes(tests)? {
+            if filter::passes(self, tests)? {
                 self.walk(rest, true)?;
                 passed.extend(key);
             } else {
@@ -179,6 +198,7 @@ impl<'s, 't, 'a> Search<'s, 't, 'a> {
             count += 1;
             more = self.json.comma_or(closer)?;
         }
+        self.in_list = was_in_list;
         // A later member of the same name would take the place of one that passed.
         let mut names = HashSet::new();
         for key in passed {
@@ -196,25 +216,15 @@ impl<'s, 't, 'a> Search<'s, 't, 'a> {
         Ok(count)
     }
 
-    /// Whether the item here passes all `tests`. One that doesn't is stepped over.
-    fn passes(&mut self, tests: &[Test]) -> Result<bool> {
-        let start = self.json.at;
-        for test in tests {
-            let mut found = Found::default();
-            let mut search = Search::new(self.json, &mut found, 0);
-            let walked = search.walk(&test.steps, true);
-            self.repeat = search.repeat;
-            walked?;
-            let equal = match found.nodes.first() {
-                Some(node) => equals(self.json.tape, node, &test.constant)?,
-                None => false,
-            };
-            if equal != test.equal {
-                return Ok(false);
-            }
-            self.json.at = start;
-        }
-        Ok(true)
+    /// Steps over the item here, and gives what it has where `test` looks.
+    pub fn tested(&mut self, test: &Test) -> Result<filter::Tested> {
+        let mut found = Found::new(Notes::default());
+        let mut search = Search::new(self.json, &mut found, 0);
+        let walked = search.walk(&test.steps, true);
+        let in_the_way = search.in_the_way;
+        self.repeat = search.repeat;
+        walked?;
+        filter::Tested::new(self.json, test, found.matches.pop().map(|(node, _)| node), in_the_way)
     }
 
     fn is_named(&mut self, key: Key, name: &str) -> Result<bool> {
@@ -235,36 +245,4 @@ impl<'s, 't, 'a> Search<'s, 't, 'a> {
             format!("the key \"{name}\" is repeated in its object, and programs differ on which counts");
         self.repeat.insert(Kind::Selector.error(problem)).clone()
     }
-}
-
-fn equals(tape: &mut Tape, node: &Node, constant: &Constant) -> Result<bool> {
-    match (constant, node.string) {
-        (Constant::String(wanted), Some(string)) => string.equals(tape, wanted, false),
-        (Constant::String(_), None) | (_, Some(_)) => Ok(false),
-        _ if node.spelled.step(tape, node.spelled.start, Set::of(b"{["))?.found.is_some() => Ok(false),
-        (Constant::Word(word), None) => node.spelled.equals(tape, word, false),
-        (Constant::Number(number), None) => is_number(tape, &node.spelled, number),
-    }
-}
-
-/// Whether `spelled`, a number or a literal, has the value of `plain`, as `5.0` and `5e0` have 5's.
-fn is_number(tape: &mut Tape, spelled: &Text, plain: &str) -> Result<bool> {
-    if tape.within(spelled.range(), spelled.escapes().with(Set::of(b"eE")))? < spelled.end {
-        return Ok(spelled.decode(tape)?.parse::<f64>().ok() == plain.parse().ok());
-    }
-    let len = spelled.range().len();
-    Kind::TooLarge.unless(len <= MAX_SELECTOR_LEN, "a number that a filter tests is too long")?;
-    let signs: &[&str] = if plain == "0" { &["", "-"] } else { &[""] };
-    for sign in signs {
-        // The one spelling of this length: zeros follow, after a point.
-        let mut wanted = format!("{sign}{plain}");
-        if wanted.len() < len && !wanted.contains('.') {
-            wanted += ".0";
-        }
-        let zeros = len.saturating_sub(wanted.len());
-        if spelled.equals(tape, &(wanted + &"0".repeat(zeros)), false)? {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }

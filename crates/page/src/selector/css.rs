@@ -27,8 +27,10 @@ pub(crate) struct Compound {
     pub name: Option<String>,
     pub positions: Vec<Position>,
     pub attributes: Vec<AttributeTest>,
-    /// The words of each `:text-is`.
+    /// The words of each `:text-is` and `:own-text-is`.
     pub texts: Vec<Vec<String>>,
+    /// Whether it has a `:text-is`, so that a person must see those words and no others.
+    pub is_label: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -165,7 +167,8 @@ impl Compound {
                 };
                 self.positions.extend(ends.iter().map(|&from_end| Position { of_type, from_end, a, b }));
             }
-            Component::NonTSPseudoClass(Word(text)) => {
+            Component::NonTSPseudoClass(TextIs { text, is_own }) => {
+                self.is_label |= !is_own;
                 self.texts.push(text.split_ascii_whitespace().map(String::from).collect())
             }
             other => return Err(unsupported(&other.to_css_string())),
@@ -192,9 +195,22 @@ fn unsupported(what: &str) -> Error {
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Syntax;
 
-/// Any name or string in a selector. As a pseudo-class, the text of `:text-is`.
+/// Any name or string in a selector.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Word(String);
+
+/// `:text-is`, or `:own-text-is`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct TextIs {
+    text: String,
+    is_own: bool,
+}
+
+impl ToCss for TextIs {
+    fn to_css<W: fmt::Write>(&self, out: &mut W) -> fmt::Result {
+        out.write_str(&self.text)
+    }
+}
 
 impl parser::SelectorImpl for Syntax {
     type ExtraMatchingData<'a> = ();
@@ -205,7 +221,7 @@ impl parser::SelectorImpl for Syntax {
     type NamespacePrefix = Word;
     type BorrowedNamespaceUrl = Word;
     type BorrowedLocalName = Word;
-    type NonTSPseudoClass = Word;
+    type NonTSPseudoClass = TextIs;
     type PseudoElement = Word;
 }
 
@@ -218,15 +234,16 @@ impl<'i> parser::Parser<'i> for Syntax {
         name: CowRcStr<'i>,
         input: &mut cssparser::Parser<'i>,
         _after_part: bool,
-    ) -> std::result::Result<Word, ParseError<Self::Error>> {
-        if !name.eq_ignore_ascii_case("text-is") {
+    ) -> std::result::Result<TextIs, ParseError<Self::Error>> {
+        let is_own = name.eq_ignore_ascii_case("own-text-is");
+        if !is_own && !name.eq_ignore_ascii_case("text-is") {
             return Err(ParseError::custom(SelectorParseErrorKind::UnsupportedPseudoClassOrElement));
         }
-        Ok(Word(input.expect_string()?.to_string()))
+        Ok(TextIs { text: input.expect_string()?.to_string(), is_own })
     }
 }
 
-impl parser::NonTSPseudoClass for Word {
+impl parser::NonTSPseudoClass for TextIs {
     fn is_active_or_hover(&self) -> bool {
         false
     }

@@ -42,6 +42,10 @@ impl Query {
         }
     }
 
+    pub(crate) fn searches_list(&self) -> bool {
+        !self.css.is_empty() || self.paths.iter().any(Path::searches_list)
+    }
+
     pub(crate) fn shares_list(&self, other: &Self) -> bool {
         // Nothing in two CSS selectors tells whether their elements lie in the same rows.
         let in_html = !self.css.is_empty() && !other.css.is_empty();

@@ -1,6 +1,6 @@
 //! JSON Pointers (RFC 6901), and the part of JSONPath (RFC 9535) that can be proved.
 
-use std::str::FromStr;
+use std::{fmt, str::FromStr};
 
 use jsonpath_rust::parser::{errors::JsonPathError, model, parse_json_path};
 
@@ -44,7 +44,47 @@ pub(crate) enum Constant {
     Word(&'static str),
 }
 
+impl Step {
+    /// Whether it finds one value at most.
+    pub fn is_single(&self) -> bool {
+        !matches!(self, Self::Each(_))
+    }
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Name(name) | Self::NameOrIndex(name, _) => write!(f, "{name:?}"),
+            Self::Index(index) => write!(f, "[{index}]"),
+            Self::Each(_) => f.write_str("list"),
+        }
+    }
+}
+
+impl Test {
+    /// Where it looks in an item, for a message.
+    pub fn place(&self) -> String {
+        self.steps.iter().fold("@".to_owned(), |place, step| format!("{place}.{step}"))
+    }
+}
+
+impl Constant {
+    /// Whether it stands for having no value, so that an item which equals it shows nothing of its own.
+    pub fn is_nothing(&self) -> bool {
+        match self {
+            Self::String(text) => text.is_empty(),
+            Self::Number(plain) => plain == "0",
+            Self::Word(word) => *word == "null",
+        }
+    }
+}
+
 impl Path {
+    /// Whether it has a wildcard or a filter.
+    pub fn searches_list(&self) -> bool {
+        !self.steps.iter().all(Step::is_single)
+    }
+
     pub fn pointer(spelling: &str) -> Result<Self> {
         let valid = spelling.split('~').skip(1).all(|after| after.starts_with(['0', '1']));
         Kind::Selector.unless(valid, "expected ~0 for ~ and ~1 for / in a JSON Pointer")?;

@@ -7,7 +7,10 @@ use std::{collections::HashSet, ops::Range};
 use blindnotary_zk::relation::{Automaton, Shape};
 
 use super::{SHOWN, Set, Tape};
-use crate::error::{Kind, Result};
+use crate::{
+    amount,
+    error::{Kind, Result},
+};
 
 /// What making a shape costs for each byte of its constant, in bytes searched.
 const EFFORT_OF_SHAPE: usize = 1 << 14;
@@ -21,6 +24,8 @@ pub(super) enum Difference {
     Lacking { text: Vec<u8>, any_case: bool },
     /// Before any `&`, it departs from these words, which single spaces part.
     OtherWords(Vec<u8>),
+    /// It is a JSON number with another value than this plain decimal.
+    OtherNumber(Vec<u8>),
 }
 
 /// The shape of a difference, and the places at which it has been claimed.
@@ -62,7 +67,10 @@ impl Progress {
 
 impl Difference {
     fn constant(&self) -> &[u8] {
-        let (Self::Other { text, .. } | Self::Lacking { text, .. } | Self::OtherWords(text)) = self;
+        let (Self::Other { text, .. }
+        | Self::Lacking { text, .. }
+        | Self::OtherWords(text)
+        | Self::OtherNumber(text)) = self;
         text
     }
 
@@ -90,6 +98,7 @@ impl Difference {
                 let step = |progress: &Progress, byte| Some(progress.step(words, byte));
                 Automaton::explore(Progress::Through(0), step, |progress| progress.differs(words))
             }
+            Self::OtherNumber(plain) => return amount::other_than(&String::from_utf8_lossy(plain)),
         };
         automaton.map(Shape::Automaton).map_err(|error| Kind::TooLarge.error(error))
     }
@@ -104,14 +113,51 @@ impl Tape<'_> {
         {
             return Ok(self.peek(at, Set::letter(only, any_case))?.is_some());
         }
+        self.spell(vec![range], text, any_case)
+    }
+
+    /// Whether `ranges`, joined, are `text`, which is as long. If not, none of them is disclosed.
+    pub(crate) fn spell(&mut self, ranges: Vec<Range<usize>>, text: &[u8], any_case: bool) -> Result<bool> {
         let differs = |(at, &byte)| self.known_byte(at).is_some_and(|own| !is_same(own, byte, any_case));
-        if range.clone().zip(text).any(differs) {
+        if ranges.iter().cloned().flatten().zip(text).any(differs) {
             return Ok(false);
         }
-        if self.known(range.clone()).is_some() {
-            return self.show(range).map(|_| true);
+        if ranges.iter().all(|range| self.known(range.clone()).is_some()) {
+            return ranges.into_iter().try_for_each(|range| self.show(range).map(drop)).map(|()| true);
         }
-        self.claim(vec![range], Difference::Other { text: text.to_vec(), any_case }).map(|()| false)
+        self.claim(ranges, Difference::Other { text: text.to_vec(), any_case }).map(|()| false)
+    }
+
+    /// True if `range` is a number with another value than `plain`, and then it stays hidden. On false,
+    /// the caller discloses and compares it.
+    pub(crate) fn differs_from_number(&mut self, range: Range<usize>, plain: &str) -> Result<bool> {
+        let difference = Difference::OtherNumber(plain.into());
+        match self.known(range.clone()) {
+            Some(_) if self.is_shown(range.clone()) => Ok(false),
+            Some(text) => Ok(self.claimed(&difference)?.0.admits(text)),
+            None => self.claim(vec![range], difference).map(|()| true),
+        }
+    }
+
+    /// Whether the bytes of `ranges`, joined, have `shape`. A side that doesn't know them requires it.
+    pub(crate) fn has_shape(&mut self, ranges: Vec<Range<usize>>, shape: Shape) -> Result<bool> {
+        if ranges.iter().all(|range| self.known(range.clone()).is_some()) {
+            return Ok(shape.admits(&self.gather(&ranges)));
+        }
+        self.require(ranges, shape).map(|()| true)
+    }
+
+    /// Notes that a selector compares `range` with a constant.
+    pub(crate) fn note_tested(&mut self, range: Range<usize>) {
+        if !self.is_open() {
+            self.tested.insert((range.start, range.end));
+        }
+    }
+
+    /// The values that selectors compared with constants, and of which more than blanks is disclosed.
+    pub fn tested_and_shown(&self) -> Vec<Range<usize>> {
+        let shows = |at: usize| self.mark(at) == SHOWN && !self.bytes[at].is_ascii_whitespace();
+        self.tested.iter().map(|&(start, end)| start..end).filter(|range| range.clone().any(shows)).collect()
     }
 
     /// Whether `text`, which isn't empty, stands anywhere in `range`.
@@ -165,14 +211,19 @@ impl Tape<'_> {
             return Ok(());
         }
         self.spend(64 + ranges.iter().map(Range::len).sum::<usize>())?;
-        if !self.differences.contains_key(&difference) {
-            let len = difference.constant().len();
-            self.spend(len * (EFFORT_OF_SHAPE + 256 * len))?;
-            self.differences.insert(difference.clone(), (difference.shape()?, HashSet::new()));
-        }
-        let (shape, places) = self.differences.get_mut(&difference).expect("it is there now");
+        let (shape, places) = self.claimed(&difference)?;
         let shape = shape.clone();
         if places.insert(ranges.clone()) { self.require(ranges, shape) } else { Ok(()) }
+    }
+
+    fn claimed(&mut self, difference: &Difference) -> Result<&mut Claimed> {
+        if !self.differences.contains_key(difference) {
+            let len = difference.constant().len();
+            let is_number = matches!(difference, Difference::OtherNumber(_));
+            self.spend(if is_number { amount::effort(len) } else { len * (EFFORT_OF_SHAPE + 256 * len) })?;
+            self.differences.insert(difference.clone(), (difference.shape()?, HashSet::new()));
+        }
+        Ok(self.differences.get_mut(difference).expect("it is there now"))
     }
 }
 

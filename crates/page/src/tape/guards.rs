@@ -64,7 +64,7 @@ fn a_set_has_no_byte_beyond_ascii_and_a_range_no_empty_piece() {
 fn effort(content_type: &str, page: &str, selectors: &[&str], bounds: Option<&Bounds>) -> u64 {
     let kind = Page::new(content_type);
     let read = |tape: &mut Tape| {
-        let mut reader = kind.reader(tape, Edition::LATEST);
+        let mut reader = kind.reader(tape, Edition::V2);
         for selector in selectors {
             let found = reader.select(&selector.parse().unwrap(), Quantity::One).unwrap();
             bounds.iter().for_each(|bounds| reader.bound(&found[0], bounds).unwrap());

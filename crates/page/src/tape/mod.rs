@@ -9,12 +9,18 @@ mod differences;
 #[cfg(test)]
 mod guards;
 
-use std::{collections::HashMap, ops::Range};
+use std::{
+    collections::{BTreeSet, HashMap},
+    ops::Range,
+};
 
 use blindnotary_zk::relation::Shape;
 use differences::{Claimed, Difference};
 
-use crate::error::{Kind, Result};
+use crate::{
+    Edition,
+    error::{Kind, Result},
+};
 
 /// How many bytes the searches of one text may pass over, counting each time that they do.
 const MAX_EFFORT: u64 = 1 << 32;
@@ -105,6 +111,8 @@ pub struct Tape<'a> {
     /// What must be proved besides the rules.
     required: Vec<Requirement>,
     differences: HashMap<Difference, Claimed>,
+    /// The start and the end of each value that a selector compared with a constant.
+    tested: BTreeSet<(usize, usize)>,
     effort: u64,
 }
 
@@ -173,6 +181,7 @@ impl<'a> Tape<'a> {
             planning: false,
             required: Vec::new(),
             differences: HashMap::new(),
+            tested: BTreeSet::new(),
             effort: 0,
         }
     }
@@ -391,9 +400,26 @@ impl<'a> Tape<'a> {
         &self.required
     }
 
+    /// Whether this is the prover's tape, which discloses on demand.
+    pub fn is_planning(&self) -> bool {
+        self.planning
+    }
+
     /// Whether all of this text was disclosed from the start.
     pub(crate) fn is_open(&self) -> bool {
         self.marks.is_empty()
+    }
+
+    /// Lets `ask` put questions that are new in [`Edition::V3`]. A proof of an earlier `edition` doesn't
+    /// answer them, so there they see its disclosed bytes, and zeros for the others.
+    pub(crate) fn ask_new<T>(&mut self, edition: Edition, ask: impl FnOnce(&mut Tape<'a>) -> T) -> T {
+        if edition >= Edition::V3 {
+            return ask(self);
+        }
+        let mut disclosed = Tape { effort: self.effort, ..Tape::open(self.bytes) };
+        let answer = ask(&mut disclosed);
+        self.effort = disclosed.effort;
+        answer
     }
 
     /// Accounts for a search's work, so that no proof keeps a verifier busy for long.

@@ -35,6 +35,11 @@ impl Text {
         Ok(escapes != Set::default() && tape.within(range.clone(), escapes)? < range.end)
     }
 
+    /// The character that the reference at `at` stands for, and where the next starts. It is disclosed.
+    pub fn reference(&self, tape: &mut Tape, at: usize) -> Result<(char, usize)> {
+        entities::read(self, tape, at)
+    }
+
     /// Follows `wanted` from `at` until it or this text ends, and gives the position and what is
     /// left of `wanted`. `None` if they differ before that.
     pub fn strip<'w>(

@@ -4,7 +4,7 @@ use blindnotary_page::{Edition, Quantity, body::Page, error::Kind, tape::Tape};
 use encoding_rs::{UTF_8, WINDOWS_1252};
 
 use crate::{
-    cases::{reads, refuses, seen},
+    cases::{reads, refuses, seen, seen_in},
     harness::*,
 };
 
@@ -47,9 +47,9 @@ fn attributes_are_disclosed_only_for_a_fourth_formatting_element() {
         assert_eq!(seen(HTML, &format!("{tags}<u id=x></u>"), "#x"), format!("{expected}<u id=x></u>"));
     }
     let page = "<b a=1><b a=1><b a=1><u id=x></u><b a=1>";
-    assert_eq!(seen(HTML, page, "#x"), "<b a=.><b a=.><b a=.><u id=x></u>.......");
+    assert_eq!(seen_in(Edition::V2, HTML, page, "#x"), "<b a=.><b a=.><b a=.><u id=x></u>.......");
     let page = "<b a=1><b a=1><b a=1><svg id=x t=1><b a=1><i>";
-    assert_eq!(seen(HTML, page, "#x >> @t"), page.replace("<i>", "..."));
+    assert_eq!(seen_in(Edition::V2, HTML, page, "#x >> @t"), page.replace("<i>", "..."));
 }
 
 #[test]
@@ -99,17 +99,19 @@ fn a_doctypes_identifiers_decide_on_quirks() {
 }
 
 #[test]
-fn an_id_is_the_first_in_the_tree_and_is_read_no_further_than_that() {
-    reads(HTML, "<table><tr><td><b id=x>1</b></td></tr><i id=x>2</i></table>", "#x", "2");
+fn in_the_second_edition_an_id_is_the_first_in_the_tree_and_is_read_no_further() {
+    let page = "<table><tr><td><b id=x>1</b></td></tr><i id=x>2</i></table>";
+    let read = reading_as(Edition::V2, true, HTML, &["#x"], Quantity::One);
+    assert_eq!(read_every_way(page, &vec![], read).unwrap(), ["2"]);
     // The object keeps the formatting alive beyond its cell, and its copy goes before the table.
     reads(HTML, "<table><td><b id=x>1<object></td>2</table>", "#x", "2");
     reads(HTML, "<form id=x><i>1</form>2</i>3", "#x", "12");
     // The formatting moves into the paragraph as a copy, which comes after the original.
     reads(HTML, "<b id=x>1<p>2</b>3</p>", "#x", "1");
     reads(HTML, "<table><b id=x>1<tr><td>2</td></tr>3</table>", "#x", "1");
-    assert_eq!(seen(HTML, "<div><b id=x>1</b><p>2", "#x"), "<div><b id=x>1</b>....");
+    assert_eq!(seen_in(Edition::V2, HTML, "<div><b id=x>1</b><p>2", "#x"), "<div><b id=x>1</b>....");
     let page = xhtml(r#"<table><td id="x">1</td></table>"#);
-    assert!(seen(XHTML, &page, "#x").ends_with("1</td>......................"));
+    assert!(seen_in(Edition::V2, XHTML, &page, "#x").ends_with("1</td>......................"));
     assert_eq!(count("<b><p>1</b>2", "b p"), 0);
     reads(HTML, "<table><input type=&#104;idden></table>", "css:table input >> @type", "hidden");
 }

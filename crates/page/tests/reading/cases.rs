@@ -20,8 +20,13 @@ pub fn refuses(content_type: &str, page: impl AsRef<[u8]>, selector: &str, words
 
 /// The page as a lender sees it, with a dot for each hidden byte.
 pub fn seen(content_type: &str, page: &str, selector: &str) -> String {
+    seen_in(Edition::LATEST, content_type, page, selector)
+}
+
+/// Like [`seen`], in a proof of this `edition`.
+pub fn seen_in(edition: Edition, content_type: &str, page: &str, selector: &str) -> String {
     let mut plan = Tape::planning(page.as_bytes());
-    reading(content_type, &[selector], Quantity::One)(&mut plan).unwrap();
+    reading_as(edition, false, content_type, &[selector], Quantity::One)(&mut plan).unwrap();
     let mut bytes = page.as_bytes().to_vec();
     plan.hidden().into_iter().for_each(|run| bytes[run].fill(b'.'));
     String::from_utf8(bytes).unwrap()
@@ -34,7 +39,7 @@ fn sloppy_html_reads_as_in_a_browser() {
         "<div id=b>980.10</span></div>More",
         "<div id=b><span>980.10</div>More",
         "<b><p id=b>980</b>.10</p>More",
-        "<table><tr><td id=b>7</td></tr><b id=b>980.10</b></table>",
+        "<table><tr><td>7</td></tr><b id=b>980.10</b></table>",
         "<font size=1><font size=1><font size=1><font size=1><p id=b>980.10",
         "<div id=b><table>980<!doctype html>.10</table></div>",
         "<pre id=b>\r\n980.10</pre>",
@@ -49,7 +54,7 @@ fn sloppy_html_reads_as_in_a_browser() {
     reads(HTML, "<input id=who value='Ida &amp; Co'>", "#who >> @VALUE", "Ida & Co");
     reads(
         HTML,
-        "<dt>\n Caf&eacute;\n  Nord <i>x</i><dd>1<dt>Café<dd>2",
+        "<dt>\n Caf&eacute;\n  Nord <i></i><dd>1<dt>Café<dd>2",
         "css:dt:text-is('Café Nord') + dd",
         "1",
     );
@@ -130,7 +135,7 @@ fn a_place_that_later_markup_fills_is_refused() {
         }
     }
     reads(HTML, "<?xml version='1.0'?><?stars?><p id=b>1</p><template for=a>2</template>", "css:p", "1");
-    reads(HTML, "<p id=b>1</p><?marker name=a>", "#b", "1");
+    refuses(HTML, "<p id=b>1</p><?marker name=a>", "#b", "later markup");
 }
 
 #[test]
@@ -158,7 +163,7 @@ fn json_is_read_behind_a_guard_and_inside_other_text() {
 
 #[test]
 fn a_rest_that_one_shape_cannot_follow_is_walked() {
-    for rest in [r#","x":[[[[[[[[1]]]]]]]]}"#, r#","\u0078":1}"#, "}\n{}", "} <!-- 3 ms -->"] {
+    for rest in [r#","x":[[[[[[[[1]]]]]]]]}"#, r#","\u0078":1}"#, "} <!-- 3 ms -->"] {
         reads(JSON, format!(r#"{{"n":1{rest}"#), "/n", "1");
     }
     refuses(JSON, r#"{"n":1,n:2}"#, "/n", "isn't JSON");

@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use crate::{
     harness::*,
-    html::{each_match, has_late_attributes, squeezed},
+    html::{each_match, squeezed},
     pages::*,
 };
 
@@ -74,10 +74,8 @@ fn no_answer_differs_from_chromiums() {
                 wrong.push(format!("{page:?} {selector}: {ours:?}, and not {theirs:?}"));
             }
         };
-        if !has_late_attributes(page) {
-            let ours = read_every_way(page, &vec![], reading(HTML, &["#x"], Quantity::One));
-            compare("#x", ours.as_ref().map(|texts| &texts[0]), by_id.as_ref());
-        }
+        let ours = read_every_way(page, &vec![], reading(HTML, &["#x"], Quantity::Any(0)));
+        compare("#x", ours.as_ref().map(|texts| &texts[0]), by_id.as_ref());
         let Some(ours) = each_match(HTML, page, &format!("css:{css}")) else { continue };
         ours.iter().zip(&by_css).for_each(|(ours, theirs)| compare(css, ours.as_ref(), Some(theirs)));
         if ours.len() != by_css.len() {

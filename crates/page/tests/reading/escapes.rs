@@ -1,12 +1,6 @@
 //! The edges of JSON, of escapes and of selectors' own syntax.
 
-use blindnotary_page::{
-    Edition, Quantity,
-    body::Page,
-    selector::{MAX_SELECTOR_LEN, Selector},
-    survey,
-    tape::Tape,
-};
+use blindnotary_page::{Edition, Quantity, body::Page, selector::Selector, tape::Tape};
 
 use crate::{
     cases::{reads, refuses, seen},
@@ -100,17 +94,8 @@ fn a_shown_value_answers_only_for_selectors_that_lead_through_it() {
 }
 
 #[test]
-fn a_survey_keeps_to_its_limits() {
-    let many: String = (0..2001).map(|n| format!("<p id=a{n}>1</p>")).collect();
-    assert_eq!(survey(HTML, many.as_bytes()).unwrap().len(), 2000);
-    let keyed = |len: usize| format!(r#"{{"{}":1}}"#, "k".repeat(len - 1));
-    let listed = |len| survey(JSON, keyed(len).as_bytes()).unwrap().len();
-    assert_eq!([MAX_SELECTOR_LEN, MAX_SELECTOR_LEN + 1].map(listed), [1, 0]);
-}
-
-#[test]
 fn what_follows_the_json_stays_hidden() {
-    assert_eq!(seen(JSON, r#"{"n":1,"x":2}a{}"#, "/n"), r#"{"n":1,".":.}..}"#);
+    assert_eq!(seen(JSON, r#"{"n":1,"x":2}a b"#, "/n"), r#"{"n":1,".":.}..."#);
 }
 
 #[test]

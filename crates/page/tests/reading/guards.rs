@@ -7,7 +7,6 @@ use blindnotary_page::{
     http::{Request, Response},
     inflate,
     selector::{MAX_SELECTOR_LEN, Selector},
-    survey,
     tape::Tape,
 };
 
@@ -77,10 +76,8 @@ fn the_first_edition_has_no_css_and_wants_each_value_ended() {
 fn a_page_beyond_a_limit_is_refused() {
     refuses(HTML, "<body a>".repeat(70) + "<b id=a>1</b>", "#a", "<body> tags");
     refuses(HTML, "<!---->a".repeat(1 << 20) + &"<p>a".repeat(2 << 20), "#a", "elements and texts");
-    refuses(JSON, format!("[1{}]", "0".repeat(MAX_SELECTOR_LEN)), "$[?@==1]", "too long");
-    fails(survey(JSON, &vec![b' '; MAX_BODY + 1]), "longer than");
-    let nested = |depth| format!("{}1{}", r#"{"":"#.repeat(depth), "}".repeat(depth));
-    assert_eq!([9, 513].map(|depth| survey(JSON, nested(depth).as_bytes()).unwrap().len()), [1, 0]);
+    // A constant too long for a bound's automaton is compared by its spelling.
+    refuses(JSON, format!("[1{}]", "0".repeat(MAX_SELECTOR_LEN)), "$[?@==1e30]", "too long");
 }
 
 #[test]

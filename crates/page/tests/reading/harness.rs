@@ -13,7 +13,7 @@ use proptest::{
     test_runner::{Config, RngSeed},
 };
 
-pub use crate::verifier::{concluded, reading};
+pub use crate::verifier::{concluded, reading, reading_as};
 
 pub const JSON: &str = "application/json";
 pub const HTML: &str = "text/html";

@@ -41,11 +41,6 @@ fn first_x(page: &str) -> Option<String> {
     elements(&Html::parse_document(page)).find(|element| element.attr("id") == Some("x")).map(text)
 }
 
-/// Whether a later `html` or `body` tag has attributes. An id is read no further than its element.
-pub fn has_late_attributes(page: &str) -> bool {
-    page.split_once(" id=x").is_some_and(|(_, rest)| rest.contains("<html ") || rest.contains("<body "))
-}
-
 /// The text of each match of `selector`, or `None` for one that is refused.
 pub fn each_match(content_type: &str, page: &str, selector: &str) -> Option<Vec<Option<String>>> {
     let mut tape = Tape::open(page.as_bytes());
@@ -74,14 +69,20 @@ proptest! {
 
     #[test]
     fn tidy_html_is_read_as_html5ever_reads_it(page in tidy(), lies in lies()) {
-        let ours = read_every_way(&page, &lies, reading(HTML, &["#x"], Quantity::One));
-        prop_assert_eq!(ours.map(|texts| squeezed(&texts[0])), first_x(&page));
+        let read = |edition, quantity| {
+            let texts = read_every_way(&page, &lies, reading_as(edition, false, HTML, &["#x"], quantity));
+            texts.map(|texts| squeezed(&texts[0]))
+        };
+        let count = elements(&Html::parse_document(&page)).filter(|it| it.attr("id") == Some("x")).count();
+        prop_assert_eq!(read(Edition::LATEST, Quantity::One), first_x(&page).filter(|_| count == 1));
+        prop_assert_eq!(read(Edition::LATEST, Quantity::Any(0)), first_x(&page));
+        prop_assert_eq!(read(Edition::V2, Quantity::One), first_x(&page));
     }
 
     #[test]
     fn any_html_is_refused_or_read_as_html5ever_reads_it(page in soup(), lies in lies()) {
-        let ours = read_every_way(&page, &lies, reading(HTML, &["#x"], Quantity::One));
-        if let Some(ours) = ours.filter(|_| !has_late_attributes(&page)) {
+        let ours = read_every_way(&page, &lies, reading(HTML, &["#x"], Quantity::Any(0)));
+        if let Some(ours) = ours {
             prop_assert_eq!(Some(squeezed(&ours[0])), first_x(&page));
         }
     }
@@ -93,7 +94,7 @@ proptest! {
         lies in lies(),
     ) {
         let page = format!("<div id=d><p id=p>{}</p></div>", pieces.concat());
-        let selector = format!("css:#d > p:text-is('{wanted}') >> @id");
+        let selector = format!("css:#d > p:own-text-is('{wanted}') >> @id");
         let ours = read_every_way(&page, &lies, reading(HTML, &[&selector], Quantity::All)).unwrap();
         let document = Html::parse_document(&page);
         let paragraph = elements(&document).find(|element| element.attr("id") == Some("p")).unwrap();

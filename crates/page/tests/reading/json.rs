@@ -1,7 +1,7 @@
 //! JSON Pointers against serde_json, and JSONPath against serde_json_path.
 
 use blindnotary_page::{
-    Quantity,
+    Edition, Quantity,
     http::{Request, Response},
 };
 use proptest::{collection::vec, prelude::*, sample::select};
@@ -144,7 +144,13 @@ proptest! {
 
     #[test]
     fn a_path_is_read_as_serde_json_path_reads_it(text in json(), path in path(), lies in lies()) {
-        let ours = read_every_way(&text, &lies, reading(JSON, &[&path], Quantity::All)).unwrap_or_default();
+        let read = |edition, is_lenient| {
+            read_every_way(&text, &lies, reading_as(edition, is_lenient, JSON, &[&path], Quantity::All))
+        };
+        let lenient = read(Edition::LATEST, true);
+        prop_assert_eq!(&read(Edition::V2, true), &lenient);
+        prop_assert!(read(Edition::LATEST, false).is_none_or(|strict| Some(strict) == lenient));
+        let ours = lenient.unwrap_or_default();
         let document: Value = serde_json::from_str(&text).unwrap();
         let theirs = JsonPath::parse(&path).unwrap().query(&document).all();
         prop_assert!(agree(&ours, &theirs), "{ours:?} and {theirs:?}");

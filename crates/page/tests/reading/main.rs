@@ -9,6 +9,8 @@ mod harness;
 mod html;
 mod json;
 mod liar;
+mod meaning;
 mod pages;
+mod privacy;
 mod released;
 mod verifier;

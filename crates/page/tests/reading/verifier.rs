@@ -16,9 +16,23 @@ pub fn reading<'s>(
     selectors: &'s [&'s str],
     quantity: Quantity,
 ) -> impl Fn(&mut Tape) -> Result<Vec<String>> + use<'s> {
+    reading_as(Edition::LATEST, false, content_type, selectors, quantity)
+}
+
+/// Like [`reading`], in any edition. If it `is_lenient`, it also gives answers that may mislead.
+pub fn reading_as<'s>(
+    edition: Edition,
+    is_lenient: bool,
+    content_type: &str,
+    selectors: &'s [&'s str],
+    quantity: Quantity,
+) -> impl Fn(&mut Tape) -> Result<Vec<String>> + use<'s> {
     let page = Page::new(content_type);
     move |tape| {
-        let mut reader = page.reader(tape, Edition::LATEST);
+        let mut reader = page.reader(tape, edition);
+        if is_lenient {
+            reader = reader.noting_objections();
+        }
         let mut texts = Vec::new();
         for selector in selectors {
             for found in reader.select(&selector.parse()?, quantity)? {

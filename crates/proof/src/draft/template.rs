@@ -52,7 +52,7 @@ impl Recording {
             found.ok_or_else(|| Kind::Usage.error(format!("the template has no field {field}")))?;
         let mut texts = Vec::new();
         read_openly(request, &self.decrypt()?, &mut |reader| {
-            let matches = reader.select(&field.selector, Quantity::All)?;
+            let matches = answers::matches(field, Quantity::Candidates, reader)?;
             texts = matches.iter().map(|found| reader.text(found)).collect::<Result<_>>()?;
             Ok(())
         })?;
@@ -207,7 +207,7 @@ fn pick(
     let known = field.hole().and_then(|name| values.get(name));
     let mut pick = choices.picks.get(&field.name).copied();
     if pick.is_none() && field.any {
-        let matches = reader.select(&field.selector, Quantity::All).unwrap_or_default();
+        let matches = answers::matches(field, Quantity::Candidates, reader).unwrap_or_default();
         pick = matches.iter().position(|found| match (&field.test, known) {
             (Test::Within(bounds), _) => reader.bound(found, bounds).is_ok(),
             (Test::Equals(expected), _) => reader.text(found).is_ok_and(|text| text == *expected),

@@ -28,6 +28,13 @@ impl Unsigned {
         Self { bytes: PROOF.encode(claim), sessions: claim.sessions().len() }
     }
 
+    /// The same bytes under another version of the format.
+    #[cfg(test)]
+    pub fn in_version(mut self, version: u8) -> Self {
+        self.bytes[PROOF.magic.len()] = version;
+        self
+    }
+
     pub fn context(&self) -> [u8; 32] {
         context(&self.bytes)
     }

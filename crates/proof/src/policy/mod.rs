@@ -18,7 +18,7 @@ use server::check_certificate;
 pub(crate) use template::{check_link_across_relations, check_sessions};
 
 use crate::{
-    Selector, Threshold, Verified, View,
+    Selector, Threshold, Verified, View, check_reference,
     error::{Error, Kind, Result},
 };
 
@@ -122,6 +122,13 @@ impl Policy {
             proof.views().iter().try_for_each(|view| self.handshake.check(view))?;
         }
         proof.views().iter().try_for_each(|view| check_certificate(view, &self.certificate))?;
+        if let Some(error) =
+            proof.views().iter().flat_map(View::objections).next().filter(|_| !self.is_inspection())
+        {
+            let problem =
+                format_args!("the proof is of an earlier release, and fails a newer check: {error}");
+            return Err(unmet(error.reason.unwrap_or("field"), problem));
+        }
         self.check_binding(proof.bind())?;
         for view in proof.views() {
             match self.max_age {
@@ -136,6 +143,7 @@ impl Policy {
     }
 
     fn check_binding(&self, bound: Option<&str>) -> Result<()> {
+        self.bind.as_deref().map_or(Ok(()), check_reference)?;
         let problem = match (bound, self.bind.as_deref()) {
             (bound, expected) if bound == expected => return Ok(()),
             (Some(bound), None) if !self.is_inspection() => format!(

@@ -136,6 +136,7 @@ impl Policy {
         policy.handshake.allow_v1_sessions |= options.allow_v1_sessions;
         policy.handshake.refuse_tls_tickets = options.refuse_tls_tickets;
         policy.handshake.require_tls13 = options.require_tls13;
+        options.bind.as_deref().map_or(Ok(()), crate::check_reference)?;
         policy.bind = options.bind.clone();
         policy.max_age = options.max_age()?.unwrap_or(policy.max_age);
         options.certificate_names.iter().try_for_each(|name| policy.certificate.add_name(name))?;

@@ -35,6 +35,8 @@ impl TemplateClaim {
         check_count(&template, self.sessions.len(), Kind::Format)?;
         check_count(&template, self.picks.len(), Kind::Format)?;
         self.check_bindings(&template)?;
+        let problem = "the proof is in a format that is older than its template";
+        Kind::Format.unless(self.edition == Edition::LATEST || !template.has_new_keys(), problem)?;
         let opened: Vec<_> = self.sessions.iter().map(Evidence::open).collect::<Result<_>>()?;
         let mut linker = Linker {
             template: &template,
@@ -138,7 +140,8 @@ impl<'t, 'e> Linker<'t, 'e> {
             (&opened.received, response),
             walked.body,
         );
-        for (field, answer) in request.fields().iter().zip(walked.answers) {
+        for ((field, answer), count) in request.fields().iter().zip(walked.answers).zip(walked.counts) {
+            self.findings.add_count(field, count);
             let texts = match answer {
                 Answer::Shown(texts) => texts,
                 Answer::Outside { present: true } => vec![view.get(&field.selector)?],

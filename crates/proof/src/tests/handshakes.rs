@@ -51,7 +51,9 @@ fn a_lender_can_require_tls_13() {
 fn a_ticket_is_reported_in_a_statement_of_version_2_and_refused_in_one_of_version_3() {
     let template = String::from_utf8(sample("v2/template.json")).unwrap();
     let old = stored("v2", "template.proof", json!({"template": template})).unwrap();
-    assert!(old.is_valid() && old.tls().unwrap().asked_for_ticket && old.cautions()[0].contains("ticket"));
+    assert!(
+        old.is_valid() && old.tls().unwrap().asked_for_ticket && old.cautions().concat().contains("ticket")
+    );
     let strict = json!({"template": template, "refuseTlsTickets": true});
     refused(stored("v2", "template.proof", strict), Kind::Policy, "ticket");
     assert!(at_url(&World::in_mode(Mode::default(), "--tickets"), json!({"refuseTlsTickets": true})).is_ok());

@@ -5,7 +5,7 @@
 
 use std::fmt::{self, Formatter, Write};
 
-use super::{HeaderReport, Piece, ResponseReport, View};
+use super::{Finding, HeaderReport, Piece, ResponseReport, View};
 use crate::{Selector, Threshold};
 
 const MARGIN: &str = "  | ";
@@ -137,15 +137,15 @@ impl fmt::Display for Summary<'_> {
         })?;
         for selector in view.asked_or_chosen(self.get) {
             match view.get(selector) {
-                Ok(text) => write!(f, "\nField     {} = {}", quoted(&selector.to_string()), escape(&text))?,
+                Ok(text) => write!(f, "\n{}", Finding::shown(selector, &text))?,
                 Err(error) => write!(f, "\nMissing   {}", escape(&error.to_string()))?,
             }
         }
         for threshold in view.bounds_for(self.at_least) {
-            write!(f, "\nAt least  {} >= {}", quoted(&threshold.selector.to_string()), threshold.amount)?;
-            if let Some(example) = threshold.spelling().example() {
-                write!(f, ", if 1234.56 is spelled \"{}\"", escape(example))?;
-            }
+            write!(f, "\n{}", Finding::at_least(threshold))?;
+        }
+        for shown in view.also_shown() {
+            write!(f, "\nTested    {shown}, which a selector compared and the proof shows")?;
         }
         Ok(())
     }

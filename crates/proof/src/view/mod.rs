@@ -4,11 +4,12 @@ mod display;
 mod handshake;
 mod report;
 mod shown;
+mod wording;
 
 use std::ops::{Range, RangeInclusive};
 
-use blindnotary_page::Edition;
 use blindnotary_page::amount::Medium;
+use blindnotary_page::{Edition, Quantity};
 use blindnotary_tls::Peer;
 use blindnotary_trust::SessionId;
 pub(crate) use display::quoted;
@@ -20,6 +21,8 @@ pub use report::{
     CertificateReport, HeaderReport, Piece, Report, RequestReport, ResponseReport, SessionReport,
     TemplateReport, TrustReport,
 };
+pub use wording::{AlsoShown, Finding, FindingKind};
+pub(crate) use wording::{Scope, in_quotes};
 
 use crate::{
     Selector, Threshold,
@@ -165,7 +168,7 @@ impl View {
             (Part::Response, _) => Err(Kind::Selector.error("ask for its body, a header or a field")),
             (Part::Field(_), body) => {
                 let mut walked =
-                    self.body.values.iter().filter_map(|(outer, value)| value.text_of(outer, selector));
+                    self.body.walk.values.iter().filter_map(|(outer, value)| value.text_of(outer, selector));
                 match (walked.next(), body) {
                     (Some(text), _) => text,
                     (None, Some(body)) => {
@@ -189,6 +192,7 @@ impl View {
         if proved.clone().any(|proved| proved.bounds().implies(&wanted)) {
             return Ok(());
         }
+        self.check_sign(&threshold.selector).map_err(|error| error.about(&threshold.selector))?;
         let checked =
             match (self.get(&threshold.selector), proved.next()) {
                 (Ok(number), _) => {
@@ -205,6 +209,19 @@ impl View {
                 (Err(error), None) => return Err(error),
             };
         checked.map_err(|error| error.about(&threshold.selector))
+    }
+
+    /// Fails if the shown text of `selector` may lack the sign of its amount.
+    fn check_sign(&self, selector: &Selector) -> Result<()> {
+        if let Some(body) = self.body() {
+            let tape = &mut Tape::open(body);
+            let mut reader = self.body.page.reader(tape, Edition::LATEST);
+            return reader.select(selector, Quantity::One).and_then(|found| reader.check_sign(&found[0]));
+        }
+        let mut shown = self.body.walk.values.iter().filter(|(walked, _)| walked.part == selector.part);
+        let problem =
+            "its sign may be beside it or a picture, so the borrower must prove the bound with --at-least";
+        Kind::Selector.unless(shown.all(|(_, value)| !value.may_lack_sign), problem)
     }
 
     /// The request's Host, which may name a port. TLS proves only the name.

@@ -6,7 +6,7 @@ use blindnotary_trust::SessionId;
 use serde::Serialize;
 use serde_json::Value;
 
-use super::{TlsReport, View};
+use super::{AlsoShown, Finding, TlsReport, View};
 use crate::{Selector, error::Result};
 
 /// A stretch of text, or a gap: `{"text": "…"}` or `{"hidden": 12}`.
@@ -31,6 +31,10 @@ pub struct Report {
     pub genuine: bool,
     /// The text that the proof is bound to.
     pub bind: Option<String>,
+    /// All that the proof establishes about fields, in the words to show people.
+    pub findings: Vec<Finding>,
+    /// The values that selectors tested, as far as the proof discloses them.
+    pub also_shown: Vec<AlsoShown>,
     /// The text of each selector, or of each shown field of a template: a list for `all`, null if absent.
     #[cfg_attr(feature = "typescript", ts(type = "Record<string, string | string[] | null>"))]
     pub fields: BTreeMap<String, Value>,
@@ -53,7 +57,7 @@ pub struct Report {
     pub sessions: Vec<SessionReport>,
     /// The age of the lender's `trust.json`, if that says when it was issued.
     pub trust: Option<TrustReport>,
-    /// A sentence for each way in which a verified proof's handshakes are weaker than usual.
+    /// A sentence for each way in which a verified proof is weaker than usual.
     pub cautions: Vec<String>,
     /// The first session.
     #[serde(flatten)]
@@ -172,8 +176,10 @@ pub struct HeaderReport {
 impl View {
     /// The report of a proof that has only this session, with no verdict.
     pub(crate) fn report_of(&self, get: &[Selector]) -> Result<Report> {
-        let fields =
-            self.asked_or_chosen(get).map(|selector| Ok((selector.to_string(), self.get(selector)?.into())));
+        let fields = self.asked_or_chosen(get).map(|selector| Ok((selector, self.get(selector)?)));
+        let fields: Vec<_> = fields.collect::<Result<_>>()?;
+        let shown = fields.iter().map(|(selector, text)| Finding::shown(selector, text));
+        let findings = shown.chain(self.fields.at_least.iter().map(Finding::at_least)).collect();
         // A spelling that only the borrower chose may read cents as dollars.
         let plain = self.fields.at_least.iter().filter(|it| it.spelling().example().is_none());
         let at_least = plain.map(|it| (it.selector.to_string(), it.amount.to_string()));
@@ -181,7 +187,9 @@ impl View {
             valid: None,
             genuine: false,
             bind: self.bind.clone(),
-            fields: fields.collect::<Result<_>>()?,
+            findings,
+            also_shown: self.also_shown(),
+            fields: fields.into_iter().map(|(selector, text)| (selector.to_string(), text.into())).collect(),
             at_least: at_least.collect(),
             at_most: BTreeMap::new(),
             equals: BTreeMap::new(),

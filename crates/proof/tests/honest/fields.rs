@@ -124,7 +124,7 @@ fn an_id_counts_only_where_a_browser_sees_a_tag() {
         "<p id=other id=balance>999999</p><p id=balances>999999</p><p id=Balance>999999</p>",
         "<?x <b id=balance>999999",
     ] {
-        let capture = world.page(HTML, format!("{decoy}<b ID = 'b&#97;lance'>12</b><b id=balance>7</b>"));
+        let capture = world.page(HTML, format!("{decoy}<b ID = 'b&#97;lance'>12</b><b id=other>7</b>"));
         let verified = world.prove(&capture, &reveal(&["#balance"])).unwrap();
         assert_eq!(get(&verified, "#balance").unwrap(), "12", "{decoy}");
         assert!(!verified.to_string().contains("999999"), "{verified}");
@@ -256,36 +256,4 @@ fn misspelled_selectors_are_refused() {
         refused(text.parse::<Threshold>(), Kind::Selector, "");
     }
     assert_eq!("/a=b=1".parse::<Threshold>().unwrap().selector().to_string(), "/a=b");
-}
-
-#[test]
-fn a_survey_lists_what_a_proof_of_each_field_would_show() {
-    let world = World::new();
-    let json = r#"{"a/b":{"~":"caf\u00e9"},"n":[1.50,[],{"x=":"7"}],"d":[0],"d":[0,0,0,9],"t":true}"#;
-    let html = r#"<!-- <b id=old>1</b> --><template><i id=name>T</i></template><img id=logo><p id=all>Hi <b
-        id="n&amp;m">5 &lt; 6</b></p><i id=name>Ann</i><i id=name>Mallory</i><i id=logo>x</i><i id=none> </i>"#;
-    for (media_type, page, expected) in [
-        (
-            JSON,
-            json,
-            &[
-                ("/a~1b/~0", "café", false),
-                ("/n/0", "1.50", true),
-                ("/n/2/x=", "7", true),
-                ("/t", "true", false),
-            ][..],
-        ),
-        (HTML, html, &[("#all", "Hi 5 < 6", false), ("#n&m", "5 < 6", false), ("#name", "Ann", false)]),
-        ("text/plain", html, &[]),
-    ] {
-        let capture = world.page(media_type, page);
-        let fields = survey(media_type, page.as_bytes()).unwrap();
-        assert_eq!(fields.len(), expected.len(), "{fields:?}");
-        for (field, &(selector, text, number)) in fields.into_iter().zip(expected) {
-            assert_eq!(field, Field { selector: selector.parse().unwrap(), text: text.into(), number });
-            assert_field(&world, &capture, selector, text);
-        }
-    }
-    assert_eq!(survey(JSON, format!("[{}0]", "0,".repeat(9999)).as_bytes()).unwrap().len(), 2000);
-    assert_eq!(survey(JSON, "[".repeat(1 << 20).as_bytes()).unwrap(), []);
 }

@@ -111,10 +111,18 @@ fn binding_and_age_stop_a_proof_from_being_reused() {
     let world = World { bind: None, ..world };
     let (proof, _) = world.fetch("/").disclose(&Disclosure::body()).unwrap();
     refused(
-        verify(&proof, &Policy { bind: Some(String::new()), ..world.policy() }, 0),
+        verify(&proof, &Policy { bind: Some("loan 1".to_owned()), ..world.policy() }, 0),
         Kind::Policy,
         "bound to nothing",
     );
+    let world = World { bind: Some(String::new()), ..world };
+    let (proof, _) = world.fetch("/").disclose(&Disclosure::body()).unwrap();
+    refused(
+        verify(&proof, &Policy { bind: Some(String::new()), ..world.policy() }, 0),
+        Kind::Usage,
+        "is empty",
+    );
+    assert!(verify(&proof, &Policy { bind: None, ..world.policy() }, 0).is_ok());
     let digest = || Binding::new(Some("loan 4711".to_owned())).digest();
     assert_ne!(digest(), digest(), "the notary could test guesses");
 }
@@ -138,11 +146,12 @@ fn page_text_cannot_imitate_a_gap_or_a_verdict() {
         String::from_utf8(ok("Content-Type: text/json\r\nServer: \x1b[1m\r\n", page.as_bytes())).unwrap();
     let capture = world.exchange(GET, response.replace("200 OK", "403 OK\x1b[A"));
     let shown = world.prove(&capture, &reveal(&["body", "/a = 9"])).unwrap().to_string();
-    assert_eq!(shown.matches('⟦').count(), 1, "only the cookie is hidden: {shown}");
+    assert_eq!(shown.matches(" hidden⟧").count(), 1, "only the cookie is hidden: {shown}");
+    assert!(shown.matches('⟦').count() == 2 && shown.contains("Status⟦4 spaces⟧200"), "{shown}");
     assert!(!shown.contains(['\x1b', '\r', '\u{202e}', '\u{2028}']), "{shown}");
     let statuses: Vec<_> = shown.lines().filter(|line| line.starts_with("Status")).collect();
     assert_eq!(statuses, ["Status    403  NOT THE PAGE: the server answered with an error"]);
-    assert!(shown.contains("\nField     \"/a = 9\" = \\u{27e6}9 hidden"), "{shown}");
+    assert!(shown.contains("\nField     \"/a = 9\" = \"\\u{27e6}9 hidden"), "{shown}");
     assert_eq!(escape("Zoe\u{308}'s \"口座\" खाता\u{200b}"), "Zoe\u{308}'s \"口座\" खाता\\u{200b}");
     assert_eq!(escape("a\u{34f}\u{3164}\u{fe0f}\u{2800}"), r"a\u{34f}\u{3164}\u{fe0f}\u{2800}");
 }
@@ -163,7 +172,7 @@ fn the_report_tells_gaps_from_text() {
     assert_eq!(report["fields"], json!({"/1": "22"}));
     assert_eq!(
         report["response"]["body"],
-        json!([{"text": "["}, {"hidden": 1}, {"text": ",22,"}, {"hidden": 4}])
+        json!([{"text": "["}, {"hidden": 1}, {"text": ",22,"}, {"hidden": 3}, {"text": "]"}])
     );
     assert_eq!(report["request"]["headers"][1], json!({"name": "Cookie", "value": [{"hidden": 12}]}));
     assert_eq!(

@@ -5,6 +5,7 @@ mod fields;
 mod guards;
 mod holes;
 mod links;
+mod lists;
 mod picks;
 mod responses;
 

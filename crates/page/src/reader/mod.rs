@@ -1,46 +1,45 @@
 //! Finding what a selector names in a body, and showing it or telling where it lies.
 
-use std::ops::Range;
+mod select;
+mod sign;
+
+use std::{fmt::Display, ops::Range};
 
 use encoding_rs::UTF_8;
 
 use crate::{
-    amount::{Bounds, Medium},
+    amount::{self, Bounds, Medium},
     body::Page,
     charset,
     edition::Edition,
     error::{Error, Kind, Result},
+    found::{Found, Notes, Pick, Quantity},
     html::{self, Document, NodeId, Segment},
-    json::{self, Ends, Found, Json, Node, Stop},
+    json::{self, Ends, Json, Node, Stop},
     raw::{Markup, Raw},
-    selector::{Query, Selector, path::Path},
+    selector::Selector,
     tape::Tape,
     text::{SPACE, Text},
     threshold::Threshold,
 };
 
-/// How many matches a selector may have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Quantity {
-    /// Exactly one.
-    One,
-    /// One, or none in a container that is there.
-    Optional,
-    /// Any number, of which the one with this index is meant.
-    Any(usize),
-    /// Any number, or none in a container that is there.
-    All,
-}
+const MAX_OBJECTIONS: usize = 16;
 
 /// Something that a selector matched. None of its text need be disclosed yet.
 #[derive(Clone, Debug)]
-pub struct Match(Place);
+pub struct Match {
+    place: Place,
+    /// For [`Quantity::Any`], which of the matches it is.
+    pub pick: Option<Pick>,
+    /// The author's word that an amount's sign is in its own text, so that none is looked for elsewhere.
+    pub sign_inside: bool,
+}
 
 #[derive(Clone, Debug)]
 enum Place {
     Json(Node),
     Attribute(Text),
-    Element(Vec<Segment>),
+    Element(NodeId, Vec<Segment>),
 }
 
 /// A match that is disclosed.
@@ -49,6 +48,8 @@ pub struct Value {
     /// A JSON string's or an attribute's decoded value, any other JSON value as it is spelled, or
     /// what an element shows a person.
     pub text: String,
+    /// Whether it is a number whose sign may lie outside its text, so that it meets no bound.
+    pub may_lack_sign: bool,
     /// As it is spelled, if it is JSON.
     json: Option<String>,
 }
@@ -66,6 +67,14 @@ pub struct Reader<'r, 'a> {
     /// The same, for glances at the bytes that this side has.
     ends_seen: Ends,
     document: Option<Document>,
+    /// Why the answers may mislead, if that is noted instead of refused.
+    objections: Option<Vec<Error>>,
+    /// Whether any selector has had a match.
+    has_match: bool,
+    /// The first selector that was absent from a container which other pages may have too, and what that is.
+    weak_absence: Option<(Selector, &'static str)>,
+    has_absence: bool,
+    shows_skipped: bool,
 }
 
 impl Page {
@@ -78,7 +87,7 @@ impl Page {
 impl<'r, 'a> Reader<'r, 'a> {
     pub(crate) fn new(page: &'r Page, tape: &'r mut Tape<'a>, edition: Edition) -> Self {
         // Where nothing is hidden, nothing is proved, and any question has its answer.
-        let edition = if tape.is_open() { Edition::LATEST } else { edition };
+        let edition = if tape.is_open() { edition.max(Edition::V2) } else { edition };
         Self {
             page,
             tape,
@@ -88,51 +97,38 @@ impl<'r, 'a> Reader<'r, 'a> {
             ends: Ends::new(),
             ends_seen: Ends::new(),
             document: None,
+            objections: (edition < Edition::LATEST).then(Vec::new),
+            has_match: false,
+            weak_absence: None,
+            has_absence: false,
+            shows_skipped: false,
         }
+    }
+
+    /// Gives answers that may mislead, and notes why, instead of refusing them. The reader of an earlier
+    /// edition always does, so that an auditor can still open its proof.
+    pub fn noting_objections(self) -> Self {
+        Self { objections: Some(Vec::new()), ..self }
+    }
+
+    /// Refuses an answer that may mislead, or notes why it may. `reason` names the check for programs.
+    pub fn object(&mut self, reason: &'static str, problem: impl Display) -> Result<()> {
+        let error = Kind::Selector.error(problem).because(reason);
+        let Some(objections) = &mut self.objections else { return Err(error) };
+        if objections.len() < MAX_OBJECTIONS && !objections.contains(&error) {
+            objections.push(error);
+        }
+        Ok(())
+    }
+
+    /// What has been noted instead of refused.
+    pub fn objections(&self) -> &[Error] {
+        self.objections.as_deref().unwrap_or_default()
     }
 
     /// The body.
     pub fn tape(&mut self) -> &mut Tape<'a> {
         self.tape
-    }
-
-    /// What `selector` matches, in the page's order.
-    pub fn select(&mut self, selector: &Selector, quantity: Quantity) -> Result<Vec<Match>> {
-        let query = selector.query().ok_or_else(|| Kind::Selector.error("it names no field of the body"))?;
-        let problem = "a page is either JSON or HTML, so selectors of both can't be mixed";
-        let is_mixed = if query.is_html() { self.json.is_some() } else { self.document.is_some() };
-        Kind::Selector.unless(!is_mixed, problem)?;
-        if !query.is_html() {
-            let found = self.search_body(&query.paths[0])?;
-            return self.in_strings(found, &query.paths[1..], quantity);
-        }
-        let (elements, has_container) = self.search_html(query)?;
-        let document = self.document.as_ref().expect("it has just been searched");
-        let tape = &mut *self.tape;
-        let attribute = |tape: &Tape, element, name| document.attribute(tape, element, name);
-        let sources: Vec<Text> = match (&query.attribute, &query.paths[..]) {
-            (Some(name), _) => {
-                elements.iter().filter_map(|&element| attribute(tape, element, name)).collect()
-            }
-            (None, [_, ..]) => {
-                elements.iter().map(|&element| document.source(element)).collect::<Result<_>>()?
-            }
-            (None, []) => {
-                let chosen = choose(elements, has_container, quantity)
-                    .map_err(|error| explain(error, document, tape))?;
-                let shown = |element| document.shown(tape, element).map(Place::Element).map(Match);
-                return chosen.into_iter().map(shown).collect();
-            }
-        };
-        let Some((path, later)) = query.paths.split_first().filter(|_| !sources.is_empty()) else {
-            let has_element = !elements.is_empty() && query.is_particular(query.css.len());
-            let has_container = query.paths.is_empty() && (has_container || has_element);
-            let chosen =
-                choose(sources, has_container, quantity).map_err(|error| explain(error, document, tape))?;
-            return Ok(chosen.into_iter().map(Place::Attribute).map(Match).collect());
-        };
-        let found = search_nested(tape, sources, path)?;
-        self.in_strings(found, later, quantity)
     }
 
     /// The one match of `selector`, disclosed.
@@ -148,13 +144,13 @@ impl<'r, 'a> Reader<'r, 'a> {
 
     /// Discloses a match.
     pub fn value(&mut self, found: &Match) -> Result<Value> {
-        let text = match &found.0 {
+        let text = match &found.place {
             Place::Json(node) => {
                 if self.json.is_some() {
                     charset::check_one_reading(node.spelled.encoding, self.tape.show(node.spelled.range())?)?;
                 }
                 let spelled = node.spelled.decode(self.tape)?;
-                return Ok(Value { text: json::text(&spelled)?, json: Some(spelled) });
+                return Ok(Value { text: json::text(&spelled)?, may_lack_sign: false, json: Some(spelled) });
             }
             Place::Attribute(value) => {
                 let bytes = self.tape.show(value.range())?;
@@ -165,14 +161,18 @@ impl<'r, 'a> Reader<'r, 'a> {
                     .unless(bytes.iter().all(is_kept), "the attribute holds a control character")?;
                 value.decode(self.tape)?
             }
-            Place::Element(segments) => html::text_of(self.tape, segments)?,
+            Place::Element(_, segments) => {
+                let text = html::text_of(self.tape, segments)?;
+                let may_lack_sign = self.check_shown_sign(found, &text)?;
+                return Ok(Value { text, may_lack_sign, json: None });
+            }
         };
-        Ok(Value { text, json: None })
+        Ok(Value { text, may_lack_sign: false, json: None })
     }
 
     /// Where the text of a match lies. It stays hidden.
     pub fn raw(&mut self, found: &Match) -> Result<Raw> {
-        let (texts, markup) = match &found.0 {
+        let (texts, markup) = match &found.place {
             Place::Json(Node { spelled, string }) => {
                 let text = string.unwrap_or(*spelled);
                 let problem = "the value has escapes of what it is nested in, so it can't stay hidden";
@@ -181,7 +181,7 @@ impl<'r, 'a> Reader<'r, 'a> {
                 (vec![text], if string.is_some() { Markup::JsonString } else { Markup::Plain })
             }
             Place::Attribute(value) => (vec![*value], Markup::Html),
-            Place::Element(segments) => {
+            Place::Element(_, segments) => {
                 let texts = one_line(self.tape, segments)?;
                 let has_entities = texts.iter().all(|text| text.entities.is_some());
                 (texts, if has_entities { Markup::Html } else { Markup::Plain })
@@ -204,6 +204,17 @@ impl<'r, 'a> Reader<'r, 'a> {
     pub fn bound(&mut self, found: &Match, bounds: &Bounds) -> Result<()> {
         let Raw { ranges, markup, encoding } = self.raw(found)?;
         let medium = Medium { markup, encoding };
+        self.check_sign(found)?;
+        let is_number = matches!(found.place, Place::Json(Node { string: None, .. }));
+        if !is_number
+            && bounds.depends_on_locale()
+            && !self
+                .tape
+                .ask_new(self.edition, |tape| tape.has_shape(ranges.clone(), amount::one_reading()))?
+        {
+            self.object("spelling", "the value reads two ways, since a point before three digits can separate thousands. Give the \
+                 page's spelling of 1234.56 as the amount's example: 1.235 or 1234.560")?;
+        }
         if ranges.iter().all(|range| self.tape.known(range.clone()).is_some()) {
             return bounds
                 .check(&self.tape.gather(&ranges), medium)
@@ -226,15 +237,26 @@ impl<'r, 'a> Reader<'r, 'a> {
     }
 
     /// Ends the reading, after the last selector and the last disclosure: no key that led to a field
-    /// may come again in its object.
-    pub fn finish(mut self) -> Result<()> {
-        match self.json.filter(|_| self.edition != Edition::V1 && !self.tape.is_open()) {
-            Some(body) => json::check_rest(
-                Json::body(self.tape, body, self.edition).keeping(&mut self.ends),
-                &self.stops,
-            ),
-            None => Ok(()),
+    /// may come again in its object, and no second JSON text may follow the first.
+    pub fn finish(&mut self) -> Result<()> {
+        let Some(body) = self.json.filter(|_| self.edition != Edition::V1 && !self.tape.is_open()) else {
+            return Ok(());
+        };
+        let json = &mut Json::body(self.tape, body, self.edition).keeping(&mut self.ends);
+        let end = json::check_rest(json, &self.stops)?;
+        self.check_one_text(body, end)
+    }
+
+    /// Objects if more JSON follows `end`, at which the first text of `body` ends.
+    fn check_one_text(&mut self, body: Text, end: Option<usize>) -> Result<()> {
+        let json = &mut Json::body(self.tape, body, self.edition);
+        if end.map_or(Ok(false), |end| json::has_second_text(json, end))? {
+            self.object(
+                "several",
+                "more follows the page's JSON, and may be a later text that overrides it",
+            )?;
         }
+        Ok(())
     }
 
     /// The body's JSON.
@@ -252,6 +274,10 @@ impl<'r, 'a> Reader<'r, 'a> {
             // A page that doesn't claim to be JSON might only begin like it, with a memo.
             if !self.page.is_json() {
                 Json::body(self.tape, body, self.edition).check_whole()?;
+            } else if self.tape.is_open() {
+                let end =
+                    Json::body(self.tape, body, self.edition).keeping(&mut self.ends).end_of_value().ok();
+                self.check_one_text(body, end)?;
             }
             self.json = Some(body);
         }
@@ -267,50 +293,6 @@ impl<'r, 'a> Reader<'r, 'a> {
         };
         Ok((self.document.insert(document), self.tape))
     }
-
-    fn search_body(&mut self, path: &Path) -> Result<Found> {
-        let mut found = Found::default();
-        let stop = json::search(self.json()?, path, &mut found)?;
-        self.stops.push(stop);
-        let seen = &mut Tape::open(self.tape.bytes());
-        let body = self.json.expect("it has just been searched");
-        json::glance(Json::body(seen, body, Edition::LATEST).keeping(&mut self.ends_seen), path)?;
-        Ok(found)
-    }
-
-    /// The elements of `query`, and whether their container is there.
-    fn search_html(&mut self, query: &Query) -> Result<(Vec<NodeId>, bool)> {
-        let edition = self.edition;
-        let (document, tape) = self.document()?;
-        if !query.css.is_empty() {
-            Kind::Selector
-                .unless(edition != Edition::V1, "a proof in the first format has no CSS selectors")?;
-            document.read_all(tape)?;
-        }
-        let mut has_container = false;
-        let mut elements = match &query.id {
-            Some(id) => document.by_id(tape, id)?.into_iter().collect(),
-            None => vec![document.root()],
-        };
-        for (index, css) in query.css.iter().enumerate() {
-            let has_scope = !elements.is_empty() && query.is_particular(index);
-            let (found, has_own) = document.by_css(tape, &elements, css)?;
-            has_container = has_own.unwrap_or(has_scope);
-            elements = found;
-        }
-        Ok((elements, has_container))
-    }
-
-    fn in_strings(&mut self, found: Found, paths: &[Path], quantity: Quantity) -> Result<Vec<Match>> {
-        let found = descend(self.tape, found, paths)?;
-        Ok(choose(found.nodes, found.has_container, quantity)?.into_iter().map(Match::from).collect())
-    }
-}
-
-impl From<Node> for Match {
-    fn from(node: Node) -> Self {
-        Self(Place::Json(node))
-    }
 }
 
 impl Value {
@@ -322,62 +304,16 @@ impl Value {
         let paths = inner.query()?.beyond(outer.query()?)?;
         let spelled = self.json.as_ref()?;
         let tape = &mut Tape::open(spelled.as_bytes());
-        let found = search_nested(tape, vec![Text::plain(0..spelled.len(), UTF_8)], &paths[0]);
-        let found = found.and_then(|found| descend(tape, found, &paths[1..]));
-        let chosen = found.and_then(|found| choose(found.nodes, false, Quantity::One));
-        Some(chosen.and_then(|chosen| json::text(&chosen[0].spelled.decode(tape)?)))
+        let whole = Found {
+            matches: vec![(Text::plain(0..spelled.len(), UTF_8), Vec::new())],
+            notes: Notes::default(),
+        };
+        let found = select::search_nested(tape, whole, &paths, Edition::LATEST).and_then(|mut found| {
+            found.notes.mistaken.take().map_or(Ok(()), |cause| Err(Kind::Selector.error(cause)))?;
+            found.choose(Quantity::One)
+        });
+        Some(found.and_then(|(chosen, _)| json::text(&chosen[0].spelled.decode(tape)?)))
     }
-}
-
-/// Follows each of `paths` through the JSON in the strings that the one before it found.
-fn descend(tape: &mut Tape, mut found: Found, paths: &[Path]) -> Result<Found> {
-    for path in paths {
-        let strings = found.nodes.iter().map(|node| node.string).collect::<Option<_>>();
-        let strings = strings.ok_or_else(|| Kind::Selector.error("the value before >> isn't a string"))?;
-        found = search_nested(tape, strings, path)?;
-    }
-    Ok(found)
-}
-
-fn search_nested(tape: &mut Tape, sources: Vec<Text>, path: &Path) -> Result<Found> {
-    let mut found = Found::default();
-    for source in sources {
-        charset::for_json(source.encoding)?;
-        let mut json = Json::nested(tape, source);
-        json.check_whole()?;
-        json::search(json, path, &mut found)?;
-    }
-    Ok(found)
-}
-
-const NOTHING: &str = "it matches nothing in the page";
-
-/// Those of `found` that `quantity` means.
-fn choose<T>(mut found: Vec<T>, has_container: bool, quantity: Quantity) -> Result<Vec<T>> {
-    let problem = match (quantity, found.len()) {
-        (Quantity::Optional | Quantity::All, 0) if has_container => return Ok(found),
-        (Quantity::Optional | Quantity::All, 0) => {
-            format!("{NOTHING}, and that counts as absent only if what would hold it is named and is there")
-        }
-        (_, 0) => NOTHING.to_owned(),
-        (Quantity::All, _) | (Quantity::One | Quantity::Optional, 1) => return Ok(found),
-        (Quantity::Any(index), count) if index < count => return Ok(vec![found.swap_remove(index)]),
-        (Quantity::Any(index), count) => format!("it has {count} matches, so none is number {}", index + 1),
-        (_, count) => {
-            let count = if count == 2 { "two".to_owned() } else { count.to_string() };
-            let problem = format!("it has {count} matches in the page, and must have one");
-            return Err(Kind::Selector.error(problem).because("several"));
-        }
-    };
-    Err(Kind::Selector.error(problem))
-}
-
-/// Adds the likely cause of an absence.
-fn explain(error: Error, document: &Document, tape: &Tape) -> Error {
-    if error.to_string().starts_with(NOTHING) && document.asks_for_password(tape) {
-        return error.about("this looks like a login page, in place of the data");
-    }
-    error
 }
 
 /// The texts of `segments` without the white space around them all. No break may come between them.

@@ -1,0 +1,149 @@
+//! The text on an amount's line, which may hold its sign: `-<b>$5.00</b>` or `<b>$5.00</b> DR`.
+//!
+//! That text stays hidden, and is proved to pass an automaton. The rules are about the form of a mark,
+//! not about words, so they hold in any language.
+
+use blindnotary_zk::relation::{Automaton, Shape};
+use encoding_rs::Encoding;
+
+use super::Medium;
+use crate::Markup;
+
+/// Which text beside an amount is judged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Side {
+    Before,
+    After {
+        /// Whether one word that ends the line, such as "overdrawn", counts as a mark.
+        lone_word: bool,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Symbol {
+    Space,
+    Dash,
+    OpeningBracket,
+    /// A digit or a closing bracket. A sign before it is no sign of what follows it.
+    Stop,
+    Colon,
+    Letter {
+        is_capital: bool,
+    },
+    BeyondAscii,
+    Other,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum State {
+    /// Before the amount, with no sign waiting for it.
+    Clear,
+    /// Before the amount: right after a word or a number, or after that and a space.
+    Label { has_space: bool },
+    /// Before the amount: a label, a space and a dash, which is a separator if a space follows.
+    LabelAndDash,
+    /// Before the amount: a sign, and so many letters, which up to three may be a currency's.
+    Signed(u8),
+    /// After the amount, with nothing but a currency since.
+    Start { has_space: bool },
+    /// After the amount: a space and a dash, which is a separator if more text follows.
+    Dash,
+    /// After the amount: in its first word. Both counts stop at 4.
+    Word { letters: u8, capitals: u8 },
+    /// After the amount: past a word that is a mark if no other follows.
+    PastWord,
+    /// After the amount: in text that isn't its sign.
+    Prose,
+}
+
+impl Side {
+    /// The texts on this side that hold no sign.
+    pub fn without_sign(self, encoding: &'static Encoding) -> Shape {
+        let medium = Medium { markup: Markup::Html, encoding };
+        let mut spellings =
+            vec![(b"&ndash;".to_vec(), Symbol::Dash), (b"&lpar;".to_vec(), Symbol::OpeningBracket)];
+        for (characters, symbol) in [
+            (" ", Symbol::Space),
+            ("-\u{2010}\u{2011}\u{2012}\u{2013}\u{ff0d}", Symbol::Dash),
+            ("(\u{ff08}", Symbol::OpeningBracket),
+        ] {
+            spellings.extend(characters.chars().flat_map(|it| medium.ways(it)).map(|way| (way, symbol)));
+        }
+        // A state also has the start of a spelling, or `None` inside any other character reference.
+        let step = |(state, pending): &(State, Option<Vec<u8>>), byte: u8| {
+            let mut state = *state;
+            let in_reference = pending.as_ref().is_none_or(|pending| pending.first() == Some(&b'&'));
+            let spelled = |bytes: Vec<u8>, state: State| {
+                let (way, symbol) = spellings.iter().find(|(way, _)| way.starts_with(&bytes))?;
+                Some(if *way == bytes {
+                    self.step(state, *symbol).map(|it| (it, Some(Vec::new())))
+                } else {
+                    Some((state, Some(bytes)))
+                })
+            };
+            if let Some(next) =
+                pending.as_ref().and_then(|pending| spelled([pending, &[byte][..]].concat(), state))
+            {
+                return next;
+            }
+            if in_reference && byte.is_ascii_alphanumeric() {
+                return Some((state, None));
+            }
+            if pending.as_ref().is_none_or(|pending| !pending.is_empty()) {
+                state = self.step(state, Symbol::BeyondAscii)?;
+            }
+            let symbol = match byte {
+                b'0'..=b'9' | b')' => Symbol::Stop,
+                b':' => Symbol::Colon,
+                b'a'..=b'z' | b'A'..=b'Z' => Symbol::Letter { is_capital: byte.is_ascii_uppercase() },
+                128.. => Symbol::BeyondAscii,
+                _ => Symbol::Other,
+            };
+            spelled(vec![byte], state).unwrap_or_else(|| Some((self.step(state, symbol)?, Some(Vec::new()))))
+        };
+        let start = if self == Self::Before { State::Clear } else { State::Start { has_space: false } };
+        let automaton =
+            Automaton::explore((start, Some(Vec::new())), step, |(state, _)| self.may_end(*state));
+        Shape::Automaton(automaton.expect("its size doesn't depend on the page"))
+    }
+
+    /// `None` once a sign is certain.
+    fn step(self, state: State, symbol: Symbol) -> Option<State> {
+        use {State::*, Symbol::*};
+        Some(match (state, symbol) {
+            (Start { .. }, Space) => Start { has_space: true },
+            (Start { has_space }, Symbol::Dash) => has_space.then_some(State::Dash)?,
+            (Start { .. }, Letter { is_capital }) => Word { letters: 1, capitals: is_capital.into() },
+            (Word { letters, capitals }, Letter { is_capital }) => {
+                Word { letters: 4.min(letters + 1), capitals: 4.min(capitals + u8::from(is_capital)) }
+            }
+            (Word { .. }, BeyondAscii) => Prose,
+            (Word { letters: 1, capitals: 1 } | Word { letters: 2, capitals: 2 }, _) => return None,
+            (Word { letters: 3, capitals: 3 }, _) => self.step(Start { has_space: false }, symbol)?,
+            (Word { .. }, _) if self.may_end(state) => Prose,
+            (Word { .. }, _) => PastWord,
+            (State::Dash | PastWord, Letter { .. } | Stop) | (Start { .. }, Stop) => Prose,
+            (Start { .. } | State::Dash | PastWord | Prose, _) => state,
+
+            (Label { has_space: true }, Symbol::Dash) => LabelAndDash,
+            (_, Symbol::Dash | OpeningBracket) => Signed(0),
+            (LabelAndDash, Space) => Clear,
+            (LabelAndDash, _) => self.step(Signed(0), symbol)?,
+            (Signed(letters @ 0..3), Letter { .. }) => Signed(letters + 1),
+            (_, Letter { .. } | Stop) => Label { has_space: false },
+            (_, Colon) => Clear,
+            (Label { .. }, Space) => Label { has_space: true },
+            _ => state,
+        })
+    }
+
+    fn may_end(self, state: State) -> bool {
+        match state {
+            State::Signed(_) | State::LabelAndDash | State::Dash | State::PastWord => false,
+            State::Word { letters: 3, capitals: 3 } => true,
+            State::Word { letters: ..=2, capitals: 1.. } => false,
+            State::Word { .. } => self == Self::After { lone_word: false },
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Following a selector's parts through a body, and judging whether its matches are all that it means.
+
+use super::{Match, Place, Reader};
+use crate::{
+    Edition, Quantity, charset,
+    error::{Error, Kind, Result},
+    found::{Found, NOTHING, Notes},
+    html::NodeId,
+    json::{self, Json, Node},
+    selector::{Query, Selector, path::Path},
+    tape::Tape,
+    text::Text,
+};
+
+impl Reader<'_, '_> {
+    /// What `selector` matches, in the page's order.
+    pub fn select(&mut self, selector: &Selector, quantity: Quantity) -> Result<Vec<Match>> {
+        let query = selector.query().ok_or_else(|| Kind::Selector.error("it names no field of the body"))?;
+        let problem = "a page is either JSON or HTML, so selectors of both can't be mixed";
+        let is_mixed = if query.is_html() { self.json.is_some() } else { self.document.is_some() };
+        Kind::Selector.unless(!is_mixed, problem)?;
+        if !query.is_html() {
+            let found = self.search_body(&query.paths[0])?;
+            let found = in_strings(self.tape, found, &query.paths[1..], self.edition)?;
+            return self.choose(selector, found, quantity, |_, node| Ok(Place::Json(node)));
+        }
+        let (document, tape) = self.document()?;
+        let elements = document.search(tape, query, quantity)?;
+        if query.attribute.is_none() && query.paths.is_empty() {
+            return self.choose(selector, elements, quantity, |reader, element| {
+                let (document, tape) = reader.document()?;
+                Ok(Place::Element(element, document.shown(tape, element)?))
+            });
+        }
+        let mut sources = self.sources(query, elements, quantity)?;
+        if query.paths.is_empty() {
+            return self.choose(selector, sources, quantity, |_, value| Ok(Place::Attribute(value)));
+        }
+        sources.notes.weak_container = None;
+        let found = search_nested(self.tape, sources, &query.paths, self.edition)?;
+        self.choose(selector, found, quantity, |_, node| Ok(Place::Json(node)))
+    }
+
+    /// Objects if a login page or an error could have given the same answers: all selectors so far were
+    /// absent, and nothing else marks this as the real page.
+    pub fn check_absences(&mut self) -> Result<()> {
+        if self.has_match || !self.has_absence {
+            return Ok(());
+        }
+        let cause = match (self.weak_absence.take(), &self.document) {
+            (Some((selector, container)), _) => format!("{selector} is absent from {container}"),
+            (None, Some(page)) if self.tape.ask_new(self.edition, |tape| page.has_password(tape))? => {
+                "the page asks for a password".to_owned()
+            }
+            _ => return Ok(()),
+        };
+        self.object("changed", format_args!(
+            "{cause}, so this may be a login page or an error, which proves nothing absent. Add a field that \
+             only the real page has, such as the holder's name"
+        ))
+    }
+
+    /// Whether the page is HTML, and has a link with `rel="next"`.
+    pub fn links_to_next(&mut self) -> Result<bool> {
+        let Some(document) = &self.document else { return Ok(false) };
+        self.tape.ask_new(self.edition, |tape| document.links_to_next(tape))
+    }
+
+    /// Whether the last selector had a `!=` that skipped an item, which shows that item's value.
+    pub fn shows_skipped(&self) -> bool {
+        self.shows_skipped
+    }
+
+    fn search_body(&mut self, path: &Path) -> Result<Found<Node>> {
+        let mut found = Found::new(Notes::default());
+        let stop = json::search(self.json()?, path, Vec::new(), &mut found)?;
+        found.notes.in_list = path.searches_list();
+        self.stops.push(stop);
+        let seen = &mut Tape::open(self.tape.bytes());
+        let body = self.json.expect("it has just been searched");
+        json::glance(Json::body(seen, body, Edition::LATEST).keeping(&mut self.ends_seen), path)?;
+        Ok(found)
+    }
+
+    /// The attribute that `query` names of each of `elements`, or without one each element's text.
+    fn sources(&mut self, query: &Query, elements: Found<NodeId>, quantity: Quantity) -> Result<Found<Text>> {
+        let (document, tape) = self.document()?;
+        let mut sources = Found::new(elements.notes);
+        sources.notes.has_container |= !elements.matches.is_empty() && query.is_particular(query.css.len());
+        sources.notes.in_list = elements.matches.len() > 1;
+        for (element, ancestry) in elements.matches {
+            let Some(name) = &query.attribute else {
+                sources.matches.push((document.source(element)?, ancestry));
+                continue;
+            };
+            match document.attribute(tape, element, name) {
+                Some(value) => sources.matches.push((value, ancestry)),
+                None if quantity == Quantity::All && !query.css.is_empty() => {
+                    sources.notes.missed.get_or_insert_with(|| format!("a matching element has no {name}"));
+                }
+                None => sources.notes.weak_container = Some("an element that may be in any page's layout"),
+            }
+        }
+        Ok(sources)
+    }
+
+    /// Those of `found` that `quantity` means, each at its `place`.
+    fn choose<T>(
+        &mut self,
+        selector: &Selector,
+        mut found: Found<T>,
+        quantity: Quantity,
+        place: impl Fn(&mut Self, T) -> Result<Place>,
+    ) -> Result<Vec<Match>> {
+        let Notes { weak_container, shows_skipped, .. } = found.notes;
+        let claims_no_other =
+            quantity == Quantity::All || (quantity == Quantity::Optional && found.matches.is_empty());
+        let doubt = found.notes.mistaken.take().or(found.notes.missed.clone().filter(|_| claims_no_other));
+        let (chosen, mut pick) = found.choose(quantity).map_err(|error| self.explain(error))?;
+        if let Some(cause) = doubt {
+            self.object("changed", format_args!("the page isn't as the selector expects: {cause}"))?;
+        }
+        self.shows_skipped = shows_skipped;
+        self.has_match |= !chosen.is_empty();
+        let is_absent = chosen.is_empty() && claims_no_other;
+        self.has_absence |= is_absent;
+        if is_absent && self.weak_absence.is_none() {
+            self.weak_absence = weak_container.map(|container| (selector.clone(), container));
+        }
+        let found = |it| Ok(Match { place: place(self, it)?, pick: pick.take(), sign_inside: false });
+        chosen.into_iter().map(found).collect()
+    }
+
+    /// Adds the likely cause of an absence, as far as this side knows the page.
+    fn explain(&self, error: Error) -> Error {
+        let known = &mut Tape::open(self.tape.bytes());
+        let has_password = self.document.as_ref().is_some_and(|page| page.has_password(known) == Ok(true));
+        if has_password && error.to_string().starts_with(NOTHING) {
+            return error.about("this looks like a login page, in place of the data");
+        }
+        error
+    }
+}
+
+/// Follows each of `paths` through the JSON in the strings that were found before it.
+fn in_strings(tape: &mut Tape, found: Found<Node>, paths: &[Path], edition: Edition) -> Result<Found<Node>> {
+    if paths.is_empty() {
+        return Ok(found);
+    }
+    let strings = found.matches.into_iter().map(|(node, ancestry)| Some((node.string?, ancestry)));
+    let matches = strings.collect::<Option<_>>();
+    let matches = matches.ok_or_else(|| Kind::Selector.error("the value before >> isn't a string"))?;
+    search_nested(tape, Found { matches, notes: found.notes }, paths, edition)
+}
+
+/// Follows `paths`, which aren't empty, from each of `sources`, which are JSON texts.
+pub(super) fn search_nested(
+    tape: &mut Tape,
+    sources: Found<Text>,
+    paths: &[Path],
+    edition: Edition,
+) -> Result<Found<Node>> {
+    let mut found = Found::new(Notes { has_container: false, ..sources.notes });
+    for (source, ancestry) in sources.matches {
+        charset::for_json(source.encoding)?;
+        let mut json = Json::nested(tape, source, edition);
+        json.check_whole()?;
+        json::search(json, &paths[0], ancestry, &mut found)?;
+    }
+    found.notes.in_list |= paths[0].searches_list();
+    in_strings(tape, found, &paths[1..], edition)
+}

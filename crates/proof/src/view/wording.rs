@@ -1,0 +1,176 @@
+//! The words of a verdict. Every surface prints these, so that none says more than was proved.
+
+use std::{collections::BTreeMap, fmt};
+
+use blindnotary_page::Edition;
+use serde::Serialize;
+
+use super::{View, display::inline, escape, quoted};
+use crate::{Selector, Threshold, error::Error};
+
+/// One thing that a proof establishes about a field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
+pub struct Finding {
+    /// The field's name in the template, or its selector.
+    pub name: String,
+    /// What people call the field. It isn't escaped.
+    pub label: String,
+    /// What is established.
+    pub kind: FindingKind,
+    /// The whole finding in words, quoted and escaped: `debt is at most 10000 (each of 2)`.
+    pub text: String,
+    /// Which of several matches it is about: `each of 2`, or `1 of 3, picked by the borrower`.
+    pub scope: Option<String>,
+    /// How many matches the field has in the page.
+    pub matches: usize,
+    /// Whether the borrower picked one of them.
+    pub picked: bool,
+    #[serde(skip)]
+    value: String,
+}
+
+/// What a [`Finding`] establishes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
+pub enum FindingKind {
+    /// The field's text.
+    Shown,
+    /// The page has no match.
+    Absent,
+    /// A lower bound.
+    AtLeast,
+    /// An upper bound.
+    AtMost,
+    /// The field's text is the template's constant.
+    Equals,
+    /// The field's text is a hole's value.
+    Linked,
+}
+
+/// A value that a selector compared with a constant, and that the proof therefore discloses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
+pub struct AlsoShown {
+    /// What a lender can read of it, quoted and escaped.
+    pub text: String,
+    /// In how many places.
+    pub count: usize,
+}
+
+/// Which of a field's matches a finding is about.
+#[derive(Clone, Default)]
+pub(crate) struct Scope {
+    pub words: Option<String>,
+    pub matches: usize,
+    pub picked: bool,
+}
+
+impl FindingKind {
+    /// Its heading and its sign on a terminal, and its verb in a sentence.
+    fn words(self) -> [&'static str; 3] {
+        match self {
+            Self::Shown => ["Field", " = ", " is "],
+            Self::Absent => ["Absent", "", " is absent"],
+            Self::AtLeast => ["At least", " >= ", " is at least "],
+            Self::AtMost => ["At most", " <= ", " is at most "],
+            Self::Equals => ["Equals", " = ", " equals "],
+            Self::Linked => ["Linked", " = ", " equals "],
+        }
+    }
+}
+
+impl Finding {
+    /// `value` is a text of the page for the kinds `Shown` and `Equals`, and otherwise ours.
+    pub(crate) fn new((name, label): (&str, &str), kind: FindingKind, value: &str, scope: Scope) -> Self {
+        let is_text = matches!(kind, FindingKind::Shown | FindingKind::Equals);
+        let mut value = if is_text { in_quotes(value) } else { value.to_owned() };
+        value.extend(scope.words.iter().map(|words| format!(" ({words})")));
+        Self {
+            name: name.to_owned(),
+            label: label.to_owned(),
+            kind,
+            text: format!("{}{}{value}", escape(label), kind.words()[2]),
+            scope: scope.words,
+            matches: scope.matches,
+            picked: scope.picked,
+            value,
+        }
+    }
+
+    pub(crate) fn shown(selector: &Selector, text: &str) -> Self {
+        Self::of_selector(selector, FindingKind::Shown, text)
+    }
+
+    pub(crate) fn at_least(threshold: &Threshold) -> Self {
+        let spelled =
+            threshold.spelling().example().map(|it| format!(", if 1234.56 is spelled \"{}\"", escape(it)));
+        let amount = threshold.amount() + &spelled.unwrap_or_default();
+        Self::of_selector(&threshold.selector, FindingKind::AtLeast, &amount)
+    }
+
+    fn of_selector(selector: &Selector, kind: FindingKind, value: &str) -> Self {
+        let name = selector.to_string();
+        Self::new((&name, &name), kind, value, Scope { matches: 1, ..Scope::default() })
+    }
+}
+
+/// As a line for a terminal.
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [heading, sign, _] = self.kind.words();
+        write!(f, "{heading:<10}{}{sign}{}", quoted(&self.label), self.value)
+    }
+}
+
+impl fmt::Display for AlsoShown {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{}{}",
+            self.text,
+            if self.count > 1 { format!(" in {} places", self.count) } else { String::new() }
+        )
+    }
+}
+
+/// Other people's text, in quotes. Runs of spaces are marked, since on a terminal they could push the rest to
+/// the start of a line, where it would pass for ours.
+pub(crate) fn in_quotes(text: &str) -> String {
+    let escaped: Vec<String> = text.split('"').map(escape).collect();
+    let characters: Vec<char> = escaped.join("\\\"").chars().collect();
+    let runs = characters.chunk_by(|a, b| *a == ' ' && *b == ' ');
+    let marked =
+        runs.map(|run| if run.len() > 1 { format!("⟦{} spaces⟧", run.len()) } else { run[0].into() });
+    format!("\"{}\"", String::from_iter(marked))
+}
+
+impl View {
+    /// What the proof discloses of the values that its selectors tested. It is read from the proof's own bytes.
+    pub fn also_shown(&self) -> Vec<AlsoShown> {
+        let mut counts = BTreeMap::new();
+        for range in &self.body.walk.tested {
+            let pieces = self.body.text.pieces(range.clone(), self.body_encoding);
+            *counts.entry(format!("\"{}\"", inline(&pieces))).or_default() += 1;
+        }
+        counts.into_iter().map(|(text, count)| AlsoShown { text, count }).collect()
+    }
+
+    /// The checks that the page fails, which only a proof of an earlier format can.
+    pub(crate) fn objections(&self) -> &[Error] {
+        &self.body.walk.objections
+    }
+
+    /// A sentence for each way in which the page's fields are less sure than usual.
+    pub(crate) fn page_cautions(&self) -> impl Iterator<Item = String> {
+        let is_older = self.fields.edition < Edition::LATEST && self.body().is_none();
+        let older = "The proof is in a format before release 0.3.0, which doesn't rule out a second element with \
+                     a field's id, a sign beside an amount, or an amount that reads two ways.";
+        let objections = self
+            .objections()
+            .iter()
+            .map(|it| format!("It fails a newer check: {}.", escape(&it.to_string())));
+        objections.chain(is_older.then(|| older.to_owned()))
+    }
+}
