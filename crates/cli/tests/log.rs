@@ -99,18 +99,15 @@ async fn the_printed_keys_verify_the_served_checkpoint() {
     log(&cluster, &["keys", "--replica", &elsewhere]).failed(75, "log");
 }
 
-/// Named pipes stand where the leader's ledger will write its next manifests. Its first flush then blocks in the
-/// kernel for good, with the database locked, while its heartbeats and Raft's log carry on.
+/// A named pipe stands where the leader's ledger will seal its first segment. That blocks in the kernel, with the
+/// ledger locked for writing, while its heartbeats and Raft's log carry on.
 #[cfg(target_os = "linux")]
 #[tokio::test]
-async fn a_leader_whose_ledger_hangs_hands_over() {
+async fn a_leader_whose_ledger_hangs_hands_over_and_is_not_ready() {
     use std::fs;
 
     let lay_pipes = |node: &testbed::Node| {
-        let keyspaces =
-            fs::read_dir(node.data_dir.join("ledger/keyspaces")).unwrap().map(|entry| entry.unwrap().path());
-        let manifests = keyspaces.flat_map(|dir| (1..32).map(move |version| dir.join(format!("v{version}"))));
-        let pipes: Vec<_> = manifests.filter(|path| !path.exists()).collect();
+        let pipes = [node.data_dir.join("entries/segments/000000")];
         assert!(std::process::Command::new("mkfifo").args(&pipes).status().unwrap().success());
         pipes
     };
@@ -134,6 +131,9 @@ async fn a_leader_whose_ledger_hangs_hands_over() {
     }
     assert!(cluster.is_running(&victim.name));
     let (_, receipt) = commit(&cluster).await;
+    let readiness =
+        String::from_utf8(testbed::http_get(victim.http, "/readyz", rig::PATIENCE).unwrap()).unwrap();
+    assert!(&readiness[9..12] == "503" && readiness.contains("its disk has hung"), "{readiness}");
 
     cluster.kill(&victim.name).unwrap();
     let audit = self::log(&cluster, &["audit"]).ok();

@@ -194,17 +194,29 @@ mod tests {
     use blindnotary_trust::{Role, SigningKey, testing::Fleet};
 
     use super::*;
-    use crate::{audit::Replay, signatures::Checks};
+    use crate::signatures::Checks;
 
     const NOW: u64 = 1 << 40;
 
+    impl History for &[&Entry] {
+        type Error = std::convert::Infallible;
+
+        fn find(&self, subject: Subject) -> Result<Option<(u64, Entry)>, Self::Error> {
+            let mut entries = (0..).zip(self.iter().map(|&entry| entry.clone()));
+            Ok(entries.find(|(_, entry)| Subject::of(entry) == subject))
+        }
+
+        fn is_revoked(&self, node: PublicKey) -> bool {
+            self.iter()
+                .any(|entry| matches!(entry, Entry::Revocation(it) if it.bars(node, self.len() as u64)))
+        }
+    }
+
     fn verdict(fleet: &Fleet, history: &[&Entry], time_ms: u64, entry: &Entry) -> Verdict {
         let root = fleet.root.key();
-        let mut replay = Replay::default();
-        history.iter().for_each(|&entry| replay.add(&root, entry).unwrap());
-        let Ok(verdict) = judge(&root, &replay, time_ms, entry);
-        let checks = Checks::begin(vec![entry.clone()].into(), |id| replay.key(id).unwrap());
-        assert_eq!(judge(&root, &replay, time_ms, checks.cases().next().unwrap()), Ok(verdict));
+        let Ok(verdict) = judge(&root, &history, time_ms, entry);
+        let checks = Checks::begin(vec![entry.clone()].into(), |id| history.key(id).unwrap());
+        assert_eq!(judge(&root, &history, time_ms, checks.cases().next().unwrap()), Ok(verdict));
         verdict
     }
 

@@ -32,7 +32,7 @@ mod rpc;
 mod signatures;
 mod store;
 
-pub use audit::{Audit, AuditError, audit};
+pub use audit::{Audit, AuditError, audit, audit_from};
 pub use client::{LogClient, reader::Reader};
 pub use config::ReplicaConfig;
 pub use error::{LogError, ReplicaError};

@@ -35,7 +35,6 @@ use crate::{
     raft::types::{Member, RaftId, Types, Vote},
     rpc::unexpected,
     store::{
-        database::blocking,
         ledger::{Head, Ledger},
         machine::{Saved, Snapshot},
     },
@@ -126,10 +125,12 @@ impl Channel {
             if from >= size {
                 break;
             }
-            let ledger = self.network.ledger.clone();
             chunk = PeerRequest::Stage(
                 from,
-                blocking(move || ledger.entries(from..size.min(from + MAX_READ))).await?,
+                self.network
+                    .ledger
+                    .run(move |ledger| ledger.entries(from..size.min(from + MAX_READ)))
+                    .await?,
             );
         }
         match peer.call(self.address(Some(vote), RaftRequest::Install(vote, saved)), BULK_PATIENCE).await? {

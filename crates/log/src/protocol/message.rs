@@ -53,7 +53,7 @@ impl Request {
     /// The level that a replica needs to read it.
     pub fn level(&self) -> u8 {
         match self {
-            Self::ReportInPool(..) | Self::AwaitReceipt(_) => 3,
+            Self::ReportInPool(..) | Self::AwaitReceipt(_) | Self::Peer(PeerRequest::Leaves(_)) => 3,
             _ => level::OLDEST,
         }
     }

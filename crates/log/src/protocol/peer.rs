@@ -13,7 +13,7 @@ use crate::{
         format,
         types::{LogId, RaftId, Roster, Types, Vote},
     },
-    store::machine::Saved,
+    store::{leaves::Leaves, machine::Saved},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub(crate) enum PeerRequest {
     Join { id: RaftId, address: String },
     /// The sender's signature on a checkpoint, for a follower of level 3 or higher.
     Signed(Checkpoint, Signature),
+    /// Asks for committed entries from this index on, as they are stored.
+    Leaves(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +69,7 @@ pub(crate) enum PeerReply {
     Committed(#[serde(with = "format")] LogId),
     Testimony(Testimony),
     Done,
+    Leaves(Leaves),
 }
 
 /// What each replica asks of every other, several times a second.

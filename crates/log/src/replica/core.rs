@@ -35,7 +35,7 @@ use crate::{
     },
     raft::types::{LogId, RaftId, Types, Vote},
     store::{
-        database::{blocking, damage},
+        files::damage,
         folder::{Flaw, Folder},
         ledger::Ledger,
         machine::Progress,
@@ -48,6 +48,10 @@ pub(super) const FRESH: Duration = Duration::from_millis(1500);
 pub(super) const LEADER_FRESH: Duration = Duration::from_millis(700);
 /// A follower that is further behind can't stand in for another without a stall.
 const MAX_LAG: Duration = Duration::from_secs(1);
+/// A replica is not ready while a job on its disk has taken longer. A leader goes on from memory, and hands over.
+const DISK_STUCK: Duration = Duration::from_secs(2);
+/// Beyond this it takes no more work, so that nothing queues up without end.
+const DISK_HUNG: Duration = Duration::from_secs(10);
 /// How long a batch may take to be committed, or a checkpoint to be signed.
 pub(super) const PATIENCE: Duration = Duration::from_secs(4);
 
@@ -161,6 +165,14 @@ impl Core {
         self.progress.borrow().at.is_some_and(|at| at.elapsed() < FRESH)
     }
 
+    pub fn is_disk_stuck(&self) -> bool {
+        self.ledger.jobs.longest_wait() > DISK_STUCK
+    }
+
+    pub fn is_disk_hung(&self) -> bool {
+        self.ledger.jobs.longest_wait() > DISK_HUNG
+    }
+
     fn lag(&self) -> Duration {
         let applied = self.progress.borrow().applied;
         self.lag.lock().lately(applied.next_index())
@@ -171,7 +183,7 @@ impl Core {
             return State::Recovering;
         }
         let fresh = self.is_fresh();
-        let lagging = self.lag() > MAX_LAG;
+        let lagging = self.lag() > MAX_LAG || self.is_disk_stuck();
         // Until it has applied a batch of its own, a new leader may lack entries, and its log time may be old.
         let (last_batch, at) = {
             let progress = self.progress.borrow();
@@ -226,7 +238,7 @@ impl Core {
             },
             term: self.inspect(|raft| raft.current_term).unwrap_or(0),
             members: self.peers.seats(&health),
-            revocations: head.revocations,
+            revocations: head.revocations.to_vec(),
             clock_ms,
             level: health.level,
             taking_over: self.is_taking_over(),
@@ -285,8 +297,7 @@ impl Core {
         &self,
         read: impl FnOnce(&Ledger) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Obstacle> {
-        let ledger = self.ledger.clone();
-        blocking(move || read(&ledger)).await.map_err(|error| self.fail(error))
+        self.ledger.run(read).await.map_err(|error| self.fail(error))
     }
 
     /// The hash of this replica's first `size` entries.

@@ -32,11 +32,12 @@ pub(super) fn routes(core: Arc<Core>, board: Arc<Mutex<Board>>, folder: PathBuf)
         .route("/checkpoint", get(checkpoint))
         .route("/tile/{*path}", get(tile))
         .route("/safe-to-stop", get(safe_to_stop));
-    probes(Arc::new(registry), move || readiness(probed.state())).merge(log.with_state(core))
+    probes(Arc::new(registry), move || readiness(&probed)).merge(log.with_state(core))
 }
 
-fn readiness(state: State) -> Result<(), &'static str> {
-    match state {
+fn readiness(core: &Core) -> Result<(), &'static str> {
+    match core.state() {
+        _ if core.is_disk_stuck() => Err("a read or write on its disk has hung for over 2 s"),
         State::Recovering => Err("recovering"),
         State::Stalled => Err("the log has committed nothing lately, as seen from here"),
         State::Learner => Err("waiting for its seat"),
@@ -60,7 +61,7 @@ fn gauges(core: &Core, board: &Mutex<Board>, folder: &std::path::Path) -> Vec<Ga
             "Entries under the latest checkpoint",
             core.checkpoints.size().unwrap_or(0) as f64,
         ),
-        ("ready", "1 while the replica has a vote and keeps up", status.state.serves().into()),
+        ("ready", "1 while the replica has a vote and keeps up", readiness(core).is_ok().into()),
         ("leader", "1 on the replica that takes appends", (status.state == State::Leader).into()),
         ("term", "Raft's term", status.term as f64),
         (
@@ -74,6 +75,11 @@ fn gauges(core: &Core, board: &Mutex<Board>, folder: &std::path::Path) -> Vec<Ga
         ("twins", "Keys under which two processes report to this replica", twins as f64),
         ("clock_offset_seconds", "This machine's clock less log time", offset),
         ("ledger_bytes", "The issuance log's size on disk", core.ledger.disk_bytes() as f64),
+        (
+            "disk_wait_seconds",
+            "The age of its oldest unfinished disk job",
+            core.ledger.jobs.longest_wait().as_secs_f64(),
+        ),
         ("set_aside", "1 while damaged or forked contents lie in the data folder", set_aside.into()),
     ]
 }
@@ -147,10 +153,7 @@ impl Tile {
     fn read(&self, ledger: &Ledger) -> io::Result<Vec<u8>> {
         let range = self.first..self.first + self.width;
         Ok(match self.level {
-            None => {
-                let framed = |leaf: &fjall::Slice| [&(leaf.len() as u16).to_be_bytes()[..], leaf].concat();
-                ledger.leaves(range)?.iter().flat_map(framed).collect()
-            }
+            None => ledger.leaves(range)?.bytes().to_vec(),
             Some(0) => {
                 ledger.leaves(range)?.iter().flat_map(|leaf| tlog_tiles::record_hash(leaf).0).collect()
             }

@@ -24,8 +24,6 @@ const LOOK: Duration = Duration::from_millis(50);
 const LOOKS_AT_DISTANCE: u64 = 10;
 /// How long the ledger may leave committed entries unapplied.
 const APPLYING: Duration = Duration::from_millis(500);
-/// How long one write to the ledger may take. A leader can go on from memory meanwhile.
-const WRITING: Duration = Duration::from_secs(2);
 /// How long a hand-over may take, and so the pause between two attempts.
 const HANDING_OVER: Duration = Duration::from_secs(1);
 /// How long after such a fault a replica is passed over as a successor.
@@ -71,7 +69,6 @@ impl Fitness {
 struct Symptoms {
     leading: Wait<Vote>,
     applying: Wait<u64>,
-    writing: Wait<u64>,
     signing: Wait<u64>,
     beaten: Wait<()>,
 }
@@ -90,7 +87,7 @@ impl Symptoms {
         let applied = core.progress.borrow().applied;
         let signed = core.checkpoints.size().unwrap_or(0);
         let stuck = self.applying.observe((committed > applied).then_some(applied.next_index())) > APPLYING;
-        let hung = self.writing.observe(core.ledger.is_behind().then(|| core.ledger.written())) > WRITING;
+        let hung = core.is_disk_stuck();
         // A leader that commits nothing either is cut off, and its successor is for the others to elect.
         let commits = core.progress.borrow().at.is_some_and(|at| at.elapsed() < APPLYING);
         let awaited = commits && core.is_elected() && core.ledger.size() > signed;

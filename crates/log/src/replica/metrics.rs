@@ -1,6 +1,6 @@
 //! Prometheus counters. They outlast a repair, and each label is there from the start.
 
-use std::fmt::Debug;
+use std::{fmt::Debug, sync::atomic::AtomicU64};
 
 use prometheus_client::{
     metrics::{
@@ -48,6 +48,15 @@ impl Reasons {
     }
 }
 
+type Fraction = Gauge<f64, AtomicU64>;
+
+/// A gauge that sets off no alert until it has been measured.
+fn unknown() -> Fraction {
+    let gauge = Fraction::default();
+    gauge.set(f64::NAN);
+    gauge
+}
+
 pub(super) struct Metrics {
     pub receipts: Histogram,
     pub failures: Reasons,
@@ -55,6 +64,9 @@ pub(super) struct Metrics {
     pub repairs: Reasons,
     pub repair_due: Gauge,
     pub scrubbed: Counter,
+    pub scrub_seconds: Fraction,
+    pub disk_free: Fraction,
+    pub days_left: Fraction,
     pub forwarded: Counter,
 }
 
@@ -73,6 +85,9 @@ impl Default for Metrics {
             repairs: Reasons::default().with(&Flaw::ALL),
             repair_due: Gauge::default(),
             scrubbed: Counter::default(),
+            scrub_seconds: unknown(),
+            disk_free: unknown(),
+            days_left: unknown(),
             forwarded: Counter::default(),
         }
     }
@@ -95,6 +110,17 @@ impl Metrics {
             self.repair_due.clone(),
         );
         registry.register("scrubbed_entries", "Entries checked in the background", self.scrubbed.clone());
+        registry.register(
+            "scrub_seconds",
+            "How long the last check of the whole folder took",
+            self.scrub_seconds.clone(),
+        );
+        registry.register("disk_free_bytes", "Free space on the data folder's disk", self.disk_free.clone());
+        registry.register(
+            "disk_days_left",
+            "Days until the log fills that, at its recent pace",
+            self.days_left.clone(),
+        );
         registry.register("forwarded_requests", "Requests passed on to the leader", self.forwarded.clone());
         registry
     }

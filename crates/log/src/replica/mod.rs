@@ -19,6 +19,7 @@ mod recovery;
 mod requests;
 mod scrub;
 mod seats;
+mod space;
 mod upkeep;
 
 use std::{sync::Arc, time::Duration};
@@ -49,7 +50,7 @@ use crate::{
     store::folder::{self, Folder},
 };
 
-/// How long the databases' threads may take to let go of the folder.
+/// How long the store's last jobs may take to let go of the folder.
 const CLOSING: Duration = Duration::from_secs(10);
 
 /// A replica whose ports and data folder are open.
@@ -112,7 +113,7 @@ impl Replica {
             let failed = |error| ReplicaError::Storage(format!("{why}, and then: {error}"));
             flaw.record(&config.data_dir, &why).map_err(failed)?;
             let closed = async {
-                while folder::check_closed(&config.data_dir).is_err() {
+                while folder::lock(&config.data_dir).is_err() {
                     sleep(Duration::from_millis(20)).await;
                 }
             };
@@ -165,7 +166,7 @@ impl Replica {
         tasks.spawn(cosigning::share(core.clone(), to_share));
         tasks.spawn(seating.keep(address));
         tasks.spawn(leadership::run(core.clone(), board.clone()));
-        tasks.spawn(upkeep::write_behind(core.clone()));
+        tasks.spawn(space::watch(core.clone(), config.data_dir.clone()));
         tasks.spawn(upkeep::watch_health(core.clone()));
         if let Some(listener) = http {
             tasks.spawn(blindnotary_net::http::serve(listener, http::routes(core, board, config.data_dir)));

@@ -13,10 +13,11 @@ use super::{core::Core, cosigning::Signer, gossip, issuer::Issuer, seats::Seatin
 use crate::{
     protocol::{
         load::MAX_ADDRESS_LEN,
-        message::Obstacle,
+        message::{MAX_READ, Obstacle},
         peer::{PeerReply, PeerRequest, RaftRequest, Testimony},
     },
     raft::types::Vote,
+    store::leaves::Leaves,
 };
 
 const CLOSED: &str = "it is recovering, and this term began too early";
@@ -45,7 +46,7 @@ impl PeerDesk {
             PeerRequest::Stage(..) if self.core.raft().is_err() => Err(text(Obstacle::Recovering)),
             PeerRequest::Stage(from, entries) => self
                 .core
-                .read(move |ledger| ledger.stage(from, &entries))
+                .read(move |ledger| ledger.stage(from, &Leaves::of(&entries)?))
                 .await
                 .map(PeerReply::Staged)
                 .map_err(text),
@@ -54,6 +55,19 @@ impl PeerDesk {
             PeerRequest::Signed(checkpoint, signature) => {
                 self.signer.receive(checkpoint, Cosignature { replica: caller.clone(), signature });
                 Ok(PeerReply::Done)
+            }
+            PeerRequest::Leaves(_)
+                if self.core.caught_up.get().is_none() || self.core.checkpoints.is_disputed() =>
+            {
+                Err(text(Obstacle::Recovering))
+            }
+            PeerRequest::Leaves(from) => {
+                let end = self.core.ledger.size().min(from.saturating_add(MAX_READ));
+                self.core
+                    .read(move |ledger| ledger.leaves(from..end))
+                    .await
+                    .map(PeerReply::Leaves)
+                    .map_err(text)
             }
             PeerRequest::Barrier => {
                 self.issuer.submit(None).await.map(|(id, _)| PeerReply::Committed(id)).map_err(text)
@@ -115,11 +129,13 @@ impl PeerDesk {
             }
             RaftRequest::Install(leader, saved) => {
                 admit(leader)?;
-                let checkpoint = saved.head.checkpoint;
-                if self.core.read(move |ledger| ledger.stage(0, &[])).await.map_err(text)? < checkpoint.size {
+                let head = saved.head.clone();
+                let staged =
+                    self.core.read(|ledger| ledger.stage(0, &Leaves::default())).await.map_err(text)?;
+                if staged < head.checkpoint.size {
                     return Err("it lacks entries that the snapshot covers".into());
                 }
-                self.core.read(move |ledger| ledger.stored_tree(checkpoint)).await.map_err(text)?;
+                self.core.read(move |ledger| ledger.check_staged(&head)).await.map_err(text)?;
                 let response = raft.install_full_snapshot(leader, saved.into()).await.map_err(text)?;
                 admit(leader)?;
                 Ok(PeerReply::OwnVote(response.vote))

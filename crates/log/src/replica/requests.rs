@@ -21,7 +21,7 @@ use crate::{
     protocol::{
         load::REPORT_INTERVAL,
         message::{MAX_READ, Obstacle, Reply, Request},
-        peer::PeerReply,
+        peer::{PeerReply, PeerRequest},
         status::State,
     },
     rpc,
@@ -84,6 +84,11 @@ impl Desk {
         let unpack = |bytes: &[u8]| canonical::decode::<Request>(bytes).map_err(|_| Refusal::Outdated);
         match request {
             _ if self.core.halted.borrow().is_some() => Err(Obstacle::Stopping.into()),
+            _ if self.core.is_disk_hung()
+                && !matches!(request, Request::Status | Request::Peer(PeerRequest::Hello)) =>
+            {
+                Err(Obstacle::Recovering.into())
+            }
             Request::Peer(request) => {
                 let replica = self.in_role(caller, &[Role::Replica])?;
                 let reply = Box::pin(self.peers.answer(replica, request)).await;
@@ -148,8 +153,7 @@ impl Desk {
             }
             Request::Lookup(session) => Box::pin(self.look_up(session)).await,
             Request::ActiveKeys => {
-                let node = self.in_role(caller, &[Role::Notary])?.node_id();
-                Ok(Reply::Keys(core.read(move |ledger| ledger.active_keys(node)).await?))
+                Ok(Reply::Keys(core.ledger.active_keys(self.in_role(caller, &[Role::Notary])?.key())))
             }
             Request::KeysRegistered => {
                 let node = self.in_role(caller, &[Role::Notary])?.node_id();
@@ -157,7 +161,7 @@ impl Desk {
             }
             Request::Keyholders => {
                 self.member(caller)?;
-                Ok(Reply::Names(core.read(Ledger::keyholders).await?))
+                Ok(Reply::Names(core.ledger.keyholders()))
             }
             Request::Report(load, sender) => {
                 let node = self.in_role(caller, &[Role::Notary, Role::Relay])?;

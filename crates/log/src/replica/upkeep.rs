@@ -9,21 +9,7 @@ use crate::{
     error::ReplicaError,
     judge::History,
     protocol::status::{State, Status},
-    store::ledger::Ledger,
 };
-
-/// How long applied entries gather before they are written.
-const WRITE_BEHIND: Duration = Duration::from_millis(20);
-
-/// Writes applied entries to the ledger's database. Raft's log holds them until a snapshot has synced them.
-pub(super) async fn write_behind(core: Arc<Core>) {
-    loop {
-        sleep(WRITE_BEHIND).await;
-        if core.ledger.is_behind() {
-            core.read(Ledger::settle).await.ok();
-        }
-    }
-}
 
 /// Logs changes of state and of who answers, and halts the replica if Raft has failed or its key is revoked.
 pub(super) async fn watch_health(core: Arc<Core>) {

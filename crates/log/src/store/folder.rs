@@ -3,13 +3,14 @@
 //! ```text
 //! replica.toml              format version, the fleet's root key, this replica's Raft id
 //! confirmed                 how far Raft's log has been acknowledged
-//! raft/                     Raft's log and vote
-//! ledger/                   the issuance log
+//! batches/                  Raft's log and vote
+//! entries/                  the ledger
 //! damaged.txt, forked.txt   why the above must not be used again
 //! damaged/, forked/         the above, set aside
+//! lock                      held by the process that uses the folder
 //! ```
 
-use std::{collections::BTreeMap, fs, io, panic::catch_unwind, path::Path, sync::Arc};
+use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
 
 use blindnotary_net::disk::{self, Existing};
 use blindnotary_trust::{Cluster, RootKey};
@@ -17,11 +18,14 @@ use openraft::{EntryPayload, Membership, StorageHelper};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    database::{self, damage, damaged, unreadable},
-    ledger::{self, Ledger},
-    machine::Machine,
+    archive::Stretch,
+    files::{damage, damaged, remove, unreadable},
+    jobs::Jobs,
+    ledger::{Ledger, usual_height},
+    machine::{Applied, Machine},
     mark::Mark,
-    raft_log::{self, RaftLog},
+    migrate::{self, OLD_PARTS},
+    raft_log::{RaftLog, Write},
 };
 use crate::{
     config::ReplicaConfig,
@@ -29,22 +33,25 @@ use crate::{
     raft::types::{LeaderId, LogId, Member, RaftEntry, RaftId},
 };
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
+/// The format of releases 0.1.0 and 0.2.0, which is converted when it is opened.
+const OLD_VERSION: u32 = 1;
 const LABEL: &str = "replica.toml";
 /// Says that the folder is being prepared, and holds nothing yet.
 const DRAFT: &str = "replica.toml.new";
 const MARK: &str = "confirmed";
-const RAFT: &str = "raft";
-const LEDGER: &str = "ledger";
-const DATABASES: [(&str, usize); 2] = [(RAFT, raft_log::KEYSPACES), (LEDGER, ledger::KEYSPACES)];
+pub(super) const BATCHES: &str = "batches";
+pub(super) const ENTRIES: &str = "entries";
+/// The folders that hold a log, in either format.
+const PARTS: [&str; 4] = [BATCHES, ENTRIES, OLD_PARTS[0], OLD_PARTS[1]];
 
 #[derive(Serialize, Deserialize)]
 struct Label {
     version: u32,
     root: RootKey,
     id: RaftId,
-    /// Whether the folder has been given a [`Mark`]. Release 0.1.0 keeps none, and ignores this.
-    #[serde(default)]
+    /// Whether a folder of the old format has a [`Mark`]. Release 0.1.0 kept none.
+    #[serde(default, skip_serializing)]
     marked: bool,
 }
 
@@ -105,11 +112,12 @@ impl Folder {
     ///
     /// A replica that is `alone` has no other's word on how far the log had come, and so syncs its mark.
     pub fn open(path: &Path, root: RootKey, seat: u8, alone: bool) -> io::Result<Self> {
+        let jobs = lock(path)?;
         if let Some((_, why)) = Flaw::recorded(path) {
             return Err(damaged(why));
         }
         let Some(label) = read_label(path, root)? else {
-            return Self::prepare(path, root, RaftId::fresh(seat), None, alone);
+            return Self::prepare(path, root, RaftId::fresh(seat), None, alone, jobs);
         };
         if label.id.seat() != seat {
             return Err(io::Error::other(format!(
@@ -117,10 +125,7 @@ impl Folder {
                 label.id.seat()
             )));
         }
-        let folder = Self::reopen(path, root, label.id)?;
-        if !label.marked {
-            folder.label(path, root)?;
-        }
+        let folder = Self::reopen(path, &label, jobs)?;
         folder.raft_log.keep(Mark::open(&path.join(MARK), alone)?)?;
         Ok(folder)
     }
@@ -139,21 +144,28 @@ impl Folder {
         Ok((Self::open(path, root, seat, false)?, Some(flaw)))
     }
 
-    fn reopen(path: &Path, root: RootKey, id: RaftId) -> io::Result<Self> {
-        check_closed(path)?;
-        inspect(path)?;
-        let opened = catch_unwind(|| Self::open_parts(path, root, id));
-        let folder = opened.unwrap_or_else(|_| Err(damaged("the database can't read its own files")))?;
-        inspect(path)?;
-        folder.raft_log.verify(folder.machine.progress().borrow().applied)?;
-        folder.ledger.verify_newest()?;
+    /// A crash during a conversion leaves the old label with the old parts, or the new label with the new parts.
+    fn reopen(path: &Path, label: &Label, jobs: Arc<Jobs>) -> io::Result<Self> {
+        if label.version == OLD_VERSION {
+            migrate::copy(path, label.root, &jobs)?;
+        }
+        let folder = Self::open_parts(path, label.root, label.id, jobs)?;
+        folder.raft_log.check_joins(folder.machine.progress().borrow().applied)?;
+        if label.version == OLD_VERSION {
+            if !label.marked {
+                Mark::create(&path.join(MARK), folder.raft_log.last())?;
+            }
+            write_label(path, label.root, label.id)?;
+        }
+        OLD_PARTS.iter().try_for_each(|part| remove(&path.join(part)))?;
         Ok(folder)
     }
 
-    fn open_parts(path: &Path, root: RootKey, id: RaftId) -> io::Result<Self> {
-        let raft_log = RaftLog::open(&path.join(RAFT))?;
-        let ledger = Arc::new(Ledger::open(&path.join(LEDGER), root)?);
-        Ok(Self { id, raft_log, machine: Machine::open(ledger.clone())?, ledger })
+    fn open_parts(path: &Path, root: RootKey, id: RaftId, jobs: Arc<Jobs>) -> io::Result<Self> {
+        let raft_log = RaftLog::open(&path.join(BATCHES), jobs.clone())?;
+        let (ledger, applied) = Ledger::open(&path.join(ENTRIES), root, jobs)?;
+        let ledger = Arc::new(ledger);
+        Ok(Self { id, raft_log, machine: Machine::new(ledger.clone(), applied), ledger })
     }
 
     /// The draft comes first and the label last, so a crash in between leaves a folder known to be worthless.
@@ -163,10 +175,9 @@ impl Folder {
         id: RaftId,
         first: Option<RaftEntry>,
         alone: bool,
+        jobs: Arc<Jobs>,
     ) -> io::Result<Self> {
-        fs::create_dir_all(path)?;
-        check_closed(path)?;
-        for part in [RAFT, LEDGER].map(|part| path.join(part)).iter().filter(|part| part.exists()) {
+        for part in PARTS.map(|part| path.join(part)).iter().filter(|part| part.exists()) {
             if !path.join(DRAFT).exists() {
                 return Err(damaged(format_args!("{LABEL} is missing")));
             }
@@ -174,8 +185,10 @@ impl Folder {
         }
         disk::write(&path.join(DRAFT), b"", 0o644, Existing::Replace)?;
         disk::sync_folder(&path.join(".."))?;
-        let folder = Self::open_parts(path, root, id)?;
-        first.map_or(Ok(()), |entry| folder.raft_log.found(entry))?;
+        let first = first.map(|entry| Ok(Write::Append(vec![entry])));
+        RaftLog::create(&path.join(BATCHES), jobs.clone(), first.into_iter())?;
+        Ledger::create(&path.join(ENTRIES), usual_height(), &Applied::default())?;
+        let folder = Self::open_parts(path, root, id, jobs)?;
         folder.label(path, root)?;
         remove(&path.join(DRAFT))?;
         disk::sync_folder(path)?;
@@ -185,33 +198,35 @@ impl Folder {
 
     /// Declares the folder, as it is now, to be this replica's and whole.
     fn label(&self, path: &Path, root: RootKey) -> io::Result<()> {
-        Mark::create(&path.join(MARK), self.raft_log.last()?)?;
-        let label = Label { version: VERSION, root, id: self.id, marked: true };
-        let text = toml::to_string(&label).map_err(io::Error::other)?;
-        disk::write(&path.join(LABEL), text.as_bytes(), 0o644, Existing::Replace)
+        Mark::create(&path.join(MARK), self.raft_log.last())?;
+        write_label(path, root, self.id)
     }
 }
 
-/// Checks that both databases have all their parts. They may be open.
-pub(crate) fn inspect(path: &Path) -> io::Result<()> {
-    DATABASES.iter().try_for_each(|(name, keyspaces)| database::inspect(&path.join(name), *keyspaces))
+fn write_label(path: &Path, root: RootKey, id: RaftId) -> io::Result<()> {
+    let text =
+        toml::to_string(&Label { version: VERSION, root, id, marked: true }).map_err(io::Error::other)?;
+    disk::write(&path.join(LABEL), text.as_bytes(), 0o644, Existing::Replace)
 }
 
-/// Fails with `ResourceBusy` while either database is open.
-pub(crate) fn check_closed(path: &Path) -> io::Result<()> {
-    DATABASES.iter().try_for_each(|(name, _)| database::check_closed(&path.join(name)))
+/// Makes the folder if it isn't there. Fails with `ResourceBusy` while it is open.
+pub(crate) fn lock(path: &Path) -> io::Result<Arc<Jobs>> {
+    fs::create_dir_all(path)?;
+    Jobs::lock(path)
 }
 
 /// The note is written first and moved last, so after a crash this is done again.
 ///
 /// Contents that were set aside earlier may be the more complete, and stay. The latest then go into `again/` there.
 fn set_aside(path: &Path, flaw: Flaw, why: &str) -> io::Result<()> {
-    check_closed(path)?;
+    let _lock = lock(path)?;
     flaw.record(path, why)?;
     let first = path.join(flaw.name());
     let aside = if first.join(flaw.note()).exists() { first.join("again") } else { first };
     fs::create_dir_all(&aside)?;
-    for part in [LABEL, MARK, RAFT, LEDGER, &flaw.note()].into_iter().filter(|part| path.join(part).exists())
+    let note = flaw.note();
+    for part in
+        [LABEL, MARK].into_iter().chain(PARTS).chain([&note[..]]).filter(|part| path.join(part).exists())
     {
         remove(&aside.join(part))?;
         fs::rename(path.join(part), aside.join(part))?;
@@ -226,13 +241,6 @@ pub(crate) fn discard_damaged(path: &Path) -> io::Result<()> {
     let aside = path.join(Flaw::Damaged.name());
     remove(&aside.join(Flaw::Damaged.note()))?;
     remove(&aside)
-}
-
-fn remove(path: &Path) -> io::Result<()> {
-    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        outcome => outcome,
-    }
 }
 
 /// Tells damage, whose remedy is a restore, from any other reason why a folder doesn't open.
@@ -251,6 +259,7 @@ pub fn create(config: &ReplicaConfig) -> Result<(), ReplicaError> {
     let cluster = credentials.certificate().cluster();
     let path = &config.data_dir;
     let found = || {
+        let jobs = lock(path)?;
         if read_label(path, cluster.root)?.is_some() {
             return Err(io::Error::other("it is in use already; --create needs an empty folder"));
         }
@@ -261,7 +270,7 @@ pub fn create(config: &ReplicaConfig) -> Result<(), ReplicaError> {
             Membership::new(vec![members.keys().copied().collect()], members).map_err(io::Error::other)?;
         let log_id = LogId::new(LeaderId { term: 0, node_id: RaftId::founder(0) }, 0);
         let first = RaftEntry { log_id, payload: EntryPayload::Membership(membership) };
-        Folder::prepare(path, cluster.root, RaftId::founder(seat), Some(first), false).map(drop)
+        Folder::prepare(path, cluster.root, RaftId::founder(seat), Some(first), false, jobs).map(drop)
     };
     found().map_err(|error| refusal(path, error))
 }
@@ -276,10 +285,10 @@ pub async fn adopt(config: &ReplicaConfig) -> Result<(), ReplicaError> {
     let path = &config.data_dir;
     let relabel = async {
         let label = read_label(path, root)?.ok_or_else(|| io::Error::other("it holds no log"))?;
-        let mut folder = Folder::reopen(path, root, label.id)?;
+        let mut folder = Folder::reopen(path, &label, lock(path)?)?;
         if Flaw::recorded(path).is_some() {
             // What was found earlier may lie further back than a start looks.
-            folder.ledger.scrub(0, &mut |_| true)?;
+            folder.ledger.begin_scrub()?.1.into_iter().try_for_each(Stretch::verify)?;
         }
         let state = StorageHelper::new(&mut folder.raft_log, &mut folder.machine).get_membership().await;
         let state = state.map_err(io::Error::other)?;
@@ -304,9 +313,9 @@ fn read_label(path: &Path, root: RootKey) -> io::Result<Option<Label>> {
     };
     let garbled = |error: toml::de::Error| damaged(format_args!("{LABEL}: {}", error.message()));
     let Versioned { version } = toml::from_str(&text).map_err(garbled)?;
-    if version != VERSION {
+    if !(OLD_VERSION..=VERSION).contains(&version) {
         return Err(io::Error::other(format!(
-            "it has version {version}, and this program reads {VERSION}; run the release that wrote it, or a later one"
+            "it has version {version}, and this program reads {OLD_VERSION} and {VERSION}; run the release that wrote it, or a later one"
         )));
     }
     let label: Label = toml::from_str(&text).map_err(garbled)?;

@@ -14,10 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::Instant};
 
-use super::{
-    database::blocking,
-    ledger::{Head, Ledger},
-};
+use super::ledger::{Head, Ledger};
 use crate::{
     judge::Refusal,
     raft::{
@@ -38,6 +35,21 @@ pub(crate) struct Saved {
     #[serde(with = "format")]
     pub roster: Roster,
     pub head: Head,
+}
+
+/// The part of a snapshot that the ledger keeps for Raft.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Applied {
+    #[serde(with = "format")]
+    last: Option<LogId>,
+    #[serde(with = "format")]
+    roster: Roster,
+}
+
+impl Applied {
+    pub fn of(saved: &Saved) -> Self {
+        Self { last: saved.applied, roster: saved.roster.clone() }
+    }
 }
 
 impl From<Saved> for Snapshot {
@@ -80,10 +92,10 @@ struct Disk {
 
 impl Disk {
     /// A snapshot being built may be overtaken by one being installed, and must not replace it.
-    fn save(&self, saved: Saved) -> io::Result<()> {
+    fn save(&self, saved: Saved, write: fn(&Ledger, &Head, &Applied) -> io::Result<()>) -> io::Result<()> {
         let _one_at_a_time = self.saving.lock();
         if self.saved.lock().as_ref().is_none_or(|last| last.applied < saved.applied) {
-            self.ledger.save_snapshot(&saved)?;
+            write(&self.ledger, &saved.head, &Applied::of(&saved))?;
             *self.saved.lock() = Some(saved);
         }
         Ok(())
@@ -91,14 +103,13 @@ impl Disk {
 }
 
 impl Machine {
-    /// Resumes from the ledger's last snapshot.
-    pub fn open(ledger: Arc<Ledger>) -> io::Result<Self> {
-        let saved: Option<Saved> = ledger.snapshot()?;
-        let Saved { applied, roster, head } = saved.clone().unwrap_or_default();
-        ledger.resume(&head)?;
+    /// Resumes from the snapshot at which the ledger has just been opened.
+    pub(super) fn new(ledger: Arc<Ledger>, Applied { last: applied, roster }: Applied) -> Self {
+        let head = ledger.head();
+        let saved = applied.map(|_| Saved { applied, roster: roster.clone(), head: head.clone() });
         let progress = watch::Sender::new(Progress { applied, last_batch: None, head, at: None });
         let disk = Arc::new(Disk { ledger, saved: Mutex::new(saved), saving: Mutex::default() });
-        Ok(Self { disk, roster, progress })
+        Self { disk, roster, progress }
     }
 
     pub fn progress(&self) -> watch::Receiver<Progress> {
@@ -139,9 +150,8 @@ impl RaftStateMachine<Types> for Machine {
                     EntryPayload::Blank => {}
                 }
             }
-            let ledger = self.disk.ledger.clone();
             let last = entries.last().map(|entry| entry.log_id);
-            let verdicts = blocking(move || apply_batches(&ledger, entries)).await?;
+            let verdicts = self.disk.ledger.run(|ledger| apply_batches(ledger, entries)).await?;
             self.publish(last, last_batch);
             for (responder, verdicts) in responders.into_iter().zip(verdicts) {
                 if let Some(responder) = responder {
@@ -160,7 +170,7 @@ impl RaftStateMachine<Types> for Machine {
     async fn install_snapshot(&mut self, meta: &Meta, head: Head) -> io::Result<()> {
         let disk = self.disk.clone();
         let saved = Saved::from(Snapshot { meta: meta.clone(), snapshot: head });
-        blocking(move || disk.ledger.resume(&saved.head).and_then(|()| disk.save(saved))).await?;
+        self.disk.ledger.jobs.run(move || disk.save(saved, Ledger::install)).await?;
         self.roster = meta.last_membership.clone();
         self.publish(meta.last_log_id, None);
         Ok(())
@@ -197,7 +207,7 @@ impl RaftSnapshotBuilder<Types> for Builder {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let disk = self.disk.clone();
         let saved = self.saved.clone();
-        blocking(move || disk.save(saved)).await?;
+        self.disk.ledger.jobs.run(move || disk.save(saved, Ledger::save)).await?;
         Ok(self.saved.clone().into())
     }
 }

@@ -1,11 +1,11 @@
-//! How far Raft's log has been confirmed, kept outside its database.
+//! How far Raft's log has been confirmed, kept outside its journal.
 //!
-//! fjall can't tell a damaged journal from one whose last write a crash cut off, and shortens both without a word.
+//! A damaged journal looks like one whose last write a crash cut off, and both are read up to the bad record.
 //! The mark is raised after the log's sync and lowered before a truncation, so a log that ends below it has lost
 //! entries.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, Seek, Write},
     path::Path,
 };
@@ -13,7 +13,7 @@ use std::{
 use blindnotary_net::disk::{self, Existing};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::database::{check_sum, decode, unreadable};
+use super::files::{self, check_sum, decode};
 use crate::raft::{
     format::{self, Written},
     types::LogId,
@@ -35,7 +35,7 @@ impl Mark {
     }
 
     pub fn open(path: &Path, synced: bool) -> io::Result<Self> {
-        let bytes = fs::read(path).map_err(|error| unreadable(path, error))?;
+        let bytes = files::read(path)?;
         let last = decode(&bytes).map_or(None, |Written(last)| last);
         check_sum(path, bytes == encode(last))?;
         Ok(Self { file: File::options().write(true).open(path)?, last, synced })

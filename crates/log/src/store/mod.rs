@@ -1,19 +1,20 @@
-//! What a replica keeps on disk.
+//! What a replica keeps on disk: Raft's recent batches, and the ledger with every entry of the log.
 //!
-//! Raft's log and the ledger are separate fjall databases, because a database's writers all wait while its journal
-//! is synced. Raft's log is synced before every acknowledgement, the ledger only at a snapshot.
+//! All of it is plain files that are appended to or written once. Raft's log is synced before every acknowledgement,
+//! and the ledger only at a snapshot. The store starts no thread: its work runs as [jobs](jobs::Jobs) of its callers.
 
-#[cfg(test)]
-mod damage_tests;
-pub(crate) mod database;
+mod active_keys;
+pub(crate) mod archive;
+pub(crate) mod files;
 pub(crate) mod folder;
+pub(crate) mod jobs;
+pub(crate) mod leaves;
 pub(crate) mod ledger;
 pub(crate) mod machine;
 mod mark;
+mod migrate;
 pub(crate) mod raft_log;
-#[cfg(test)]
-mod raft_suite;
-mod recent;
+pub(crate) mod segment;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tree;

@@ -1,10 +1,10 @@
 //! Lost and damaged files, and a replica that judges otherwise than the rest.
 
-use std::{fs, path::Path};
+use std::{fs, io::Write, path::Path};
 
 use blindnotary_log::{LogError, Refusal, Replica, ReplicaError, WallClock};
 use blindnotary_trust::{Attestation, Entry};
-use fjall::Database;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     failover::Traffic,
@@ -13,19 +13,6 @@ use crate::{
 
 fn remove(path: &Path) {
     if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }.unwrap();
-}
-
-/// Changes a stopped replica's ledger through fjall, so that every checksum fits.
-fn tamper(cluster: &Cluster, seat: usize, change: impl FnOnce(&Database)) {
-    let database = Database::builder(cluster.nodes[seat].config.data_dir.join("ledger")).open().unwrap();
-    change(&database);
-    database.persist(fjall::PersistMode::SyncAll).unwrap();
-}
-
-fn flush(database: &Database) {
-    for name in database.list_keyspace_names() {
-        database.keyspace(&name, Default::default).unwrap().rotate_memtable_and_wait().unwrap();
-    }
 }
 
 /// Enough batches for a snapshot, so that a start doesn't simply apply everything again.
@@ -49,13 +36,12 @@ async fn lose_each(chosen: fn(&Path) -> bool) {
     let old = issue_past_a_snapshot(&notary).await;
     let seat = cluster.seats().await[1];
     cluster.crash(seat);
-    tamper(&cluster, seat, flush);
     let folder = cluster.nodes[seat].config.data_dir.clone();
     let sound = cluster.path("sound");
     testbed::copy_folder(&folder, &sound).unwrap();
     let parts: Vec<_> =
         testbed::list_folder(&sound).unwrap().into_iter().filter(|part| chosen(part)).collect();
-    assert!(parts.len() > 10, "{parts:?}");
+    assert!(parts.len() > 4, "{parts:?}");
 
     let traffic = Traffic::start(&notary);
     for part in parts {
@@ -76,23 +62,14 @@ async fn lose_each(chosen: fn(&Path) -> bool) {
     cluster.verify(&[old, traffic.finish().await].concat()).await;
 }
 
-fn is_of_the_index(part: &Path) -> bool {
-    ["3", "4", "5"].iter().any(|number| part.starts_with(Path::new("ledger/keyspaces").join(number)))
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_lost_part_of_the_index_changes_an_entry_or_a_verdict() {
-    lose_each(is_of_the_index).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_other_lost_part_of_the_ledger_changes_an_entry_or_a_verdict() {
-    lose_each(|part| part.starts_with("ledger") && !is_of_the_index(part)).await;
+async fn no_lost_part_of_the_ledger_changes_an_entry_or_a_verdict() {
+    lose_each(|part| part.starts_with("entries")).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_lost_part_outside_the_ledger_changes_an_entry_or_a_verdict() {
-    lose_each(|part| !part.starts_with("ledger")).await;
+    lose_each(|part| !part.starts_with("entries")).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -102,7 +79,7 @@ async fn a_lone_replica_knows_that_it_has_lost_what_it_confirmed() {
     let issued = notary.issue(20).await;
     cluster.crash(0);
     let config = cluster.nodes[0].config.clone();
-    let journal = config.data_dir.join("raft/0.jnl");
+    let journal = config.data_dir.join("batches/0000000000");
     let mut bytes = fs::read(&journal).unwrap();
     let lost = issued[10].session.to_bytes();
     bytes.truncate(bytes.windows(lost.len()).position(|window| window == lost).unwrap());
@@ -125,14 +102,13 @@ async fn a_lone_replica_knows_that_it_has_lost_what_it_confirmed() {
 /// others accept.
 fn fork(cluster: &mut Cluster, seat: usize) {
     cluster.crash(seat);
-    tamper(cluster, seat, |database| {
-        let meta = database.keyspace("meta", Default::default).unwrap();
-        let mut snapshot = meta.get("snapshot").unwrap().unwrap().to_vec();
-        // It ends with the time's highest seven bits, and an empty list of revocations.
-        let highest = snapshot.len() - 2;
-        snapshot[highest] += 1;
-        meta.insert("snapshot", snapshot).unwrap();
-    });
+    let path = cluster.nodes[seat].config.data_dir.join("entries/snapshot");
+    let mut record = fs::read(&path).unwrap();
+    // After the record's length and checksum come the height, the size in two bytes, the hash, and the time in six.
+    record[12 + 1 + 2 + 32 + 5] += 1;
+    let checksum = xxh3_64(&record[12..]);
+    record[4..12].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(path, record).unwrap();
     cluster.boot(seat);
 }
 
@@ -159,7 +135,6 @@ async fn a_flipped_bit_that_nothing_reads_is_found_and_repaired_once_the_replica
     let issued = issue_past_a_snapshot(&notary).await;
     let [_, seat, other] = cluster.seats().await[..] else { unreachable!() };
     cluster.crash(seat);
-    tamper(&cluster, seat, flush);
     cluster.boot(seat);
     cluster.settle().await;
     cluster.crash(other);
@@ -167,12 +142,11 @@ async fn a_flipped_bit_that_nothing_reads_is_found_and_repaired_once_the_replica
     let folder = cluster.nodes[seat].config.data_dir.clone();
     let label = || fs::read(folder.join("replica.toml")).ok();
     let before = label();
-    for table in fs::read_dir(folder.join("ledger/keyspaces/1/tables")).unwrap() {
-        let path = table.unwrap().path();
-        let mut bytes = fs::read(&path).unwrap();
-        bytes[100] ^= 1;
-        fs::write(path, bytes).unwrap();
-    }
+    let tail = folder.join("entries/tail-000000");
+    let mut bytes = fs::read(&tail).unwrap();
+    bytes[100] ^= 1;
+    // In place, since a snapshot may be adding to the file.
+    fs::File::options().write(true).open(tail).unwrap().write_all(&bytes[..101]).unwrap();
     until("it finds the damage", async || (cluster.metric(seat, "repair_due") > 0.0).then_some(())).await;
     notary.issue(1).await;
     cluster.boot(other);

@@ -53,6 +53,9 @@ enum Command {
         /// Read these replicas, not the ones in the file
         #[arg(long, value_name = "HOST:PORT")]
         replica: Vec<String>,
+        /// Keep a checked copy of the log in this folder, so that the next audit reads only what is new
+        #[arg(long, value_name = "DIR")]
+        state: Option<PathBuf>,
     },
     /// Print each replica's signed-note verifier key, with which a monitor checks /checkpoint
     Keys {
@@ -111,9 +114,9 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             let (root, replicas) = locate(&config, replica.into_iter().collect())?;
             crate::block_on(dump(root, &replicas, from, output))
         }
-        Command::Audit { config, replica } => {
+        Command::Audit { config, replica, state } => {
             let (root, replicas) = locate(&config, replica)?;
-            crate::block_on(audit(root, &replicas, output))
+            crate::block_on(audit(root, &replicas, state.as_deref(), output))
         }
         Command::Keys { config, replica } => {
             let (root, replicas) = locate(&config, replica)?;
@@ -251,7 +254,12 @@ async fn keys(root: RootKey, replicas: &[String], output: &Output) -> Result<(),
     output.result(&json!({ "origin": origin, "quorum": quorum, "keys": keys }), lines.join("\n"))
 }
 
-async fn audit(root: RootKey, replicas: &[String], output: &Output) -> Result<(), Failure> {
+async fn audit(
+    root: RootKey,
+    replicas: &[String],
+    state: Option<&Path>,
+    output: &Output,
+) -> Result<(), Failure> {
     let mut reported = Instant::now();
     let progress = |done, total| {
         if reported.elapsed() > Duration::from_secs(5) && std::io::stderr().is_terminal() {
@@ -259,7 +267,12 @@ async fn audit(root: RootKey, replicas: &[String], output: &Output) -> Result<()
             output.note(format_args!("Checked {done} of {total} entries"));
         }
     };
-    let audit = blindnotary_log::audit(replicas, root, progress).await.map_err(|error| match error {
+    let audit = match state {
+        Some(state) => blindnotary_log::audit_from(state, replicas, root, progress).await,
+        None => blindnotary_log::audit(replicas, root, progress).await,
+    };
+    let audit = audit.map_err(|error| match error {
+        AuditError::State(why) => Failure::local("audit_state", why),
         AuditError::Incomplete(error) => Failure::log_unavailable(error),
         AuditError::Violation(why) => Failure::new("log_invalid", Party::Log, why).with("valid", false),
     })?;
@@ -268,6 +281,12 @@ async fn audit(root: RootKey, replicas: &[String], output: &Output) -> Result<()
     let mut text =
         format!("The log is in order: {size} entries, {} of them cosigned\nTree hash {hash}", audit.cosigned);
     text.extend(audit.kinds.iter().map(|(kind, count)| format!("\n  {kind:<16}{count}")));
+    if audit.resumed_at > 0 {
+        text += &format!(
+            "\nThe first {} were checked by earlier audits, and are still in the tree",
+            audit.resumed_at
+        );
+    }
     let mut checked = Vec::new();
     for (address, outcome) in &audit.replicas {
         let (line, value) = match outcome {
@@ -281,7 +300,7 @@ async fn audit(root: RootKey, replicas: &[String], output: &Output) -> Result<()
     }
     let value = json!({
         "valid": true, "entries": size, "cosigned": audit.cosigned, "root": hash, "kinds": audit.kinds,
-        "replicas": checked,
+        "replicas": checked, "resumed_at": audit.resumed_at,
     });
     output.result(&value, text)
 }

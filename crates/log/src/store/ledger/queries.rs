@@ -1,111 +1,121 @@
-//! What the ledger can tell about one notary, or about all.
+//! What the ledger can tell about one notary, or about all. No answer takes longer as the log grows old.
 
-use std::{io, ops::Bound};
-
-use blindnotary_trust::{Certificate, Entry, KeyCertificate, KeyId, NodeId, SessionId, canonical};
-
-use super::{BY_NODE, Ledger};
-use crate::{
-    judge::{History, Subject},
-    store::database::{decode, failed},
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
 };
 
-/// How many of a notary's keys may still be active.
-const RECENT_KEYS: usize = 256;
-/// How many rows of the index one call looks at, and how many attestations it gives at most.
-const SCANNED: usize = 1 << 16;
+use blindnotary_trust::{Entry, KeyId, NodeId, PublicKey, SessionId};
+
+use super::Ledger;
+use crate::store::segment::{NAME, SessionTerm, count_term, name_term, session_of, session_term};
+
+/// How many attestations one call gives at most.
 const LISTED: usize = 4096;
 
 /// Attestations with their indexes, and the session at which to go on.
 pub(crate) type Listing = (Vec<(u64, Entry)>, Option<SessionId>);
 
-impl Ledger {
-    /// Which of the keys that `node` registered most recently are not retired.
-    pub fn active_keys(&self, node: NodeId) -> io::Result<Vec<KeyId>> {
-        self.active(node)?.collect()
-    }
+/// The first attestations of some notaries, gathered from several segments.
+struct Page {
+    nodes: BTreeSet<NodeId>,
+    found: BTreeMap<SessionId, u64>,
+    /// The first session that is left for the next page.
+    end: SessionId,
+}
 
-    /// How many keys `node` has ever registered.
-    pub fn keys_registered(&self, node: NodeId) -> io::Result<u64> {
-        self.registrations(node)?.try_fold(0, |count, key| key.map(|_| count + 1))
+impl Page {
+    /// Takes one row of an index, and says whether later rows are wanted.
+    fn offer(&mut self, term: &SessionTerm, index: u64) -> bool {
+        let session = session_of(term);
+        if session < self.end && *term == session_term(session, true) && self.nodes.contains(&session.node())
+        {
+            self.found.insert(session, index);
+            if self.found.len() > LISTED {
+                self.end = self.found.pop_last().map_or(self.end, |(last, _)| last);
+            }
+        }
+        session < self.end
+    }
+}
+
+impl Ledger {
+    /// The keys that the notary with this identity has registered and not retired, newest first.
+    pub fn active_keys(&self, node: PublicKey) -> Vec<KeyId> {
+        self.tip.read().active.of(node)
     }
 
     /// The names of the notaries that have an active key and are not revoked, in order.
-    pub fn keyholders(&self) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for notary in self.notaries()? {
-            if !self.is_revoked(notary.key()) && self.active(notary.node_id())?.next().transpose()?.is_some()
-            {
-                names.push(notary.name().to_owned());
-            }
-        }
+    pub fn keyholders(&self) -> Vec<String> {
+        let tip = self.tip.read();
+        let holders = tip.active.holders().filter(|(node, _)| !tip.is_revoked(*node));
+        let mut names: Vec<_> = holders.map(|(_, name)| name.to_owned()).collect();
         names.sort_unstable();
-        Ok(names)
+        names
+    }
+
+    /// How many keys `node` has ever registered. Every notary asks this every few seconds.
+    pub fn keys_registered(&self, node: NodeId) -> io::Result<u64> {
+        let term = count_term(node);
+        let (archived, recent) = {
+            let tip = self.tip.read();
+            (tip.archived(), tip.segments().filter_map(|segment| segment.keys.get(&term)).sum::<u64>())
+        };
+        let known = self.counted.lock().get(&node).copied();
+        let older = match known {
+            Some((count, segments)) if segments == archived => count,
+            _ => self.archive.key_values(archived, &term).map(|row| Ok(row?.1)).sum::<io::Result<_>>()?,
+        };
+        self.counted.lock().insert(node, (older, archived));
+        Ok(older + recent)
     }
 
     /// What the notaries called `name` attested, in the sessions from `first` on that were admitted before `end_ms`.
     /// `None` if no such notary has ever registered a key.
     pub fn attested(&self, name: &str, first: SessionId, end_ms: u64) -> io::Result<Option<Listing>> {
-        let named = self.notaries()?.into_iter().filter(|notary| notary.name() == name);
-        let nodes: Vec<_> = named.map(|notary| notary.node_id()).collect();
-        if nodes.is_empty() {
+        let end = SessionId::earliest(end_ms);
+        let mut page = Page { nodes: self.named(name)?, found: BTreeMap::new(), end };
+        if page.nodes.is_empty() {
             return Ok(None);
         }
-        let mut found = Vec::new();
-        for (scanned, row) in self.sessions.range(first.to_bytes()..).enumerate() {
-            let (session, is_attestation): (SessionId, bool) = decode(&row.key().map_err(failed)?)?;
-            if session.time_ms() >= end_ms {
-                break;
+        let first_term = session_term(first, false);
+        let archived = {
+            let tip = self.tip.read();
+            for segment in tip.segments() {
+                let mut rows = segment.sessions.range(first_term..);
+                rows.all(|(term, position)| page.offer(term, segment.start() + u64::from(*position)));
             }
-            if scanned == SCANNED || found.len() == LISTED {
-                return Ok(Some((found, Some(session))));
-            }
-            if is_attestation && nodes.contains(&session.node()) {
-                found.extend(self.find(Subject::Attestation(session))?);
+            tip.archived()
+        };
+        // A page ends where the next segment's sessions begin, so it reads about one segment's index.
+        let (begun, later): (Vec<_>, Vec<_>) = (self.archive.spanning(archived, first.time_ms(), end_ms))
+            .into_iter()
+            .partition(|(_, earliest_ms)| *earliest_ms <= first.time_ms());
+        page.end = later.iter().map(|(_, ms)| SessionId::earliest(*ms)).fold(page.end, SessionId::min);
+        for (segment, _) in begun {
+            for row in self.archive.sessions(segment, &first_term)? {
+                let (term, position) = row?;
+                if !page.offer(&term, (segment << self.height) + u64::from(position)) {
+                    break;
+                }
             }
         }
-        Ok(Some((found, None)))
+        let read = |(_, &index): (_, &u64)| Ok((index, self.leaves(index..index + 1)?.entry(0)?));
+        let found = page.found.range(..page.end).map(read).collect::<io::Result<_>>()?;
+        Ok(Some((found, Some(page.end).filter(|next| *next < end))))
     }
 
-    /// Every notary that has registered a key.
-    fn notaries(&self) -> io::Result<Vec<Certificate>> {
-        self.settle()?;
-        let mut notaries = Vec::new();
-        let mut from = Bound::Included(vec![BY_NODE]);
-        while let Some(row) = self.keys.range((from, Bound::Excluded(vec![BY_NODE + 1]))).next() {
-            let (_, node): (u8, NodeId) = decode(&row.key().map_err(failed)?)?;
-            notaries.extend(self.registrations(node)?.next().transpose()?.map(|key| key.node().clone()));
-            from = Bound::Excluded(canonical::encode(&(BY_NODE, node, [u8::MAX; 8])));
+    /// The notaries that have registered a key under `name`.
+    fn named(&self, name: &str) -> io::Result<BTreeSet<NodeId>> {
+        let [lowest, highest] = [0, u8::MAX].map(|byte| name_term(name, NodeId::from_bytes([byte; 8])));
+        let (archived, mut terms) = {
+            let tip = self.tip.read();
+            let rows = tip.segments().flat_map(|segment| segment.keys.range(lowest..=highest));
+            (tip.archived(), rows.map(|(term, _)| *term).collect::<Vec<_>>())
+        };
+        for row in self.archive.key_values(archived, &lowest[..NAME]) {
+            terms.push(row?.0);
         }
-        Ok(notaries)
-    }
-
-    /// Newest first. Rows beyond the head, or left from before a restore, don't count.
-    fn registrations(
-        &self,
-        node: NodeId,
-    ) -> io::Result<impl Iterator<Item = io::Result<Box<KeyCertificate>>>> {
-        self.settle()?;
-        let read = |row: fjall::Guard| {
-            let (row, id) = row.into_inner().map_err(failed)?;
-            Ok(match self.find(Subject::Registration(decode(&id)?))? {
-                Some((index, Entry::KeyRegistered(key))) if row.ends_with(&index.to_be_bytes()) => Some(key),
-                _ => None,
-            })
-        };
-        Ok(self
-            .keys
-            .prefix(canonical::encode(&(BY_NODE, node)))
-            .rev()
-            .map(read)
-            .filter_map(Result::transpose))
-    }
-
-    fn active(&self, node: NodeId) -> io::Result<impl Iterator<Item = io::Result<KeyId>>> {
-        let unretired = |key: io::Result<Box<KeyCertificate>>| {
-            let id = key?.id();
-            Ok(self.find(Subject::Retirement(id))?.is_none().then_some(id))
-        };
-        Ok(self.registrations(node)?.take(RECENT_KEYS).map(unretired).filter_map(Result::transpose))
+        Ok(terms.iter().map(|term| NodeId::from_bytes(std::array::from_fn(|at| term[NAME + at]))).collect())
     }
 }

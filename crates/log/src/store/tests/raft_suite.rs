@@ -1,7 +1,5 @@
 //! openraft's own tests of a store.
 
-use std::sync::Arc;
-
 use blindnotary_trust::testing::Fleet;
 use openraft::{
     StorageError,
@@ -9,20 +7,16 @@ use openraft::{
 };
 use tempfile::TempDir;
 
-use super::{ledger::Ledger, machine::Machine, mark::Mark, raft_log::RaftLog};
 use crate::raft::types::Types;
+use crate::store::{folder::Folder, machine::Machine, raft_log::RaftLog};
 
 struct Builder;
 
 impl StoreBuilder<Types, RaftLog, Machine, TempDir> for Builder {
     async fn build(&self) -> Result<(TempDir, RaftLog, Machine), StorageError<Types>> {
         let dir = tempfile::tempdir().unwrap();
-        let log = RaftLog::open(&dir.path().join("raft")).unwrap();
-        let mark = dir.path().join("mark");
-        Mark::create(&mark, None).unwrap();
-        log.keep(Mark::open(&mark, false).unwrap()).unwrap();
-        let ledger = Ledger::open(&dir.path().join("ledger"), Fleet::new().root.key()).unwrap();
-        Ok((dir, log, Machine::open(Arc::new(ledger)).unwrap()))
+        let folder = Folder::open(dir.path(), Fleet::new().root.key(), 0, false).unwrap();
+        Ok((dir, folder.raft_log, folder.machine))
     }
 }
 

@@ -1,0 +1,340 @@
+//! The sealed segments: every entry but the newest, in files that never change.
+//!
+//! ```text
+//! catalog        each file's hash and layout, and the times of its sessions
+//! segments/N     segment N
+//! keys/L-N       the Nth merged index of keys of level L
+//! ```
+//!
+//! The archive may be ahead of the ledger's head, after a crash or during a catch-up. So each question says how many
+//! segments count.
+
+mod catalog;
+mod filter;
+mod key_index;
+mod pages;
+mod sealed;
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use blindnotary_trust::Digest;
+use parking_lot::{Mutex, RwLock};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub(super) use self::sealed::GROUP;
+use self::{
+    catalog::{Catalog, CatalogFile, Record},
+    filter::Filter,
+    key_index::{Index, KeyRows, Merge},
+    pages::Paged,
+    sealed::{Part, Sealed, Sessions},
+};
+use super::{
+    active_keys::ActiveKeys,
+    files::{self, damaged},
+    leaves::Leaves,
+    segment::{KeyTerm, Segment, SessionTerm, Term, session_of},
+    tree::{Node, Tree},
+};
+
+const CATALOG: &str = "catalog";
+const SEGMENTS: &str = "segments";
+const KEYS: &str = "keys";
+/// How many of the newest segments may have a filter, of 128 KiB each: 15 minutes at 9,000 attestations a second.
+const FILTERED: u64 = 256;
+/// Each sealing merges this many times a segment's rows at most. A row is merged once a level, so that keeps up.
+const MERGED_PER_SEAL: u64 = 8;
+/// The most that one step of a scrub reads.
+const SCRUBBED: u64 = 16 << 20;
+const DAY_MS: u64 = 86_400_000;
+
+pub(super) struct Archive {
+    path: PathBuf,
+    height: u8,
+    catalog: RwLock<Catalog>,
+    writing: Mutex<Writing>,
+    filters: Mutex<BTreeMap<u64, Arc<Filter>>>,
+}
+
+struct Writing {
+    catalog: CatalogFile,
+    /// A restart drops it, and it begins again.
+    merge: Option<Merge>,
+}
+
+/// A stretch of one sealed file, for a scrub.
+pub(crate) struct Stretch {
+    file: Paged,
+    place: Range<u64>,
+    /// How many entries count as checked once it is.
+    pub entries: u64,
+}
+
+impl Stretch {
+    /// Reads it, and compares every checksum.
+    pub fn verify(self) -> io::Result<()> {
+        self.file.open()?.visit(self.place, |_| ())
+    }
+}
+
+impl Archive {
+    /// The caller syncs the folder.
+    pub fn create(path: &Path) -> io::Result<()> {
+        [SEGMENTS, KEYS].iter().try_for_each(|folder| fs::create_dir_all(path.join(folder)))?;
+        fs::File::create(path.join(CATALOG))?.sync_all()
+    }
+
+    /// Checks that every file is there, but reads none.
+    pub fn open(path: &Path, height: u8) -> io::Result<Self> {
+        let (file, catalog) = CatalogFile::open(&path.join(CATALOG))?;
+        let present = [files::names(&path.join(SEGMENTS))?, files::names(&path.join(KEYS))?];
+        let segments = (0..catalog.segments.len() as u64).map(|number| Index { level: 0, number });
+        for index in segments.chain(catalog.merged().map(|(index, _)| index)) {
+            let (folder, name) = name(index);
+            if !present.iter().any(|names| names.contains(&name)) {
+                return Err(damaged(format_args!("{} is missing", path.join(folder).join(name).display())));
+            }
+        }
+        let writing = Mutex::new(Writing { catalog: file, merge: None });
+        Ok(Self {
+            path: path.into(),
+            height,
+            catalog: RwLock::new(catalog),
+            writing,
+            filters: Mutex::default(),
+        })
+    }
+
+    /// How many segments it holds.
+    pub fn count(&self) -> u64 {
+        self.catalog.read().segments.len() as u64
+    }
+
+    /// The tree above the first `segments`, if they are all here.
+    pub fn tree(&self, segments: u64) -> Option<Tree> {
+        Some(
+            self.catalog
+                .read()
+                .segments
+                .get(..segments as usize)?
+                .iter()
+                .map(|summary| summary.root)
+                .collect(),
+        )
+    }
+
+    /// Seals a full segment, unless it is here already or would leave a gap.
+    ///
+    /// Another under its number is dropped with all that follow. They were copied ahead of the head, from a log that
+    /// has since been restored from a backup. The caller never offers a rival for a segment below the head.
+    ///
+    /// The file is durable before the catalog names it, so a crash leaves the archive with the segment or without.
+    pub fn seal(&self, segment: &Segment) -> io::Result<()> {
+        let root = segment.root().ok_or_else(|| io::Error::other("only a full segment can be sealed"))?;
+        let writing = &mut *self.writing.lock();
+        let known = self.catalog.read().segments.get(segment.number as usize).map(|summary| summary.root);
+        if known == Some(root) || segment.number > self.count() {
+            return Ok(());
+        }
+        if known.is_some() {
+            writing.merge = None;
+            let shorter = writing.catalog.truncate(&self.catalog.read(), segment.number)?;
+            *self.catalog.write() = shorter;
+        }
+        let mut active = self.active_keys(segment.number)?;
+        segment.key_entries.iter().for_each(|(index, entry)| active.apply(*index, entry));
+        let file = self.paged(Index { level: 0, number: segment.number }, root);
+        self.record(writing, Record::Segment(sealed::write(file, segment, root, &active)?))?;
+        self.merge(writing)
+    }
+
+    fn record(&self, writing: &mut Writing, record: Record) -> io::Result<()> {
+        writing.catalog.append(&record)?;
+        self.catalog.write().add(record);
+        Ok(())
+    }
+
+    /// Does a bounded share of the merging that is due.
+    fn merge(&self, writing: &mut Writing) -> io::Result<()> {
+        let mut budget = MERGED_PER_SEAL << self.height;
+        loop {
+            let due = self.catalog.read().due_merge();
+            let mut merge = match (writing.merge.take(), due) {
+                (Some(merge), _) => merge,
+                (None, Some(index)) => {
+                    let sources = index.sources().map(|source| self.key_rows(source, &[]));
+                    Merge::begin(index, sources.collect::<io::Result<_>>()?, self.file(index).create()?)?
+                }
+                (None, None) => return Ok(()),
+            };
+            if !merge.advance(&mut budget)? {
+                writing.merge = Some(merge);
+                return Ok(());
+            }
+            self.record(writing, Record::Merged(merge.index.level, merge.finish()?))?;
+        }
+    }
+
+    /// The keys that are active after the first `segments`.
+    pub fn active_keys(&self, segments: u64) -> io::Result<ActiveKeys> {
+        segments.checked_sub(1).map_or(Ok(ActiveKeys::default()), |last| self.sealed(last)?.active_keys())
+    }
+
+    /// Adds the leaves at `positions` in one segment to `leaves`.
+    pub fn read_leaves(&self, segment: u64, positions: Range<u64>, leaves: &mut Leaves) -> io::Result<()> {
+        self.sealed(segment)?.read_leaves(positions, leaves)
+    }
+
+    /// A node of one segment's own tree.
+    pub fn node(&self, segment: u64, node: Node) -> io::Result<Digest> {
+        self.sealed(segment)?.node(node)
+    }
+
+    /// One segment's index of sessions, from `first` on.
+    pub fn sessions(&self, segment: u64, first: &SessionTerm) -> io::Result<Sessions> {
+        self.sealed(segment)?.sessions(first)
+    }
+
+    /// Those of the first `segments` that may hold a session admitted from `first_ms` to `last_ms`, each with the time
+    /// of its earliest.
+    pub fn spanning(&self, segments: u64, first_ms: u64, last_ms: u64) -> Vec<(u64, u64)> {
+        let catalog = self.catalog.read();
+        let later = catalog.since(first_ms).take_while(|(number, _)| *number < segments);
+        later
+            .map(|(number, summary)| (number, summary.earliest_ms))
+            .filter(|(_, ms)| *ms <= last_ms)
+            .collect()
+    }
+
+    /// The index of the entry under `term` in the first `segments`.
+    pub fn find(&self, segments: u64, term: &Term) -> io::Result<Option<u64>> {
+        match term {
+            Term::Session(term) => self.find_session(segments, term),
+            Term::Key(term) => {
+                Ok(self.key_values(segments, term).next().transpose()?.map(|(_, index)| index))
+            }
+        }
+    }
+
+    fn find_session(&self, segments: u64, term: &SessionTerm) -> io::Result<Option<u64>> {
+        let time_ms = session_of(term).time_ms();
+        for (number, _) in self.spanning(segments, time_ms, time_ms) {
+            if (number + FILTERED < segments || self.filter(number)?.may_hold(term))
+                && let Some((found, position)) = self.sessions(number, term)?.next().transpose()?
+                && found == *term
+            {
+                return Ok(Some((number << self.height) + u64::from(position)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn filter(&self, segment: u64) -> io::Result<Arc<Filter>> {
+        if let Some(filter) = self.filters.lock().get(&segment) {
+            return Ok(filter.clone());
+        }
+        let mut filter = Filter::new(self.height);
+        for row in self.sealed(segment)?.sessions(&[])? {
+            filter.add(&row?.0);
+        }
+        let mut filters = self.filters.lock();
+        if filters.len() as u64 >= FILTERED {
+            filters.pop_first();
+        }
+        Ok(filters.entry(segment).or_insert(Arc::new(filter)).clone())
+    }
+
+    /// The terms that begin with `prefix` in the first `segments`, with their values. The newest index comes first.
+    pub fn key_values(
+        &self,
+        segments: u64,
+        prefix: &[u8],
+    ) -> impl Iterator<Item = io::Result<(KeyTerm, u64)>> {
+        let within = move |index| {
+            let mut rows = self.key_rows(index, prefix)?;
+            let mut found = Vec::new();
+            while let Some(row) = rows.next_row()?.filter(|row| row.starts_with(prefix)) {
+                found.push(Ok(key_index::split(row)));
+            }
+            Ok(found)
+        };
+        let cover = self.catalog.read().cover(segments);
+        cover.into_iter().rev().flat_map(move |index| within(index).unwrap_or_else(|error| vec![Err(error)]))
+    }
+
+    fn key_rows(&self, index: Index, first: &[u8]) -> io::Result<KeyRows> {
+        let place = match index.level {
+            0 => self.catalog.read().segments[index.number as usize].place(Part::Keys),
+            _ => 0..self.catalog.read().merged_len(index),
+        };
+        self.file(index).open()?.rows(place, first)
+    }
+
+    fn sealed(&self, number: u64) -> io::Result<Sealed> {
+        let summary = self.catalog.read().segments.get(number as usize).cloned();
+        let summary = summary.ok_or_else(|| damaged(format_args!("the catalog lacks segment {number}")))?;
+        let reader = self.paged(Index { level: 0, number }, summary.root).open()?;
+        Ok(Sealed { reader, summary, height: self.height })
+    }
+
+    /// The file that holds an index, whose segments must be here.
+    fn file(&self, index: Index) -> Paged {
+        self.paged(index, self.catalog.read().segments[index.end() as usize - 1].root)
+    }
+
+    /// `root` is the hash of the last segment that the file covers.
+    fn paged(&self, index: Index, root: Digest) -> Paged {
+        let (folder, name) = name(index);
+        Paged { path: self.path.join(folder).join(name), seed: xxh3_64_with_seed(&root, index.level.into()) }
+    }
+
+    /// All of the first `segments`, and of the indexes merged from them, in stretches that are quick to read.
+    pub fn stretches(&self, segments: u64) -> Vec<Stretch> {
+        let files: Vec<_> = {
+            let catalog = self.catalog.read();
+            let own = (0..).zip(&catalog.segments).map(|(number, of)| (Index { level: 0, number }, of.len()));
+            own.chain(catalog.merged()).filter(|(index, _)| index.end() <= segments).collect()
+        };
+        let cut = |(index, len): (Index, u64)| {
+            (0..len.max(1)).step_by(SCRUBBED as usize).map(move |start| Stretch {
+                file: self.file(index),
+                place: start..len.min(start + SCRUBBED),
+                entries: u64::from(index.level == 0 && start == 0) << self.height,
+            })
+        };
+        files.into_iter().flat_map(cut).collect()
+    }
+
+    pub fn verify_catalog(&self) -> io::Result<()> {
+        self.writing.lock().catalog.verify()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.catalog.read().bytes
+    }
+
+    /// How fast it has grown up to `now_ms`: over the last day or the last week, whichever was faster.
+    pub fn bytes_per_day(&self, now_ms: u64) -> u64 {
+        let catalog = self.catalog.read();
+        let rate = |period_ms: u64| {
+            let sealed = catalog.since(now_ms.saturating_sub(period_ms)).map(|(_, summary)| summary);
+            let (bytes, first_ms) = sealed
+                .filter(|summary| summary.earliest_ms <= now_ms)
+                .fold((0, now_ms), |(bytes, first), of| (bytes + of.len(), first.min(of.earliest_ms)));
+            // A log may be younger than the period, but one burst is no trend.
+            (bytes as f64 * DAY_MS as f64 / (now_ms - first_ms).max(DAY_MS / 24) as f64) as u64
+        };
+        rate(DAY_MS).max(rate(7 * DAY_MS))
+    }
+}
+
+/// The folder and the name of the file that holds an index.
+fn name(Index { level, number }: Index) -> (&'static str, String) {
+    if level == 0 { (SEGMENTS, format!("{number:06}")) } else { (KEYS, format!("{level}-{number:06}")) }
+}

@@ -1,0 +1,121 @@
+//! What all of the store's files share: checksummed records, and telling damage from other failures.
+
+use std::{
+    collections::BTreeSet,
+    fmt::Display,
+    fs::{self, File},
+    io::{self, ErrorKind, Seek, SeekFrom, Write},
+    ops::Range,
+    path::Path,
+};
+
+use blindnotary_trust::canonical;
+use serde::{Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Begins the text of every error that means damage. Raft passes on nothing of an error but its text.
+const DAMAGED: &str = "damaged data: ";
+/// A record begins with its length in 4 bytes, and its checksum in 8.
+const HEADER: usize = 12;
+
+pub(crate) fn damaged(what: impl Display) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, format!("{DAMAGED}{what}"))
+}
+
+/// What is damaged, if that is what `error` says.
+pub(crate) fn damage(error: &impl Display) -> Option<String> {
+    Some(error.to_string().split_once(DAMAGED)?.1.to_owned())
+}
+
+pub(super) fn check_sum(path: &Path, fits: bool) -> io::Result<()> {
+    if fits { Ok(()) } else { Err(damaged(format_args!("{} doesn't fit its checksum", path.display()))) }
+}
+
+/// A file that is gone, cut short or on a bad sector is damage. Any other failure, such as a lack of permission, is not.
+pub(super) fn unreadable(path: &Path, error: io::Error) -> io::Error {
+    use ErrorKind::{InvalidData, IsADirectory, NotADirectory, NotFound, UnexpectedEof};
+    const EIO: i32 = 5;
+    let lost = matches!(error.kind(), NotFound | UnexpectedEof | InvalidData | NotADirectory | IsADirectory);
+    let text = format!("{}: {error}", path.display());
+    if lost || cfg!(unix) && error.raw_os_error() == Some(EIO) {
+        damaged(text)
+    } else {
+        io::Error::new(error.kind(), text)
+    }
+}
+
+/// Reads a file that must be there.
+pub(super) fn read(path: &Path) -> io::Result<Vec<u8>> {
+    fs::read(path).map_err(|error| unreadable(path, error))
+}
+
+/// The names in a folder that must be there.
+pub(super) fn names(folder: &Path) -> io::Result<BTreeSet<String>> {
+    let entries = fs::read_dir(folder).map_err(|error| unreadable(folder, error))?;
+    entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+/// Removes a file or a folder, if it is there.
+pub(crate) fn remove(path: &Path) -> io::Result<()> {
+    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// Opens a file that must be there, for writing.
+pub(super) fn open_to_write(path: &Path) -> io::Result<File> {
+    File::options().write(true).open(path).map_err(|error| unreadable(path, error))
+}
+
+/// Adds `bytes` to a file whose first `end` bytes count, and syncs it. What a crash left beyond those is dropped first.
+pub(super) fn append(file: &mut File, end: u64, bytes: &[u8]) -> io::Result<()> {
+    if file.seek(SeekFrom::End(0))? != end {
+        file.set_len(end)?;
+        file.sync_data()?;
+        file.seek(SeekFrom::Start(end))?;
+    }
+    file.write_all(bytes)?;
+    file.sync_data()
+}
+
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(bytes).map_err(damaged)
+}
+
+/// A value with its length and checksum, so that a reader can tell where a file was torn.
+pub(super) fn record(value: &impl Serialize) -> Vec<u8> {
+    let body = canonical::encode(value);
+    [&(body.len() as u32).to_le_bytes()[..], &xxh3_64(&body).to_le_bytes(), &body].concat()
+}
+
+/// The records in `bytes`, each with its place, up to the first that is torn or damaged.
+pub(super) fn records<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, T)> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let (header, rest) = bytes[start..].split_first_chunk::<HEADER>()?;
+        let (len, sum) = header.split_first_chunk()?;
+        let body = rest.get(..u32::from_le_bytes(*len) as usize)?;
+        let value = (xxh3_64(body).to_le_bytes() == sum).then(|| decode(body))?.ok()?;
+        let place = start as u64..(start + HEADER + body.len()) as u64;
+        start = place.end as usize;
+        Some((place, value))
+    })
+}
+
+/// Checks that the first `end` bytes of a file are whole records.
+pub(super) fn verify_records(path: &Path, end: u64) -> io::Result<()> {
+    check_sum(path, end == 0 || records::<()>(&read(path)?).any(|(place, ())| place.end == end))
+}
+
+/// How many more bytes the disk under `path` takes.
+#[cfg(unix)]
+pub(crate) fn free_bytes(path: &Path) -> Option<u64> {
+    rustix::fs::statvfs(path).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+/// How many more bytes the disk under `path` takes, which this platform doesn't tell.
+#[cfg(not(unix))]
+pub(crate) fn free_bytes(_: &Path) -> Option<u64> {
+    None
+}

@@ -1,0 +1,87 @@
+//! Catching up: another replica's committed entries are stored ahead of the head, which then jumps to a snapshot of them.
+//!
+//! Only leaves travel. The tree and the indexes are made here, so no replica takes another's word for them, and the
+//! snapshot's hash vouches for the leaves.
+
+use std::io;
+
+use serde::Serialize;
+
+use super::{Head, Ledger, tip::Tip};
+use crate::store::{leaves::Leaves, segment::Segment};
+
+impl Ledger {
+    /// Stores `leaves` if they continue what is here, and returns how many entries are here now.
+    ///
+    /// Full segments are sealed at once. A restart forgets the entries after those.
+    pub fn stage(&self, from: u64, leaves: &Leaves) -> io::Result<u64> {
+        let staged = &mut *self.staged.lock();
+        self.align(staged)?;
+        let mut rest = leaves.iter();
+        let end = if from == staged.end() { from + leaves.count() } else { 0 };
+        while staged.end() < end {
+            staged.fill(rest.by_ref())?;
+            if staged.room() == 0 {
+                let next = Segment::new(staged.number + 1, self.height);
+                self.stage_segment(&std::mem::replace(staged, next))?;
+            }
+        }
+        Ok(staged.end())
+    }
+
+    /// The first segment that is not sealed here, empty.
+    pub fn missing_segment(&self) -> io::Result<Segment> {
+        self.seal(&mut self.saved.lock())?;
+        Ok(Segment::new(self.archive.count(), self.height))
+    }
+
+    /// Seals a full segment, if it is the first that is missing.
+    pub fn stage_segment(&self, segment: &Segment) -> io::Result<()> {
+        let saved = &mut *self.saved.lock();
+        self.seal(saved)?;
+        if segment.number == self.archive.count() { self.archive.seal(segment) } else { Ok(()) }
+    }
+
+    /// Makes `staged` the segment after the archive's last, with at least the entries that the ledger has applied.
+    fn align(&self, staged: &mut Segment) -> io::Result<()> {
+        let missing = self.missing_segment()?;
+        if staged.number != missing.number {
+            *staged = missing;
+        }
+        if let Some(own) = self.tip.read().segment(staged.number).filter(|own| own.end() > staged.end()) {
+            *staged = own.clone();
+        }
+        Ok(())
+    }
+
+    fn staged_tip(&self, staged: &mut Segment, head: &Head) -> io::Result<Tip> {
+        self.align(staged)?;
+        let size = head.checkpoint.size;
+        let mut open = Segment::new(size >> self.height, self.height);
+        let count = size - open.start();
+        if open.number < staged.number {
+            let mut leaves = Leaves::default();
+            self.archive.read_leaves(open.number, 0..count, &mut leaves)?;
+            open.fill(leaves.iter())?;
+        } else {
+            open.fill(staged.leaves.iter().take(count as usize))?;
+        }
+        Tip::at(head, &self.archive, open)
+    }
+
+    /// Fails unless the entries here give the hash of `head`.
+    pub fn check_staged(&self, head: &Head) -> io::Result<()> {
+        self.staged_tip(&mut self.staged.lock(), head).map(drop)
+    }
+
+    /// Makes `head` the head, durably, if the entries here give its hash.
+    pub fn install(&self, head: &Head, note: &impl Serialize) -> io::Result<()> {
+        let staged = &mut *self.staged.lock();
+        let tip = self.staged_tip(staged, head)?;
+        *staged = Segment::new(0, self.height);
+        let writing = self.saved.lock();
+        let _replaced = std::mem::replace(&mut *self.tip.write(), tip);
+        drop(writing);
+        self.save(head, note)
+    }
+}

@@ -1,0 +1,138 @@
+//! Reads a data folder of format 1, whose ledger and Raft log are fjall databases, into the files of today's format.
+//!
+//! This is the only use of fjall, and it writes nothing to it. Only the entries are taken from the old ledger, and they
+//! must give its snapshot's hash. So damage to its index or its tree does no harm.
+
+use std::{io, panic::catch_unwind, path::Path, sync::Arc, time::Duration};
+
+use blindnotary_trust::RootKey;
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError};
+use openraft::LogIdOptionExt;
+use tokio::time::Instant;
+
+use super::{
+    files::{self, damaged, decode, unreadable},
+    folder::{BATCHES, ENTRIES},
+    jobs::{self, Jobs},
+    leaves::Leaves,
+    ledger::{Ledger, usual_height},
+    machine::{Applied, Saved},
+    raft_log::{RaftLog, Write},
+};
+use crate::raft::format::{Format, Written};
+
+/// The databases' folders.
+pub(super) const OLD_PARTS: [&str; 2] = ["raft", "ledger"];
+/// The room asked for each entry. A commitment and its attestation take 145 bytes each.
+const ENTRY_BYTES: u64 = 160;
+const CHUNK: u64 = 4096;
+const REPORT: Duration = Duration::from_secs(10);
+
+/// Writes the new parts beside the old. Until the caller changes the label, the folder is still a sound one of format 1.
+pub(super) fn copy(folder: &Path, root: RootKey, jobs: &Arc<Jobs>) -> io::Result<()> {
+    let copy = std::panic::AssertUnwindSafe(|| {
+        let [raft, ledger] = OLD_PARTS.map(|part| folder.join(part));
+        let (raft, ledger) = (Old::open(&raft)?, Old::open(&ledger)?);
+        // An earlier attempt may have been cut off.
+        [BATCHES, ENTRIES].iter().try_for_each(|part| files::remove(&folder.join(part)))?;
+        copy_entries(&ledger, &folder.join(ENTRIES), root, jobs)?;
+        copy_batches(&raft, &folder.join(BATCHES), jobs)
+    });
+    catch_unwind(copy).unwrap_or_else(|_| Err(damaged("the old database can't read its own files")))
+}
+
+fn copy_entries(old: &Old, path: &Path, root: RootKey, jobs: &Arc<Jobs>) -> io::Result<()> {
+    let saved: Saved = old.get("snapshot")?.map_or(Ok(Saved::default()), |bytes| decode(&bytes))?;
+    let size = saved.head.checkpoint.size;
+    if let Some(free) = files::free_bytes(old.path).filter(|free| *free < size * ENTRY_BYTES) {
+        let [needed, free] = [size * ENTRY_BYTES, free].map(|bytes| bytes >> 20);
+        return Err(io::Error::other(format!(
+            "converting it to this release's format needs {needed} MiB, and {free} are free. Make room, or empty the \
+             folder so that this replica copies the log from the others"
+        )));
+    }
+    tracing::info!(entries = size, "converting the data folder to this release's format");
+    Ledger::create(path, usual_height(), &Applied::default())?;
+    let (ledger, Applied { .. }) = Ledger::open(path, root, jobs.clone())?;
+    let mut rows = old.entries.range(0u64.to_be_bytes()..size.to_be_bytes());
+    let mut reported = Instant::now();
+    for from in (0..size).step_by(CHUNK as usize) {
+        let mut leaves = Leaves::default();
+        for row in rows.by_ref().take(CHUNK as usize) {
+            leaves.push(&row.value().map_err(|error| failed(old.path, error))?)?;
+        }
+        ledger.stage(from, &leaves)?;
+        if reported.elapsed() > REPORT {
+            reported = Instant::now();
+            tracing::info!(entries = from, of = size, "converting");
+        }
+    }
+    ledger.install(&saved.head, &Applied::of(&saved))
+}
+
+fn copy_batches(old: &Old, path: &Path, jobs: &Arc<Jobs>) -> io::Result<()> {
+    fn read<T: Format>(bytes: fjall::Slice) -> io::Result<T> {
+        decode(&bytes).map(|Written(value)| value)
+    }
+    let vote = old.get("vote")?.map(read).transpose()?;
+    let purged = old.get("purged")?.map(read).transpose()?;
+    let batches = old
+        .entries
+        .range(purged.next_index().to_be_bytes()..)
+        .map(|row| Ok(Write::Append(vec![read(row.value().map_err(|error| failed(old.path, error))?)?])));
+    let state = vote.map(Write::Vote).into_iter().chain(purged.map(Write::Purge));
+    RaftLog::create(path, jobs.clone(), state.map(Ok).chain(batches))
+}
+
+/// Either database. Both have these two keyspaces.
+struct Old<'a> {
+    path: &'a Path,
+    entries: Keyspace,
+    meta: Keyspace,
+    _database: Database,
+}
+
+impl<'a> Old<'a> {
+    fn open(path: &'a Path) -> io::Result<Self> {
+        // fjall makes anew whatever it is asked for and doesn't find.
+        files::names(path)?;
+        let database = Database::builder(path).open().map_err(|error| failed(path, error))?;
+        let keyspace = |name| match database.keyspace_exists(name) {
+            true => {
+                database.keyspace(name, KeyspaceCreateOptions::default).map_err(|error| failed(path, error))
+            }
+            false => Err(damaged(format_args!("{} has lost its keyspace {name:?}", path.display()))),
+        };
+        Ok(Self { path, entries: keyspace("entries")?, meta: keyspace("meta")?, _database: database })
+    }
+
+    fn get(&self, key: &str) -> io::Result<Option<fjall::Slice>> {
+        self.meta.get(key).map_err(|error| failed(self.path, error))
+    }
+}
+
+/// Only an error that is known to mean damage is taken for it, since a damaged folder is set aside.
+fn failed(path: &Path, error: fjall::Error) -> io::Error {
+    use fjall::Error as Fjall;
+    match error {
+        Fjall::Locked => jobs::busy(),
+        Fjall::Io(error) | Fjall::Storage(LsmError::Io(error)) => unreadable(path, error),
+        Fjall::JournalRecovery(_)
+        | Fjall::InvalidVersion(_)
+        | Fjall::Decompress(_)
+        | Fjall::InvalidTrailer
+        | Fjall::InvalidTag(_)
+        | Fjall::Unrecoverable
+        | Fjall::Storage(
+            LsmError::Decompress(_)
+            | LsmError::InvalidVersion(_)
+            | LsmError::Unrecoverable
+            | LsmError::ChecksumMismatch { .. }
+            | LsmError::InvalidTag(_)
+            | LsmError::InvalidTrailer
+            | LsmError::InvalidHeader(_)
+            | LsmError::Utf8(_),
+        ) => damaged(format_args!("{} is corrupt ({error:?})", path.display())),
+        unknown => io::Error::other(format!("{}: {unknown}", path.display())),
+    }
+}

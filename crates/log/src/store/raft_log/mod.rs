@@ -1,0 +1,379 @@
+//! Raft's own log and vote.
+//!
+//! One job at a time does all writes, in order, with one sync for whatever has queued up. Batches are readable from
+//! memory at once, so a leader sends them to its followers while its own disk is still busy.
+
+mod journal;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fmt::Debug,
+    io,
+    ops::{Bound, Range, RangeBounds},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use blindnotary_net::disk;
+use openraft::{
+    LogIdOptionExt, LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use self::journal::{Journal, Place, Record, State, entry_count};
+use super::{
+    files::{self, damaged},
+    jobs::Jobs,
+    mark::Mark,
+};
+use crate::{
+    platform::sized,
+    raft::types::{LogId, RaftEntry, Types, Vote},
+};
+
+/// The most log entries in one message to a follower, give or take a batch: about half a megabyte.
+const MAX_SENT: usize = 4096;
+/// With this many entries and batches waiting for the disk, Raft waits too.
+const MAX_QUEUED: usize = 1 << 16;
+
+/// How many batches stay in memory once they are on the disk.
+fn cached() -> usize {
+    sized(64, 4)
+}
+
+pub(super) enum Write {
+    Vote(Vote),
+    Append(Vec<RaftEntry>),
+    /// Removes the batches after this one.
+    Truncate(Option<LogId>),
+    /// Removes the batches up to and including this one.
+    Purge(LogId),
+}
+
+type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+struct Shared {
+    jobs: Arc<Jobs>,
+    queue: Mutex<Queue>,
+    /// Files whose batches are purged, oldest first. Locked while they are removed.
+    purged_files: Mutex<VecDeque<PathBuf>>,
+    disk: Mutex<Disk>,
+    memory: Mutex<Memory>,
+}
+
+#[derive(Default)]
+struct Queue {
+    writes: Vec<(Write, Done)>,
+    /// How many entries and batches those hold.
+    weight: usize,
+    is_draining: bool,
+}
+
+struct Disk {
+    journal: Journal,
+    mark: Option<Mark>,
+    /// After a failed write or sync nothing is known about the disk, so every later write fails untried.
+    failure: Option<String>,
+    /// Files that the journal has given up, on their way to `purged_files`.
+    purged_files: Vec<PathBuf>,
+}
+
+struct Memory {
+    state: State,
+    /// The batches that are on the disk.
+    places: BTreeMap<u64, Place>,
+    /// The newest batches, without gaps, including all that are not yet written.
+    tail: BTreeMap<u64, RaftEntry>,
+}
+
+#[derive(Clone)]
+pub(crate) struct RaftLog(Arc<Shared>);
+
+impl RaftLog {
+    /// Makes a log in a new folder, and durably makes these writes to it.
+    pub(super) fn create(
+        path: &Path,
+        jobs: Arc<Jobs>,
+        writes: impl Iterator<Item = io::Result<Write>>,
+    ) -> io::Result<()> {
+        Journal::create(path)?;
+        let log = Self::open(path, jobs)?;
+        let mut writes = writes.peekable();
+        while writes.peek().is_some() {
+            log.0.write(&mut log.0.disk.lock(), writes.by_ref().take(256).collect::<io::Result<_>>()?)?;
+        }
+        Ok(())
+    }
+
+    pub fn open(path: &Path, jobs: Arc<Jobs>) -> io::Result<Self> {
+        let (journal, places) = Journal::open(path)?;
+        let memory = Mutex::new(Memory { state: journal.state, places, tail: BTreeMap::new() });
+        let disk = Mutex::new(Disk { journal, mark: None, failure: None, purged_files: Vec::new() });
+        Ok(Self(Arc::new(Shared {
+            jobs,
+            queue: Mutex::default(),
+            purged_files: Mutex::default(),
+            disk,
+            memory,
+        })))
+    }
+
+    /// The id of the last batch, purged or not.
+    pub fn last(&self) -> Option<LogId> {
+        let Memory { state, places, tail } = &*self.0.memory.lock();
+        let unwritten = tail.values().next_back().map(|batch| batch.log_id);
+        unwritten.or(places.values().next_back().map(|place| place.log_id)).or(state.purged)
+    }
+
+    /// Checks that the log has every batch after the ledger's snapshot, which covers up to `applied`.
+    pub fn check_joins(&self, applied: Option<LogId>) -> io::Result<()> {
+        let memory = self.0.memory.lock();
+        let first = memory.state.purged.next_index();
+        if first > applied.next_index() {
+            return Err(damaged("the ledger has lost entries that Raft's log no longer holds"));
+        }
+        match (first..).zip(memory.places.keys()).find(|(next, index)| next != *index) {
+            Some((next, _)) => Err(damaged(format_args!("Raft's log lacks batch {next}"))),
+            None => Ok(()),
+        }
+    }
+
+    /// Reads every file of the journal, and compares its checksums.
+    pub fn verify(&self) -> io::Result<()> {
+        let _none_is_removed = self.0.purged_files.lock();
+        let files = self.0.disk.lock().journal.files();
+        files.iter().try_for_each(|(path, end)| files::verify_records(path, *end))
+    }
+
+    /// Checks that the log reaches `mark`, and from now on keeps that up to date.
+    pub(super) fn keep(&self, mark: Mark) -> io::Result<()> {
+        let last = self.last();
+        if last < mark.last() {
+            return Err(damaged(format_args!(
+                "this replica had confirmed {} batches of entries, and only {} are left",
+                mark.last().next_index(),
+                last.next_index()
+            )));
+        }
+        self.0.disk.lock().mark = Some(mark);
+        Ok(())
+    }
+
+    /// The batches in `range`, up to the one that brings their entries to `limit`.
+    async fn read(&self, range: Range<u64>, limit: usize) -> io::Result<Vec<RaftEntry>> {
+        let mut count = 0;
+        let mut fits = |entries: usize| {
+            count += entries;
+            count - entries < limit
+        };
+        let (older, recent): (Vec<_>, Vec<_>) = {
+            let Memory { places, tail, .. } = &*self.0.memory.lock();
+            let cached = tail.keys().next().map_or(range.end, |first| range.end.min(*first)).max(range.start);
+            let older = places.range(range.start..cached).map(|(_, place)| place);
+            let older = older.take_while(|place| fits(place.entries)).cloned().collect();
+            let recent = tail.range(range).map(|(_, batch)| batch);
+            (older, recent.take_while(|batch| fits(entry_count(batch))).cloned().collect())
+        };
+        if older.is_empty() {
+            return Ok(recent);
+        }
+        self.0
+            .jobs
+            .run(move || older.iter().map(Place::read).chain(recent.into_iter().map(Ok)).collect())
+            .await
+    }
+
+    /// Queues a write, and says whether the queue is now too long.
+    fn submit(&self, write: Write, done: impl FnOnce(io::Result<()>) + Send + 'static) -> bool {
+        let mut queue = self.0.queue.lock();
+        if let Write::Append(batches) = &write {
+            queue.weight += batches.iter().map(|batch| 1 + entry_count(batch)).sum::<usize>();
+        }
+        queue.writes.push((write, Box::new(done)));
+        if !std::mem::replace(&mut queue.is_draining, true) {
+            self.0.clone().start_draining();
+        }
+        queue.weight > MAX_QUEUED
+    }
+
+    async fn write(&self, write: Write) -> io::Result<()> {
+        let (done, result) = oneshot::channel();
+        self.submit(write, |result| drop(done.send(result)));
+        result.await.map_err(|_| io::Error::other("a write to Raft's log was abandoned"))?
+    }
+}
+
+impl Shared {
+    fn start_draining(self: Arc<Self>) {
+        self.jobs.clone().start(move || self.drain());
+    }
+
+    /// Does the writes that have queued up, and leaves later ones to another job.
+    fn drain(self: Arc<Self>) {
+        let (writes, callbacks): (Vec<_>, Vec<_>) = {
+            let mut queue = self.queue.lock();
+            queue.weight = 0;
+            std::mem::take(&mut queue.writes).into_iter().unzip()
+        };
+        let (failure, has_purged_files) = {
+            let disk = &mut *self.disk.lock();
+            if disk.failure.is_none() {
+                disk.failure = self.write(disk, writes).err().map(|error| error.to_string());
+            }
+            (disk.failure.clone(), !disk.purged_files.is_empty())
+        };
+        for done in callbacks {
+            done(failure.clone().map_or(Ok(()), |why| Err(io::Error::other(why))));
+        }
+        if has_purged_files {
+            let shared = self.clone();
+            self.jobs.start(move || shared.remove_purged_files());
+        }
+        let mut queue = self.queue.lock();
+        queue.is_draining = !queue.writes.is_empty();
+        if queue.is_draining {
+            self.clone().start_draining();
+        }
+    }
+
+    /// Each removal is durable before the next, so a crash leaves no gap among the files.
+    fn remove_purged_files(&self) {
+        let mut paths = self.purged_files.lock();
+        paths.extend(std::mem::take(&mut self.disk.lock().purged_files));
+        while let Some(path) = paths.front() {
+            if let Err(error) = files::remove(path).and_then(|()| disk::sync_folder(disk::parent(path))) {
+                self.disk.lock().failure.get_or_insert(error.to_string());
+                return;
+            }
+            paths.pop_front();
+        }
+    }
+
+    /// A crash leaves a prefix of the writes. Nobody has been told of any of them.
+    fn write(&self, disk: &mut Disk, writes: Vec<Write>) -> io::Result<()> {
+        let Disk { journal, mark, purged_files, .. } = disk;
+        let mut records = Vec::new();
+        let mut written = None;
+        for write in writes {
+            match write {
+                Write::Vote(vote) => {
+                    journal.state.vote = Some(vote);
+                    records.push(Record::State(journal.state));
+                }
+                Write::Append(batches) => {
+                    written = batches.last().map(|batch| batch.log_id).or(written);
+                    records.extend(batches.into_iter().map(Record::Batch));
+                }
+                Write::Truncate(last) => {
+                    written = written.min(last);
+                    mark.iter_mut().try_for_each(|mark| mark.lower(last))?;
+                    records.push(Record::Truncate(last.next_index()));
+                }
+                Write::Purge(upto) => {
+                    // A snapshot may take the place of a whole log whose last batch was of a later term.
+                    written = written.filter(|last| last.index > upto.index);
+                    if let Some(mark) = mark.as_mut().filter(|mark| mark.last().index() <= Some(upto.index)) {
+                        mark.lower(Some(upto))?;
+                    }
+                    journal.state.purged = Some(upto);
+                    records.push(Record::State(journal.state));
+                }
+            }
+        }
+        let places = journal.append(&records)?;
+        if records.iter().any(|record| matches!(record, Record::State(_))) {
+            purged_files.extend(journal.take_purged());
+        }
+        written.into_iter().zip(mark).try_for_each(|(written, mark)| mark.raise(written))?;
+
+        let Memory { state, places: known, tail } = &mut *self.memory.lock();
+        let unpurged = places.into_iter().filter(|place| place.log_id.index >= state.purged.next_index());
+        known.extend(unpurged.map(|place| (place.log_id.index, place)));
+        while tail.len() > cached() && tail.keys().next().is_some_and(|first| *first < written.next_index()) {
+            tail.pop_first();
+        }
+        Ok(())
+    }
+}
+
+impl RaftLogReader<Types> for RaftLog {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<RaftEntry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let start = match range.start_bound() {
+            Bound::Included(&start) => start,
+            Bound::Excluded(&start) => start.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(&end) => end.saturating_add(1),
+            Bound::Excluded(&end) => end,
+            Bound::Unbounded => u64::MAX,
+        };
+        self.read(start..end.max(start), usize::MAX).await
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<RaftEntry>> {
+        self.read(start..end.max(start), MAX_SENT).await
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.0.memory.lock().state.vote)
+    }
+}
+
+impl RaftLogStorage<Types> for RaftLog {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let last_log_id = self.last();
+        Ok(LogState { last_purged_log_id: self.0.memory.lock().state.purged, last_log_id })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write(Write::Vote(*vote)).await?;
+        self.0.memory.lock().state.vote = Some(*vote);
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, batches: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = RaftEntry> + Send,
+        I::IntoIter: Send,
+    {
+        let batches: Vec<_> = batches.into_iter().collect();
+        self.0.memory.lock().tail.extend(batches.iter().map(|batch| (batch.log_id.index, batch.clone())));
+        // The followers can commit without a leader whose disk hangs, so its queue would grow without end.
+        if self.submit(Write::Append(batches), |result| callback.io_completed(result)) {
+            self.write(Write::Append(Vec::new())).await?;
+        }
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.write(Write::Truncate(last)).await?;
+        let mut memory = self.0.memory.lock();
+        memory.places.split_off(&last.next_index());
+        memory.tail.split_off(&last.next_index());
+        Ok(())
+    }
+
+    /// Doesn't wait for the disk: a purge that a crash undoes is simply done again, and a failure fails the next write.
+    async fn purge(&mut self, upto: LogId) -> io::Result<()> {
+        {
+            let Memory { state, places, tail } = &mut *self.0.memory.lock();
+            state.purged = Some(upto);
+            *places = places.split_off(&(upto.index + 1));
+            *tail = tail.split_off(&(upto.index + 1));
+        }
+        self.submit(Write::Purge(upto), drop);
+        Ok(())
+    }
+}

@@ -1,0 +1,157 @@
+//! A segment in memory: a stretch of the log, with its part of the tree and its two indexes.
+//!
+//! The log is cut into segments of `2^height` entries, so each is a complete subtree. A full one is sealed into a file.
+
+use std::{collections::BTreeMap, io};
+
+use blindnotary_trust::{Digest, Entry, NodeId, SessionId, canonical};
+use tlog_tiles::record_hash;
+
+use super::{
+    files::damaged,
+    leaves::Leaves,
+    tree::{Node, Tree},
+};
+use crate::judge::Subject;
+
+/// A session's id, and 1 for its attestation or 0 for its commitment. These sort by time.
+pub(super) type SessionTerm = [u8; 33];
+/// What the index of keys is searched by: a byte for the kind of question, and 16 for what it is about.
+pub(super) type KeyTerm = [u8; 17];
+
+/// Under which term an index has the entry about a subject.
+pub(super) enum Term {
+    Session(SessionTerm),
+    /// Every subject that is not a session's.
+    Key(KeyTerm),
+}
+
+fn key_term(kind: u8, about: &[u8]) -> KeyTerm {
+    let mut term = [0; 17];
+    term[0] = kind;
+    term.iter_mut().skip(1).zip(about).for_each(|(place, byte)| *place = *byte);
+    term
+}
+
+pub(super) fn session_term(session: SessionId, is_attestation: bool) -> SessionTerm {
+    let mut term = [is_attestation.into(); 33];
+    term[..32].copy_from_slice(&session.to_bytes());
+    term
+}
+
+/// The session of a term, or of a row that begins with one.
+pub(super) fn session_of(term: &[u8]) -> SessionId {
+    SessionId::from_bytes(std::array::from_fn(|at| term[at]))
+}
+
+/// The term whose value is how many keys `node` has registered.
+pub(super) fn count_term(node: NodeId) -> KeyTerm {
+    key_term(4, &node.to_bytes())
+}
+
+/// The term that says that `node` has registered a key as `name`. Terms of one name share their first [`NAME`] bytes.
+pub(super) fn name_term(name: &str, node: NodeId) -> KeyTerm {
+    key_term(5, &[&record_hash(name.as_bytes()).0[..NAME - 1], &node.to_bytes()].concat())
+}
+
+pub(super) const NAME: usize = 9;
+
+impl From<Subject> for Term {
+    fn from(subject: Subject) -> Self {
+        match subject {
+            Subject::Commitment(session) => Self::Session(session_term(session, false)),
+            Subject::Attestation(session) => Self::Session(session_term(session, true)),
+            Subject::Registration(key) => Self::Key(key_term(0, &key.to_bytes())),
+            Subject::Retirement(key) => Self::Key(key_term(1, &key.to_bytes())),
+            Subject::Revocation(node, scope) => {
+                Self::Key(key_term(2, &record_hash(&canonical::encode(&(node, scope))).0))
+            }
+            Subject::TimeReset(from, to) => {
+                Self::Key(key_term(3, &[from, to].map(u64::to_be_bytes).concat()))
+            }
+        }
+    }
+}
+
+/// Everything in it follows from its leaves.
+#[derive(Clone)]
+pub(crate) struct Segment {
+    pub(super) number: u64,
+    pub(super) height: u8,
+    pub(super) leaves: Leaves,
+    pub(super) tree: Tree,
+    /// The position of each session's entries.
+    pub(super) sessions: BTreeMap<SessionTerm, u16>,
+    /// The index in the log of every other entry, and the counts of each notary's keys.
+    pub(super) keys: BTreeMap<KeyTerm, u64>,
+    /// Those other entries, with their indexes.
+    pub(super) key_entries: Vec<(u64, Entry)>,
+}
+
+impl Segment {
+    pub fn new(number: u64, height: u8) -> Self {
+        let (leaves, tree, sessions, keys, key_entries) = Default::default();
+        Self { number, height, leaves, tree, sessions, keys, key_entries }
+    }
+
+    /// An empty segment of the same height, in the place where the entry at `index` belongs.
+    pub fn holding(&self, index: u64) -> Self {
+        Self::new(index >> self.height, self.height)
+    }
+
+    /// The index in the log of its first entry.
+    pub fn start(&self) -> u64 {
+        self.number << self.height
+    }
+
+    /// The index in the log of the entry after its last.
+    pub fn end(&self) -> u64 {
+        self.start() + self.leaves.count()
+    }
+
+    /// How many more entries it takes.
+    pub fn room(&self) -> u64 {
+        (1 << self.height) - self.leaves.count()
+    }
+
+    /// Its hash, once it is full.
+    pub fn root(&self) -> Option<Digest> {
+        self.tree.get(Node { level: self.height, number: 0 })
+    }
+
+    /// Adds an entry to a segment that has room. `leaf` is its encoding.
+    pub(super) fn push(&mut self, leaf: &[u8], entry: &Entry) -> io::Result<()> {
+        let index = self.end();
+        self.leaves.push(leaf)?;
+        self.tree.push(record_hash(leaf).0);
+        match Subject::of(entry).into() {
+            Term::Session(term) => drop(self.sessions.insert(term, (index - self.start()) as u16)),
+            Term::Key(term) => {
+                self.keys.insert(term, index);
+                self.key_entries.push((index, entry.clone()));
+            }
+        }
+        if let Entry::KeyRegistered(key) = entry {
+            let node = key.node().node_id();
+            for term in [count_term(node), name_term(key.node().name(), node)] {
+                *self.keys.entry(term).or_default() += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds as many of `leaves` as it has room for. Fails on one that is no entry.
+    pub fn fill<'a>(&mut self, leaves: impl Iterator<Item = &'a [u8]>) -> io::Result<()> {
+        leaves
+            .take(self.room() as usize)
+            .try_for_each(|leaf| self.push(leaf, &Entry::from_leaf(leaf).map_err(damaged)?))
+    }
+
+    /// The index in the log of the entry under `term`.
+    pub(super) fn find(&self, term: &Term) -> Option<u64> {
+        match term {
+            Term::Session(term) => Some(self.start() + u64::from(*self.sessions.get(term)?)),
+            Term::Key(term) => self.keys.get(term).copied(),
+        }
+    }
+}

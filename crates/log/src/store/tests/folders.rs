@@ -1,0 +1,70 @@
+//! Data folders that earlier releases wrote, and their conversion.
+
+use std::fs;
+
+use blindnotary_trust::testing::Fleet;
+use openraft::{RaftLogReader, storage::RaftStateMachine};
+
+use super::{FIRST, reopen};
+use crate::{
+    judge::{History, Subject},
+    raft::types::RaftId,
+    store::{files, folder::Folder},
+};
+
+#[tokio::test]
+async fn a_folder_of_the_first_release_is_converted() {
+    let dir = FIRST.copy();
+    let root = FIRST.root();
+    let session = "000001a2e31034fe8077a7d424c5457ecbee5a16f82dbf0dc824827d83f329e9".parse().unwrap();
+    let refusal = |root, seat| Folder::open(dir.path(), root, seat, false).err().unwrap().to_string();
+    assert!(refusal(Fleet::new().root.key(), 0).contains("another fleet"));
+    assert!(refusal(root, 1).contains("belongs to seat 0"));
+    let old_process = fjall::Database::builder(dir.path().join("ledger")).open().unwrap();
+    assert!(refusal(root, 0).contains("another process"));
+    drop(old_process);
+
+    let Folder { mut raft_log, ledger, mut machine, .. } = reopen(dir.path(), root).unwrap();
+    assert!(refusal(root, 0).contains("another process"));
+    let names: Vec<_> = files::names(dir.path()).unwrap().into_iter().collect();
+    assert_eq!(names, ["batches", "confirmed", "entries", "lock", "replica.toml"]);
+    let (_, roster) = machine.applied_state().await.unwrap();
+    assert_eq!(roster.voter_ids().filter(|id| *id != RaftId::founder(id.seat())).count(), 1);
+    assert_eq!(ledger.find(Subject::Attestation(session)).unwrap().unwrap().0, 16);
+    assert!(raft_log.read_vote().await.unwrap().is_some());
+    drop((raft_log, ledger, machine));
+    FIRST.replay(dir.path()).await.unwrap();
+
+    fs::write(dir.path().join("replica.toml"), "version = 3").unwrap();
+    assert!(refusal(root, 0).contains("it has version 3"));
+    fs::remove_file(dir.path().join("replica.toml")).unwrap();
+    assert!(refusal(root, 0).contains("replica.toml is missing"));
+}
+
+/// Until the label changes, any of the new files may be missing or torn. Afterwards, any of the old ones.
+#[tokio::test]
+async fn a_conversion_that_is_cut_off_anywhere_is_finished_at_the_next_start() {
+    let converted = FIRST.copy();
+    FIRST.replay(converted.path()).await.unwrap();
+    let old = FIRST.copy();
+    for (whole, partial) in [(&old, &converted), (&converted, &old)] {
+        let parts = testbed::list_folder(partial.path()).unwrap();
+        let parts: Vec<_> = parts.iter().filter(|part| !whole.path().join(part).exists()).collect();
+        for count in 1..=parts.len() {
+            let dir = tempfile::tempdir().unwrap();
+            testbed::copy_folder(whole.path(), dir.path()).unwrap();
+            for (number, part) in (1..).zip(&parts[..count]) {
+                match fs::read(partial.path().join(part)) {
+                    Ok(bytes) => {
+                        fs::create_dir_all(dir.path().join(part).parent().unwrap()).unwrap();
+                        let kept = if number == count { bytes.len() / 2 } else { bytes.len() };
+                        fs::write(dir.path().join(part), &bytes[..kept]).unwrap();
+                    }
+                    Err(_) => fs::create_dir_all(dir.path().join(part)).unwrap(),
+                }
+            }
+            FIRST.replay(dir.path()).await.unwrap_or_else(|error| panic!("{:?}: {error}", parts[count - 1]));
+            assert!(!dir.path().join("raft").exists() && !dir.path().join("ledger").exists());
+        }
+    }
+}

@@ -1,0 +1,307 @@
+//! The ledger.
+
+use std::{fs, path::Path};
+
+use blindnotary_trust::{Entry, Role, Scope, SessionId, SigningKey, testing::Fleet};
+use ct_merkle::mem_backed_tree::MemoryBackedTree;
+
+use crate::{
+    judge::{History, Refusal, Subject},
+    store::{archive::Stretch, files, folder, leaves::Leaves, ledger::Ledger},
+};
+
+const NOW: u64 = 1 << 40;
+
+pub(super) fn open(fleet: &Fleet, path: &Path, height: u8) -> Ledger {
+    let jobs = folder::lock(path).unwrap();
+    let path = path.join("entries");
+    if !path.exists() {
+        Ledger::create(&path, height, &()).unwrap();
+    }
+    Ledger::open::<()>(&path, fleet.root.key(), jobs).unwrap().0
+}
+
+fn commitment(session: SessionId, digest: u8) -> Entry {
+    Entry::Commitment { session, digest: [digest; 32] }
+}
+
+fn commitments(fleet: &Fleet, count: usize) -> Vec<Entry> {
+    (0..count).map(|n| commitment(fleet.session(0), n as u8)).collect()
+}
+
+fn registered(key: &SigningKey) -> Entry {
+    Entry::KeyRegistered(Box::new(key.certificate().clone()))
+}
+
+fn apply_all(ledger: &Ledger, entries: &[Entry]) {
+    for entry in entries {
+        let next = ledger.size();
+        assert_eq!(ledger.apply(entry).unwrap(), Ok(next));
+    }
+}
+
+fn save(ledger: &Ledger) {
+    ledger.save(&ledger.head(), &()).unwrap();
+}
+
+fn stage(ledger: &Ledger, from: u64, entries: &[Entry]) -> u64 {
+    ledger.stage(from, &Leaves::of(entries).unwrap()).unwrap()
+}
+
+#[test]
+fn roots_and_paths_agree_with_another_library() {
+    let fleet = Fleet::new();
+    let dir = tempfile::tempdir().unwrap();
+    let ledger = open(&fleet, dir.path(), 11);
+    let mut oracle = MemoryBackedTree::<sha2::Sha256, Vec<u8>>::new();
+    assert_eq!(ledger.head().checkpoint.root[..], oracle.root().as_bytes()[..]);
+    let mut expected = Vec::new();
+    // More entries than stay in memory.
+    for (size, entry) in (1u64..).zip(commitments(&fleet, 40_000)) {
+        oracle.push(entry.to_leaf());
+        apply_all(&ledger, &[entry]);
+        if size < 70 || size % 4093 == 0 || size.is_power_of_two() {
+            let root = ledger.head().checkpoint.root;
+            assert_eq!(root[..], oracle.root().as_bytes()[..]);
+            for index in (0..size).step_by(size as usize / 70 + 1).chain([size - 1]) {
+                expected.push((
+                    index,
+                    size,
+                    root,
+                    oracle.prove_inclusion(index as usize).as_bytes().to_vec(),
+                ));
+            }
+        }
+    }
+    assert!(ledger.recent_path(0, 40_000).is_none());
+    assert_eq!(ledger.recent_path(38_000, 39_999), Some(ledger.path(38_000, 39_999).unwrap()));
+    for (index, size, root, path) in expected {
+        assert_eq!(ledger.root_at(size).unwrap(), root);
+        assert_eq!(ledger.path(index, size).unwrap().concat(), path, "entry {index} of {size}");
+    }
+}
+
+#[test]
+fn segments_beyond_the_snapshot_are_invisible_until_applied_again() {
+    let fleet = Fleet::new();
+    let dir = tempfile::tempdir().unwrap();
+    let entries = commitments(&fleet, 200);
+    let ledger = open(&fleet, dir.path(), 4);
+    apply_all(&ledger, &entries[..37]);
+    save(&ledger);
+    apply_all(&ledger, &entries[37..]);
+    let mut last = ledger.head();
+    drop(ledger);
+    assert!(dir.path().join("entries/segments/000005").exists(), "applying seals what memory can't hold");
+
+    let ledger = open(&fleet, dir.path(), 4);
+    assert_eq!(ledger.find(Subject::of(&entries[36])).unwrap(), Some((36, entries[36].clone())));
+    assert_eq!(ledger.find(Subject::of(&entries[37])).unwrap(), None);
+    apply_all(&ledger, &entries[37..]);
+    assert_eq!(ledger.head(), last);
+    ledger.check_staged(&last).unwrap();
+    last.checkpoint.root[0] ^= 1;
+    assert!(ledger.install(&last, &()).is_err());
+}
+
+#[test]
+fn verdicts_are_the_same_from_memory_and_from_the_disk() {
+    let fleet = Fleet::new();
+    let dir = tempfile::tempdir().unwrap();
+    let ledger = open(&fleet, dir.path(), 8);
+    let key = &fleet.signing_key;
+    let retired = SigningKey::generate(&fleet.notary);
+    // Every segment spans nearly the same times. The last session is older than all, and the first is dated ahead.
+    let times = [NOW + 65_000].into_iter().chain((0..6000).map(|n| NOW + n * 7919 % 50_000));
+    let sessions: Vec<_> = times.chain([NOW - 1]).map(|time_ms| fleet.session(time_ms)).collect();
+    ledger.advance(NOW + 60_000);
+    apply_all(&ledger, &sessions.iter().map(|&session| commitment(session, 1)).collect::<Vec<_>>());
+    assert_eq!(ledger.apply(&key.attest(sessions[1], [1; 32])).unwrap(), Err(Refusal::KeyNotActive));
+    apply_all(&ledger, &[registered(key), registered(&retired), retired.attest(sessions[2], [1; 32])]);
+    apply_all(&ledger, &[Entry::KeyRetired { key_id: retired.id() }]);
+
+    let check = |ledger: &Ledger, unattested: usize| {
+        for (index, &session) in (0..).zip(&sessions) {
+            assert_eq!(ledger.apply(&commitment(session, 1)).unwrap(), Ok(index));
+        }
+        for session in [unattested, sessions.len() - unattested].map(|index| sessions[index]) {
+            assert_eq!(ledger.apply(&commitment(session, 2)).unwrap(), Err(Refusal::Conflict));
+            assert_eq!(ledger.apply(&retired.attest(session, [1; 32])).unwrap(), Err(Refusal::KeyNotActive));
+            let attestation = key.attest(session, [1; 32]);
+            let index = ledger.size();
+            assert_eq!([(); 2].map(|()| ledger.apply(&attestation).unwrap()), [Ok(index); 2]);
+            assert_eq!(ledger.entries(index..index + 1).unwrap(), [attestation]);
+        }
+    };
+    check(&ledger, 3);
+    apply_all(&ledger, &(0..600).map(|_| commitment(fleet.session(NOW), 1)).collect::<Vec<_>>());
+    check(&ledger, 4);
+    save(&ledger);
+    drop(ledger);
+    check(&open(&fleet, dir.path(), 8), 5);
+}
+
+/// More segments than are merged twice, with sessions between the keys.
+#[test]
+fn keys_and_attestations_of_every_age_are_found_counted_and_listed() {
+    let fleet = Fleet::new();
+    let dir = tempfile::tempdir().unwrap();
+    let ledger = open(&fleet, dir.path(), 4);
+    ledger.advance(NOW + 10_000);
+    let notaries = ["a", "b", "b", "gone"].map(|name| fleet.root.enroll(name, Role::Notary, None).unwrap());
+    let node = |notary: usize| notaries[notary].certificate();
+    let mut keys: Vec<SigningKey> = Vec::new();
+    let mut of_b = Vec::new();
+    for turn in 0..1150 {
+        let key = SigningKey::generate(&notaries[turn % 4]);
+        let session = SessionId::mint(NOW + (turn + turn * 7919 % 100) as u64, node(turn % 4).node_id());
+        let attestation = key.attest(session, [1; 32]);
+        apply_all(&ledger, &[registered(&key), commitment(session, 1), attestation.clone()]);
+        of_b.extend((node(turn % 4).name() == "b").then(|| (session, (ledger.size() - 1, attestation))));
+        if let Some(old) = turn.checked_sub(4).filter(|old| *old != 0) {
+            apply_all(&ledger, &[Entry::KeyRetired { key_id: keys[old].id() }]);
+        }
+        keys.push(key);
+    }
+    apply_all(&ledger, &[Entry::Revocation(Box::new(fleet.root.revoke(node(3), Scope::Retired)))]);
+    of_b.sort_by_key(|(session, _)| *session);
+
+    let check = |ledger: &Ledger| {
+        let counts = [0, 1, 2, 3].map(|notary| ledger.keys_registered(node(notary).node_id()).unwrap());
+        assert_eq!(counts, [288, 288, 287, 287]);
+        assert_eq!(ledger.active_keys(node(0).key()), [keys[1148].id(), keys[0].id()]);
+        assert_eq!(ledger.keyholders(), ["a", "b", "b"]);
+        for (turn, key) in keys.iter().enumerate() {
+            assert_eq!(ledger.key(key.id()).unwrap().as_deref(), Some(key.certificate()));
+            let retirement = ledger.find(Subject::Retirement(key.id())).unwrap();
+            assert_eq!(retirement.is_some(), (1..1146).contains(&turn));
+        }
+        for period in [0..u64::MAX, NOW + 300..NOW + 700] {
+            let mut listed = Vec::new();
+            let mut next = Some(SessionId::earliest(period.start));
+            while let Some(first) = next {
+                let (found, rest) = ledger.attested("b", first, period.end).unwrap().unwrap();
+                listed.extend(found);
+                next = rest;
+            }
+            let wanted = of_b.iter().filter(|(session, _)| period.contains(&session.time_ms()));
+            assert_eq!(listed, wanted.map(|(_, found)| found.clone()).collect::<Vec<_>>());
+        }
+        assert_eq!(ledger.attested("c", SessionId::earliest(0), u64::MAX).unwrap(), None);
+    };
+    check(&ledger);
+    save(&ledger);
+    check(&ledger);
+    drop(ledger);
+    let ledger = open(&fleet, dir.path(), 4);
+    check(&ledger);
+    let (unsealed, stretches) = ledger.begin_scrub().unwrap();
+    assert_eq!(unsealed + stretches.iter().map(|stretch| stretch.entries).sum::<u64>(), ledger.size());
+    stretches.into_iter().try_for_each(Stretch::verify).unwrap();
+
+    // With the oldest 256 segments' own indexes gone, only their merged index can say this.
+    assert!(dir.path().join("entries/keys/2-000000").exists());
+    (0..256)
+        .for_each(|number| fs::write(dir.path().join(format!("entries/segments/{number:06}")), "").unwrap());
+    assert_eq!(ledger.key(SigningKey::generate(&fleet.notary).id()).unwrap(), None);
+    // A count is read from the disk once.
+    files::remove(&dir.path().join("entries/keys")).unwrap();
+    assert_eq!(ledger.keys_registered(node(0).node_id()).unwrap(), 288);
+}
+
+#[test]
+fn a_long_list_comes_in_pages() {
+    let fleet = Fleet::new();
+    let dir = tempfile::tempdir().unwrap();
+    let ledger = open(&fleet, dir.path(), 12);
+    let key = &fleet.signing_key;
+    let signature = key.sign(&fleet.session(0), &[0; 32]);
+    let attest =
+        |_| Entry::Attestation { session: fleet.session(5), digest: [0; 32], key_id: key.id(), signature };
+    let entries: Vec<_> = [registered(key)].into_iter().chain((0..9000).map(attest)).collect();
+    stage(&ledger, 0, &entries);
+    let mut head = ledger.head();
+    let mut oracle = MemoryBackedTree::<sha2::Sha256, Vec<u8>>::new();
+    entries.iter().for_each(|entry| oracle.push(entry.to_leaf()));
+    head.checkpoint.size = 9001;
+    head.checkpoint.root.copy_from_slice(oracle.root().as_bytes());
+    ledger.install(&head, &()).unwrap();
+
+    let name = fleet.notary.certificate().name();
+    let page = |first| ledger.attested(name, first, 6).unwrap().unwrap();
+    let pages = std::iter::successors(Some(page(SessionId::earliest(5))), |(_, next)| next.map(page));
+    assert_eq!(pages.map(|(found, _)| found.len()).collect::<Vec<_>>(), [4096, 4096, 808]);
+}
+
+/// A log restored from a copy may give the indexes of staged entries to others.
+#[test]
+fn staged_segments_of_a_lost_history_are_not_believed_and_give_way() {
+    let fleet = Fleet::new();
+    let dir = tempfile::tempdir().unwrap();
+    let ledger = open(&fleet, dir.path(), 4);
+    let key = registered(&fleet.signing_key);
+    let lost = [&commitments(&fleet, 20), std::slice::from_ref(&key), &commitments(&fleet, 300)].concat();
+    stage(&ledger, 0, &lost);
+    apply_all(&ledger, &lost[..20]);
+    apply_all(&ledger, &commitments(&fleet, 400));
+    apply_all(&ledger, &lost[20..]);
+    save(&ledger);
+    drop(ledger);
+    let ledger = open(&fleet, dir.path(), 4);
+    assert_eq!(ledger.apply(&key).unwrap(), Ok(420));
+    assert_eq!(ledger.keys_registered(fleet.notary.certificate().node_id()).unwrap(), 1);
+    ledger.begin_scrub().unwrap().1.into_iter().try_for_each(Stretch::verify).unwrap();
+}
+
+#[test]
+fn a_catch_up_may_be_interrupted_and_overtaken() {
+    let fleet = Fleet::new();
+    let dir = tempfile::tempdir().unwrap();
+    let leader = open(&fleet, &dir.path().join("leader"), 6);
+    let open_follower = || open(&fleet, &dir.path().join("follower"), 4);
+    let follower = open_follower();
+    let entries = commitments(&fleet, 300);
+    apply_all(&leader, &entries[..150]);
+    let earlier = leader.head();
+    apply_all(&leader, &entries[150..]);
+    assert_eq!(stage(&follower, 0, &entries[..101]), 101);
+    assert_eq!(stage(&follower, 200, &entries[200..]), 101, "a gap is ignored");
+    drop(follower);
+
+    let follower = open_follower();
+    apply_all(&follower, &entries[..50]);
+    assert!(follower.install(&leader.head(), &()).is_err());
+    assert_eq!(stage(&follower, 0, &[]), 96, "whole segments are kept");
+    assert_eq!(stage(&follower, 96, &entries[96..]), 300);
+    assert_eq!(follower.size(), 50);
+    follower.install(&earlier, &()).unwrap();
+    assert_eq!(stage(&follower, 288, &entries[288..]), 300);
+    follower.install(&leader.head(), &()).unwrap();
+    drop(follower);
+
+    let follower = open_follower();
+    assert_eq!(stage(&follower, 0, &[]), 300);
+    assert_eq!(follower.apply(&entries[299]).unwrap(), Ok(299));
+    assert_eq!(follower.path(7, 300).unwrap(), leader.path(7, 300).unwrap());
+}
+
+#[test]
+fn growth_is_taken_from_the_last_day_or_week() {
+    const HOUR: u64 = 3_600_000;
+    let fleet = Fleet::new();
+    let dir = tempfile::tempdir().unwrap();
+    let ledger = open(&fleet, dir.path(), 8);
+    let issue = |hours: std::ops::Range<u64>, each_hour: u64| {
+        for time_ms in (hours.start * HOUR..hours.end * HOUR).step_by((HOUR / each_hour) as usize) {
+            ledger.advance(time_ms);
+            apply_all(&ledger, &[commitment(fleet.session(time_ms), 1)]);
+        }
+        save(&ledger);
+        // A commitment takes 68 bytes, its row 35, and its share of the offsets and nodes 4.
+        ledger.bytes_per_day() as f64 / 107.0 / 24.0
+    };
+    assert_eq!(ledger.bytes_per_day(), 0);
+    assert!((45.0..55.0).contains(&issue(0..240, 50)));
+    assert!((400.0..550.0).contains(&issue(240..265, 500)), "a busy day counts at once");
+    assert!((80.0..130.0).contains(&issue(265..313, 1)), "a quiet weekend doesn't hide the week");
+}

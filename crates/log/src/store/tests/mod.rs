@@ -1,0 +1,67 @@
+//! The store on a real disk. Most tests use segments of 16 entries, so that a few thousand fill every kind of file.
+
+mod damage;
+mod folders;
+mod ledger;
+mod raft_log;
+mod raft_suite;
+
+use std::{io, path::Path};
+
+use blindnotary_trust::{Entry, RootKey};
+use openraft::{LogIdOptionExt, RaftLogReader, storage::RaftStateMachine};
+use tempfile::TempDir;
+
+use super::folder::{self, Folder};
+
+/// A data folder of seat 0 in `tests/fixtures`.
+struct Sample {
+    name: &'static str,
+    root: &'static str,
+    /// The size and the hash of its log, once all of Raft's batches are applied.
+    size: u64,
+    hash: &'static str,
+}
+
+/// Written by release 0.1.0. It has a snapshot, batches after it, a replaced voter, and every kind of entry of then.
+const FIRST: Sample = Sample {
+    name: "replica-v1",
+    root: "d1c6b5a9e34f3c6e7b5b2c24628072a57578838cd92ce04d209b835c245584f8",
+    size: 50,
+    hash: "87b404fce50682befb443516fb1922478a49d54067433630bba1a7be66fca363",
+};
+
+impl Sample {
+    fn root(&self) -> RootKey {
+        self.root.parse().unwrap()
+    }
+
+    fn copy(&self) -> TempDir {
+        let dir = tempfile::tempdir().unwrap();
+        let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(self.name);
+        testbed::copy_folder(&fixture, dir.path()).unwrap();
+        dir
+    }
+
+    /// Opens a copy, applies the rest of Raft's log, and checks that the sample's whole log is there and is recognized.
+    async fn replay(&self, path: &Path) -> io::Result<Vec<Entry>> {
+        let Folder { mut raft_log, ledger, mut machine, .. } = reopen(path, self.root())?;
+        let (applied, _) = machine.applied_state().await?;
+        let rest = raft_log.try_get_log_entries(applied.next_index()..).await?;
+        machine.apply(futures::stream::iter(rest.into_iter().map(|entry| Ok((entry, None))))).await?;
+        let entries = ledger.entries(0..ledger.size())?;
+        for (index, entry) in (0..).zip(&entries) {
+            assert_eq!(ledger.apply(entry)?, Ok(index));
+        }
+        assert_eq!((ledger.size(), &hex::encode(ledger.head().checkpoint.root)[..]), (self.size, self.hash));
+        Ok(entries)
+    }
+}
+
+/// Opens a folder once the last job of its previous user has let go of it.
+fn reopen(path: &Path, root: RootKey) -> io::Result<Folder> {
+    while folder::lock(path).is_err() {
+        std::thread::yield_now();
+    }
+    Folder::open(path, root, 0, true)
+}
