@@ -97,6 +97,13 @@ enum Side {
     Borrower { verifier: Verifier, pads: u64, parcels: Vec<(Secret<u8>, Incoming)> },
 }
 
+impl Demand {
+    /// The linear test's transfers for this many wires.
+    pub(super) fn tested(wires: usize) -> Self {
+        Self::bulk(WIDTH * wires / 8)
+    }
+}
+
 impl List {
     /// One mask for each party's proof.
     pub fn demand() -> Demand {

@@ -37,7 +37,10 @@ enum Side {
 impl Demand {
     /// What [`Engine::evaluate`] needs.
     pub fn garbled(circuit: &Circuit) -> Self {
+        let labels = 2 * size_of::<Gf128>() * circuit.input_bits();
         Self::each(circuit.results())
+            + Self::bulk(gate::tables_len(circuit.ands()) + labels)
+            + Self::tested(circuit.input_bits() + circuit.results())
     }
 }
 

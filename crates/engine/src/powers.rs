@@ -59,7 +59,7 @@ impl Powers {
     /// What [`Engine::powers`] needs.
     pub fn demand(highest: usize) -> Demand {
         let count = highest.div_ceil(2);
-        Demand::products(count) + Demand::each(BITS * (count + 3))
+        Demand::products(count) + Demand::each(BITS * (count + 3)) + Demand::tested(BITS * (count + 3))
     }
 
     /// The wires of g.

@@ -51,7 +51,7 @@ fn parity(factor: Gf128, bits: u128) -> bool {
 
 impl Demand {
     pub(super) fn products(count: usize) -> Self {
-        Self::of(Role::Borrower, BITS * count)
+        Self::of(Role::Borrower, BITS * count) + Self::bulk(OFFER_LEN * count)
     }
 }
 

@@ -11,25 +11,37 @@ use crate::channel::{Channel, Incoming, Outgoing};
 use crate::role::Role;
 use crate::wires::{Held, Secret};
 
-/// How many committed bits each party needs for some work.
+/// How many committed bits each party needs for some work, and how much bulk the notary sends for it.
 #[derive(Clone, Copy, Default)]
 pub struct Demand {
     borrower: usize,
     notary: usize,
+    bulk: usize,
 }
 
 impl Demand {
     /// Bits of one party.
     pub fn of(role: Role, bits: usize) -> Self {
         match role {
-            Role::Borrower => Self { borrower: bits, notary: 0 },
-            Role::Notary => Self { borrower: 0, notary: bits },
+            Role::Borrower => Self { borrower: bits, ..Self::default() },
+            Role::Notary => Self { notary: bits, ..Self::default() },
         }
     }
 
     /// As many bits of each party.
     pub fn each(bits: usize) -> Self {
-        Self { borrower: bits, notary: bits }
+        Self { borrower: bits, notary: bits, bulk: 0 }
+    }
+
+    /// Bytes that the notary sends.
+    pub fn bulk(bytes: usize) -> Self {
+        Self { bulk: bytes, ..Self::default() }
+    }
+
+    /// The bytes that the notary sends for all this work: the bulk, the trees from which the borrower's bits grow,
+    /// and its commitments to its own. Short messages are left out.
+    pub fn download(self) -> usize {
+        self.bulk + silent::trees_len(self.batches(Role::Borrower)) + self.notary / 8
     }
 
     pub(super) fn bits(self, role: Role) -> usize {
@@ -45,7 +57,11 @@ impl Add for Demand {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { borrower: self.borrower + other.borrower, notary: self.notary + other.notary }
+        Self {
+            borrower: self.borrower + other.borrower,
+            notary: self.notary + other.notary,
+            bulk: self.bulk + other.bulk,
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The session up to the request, written once for both parties.
 
-use blindnotary_engine::{Channel, Connecting, Engine, Frozen, Owned, Role, Secret, Start};
+use blindnotary_engine::{Channel, Connecting, Demand, Engine, Frozen, Owned, Role, Secret, Start};
 use blindnotary_mpc::{Error, Link};
 use blindnotary_statement::{Facts, Statement, Timed, fingerprint_block, sent_hash};
 use blindnotary_tls::{Iv, KeyExchange, Point, Version};
@@ -11,6 +11,16 @@ use crate::message::{Greeting, Offer, Transcript};
 use crate::plan::Plan;
 use crate::records::{Derived, Encrypted, Keyed, Nonce, Records, Tagger};
 use crate::{v12, v13};
+
+/// All that a session's steps need of the engine.
+pub(crate) fn demand(plan: Plan) -> Demand {
+    let mode = plan.mode();
+    let for_schedule = match mode.suite.version() {
+        Version::Tls12 => v12::Schedule::demand(mode),
+        Version::Tls13 => v13::Schedule::demand(mode.group),
+    };
+    KeyShare::demand() + for_schedule + Records::demand(plan)
+}
 
 /// A party's channel: the most that it accepts in a session, and the size of its flights while it
 /// has bulk to send. Those spread the bulk evenly over the round trips up to the first round of AES.
@@ -63,11 +73,7 @@ impl Preparing {
         let context = blake3::derive_key("blindnotary joint computation v1", &material);
         let plan = offer.plan;
         let mode = plan.mode();
-        let for_schedule = match mode.suite.version() {
-            Version::Tls12 => v12::Schedule::demand(mode),
-            Version::Tls13 => v13::Schedule::demand(mode.group),
-        };
-        let demand = KeyShare::demand() + for_schedule + Records::demand(plan);
+        let demand = demand(plan);
         let channel = channel(&start, plan);
         // Every nested future keeps room for each state that it owns, so the states must be small.
         let mut connecting = Box::new(Connecting::new(link, channel, context, start, demand).await?);

@@ -1,15 +1,19 @@
 //! What a session is set up for, and what that costs.
 
-use std::time::Duration;
+use std::sync::OnceLock;
 
 use blindnotary_mpc::Error;
-use blindnotary_tls::{Mode, Suite};
+use blindnotary_tls::Mode;
+
+use crate::joint::demand;
 
 /// The longest request, in bytes: one TLS record.
 pub const MAX_REQUEST: usize = blindnotary_tls::record::MAX_PLAINTEXT;
 
 /// A capacity is a multiple of this, so the set-up shows only a rough length.
 const CAPACITY_STEP: usize = 16;
+/// What a notary holds for any session besides: a batch of committed bits, and buffers.
+const WORKING_MEMORY: usize = 4 << 20;
 
 /// All that shapes a session's set-up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,16 +22,15 @@ pub struct Plan {
     request_capacity: usize,
 }
 
-/// An estimate of what a session takes from its notary.
+/// What a session takes from its notary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cost {
-    /// Processor time, on the machine of docs/performance.md. On another, only the ratios hold.
-    pub cpu: Duration,
-    /// Bytes sent, which is the busier direction.
+    /// Bytes sent, which is the busier direction. The protocol's steps each count their own, and the limits on what
+    /// either party accepts follow from this.
     pub traffic: usize,
-    /// Bytes held at the peak.
+    /// An estimate of the bytes held at the peak.
     pub memory: usize,
-    /// Bytes held between a completed set-up and the handshake.
+    /// An estimate of the bytes held between a completed set-up and the handshake.
     pub resting: usize,
 }
 
@@ -56,25 +59,26 @@ impl Plan {
         self.request_capacity > 3072
     }
 
-    /// The lines are fitted to `bench --request N`, and to a profile of the notary's heap. A borrower may ask
-    /// for a fold, so a plan that allows one pays for it. The traffic also sets the size of flights.
+    /// What a session takes from its notary. After the first call for a mode, this is cheap.
     pub fn cost(self) -> Cost {
-        // A fixed part for the key schedule, a part for each byte of capacity, and what a fold adds to that.
-        let lines = match self.mode.suite {
-            Suite::Tls12Aes128 => {
-                [[35_000, 12, 9], [4_300_000, 1010, 0], [9 << 20, 2800, 1800], [650_000, 560, 500]]
-            }
-            Suite::Tls12Aes256 => {
-                [[85_000, 16, 15], [12_500_000, 1430, 0], [16 << 20, 3200, 2500], [1_200_000, 780, 660]]
-            }
-            Suite::Tls13Aes128 => {
-                [[84_000, 11, 9], [14_000_000, 1010, 0], [16 << 20, 2400, 1500], [1_300_000, 560, 500]]
-            }
-        };
-        let [micros, traffic, memory, resting] = lines.map(|[fixed, each, folding]| {
-            fixed + (each + if self.folds() { folding } else { 0 }) * self.request_capacity
+        /// For each mode, the download of the key schedule, and that for [`SPAN`] bytes of capacity.
+        static LINES: [OnceLock<[usize; 2]>; Mode::ALL.len()] = [const { OnceLock::new() }; _];
+        const SPAN: usize = 2048;
+        let index = Mode::ALL.iter().position(|&mode| mode == self.mode).expect("every mode is listed");
+        let [fixed, for_span] = *LINES[index].get_or_init(|| {
+            let [none, some] =
+                [0, SPAN].map(|request_capacity| demand(Self { request_capacity, ..self }).download());
+            [none, some - none]
         });
-        Cost { cpu: Duration::from_micros(micros as u64), traffic, memory, resting }
+        let growing = for_span / CAPACITY_STEP * self.request_capacity / (SPAN / CAPACITY_STEP);
+        // Garbled tables are held about once. Each byte for the request stands for keys and masks of nearly three,
+        // and of over half a byte while the session rests. A borrower may ask for a fold, which adds to both.
+        let fold = if self.folds() { growing } else { 0 };
+        Cost {
+            traffic: fixed + growing,
+            memory: WORKING_MEMORY + fixed + (growing * 11 + fold * 7) / 4,
+            resting: fixed / 8 + growing * 3 / 5 + fold / 2,
+        }
     }
 
     pub(crate) fn check_length(self, length: usize) -> Result<(), Error> {

@@ -78,7 +78,9 @@ struct Pending {
 impl Masks {
     pub fn demand(count: usize) -> Demand {
         let count = count.next_multiple_of(GROUP);
-        Demand::each(8 * count) + Demand::of(Role::Borrower, CHOICES * count)
+        Demand::each(8 * count)
+            + Demand::of(Role::Borrower, CHOICES * count)
+            + Demand::bulk(count / GROUP * (SHIFTS_LEN + STRINGS_LEN))
     }
 
     /// Takes one flight from the notary, and posts a parcel each way.

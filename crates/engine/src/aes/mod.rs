@@ -35,7 +35,9 @@ impl Cipher {
     /// What encrypting these streams needs.
     pub fn demand(size: KeySize, streams: &[Stream]) -> Demand {
         let plan = Plan::new(size, streams);
-        Masks::demand(plan.sboxes.len()) + Demand::each(8 * (size.first_columns() + 16 * plan.blocks))
+        Masks::demand(plan.sboxes.len())
+            + Demand::each(8 * (size.first_columns() + 16 * plan.blocks))
+            + Demand::tested(8 * plan.sizes().iter().sum::<usize>())
     }
 
     /// Starts for streams of at most these lengths, whose prefixes don't matter yet. The borrower waits

@@ -58,8 +58,11 @@ fn each_party_takes_only_so_much_more_than_an_honest_one_sends() {
 fn a_plan_charges_for_each_byte_and_for_a_fold_from_3073_on() {
     for mode in Mode::ALL {
         let cost = |capacity| Plan::new(mode, capacity).unwrap().cost();
-        let step = |capacity| cost(capacity + 16).cpu - cost(capacity).cpu;
-        assert!(step(3056) == step(16) && step(3072) > 100 * step(16) && step(4096) > step(16), "{mode}");
+        let step = |capacity| cost(capacity + 16).memory - cost(capacity).memory;
+        assert!(
+            step(3056).abs_diff(step(16)) < 8 && step(3072) > 100 * step(16) && step(4096) > step(16),
+            "{mode}"
+        );
         assert!(cost(16).memory > 8 * cost(16).resting, "{mode}");
     }
 }

@@ -104,7 +104,7 @@ fn a_plan_tells_its_traffic() {
         let [up, down] = outcome.ends.each_ref().map(|end| end.sent.iter().map(Vec::len).sum::<usize>());
         println!("{mode}, {capacity} bytes: {up} up, {down} down, {} one-way trips", outcome.ends[1].trips);
         let told = Plan::new(mode, capacity).unwrap().cost().traffic;
-        assert!(down.abs_diff(told) < told / 5, "{mode}: {down} against {told}");
+        assert!((told..told + told / 30).contains(&down), "{mode}: {down} against {told}");
     }
 }
 
