@@ -43,7 +43,7 @@ impl Progress {
 struct Transfer {
     /// The bytes that it has yet to be sent.
     owed: u64,
-    /// When it joined the line, and the bytes delivered since.
+    /// When it was last let onto the link, and the bytes delivered since.
     since: Duration,
     delivered: u64,
     held: bool,
@@ -158,6 +158,7 @@ impl Transfers {
         for (place, (&slot, transfer)) in self.line.iter_mut().enumerate() {
             let held = place >= limit;
             if replace(&mut transfer.held, held) != held {
+                (transfer.since, transfer.delivered) = (self.now, 0);
                 orders.push((slot, if held { Order::Hold } else { Order::Send }));
             }
         }

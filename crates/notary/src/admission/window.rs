@@ -5,8 +5,8 @@
 //! transfer, and see whether the total falls. If it doesn't, the others were only slowing everyone down.
 //!
 //! So when many sessions are slow, the window closes on the youngest of them. Each second it then moves by a step:
-//! up if the last step showed that the number of sessions matters, and otherwise down. It thereby stays around the
-//! fewest sessions that fill the bottleneck. Once it has held nobody back for a while, it is lifted.
+//! up if the sessions inside it are fast, or if the last step showed that their number matters, and otherwise down.
+//! So it stays a little above the fewest that fill the bottleneck. Once it has hardly been needed for a while, it is lifted.
 
 /// The bytes a second, for each session, below which sessions are suspiciously slow. A home link gets twice this.
 const SUSPICIOUS: f64 = 2.5e6;
@@ -18,7 +18,7 @@ const STEP: f64 = 1.25;
 const LEAST: f64 = 3.0;
 /// Sessions matter if the total follows their number by this much, where 1 is in proportion.
 const MATTERS: f64 = 0.15;
-/// After this many samples in which it held nobody back, the window is lifted.
+/// After this many samples in which it held back less than one session on average, the window is lifted.
 const UNNEEDED: u32 = 5;
 /// Sessions that were slow by themselves must get slower by this factor to be suspected again.
 const SLOWER: f64 = 0.6;
@@ -46,7 +46,7 @@ pub(super) struct Window {
     last: Sample,
     /// Whether the last step was up.
     rose: bool,
-    /// How many samples in a row held nobody back.
+    /// How many samples in a row hardly needed it.
     unneeded: u32,
 }
 
@@ -71,6 +71,7 @@ impl Window {
         let last = std::mem::replace(&mut self.last, sample);
         let on_link = sample.running - sample.queued;
         let pace = sample.pace * sample.running / on_link.max(1.0);
+        tracing::trace!(?sample, limit = self.limit, "the link");
         let Some(limit) = self.limit else {
             if on_link >= CROWD && pace < self.suspicious {
                 self.step(sample.running, false);
@@ -78,16 +79,21 @@ impl Window {
             self.suspicious = self.suspicious.max(pace / 2.0).min(SUSPICIOUS);
             return;
         };
-        if sample.held >= 0.1 {
+        if sample.held >= 1.0 {
             let more_sessions = (sample.running / last.running).ln();
             let more_bytes = (sample.rate.max(1.0) / last.rate.max(1.0)).ln();
             // If sessions came or went so that their number hardly changed, the last step is simply repeated.
             let is_telling = more_sessions.abs() > STEP.ln() / 3.0;
-            self.step(limit, if is_telling { more_bytes / more_sessions > MATTERS } else { self.rose });
+            let matters = if is_telling { more_bytes / more_sessions > MATTERS } else { self.rose };
+            self.step(limit, matters || pace >= self.suspicious);
+            self.unneeded = 0;
         } else if self.unneeded < UNNEEDED {
             self.unneeded += 1;
+            if sample.held > 0.0 && pace >= self.suspicious {
+                self.step(limit, true);
+            }
         } else {
-            self.limit = None;
+            (self.limit, self.unneeded) = (None, 0);
             if on_link >= CROWD {
                 self.suspicious = self.suspicious.min(SLOWER * pace);
             }
@@ -98,6 +104,5 @@ impl Window {
         let limit = if up { from * STEP } else { from / STEP };
         self.limit = Some(limit.max(LEAST));
         self.rose = up || limit <= LEAST;
-        self.unneeded = 0;
     }
 }
