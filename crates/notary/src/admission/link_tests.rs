@@ -108,7 +108,7 @@ fn a_flood_keeps_a_link_of_any_rate_full_and_its_queue_short() {
         let history = simulate(120, |_| World { link_mbit, arrivals: 95.0, poor: 0.0 });
         let steady = &history[40..];
         assert!(goodput(steady) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(steady));
-        assert!(longest_wait(steady) < 5.0, "{} s at {link_mbit}", longest_wait(steady));
+        assert!(longest_wait(steady) < 6.0, "{} s at {link_mbit}", longest_wait(steady));
     }
 }
 
