@@ -1,5 +1,7 @@
 # Templates, and tying pages to one person
 
+A link by a credential now needs the author's word, and a cookie's alphabet is narrower: see [drafts-and-logins.md](drafts-and-logins.md).
+
 ## The problem
 
 A genuine proof decided no loan. Nothing tied one page's name to another's balance, and the borrower chose the cookies, headers and body. The aim was one file that both sides run, with every value of the borrower's hidden and yet unable to change what is asked.
