@@ -12,9 +12,9 @@ use crate::{
     context::Context,
     error::{Error, Kind, Party},
     fetch::{
-        Fetch,
+        Expected, Fetch,
         budget::{Budget, Budgets},
-        retry::Attempts,
+        login::LoginSignal,
     },
     fleet::{Admitted, Fleet, access::Access, claims::Claims, turns::Turns},
     options::{Options, Proved},
@@ -22,7 +22,7 @@ use crate::{
     platform::{Platform, random},
     progress::Progress,
     request::{MAX_REQUEST, Request},
-    server::survey::Surveys,
+    server::{Target, survey::Surveys},
     session::Start,
     template::{self, Login, TemplateOptions},
 };
@@ -40,8 +40,7 @@ pub struct Client<P> {
 pub struct Prepared<P: Platform> {
     fleet: Fleet,
     session: Admitted<P>,
-    state: borrower::Ready,
-    capacity: usize,
+    state: borrower::Prepared,
 }
 
 #[cfg(feature = "tokio")]
@@ -121,7 +120,7 @@ impl<P: Platform> Client<P> {
     /// After a failure, do as [`Error::advice`] says.
     pub async fn prove(&self, request: &Request, options: &Options) -> Result<Proved, Error> {
         let fleet = self.fleet(0, None, Turns::default())?;
-        self.ahead_of(Box::pin(page::prove(&self.context, &fleet, None, request, options))).await
+        self.ahead_of(Box::pin(page::prove(Fetch::new(&self.context, &fleet), request, options))).await
     }
 
     /// Does the heavy part of a session ahead of time, for a request of up to `request_bytes` bytes.
@@ -148,29 +147,52 @@ impl<P: Platform> Client<P> {
         let fleet = self.fleet(0, None, Turns::default())?;
         let capacity = request_bytes.clamp(1, MAX_REQUEST);
         let plan = Plan::new(mode, capacity).map_err(Error::usage)?;
-        let mut fetch = Fetch::new(&self.context, &fleet, Attempts::new(Budget::default(), false), None);
+        let mut fetch = Fetch::new(&self.context, &fleet);
         let (session, state) = fetch.prepare(plan).await.map_err(|error| fetch.attempts.conclude(error))?;
         drop(fetch);
-        Ok(Prepared { fleet, session, state, capacity })
+        Ok(Prepared { fleet, session, state })
     }
 
     /// Like [`prove`](Self::prove), starting with a prepared session. If that has lapsed, or doesn't
     /// fit the request or its server, a new one takes its place.
     pub async fn prove_prepared(
         &self,
-        Prepared { fleet, session, state, capacity }: Prepared<P>,
+        Prepared { fleet, session, state }: Prepared<P>,
         request: &Request,
         options: &Options,
     ) -> Result<Proved, Error> {
-        let first =
-            (request.to_bytes()?.len() <= capacity).then_some((session, Start::Prepared(state.into())));
-        self.ahead_of(Box::pin(page::prove(&self.context, &fleet, first, request, options))).await
+        let mut fetch = Fetch::new(&self.context, &fleet);
+        fetch.unused = Some((session, Start::Prepared(state.into())));
+        self.ahead_of(Box::pin(page::prove(fetch, request, options))).await
+    }
+
+    /// Like [`prove`](Self::prove), for a `request` that is pending until the borrower has logged in.
+    ///
+    /// Meanwhile it keeps a session prepared for a request of up to `request_bytes`, with the server and method of
+    /// `expected`. At each `signal` that session does its handshake, which leaves the least for after the login.
+    pub async fn prove_after_login(
+        &self,
+        expected: &Request,
+        request_bytes: usize,
+        signal: &LoginSignal,
+        request: impl Future<Output = Result<Request, Error>>,
+        options: &Options,
+    ) -> Result<Proved, Error> {
+        let fleet = self.fleet(0, None, Turns::default())?;
+        let name = expected.host().parse()?;
+        let target =
+            Target { only_tls13: expected.is_only_tls13(), ..self.context.target(&name, expected.port()) };
+        let capacity = request_bytes.min(MAX_REQUEST);
+        let expected = Expected { target, capacity, repeatable: expected.is_repeatable() };
+        let fetch = Fetch::new(&self.context, &fleet);
+        self.ahead_of(Box::pin(page::prove_after_login(fetch, expected, signal, request, options))).await
     }
 
     /// Sends a template's requests, and proves that their answers satisfy it. Drop the future to cancel.
     ///
     /// Call it before the borrower logs in. While `login` is pending it prepares every session and replaces any
     /// that is lost, and fails only where waiting can't help. With the values at hand, pass a future that is ready.
+    /// With [`TemplateOptions::signal`], the sessions also do their handshakes while the login ends.
     pub async fn prove_template(
         &self,
         template: &Template,

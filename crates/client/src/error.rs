@@ -61,6 +61,8 @@ pub enum Kind {
     KeysRefused,
     /// The session was committed during a pause in the response.
     Paused,
+    /// The server hung up on a session that had waited for its request.
+    HungUp,
     /// The response ended early.
     Truncated,
     /// The response's status shows that it isn't the page.
@@ -96,6 +98,7 @@ impl Kind {
             Self::RelayLost => "relay_lost",
             Self::KeysRefused => "keys_refused",
             Self::Paused => "paused",
+            Self::HungUp => "hung_up",
             Self::Truncated => "truncated",
             Self::Status => "status",
             Self::LoginPage => "login_page",

@@ -40,7 +40,10 @@ pub use blindnotary_tls::Roots;
 pub use client::{Client, Prepared};
 pub use config::{Config, ConfigError};
 pub use error::{Advice, Error, Kind, Party, RequestError};
-pub use fetch::budget::{Budget, Budgets};
+pub use fetch::{
+    budget::{Budget, Budgets},
+    login::LoginSignal,
+};
 pub use options::{Options, Proved};
 #[cfg(feature = "tokio")]
 pub use platform::native::Tokio;

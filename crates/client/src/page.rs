@@ -1,14 +1,18 @@
 //! The proof of one page, through any redirects.
 
-use std::{fmt::Display, slice};
+use std::{fmt::Display, slice, time::Duration};
 
 use blindnotary_proof::Binding;
 
 use crate::{
     answer::check_redirected_path,
-    context::Context,
     error::{Error, Kind, Party},
-    fetch::{Fetch, Order, Unused, retry::Attempts},
+    fetch::{
+        Expected, Fetch, Order,
+        budget::Budget,
+        login::{AwaitedLogin, LoginSignal},
+        retry::Attempts,
+    },
     fleet::Fleet,
     options::{Options, Proved},
     platform::Platform,
@@ -20,16 +24,46 @@ use crate::{
 /// Redirects that one proof follows.
 const MAX_REDIRECTS: u32 = 5;
 
+/// Keeps a session for a request like `expected` while `request` is pending, and then proves that.
+pub async fn prove_after_login<P: Platform>(
+    mut fetch: Fetch<'_, P>,
+    expected: Expected<'_>,
+    signal: &LoginSignal,
+    request: impl Future<Output = Result<Request, Error>>,
+    options: &Options,
+) -> Result<Proved, Error> {
+    let context = fetch.context;
+    let login = AwaitedLogin::new(signal);
+    let cue = async {
+        let request = request.await?;
+        let started = context.platform.now();
+        let budget = context.budget(&request);
+        login.arrives(&budget).await;
+        Ok((request, budget, started))
+    };
+    let cued = fetch.stand_by(expected, &login, cue).await.flatten();
+    let (request, budget, started) = cued.map_err(|error| fetch.attempts.conclude(error))?;
+    prove_since(started, fetch, budget, &request, options).await
+}
+
 pub async fn prove<P: Platform>(
-    context: &Context<P>,
-    fleet: &Fleet,
-    ready: Option<Unused<P>>,
+    fetch: Fetch<'_, P>,
     request: &Request,
     options: &Options,
 ) -> Result<Proved, Error> {
-    let started = context.platform.now();
-    let attempts = Attempts::new(context.budget(request), request.own_budget().is_some());
-    let mut fetch = Fetch::new(context, fleet, attempts, ready);
+    let context = fetch.context;
+    prove_since(context.platform.now(), fetch, context.budget(request), request, options).await
+}
+
+async fn prove_since<P: Platform>(
+    started: Duration,
+    mut fetch: Fetch<'_, P>,
+    budget: Budget,
+    request: &Request,
+    options: &Options,
+) -> Result<Proved, Error> {
+    let Fetch { context, fleet, .. } = fetch;
+    fetch.take_login(Attempts::new(budget, request.own_budget().is_some()));
     let mut hop = Hop { request: request.clone(), options: options.clone(), redirects: 0 };
     let outcome = async {
         let fetched = loop {

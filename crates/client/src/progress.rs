@@ -15,8 +15,10 @@ pub enum Progress<'a> {
         /// The notary that admitted the session.
         notary: &'a str,
     },
-    /// A template's session is ready, and waits for its request.
+    /// A session's set-up is done, and it waits for its request.
     Prepared,
+    /// A session has done its handshake too, and waits for its request.
+    Ready,
     /// The TLS handshake with the server.
     Handshake,
     /// The request has been sent.
@@ -49,6 +51,7 @@ impl Progress<'_> {
             Self::Connecting => "connecting",
             Self::Preparing { .. } => "preparing",
             Self::Prepared => "prepared",
+            Self::Ready => "ready",
             Self::Handshake => "handshake",
             Self::Waiting => "waiting",
             Self::Receiving { .. } => "receiving",
@@ -65,7 +68,8 @@ impl fmt::Display for Progress<'_> {
         match self {
             Self::Connecting => write!(f, "Choosing a notary"),
             Self::Preparing { notary } => write!(f, "Preparing a session with {notary}"),
-            Self::Prepared => write!(f, "A session is ready"),
+            Self::Prepared => write!(f, "A session is prepared"),
+            Self::Ready => write!(f, "A session is ready"),
             Self::Handshake => write!(f, "Connecting to the server"),
             Self::Waiting => write!(f, "Waiting for the page"),
             Self::Receiving { bytes } => write!(f, "Receiving the page ({} kB)", bytes.div_ceil(1000)),

@@ -78,7 +78,7 @@ impl Case {
         let mut message = if role == Borrower { MESSAGE } else { [0; MESSAGE.len()] };
         let frozen = engine.check_notary(link, blocks, &mut message).await?;
         if role == Notary {
-            frozen.seal().open(link).await?.check_borrower(link).await?;
+            frozen.seal(0).open(link).await?.check_borrower(link).await?;
             return Ok(message.to_vec());
         }
         let (blocks, revealed) = frozen.receive(link).await?;

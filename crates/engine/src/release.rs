@@ -74,13 +74,14 @@ impl Frozen {
         Self { party, kept, outputs }
     }
 
-    /// For the notary: drops all that it doesn't need for the release.
-    pub fn seal(mut self) -> Sealed {
+    /// For the notary: drops all that it doesn't need for the release. The borrower may send `extra` bytes
+    /// before its last messages.
+    pub fn seal(mut self, extra: usize) -> Sealed {
         let Kept { mut opening, side: Side::Notary { seed, verifier } } = self.kept else {
             unreachable!("only the notary seals")
         };
         opening.add(&self.outputs);
-        self.party.channel.rest(LAST_MESSAGES);
+        self.party.channel.rest(extra + LAST_MESSAGES);
         Sealed { party: self.party, opening: opening.into(), seed, expected: verifier.finish() }
     }
 

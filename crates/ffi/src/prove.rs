@@ -144,7 +144,11 @@ impl Prover {
         let mut holes = Values::default();
         values.iter().for_each(|(name, value)| holes.set(name, value));
         let picks = picks.into_iter().flatten().map(|(field, index)| (field, index as usize)).collect();
-        let options = TemplateOptions { bind, choices: Choices { picks, allow, ..Choices::default() } };
+        let options = TemplateOptions {
+            bind,
+            choices: Choices { picks, allow, ..Choices::default() },
+            ..TemplateOptions::default()
+        };
         let login = async { Ok(holes.into()) };
         on_own_stack(|| proof(self.runtime.block_on(self.client.prove_template(&template, login, &options))?))
     }

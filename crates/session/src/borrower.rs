@@ -14,6 +14,7 @@ pub use crate::failure::{Failure, Fault};
 use crate::joint::{self, Greeted, Witness};
 use crate::message::{Greeting, Next, Offer, Transcript};
 use crate::plan::Plan;
+use crate::request::Unsent;
 
 /// The random of one ClientHello, which ties the server's signature to one session.
 pub struct ClientRandom {
@@ -66,27 +67,27 @@ impl Proposal {
 }
 
 /// A session whose set-up is under way. If [`finish`](Self::finish) is slow, so is the link, and the
-/// server should be dialled only after [`Ready::complete`].
+/// server should be dialled only after [`Prepared::complete`].
 pub struct Preparing(joint::Preparing);
 
 impl Preparing {
     /// Does the rest of the set-up's steps, in two round trips that move about a fifth of the session's bytes.
-    pub async fn finish(self, link: &mut impl Link) -> Result<Ready, Failure> {
+    pub async fn finish(self, link: &mut impl Link) -> Result<Prepared, Failure> {
         let joint = self.0.finish(link).await.map_err(Failure::before_guess)?;
-        Ok(Ready { joint, settled: false })
+        Ok(Prepared { joint, settled: false })
     }
 }
 
-/// A session that is ready for the server.
+/// A session whose set-up is done, and which can meet the server.
 ///
 /// From its handshake on, a cheating notary can test guesses at the cost of the session, so a caller must
 /// bound how often it retries a session that got so far.
-pub struct Ready {
+pub struct Prepared {
     joint: joint::SetUp,
     settled: bool,
 }
 
-impl Ready {
+impl Prepared {
     /// Moves the rest of the set-up's bulk now. Otherwise it travels during the handshake's round
     /// trips, which is quicker in all, but on a slow link keeps the server waiting.
     pub async fn complete(mut self, link: &mut impl Link) -> Result<Self, Failure> {
@@ -107,7 +108,8 @@ impl Ready {
         self.joint.client_point()
     }
 
-    /// In TLS 1.2: derives the keys with the notary, and returns the client's Finished record.
+    /// In TLS 1.2: derives the keys with the notary, and returns the client's Finished record. With no
+    /// `request_len`, the session will [pause](Checking::pause) for a request of up to its capacity.
     ///
     /// # Panics
     /// Unless the handshake has the plan's mode and `random`, which is this session's.
@@ -116,13 +118,14 @@ impl Ready {
         link: &mut impl Link,
         random: ClientRandom,
         exchange: &v12::Exchange,
-        request_len: usize,
+        request_len: impl Into<Option<usize>>,
     ) -> Result<(Vec<u8>, Checking), Failure> {
         assert_eq!(Mode { suite: exchange.suite, group: exchange.server_point.group }, self.plan().mode());
         assert_eq!(exchange.client_random, random.bytes(), "the hello must have had this random");
+        let request_len = request_len.into();
         self.plan().check_length(request_len).map_err(Failure::before_guess)?;
         match self.greet(link, random, Greeting::Tls12 { exchange: exchange.clone(), request_len }).await? {
-            Greeted::Tls12(unchecked) => Ok((unchecked.finished.record.clone(), Checking(unchecked))),
+            Greeted::Tls12(unchecked) => Ok((unchecked.finished.clone(), Checking(unchecked))),
             Greeted::Tls13(_) => unreachable!("the greeting was of TLS 1.2"),
         }
     }
@@ -170,8 +173,9 @@ impl Reading {
         mut self,
         link: &mut impl Link,
         handshake_hash: [u8; 32],
-        request_len: usize,
+        request_len: impl Into<Option<usize>>,
     ) -> Result<(Vec<u8>, Checking), Failure> {
+        let request_len = request_len.into();
         self.0.plan.check_length(request_len).map_err(Failure::after_guess)?;
         let transcript = Transcript { handshake_hash, request_len };
         transcript.send(self.0.channel());
@@ -197,9 +201,44 @@ impl Checking {
     /// # Panics
     /// If the request's length isn't the one given to the handshake.
     pub async fn seal(self, link: &mut impl Link, request: &[u8]) -> Result<(Vec<u8>, Sent), Failure> {
-        assert_eq!(request.len(), self.0.request_len(), "the request must have the announced length");
+        assert_eq!(Some(request.len()), self.0.request_len, "the request must have the announced length");
         let (record, frozen, witness) = self.0.seal(link, request).await.map_err(Failure::after_guess)?;
         Ok((record, Sent { frozen, witness }))
+    }
+
+    /// Checks the notary ahead of a request that isn't known yet.
+    ///
+    /// # Panics
+    /// If the handshake was given a request's length.
+    pub async fn pause(self, link: &mut impl Link) -> Result<Ready, Failure> {
+        assert_eq!(self.0.request_len, None, "the notary must expect a pause");
+        let (unsent, frozen, witness) = self.0.pause(link).await.map_err(Failure::after_guess)?;
+        Ok(Ready { unsent, sent: Sent { frozen, witness } })
+    }
+}
+
+/// A session whose notary has passed the check, and which lacks only its request.
+///
+/// Dropping it tells the notary nothing of any login, since its keys have encrypted none.
+pub struct Ready {
+    unsent: Unsent,
+    sent: Sent,
+}
+
+impl Ready {
+    /// What it was set up for.
+    pub fn plan(&self) -> Plan {
+        self.unsent.plan
+    }
+
+    /// Returns the request's record, after one round trip.
+    pub async fn seal(self, link: &mut impl Link, request: &[u8]) -> Result<(Vec<u8>, Sent), Failure> {
+        let Self { unsent, mut sent } = self;
+        unsent.plan.check_length(Some(request.len())).map_err(Failure::after_guess)?;
+        let party = &mut sent.frozen.party;
+        let (unsent, ciphertext) = unsent.send(party, request);
+        let record = unsent.tag(party, link, ciphertext, &mut sent.witness).await;
+        Ok((record.map_err(Failure::after_guess)?, sent))
     }
 }
 

@@ -2,14 +2,15 @@
 
 use blindnotary_engine::{Channel, Connecting, Demand, Engine, Frozen, Owned, Role, Secret, Start};
 use blindnotary_mpc::{Error, Link};
-use blindnotary_statement::{Facts, Statement, Timed, fingerprint_block, sent_hash};
+use blindnotary_statement::{Facts, Statement, Timed, fingerprint_block};
 use blindnotary_tls::{Iv, KeyExchange, Point, Version};
 use blindnotary_trust::SessionId;
 
 use crate::key_share::{Half, KeyShare};
-use crate::message::{Greeting, Offer, Transcript};
+use crate::message::{Greeting, Offer, RequestLen, Transcript};
 use crate::plan::Plan;
-use crate::records::{Derived, Encrypted, Keyed, Nonce, Records, Tagger};
+use crate::records::{Derived, Encrypted, Keyed, Records};
+use crate::request::Unsent;
 use crate::{v12, v13};
 
 /// All that a session's steps need of the engine.
@@ -143,14 +144,14 @@ impl SetUp {
         match (schedule, greeting) {
             (Schedule::Tls12(schedule), Greeting::Tls12 { exchange, request_len }) => {
                 let derived = schedule.run(&mut engine, link, shares, &exchange).await?;
-                let keying = Keying { engine, session, random_salt, half, records };
+                let keying = Keying { engine, session, plan, random_salt, half, records };
                 let unchecked =
                     keying.encrypt(link, KeyExchange::Tls12(exchange), derived, request_len).await?;
                 Ok(Greeted::Tls12(unchecked.into()))
             }
             (Schedule::Tls13(schedule), Greeting::Tls13 { server_point, hello_hash }) => {
                 let (secrets, schedule) = schedule.start(&mut engine, link, shares, &hello_hash).await?;
-                let keying = Keying { engine, session, random_salt, half, records };
+                let keying = Keying { engine, session, plan, random_salt, half, records };
                 Ok(Greeted::Tls13(
                     Reading { keying, plan, schedule, server_point, hello_hash, secrets }.into(),
                 ))
@@ -195,6 +196,7 @@ impl Reading {
 struct Keying {
     engine: Box<Engine>,
     session: SessionId,
+    plan: Plan,
     random_salt: [u8; 32],
     half: Half,
     records: Records,
@@ -207,11 +209,11 @@ impl Keying {
         link: &mut impl Link,
         exchange: KeyExchange,
         mut derived: Derived,
-        request_len: usize,
+        request_len: RequestLen,
     ) -> Result<Unchecked, Error> {
-        let Self { mut engine, session, random_salt, half, records } = self;
-        let keyed =
-            records.run(&mut engine, link, &derived, fingerprint_block(&session), request_len).await?;
+        let Self { mut engine, session, plan, random_salt, half, records } = self;
+        let most = request_len.unwrap_or(plan.request_capacity());
+        let keyed = records.run(&mut engine, link, &derived, fingerprint_block(&session), most).await?;
         let message = &mut derived.finished;
         deviate!(engine.party.role(), Plaintext, message);
         let finished = match keyed.finished {
@@ -229,28 +231,25 @@ impl Keying {
             sent_hash: [0; 32],
         };
         let Keyed { tagger, request, peek, fingerprints, .. } = keyed;
-        Ok(Unchecked { engine, tagger, request, fingerprints, finished, peek, witness })
+        let unsent = Unsent { plan, tagger, nonce: request, finished: finished.ciphertext };
+        Ok(Unchecked { engine, unsent, request_len, fingerprints, finished: finished.record, peek, witness })
     }
 }
 
 /// A session whose keys exist, but whose notary the borrower has yet to check.
 pub(crate) struct Unchecked {
     engine: Box<Engine>,
-    tagger: Tagger,
-    request: Nonce,
+    unsent: Unsent,
+    pub request_len: RequestLen,
     fingerprints: Owned,
-    /// Empty in TLS 1.3.
-    pub finished: Encrypted,
+    /// The client's Finished record. Empty in TLS 1.3.
+    pub finished: Vec<u8>,
     /// Empty in TLS 1.2.
     pub peek: Vec<u8>,
     witness: Witness,
 }
 
 impl Unchecked {
-    pub fn request_len(&self) -> usize {
-        self.request.content_len()
-    }
-
     /// Checks the notary, which gets the request's ciphertext only by passing, and then tags that. The
     /// notary passes no bytes, and only the borrower gets the record.
     pub async fn seal(
@@ -258,13 +257,18 @@ impl Unchecked {
         link: &mut impl Link,
         request: &[u8],
     ) -> Result<(Vec<u8>, Frozen, Witness), Error> {
-        let mut ciphertext = self.request.encrypt(request);
+        let mut ciphertext = self.unsent.nonce.encrypt(request);
         let mut frozen =
             self.engine.check_notary(link, self.fingerprints.wires().clone(), &mut ciphertext).await?;
-        let request = self.tagger.tag(&mut frozen.party, link, self.request, ciphertext).await?;
+        let record = self.unsent.tag(&mut frozen.party, link, ciphertext, &mut self.witness).await?;
+        Ok((record, frozen, self.witness))
+    }
+
+    /// Checks the notary, and leaves the request for later.
+    pub async fn pause(self, link: &mut impl Link) -> Result<(Unsent, Frozen, Witness), Error> {
+        let mut frozen = self.engine.check_notary(link, self.fingerprints.wires().clone(), &mut []).await?;
         frozen.party.channel.flush(link).await?;
-        self.witness.sent_hash = sent_hash(&self.finished.ciphertext, &request.ciphertext);
-        Ok((request.record, frozen, self.witness))
+        Ok((self.unsent, frozen, self.witness))
     }
 }
 
@@ -279,7 +283,7 @@ pub(crate) struct Witness {
     pub finished: Vec<u8>,
     /// The client's, then the server's. The borrower has none until the release.
     pub fingerprints: Secret<u8>,
-    sent_hash: [u8; 32],
+    pub sent_hash: [u8; 32],
 }
 
 impl Witness {

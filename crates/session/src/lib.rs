@@ -26,6 +26,7 @@ mod message;
 pub mod notary;
 mod plan;
 mod records;
+mod request;
 #[cfg(test)]
 mod tests;
 mod v12;

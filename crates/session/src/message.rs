@@ -50,7 +50,7 @@ pub(crate) enum Next {
 /// What the borrower has from its server when the joint computation starts.
 #[derive(Clone)]
 pub(crate) enum Greeting {
-    Tls12 { exchange: v12::Exchange, request_len: usize },
+    Tls12 { exchange: v12::Exchange, request_len: RequestLen },
     Tls13 { server_point: Point, hello_hash: [u8; 32] },
 }
 
@@ -115,7 +115,7 @@ impl Next {
 /// In TLS 1.3, what the borrower has once it has checked the server.
 pub(crate) struct Transcript {
     pub handshake_hash: [u8; 32],
-    pub request_len: usize,
+    pub request_len: RequestLen,
 }
 
 impl Transcript {
@@ -130,11 +130,22 @@ impl Transcript {
     }
 }
 
-fn send_length(channel: &mut Channel, request_len: usize) {
-    channel.send(&(request_len as u16).to_be_bytes());
+/// The request's length, or none if the session will pause for a request that isn't known yet.
+pub(crate) type RequestLen = Option<usize>;
+
+/// Stands for a length that will come after the pause. No request is this long.
+const LATER: u16 = u16::MAX;
+
+pub(crate) fn send_length(channel: &mut Channel, request_len: RequestLen) {
+    channel.send(&request_len.map_or(LATER, |length| length as u16).to_be_bytes());
 }
 
-async fn recv_length(channel: &mut Channel, link: &mut impl Link, plan: Plan) -> Result<usize, Error> {
-    let length = u16::from_be_bytes(channel.recv_array(link).await?).into();
+pub(crate) async fn recv_length(
+    channel: &mut Channel,
+    link: &mut impl Link,
+    plan: Plan,
+) -> Result<RequestLen, Error> {
+    let length = u16::from_be_bytes(channel.recv_array(link).await?);
+    let length = (length != LATER).then_some(length.into());
     plan.check_length(length).map(|()| length)
 }

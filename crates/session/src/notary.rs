@@ -30,6 +30,7 @@ use crate::joint::{self, Greeted, Witness};
 use crate::key_share::SecretBytes;
 use crate::message::{self, Greeting, Next, Transcript};
 use crate::plan::Plan;
+use crate::request::Unsent;
 
 /// A borrower's proposal for a session.
 pub struct Offer(message::Offer);
@@ -106,30 +107,51 @@ impl Started {
                 reading.finish(link, transcript).await?
             }
         };
-        let sent_ms = now_ms();
+        if unchecked.request_len.is_none() {
+            let (unsent, frozen, witness) = unchecked.pause(link).await?;
+            let sealed = frozen.seal(unsent.allowance());
+            return Ok(Waiting { sealed, witness, request: Request::Later(unsent.into()) });
+        }
+        let request = Request::Tagged { at_ms: now_ms() };
         let (_, frozen, witness) = unchecked.seal(link, &[]).await?;
-        Ok(Waiting { sealed: frozen.seal(), witness, sent_ms })
+        Ok(Waiting { sealed: frozen.seal(0), witness, request })
     }
 }
 
-/// A session that is waiting for the server's response. It holds about 40 KB for a 2 KB request in the
+/// A session that is waiting for the server's response, and perhaps before that for the borrower's login. It holds about 40 KB for a 2 KB request in the
 /// cheapest mode, and twice that in the others.
 pub struct Waiting {
     sealed: Sealed,
     witness: Witness,
-    sent_ms: u64,
+    request: Request,
+}
+
+enum Request {
+    Tagged { at_ms: u64 },
+    Later(Box<Unsent>),
 }
 
 impl Waiting {
-    /// Receives the borrower's commitment and forms the statement, by the same clock as before.
+    /// Tags the request if that was left for later. Then receives the borrower's commitment and forms the statement, by the same clock as before.
     pub async fn commitment(
         mut self,
         link: &mut impl Link,
         now_ms: impl Fn() -> u64,
     ) -> Result<Committed, Error> {
-        let channel = &mut self.sealed.party.channel;
+        let party = &mut self.sealed.party;
+        let sent_ms = match self.request {
+            Request::Tagged { at_ms } => at_ms,
+            Request::Later(unsent) => {
+                let (unsent, ciphertext) = unsent.recv(party, link).await?;
+                // The server takes no request without its tag, so it can't have this one any sooner.
+                let at_ms = now_ms();
+                unsent.tag(party, link, ciphertext, &mut self.witness).await?;
+                at_ms
+            }
+        };
+        let channel = &mut party.channel;
         let commitment = [channel.recv_array(link).await?, channel.recv_array(link).await?];
-        let times = [self.sent_ms, now_ms()];
+        let times = [sent_ms, now_ms()];
         let statement = self.witness.statement(commitment, times);
         let salt = Zeroizing::new(random());
         Ok(Committed {

@@ -81,8 +81,10 @@ impl Plan {
         }
     }
 
-    pub(crate) fn check_length(self, length: usize) -> Result<(), Error> {
+    pub(crate) fn check_length(self, length: Option<usize>) -> Result<(), Error> {
         let limit = self.request_capacity;
-        if length > limit { Err(Error::RequestTooLong { length, limit }) } else { Ok(()) }
+        length
+            .filter(|&length| length > limit)
+            .map_or(Ok(()), |length| Err(Error::RequestTooLong { length, limit }))
     }
 }

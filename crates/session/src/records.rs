@@ -100,7 +100,8 @@ pub(crate) struct Nonce {
     version: Version,
     ty: ContentType,
     seq: u64,
-    len: usize,
+    /// Of the ciphertext.
+    pub len: usize,
     mask: Zeroizing<Element>,
     /// For the request, the notary's is empty.
     keystream: Secret<u8>,
@@ -182,6 +183,14 @@ impl Nonce {
     /// How many bytes of content it takes.
     pub fn content_len(&self) -> usize {
         self.len - self.version.trailer(self.ty).len()
+    }
+
+    /// For a request that is shorter than the keystream that was made for it. The rest is never used.
+    pub fn shorten(mut self, content_len: usize) -> Self {
+        assert!(content_len <= self.content_len(), "the length has been checked against the capacity");
+        self.len = text_len(self.version, content_len);
+        self.keystream.truncate(self.len);
+        self
     }
 
     /// The borrower's ciphertext, or as many zeros for the notary, which has no keystream.

@@ -184,7 +184,7 @@ pub async fn prove_template(
     let template = parse(&template)?;
     let mut settings = Settings::new(&settings)?;
     let bind = settings.take("bind")?.ok_or_else(|| usage("give the loan's reference as `bind`"))?;
-    let options = TemplateOptions { bind, choices: settings.rest()? };
+    let options = TemplateOptions { bind, choices: settings.rest()?, ..TemplateOptions::default() };
     let budget = OnceCell::new();
     let login = async {
         let json = JsFuture::from(login).await.ok().and_then(|json| json.as_string()).unwrap_or_default();

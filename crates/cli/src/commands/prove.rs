@@ -152,6 +152,7 @@ impl Args {
         let options = TemplateOptions {
             bind: self.bind.clone().unwrap_or_default(),
             choices: self.disclosure.choices()?,
+            ..TemplateOptions::default()
         };
         let proved = self.drive(&sources, output, async |client| {
             client.prove_template(&template, login, &options).await

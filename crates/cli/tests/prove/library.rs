@@ -12,7 +12,7 @@ use crate::{
     tap::{Fate, tap},
 };
 
-type Steps = Arc<Mutex<Vec<&'static str>>>;
+pub type Steps = Arc<Mutex<Vec<&'static str>>>;
 
 /// Shows the balance, and a request's body.
 pub fn balance() -> Options {

@@ -10,6 +10,7 @@ mod liar;
 mod library;
 mod modes;
 mod puppet;
+mod ready;
 #[path = "../rig/mod.rs"]
 mod rig;
 mod slow;

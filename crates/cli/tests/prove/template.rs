@@ -48,7 +48,7 @@ impl Stage {
         format!("token={}", self.login.token)
     }
 
-    fn values(&self) -> Values {
+    pub fn values(&self) -> Values {
         let mut values = Values::default();
         values.set("token", &self.login.token);
         values.set("customer", &self.login.customer);

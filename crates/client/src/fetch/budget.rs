@@ -8,10 +8,12 @@ use std::{
     collections::HashMap,
     future::poll_fn,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
-    task::{Poll, Waker},
+    task::Poll,
 };
 
-use crate::session::Passed;
+use blindnotary_session::borrower;
+
+use crate::{platform::Waiting, session::Passed};
 
 /// The sessions that one login may still lose. Clones share the count.
 ///
@@ -25,7 +27,13 @@ struct Count {
     spent: u32,
     /// Sessions under way. Each might fail, so with `spent` they never pass the limit.
     running: u32,
-    waiting: Vec<Waker>,
+    waiting: Waiting,
+}
+
+impl Count {
+    fn spend(&mut self, sessions: u32) {
+        self.spent = (self.spent + sessions).min(Budget::LIMIT);
+    }
 }
 
 impl Budget {
@@ -54,10 +62,8 @@ impl Budget {
             if count.spent == Self::LIMIT {
                 return Poll::Ready(None);
             }
-            if count.spent + count.running == Self::LIMIT {
-                if !count.waiting.iter().any(|waker| waker.will_wake(context.waker())) {
-                    count.waiting.push(context.waker().clone());
-                }
+            if count.spent + count.running >= Self::LIMIT {
+                count.waiting.add(context.waker());
                 return Poll::Pending;
             }
             count.running += 1;
@@ -67,6 +73,20 @@ impl Budget {
             }))
         })
         .await
+    }
+
+    /// Moves to this budget all that `other` has spent, once none of its sessions is under way.
+    pub(crate) async fn take_over(&self, other: &Self) {
+        let lost = poll_fn(|context| {
+            let mut count = other.count();
+            if count.running == 0 {
+                return Poll::Ready(std::mem::take(&mut count.spent));
+            }
+            count.waiting.add(context.waker());
+            Poll::Pending
+        });
+        let lost = lost.await;
+        self.count().spend(lost);
     }
 
     fn count(&self) -> MutexGuard<'_, Count> {
@@ -134,6 +154,11 @@ impl Exposure {
         self.0.reach(Stage::Sent);
     }
 
+    /// Stops counting a session whose notary has passed its check. Its request will need a new permit.
+    pub fn pause(mut self, _: &borrower::Ready) {
+        self.0.reach(Stage::SetUp);
+    }
+
     /// Ends the session at no cost to the login.
     pub fn clear(mut self, _: Passed) {
         self.0.reach(Stage::Cleared);
@@ -144,10 +169,10 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let mut count = self.budget.count();
         count.running -= 1;
-        count.spent += u32::from(self.stage.get().is_costly());
+        count.spend(self.stage.get().is_costly().into());
         let waiting = std::mem::take(&mut count.waiting);
         drop(count);
-        waiting.into_iter().for_each(Waker::wake);
+        waiting.wake();
     }
 }
 

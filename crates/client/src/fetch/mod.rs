@@ -1,9 +1,11 @@
 //! One request, from the choice of a notary to its answer, through sessions that fail.
 
 pub mod budget;
+pub mod login;
 mod order;
 pub mod retry;
 mod spare;
+mod standby;
 
 use std::future::{Pending, pending, ready};
 
@@ -11,12 +13,12 @@ use blindnotary_session::{Plan, borrower};
 use blindnotary_tls::Terms;
 use futures::{FutureExt, future::Either};
 
-pub use self::order::Order;
 use self::{
-    budget::Stage,
+    budget::{Budget, Stage},
     retry::{Attempts, Setback},
     spare::covering,
 };
+pub use self::{order::Order, standby::Expected};
 use crate::{
     context::Context,
     error::{Error, Kind, Party},
@@ -31,31 +33,42 @@ use crate::{
 const MAX_MISFITS: u32 = 3;
 
 /// A session that needn't be asked for, since it was prepared or was a spare.
-pub type Unused<P> = (Admitted<P>, Start);
+pub type Unused<'a, P> = (Admitted<P>, Start<'a, P>);
 
 /// Its errors must pass through [`Attempts::conclude`] before a caller sees them.
 pub struct Fetch<'a, P: Platform> {
     pub context: &'a Context<P>,
     pub fleet: &'a Fleet,
     pub attempts: Attempts,
-    pub unused: Option<Unused<P>>,
+    pub unused: Option<Unused<'a, P>>,
     expectation: Expectation,
     round_trips: u32,
     misfits: u32,
 }
 
 impl<'a, P: Platform> Fetch<'a, P> {
-    pub fn new(
-        context: &'a Context<P>,
-        fleet: &'a Fleet,
-        attempts: Attempts,
-        unused: Option<Unused<P>>,
-    ) -> Self {
-        Self { context, fleet, attempts, unused, expectation: Expectation::EAGER, round_trips: 0, misfits: 0 }
+    /// For a request whose login isn't known until [`take_login`](Self::take_login).
+    pub fn new(context: &'a Context<P>, fleet: &'a Fleet) -> Self {
+        let attempts = Attempts::new(Budget::default(), false);
+        Self {
+            context,
+            fleet,
+            attempts,
+            unused: None,
+            expectation: Expectation::EAGER,
+            round_trips: 0,
+            misfits: 0,
+        }
+    }
+
+    /// Goes on with the login's own attempts, which take in those made before it was known.
+    pub fn take_login(&mut self, attempts: Attempts) {
+        let so_far = std::mem::replace(&mut self.attempts, attempts);
+        self.attempts.absorb(so_far);
     }
 
     /// Runs a whole set-up.
-    pub async fn prepare(&mut self, plan: Plan) -> Result<(Admitted<P>, borrower::Ready), Error> {
+    pub async fn prepare(&mut self, plan: Plan) -> Result<(Admitted<P>, borrower::Prepared), Error> {
         loop {
             let (session, proposal) = self.fleet.admit(self.context, plan, ready(Ok(plan))).await?;
             match Box::pin(session.set_up(self.context, proposal)).await {
@@ -72,10 +85,11 @@ impl<'a, P: Platform> Fetch<'a, P> {
         loop {
             let permit = self.attempts.permit().await?;
             let stage = permit.view();
+            let replaceable = order.repeatable && !self.attempts.is_last_chance();
+            self.unused.take_if(|(_, start)| !start.suits(order, replaceable));
             let survey = context.surveys.terms(&*context.platform, order.target(context));
             let (admitted, start, survey) = self.next_session(order, Box::pin(survey).shared()).await?;
             let plan = start.plan();
-            let replaceable = order.repeatable && !self.attempts.is_last_chance();
             let expectation = if replaceable { self.expectation } else { self.expectation.last_resort() };
             let session = Session { context, fleet, admitted: &admitted, order, expectation, replaceable };
             // Boxed, or every future around this one would be as large, and be copied across the stack.
@@ -120,10 +134,10 @@ impl<'a, P: Platform> Fetch<'a, P> {
         &mut self,
         order: &Order<'_>,
         survey: S,
-    ) -> Result<(Admitted<P>, Start, Either<Pending<S::Output>, S>), Error> {
+    ) -> Result<(Admitted<P>, Start<'a, P>, Either<Pending<S::Output>, S>), Error> {
         let Self { context, fleet, .. } = *self;
         let target = order.target(context);
-        let fits = |start: &Start| {
+        let fits = |start: &Start<'_, P>| {
             context.surveys.known(target).is_none_or(|terms| terms.mode == start.plan().mode())
         };
         if let Some((admitted, start)) = self.unused.take().filter(|(_, start)| fits(start)) {
@@ -136,7 +150,7 @@ impl<'a, P: Platform> Fetch<'a, P> {
     }
 
     /// Makes a spare the next session, unless its set-up failed.
-    fn adopt(&mut self, (spare, start): (Admitted<P>, Result<Start, Error>)) -> Result<(), Error> {
+    fn adopt(&mut self, (spare, start): (Admitted<P>, Result<Start<'a, P>, Error>)) -> Result<(), Error> {
         spare.report(self.context);
         match start {
             Ok(start) => self.unused = Some((spare, start)),

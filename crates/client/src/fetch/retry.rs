@@ -31,6 +31,10 @@ impl Attempts {
         Self { budget, caller_counts, setbacks: Vec::new(), delivered: None }
     }
 
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
     /// A fresh start for another request of the same login.
     pub fn fork(&self) -> Self {
         Self::new(self.budget.clone(), self.caller_counts)
@@ -42,9 +46,11 @@ impl Attempts {
         self.delivered = self.delivered.take().or(other.delivered);
     }
 
-    /// Forgets what went wrong while sessions were only being prepared, except that a notary was caught.
+    /// Forgets what went wrong while sessions were only being prepared, except what counts against the login,
+    /// and that a notary was caught.
     pub fn forget_mishaps(&mut self) {
-        self.setbacks.retain(|setback| setback.error.cause() == Kind::NotaryMisbehaved);
+        self.setbacks
+            .retain(|setback| setback.stage.is_costly() || setback.error.cause() == Kind::NotaryMisbehaved);
     }
 
     /// Of two requests' failures, the one to report: the first, unless the second is a caught notary.
@@ -78,7 +84,7 @@ impl Attempts {
     /// session may follow. `repeatable` says whether its request may be sent twice.
     pub fn failed(&mut self, setback: Setback, repeatable: bool) -> Result<&Setback, Error> {
         let another_may_do_better = matches!(setback.error.party(), Party::Notary | Party::Log)
-            || matches!(setback.error.cause(), Kind::RelayLost | Kind::Paused);
+            || matches!(setback.error.cause(), Kind::RelayLost | Kind::Paused | Kind::HungUp);
         if !another_may_do_better || (setback.stage == Stage::Sent && !repeatable) {
             return Err(setback.error);
         }

@@ -60,12 +60,12 @@ pub async fn covering<P: Platform, T, F: Future>(
 }
 
 /// Runs a spare's set-up.
-pub async fn set_up<P: Platform>(
+pub async fn set_up<'a, P: Platform>(
     context: &Context<P>,
     fleet: &Fleet,
     spare: Admitted<P>,
     proposal: Proposal,
-) -> (Admitted<P>, Result<Start, Error>) {
+) -> (Admitted<P>, Result<Start<'a, P>, Error>) {
     let start = spare.stand_by(context, proposal).await;
     // At once, since the spare may be dropped and its error never seen.
     if let Err(error) = &start {

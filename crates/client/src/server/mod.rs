@@ -102,13 +102,13 @@ impl Target<'_> {
         .await
     }
 
-    /// Reads and checks the encrypted part of a flight of TLS 1.3, and answers it.
+    /// Reads and checks the encrypted part of a flight of TLS 1.3. Returns the answer to send, too.
     pub(crate) async fn finish_tls13<P: Platform>(
         &self,
         server: &mut Server<'_, P>,
         mut flight: v13::Encrypted,
         time_ms: u64,
-    ) -> Result<Said<v13::Verified>, Error> {
+    ) -> Result<Said<(v13::Verified, Vec<u8>)>, Error> {
         let said = match flight.read(&[]) {
             Ok(false) => {
                 let read = |bytes: &[u8], _: &mut _| {
@@ -120,10 +120,7 @@ impl Target<'_> {
         };
         let said = said.and_then(|()| flight.verify(self.roots, time_ms));
         server.object_to(&said).await?;
-        if let Ok((_, bytes)) = &said {
-            server.send(bytes).await?;
-        }
-        Ok(said.map(|(verified, _)| verified))
+        Ok(said)
     }
 
     /// Fails unless the server does its part within [`GREETING`].

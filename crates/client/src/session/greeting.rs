@@ -9,7 +9,7 @@ use futures::{
     try_join,
 };
 
-use super::{Session, Start, set_up::Dialling};
+use super::{Start, handshake::Handshake, set_up::Dialling};
 use crate::{
     Error, Platform, Progress,
     fleet::notary::Phase,
@@ -19,23 +19,22 @@ use crate::{
 /// A session whose server has answered its hello.
 pub struct Greeted<'a, P: Platform> {
     pub server: Server<'a, P>,
-    pub prepared: borrower::Ready,
+    pub prepared: borrower::Prepared,
     pub random: ClientRandom,
     pub greeting: Greeting,
 }
 
-impl<'a, P: Platform> Session<'a, P> {
+impl<'a, P: Platform> Handshake<'a, '_, P> {
     /// Dials the server and checks its hello, beside whatever is left of the set-up. There is no result if
     /// the server needs another mode than the session's. `survey` may say so early, but isn't waited for.
     pub(super) async fn greet_server(
         &self,
-        start: Start,
+        start: Start<'a, P>,
         survey: impl Future<Output = Result<Terms, Error>>,
     ) -> Result<Option<Greeted<'a, P>>, Error> {
-        let Self { context, admitted, order, .. } = *self;
+        let Self { context, admitted, target, .. } = *self;
         let platform = &*context.platform;
         admitted.notary.check_time(admitted.id)?;
-        let target = order.target(context);
         let mode = start.plan().mode();
         if target.only_tls13 && mode.suite.version() != tls::Version::Tls13 {
             return Ok(None);

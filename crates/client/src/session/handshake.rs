@@ -6,17 +6,34 @@ use blindnotary_tls::{self as tls, Collector, record, v12, v13};
 use super::{Session, greeting::Greeted};
 use crate::{
     Error, Platform,
+    context::Context,
     fetch::budget::Exposure,
-    fleet::notary::Phase,
-    server::{Greeting, Server, response::Response},
+    fleet::{Admitted, notary::Phase},
+    server::{Greeting, Server, Target, response::Response},
 };
 
-/// A session whose keys exist.
+/// The part of a session that needs the server, but of the request at most its length.
+pub struct Handshake<'a, 'b, P: Platform> {
+    pub context: &'a Context<P>,
+    pub admitted: &'b Admitted<P>,
+    pub target: Target<'b>,
+    /// None for a session that will pause for its request.
+    pub request_len: Option<usize>,
+}
+
+/// A connection whose keys exist.
 pub struct Keyed<'a, P: Platform> {
-    server: Server<'a, P>,
-    collector: Collector,
-    checking: borrower::Checking,
+    pub server: Server<'a, P>,
+    pub collector: Collector,
     finished_record: Vec<u8>,
+    /// The client's last flight of the handshake, if it waits to go with the request.
+    held_back: Vec<u8>,
+}
+
+/// The notary's side of a session whose keys exist.
+pub enum Sealer {
+    Unchecked(borrower::Checking),
+    Checked(Box<borrower::Ready>),
 }
 
 /// The records that the borrower sent under the session's keys.
@@ -26,64 +43,51 @@ pub struct SentRecords {
     pub request: Vec<u8>,
 }
 
-impl<'a, P: Platform> Session<'a, P> {
+impl<'a, P: Platform> Handshake<'a, '_, P> {
     /// Runs the key exchange. From its first message on, the notary can test a guess.
     pub(super) async fn derive_keys(
         &self,
         Greeted { server, prepared, random, greeting }: Greeted<'a, P>,
         _: &Exposure,
-    ) -> Result<Keyed<'a, P>, Error> {
+    ) -> Result<(Keyed<'a, P>, borrower::Checking), Error> {
         match greeting {
             Greeting::Tls12(verified) => self.finish_tls12(server, prepared, random, *verified).await,
             Greeting::Tls13(hello) => self.finish_tls13(server, prepared, random, *hello).await,
         }
     }
 
-    /// Checks the notary, and only then lets the request leave.
-    pub(super) async fn send_request(
-        &self,
-        Keyed { mut server, collector, checking, finished_record }: Keyed<'a, P>,
-        exposure: &mut Exposure,
-    ) -> Result<(Response<'a, P>, borrower::Sent, SentRecords), Error> {
-        let notary = &self.admitted.notary;
-        let link = &mut notary.link.clone();
-        let (request, sent) = notary.step(Phase::HANDSHAKE, checking.seal(link, &self.order.request)).await?;
-        exposure.request_leaves();
-        server.send(&request).await?;
-        let response = Response::new(server, collector, notary.dial_time);
-        Ok((response, sent, SentRecords { finished: finished_record, request }))
-    }
-
     async fn finish_tls12(
         &self,
         mut server: Server<'a, P>,
-        prepared: borrower::Ready,
+        prepared: borrower::Prepared,
         random: ClientRandom,
         verified: v12::Verified,
-    ) -> Result<Keyed<'a, P>, Error> {
+    ) -> Result<(Keyed<'a, P>, borrower::Checking), Error> {
         let link = &mut self.admitted.notary.link.clone();
         let (exchanged, key_exchange) = verified.exchange(prepared.client_point());
         server.send(&key_exchange).await?;
-        let handshake = prepared.handshake(link, random, &exchanged.exchange, self.order.request.len());
+        let handshake = prepared.handshake(link, random, &exchanged.exchange, self.request_len);
         let (finished_record, checking) = self.admitted.notary.step(Phase::HANDSHAKE, handshake).await?;
-        server.send(&[&record::CHANGE_CIPHER_SPEC[..], &finished_record].concat()).await?;
-        Ok(Keyed { server, collector: Collector::of_tls12(exchanged), checking, finished_record })
+        let flight = [&record::CHANGE_CIPHER_SPEC[..], &finished_record].concat();
+        let held_back = self.send_unless_pausing(&mut server, flight).await?;
+        let collector = Collector::of_tls12(exchanged);
+        Ok((Keyed { server, collector, finished_record, held_back }, checking))
     }
 
     async fn finish_tls13(
         &self,
         mut server: Server<'a, P>,
-        prepared: borrower::Ready,
+        prepared: borrower::Prepared,
         random: ClientRandom,
         greeted: v13::Greeted,
-    ) -> Result<Keyed<'a, P>, Error> {
+    ) -> Result<(Keyed<'a, P>, borrower::Checking), Error> {
         let notary = &self.admitted.notary;
         let link = &mut notary.link.clone();
         let secrets = prepared.handshake_secrets(link, random, &greeted.server_point, greeted.hello_hash);
         let (secrets, reading) = notary.step(Phase::HANDSHAKE, secrets).await?;
-        let target = self.order.target(self.context);
-        let flight = target.finish_tls13(&mut server, greeted.unlock(secrets)?, self.admitted.id.time_ms());
-        let verified = match notary.beside(Phase::HANDSHAKE, flight).await? {
+        let time_ms = self.admitted.id.time_ms();
+        let flight = self.target.finish_tls13(&mut server, greeted.unlock(secrets)?, time_ms);
+        let (verified, flight) = match notary.beside(Phase::HANDSHAKE, flight).await? {
             // False secrets would look just like this.
             Err(error @ tls::Error::BadTag(0)) => {
                 notary.step(Phase::HANDSHAKE, reading.acquit(link)).await?;
@@ -91,13 +95,47 @@ impl<'a, P: Platform> Session<'a, P> {
             }
             said => said?,
         };
-        let handshake = reading.handshake(link, verified.exchange.handshake_hash, self.order.request.len());
+        let held_back = self.send_unless_pausing(&mut server, flight).await?;
+        let handshake = reading.handshake(link, verified.exchange.handshake_hash, self.request_len);
         let (peek, checking) = notary.step(Phase::HANDSHAKE, handshake).await?;
-        Ok(Keyed {
-            server,
-            collector: Collector::of_tls13(verified, peek)?,
-            checking,
-            finished_record: Vec::new(),
-        })
+        let collector = Collector::of_tls13(verified, peek)?;
+        Ok((Keyed { server, collector, finished_record: Vec::new(), held_back }, checking))
+    }
+
+    /// Sends the client's last flight of the handshake, or returns it if the session will pause. Stock servers
+    /// wait 50 s or more for that flight, and as little as 10 s for a request after it.
+    async fn send_unless_pausing(
+        &self,
+        server: &mut Server<'a, P>,
+        flight: Vec<u8>,
+    ) -> Result<Vec<u8>, Error> {
+        match self.request_len {
+            Some(_) => server.send(&flight).await.map(|()| Vec::new()),
+            None => Ok(flight),
+        }
+    }
+}
+
+impl<'a, P: Platform> Session<'a, P> {
+    /// Lets the request leave, once the notary has passed its check.
+    pub(super) async fn send_request(
+        &self,
+        Keyed { mut server, collector, finished_record, held_back }: Keyed<'a, P>,
+        sealer: Sealer,
+        exposure: &mut Exposure,
+    ) -> Result<(Response<'a, P>, borrower::Sent, SentRecords), Error> {
+        let notary = &self.admitted.notary;
+        let link = &mut notary.link.clone();
+        let seal = async {
+            match sealer {
+                Sealer::Unchecked(checking) => checking.seal(link, &self.order.request).await,
+                Sealer::Checked(ready) => ready.seal(link, &self.order.request).await,
+            }
+        };
+        let (request, sent) = notary.step(Phase::HANDSHAKE, seal).await?;
+        exposure.request_leaves();
+        server.send(&[&held_back[..], &request].concat()).await?;
+        let response = Response::new(server, collector, notary.dial_time);
+        Ok((response, sent, SentRecords { finished: finished_record, request }))
     }
 }

@@ -7,15 +7,16 @@ mod commitment;
 mod gauge;
 mod greeting;
 mod handshake;
+mod ready;
 mod set_up;
 
 use blindnotary_proof::{Capture, Checked};
 use blindnotary_tls::Terms;
 
-use self::{attestation::recording, commitment::Contents};
-pub use self::{commitment::Passed, set_up::Start};
+use self::{attestation::recording, commitment::Contents, handshake::Sealer};
+pub use self::{commitment::Passed, handshake::Handshake, set_up::Start};
 use crate::{
-    Error, Party, Platform,
+    Error, Kind, Party, Platform,
     answer::Answer,
     context::Context,
     fetch::{Order, budget::Permit},
@@ -64,23 +65,36 @@ pub enum Outcome {
     OtherMode,
 }
 
-impl<P: Platform> Session<'_, P> {
+impl<'a, P: Platform> Session<'a, P> {
     /// Runs the session. `survey` may show early that the server needs another mode, but isn't waited for.
     pub async fn run(
         &self,
-        start: Start,
+        start: Start<'a, P>,
         survey: impl Future<Output = Result<Terms, Error>>,
         permit: Permit,
     ) -> Result<Outcome, Error> {
-        let Some(greeted) = self.greet_server(start, survey).await? else { return Ok(Outcome::OtherMode) };
-
-        // From here on, any way out but `clear` counts against the login.
-        let mut exposure = permit.expose();
-        let keyed = self.derive_keys(greeted, &exposure).await?;
-        let (mut response, sent, records) = self.send_request(keyed, &mut exposure).await?;
+        let Self { context, admitted, order, .. } = *self;
+        let was_ready = matches!(start, Start::Ready(_));
+        // Once there is an exposure, any way out but `clear` counts against the login.
+        let ((keyed, sealer), mut exposure) = match start {
+            Start::Ready(ready) => (ready.resume(), permit.expose()),
+            start => {
+                let request_len = Some(order.request.len());
+                let handshake = Handshake { context, admitted, target: order.target(context), request_len };
+                let Some(greeted) = handshake.greet_server(start, survey).await? else {
+                    return Ok(Outcome::OtherMode);
+                };
+                let exposure = permit.expose();
+                let (keyed, checking) = handshake.derive_keys(greeted, &exposure).await?;
+                ((keyed, Sealer::Unchecked(checking)), exposure)
+            }
+        };
+        let (mut response, sent, records) = self.send_request(keyed, sealer, &mut exposure).await?;
         let end = match self.receive(&mut response).await {
             Err(error) if error.party() == Party::Server && response.collector.data_len() == 0 => {
-                return Err(self.find_fault(sent, &response.collector, error).await);
+                let error = self.find_fault(sent, &response.collector, error).await;
+                let hung_up = was_ready && matches!(error.cause(), Kind::KeysRefused | Kind::Truncated);
+                return Err(if hung_up { ready::hung_up() } else { error });
             }
             end => end?,
         };

@@ -6,24 +6,39 @@ use blindnotary_session::{Plan, borrower};
 use blindnotary_tls::Version;
 use futures::future::{Either, select};
 
-use super::gauge::{Course, Gauge, SLOW_SETUP};
+use super::{
+    gauge::{Course, Gauge, SLOW_SETUP},
+    ready::Ready,
+};
 use crate::{
     Error, Platform, Progress,
     context::Context,
+    fetch::Order,
     fleet::{Admitted, notary::Phase},
 };
 
-/// A session that is about to dial the server.
-pub enum Start {
+/// How far a session has got when it is given its request.
+pub enum Start<'a, P: Platform> {
     Cold(borrower::Proposal),
-    Prepared(Box<borrower::Ready>),
+    Prepared(Box<borrower::Prepared>),
+    Ready(Box<Ready<'a, P>>),
 }
 
-impl Start {
+impl<P: Platform> Start<'_, P> {
     pub fn plan(&self) -> Plan {
         match self {
             Self::Cold(proposal) => proposal.plan(),
             Self::Prepared(prepared) => prepared.plan(),
+            Self::Ready(ready) => ready.plan(),
+        }
+    }
+
+    /// Whether it can send this request now. `replaceable` says whether another session could follow its failure.
+    pub fn suits(&mut self, order: &Order<'_>, replaceable: bool) -> bool {
+        let fits = order.request.len() <= self.plan().request_capacity();
+        match self {
+            Self::Ready(ready) => fits && ready.suits(order, replaceable),
+            _ => fits,
         }
     }
 }
@@ -36,7 +51,7 @@ pub struct Begun {
 
 /// When the server is dialled.
 pub enum Dialling {
-    AfterSetUp(Box<borrower::Ready>),
+    AfterSetUp(Box<borrower::Prepared>),
     BesideSetUp(Box<Begun>),
 }
 
@@ -46,14 +61,18 @@ impl<P: Platform> Admitted<P> {
         &self,
         context: &Context<P>,
         proposal: borrower::Proposal,
-    ) -> Result<borrower::Ready, Error> {
+    ) -> Result<borrower::Prepared, Error> {
         self.report(context);
         let (prepared, _) = self.finish_set_up(context, self.begin_set_up(context, proposal).await?).await?;
         self.complete(prepared).await
     }
 
     /// Runs as much of the set-up as a cold start would before its key exchange, and reports nothing.
-    pub async fn stand_by(&self, context: &Context<P>, proposal: borrower::Proposal) -> Result<Start, Error> {
+    pub async fn stand_by<'a>(
+        &self,
+        context: &Context<P>,
+        proposal: borrower::Proposal,
+    ) -> Result<Start<'a, P>, Error> {
         Ok(Start::Prepared(self.set_up_enough(context, proposal).await?.into()))
     }
 
@@ -61,7 +80,7 @@ impl<P: Platform> Admitted<P> {
         &self,
         context: &Context<P>,
         proposal: borrower::Proposal,
-    ) -> Result<borrower::Ready, Error> {
+    ) -> Result<borrower::Prepared, Error> {
         let (prepared, course) =
             self.finish_set_up(context, self.begin_set_up(context, proposal).await?).await?;
         self.follow(course, prepared).await
@@ -83,7 +102,7 @@ impl<P: Platform> Admitted<P> {
         &self,
         context: &Context<P>,
         begun: Begun,
-    ) -> Result<(borrower::Ready, Course), Error> {
+    ) -> Result<(borrower::Prepared, Course), Error> {
         let notary = &self.notary;
         let started = context.platform.now();
         let before = notary.link.traffic().received;
@@ -100,7 +119,11 @@ impl<P: Platform> Admitted<P> {
     }
 
     /// Does what `course` puts before the next dial.
-    async fn follow(&self, course: Course, prepared: borrower::Ready) -> Result<borrower::Ready, Error> {
+    async fn follow(
+        &self,
+        course: Course,
+        prepared: borrower::Prepared,
+    ) -> Result<borrower::Prepared, Error> {
         match course {
             Course::CarryOn | Course::Redial => Ok(prepared),
             Course::Complete => self.complete(prepared).await,
@@ -108,7 +131,7 @@ impl<P: Platform> Admitted<P> {
     }
 
     /// Moves the rest of the bulk now.
-    async fn complete(&self, prepared: borrower::Ready) -> Result<borrower::Ready, Error> {
+    async fn complete(&self, prepared: borrower::Prepared) -> Result<borrower::Prepared, Error> {
         self.notary.step(Phase::SETUP, prepared.complete(&mut self.notary.link.clone())).await
     }
 
@@ -117,11 +140,12 @@ impl<P: Platform> Admitted<P> {
     pub(super) async fn before_dialling(
         &self,
         context: &Context<P>,
-        start: Start,
+        start: Start<'_, P>,
     ) -> Result<Dialling, Error> {
         let proposal = match start {
             Start::Cold(proposal) => proposal,
             Start::Prepared(prepared) => return Ok(Dialling::AfterSetUp(prepared)),
+            Start::Ready(_) => unreachable!("a ready session has dialled its server"),
         };
         self.report(context);
         match proposal.plan().mode().suite.version() {
@@ -137,7 +161,7 @@ impl<P: Platform> Admitted<P> {
         context: &Context<P>,
         begun: Begun,
         greeting: impl Future<Output = Result<T, Error>>,
-    ) -> Result<(Option<T>, borrower::Ready), Error> {
+    ) -> Result<(Option<T>, borrower::Prepared), Error> {
         let started = context.platform.now();
         let (prepared, course) = match select(pin!(greeting), pin!(self.finish_set_up(context, begun))).await
         {

@@ -2,7 +2,6 @@
 
 mod draft;
 mod sending;
-mod standby;
 mod trial;
 mod values;
 
@@ -16,7 +15,6 @@ use futures::{
     stream::FuturesUnordered,
 };
 
-use self::standby::Cue;
 pub use self::{
     draft::{DraftOptions, Drafted, draft_template, fill_undecided},
     sending::check_sending,
@@ -25,11 +23,17 @@ pub use self::{
 use crate::{
     context::Context,
     error::Error,
-    fetch::{Fetch, Order, budget::Budget, retry::Attempts},
+    fetch::{
+        Expected, Fetch, Order,
+        budget::Budget,
+        login::{AwaitedLogin, LoginSignal},
+        retry::Attempts,
+    },
     fleet::Fleet,
     options::Proved,
     platform::Platform,
     progress::{Progress, Stats},
+    server::Target,
     session::{Fetched, Served},
 };
 
@@ -55,6 +59,14 @@ pub struct TemplateOptions {
     pub bind: String,
     /// Which match to use for an `any` field, and which credentials may appear in what is shown.
     pub choices: Choices,
+    /// Keep a clone, and tell it whenever the borrower submits a login.
+    pub signal: LoginSignal,
+}
+
+/// A session's request, and its part of the login's budget.
+struct Cue<'a> {
+    order: Order<'a>,
+    attempts: Attempts,
 }
 
 /// Sessions are numbered by request, and then by fetch. `fleets` has an entry for each.
@@ -65,20 +77,28 @@ pub async fn prove<P: Platform>(
     login: impl Future<Output = Result<Login, Error>>,
     options: &TemplateOptions,
 ) -> Result<Proved<TemplateCapture>, Error> {
+    let awaited = &AwaitedLogin::new(&options.signal);
     let mut cues = Vec::new();
     let mut sessions = FuturesUnordered::new();
     for (number, fleet) in fleets.iter().enumerate() {
         let (cue, cued) = oneshot::channel();
         cues.push(Some(cue));
         sessions.push(async move {
-            let mut fetch = Fetch::new(context, fleet, Attempts::new(Budget::default(), false), None);
+            let mut fetch = Fetch::new(context, fleet);
             let outcome =
-                standby::fetch_on_cue(&mut fetch, template, number / template.fetches(), cued).await;
+                fetch_on_cue(&mut fetch, template, number / template.fetches(), awaited, cued).await;
             (number, fetch, outcome)
         });
     }
-    let login = match select(pin!(login), sessions.next()).await {
-        Either::Left((login, _)) => login?,
+    let logs_in = async {
+        let login = login.await?;
+        let started = context.platform.now();
+        let run = Run::new(context, template, options, login)?;
+        awaited.arrives(run.attempts.budget()).await;
+        Ok::<_, Error>((run, started))
+    };
+    let (run, started) = match select(pin!(logs_in), sessions.next()).await {
+        Either::Left((logged_in, _)) => logged_in?,
         Either::Right((ended, _)) => {
             let Some((_, fetch, Err(error))) = ended else {
                 unreachable!("only a failure comes before its cue")
@@ -87,8 +107,7 @@ pub async fn prove<P: Platform>(
         }
     };
 
-    let started = context.platform.now();
-    let mut run = Run::new(context, template, options, login, cues)?;
+    let mut run = Run { fetched: cues.iter().map(|_| None).collect(), cues, ..run };
     let mut stats = Stats::default();
     let mut failure = run.cue_those_ready().err();
     // After a failure those under way are seen through. Dropped, each would cost the login a session.
@@ -111,6 +130,25 @@ pub async fn prove<P: Platform>(
     Ok(Proved { stats: Stats { elapsed: context.platform.now() - started, ..stats }, ..proved })
 }
 
+/// Fetches the request with this index once it is cued. There is no answer if the cue is called off.
+async fn fetch_on_cue<P: Platform>(
+    fetch: &mut Fetch<'_, P>,
+    template: &Template,
+    index: usize,
+    login: &AwaitedLogin<'_>,
+    cued: oneshot::Receiver<Cue<'_>>,
+) -> Result<Option<Served>, Error> {
+    let request = &template.requests()[index];
+    let name = request.host().parse()?;
+    let target =
+        Target { only_tls13: request.requires_tls13(), ..fetch.context.target(&name, request.port()) };
+    let expected =
+        Expected { target, capacity: template.request_len(index), repeatable: request.repeatable() };
+    let Ok(Cue { order, attempts }) = fetch.stand_by(expected, login, cued).await? else { return Ok(None) };
+    fetch.take_login(attempts);
+    fetch.run(&order).await.map(Some)
+}
+
 /// A template's sessions, from the login on.
 struct Run<'a> {
     template: &'a Template,
@@ -130,7 +168,6 @@ impl<'a> Run<'a> {
         template: &'a Template,
         options: &'a TemplateOptions,
         Login { values, budget }: Login,
-        cues: Vec<Option<oneshot::Sender<Cue<'a>>>>,
     ) -> Result<Self, Error> {
         blindnotary_proof::check_reference(&options.bind).map_err(Error::usage)?;
         let login = values::check(template, &values, &options.choices)?;
@@ -140,8 +177,8 @@ impl<'a> Run<'a> {
             template,
             options,
             values: vec![values; template.fetches()],
-            fetched: cues.iter().map(|_| None).collect(),
-            cues,
+            fetched: Vec::new(),
+            cues: Vec::new(),
             attempts: Attempts::new(budget, caller_counts),
         })
     }

@@ -105,8 +105,9 @@ fn tls13_has_no_tag_before_the_requests() {
         let greeted =
             set_up.greet(link, [2; 32], Greeting::Tls13 { server_point, hello_hash: [3; 32] }).await?;
         let Greeted::Tls13(reading) = greeted else { panic!("another version") };
-        let unchecked = reading.finish(link, Transcript { handshake_hash: [4; 32], request_len: 0 }).await?;
-        let record = unchecked.finished.record.clone();
+        let unchecked =
+            reading.finish(link, Transcript { handshake_hash: [4; 32], request_len: Some(0) }).await?;
+        let record = unchecked.finished.clone();
         unchecked.seal(link, &[]).await.map(|_| record)
     };
     let mut record = None;

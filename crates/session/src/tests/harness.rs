@@ -1,6 +1,6 @@
 //! Runs a session against a server's key that the test knows.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use blindnotary_crypto::{Gf128, Prg};
 use blindnotary_tls::record::ContentType;
@@ -20,6 +20,8 @@ pub struct Case<'a> {
     pub request_len: usize,
     pub extended_master: bool,
     pub complete_first: bool,
+    /// Whether the notary is checked before the request is known.
+    pub pauses: bool,
     /// Whether a borrower in TLS 1.3 finds that the server's flight doesn't decrypt.
     pub acquits: bool,
     /// What the log's receipt is for, given the digest that it should be for.
@@ -36,6 +38,7 @@ impl Default for Case<'_> {
             request_len: 40,
             extended_master: true,
             complete_first: false,
+            pauses: false,
             acquits: false,
             logged: |digest| digest,
             tamper: &|_, _, _| (),
@@ -55,6 +58,7 @@ pub struct Seen {
     /// The keys as the server derives them.
     pub server_keys: Option<Keys>,
     pub finished_record: Option<Vec<u8>>,
+    pub was_ready: bool,
     pub request_record: Option<Vec<u8>>,
     pub released: Option<borrower::Released>,
 }
@@ -121,11 +125,15 @@ pub fn run<'a>(case: &Case<'a>) -> Outcome<'a> {
         async {
             let serve = async {
                 let started = offer.prepare(&mut far, session).await?.start(&mut far).await?;
-                let committed = started
-                    .handshake(&mut far, || now_ms + 1)
-                    .await?
-                    .commitment(&mut far, || now_ms + 2)
-                    .await?;
+                // The clock moves on at each reading. A session that pauses must take none before its request.
+                let clock = Cell::new(now_ms);
+                let read = || {
+                    clock.update(|now| now + 1);
+                    clock.get()
+                };
+                let waiting = started.handshake(&mut far, read).await?;
+                assert_eq!(clock.get() == now_ms, case.pauses);
+                let committed = waiting.commitment(&mut far, read).await?;
                 let logged = fleet.log_commitment(session, (case.logged)(committed.digest()));
                 committed.release(&mut far, logged).await?.check(&mut far).await
             };
@@ -184,9 +192,10 @@ async fn borrow(
         SCRIPT.with_borrow_mut(|script| script.guess = [client, server].concat());
     }
 
+    let request_len = (!case.pauses).then_some(case.request_len);
     let checking = match exchange {
         KeyExchange::Tls12(exchange) => {
-            let (finished, checking) = prepared.handshake(link, random, exchange, case.request_len).await?;
+            let (finished, checking) = prepared.handshake(link, random, exchange, request_len).await?;
             seen.finished_record = Some(finished);
             checking
         }
@@ -197,12 +206,18 @@ async fn borrow(
             if case.acquits {
                 return reading.acquit(link).await;
             }
-            let (peek, checking) = reading.handshake(link, exchange.handshake_hash, case.request_len).await?;
+            let (peek, checking) = reading.handshake(link, exchange.handshake_hash, request_len).await?;
             seen.peek = peek;
             checking
         }
     };
-    let (request, sent) = checking.seal(link, &seen.request).await?;
+    let (request, sent) = if case.pauses {
+        let ready = checking.pause(link).await?;
+        seen.was_ready = true;
+        ready.seal(link, &seen.request).await?
+    } else {
+        checking.seal(link, &seen.request).await?
+    };
     seen.request_record = Some(request);
     seen.released.insert(sent.commit(link, RECORDS, BINDING).await?).prove(link).await
 }

@@ -1,0 +1,199 @@
+//! Sessions that do their handshake while the login ends.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+};
+
+use blindnotary_client::{Budget, Client, Error, LoginSignal, Proved, Request, TemplateOptions, Tokio};
+use serde_json::json;
+
+use crate::{
+    library::{Steps, balance},
+    rig::{Stage, until},
+    tap::{Fate, tap},
+};
+
+/// Waits until the client has taken this step so many times.
+async fn taken(steps: &Steps, step: &str, times: usize) {
+    until(step, async || count(steps, step) >= times).await;
+}
+
+fn count(steps: &Steps, step: &str) -> usize {
+    steps.lock().unwrap().iter().filter(|&&taken| taken == step).count()
+}
+
+/// Proves `request` once `login` has ended.
+async fn prove_after(
+    client: &Client<Tokio>,
+    request: &Request,
+    signal: &LoginSignal,
+    login: impl Future<Output = ()>,
+) -> Result<Proved, Error> {
+    let logged_in = async {
+        login.await;
+        Ok(request.clone())
+    };
+    client.prove_after_login(request, 1024, signal, logged_in, &balance()).await
+}
+
+impl Stage {
+    /// The bank's JSON page behind a tap.
+    fn request_through(&self, tap: &str) -> Request {
+        let url = format!("https://{}/api/accounts", tap.replace("127.0.0.1", self.bank.host()));
+        Request::new(&url).unwrap().header("Cookie", &self.login.cookie).unwrap()
+    }
+
+    fn client_of_any_port(&self, request: &Request) -> (Client<Tokio>, Steps) {
+        let platform = Tokio::default().resolve("*", request.port(), vec![self.bank.addr().ip()]);
+        let client = Client::on(platform, &self.config).unwrap().roots(self.roots());
+        let steps = Steps::default();
+        let log = steps.clone();
+        (client.on_progress(move |progress| log.lock().unwrap().push(progress.step())), steps)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_every_mode_a_ready_session_has_only_its_request_left() {
+    let mut stage = Stage::new(1, &[]);
+    for flags in ["--key p256", "--key p256 --only aes256,x25519", "--key p256 --only tls13"] {
+        stage.change_bank(flags);
+        let (client, steps) = stage.watched_client();
+        let signal = LoginSignal::default();
+        let login = async {
+            taken(&steps, "prepared", 1).await;
+            assert_eq!(count(&steps, "handshake"), 0);
+            signal.submitted();
+            taken(&steps, "ready", 1).await;
+            assert!(stage.bank.exchanges().is_empty());
+        };
+        let proved = prove_after(&client, &stage.request(), &signal, login).await.unwrap();
+        stage.assert_shows_balance(&proved);
+        assert_eq!((count(&steps, "handshake"), proved.stats.sessions_lost), (1, 0), "{flags}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_templates_sessions_get_ready_too() {
+    let stage = Stage::new(2, &[]);
+    let template = stage.write_template(json!({}));
+    let (client, steps) = stage.watched_client();
+    let options = TemplateOptions { bind: "loan 7".into(), ..Default::default() };
+    let login = async {
+        options.signal.submitted();
+        until("every session", async || {
+            count(&steps, "ready") >= 1 && count(&steps, "ready") == count(&steps, "preparing")
+        })
+        .await;
+        Ok(stage.values().into())
+    };
+    let proved = client.prove_template(&template, login, &options).await.unwrap();
+    assert_eq!((count(&steps, "handshake"), proved.stats.attempts), (count(&steps, "ready"), 1));
+}
+
+/// A POST is held for the shorter time. Three logins are mistyped, and the fourth gets no early handshake.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_that_lapses_costs_the_login_nothing_and_only_three_are_wasted() {
+    let stage = Stage::new(1, &[]);
+    let (client, steps) = stage.watched_client();
+    let signal = LoginSignal::default();
+    let login = async {
+        for attempt in 1..=3 {
+            signal.submitted();
+            taken(&steps, "prepared", attempt + 1).await;
+            assert_eq!(count(&steps, "ready"), attempt);
+        }
+        signal.submitted();
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    };
+    let post = stage.request().method("POST").unwrap().body("view=all");
+    let proved = prove_after(&client, &post, &signal, login).await.unwrap();
+    assert_eq!((count(&steps, "ready"), proved.stats.sessions_lost), (3, 0));
+    assert_eq!(stage.bank.exchanges().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_notary_that_fails_a_handshake_before_the_login_is_counted_against_it() {
+    let stage = Stage::new(1, &[]);
+    for (lost_before, proves) in [(0, true), (2, false)] {
+        let (client, steps) = stage.watched_client();
+        let seen = steps.clone();
+        let first_turn = AtomicUsize::new(usize::MAX);
+        // Two turns after the server's hello, the notary has heard of the key exchange.
+        let notary = tap(stage.notary(0), move |chunk| {
+            if chunk.connection == 0 && count(&seen, "handshake") > 0 {
+                first_turn.fetch_min(chunk.turn, Relaxed);
+            }
+            let cuts = chunk.connection == 0 && chunk.turn >= first_turn.load(Relaxed).saturating_add(4);
+            if cuts { Fate::Cut } else { Fate::Pass }
+        });
+        let client = client.only_notaries(vec![notary]);
+        let signal = LoginSignal::default();
+        let login = async {
+            signal.submitted();
+            taken(&steps, "prepared", 2).await;
+            signal.submitted();
+            tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        };
+        let budget = Budget::resume(lost_before);
+        let outcome = prove_after(&client, &stage.request().budget(budget.clone()), &signal, login).await;
+        assert_eq!((outcome.is_ok(), budget.spent(), count(&steps, "ready")), (proves, lost_before + 1, 0));
+    }
+    assert_eq!(stage.bank.exchanges().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_hangs_up_as_the_request_leaves_gets_it_again_unless_it_is_a_post() {
+    let stage = Stage::new(1, &[]);
+    for method in ["GET", "POST"] {
+        let hangs_up = Arc::new(AtomicBool::new(false));
+        let flag = hangs_up.clone();
+        let bank =
+            tap(stage.bank.addr(), move |_| if flag.swap(false, Relaxed) { Fate::Cut } else { Fate::Pass });
+        let request = stage.request_through(&bank).method(method).unwrap();
+        let (client, steps) = stage.client_of_any_port(&request);
+        let signal = LoginSignal::default();
+        let login = async {
+            signal.submitted();
+            taken(&steps, "ready", 1).await;
+            hangs_up.store(true, Relaxed);
+        };
+        match prove_after(&client, &request, &signal, login).await {
+            Ok(proved) => assert_eq!((method, proved.stats.setbacks[0].kind()), ("GET", "hung_up")),
+            Err(error) => assert_eq!((method, error.kind()), ("POST", "hung_up")),
+        }
+    }
+    assert_eq!(stage.bank.exchanges().len(), 1);
+}
+
+/// Otherwise one bank's login would go to another.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ready_session_carries_no_request_that_is_for_another_server() {
+    let stage = Stage::new(1, &[]);
+    let sent = Arc::new(AtomicUsize::new(0));
+    let counter = sent.clone();
+    let other = tap(stage.bank.addr(), move |chunk| {
+        counter.fetch_add(if chunk.from_client { chunk.length } else { 0 }, Relaxed);
+        Fate::Pass
+    });
+    let expected = stage.request_through(&other);
+    let ports = [expected.port(), stage.bank.addr().port()];
+    let platform = ports
+        .into_iter()
+        .fold(Tokio::default(), |it, port| it.resolve("*", port, vec![stage.bank.addr().ip()]));
+    let ready = Arc::new(AtomicBool::new(false));
+    let flag = ready.clone();
+    let client = Client::on(platform, &stage.config).unwrap().roots(stage.roots());
+    let client = client.on_progress(move |progress| _ = flag.fetch_or(progress.step() == "ready", Relaxed));
+    let signal = LoginSignal::default();
+    let login = async {
+        signal.submitted();
+        until("the handshake", async || ready.load(Relaxed)).await;
+        sent.store(0, Relaxed);
+        Ok(stage.request())
+    };
+    stage.assert_shows_balance(
+        &client.prove_after_login(&expected, 1024, &signal, login, &balance()).await.unwrap(),
+    );
+    assert_eq!(sent.load(Relaxed), 0);
+}

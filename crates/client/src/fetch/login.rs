@@ -1,0 +1,152 @@
+//! The seconds in which a login ends: when sessions may do their handshakes ahead of it, and who pays if one fails.
+//!
+//! A notary can test a guess from the key exchange on. If a failure before the login were free, it could guess
+//! until it was right. So those failures are counted, and charged to whichever login then arrives.
+
+use std::{
+    future::{pending, poll_fn},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
+    task::Poll,
+};
+
+use super::budget::{Budget, Permit};
+use crate::platform::Waiting;
+
+/// Tells a proof that waits for a login that the login is about to end. Clones share it.
+///
+/// The proof's sessions then do their handshakes with the server, which leaves four round trips for after the
+/// login. That needs about a second of notice. Use one signal for each login, and keep it across calls.
+#[derive(Clone, Default)]
+pub struct LoginSignal {
+    submissions: Arc<Mutex<Submissions>>,
+    /// Counts the sessions that fail while no login is known.
+    unclaimed: Budget,
+}
+
+#[derive(Default)]
+struct Submissions {
+    count: u32,
+    waiting: Waiting,
+}
+
+impl LoginSignal {
+    /// Call this when the borrower submits a password or a code, each time.
+    ///
+    /// If the login hasn't ended 15 s later, the sessions are thrown away and prepared again, which wastes their
+    /// download. So one proof heeds at most three such calls.
+    pub fn submitted(&self) {
+        self.set(|count| count.saturating_add(1));
+    }
+
+    fn set(&self, count: impl FnOnce(u32) -> u32) {
+        let mut submissions = self.submissions();
+        submissions.count = count(submissions.count);
+        let waiting = std::mem::take(&mut submissions.waiting);
+        drop(submissions);
+        waiting.wake();
+    }
+
+    fn submissions(&self) -> MutexGuard<'_, Submissions> {
+        self.submissions.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// The login that one proof waits for.
+pub struct AwaitedLogin<'a> {
+    signal: &'a LoginSignal,
+    budget: OnceLock<Budget>,
+}
+
+impl<'a> AwaitedLogin<'a> {
+    pub fn new(signal: &'a LoginSignal) -> Self {
+        Self { signal, budget: OnceLock::new() }
+    }
+
+    /// Waits until a session should do its handshake: after a submission beyond the `heeded` ones, or once the
+    /// login has arrived. After any failure that is never, since one more could spend the login.
+    pub async fn permit(&self, heeded: &mut u32) -> Permit {
+        *heeded = poll_fn(|context| {
+            let mut submissions = self.signal.submissions();
+            if submissions.count > *heeded || self.budget.get().is_some() {
+                return Poll::Ready(submissions.count);
+            }
+            submissions.waiting.add(context.waker());
+            Poll::Pending
+        })
+        .await;
+        let early = match self.budget.get() {
+            None => unblemished(&self.signal.unclaimed).await,
+            Some(_) => None,
+        };
+        // The login may have arrived meanwhile, and would not be charged for an early permit.
+        let permit = match self.budget.get() {
+            None => early,
+            Some(budget) => unblemished(budget).await,
+        };
+        match permit {
+            Some(permit) => permit,
+            None => pending().await,
+        }
+    }
+
+    /// Takes in the login, once the handshakes under way have ended, and charges it for all that failed.
+    /// Only then may a request be given to a session.
+    pub async fn arrives(&self, budget: &Budget) {
+        budget.take_over(&self.signal.unclaimed).await;
+        self.budget.get_or_init(|| budget.clone());
+        self.signal.set(|_| 0);
+    }
+}
+
+async fn unblemished(budget: &Budget) -> Option<Permit> {
+    budget.permit().await.filter(|_| budget.spent() == 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_handshake_that_fails_before_the_login_is_charged_to_it_even_in_a_later_call() {
+        let signal = LoginSignal::default();
+        let first = AwaitedLogin::new(&signal);
+        assert!(first.permit(&mut 0).now_or_never().is_none());
+        signal.submitted();
+        drop(first.permit(&mut 0).now_or_never().unwrap().expose());
+        signal.submitted();
+        assert!(first.permit(&mut 1).now_or_never().is_none());
+
+        let [login, next] = [(); 2].map(|()| Budget::default());
+        AwaitedLogin::new(&signal).arrives(&login).now_or_never().unwrap();
+        AwaitedLogin::new(&signal).arrives(&next).now_or_never().unwrap();
+        assert_eq!((login.spent(), next.spent()), (1, 0));
+    }
+
+    #[test]
+    fn a_login_waits_for_the_handshakes_under_way() {
+        let signal = LoginSignal::default();
+        let awaited = AwaitedLogin::new(&signal);
+        signal.submitted();
+        let exposures = [(); 3].map(|()| awaited.permit(&mut 0).now_or_never().unwrap().expose());
+        let login = Budget::resume(1);
+        let mut arrival = pin!(awaited.arrives(&login));
+        assert!(arrival.as_mut().now_or_never().is_none());
+        drop(exposures);
+        arrival.now_or_never().unwrap();
+        assert_eq!(login.left(), 0);
+    }
+
+    #[test]
+    fn a_handshake_after_the_login_is_the_logins_own() {
+        let signal = LoginSignal::default();
+        let awaited = AwaitedLogin::new(&signal);
+        let login = Budget::default();
+        awaited.arrives(&login).now_or_never().unwrap();
+        drop(awaited.permit(&mut 0).now_or_never().unwrap().expose());
+        assert_eq!((login.spent(), signal.unclaimed.spent()), (1, 0));
+    }
+}

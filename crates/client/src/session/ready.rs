@@ -1,0 +1,98 @@
+//! A session that has done its handshake and checked its notary, and waits a few seconds for its request.
+
+use std::{future::pending, time::Duration};
+
+use blindnotary_session::{Plan, borrower};
+use blindnotary_tls::{ServerName, Version};
+use futures::FutureExt;
+
+use super::{
+    Start,
+    handshake::{Handshake, Keyed, Sealer},
+};
+use crate::{
+    Error, Kind, Party, Platform,
+    fetch::{Order, budget::Permit},
+    fleet::notary::Phase,
+    platform::within,
+};
+
+/// How long the server is kept waiting, from the dial. That is half of the 30 s that a bank allows.
+const HOLD: Duration = Duration::from_secs(15);
+/// The hold for a request that gets no second session. The server might hang up just as it leaves.
+const BRIEF_HOLD: Duration = Duration::from_secs(5);
+
+/// A session that lacks only its request. Dropping it costs no login anything, since its keys encrypted none.
+pub struct Ready<'a, P: Platform> {
+    keyed: Keyed<'a, P>,
+    checked: borrower::Ready,
+    name: ServerName,
+    port: u16,
+    dialled: Duration,
+}
+
+impl<'a, P: Platform> Handshake<'a, '_, P> {
+    /// Runs a prepared session up to its pause. There is no result if the server needs another mode.
+    pub async fn make_ready(
+        &self,
+        prepared: borrower::Prepared,
+        permit: Permit,
+    ) -> Result<Option<Ready<'a, P>>, Error> {
+        let dialled = self.context.platform.now();
+        let greeted = self.greet_server(Start::Prepared(prepared.into()), pending()).await?;
+        let Some(greeted) = greeted else { return Ok(None) };
+        let exposure = permit.expose();
+        let (keyed, checking) = self.derive_keys(greeted, &exposure).await?;
+        let notary = &self.admitted.notary;
+        let checked = notary.step(Phase::HANDSHAKE, checking.pause(&mut notary.link.clone())).await?;
+        exposure.pause(&checked);
+        Ok(Some(Ready { keyed, checked, name: self.target.name.clone(), port: self.target.port, dialled }))
+    }
+}
+
+impl<'a, P: Platform> Ready<'a, P> {
+    pub fn plan(&self) -> Plan {
+        self.checked.plan()
+    }
+
+    /// Returns once the session is too old, or its server has hung up or spoken out of turn. `replaceable` says
+    /// whether another session could follow this one's failure.
+    pub async fn lapses(&mut self, replaceable: bool) {
+        // In TLS 1.3 a server may send tickets at once. In TLS 1.2 it has nothing to say before Finished.
+        let may_speak = self.is_tls13();
+        let Keyed { server, collector, .. } = &mut self.keyed;
+        let platform = server.platform;
+        let until = self.dialled + if replaceable { HOLD } else { BRIEF_HOLD };
+        let Some(left) = until.checked_sub(platform.now()) else { return };
+        let breaks = async {
+            while let Ok(bytes @ [_, ..]) = server.receive().await
+                && may_speak
+                && collector.read(bytes).is_ok()
+                && collector.data_len() == 0
+            {}
+        };
+        within(platform, left, breaks).await;
+    }
+
+    /// Whether it is connected to the order's own server, and hasn't [lapsed](Self::lapses).
+    pub fn suits(&mut self, order: &Order<'_>, replaceable: bool) -> bool {
+        (&order.name, order.port) == (&self.name, self.port)
+            && (!order.only_tls13 || self.is_tls13())
+            && self.keyed.collector.data_len() == 0
+            && self.lapses(replaceable).now_or_never().is_none()
+    }
+
+    fn is_tls13(&self) -> bool {
+        self.plan().mode().suite.version() == Version::Tls13
+    }
+
+    pub(super) fn resume(self) -> (Keyed<'a, P>, Sealer) {
+        (self.keyed, Sealer::Checked(self.checked.into()))
+    }
+}
+
+/// For a server that left a ready session just as its request did.
+pub fn hung_up() -> Error {
+    Error::new(Kind::HungUp, Party::Server, "the server hung up on a session that had waited for its request")
+        .transient()
+}
