@@ -3,6 +3,8 @@
 //! That text stays hidden, and is proved to pass an automaton. The rules are about the form of a mark,
 //! not about words, so they hold in any language.
 
+use std::collections::{BTreeSet, HashMap};
+
 use blindnotary_zk::relation::{Automaton, Shape};
 use encoding_rs::Encoding;
 
@@ -59,51 +61,16 @@ enum State {
 impl Side {
     /// The texts on this side that hold no sign.
     pub fn without_sign(self, encoding: &'static Encoding) -> Shape {
-        let medium = Medium { markup: Markup::Html, encoding };
-        let mut spellings =
-            vec![(b"&ndash;".to_vec(), Symbol::Dash), (b"&lpar;".to_vec(), Symbol::OpeningBracket)];
-        for (characters, symbol) in [
-            (" ", Symbol::Space),
-            ("-\u{2010}\u{2011}\u{2012}\u{2013}\u{ff0d}", Symbol::Dash),
-            ("(\u{ff08}", Symbol::OpeningBracket),
-        ] {
-            spellings.extend(characters.chars().flat_map(|it| medium.ways(it)).map(|way| (way, symbol)));
-        }
-        // A state also has the start of a spelling, or `None` inside any other character reference.
-        let step = |(state, pending): &(State, Option<Vec<u8>>), byte: u8| {
-            let mut state = *state;
-            let in_reference = pending.as_ref().is_none_or(|pending| pending.first() == Some(&b'&'));
-            let spelled = |bytes: Vec<u8>, state: State| {
-                let (way, symbol) = spellings.iter().find(|(way, _)| way.starts_with(&bytes))?;
-                Some(if *way == bytes {
-                    self.step(state, *symbol).map(|it| (it, Some(Vec::new())))
-                } else {
-                    Some((state, Some(bytes)))
-                })
-            };
-            if let Some(next) =
-                pending.as_ref().and_then(|pending| spelled([pending, &[byte][..]].concat(), state))
-            {
-                return next;
-            }
-            if in_reference && byte.is_ascii_alphanumeric() {
-                return Some((state, None));
-            }
-            if pending.as_ref().is_none_or(|pending| !pending.is_empty()) {
-                state = self.step(state, Symbol::BeyondAscii)?;
-            }
-            let symbol = match byte {
-                b'0'..=b'9' | b')' => Symbol::Stop,
-                b':' => Symbol::Colon,
-                b'a'..=b'z' | b'A'..=b'Z' => Symbol::Letter { is_capital: byte.is_ascii_uppercase() },
-                128.. => Symbol::BeyondAscii,
-                _ => Symbol::Other,
-            };
-            spelled(vec![byte], state).unwrap_or_else(|| Some((self.step(state, symbol)?, Some(Vec::new()))))
+        let decoder = decoder(encoding);
+        let step = |&(state, place): &(State, usize), byte: u8| {
+            let (symbols, next) = decoder[place][usize::from(byte)];
+            Some((
+                symbols.into_iter().flatten().try_fold(state, |state, symbol| self.step(state, symbol))?,
+                next,
+            ))
         };
         let start = if self == Self::Before { State::Clear } else { State::Start { has_space: false } };
-        let automaton =
-            Automaton::explore((start, Some(Vec::new())), step, |(state, _)| self.may_end(*state));
+        let automaton = Automaton::explore((start, BETWEEN), step, |(state, _)| self.may_end(*state));
         Shape::Automaton(automaton.expect("its size doesn't depend on the page"))
     }
 
@@ -146,4 +113,50 @@ impl Side {
             _ => true,
         }
     }
+}
+
+/// A decoder's place between two characters.
+const BETWEEN: usize = 0;
+/// A decoder's place in a character reference that is no sign and no space.
+const IN_OTHER_REFERENCE: usize = 1;
+
+/// For each place in a character's spelling and each byte: the symbols that it ends, and the next place.
+fn decoder(encoding: &'static Encoding) -> Vec<[([Option<Symbol>; 2], usize); 256]> {
+    let medium = Medium { markup: Markup::Html, encoding };
+    let mut spellings =
+        HashMap::from([(b"&ndash;".to_vec(), Symbol::Dash), (b"&lpar;".to_vec(), Symbol::OpeningBracket)]);
+    for (characters, symbol) in [
+        (" ", Symbol::Space),
+        ("-\u{2010}\u{2011}\u{2012}\u{2013}\u{ff0d}", Symbol::Dash),
+        ("(\u{ff08}", Symbol::OpeningBracket),
+    ] {
+        spellings.extend(characters.chars().flat_map(|it| medium.ways(it)).map(|way| (way, symbol)));
+    }
+    let starts: BTreeSet<&[u8]> =
+        spellings.keys().flat_map(|way| (1..way.len()).map(|len| &way[..len])).collect();
+    let places: Vec<&[u8]> = [&b""[..], b"&?"].into_iter().chain(starts).collect();
+    let numbers: HashMap<&[u8], usize> = places.iter().copied().zip(0..).collect();
+    let spelled = |bytes: &[u8]| match spellings.get(bytes) {
+        Some(&symbol) => Some((Some(symbol), BETWEEN)),
+        None => numbers.get(bytes).map(|&place| (None, place)),
+    };
+    let first = |byte: u8| {
+        let symbol = match byte {
+            b'0'..=b'9' | b')' => Symbol::Stop,
+            b':' => Symbol::Colon,
+            b'a'..=b'z' | b'A'..=b'Z' => Symbol::Letter { is_capital: byte.is_ascii_uppercase() },
+            128.. => Symbol::BeyondAscii,
+            _ => Symbol::Other,
+        };
+        spelled(&[byte]).unwrap_or((Some(symbol), BETWEEN))
+    };
+    let next = |start: &[u8], byte: u8| match spelled(&[start, &[byte]].concat()) {
+        Some((symbol, place)) => ([symbol, None], place),
+        None if start.starts_with(b"&") && byte.is_ascii_alphanumeric() => ([None; 2], IN_OTHER_REFERENCE),
+        None => {
+            let (symbol, place) = first(byte);
+            ([(!start.is_empty()).then_some(Symbol::BeyondAscii), symbol], place)
+        }
+    };
+    places.iter().map(|start| std::array::from_fn(|byte| next(start, byte as u8))).collect()
 }

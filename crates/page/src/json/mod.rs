@@ -2,10 +2,12 @@
 
 mod filter;
 mod guard;
+mod paging;
 mod rest;
 mod search;
 
 pub(crate) use guard::unguarded;
+pub(crate) use paging::links_to_next;
 pub(crate) use rest::{check_rest, has_second_text};
 pub(crate) use search::{Stop, glance, search};
 

@@ -60,10 +60,17 @@ impl Reader<'_, '_> {
         ))
     }
 
-    /// Whether the page is HTML, and has a link with `rel="next"`.
+    /// Whether the page has a link with the relation `next`, as HTML or a standard for JSON writes one.
     pub fn links_to_next(&mut self) -> Result<bool> {
-        let Some(document) = &self.document else { return Ok(false) };
-        self.tape.ask_new(self.edition, |tape| document.links_to_next(tape))
+        let edition = self.edition;
+        let found = self.tape.ask_new(edition, |tape| match (&self.document, self.json) {
+            (Some(document), _) => document.links_to_next(tape),
+            (_, Some(body)) if edition >= Edition::V3 => json::links_to_next(tape, body, &mut self.ends),
+            (_, Some(body)) => json::links_to_next(tape, body, &mut self.ends_seen),
+            _ => Ok(false),
+        });
+        // An earlier edition's hidden bytes may not read as JSON.
+        found.or_else(|error| if edition < Edition::V3 { Ok(false) } else { Err(error) })
     }
 
     /// Whether the last selector had a `!=` that skipped an item, which shows that item's value.

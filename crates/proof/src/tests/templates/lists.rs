@@ -59,6 +59,14 @@ fn a_list_with_a_next_page_is_whole_only_on_the_authors_word() {
     let partial = with_link(true, "</2>; rel=next").prove().unwrap();
     assert!(partial.to_string().contains("(item 2 of 2, in a list that may go on)"), "{partial}");
 
+    let listed = |rest| {
+        let fields = json!({"a": {"select": "$.all[*]", "all": true}});
+        fetched(fields, &format!(r#"{{"all":[1],{rest}}}"#))
+    };
+    refused(listed(r#""links":{"next":"/2"}"#).prove(), Kind::Selector, "next one");
+    refused(listed(r#""«next»":"«/2»""#).lie(), Kind::Disclosure, UNPROVED);
+    assert!(listed(r#""next":null,"links":{"self":"/1","next":""},"nextDue":"May""#).prove().is_ok());
+
     let rows = |rel| {
         fetched(
             json!({"a": {"select": "css:#l li", "all": true}}),
