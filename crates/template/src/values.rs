@@ -30,6 +30,11 @@ impl Values {
         self.holes.insert(name.to_owned(), value.to_owned().into());
     }
 
+    /// Takes a hole's value away.
+    pub fn remove(&mut self, name: &str) {
+        self.holes.remove(name);
+    }
+
     /// A hole's value.
     pub fn get(&self, name: &str) -> Option<&str> {
         self.holes.get(name).map(|value| value.as_str())

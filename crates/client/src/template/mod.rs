@@ -167,10 +167,11 @@ impl<'a> Run<'a> {
         context: &Context<P>,
         template: &'a Template,
         options: &'a TemplateOptions,
-        Login { values, budget }: Login,
+        Login { mut values, budget }: Login,
     ) -> Result<Self, Error> {
         blindnotary_proof::check_reference(&options.bind).map_err(Error::usage)?;
         let login = values::check(template, &values, &options.choices)?;
+        sending::drop_spent_tokens(template, &mut values);
         let caller_counts = budget.is_some();
         let budget = budget.or_else(|| login.map(|login| context.budgets.of(login))).unwrap_or_default();
         Ok(Self {

@@ -64,6 +64,21 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
     Ok(())
 }
 
+/// Takes away each value that was seen in use and that a response of the template gives anew, since it may be a
+/// token that is good for one request. Call it once [`check_sending`] has passed.
+pub(super) fn drop_spent_tokens(template: &Template, values: &mut Values) {
+    let rules = Rules { template, values, seen: values.seen().collect() };
+    let names = template.holes().iter().filter(|hole| !hole.shown).map(|hole| hole.name.as_str());
+    for name in Vec::from_iter(names.filter(|name| rules.may_be_renewed(name))) {
+        let mut without = values.clone();
+        without.remove(name);
+        // The request that gives the new value may itself need the old one.
+        if template.missing(&without).is_empty() {
+            *values = without;
+        }
+    }
+}
+
 /// The registered domain of a host, or the host itself if it has none.
 pub(super) fn site_of(host: &str) -> &str {
     if host.parse::<std::net::IpAddr>().is_ok() {
@@ -168,6 +183,27 @@ impl Rules<'_> {
             false => url_of(request).authority(),
         };
         uses.iter().any(|(request, place)| is_header(place) || scope(request) != scope(uses[0].0))
+    }
+
+    /// Whether a response's value may take the place of the seen value of `name`. The new value has passed no check,
+    /// so it must stay on its own server, and in requests that only read.
+    fn may_be_renewed(&self, name: &str) -> bool {
+        let requests = self.template.requests();
+        let gives = |request: &&Request| request.fields().iter().any(|field| field.hole() == Some(name));
+        let Some(giver) = requests.iter().find(gives) else { return false };
+        let server = url_of(giver).authority();
+        let stays_home = requests.iter().enumerate().all(|(index, request)| {
+            let is_at_home = url_of(request).authority() == server;
+            let takes = request.holes().any(|(other, _)| other == name);
+            (is_at_home || !(takes || gives(&request))) && (!takes || self.only_reads(index))
+        });
+        // A customer's number doesn't wear out, and with it the sessions needn't wait for each other.
+        let is_customer = self.template.link() == Some(name)
+            && requests
+                .iter()
+                .flat_map(Request::holes)
+                .all(|(other, place)| other != name || *place == Place::Path);
+        stays_home && !is_customer && self.values.get(name).is_some_and(|value| self.was_seen(value))
     }
 
     /// Whether the form of request `index` says that it changes nothing.
