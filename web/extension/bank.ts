@@ -21,6 +21,10 @@ export interface Sighting extends SeenRequest {
 const KEPT = 40;
 /** No request that can be proved is longer. */
 const MAX_BODY = 16384;
+/** How long ago the bank's page may have made a request that isn't a GET. */
+const JUST_MS = 60_000;
+/** Without a method a request matches none of the template's, and gives only its headers. */
+const HEADERS_ONLY = { method: "", body: undefined, isWanted: false };
 
 type Details = Omit<chrome.webRequest.WebRequestDetails, "documentLifecycle" | "frameType"> & { originUrl?: string };
 
@@ -79,9 +83,16 @@ export class Bank {
     if (!(await raise([...this.#tabs].at(-1)))) await this.open();
   }
 
-  /** What the bank's pages have sent, oldest first. Those that the bank turned away are left out. */
+  /**
+   * What the bank's pages have sent, oldest first. Those that the bank turned away are left out. The library sends a
+   * request that isn't a GET only if it is among these, so such a one counts only while it has just been answered.
+   */
   sightings(): Sighting[] {
-    return [...this.#sightings.values()].filter(({ headers, status = 0 }) => headers.length > 0 && status < 400);
+    const isCurrent = ({ method, status, at }: Sighting) =>
+      method === "GET" || (status !== undefined && performance.now() - at < JUST_MS);
+    return [...this.#sightings.values()]
+      .filter(({ headers, status = 0 }) => headers.length > 0 && status < 400)
+      .map((sighting) => (isCurrent(sighting) ? sighting : { ...sighting, ...HEADERS_ONLY }));
   }
 
   /**
@@ -92,7 +103,7 @@ export class Bank {
     const stale = [...this.#sightings.values()].filter(
       ({ isWanted, headers }) => isWanted && headers.some(([, text]) => values.some((value) => text.includes(value))),
     );
-    for (const sighting of stale) Object.assign(sighting, { method: "", body: undefined, isWanted: false });
+    for (const sighting of stale) Object.assign(sighting, HEADERS_ONLY);
     return stale.length > 0;
   }
 
@@ -167,7 +178,7 @@ function isByStranger({ url, initiator, originUrl }: Details, headers: [string, 
   return !isExplained && headers.some(([name, value]) => /^sec-fetch-site$/i.test(name) && value === "cross-site");
 }
 
-export function originOf({ url }: Pick<TemplateRequest, "url">): string {
+function originOf({ url }: Pick<TemplateRequest, "url">): string {
   return new URL(url).origin;
 }
 

@@ -8,7 +8,7 @@ import { budgetOf } from "./budget.js";
 import { askForAccess, builtInAccess, hasAccess, holdAccess, patternOf, sitesOf } from "./access.js";
 import { type Asker, meetAsker } from "./asker.js";
 import { Bank } from "./bank.js";
-import { credentials, objection } from "./deputy.js";
+import { credentials, objection } from "./rules.js";
 import { awaitLogin, currentLogin, type Login, type Rehearsal, rehearse } from "./login.js";
 import { loadMarketplace } from "./marketplace.js";
 import type { Message } from "./messages.js";

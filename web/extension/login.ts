@@ -4,7 +4,7 @@ import type { SeenRequest, Taken } from "blindnotary";
 import type { Remote } from "comlink";
 
 import type { Bank, Sighting } from "./bank.js";
-import { credentials, hindrance } from "./deputy.js";
+import { credentials } from "./rules.js";
 import type { Prover } from "./worker.js";
 
 /** All that the browser knows of the login at one moment. */
@@ -13,7 +13,7 @@ export interface Login {
   cookies: SeenRequest[];
   taken: Taken;
   /** Why nothing may be sent yet. */
-  hindrance: string | undefined;
+  hindrance: string | null;
 }
 
 /** How long to wait for the page's other requests. With their values, the sessions needn't wait for each other. */
@@ -25,7 +25,9 @@ export async function currentLogin(bank: Bank, prover: Remote<Prover>): Promise<
   const requests = bank.sightings();
   const cookies = await bank.cookies();
   const taken = await prover.take([...requests, ...cookies]);
-  return { requests, cookies, taken, hindrance: hindrance(bank.template, taken, requests, cookies) };
+  const lacking =
+    taken.missing.length > 0 ? `the bank's page has given no value for ${taken.missing.join(", ")}` : null;
+  return { requests, cookies, taken, hindrance: lacking ?? taken.hindrance };
 }
 
 /** Resolves with a login other than `old` once the bank accepts it, or with nothing if the bank's tab is closed first. */

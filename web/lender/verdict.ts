@@ -70,7 +70,7 @@ export function verdict(
 }
 
 export function refusal({ kind, party, reason = "", message }: Failure): Child[] {
-  const why = sentence(inPlainWords(message));
+  const why = sentence(message);
   if (party !== "borrower") return [notice("plain", "It couldn't be checked", why)];
   if (kind === "policy") {
     const title = UNMET[reason] ? `Not met: ${UNMET[reason]}` : "Not met";
@@ -84,9 +84,4 @@ export function refusal({ kind, party, reason = "", message }: Failure): Child[]
     notice("bad", "Not genuine", `${cause} Don't rely on anything in it.`),
     h("details", {}, h("summary", {}, "Details"), h("p", {}, why)),
   ];
-}
-
-/** The library's advice names the command's flags. */
-function inPlainWords(message: string): string {
-  return message.replace(/ with --bind$|[.;] [^.;"]*\s--[a-z][^"]*$/, "");
 }

@@ -26,7 +26,7 @@ async function ofKnownFleet(file: File, fleets: Fleet[]): Promise<Fleet> {
   const fleet = fleets.find(({ root }) => root === read.root);
   if (fleet) return { ...fleet, ...read, trust };
   const names = new Intl.ListFormat("en").format(fleets.map(({ name }) => name));
-  throw new Error(`${file.name} is the trust file of another fleet, and this page accepts only ${names}`);
+  throw new Error(`the trust file ${file.name} is of another fleet, and this page accepts only ${names}`);
 }
 
 const verifier = {

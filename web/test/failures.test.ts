@@ -351,6 +351,46 @@ for (const brand of BRANDS) {
       }
     });
 
+    for (const [place, taking, script] of [
+      ["header", { url: "/sum", headers: { "X-Once": "{{once}}" } }, `fetch("/sum", { headers: { "X-Once": once } })`],
+      ["query", { url: "/sum?once={{once}}", headers: {} }, `fetch("/sum?once=" + once)`],
+    ] as const) {
+      test(`a one-time token in a ${place} that the bank's page has spent is fetched anew`, async () => {
+        const unspent = new Set<string>();
+        const cookie = `id=${crypto.randomUUID()}`;
+        market.answer = ({ url = "", headers }, response) => {
+          const answer = (status: number, body: object) =>
+            void response.writeHead(status, JSON_TYPE).end(JSON.stringify(body));
+          const once = crypto.randomUUID();
+          if (url === "/me") return (unspent.add(once), answer(200, { id: "customer-7", name: "Ann", once }));
+          if (url.startsWith("/sum")) {
+            const isFresh = unspent.delete(String(headers["x-once"] ?? url.split("=")[1]));
+            return isFresh ? answer(200, { id: "customer-7", sum: 7 }) : answer(403, {});
+          }
+          response.writeHead(200, { "Content-Type": "text/html", "Set-Cookie": cookie });
+          response.end(`<script>fetch("/me").then((it) => it.json()).then(({ once }) => ${script})</script>`);
+        };
+        const [site, login] = [`https://${market.site}`, { Cookie: "id={{id}}" }];
+        const customer = { select: "/id", equals: "{{customer}}" };
+        const requests = [
+          {
+            url: `${site}/me`,
+            headers: login,
+            fields: { ...NAME, customer, once: { select: "/once", equals: "{{once}}" } },
+          },
+          {
+            url: site + taking.url,
+            headers: { ...login, ...taking.headers },
+            fields: { owner: customer, sum: { select: "/sum" } },
+          },
+        ];
+        await see(
+          (await apply(undefined, {}, market.sign({ login: `${site}/`, link: "customer", requests }))).flow,
+          REVIEW,
+        );
+      });
+    }
+
     test("a login in a pop-up window is noticed", async () => {
       const pages: Record<string, string> = {
         "/": `<button onclick="open('/window', 'login', 'popup,width=500,height=500')">Log in</button>`,

@@ -203,7 +203,7 @@ for (const brand of BRANDS) {
         const template = market.sign({ login: `https://www.harbor.test:${demo.port}/`, link: "token", requests });
         const { flow, bank } = await begin(browser, market.origin, await market.ask(template), "ann");
         await see(bank, "Ann Archer");
-        await staysPut(flow, /doesn't itself send \{\{token\}\}/);
+        await staysPut(flow, /would send \{\{token\}\}/);
         assert.deepEqual(market.visits, []);
       });
     }
@@ -233,7 +233,7 @@ for (const brand of BRANDS) {
       const { page, flow } = await begin(browser, market.origin, await market.ask(template));
       await until("the bank's own POST", () => posts().length === 1);
       await page.evaluate(`${postScript(`${site}/pay?do=send`)}.then(() => {}, () => {})`);
-      await staysPut(flow, /hasn't just made the template's POST/);
+      await staysPut(flow, /would send POST .* in your name/);
       assert.deepEqual(posts(), ["/pay?do=preview", "/pay?do=send"]);
     });
 
@@ -247,6 +247,19 @@ for (const brand of BRANDS) {
       await see(flow, REVIEW);
     });
 
+    test("a response can't change a value in the POST that the bank's page made", async () => {
+      serveSite(postScript("/pay?do=preview"));
+      const [paying] = repeatable(post(`${site}/pay?do={{deed}}`)).requests;
+      const person = { select: "/name", equals: "{{person}}" };
+      const requests = [
+        { ...onSite({}).requests[0], fields: { person, deed: { select: "/name", equals: "{{deed}}" } } },
+        { ...paying, fields: { payer: person } },
+      ];
+      const flow = await agree(await market.ask(market.sign({ login: `${site}/`, link: "person", requests })));
+      await see(flow, "The details couldn't be read");
+      assert.deepEqual(posts(), ["/pay?do=preview", "/pay?do=preview"]);
+    });
+
     test("a value from the bank's response can't be carried to another site", async () => {
       serveSite();
       const requests = [
@@ -256,7 +269,7 @@ for (const brand of BRANDS) {
       const template = market.sign({ login: `${site}/`, link: "secret", requests });
       const { flow } = await begin(browser, market.origin, await market.ask(template));
       await until("the bank's page", () => visited("/"));
-      await staysPut(flow, /doesn't itself send \{\{secret\}\}/);
+      await staysPut(flow, /would send \{\{secret\}\}/);
     });
 
     test("a template can't show a header's or a cookie's hole", async () => {
@@ -277,7 +290,7 @@ for (const brand of BRANDS) {
       const template = market.sign({ login: `${site}/`, link: "name", requests: linked });
       const flow = await agree(await market.ask(template));
       await until("the other site's POST", () => posts().length > 0);
-      await staysPut(flow, /hasn't just made the template's POST/);
+      await staysPut(flow, /would send POST .* in your name/);
       assert.deepEqual(
         market.visits.filter(({ url, headers }) => url === "/pay" && headers.cookie),
         [],
@@ -288,7 +301,7 @@ for (const brand of BRANDS) {
       serveSite(postScript("/pay?do=send&dry_run=1"));
       const flow = await agree(await market.ask(market.sign(repeatable(post(`${site}/pay?do=send`)))));
       await until("the bank's own POST", () => posts().length > 0);
-      await staysPut(flow, /hasn't just made the template's POST/);
+      await staysPut(flow, /would send POST .* in your name/);
       assert.deepEqual(posts(), ["/pay?do=send&dry_run=1"]);
     });
 
@@ -354,7 +367,7 @@ for (const brand of BRANDS) {
           '<form method="post" action="${site}/pay" target="_blank"><button name="to" value="thief">Go</button></form>'`);
         await press(page, "Go");
         await until("the page's POST", () => posts().length > 0);
-        await staysPut(flow, /hasn't just made the template's POST/);
+        await staysPut(flow, /would send POST .* in your name/);
         assert.deepEqual(posts(), ["/pay"]);
       } finally {
         await bank.evaluate("navigator.serviceWorker.ready.then((worker) => worker.unregister())");

@@ -59,7 +59,8 @@ function code(character: string): HTMLElement {
   return h("span", { className: "code", title: "An invisible character" }, `U+${hex}`);
 }
 
-/** A message of the library's, as a sentence. It may quote a page. */
+/** A message of the library's, as a sentence and without its closing advice on the command's flags. It may quote a page. */
 export function sentence(message: string): HTMLElement {
-  return foreign(message.charAt(0).toUpperCase() + message.slice(1) + (message.endsWith(".") ? "" : "."));
+  const text = message.replace(/ with --bind$|[.;] (?:(?![.;] )[^"])*\s--[a-z][^"]*$/, "");
+  return foreign(text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : "."));
 }

@@ -51,7 +51,7 @@ fn describe_request(request: &Request) -> Value {
             Place::Header(key) => ("header", Some(key)),
             _ => ("body", None),
         };
-        json!({ "name": name, "place": place, "key": key })
+        json!({ "name": name, "place": place, "key": key, "mayLogIn": request.may_log_in_with(name) })
     };
     json!({
         "method": request.method(),

@@ -147,9 +147,9 @@ function applicationCard({ reference, applicant, opened, decision }: Application
 export function officerPage(applications: Application[], health: Health[]): Html {
   return page(
     "Applications",
-    html`<h1>Applications</h1>
-      ${applications.length > 0 ? applications.map(applicationCard) : html`<p>There are none yet.</p>`}
-      <h2>Banks, in the last day</h2>
-      ${health.map(healthCard)}`,
+    html`<h1>Banks, in the last day</h1>
+      ${health.map(healthCard)}
+      <h1>Applications</h1>
+      ${applications.length > 0 ? applications.map(applicationCard) : html`<p>There are none yet.</p>`}`,
   );
 }

@@ -10,6 +10,8 @@ export interface Hole {
   place: "path" | "query" | "cookie" | "header" | "body";
   /** The name of the cookie, the header or the query's value. */
   key: string | null;
+  /** Whether it stands where a login would. */
+  mayLogIn: boolean;
 }
 
 export interface TemplateField {
@@ -81,6 +83,8 @@ export interface Taken {
   values: Record<string, string>;
   /** The holes that have no value, and that no response will fill. */
   missing: string[];
+  /** Why `proveTemplate` would refuse to send these values where the template puts them. */
+  hindrance: string | null;
   /** For each of the template's requests, the positions of those in `requests` that are it. */
   matches: number[][];
   /** Each of the template's requests as it would be sent, if it has all its values. */

@@ -300,7 +300,7 @@ test("a template is prepared while its login is awaited, proved and verified", a
   const page = { url: request.url.replace(/\?.*/, ""), headers: request.headers };
   const template = templateOf(page.url, { ...NAME, balance: { select: BALANCE, at_least: "5000" } });
   const { requests } = await api.readTemplate(template);
-  assert.deepEqual(requests[0]?.holes, [{ name: "session", place: "cookie", key: "session" }]);
+  assert.deepEqual(requests[0]?.holes, [{ name: "session", place: "cookie", key: "session", mayLogIn: true }]);
 
   let logIn!: (login: Package.TemplateLogin) => void;
   const login = new Promise<Package.TemplateLogin>((resolve) => (logIn = resolve));
