@@ -343,7 +343,7 @@ for (const brand of BRANDS) {
         template.requests[0].fields = { ...fields, trap };
         for (const user of ["ann", "bob"]) {
           const { flow, bank } = await apply(user, {}, market.sign(template));
-          await see(bank, "Log out");
+          await until("the bank's page", () => bank.url().endsWith("/account"));
           if (isOffered) await press(flow, "I've logged in");
           assert.equal((await see(flow, "Back to Ledgerlight")).includes("Tell Ledgerlight"), isOffered);
           await browser.reset();
@@ -416,7 +416,7 @@ for (const brand of BRANDS) {
       const requests = [{ url: login, headers: { Cookie: "id={{id}}" }, fields: { name: { select: "#name" } } }];
       const { flow, bank } = await apply(undefined, {}, market.sign({ login, requests }));
       await until("the extension's ordinary request", () => market.visits.filter(({ url }) => url === "/").length > 1);
-      page = "<!doctype html><p id=name>Ann<sup>1</sup></p>";
+      page = "<!doctype html><p id=holder>Ann</p>";
       await bank.reload();
       await press(flow, "I've logged in");
       await fails(flow, THEIRS, "The details couldn't be read from harbor.test");

@@ -13,6 +13,8 @@ import { type Demo, startDemo, stopAll, until } from "./stage.js";
 
 const REVIEW = "Share this with Ledgerlight?";
 const NAME = { name: { select: "/name" } };
+/** A field for the link `person`. */
+const PERSON = { select: "/name", equals: "{{person}}" };
 
 let demo: Demo;
 let market: Market;
@@ -197,10 +199,10 @@ for (const brand of BRANDS) {
           headers: { Authorization: "Bearer {{token}}" },
         };
         const requests = [
-          { ...own, fields: NAME },
-          { ...moved(), fields: { other: NAME.name } },
+          { ...own, fields: { name: PERSON } },
+          { ...moved(), fields: { other: PERSON } },
         ];
-        const template = market.sign({ login: `https://www.harbor.test:${demo.port}/`, link: "token", requests });
+        const template = market.sign({ login: `https://www.harbor.test:${demo.port}/`, link: "person", requests });
         const { flow, bank } = await begin(browser, market.origin, await market.ask(template), "ann");
         await see(bank, "Ann Archer");
         await staysPut(flow, /would send \{\{token\}\}/);
@@ -250,10 +252,9 @@ for (const brand of BRANDS) {
     test("a response can't change a value in the POST that the bank's page made", async () => {
       serveSite(postScript("/pay?do=preview"));
       const [paying] = repeatable(post(`${site}/pay?do={{deed}}`)).requests;
-      const person = { select: "/name", equals: "{{person}}" };
       const requests = [
-        { ...onSite({}).requests[0], fields: { person, deed: { select: "/name", equals: "{{deed}}" } } },
-        { ...paying, fields: { payer: person } },
+        { ...onSite({}).requests[0], fields: { person: PERSON, deed: { select: "/name", equals: "{{deed}}" } } },
+        { ...paying, fields: { payer: PERSON } },
       ];
       const flow = await agree(await market.ask(market.sign({ login: `${site}/`, link: "person", requests })));
       await see(flow, "The details couldn't be read");
@@ -263,10 +264,10 @@ for (const brand of BRANDS) {
     test("a value from the bank's response can't be carried to another site", async () => {
       serveSite();
       const requests = [
-        { ...onSite({}).requests[0], fields: { name: { select: "/name", equals: "{{secret}}" } } },
-        { url: `${stranger}/steal/{{secret}}`, fields: { other: NAME.name } },
+        { ...onSite({}).requests[0], fields: { name: PERSON, secret: { select: "/name", equals: "{{secret}}" } } },
+        { url: `${stranger}/steal/{{secret}}`, fields: { other: PERSON } },
       ];
-      const template = market.sign({ login: `${site}/`, link: "secret", requests });
+      const template = market.sign({ login: `${site}/`, link: "person", requests });
       const { flow } = await begin(browser, market.origin, await market.ask(template));
       await until("the bank's page", () => visited("/"));
       await staysPut(flow, /would send \{\{secret\}\}/);
@@ -432,7 +433,7 @@ for (const brand of BRANDS) {
       const { flow, answer } = await begin(browser, market.origin, await market.ask(template), "ann");
       await see(flow, "The details couldn't be read");
       await press(flow, "Details");
-      await see(flow, /credential/);
+      await see(flow, /would show the value of the hole token/);
       await press(flow, "Back to Ledgerlight");
       assert.deepEqual(await answer(), { status: "not_shared" });
     });
