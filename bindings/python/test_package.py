@@ -51,6 +51,8 @@ class Package(unittest.TestCase):
         self.assertEqual(len(verdict.sessions), 2)
         self.assertEqual((verdict.tls_versions, verdict.cautions), (["TLS 1.2"] * 2, []))
         self.assertIn("token", verdict.chosen)
+        self.assertRegex("\n".join(verdict.findings), "is at least 5000")
+        self.assertRegex("\n".join(verdict.also_shown), "CHECKING")
         self.assertEqual(json.loads(verdict.json)["bind"], "loan 1")
         self.assertNotIn(read("ann").encode(), proof)
 

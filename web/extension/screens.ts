@@ -3,7 +3,7 @@
 import type { Template, TemplateField, Verified } from "blindnotary";
 
 import { arm, busy, byId, type Child, fill, h, notice } from "../ui/dom.js";
-import { boundsInWords, provedValues } from "../ui/fields.js";
+import { alsoShown, boundsInWords, provedValues } from "../ui/fields.js";
 import { report } from "../ui/report.js";
 import { foreign, sentence } from "../ui/text.js";
 import type { Names, Trouble } from "./troubles.js";
@@ -64,8 +64,9 @@ function rows(className: string, pairs: [Child, Child][]): HTMLElement {
 }
 
 function promise({ atLeast, atMost, equals, all }: TemplateField): Child {
-  if (equals !== undefined) return foreign(`Only that it is “${equals}”`);
-  if (atLeast || atMost) return `Only that it is ${boundsInWords(atLeast, atMost)}, not the amount`;
+  const it = all ? "each one" : "it";
+  if (equals !== undefined) return foreign(`Only that ${it} is “${equals}”`);
+  if (atLeast || atMost) return `Only that ${it} is ${boundsInWords(atLeast, atMost)}, not the amount`;
   return all ? "Every one, as your bank shows them" : "As your bank shows it";
 }
 
@@ -97,6 +98,15 @@ export function consent({ market, bank }: Names, request: Request, onAgree: () =
       " as usual, and see the result before anything is shared.",
     ),
     h("div", {}, h("h2", {}, `${market} will see`), rows("shown asked", shown)),
+    ...fields
+      .filter(({ showsSkipped }) => showsSkipped)
+      .map(({ label }) =>
+        notice(
+          "warn",
+          "Other rows too",
+          h("span", {}, "To find “", foreign(label), "”, it also shows the values of the rows that its filter skips."),
+        ),
+      ),
     h("p", {}, "It will never see your password or your login, and can't move your money."),
     h(
       "p",
@@ -157,7 +167,12 @@ export async function review({ market, bank }: Names, view: Verified, open: Temp
   const content = [
     h("p", {}, h("strong", {}, bank), ` has confirmed these details. Nothing has been shared yet.`),
     rows("shown values", provedValues(view)),
-    h("p", "quiet", "Your login, and every other name and figure, stay hidden. Only their lengths show."),
+    view.also_shown.length > 0 && h("p", "also", "To find them, it also shows ", alsoShown(view.also_shown), "."),
+    h(
+      "p",
+      "quiet",
+      "Your login stays hidden. “Details” has everything else that will be shared, such as the page's layout.",
+    ),
   ];
   const details = [h("p", {}, "This is all that the proof holds."), report(view)];
   const changes = Object.fromEntries(open.map(({ label }, index) => [`field ${index}`, `Choose another “${label}”`]));

@@ -206,7 +206,12 @@ for (const brand of BRANDS) {
       await look(flow, `${brand}-which-one`);
       await press(flow, "$9,000.00");
       await see(flow, REVIEW);
-      assert.deepEqual(await textsOf(flow, ".values dd"), ["Eve Evans", "At least 5,000"]);
+      assert.deepEqual(await textsOf(flow, ".values dd"), [
+        "Eve Evans",
+        "At least 5,000 (1 of 2, picked by the borrower)",
+      ]);
+      assert.match(await textOf(flow, ".also"), /"CHECKING" in 2 places/);
+      await look(flow, `${brand}-picked`);
     });
 
     test("the bank's tab is closed, or the borrower is too quick to say that they have logged in", async () => {

@@ -140,7 +140,9 @@ for (const brand of BRANDS) {
       await press(other, "Confirm with my bank");
       await see(other, "Your loan is approved.");
       assert.deepEqual(await browser.tabs(FLOW), []);
-      assert.equal((await (await officersPage()).text()).match(/Applicant: <bdi>Eve Evans/g)?.length, 1);
+      const office = await (await officersPage()).text();
+      assert.equal(office.match(/Applicant: <bdi>Eve Evans/g)?.length, 1);
+      assert.match(office, /is at least 5000 \(1 of 2, picked by the borrower\)/);
 
       await browser.reset();
       const asStranger = await apply("Eve Evans");

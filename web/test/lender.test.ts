@@ -44,6 +44,10 @@ before(async () => {
   const requests = [{ url: `${account}?Income={{Income}}`, headers: cookie, fields }];
   writeFileSync(demo.file("bobs.json"), JSON.stringify({ version: 1, requests, holes: { Income: { shown: true } } }));
   prove("bobs", "--template", "bobs.json", "--var", "Income=250000", ...bob);
+  const debts = { debts: { select: "$.accounts[*].balance", label: "Debt", all: true, at_most: "100000" } };
+  const each = [{ url: url("/api/accounts"), headers: cookie, fields: debts }];
+  writeFileSync(demo.file("each.json"), JSON.stringify({ version: 1, requests: each }));
+  prove("each", "--template", "each.json", ...bob);
   const { notary } = demo.run<Verified>(
     "verify",
     "ann.proof",
@@ -185,6 +189,13 @@ for (const brand of BRANDS) {
         await type(page, input, right);
         await verdict(page, "Met");
       }
+    });
+
+    test("a bound on each of several amounts doesn't read as one on their total", async () => {
+      const page = await open("template", "each");
+      await choose(page, "#template", demo.file("each.json"));
+      await verdict(page, "Met");
+      assert.deepEqual(await textsOf(page, ".field"), ["DebtAt most 100,000 (each of 2)"]);
     });
 
     test("a login page is never green", async () => {

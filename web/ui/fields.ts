@@ -1,6 +1,6 @@
 // What a proof establishes, in words that a borrower and a loan officer share.
 
-import type { Verified } from "blindnotary";
+import type { AlsoShown, Verified } from "blindnotary";
 
 import { type Child, h } from "./dom.js";
 import { foreign } from "./text.js";
@@ -21,10 +21,11 @@ function grouped(decimal: string): string {
 export function provedValues({
   fields,
   at_least,
-  at_most = {},
-  labels = {},
-  holes = {},
-  equals = {},
+  at_most,
+  labels,
+  holes,
+  equals,
+  findings,
 }: Verified): [Child, Child][] {
   const label = (name: string) => foreign(Object.hasOwn(labels, name) ? labels[name]! : name);
   const ofRequest = (name: string) =>
@@ -33,6 +34,11 @@ export function provedValues({
     value === null || (Array.isArray(value) && value.length === 0)
       ? h("span", "bound", "None")
       : foreign([value].flat().join("\n"));
+  // The library's own words, such as "each of 2" or "1 of 3, picked by the borrower".
+  const scoped = (name: string, value: Child) => {
+    const scope = findings.find((finding) => finding.name === name && finding.matches !== 1)?.scope;
+    return scope ? h("span", {}, value, " ", h("span", "scope", `(${scope})`)) : value;
+  };
   const bounded = new Set([...Object.keys(at_least), ...Object.keys(at_most)]);
   const constants = Object.entries(equals).filter(([, text]) => !/^\{\{.*\}\}$/.test(text));
   return [
@@ -42,11 +48,16 @@ export function provedValues({
     ]),
     ...[...Object.entries(fields), ...constants].map(([name, value]): [Child, Child] => [
       name.startsWith("request-header:") ? ofRequest(name) : label(name),
-      shown(value),
+      scoped(name, shown(value)),
     ]),
     ...[...bounded].map((name): [Child, Child] => {
       const words = boundsInWords(at_least[name], at_most[name]);
-      return [label(name), h("span", "bound", words.charAt(0).toUpperCase() + words.slice(1))];
+      return [label(name), scoped(name, h("span", "bound", words.charAt(0).toUpperCase() + words.slice(1)))];
     }),
   ];
+}
+
+/** What a proof discloses besides its fields, because a selector tested it. */
+export function alsoShown(values: AlsoShown[]): HTMLElement {
+  return foreign(values.map(({ text, count }) => (count > 1 ? `${text} in ${count} places` : text)).join(", "));
 }

@@ -3,7 +3,7 @@
 import type { Header, Piece, ResponseView, SessionView, Verified } from "blindnotary";
 
 import { type Child, h, notice } from "./dom.js";
-import { provedValues } from "./fields.js";
+import { alsoShown, provedValues } from "./fields.js";
 import { foreign, gap, pieces } from "./text.js";
 
 /** With `isOpen`, each page's text is in view from the start. */
@@ -27,6 +27,7 @@ export function report(view: Verified, { isOpen = false } = {}): HTMLElement {
       fact("Made", h("time", { dateTime: oldest.time }, age(oldest.time_ms)), h("span", "quiet", time(oldest.time_ms))),
       fact("Reference", view.bind === null ? h("span", "quiet", "None: anyone could present it") : foreign(view.bind)),
       !!view.template?.title && fact("Template", foreign(view.template.title)),
+      view.also_shown.length > 0 && fact("Also shown", alsoShown(view.also_shown)),
       chosen.length > 0 && fact("Chosen by the borrower", foreign(chosen.join("\n"))),
       versions.length > 0 && fact("Connection", versions.join(", ")),
     ),

@@ -61,6 +61,6 @@ function code(character: string): HTMLElement {
 
 /** A message of the library's, as a sentence and without its closing advice on the command's flags. It may quote a page. */
 export function sentence(message: string): HTMLElement {
-  const text = message.replace(/ with --bind$|[.;] (?:(?![.;] )[^"])*\s--[a-z][^"]*$/, "");
+  const text = message.replace(/ with --bind$|[.;] (?:(?![.;] )[^"])*\s--[a-z].*$/, "");
   return foreign(text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : "."));
 }

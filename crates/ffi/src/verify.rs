@@ -110,6 +110,11 @@ pub struct Verdict {
     pub json: String,
     /// The exact bytes of the first response's body, if the proof shows all of them. Take a PDF from here.
     pub body: Option<Vec<u8>>,
+    /// All that the proof establishes about fields, in the sentences to show people. They say what the maps above
+    /// don't, such as `debt is at most 10000 (each of 2)`.
+    pub findings: Vec<String>,
+    /// The values that selectors tested, which the proof discloses besides the fields.
+    pub also_shown: Vec<String>,
     /// Each value in a template's requests that the borrower chose, and where it stands.
     pub chosen: HashMap<String, String>,
     /// The version of each session, such as `TLS 1.3`.
@@ -141,6 +146,8 @@ impl Verdict {
             json: serde_json::json!(report).to_string(),
             at_least: report.at_least.into_iter().collect(),
             at_most: report.at_most.into_iter().collect(),
+            findings: report.findings.into_iter().map(|finding| finding.text).collect(),
+            also_shown: report.also_shown.iter().map(ToString::to_string).collect(),
             chosen: report.chosen.into_iter().collect(),
             cautions: report.cautions,
             bind: report.bind,

@@ -130,7 +130,7 @@ function applicationCard({ reference, applicant, opened, decision }: Application
     ${
       decision &&
       html`<p>Account holder at ${decision.server}: <bdi>${decision.holder}</bdi></p>
-        ${decision.bounds.map((bound) => html`<p>${bound}</p>`)}
+        ${decision.facts.map((fact) => html`<p><bdi>${fact}</bdi></p>`)}
         <p>${decision.reason}.</p>`
     }
     <small>${reference}, opened ${opened.slice(0, 16).replace("T", " ")} UTC</small>

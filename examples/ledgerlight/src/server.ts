@@ -91,10 +91,10 @@ app.post("/applications/:reference/proof", bodyLimit({ maxSize: 16 << 20 }), asy
   }
   const { holder } = verified.fields;
   if (typeof holder !== "string") return c.text("The proof names no holder.", 422);
-  const bounds = Object.entries(verified.at_least).map(
-    ([name, least]) => `${verified.labels[name]}: at least ${least}`,
-  );
-  const decision = { ...judge(application, holder), holder, bounds, server: verified.server, sessions };
+  // The library's sentences say exactly what was proved, such as "1 of 2, picked by the borrower".
+  const findings = verified.findings.filter(({ name, kind }) => name !== "holder" && kind !== "linked");
+  const facts = [...findings.map(({ text }) => text), ...verified.cautions];
+  const decision = { ...judge(application, holder), holder, facts, server: verified.server, sessions };
   store.keepProof(application, proof);
   store.decide(application, decision);
   return c.json({ outcome: decision.outcome, holder });

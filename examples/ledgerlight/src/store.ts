@@ -14,7 +14,8 @@ export interface Decision {
   /** For the officer. */
   reason: string;
   holder: string;
-  bounds: string[];
+  /** What else the proof establishes, in sentences. */
+  facts: string[];
   server: string;
   sessions: string[];
 }

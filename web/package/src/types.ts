@@ -5,6 +5,8 @@ import type { DiscloseOptions } from "./generated/DiscloseOptions.js";
 import type { Report } from "./generated/Report.js";
 import type { VerifyOptions as AllVerifyOptions } from "./generated/VerifyOptions.js";
 
+export type { AlsoShown } from "./generated/AlsoShown.js";
+export type { Finding } from "./generated/Finding.js";
 export type { HeaderReport as Header } from "./generated/HeaderReport.js";
 export type { Piece } from "./generated/Piece.js";
 export type { ResponseReport as ResponseView } from "./generated/ResponseReport.js";
