@@ -8,6 +8,8 @@
 #define CHECK_NOTARY 2   /* the borrower checks the notary before the request leaves */
 #define ONE_WAY_RELEASE 3 /* the borrower's proof after the release opens none of its shares */
 #define GUESS_BUDGET 4   /* a login gets three sessions that fail once a guess was possible */
+#define CHARGE_EARLY 5   /* a handshake that fails ahead of the login is counted against that login */
+#define CHECK_BEFORE_PAUSE 6 /* only a session whose notary has passed may lapse at no cost */
 #define guard(name, condition) (OFF == name || (condition))
 
 #define SESSIONS 5
@@ -19,7 +21,7 @@ byte guesses;
 
 init {
     byte session, failed;
-    bool own_server, cheated, has_keys, has_records;
+    bool own_server, cheated, has_keys, has_records, early;
     for (session : 1 .. SESSIONS) {
         if
         :: guard(GUESS_BUDGET, failed < BUDGET) ->
@@ -28,13 +30,23 @@ init {
            if :: cheated = true :: cheated = false fi;
            /* It sees the records only if it is on the link at that moment. */
            if :: has_records = true :: has_records = false fi;
+           /* The handshake may be done ahead of the login. */
+           if :: early = true :: early = false fi;
            has_keys = own_server || cheated;
            if
            :: !guard(CERTIFICATE, !own_server) /* The borrower stops before the box has any input. */
            :: else ->
               if
               :: !guard(CHECK_NOTARY, !cheated) -> failed++
-              :: guard(CHECK_NOTARY, !cheated) -> guesses++; failed++ /* It makes a wrong guess look like a crash. */
+              :: guard(CHECK_NOTARY, !cheated) ->
+                 /* It makes a wrong guess look like a crash, or stalls until the session lapses. */
+                 guesses++;
+                 if
+                 :: OFF == CHARGE_EARLY && early
+                 :: OFF == CHECK_BEFORE_PAUSE && early
+                 :: failed++
+                 fi
+              :: guard(CHECK_NOTARY, !cheated) && early /* It passes, and the session lapses with no request. */
               :: guard(CHECK_NOTARY, !cheated) ->
                  /* The request's ciphertext goes to the notary, for its tag. */
                  has_login = has_login || has_keys;
