@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use humantime::parse_duration;
+use testbed::Regions;
 
 use crate::mix::{End, Method, Path, Weighted, positive};
 
@@ -17,8 +18,8 @@ pub struct Args {
     /// It changes only the defaults of those four options
     #[arg(long, help_heading = "Work")]
     pub mixed: bool,
-    /// A borrower's link in Mbit/s, Mbit/s and ms, or `none`. Repeat it for a mix, as you can the next three
-    #[arg(long = "link", value_name = "UP/DOWN/RTT[@WEIGHT]", default_value = "20/100/40", help_heading = "Work",
+    /// A borrower's link in Mbit/s, Mbit/s, ms and kB, or `none`. Repeat it for a mix, as you can the next three
+    #[arg(long = "link", value_name = "UP/DOWN/RTT[/BUFFER][@WEIGHT]", default_value = "20/100/40", help_heading = "Work",
         default_values_if("mixed", "true", ["20/100/40@6", "8/50/60@3", "5/20/80@1"]))]
     pub links: Vec<Weighted<Path>>,
     /// The request's size in bytes, most of it cookies
@@ -93,9 +94,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE", help_heading = "Borrowers")]
     pub binary: Option<PathBuf>,
 
-    /// Notaries in the cluster that is started
-    #[arg(long, default_value_t = 2, conflicts_with = "configs", help_heading = "Fleet")]
-    pub notaries: usize,
+    /// Notaries in the cluster that is started [default: 2, or 2 in each region]
+    #[arg(long, conflicts_with = "configs", help_heading = "Fleet")]
+    pub notaries: Option<usize>,
     /// Log replicas in the cluster that is started
     #[arg(long, default_value_t = 3, conflicts_with = "configs", help_heading = "Fleet")]
     pub replicas: usize,
@@ -116,6 +117,15 @@ pub struct Args {
     /// That bank's certificate authority
     #[arg(long, value_name = "FILE", requires = "bank", help_heading = "Fleet")]
     pub cacert: Option<PathBuf>,
+
+    /// Round trips in ms between regions, such as a:b=80,b:c=150,a:c=200, on top of each borrower's link. The
+    /// nodes of a cluster that is started are dealt to the regions in turn. Implies `--borrower library`
+    #[arg(long, value_name = "A:B=MS,...", conflicts_with = "borrower", help_heading = "Regions")]
+    pub distances: Option<Regions>,
+    /// The region that borrowers are in. Repeat it for a mix. Without --distances it adds no delay, which suits a
+    /// generator that really is there. Implies `--borrower library` [default: each region of --distances]
+    #[arg(long, value_name = "REGION[@WEIGHT]", conflicts_with = "borrower", help_heading = "Regions")]
+    pub from: Vec<Weighted<String>>,
 
     /// Print the report as one line of JSON before the summary
     #[arg(long, help_heading = "Output")]

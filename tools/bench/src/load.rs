@@ -29,6 +29,7 @@ pub async fn warm_up(stage: &Arc<Stage>) -> Result<()> {
         let arrival = Arrival {
             due: Instant::now(),
             tenant: 0,
+            region: None,
             work,
             hold: Duration::ZERO,
             bank_delay: Duration::ZERO,
@@ -79,9 +80,10 @@ pub async fn run(stage: &Arc<Stage>) -> Result<Vec<Sample>> {
             method: draw(&args.methods, &mut request_rng),
             end: draw(&args.ends, &mut request_rng),
         };
+        let region = (!args.from.is_empty()).then(|| draw(&args.from, &mut rng));
         running.spawn(visit(
             stage.clone(),
-            Arrival { due, tenant, work, hold: args.hold, bank_delay: args.bank_delay },
+            Arrival { due, tenant, region, work, hold: args.hold, bank_delay: args.bank_delay },
         ));
     }
     while let Some(sample) = running.join_next().await {

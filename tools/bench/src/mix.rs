@@ -34,8 +34,8 @@ impl<T: FromStr<Err: fmt::Display>> FromStr for Weighted<T> {
 }
 
 /// One of the values, by their weights.
-pub fn draw<T: Copy>(choices: &[Weighted<T>], rng: &mut StdRng) -> T {
-    choices.choose_weighted(rng, |choice| choice.weight).expect("every option has a value").value
+pub fn draw<T: Clone>(choices: &[Weighted<T>], rng: &mut StdRng) -> T {
+    choices.choose_weighted(rng, |choice| choice.weight).expect("every option has a value").value.clone()
 }
 
 /// A link, or none.

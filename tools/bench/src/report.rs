@@ -27,6 +27,9 @@ pub struct Sample {
     #[serde(default)]
     pub end: String,
     pub tenant: usize,
+    /// Where the borrower is, and where its notary was, if they have regions.
+    pub region: Option<String>,
+    pub notary_region: Option<String>,
     pub prepared: bool,
     pub arrived_ms: f64,
     /// From when to when a prepared session waited for its login, unless it had to be replaced.
@@ -57,6 +60,8 @@ impl Failure {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Effort {
     pub session: String,
+    /// The notary that sent the most bytes; known only of the library.
+    pub notary_address: Option<String>,
     pub attempts: u32,
     pub refusals: u32,
     pub round_trips: u32,
@@ -81,6 +86,15 @@ struct Waits {
 struct Tally {
     count: usize,
     example: String,
+}
+
+/// The borrowers of one region.
+#[derive(Serialize)]
+struct Region {
+    wait: Waits,
+    failed: usize,
+    /// The percentage of them who got a proof from a notary of their own region.
+    near_percent: f64,
 }
 
 #[derive(Serialize)]
@@ -116,6 +130,7 @@ pub struct Report {
     wait_by_end: BTreeMap<String, Waits>,
     wait_by_method_and_end: BTreeMap<String, Waits>,
     wait_by_tenant: BTreeMap<usize, Waits>,
+    by_region: BTreeMap<String, Region>,
     /// Medians over the verified proofs, as are the next three.
     bytes_up: Option<f64>,
     bytes_down: Option<f64>,
@@ -164,6 +179,7 @@ impl Report {
             wait_by_end: Waits::by(samples, |sample| sample.end.clone()),
             wait_by_method_and_end: Waits::by(samples, |sample| format!("{} {}", sample.method, sample.end)),
             wait_by_tenant: Waits::by(samples, |sample| sample.tenant),
+            by_region: Region::all(samples),
             bytes_up: median(|effort| effort.bytes_up),
             bytes_down: median(|effort| effort.bytes_down),
             round_trips: median(|effort| effort.round_trips.into()),
@@ -175,6 +191,19 @@ impl Report {
     /// Whether there were proofs, and none was wrong. Other failures are a result, as under overload.
     pub fn is_sound(&self) -> bool {
         self.verified > 0 && !self.failures.contains_key(WRONG_PROOF)
+    }
+}
+
+impl Region {
+    fn all(samples: &[Sample]) -> BTreeMap<String, Self> {
+        let describe = |(name, wait): (Option<String>, Waits)| {
+            let own = || samples.iter().filter(|sample| sample.region == name);
+            let near = own().filter(|sample| sample.notary_region == name).count();
+            let failed = own().filter(|sample| sample.failure.is_some()).count();
+            let near_percent = 100.0 * near as f64 / own().count() as f64;
+            Some((name?, Self { wait, failed, near_percent }))
+        };
+        Waits::by(samples, |sample| sample.region.clone()).into_iter().filter_map(describe).collect()
     }
 }
 
@@ -220,6 +249,9 @@ impl fmt::Display for Report {
         ];
         for (name, waits) in groups.into_iter().filter(|group| group.len() > 1).flatten() {
             row(&name, format_args!("{waits}"))?;
+        }
+        for (name, Region { wait, failed, near_percent }) in &self.by_region {
+            row(&format!("region {name}"), format_args!("{wait}, {failed} failed, {near_percent:.1}% near"))?;
         }
         let Self { verified, arrivals, seconds, refusals, goodput, steady_goodput, most_at_once, .. } = self;
         row(

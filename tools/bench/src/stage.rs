@@ -1,24 +1,30 @@
 //! The fleet and the bank that a run uses, started here or given.
 
+use std::collections::HashMap;
 use std::fs;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use blindnotary_client::Config;
+use blindnotary_net::Listed;
 use blindnotary_tls::Roots;
 use blindnotary_trust::Trust;
 use tempfile::TempDir;
-use testbed::Cluster;
+use testbed::{Cluster, Network, Regions};
 use tokio::runtime::Handle;
 
 use crate::args::{Args, Borrower};
+use crate::mix::Weighted;
 
 pub struct Stage {
     pub args: Args,
     /// Where links run.
     pub links: Handle,
     pub cluster: Option<Cluster>,
+    pub regions: Regions,
+    /// The region of each listed notary that has one, by its address.
+    pub notary_regions: HashMap<String, String>,
     pub tenants: Vec<Tenant>,
     pub trust: Trust,
     pub bank: SocketAddr,
@@ -26,6 +32,7 @@ pub struct Stage {
     pub cacert: PathBuf,
     pub scratch: TempDir,
     _own_bank: Option<harbor::Bank>,
+    _network: Option<Network>,
 }
 
 pub struct Tenant {
@@ -36,21 +43,32 @@ pub struct Tenant {
 
 impl Stage {
     pub fn set(mut args: Args, links: Handle) -> Result<Self> {
-        if args.prepared {
+        let regions = args.distances.clone().unwrap_or_default();
+        if args.from.is_empty() {
+            args.from =
+                regions.names().iter().map(|name| Weighted { value: name.clone(), weight: 1.0 }).collect();
+        }
+        if args.prepared || !args.from.is_empty() {
             args.borrower = Borrower::Library;
         }
         if args.binary.is_none() && (args.configs.is_empty() || args.borrower == Borrower::Process) {
             args.binary = Some(testbed::binary()?);
         }
         let scratch = tempfile::tempdir()?;
+        let mut _network = None;
         let (cluster, paths) = match &args.binary {
             Some(binary) if args.configs.is_empty() => {
-                let notaries = args.notaries;
+                let notaries = args.notaries.unwrap_or(2 * regions.names().len().max(1));
                 let replicas = args.replicas;
                 let notary_settings = args.notary_settings.clone();
-                let options = testbed::Options { notaries, replicas, notary_settings, ..Default::default() };
-                let cluster =
+                let options =
+                    testbed::Options { notaries, replicas, notary_settings, flags: regions.flags() };
+                let mut cluster =
                     Cluster::start(binary.canonicalize().context("can't find --binary")?, &options)?;
+                if args.distances.is_some() {
+                    _network.insert(Network::insert(&mut cluster)?).spread(&cluster, &regions)?;
+                    cluster.restart_all()?;
+                }
                 let paths = (0..args.tenants.len().max(1))
                     .map(|i| enroll_tenant(&cluster, i))
                     .collect::<Result<_>>()?;
@@ -70,6 +88,18 @@ impl Stage {
             tenants.push(Tenant { weight: args.tenants.get(index).copied().unwrap_or(1.0), path, config });
         }
 
+        let listed =
+            tenants.iter().flat_map(|tenant| &tenant.config.notaries).map(|entry| Listed::split(entry));
+        let notary_regions: HashMap<_, _> =
+            listed.filter_map(|entry| Some((entry.address.to_owned(), entry.region?.to_owned()))).collect();
+        for Weighted { value: from, .. } in &args.from {
+            let is_known = match args.distances {
+                Some(_) => regions.names().contains(from),
+                None => notary_regions.values().any(|region| region == from),
+            };
+            ensure!(is_known, "neither --distances nor the list of notaries has the region {from:?}");
+        }
+
         let (_own_bank, bank, cacert) = match (&args.bank, &args.cacert) {
             (Some(addr), Some(cacert)) => (None, resolve(addr)?, cacert.clone()),
             _ => {
@@ -86,7 +116,21 @@ impl Stage {
         };
         let roots = Roots::from_pem(&fs::read(&cacert).context("can't read --cacert")?)?;
         let trust = Trust::new(tenants[0].config.root.parse()?);
-        Ok(Self { args, links, cluster, tenants, trust, bank, roots, cacert, scratch, _own_bank })
+        Ok(Self {
+            args,
+            links,
+            cluster,
+            regions,
+            notary_regions,
+            tenants,
+            trust,
+            bank,
+            roots,
+            cacert,
+            scratch,
+            _own_bank,
+            _network,
+        })
     }
 }
 

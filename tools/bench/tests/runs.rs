@@ -56,3 +56,22 @@ fn a_mixed_run_reports_each_kind_of_work_apart() {
         assert_eq!(counts[0] + counts[1], 12);
     }
 }
+
+#[test]
+fn regions_are_reported_apart_and_the_log_is_a_round_trip_away() {
+    let dir = tempfile::tempdir().unwrap();
+    let small = "--warmup 0 --proofs 6 --concurrency 2 --request 512 --page 4096 --link none";
+    let report = bench(
+        dir.path(),
+        &format!("{small} --distances a:b=200,b:c=200,a:c=200 --notaries 2 --from a --from c"),
+    );
+    let [a, c] = ["a", "c"].map(|region| &report["by_region"][region]);
+    // Region c has a replica, and no notary.
+    assert_eq!(
+        [&a["near_percent"], &c["near_percent"], &c["failed"]].map(Value::as_f64),
+        [100.0, 0.0, 0.0].map(Some),
+        "{report}"
+    );
+    assert!(a["wait"]["p50"].as_f64().unwrap() > 2.0 * 0.2, "{report}");
+    assert!(c["wait"]["p50"].as_f64().unwrap() > 10.0 * 0.2, "{report}");
+}

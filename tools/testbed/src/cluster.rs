@@ -65,6 +65,23 @@ pub struct Node {
     pub argv: Vec<String>,
 }
 
+impl Node {
+    /// Its configuration file.
+    pub fn config(&self) -> &Path {
+        Path::new(self.argv.last().map_or("", String::as_str))
+    }
+
+    /// Whether its `/readyz` says so within a second.
+    pub fn is_ready(&self) -> bool {
+        let response = crate::http_get(self.http, "/readyz", Duration::from_secs(1));
+        response.is_ok_and(|response| response.get(8..12) == Some(b" 200"))
+    }
+
+    pub(crate) fn settings(&self) -> io::Result<toml::Table> {
+        fs::read_to_string(self.config())?.parse().map_err(io::Error::other)
+    }
+}
+
 /// A running cluster in a temporary folder. Its processes end when it is dropped, or when this process dies.
 pub struct Cluster {
     binary: PathBuf,
@@ -195,6 +212,13 @@ impl Cluster {
             command.args(&argv[1..]);
             command
         })
+    }
+
+    /// Starts every node again, and waits until all are ready.
+    pub fn restart_all(&mut self) -> io::Result<()> {
+        let names: Vec<_> = self.nodes().map(|node| node.name.clone()).collect();
+        names.iter().try_for_each(|name| self.restart(name))?;
+        wait_until("the cluster to serve again", || Ok(self.nodes().all(Node::is_ready)))
     }
 
     /// Like [`restart`](Self::restart), with a command made from the node's own.

@@ -4,12 +4,16 @@ mod cluster;
 mod folder;
 mod http;
 pub mod link;
+mod network;
 mod percentile;
 pub mod procfs;
+mod regions;
 mod route;
 
 pub use cluster::{Cluster, Node, Options, binary};
 pub use folder::{copy_folder, list_folder};
 pub use http::http_get;
+pub use network::{Network, OUTSIDE};
 pub use percentile::percentile;
+pub use regions::Regions;
 pub use route::{Call, Guard, Route};

@@ -92,9 +92,9 @@ impl Route {
         Ok(())
     }
 
-    /// Takes a new link, behind `guard`.
+    /// Takes a new link of the same length, behind `guard`.
     pub fn guard(&self, guard: Guard) -> io::Result<()> {
-        self.way.send_replace(Way::new(self.target, Duration::ZERO, Some(guard))?);
+        self.way.send_replace(Way::new(self.target, self.link().round_trip(), Some(guard))?);
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! A borrower who is a fresh client of the library. It learns of notaries from the fleet, as a real one does.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
@@ -9,17 +10,21 @@ use std::time::Duration;
 use anyhow::Result;
 use blindnotary_client::{Client, Options, Platform, Progress, Pump, Tokio};
 use futures::io::{AsyncRead, AsyncWrite};
-use testbed::link::Link;
-use tokio::runtime::Handle;
+use testbed::link::{Link, Shape};
 use tokio::time::Instant;
-use tokio_util::compat::TokioAsyncReadCompatExt;
+use tokio_util::compat::{FuturesAsyncReadCompatExt, TokioAsyncReadCompatExt};
+use tokio_util::io::InspectReader;
 
 use super::{Arrival, Proved};
 use crate::job::Job;
 use crate::report::{Effort, Failure};
 use crate::stage::Stage;
 
-pub async fn prove(stage: &Stage, arrival: &Arrival, link: Option<Link>) -> Result<Result<Proved, Failure>> {
+pub async fn prove(
+    stage: &Arc<Stage>,
+    arrival: &Arrival,
+    link: Option<Link>,
+) -> Result<Result<Proved, Failure>> {
     let job = Job::new(&stage.args, arrival.work, stage.bank.port(), arrival.bank_delay)?;
     let request = job.request()?;
     let mut options = Options::default();
@@ -28,7 +33,14 @@ pub async fn prove(stage: &Stage, arrival: &Arrival, link: Option<Link>) -> Resu
 
     let steps = Arc::new(Mutex::new(Steps::default()));
     let seen = steps.clone();
-    let platform = Linked { native: Tokio::default(), link, links: stage.links.clone(), bank: stage.bank };
+    let received = Arc::new(Mutex::new(HashMap::new()));
+    let platform = Linked {
+        native: Tokio::default(),
+        link,
+        stage: stage.clone(),
+        region: arrival.region.clone(),
+        received: received.clone(),
+    };
     let client = Client::on(platform, &stage.tenants[arrival.tenant].config)?.roots(stage.roots.clone());
     let client = client.on_progress(move |step| {
         let mut seen = seen.lock().expect("no holder panics");
@@ -58,7 +70,9 @@ pub async fn prove(stage: &Stage, arrival: &Arrival, link: Option<Link>) -> Resu
     };
     let waited = (from, Instant::now());
     let stats = &proved.stats;
+    let received = std::mem::take(&mut *received.lock().expect("no holder panics"));
     let effort = Effort {
+        notary_address: received.into_iter().max_by_key(|(_, bytes)| *bytes).map(|(address, _)| address),
         session: proved.verified.session().to_string(),
         attempts: stats.attempts,
         refusals: stats.refusals,
@@ -83,8 +97,23 @@ struct Steps {
 struct Linked {
     native: Tokio,
     link: Option<Link>,
-    links: Handle,
-    bank: SocketAddr,
+    stage: Arc<Stage>,
+    region: Option<String>,
+    /// The bytes that have come from each notary's address.
+    received: Arc<Mutex<HashMap<String, usize>>>,
+}
+
+impl Linked {
+    /// Connects to a `target` that is a further round trip of `distance` beyond the link.
+    async fn dial(&self, target: SocketAddr, distance: Duration) -> io::Result<Pin<Box<dyn Stream>>> {
+        let link = self.link.clone().or_else(|| (!distance.is_zero()).then(|| Link::new(Shape::OPEN)));
+        Ok(match link.map(|link| link.beyond(distance)) {
+            Some(link) => {
+                Box::pin(self.stage.links.spawn(async move { link.connect(target).await }).await??.compat())
+            }
+            None => Box::pin(self.native.dial_server(vec![target]).await?),
+        })
+    }
 }
 
 trait Stream: AsyncRead + AsyncWrite + Send {}
@@ -96,20 +125,21 @@ impl Platform for Linked {
 
     async fn dial_notary(&self, address: &str) -> io::Result<Self::Stream> {
         let target = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
-        self.dial_server(target).await
+        let regions = self.region.as_ref().zip(self.stage.notary_regions.get(address));
+        let distance = regions.map_or(Duration::ZERO, |(own, its)| self.stage.regions.round_trip(own, its));
+        let (received, address) = (self.received.clone(), address.to_owned());
+        let count = move |bytes: &[u8]| {
+            *received.lock().expect("no holder panics").entry(address.clone()).or_default() += bytes.len();
+        };
+        Ok(Box::pin(InspectReader::new(self.dial(target, distance).await?.compat(), count).compat()))
     }
 
     async fn locate_server(&self, _host: &str, _port: u16) -> io::Result<SocketAddr> {
-        Ok(self.bank)
+        Ok(self.stage.bank)
     }
 
     async fn dial_server(&self, target: SocketAddr) -> io::Result<Self::Stream> {
-        Ok(match self.link.clone() {
-            Some(link) => {
-                Box::pin(self.links.spawn(async move { link.connect(target).await }).await??.compat())
-            }
-            None => Box::pin(self.native.dial_server(vec![target]).await?),
-        })
+        self.dial(target, Duration::ZERO).await
     }
 
     async fn sleep(&self, duration: Duration) {

@@ -19,6 +19,7 @@ use crate::stage::Stage;
 pub struct Arrival {
     pub due: Instant,
     pub tenant: usize,
+    pub region: Option<String>,
     pub work: Work,
     /// How long a prepared session waits for its login.
     pub hold: Duration,
@@ -59,6 +60,7 @@ pub async fn visit(stage: Arc<Stage>, arrival: Arrival) -> Result<Sample> {
         method: arrival.work.method.to_string(),
         end: arrival.work.end.to_string(),
         tenant: arrival.tenant,
+        region: arrival.region.clone(),
         prepared: stage.args.prepared,
         arrived_ms: unix_ms(arrival.due),
         ended_ms: now_ms(),
@@ -70,6 +72,8 @@ pub async fn visit(stage: Arc<Stage>, arrival: Arrival) -> Result<Sample> {
             sample.ended_ms = unix_ms(to);
             sample.asked_ms = asked.map(unix_ms);
             sample.held_ms = held_from.map(|ready| (unix_ms(ready), unix_ms(from)));
+            sample.notary_region =
+                effort.notary_address.as_ref().and_then(|at| stage.notary_regions.get(at)).cloned();
             sample.effort = Effort { proof_bytes: proof.len() as u64, ..effort };
             match tokio::task::spawn_blocking(move || job.check(&stage, &proof)).await? {
                 Ok(()) => sample.wait_s = Some((to - from).saturating_sub(arrival.bank_delay).as_secs_f64()),

@@ -4,6 +4,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use blindnotary_net::Listed;
 use rand::seq::IndexedRandom;
 use serde::Deserialize;
 use testbed::link::Link;
@@ -37,7 +38,7 @@ pub async fn prove(stage: &Stage, arrival: &Arrival, link: Option<Link>) -> Resu
     if let Some(link) = link {
         let _runtime = stage.links.enter();
         for notary in tenant.config.notaries.sample(&mut rand::rng(), PROXIED_NOTARIES) {
-            let proxy = link.proxy(resolve(notary)?)?;
+            let proxy = link.proxy(resolve(Listed::split(notary).address)?)?;
             command.args(["--notary", &proxy.addr().to_string()]);
             proxies.push(proxy);
         }

@@ -20,11 +20,8 @@ use super::shared::Shared;
 use super::trip::{Trap, Trip};
 use crate::record::{self, BankRequest, Call, Errand, Kind, Outcome, Tls};
 
-const SLOW_LINK: Shape = Shape { up_mbit: 1.0, down_mbit: 1.0, round_trip: Duration::from_millis(100) };
-const WEAK_LINKS: [Shape; 2] = [
-    Shape { up_mbit: 5.0, down_mbit: 20.0, round_trip: Duration::from_millis(80) },
-    Shape { up_mbit: 2.0, down_mbit: 10.0, round_trip: Duration::from_millis(100) },
-];
+const SLOW_LINK: Shape = Shape::new(1.0, 1.0, 100);
+const WEAK_LINKS: [Shape; 2] = [Shape::new(5.0, 20.0, 80), Shape::new(2.0, 10.0, 100)];
 /// How long a borrower takes to log in, while its sessions are prepared.
 const LOGIN: Duration = Duration::from_secs(4);
 /// Brings a request to about 2 KB.

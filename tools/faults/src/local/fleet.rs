@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::sleep;
@@ -11,12 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use blindnotary_log::{Reader, ReplicaConfig, State};
 use blindnotary_net::{ClientStream, Connector, Credentials, FleetDir, tls};
-use blindnotary_notary::NotaryConfig;
 use blindnotary_trust::{Role, RootKey};
-use testbed::{Cluster, Guard, Node};
+use testbed::{Cluster, Network, Node, OUTSIDE};
 use tokio::runtime::Runtime;
 
-use super::network::{LOAD, Network};
 use crate::load::{RECOVERY, Target};
 
 /// Debian's libfaketime. The dynamic linker expands `$LIB`.
@@ -52,12 +49,12 @@ pub(super) struct Testbed {
 impl Testbed {
     /// Starts `cluster up`, and restarts each node with the proxies in place of the replicas' addresses.
     pub fn start(binary: &Path, previous: Option<PathBuf>, options: &testbed::Options) -> Result<Self> {
-        let cluster = Cluster::start(binary, options)?;
+        let mut cluster = Cluster::start(binary, options)?;
         let nodes: Vec<Node> = cluster.nodes().cloned().collect();
         let names =
             |role| nodes.iter().filter(|node| node.role == role).map(|node| node.name.clone()).collect();
         let mut fleet = Self {
-            network: Network::new(&nodes)?,
+            network: Network::insert(&mut cluster)?,
             replicas: names("replica"),
             notaries: names("notary"),
             root: FleetDir::load(cluster.dir())?.root,
@@ -66,26 +63,13 @@ impl Testbed {
             previous,
             outdated: HashSet::new(),
         };
-        fleet.kill(&fleet.everyone())?;
-        for node in &nodes {
-            let address = |replica: &String| Ok(fleet.network.address(&node.name, replica)?.to_string());
-            let replicas = fleet.replicas.iter().map(address).collect::<Result<_>>()?;
-            let path = config_path(node)?;
-            if node.role == "replica" {
-                amend_replica(path, |config| config.replicas = replicas)?;
-            } else {
-                let mut config = NotaryConfig::load(path)?;
-                config.replicas = replicas;
-                fs::write(path, config.to_toml())?;
-            }
-        }
         fleet.revive()?;
         fleet.await_health()?;
         Ok(fleet)
     }
 
     pub fn target(&self, binary: &Path) -> Result<Target> {
-        let detour = |node: &Node| Ok((node.addr.to_string(), self.network.address(LOAD, &node.name)?));
+        let detour = |node: &Node| Ok((node.addr.to_string(), self.network.address(OUTSIDE, &node.name)?));
         let detours = self.cluster.nodes().map(detour).collect::<Result<_>>()?;
         Ok(Target { binary: binary.to_owned(), dir: self.cluster.dir().to_owned(), detours, banks: None })
     }
@@ -157,14 +141,9 @@ impl Testbed {
 
     /// Keeps the routes between `replica` and the other replicas to themselves, and may lose its requests to cosign.
     pub fn guard(&self, replica: &str, loses_cosigning: bool) -> Result<()> {
-        let credentials = |name: &str| {
-            let config = ReplicaConfig::load(config_path(self.cluster.node(name))?)?;
-            anyhow::Ok(Credentials::load(&config.credentials, Role::Replica)?)
-        };
         for other in self.replicas.iter().filter(|other| *other != replica) {
             let [from, to] = if loses_cosigning { [replica, other] } else { [other, replica] };
-            let loses = Box::new(move |call| loses_cosigning && call == testbed::Call::Cosign);
-            self.network.guard(from, to, Guard { from: credentials(from)?, to: credentials(to)?, loses })?;
+            self.network.guard(&self.cluster, from, to, loses_cosigning)?;
         }
         Ok(())
     }
@@ -191,7 +170,7 @@ impl Testbed {
             }
             let states: Vec<_> = self.replicas.iter().map(|name| self.state(name)).collect();
             let count = |state| states.iter().filter(|&&other| other == Some(state)).count();
-            let unready = self.cluster.nodes().filter(|node| !is_ready(node.http));
+            let unready = self.cluster.nodes().filter(|node| !node.is_ready());
             let unready: Vec<_> = unready.map(|node| &node.name).collect();
             let leader = states.iter().position(|state| *state == Some(State::Leader));
             match leader {
@@ -243,7 +222,7 @@ impl Testbed {
     pub fn reseat(&self, replica: &str, heir: &str) -> Result<String> {
         let seat = self.replicas.iter().position(|name| name == replica).context("no such replica")?;
         self.operate(&["enroll", "--role", "replica", "--name", heir, "--seat", &seat.to_string()])?;
-        let path = config_path(self.cluster.node(replica))?;
+        let path = self.cluster.node(replica).config();
         let old = ReplicaConfig::load(path)?.credentials.join(Credentials::CERTIFICATE_FILE);
         amend_replica(path, |config| config.credentials = self.cluster.path("nodes").join(heir))?;
         self.swap_disk(replica)?;
@@ -266,14 +245,6 @@ fn run(command: &mut Command) -> Result<Vec<u8>> {
     let output = command.output()?;
     ensure!(output.status.success(), "{command:?} failed: {}", output.stderr.trim_ascii().escape_ascii());
     Ok(output.stdout)
-}
-
-fn is_ready(http: SocketAddr) -> bool {
-    testbed::http_get(http, "/readyz", PATIENCE).is_ok_and(|response| response.get(8..12) == Some(b" 200"))
-}
-
-fn config_path(node: &Node) -> Result<&Path> {
-    node.argv.last().map(Path::new).context("a node has no arguments")
 }
 
 fn amend_replica(path: &Path, change: impl FnOnce(&mut ReplicaConfig)) -> Result<()> {

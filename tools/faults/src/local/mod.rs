@@ -3,7 +3,6 @@
 mod fault;
 mod fleet;
 mod grey;
-mod network;
 mod saboteur;
 mod storm;
 

@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
+use testbed::OUTSIDE;
 
 use super::fleet::{Launch, Testbed};
-use super::network::LOAD;
 
 const BLOWS: usize = 40;
 /// The longest pause between two blows, in milliseconds. A restart or an election takes about as long.
@@ -35,7 +35,7 @@ pub(super) fn rage(fleet: &mut Testbed, forgetful: &str, rng: &mut impl Rng) -> 
             }
             2 => fleet.pause(&victims)?,
             3 | 4 => {
-                let names = || everyone.iter().map(String::as_str).chain([LOAD]);
+                let names = || everyone.iter().map(String::as_str).chain([OUTSIDE]);
                 let pairs = names().flat_map(|from| names().map(move |to| (from, to)));
                 let share = rng.random_range(0.05..0.3);
                 let parted: HashSet<_> = pairs.filter(|_| rng.random_bool(share)).collect();

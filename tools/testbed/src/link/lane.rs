@@ -1,8 +1,8 @@
 //! One direction of a link: a queue drained at a fixed rate, then a fixed delay.
 
 use std::io;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -18,19 +18,40 @@ const SEGMENT: usize = 1448;
 const MAX_PIECE: usize = 64 * 1024;
 
 pub(super) struct Lane {
-    bytes_per_second: f64,
-    delay: Duration,
-    /// When the last queued byte will have left.
-    busy_until: Mutex<Instant>,
+    buffer: f64,
+    queue: Mutex<Queue>,
     bytes: AtomicU64,
     blocked: watch::Sender<bool>,
 }
 
+struct Queue {
+    bytes_per_second: f64,
+    /// When the last queued byte will have left.
+    busy_until: Instant,
+}
+
 impl Lane {
-    pub fn new(mbit: f64, delay: Duration) -> Self {
-        let busy_until = Mutex::new(Instant::now());
-        let blocked = watch::Sender::new(false);
-        Self { bytes_per_second: mbit * 1e6 / 8.0, delay, busy_until, bytes: AtomicU64::new(0), blocked }
+    pub fn new(mbit: f64, buffer: u32) -> Self {
+        let queue = Mutex::new(Queue { bytes_per_second: mbit * 125e3, busy_until: Instant::now() });
+        Self { buffer: buffer.into(), queue, bytes: AtomicU64::new(0), blocked: watch::Sender::new(false) }
+    }
+
+    pub fn limit(&self, mbit: f64) {
+        self.queue().bytes_per_second = mbit * 125e3;
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().expect("no holder panics")
+    }
+
+    /// The bytes to move at a time.
+    fn piece(&self) -> usize {
+        ((self.queue().bytes_per_second * PIECE.as_secs_f64()) as usize).clamp(SEGMENT, MAX_PIECE)
+    }
+
+    /// How much time may be queued ahead of a sender.
+    fn depth(&self) -> Duration {
+        QUEUE.max(Duration::from_secs_f64(self.buffer / self.queue().bytes_per_second))
     }
 
     pub fn bytes(&self) -> u64 {
@@ -41,12 +62,12 @@ impl Lane {
         self.blocked.send_replace(blocked);
     }
 
-    /// Queues `len` bytes at `now`, and says when the last of them reaches the other end.
-    pub fn arrival(&self, now: Instant, len: usize) -> Instant {
+    /// Queues `len` bytes at `now`, and says when the last of them leaves the queue.
+    pub fn departure(&self, now: Instant, len: usize) -> Instant {
         self.bytes.fetch_add(len as u64, Ordering::Relaxed);
-        let mut busy_until = self.busy_until.lock().expect("no holder panics");
-        *busy_until = now.max(*busy_until) + Duration::from_secs_f64(len as f64 / self.bytes_per_second);
-        *busy_until + self.delay
+        let Queue { bytes_per_second, busy_until } = &mut *self.queue();
+        *busy_until = now.max(*busy_until) + Duration::from_secs_f64(len as f64 / *bytes_per_second);
+        *busy_until
     }
 
     /// Waits for `arrival`, and for any partition to end.
@@ -62,23 +83,25 @@ impl Lane {
         mut to: impl AsyncWrite + Unpin,
         round_trip: Duration,
     ) -> io::Result<()> {
-        let piece = ((self.bytes_per_second * PIECE.as_secs_f64()) as usize).clamp(SEGMENT, MAX_PIECE);
+        let depth = self.depth();
         // The receive window: roomy enough that only a reader who has stopped fills it, even with tiny writes.
-        let window = 8 * (QUEUE + round_trip).div_duration_f64(PIECE) as usize;
+        let window = 8 * (depth + round_trip).div_duration_f64(PIECE) as usize;
         let (sender, mut in_flight) = mpsc::channel(window);
         let send = async move {
             let mut alarm = Alarm::new()?;
-            let mut buffer = vec![0; piece];
+            let mut buffer = vec![0; self.piece()];
             loop {
+                buffer.resize(self.piece(), 0);
                 let len = from.read(&mut buffer).await.unwrap_or(0);
                 let now = Instant::now();
-                let arrival = self.arrival(now, len);
+                let departure = self.departure(now, len);
+                let arrival = departure + round_trip / 2;
                 if sender.send((arrival, buffer[..len].to_vec())).await.is_err() || len == 0 {
                     return io::Result::Ok(());
                 }
-                if arrival > now + self.delay + QUEUE {
-                    // Refilling a quarter at a time saves wake-ups.
-                    alarm.sleep_until(arrival - self.delay - QUEUE * 3 / 4).await?;
+                if departure > now + depth {
+                    // Refilling a little at a time saves wake-ups.
+                    alarm.sleep_until(departure - depth + QUEUE / 4).await?;
                 }
             }
         };
@@ -100,12 +123,14 @@ mod tests {
 
     #[test]
     fn bytes_wait_behind_the_queue_and_an_idle_link_saves_no_credit() {
-        let lane = Lane::new(8.0, Duration::from_millis(20));
+        let lane = Lane::new(8.0, 0);
         let ms = Duration::from_millis;
         let start = Instant::now();
-        assert_eq!(lane.arrival(start, 10_000), start + ms(30));
-        assert_eq!(lane.arrival(start + ms(4), 1_000), start + ms(31));
-        assert_eq!(lane.arrival(start + ms(500), 2_000), start + ms(522));
+        assert_eq!(lane.departure(start, 10_000), start + ms(10));
+        assert_eq!(lane.departure(start + ms(4), 1_000), start + ms(11));
+        assert_eq!(lane.departure(start + ms(500), 1_000), start + ms(501));
+        lane.limit(0.8);
+        assert_eq!(lane.departure(start + ms(500), 1_000), start + ms(511));
         assert_eq!(lane.bytes(), 13_000);
     }
 }

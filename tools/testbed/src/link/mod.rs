@@ -23,7 +23,7 @@ use self::lane::Lane;
 /// What waits between a sender and the link. Loopback stalls with room for fewer than two 64 KiB segments.
 const BUFFER: usize = 128 * 1024;
 
-/// A link's rates and delay. Its text form is `UP/DOWN/RTT`, in Mbit/s, Mbit/s and milliseconds.
+/// A link's rates and delay. Its text form is `UP/DOWN/RTT[/BUFFER]`, in Mbit/s, Mbit/s, milliseconds and kB.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Shape {
     /// From the borrower, in Mbit/s.
@@ -32,12 +32,18 @@ pub struct Shape {
     pub down_mbit: f64,
     /// The round trip of an idle link.
     pub round_trip: Duration,
+    /// The bytes that may wait in each direction, if that is more than the usual 50 ms of them.
+    pub buffer: u32,
 }
 
 impl Shape {
     /// A link that adds nothing, for blocking and counting alone.
-    pub const OPEN: Self =
-        Self { up_mbit: f64::INFINITY, down_mbit: f64::INFINITY, round_trip: Duration::ZERO };
+    pub const OPEN: Self = Self::new(f64::INFINITY, f64::INFINITY, 0);
+
+    /// A link with the usual buffer.
+    pub const fn new(up_mbit: f64, down_mbit: f64, round_trip_ms: u64) -> Self {
+        Self { up_mbit, down_mbit, round_trip: Duration::from_millis(round_trip_ms), buffer: 0 }
+    }
 }
 
 impl FromStr for Shape {
@@ -46,19 +52,26 @@ impl FromStr for Shape {
     fn from_str(text: &str) -> Result<Self, String> {
         let numbers: Result<Vec<f64>, _> = text.split('/').map(str::parse).collect();
         match numbers.as_deref() {
-            Ok(&[up_mbit, down_mbit, ms])
-                if up_mbit >= 0.01 && down_mbit >= 0.01 && (0.0..=1e4).contains(&ms) =>
+            Ok(&[up_mbit, down_mbit, ms, ref kb @ ..])
+                if up_mbit >= 0.01
+                    && down_mbit >= 0.01
+                    && kb.len() <= 1
+                    && kb.iter().chain([&ms]).all(|number| (0.0..=1e4).contains(number)) =>
             {
-                Ok(Self { up_mbit, down_mbit, round_trip: Duration::from_secs_f64(ms / 1e3) })
+                let buffer = kb.first().map_or(0, |kb| (kb * 1e3) as u32);
+                Ok(Self { up_mbit, down_mbit, round_trip: Duration::from_secs_f64(ms / 1e3), buffer })
             }
-            _ => Err("expected UP/DOWN/RTT such as 20/100/40: rates from 0.01 Mbit/s, 0 to 10000 ms".into()),
+            _ => Err("expected UP/DOWN/RTT[/BUFFER] such as 20/100/40: rates from 0.01 Mbit/s, \
+                      0 to 10000 ms, and 0 to 10000 kB"
+                .into()),
         }
     }
 }
 
 impl fmt::Display for Shape {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/{}/{}", self.up_mbit, self.down_mbit, self.round_trip.as_micros() as f64 / 1e3)
+        write!(f, "{}/{}/{}", self.up_mbit, self.down_mbit, self.round_trip.as_micros() as f64 / 1e3)?;
+        if self.buffer > 0 { write!(f, "/{}", f64::from(self.buffer) / 1e3) } else { Ok(()) }
     }
 }
 
@@ -81,8 +94,23 @@ pub struct Link {
 impl Link {
     /// An idle link.
     pub fn new(shape: Shape) -> Self {
-        let lanes = [shape.up_mbit, shape.down_mbit].map(|mbit| Lane::new(mbit, shape.round_trip / 2));
+        let lanes = [shape.up_mbit, shape.down_mbit].map(|mbit| Lane::new(mbit, shape.buffer));
         Self { lanes: Arc::new(lanes), round_trip: shape.round_trip }
+    }
+
+    /// The way across this link to somewhere that is a further `round_trip` away. It shares the queues.
+    pub fn beyond(&self, round_trip: Duration) -> Self {
+        Self { lanes: self.lanes.clone(), round_trip: self.round_trip + round_trip }
+    }
+
+    /// The round trip when it is idle.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// Changes the rate in `direction`, for open connections too.
+    pub fn limit(&self, direction: Direction, mbit: f64) {
+        self.lane(direction).limit(mbit);
     }
 
     /// The bytes that have entered the link in `direction`.
@@ -143,7 +171,7 @@ impl Link {
         let mut alarm = Alarm::new()?;
         let mut now = Instant::now();
         for lane in &*self.lanes {
-            now = lane.arrival(now, 0);
+            now = lane.departure(now, 0) + self.round_trip / 2;
             lane.wait_for(now, &mut alarm).await?;
         }
         let far = socket(target.is_ipv4())?.connect(target).await?;
