@@ -20,13 +20,19 @@ struct World {
     arrivals: f64,
     /// The part of the arrivals whose own link is poor.
     poor: f64,
+    /// The bytes a second that the others reach.
+    usual: f64,
+    /// By what part the link's rate may differ from `link_mbit`, anew each second.
+    jitter: f64,
 }
+
+const CALM: World = World { link_mbit: 250.0, arrivals: 0.0, poor: 0.0, usual: HOME, jitter: 0.0 };
 
 /// What became of the sessions that arrived or ended in one second.
 #[derive(Clone, Default)]
 struct Second {
     refused: f64,
-    /// The times from admission to the end, of those on home links.
+    /// The times from admission to the end, of all but those on poor links.
     waits: Vec<f64>,
     most_held: usize,
     sick: bool,
@@ -46,12 +52,16 @@ fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
     let mut sessions: BTreeMap<Slot, Session> = BTreeMap::new();
     let mut history = vec![Second::default(); seconds];
     let cost = cost(2048);
+    let mut luck = 0.0;
     for tick in 0..seconds as u32 * 100 {
-        let World { link_mbit, arrivals, poor } = world(tick as usize / 100);
+        let World { link_mbit, arrivals, poor, usual, jitter } = world(tick as usize / 100);
+        if tick % 100 == 0 {
+            luck = rng.random_range(-1.0..1.0);
+        }
         let second = &mut history[tick as usize / 100];
         ledger.advance(tick * TICK, 0);
         if rng.random_bool(arrivals / 100.0) {
-            let own_rate = if rng.random_bool(poor) { POOR } else { HOME };
+            let own_rate = if rng.random_bool(poor) { POOR } else { usual };
             match ledger.admit(owner("a", 1), cost, false) {
                 Ok(slot) => drop(
                     sessions.insert(slot, Session { own_rate, delivered: 0.0, began: tick, held: false }),
@@ -61,7 +71,7 @@ fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
         }
         let mut running: Vec<_> = sessions.values_mut().filter(|session| !session.held).collect();
         running.sort_by(|a, b| a.own_rate.total_cmp(&b.own_rate));
-        let mut left = link_mbit * 125e3;
+        let mut left = link_mbit * 125e3 * (1.0 + jitter * luck);
         for (others, session) in (1..=running.len()).rev().zip(running) {
             let rate = session.own_rate.min(left / others as f64);
             left -= rate;
@@ -79,7 +89,7 @@ fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
                 ledger.leave(slot, None);
                 second
                     .waits
-                    .extend((session.own_rate == HOME).then_some(f64::from(tick - session.began) / 100.0));
+                    .extend((session.own_rate == usual).then_some(f64::from(tick - session.began) / 100.0));
             }
             transferring
         });
@@ -105,7 +115,7 @@ fn goodput(seconds: &[Second]) -> f64 {
 #[test]
 fn a_flood_keeps_a_link_of_any_rate_full_and_its_queue_short() {
     for link_mbit in [100.0, 250.0, 1000.0, 2000.0] {
-        let history = simulate(120, |_| World { link_mbit, arrivals: 95.0, poor: 0.0 });
+        let history = simulate(120, |_| World { link_mbit, arrivals: 95.0, ..CALM });
         let steady = &history[40..];
         assert!(goodput(steady) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(steady));
         assert!(longest_wait(steady) < 6.0, "{} s at {link_mbit}", longest_wait(steady));
@@ -115,7 +125,7 @@ fn a_flood_keeps_a_link_of_any_rate_full_and_its_queue_short() {
 #[test]
 fn waits_are_usual_again_soon_after_a_burst() {
     let arrivals = |second| if (20..35).contains(&second) { 30.0 } else { 2.5 };
-    let history = simulate(70, |second| World { link_mbit: 250.0, arrivals: arrivals(second), poor: 0.0 });
+    let history = simulate(70, |second| World { arrivals: arrivals(second), ..CALM });
     assert!(longest_wait(&history[42..]) < 2.0, "{}", longest_wait(&history[42..]));
     assert!(history[42..].iter().all(|second| second.refused == 0.0));
 }
@@ -123,7 +133,7 @@ fn waits_are_usual_again_soon_after_a_burst() {
 #[test]
 fn a_link_that_degrades_and_recovers_is_followed() {
     let link_mbit = |second| if (20..70).contains(&second) { 200.0 } else { 1000.0 };
-    let history = simulate(100, |second| World { link_mbit: link_mbit(second), arrivals: 12.0, poor: 0.0 });
+    let history = simulate(100, |second| World { link_mbit: link_mbit(second), arrivals: 12.0, ..CALM });
     assert!(goodput(&history[45..70]) > 180.0 && longest_wait(&history[45..70]) < 5.0);
     assert!(history[80..].iter().all(|second| second.refused == 0.0 && second.most_held == 0));
 }
@@ -132,7 +142,7 @@ fn a_link_that_degrades_and_recovers_is_followed() {
 fn borrowers_who_are_slow_by_themselves_cost_the_others_little() {
     // With half of them poor, they take half of the bytes, and only experiments show that the link isn't full.
     for (poor, tolerated) in [(0.0, 0.0), (0.02, 0.0), (0.1, 0.0), (0.5, 0.05)] {
-        let history = simulate(300, |_| World { link_mbit: 10_000.0, arrivals: 10.0, poor });
+        let history = simulate(300, |_| World { link_mbit: 10_000.0, arrivals: 10.0, poor, ..CALM });
         let refused: f64 = history.iter().map(|second| second.refused).sum();
         let waits = || history.iter().flat_map(|second| &second.waits);
         let delayed = waits().filter(|&&wait| wait > 2.0).count() as f64 / waits().count() as f64;
@@ -147,7 +157,7 @@ fn borrowers_who_are_slow_by_themselves_cost_the_others_little() {
 #[test]
 fn a_sick_link_is_noticed_and_a_mended_one_too() {
     let link_mbit = |second| if (10..30).contains(&second) { 2.0 } else { 1000.0 };
-    let history = simulate(40, |second| World { link_mbit: link_mbit(second), arrivals: 2.0, poor: 0.0 });
+    let history = simulate(40, |second| World { link_mbit: link_mbit(second), arrivals: 2.0, ..CALM });
     let sick: Vec<_> = (0..40).filter(|&second| history[second].sick).collect();
     assert!((11..=16).contains(&sick[0]) && sick.len() > 12 && sick.last() < Some(&33), "{sick:?}");
 }
@@ -165,5 +175,16 @@ fn two_slow_borrowers_are_no_sick_link() {
             );
         }
         assert!(!ledger.is_link_sick());
+    }
+}
+
+#[test]
+fn an_unsteady_link_is_kept_full_for_fast_and_for_middling_borrowers() {
+    for (link_mbit, usual) in [(250.0, HOME), (250.0, HOME / 4.0), (1000.0, HOME), (1000.0, HOME / 4.0)] {
+        let history = simulate(300, |_| World { link_mbit, usual, arrivals: 60.0, jitter: 0.15, ..CALM });
+        let steady = &history[40..];
+        let alone = cost(2048).traffic as f64 / usual;
+        assert!(goodput(steady) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(steady));
+        assert!(longest_wait(steady) < 3.0 * alone + 4.0, "{} s at {link_mbit}", longest_wait(steady));
     }
 }

@@ -58,6 +58,8 @@ pub(super) struct Transfers {
     held: usize,
     window: Window,
     health: Health,
+    /// The bytes a second in the last sample, and the most lately.
+    rate: f64,
     best_rate: f64,
     /// The present sample, as sums that become its means when it ends.
     sums: Sample,
@@ -83,6 +85,7 @@ impl Transfers {
             if self.health.observe(now, rate) {
                 self.line.values_mut().for_each(|transfer| transfer.has_witnessed = false);
             }
+            self.rate = rate;
             self.best_rate = rate.max(self.best_rate * (-seconds / FADE).exp());
             self.reorder(orders);
         }
@@ -133,7 +136,7 @@ impl Transfers {
     /// The seconds that the link needs for the sessions that are held back.
     pub fn backlog(&self) -> f64 {
         let held = self.line.values().rev().take(self.held);
-        held.map(|transfer| transfer.owed as f64).sum::<f64>() / self.window.rate().max(ACK_STEP as f64)
+        held.map(|transfer| transfer.owed as f64).sum::<f64>() / self.rate.max(ACK_STEP as f64)
     }
 
     /// The bytes a second at which to admit, at most. It bounds what a burst can bring in before the window closes.

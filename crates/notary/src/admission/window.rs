@@ -5,8 +5,10 @@
 //! transfer, and see whether the total falls. If it doesn't, the others were only slowing everyone down.
 //!
 //! So when many sessions are slow, the window closes on the youngest of them. Each second it then moves by a step:
-//! up if the sessions inside it are fast, or if the last step showed that their number matters, and otherwise down.
+//! up if the sessions inside it are fast, or if the last few steps show that their number matters, and otherwise down.
 //! So it stays a little above the fewest that fill the bottleneck. Once it has hardly been needed for a while, it is lifted.
+
+use std::collections::VecDeque;
 
 /// The bytes a second, for each session, below which sessions are suspiciously slow. A home link gets twice this.
 const SUSPICIOUS: f64 = 2.5e6;
@@ -17,9 +19,11 @@ const STEP: f64 = 1.25;
 /// The smallest window.
 const LEAST: f64 = 3.0;
 /// Sessions matter if the total follows their number by this much, where 1 is in proportion.
-const MATTERS: f64 = 0.15;
+const MATTERS: f64 = 0.2;
+/// Over how many samples that is judged. A busy machine's total varies by a tenth from one to the next.
+const JUDGED: usize = 6;
 /// After this many samples in which it held back less than one session on average, the window is lifted.
-const UNNEEDED: u32 = 5;
+const UNNEEDED: u32 = 10;
 /// Sessions that were slow by themselves must get slower by this factor to be suspected again.
 const SLOWER: f64 = 0.6;
 
@@ -41,18 +45,25 @@ pub(super) struct Sample {
 
 pub(super) struct Window {
     limit: Option<f64>,
-    /// The bytes a second for each session below which an experiment starts.
+    /// The bytes a second below which a session counts as slow.
     suspicious: f64,
-    last: Sample,
-    /// Whether the last step was up.
-    rose: bool,
-    /// How many samples in a row hardly needed it.
+    /// The logarithms of the sessions and of the total, in the latest samples since the window closed.
+    trials: VecDeque<(f64, f64)>,
+    /// What the trials last showed.
+    sessions_matter: bool,
+    /// How many samples in a row hardly needed the window.
     unneeded: u32,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { limit: None, suspicious: SUSPICIOUS, last: Sample::default(), rose: false, unneeded: 0 }
+        Self {
+            limit: None,
+            suspicious: SUSPICIOUS,
+            trials: VecDeque::new(),
+            sessions_matter: false,
+            unneeded: 0,
+        }
     }
 }
 
@@ -62,47 +73,42 @@ impl Window {
         self.limit.map_or(usize::MAX, |limit| limit.round() as usize)
     }
 
-    /// The bytes a second in the last sample.
-    pub fn rate(&self) -> f64 {
-        self.last.rate
-    }
-
     pub fn observe(&mut self, sample: Sample) {
-        let last = std::mem::replace(&mut self.last, sample);
+        tracing::trace!(?sample, limit = self.limit, "the link");
         let on_link = sample.running - sample.queued;
         let pace = sample.pace * sample.running / on_link.max(1.0);
-        tracing::trace!(?sample, limit = self.limit, "the link");
-        let Some(limit) = self.limit else {
-            if on_link >= CROWD && pace < self.suspicious {
-                self.step(sample.running, false);
-            }
+        let is_binding = sample.held >= 1.0;
+        let is_slow = pace < self.suspicious && (is_binding || on_link >= CROWD);
+        if self.limit.is_none() && !is_slow {
             self.suspicious = self.suspicious.max(pace / 2.0).min(SUSPICIOUS);
             return;
-        };
-        if sample.held >= 1.0 {
-            let more_sessions = (sample.running / last.running).ln();
-            let more_bytes = (sample.rate.max(1.0) / last.rate.max(1.0)).ln();
-            // If sessions came or went so that their number hardly changed, the last step is simply repeated.
-            let is_telling = more_sessions.abs() > STEP.ln() / 3.0;
-            let matters = if is_telling { more_bytes / more_sessions > MATTERS } else { self.rose };
-            self.step(limit, matters || pace >= self.suspicious);
+        }
+        self.learn(sample);
+        let limit = self.limit.unwrap_or(f64::INFINITY);
+        if is_slow && !self.sessions_matter && sample.running > LEAST {
+            self.limit = Some((limit.min(sample.running) / STEP).max(LEAST));
             self.unneeded = 0;
-        } else if self.unneeded < UNNEEDED {
-            self.unneeded += 1;
-            if sample.held > 0.0 && pace >= self.suspicious {
-                self.step(limit, true);
-            }
+        } else if is_binding || self.unneeded < UNNEEDED {
+            self.limit = Some(limit.max(sample.running * STEP));
+            self.unneeded = if is_binding { 0 } else { self.unneeded + 1 };
         } else {
-            (self.limit, self.unneeded) = (None, 0);
-            if on_link >= CROWD {
-                self.suspicious = self.suspicious.min(SLOWER * pace);
-            }
+            // If they are still slow, they are slow by themselves.
+            let suspicious = if is_slow { SLOWER * pace } else { self.suspicious };
+            *self = Self { suspicious, ..Self::default() };
         }
     }
 
-    fn step(&mut self, from: f64, up: bool) {
-        let limit = if up { from * STEP } else { from / STEP };
-        self.limit = Some(limit.max(LEAST));
-        self.rose = up || limit <= LEAST;
+    /// Fits a line through the trials, unless they all had about as many sessions.
+    fn learn(&mut self, sample: Sample) {
+        self.trials.truncate(JUDGED - 1);
+        self.trials.push_front((sample.running.max(1.0).ln(), sample.rate.max(1.0).ln()));
+        let mean = |of: &dyn Fn(f64, f64) -> f64| {
+            self.trials.iter().map(|&(x, y)| of(x, y)).sum::<f64>() / self.trials.len() as f64
+        };
+        let centre = mean(&|x, _| x);
+        let variance = mean(&|x, _| (x - centre).powi(2));
+        if variance.sqrt() > STEP.ln() / 4.0 {
+            self.sessions_matter = mean(&|x, y| (x - centre) * y) / variance > MATTERS;
+        }
     }
 }
