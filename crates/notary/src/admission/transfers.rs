@@ -135,8 +135,8 @@ impl Transfers {
 
     /// The seconds that the link needs for the sessions that are held back.
     pub fn backlog(&self) -> f64 {
-        let owed: f64 = self.line.values().map(|transfer| transfer.owed as f64).sum();
-        (owed / self.best_rate.max(ASSUMED_RATE / 10.0) - 1.0).max(0.0)
+        let held = self.line.values().rev().take(self.held);
+        held.map(|transfer| transfer.owed as f64).sum::<f64>() / self.rate.max(ACK_STEP as f64)
     }
 
     /// The bytes a second at which to admit, at most. It bounds what a burst can bring in before the window closes.
@@ -154,7 +154,7 @@ impl Transfers {
 
     /// Lets the oldest sessions send, as many as the window allows, and holds back the rest.
     fn reorder(&mut self, orders: &mut Vec<(Slot, Order)>) {
-        let limit = self.window.limit().saturating_add(usize::MAX);
+        let limit = self.window.limit();
         if self.held == 0 && self.line.len() <= limit {
             return;
         }
