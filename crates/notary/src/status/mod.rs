@@ -17,7 +17,7 @@ use crate::report::Report;
 
 /// How long a survey waits for the log. It outlasts an election and a round of reports.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// How long the list of keyholders may take. A replica of the first release never gives it.
+/// How long the list of keyholders may take.
 const KEYHOLDERS_TIME: Duration = Duration::from_secs(1);
 
 /// The addresses at which nodes are expected. Only an operator's folder has them.
@@ -61,7 +61,7 @@ pub struct LiveNotary {
     pub name: String,
     /// The address that it advertises.
     pub addr: String,
-    /// `serving`, `starting` or `draining`.
+    /// `serving`, `starting`, `draining` or `slow link`.
     pub state: &'static str,
     /// The address of a second process that reports under the same identity.
     pub twin: Option<String>,
@@ -91,6 +91,8 @@ pub struct LiveRelay {
 #[derive(Default, Deserialize)]
 struct Detail {
     draining: bool,
+    #[serde(default)]
+    slow_link: bool,
     release: Option<String>,
 }
 
@@ -162,6 +164,8 @@ fn state(live: &NotaryLoad) -> &'static str {
         "serving"
     } else if detail(live).draining {
         "draining"
+    } else if detail(live).slow_link {
+        "slow link"
     } else {
         "starting"
     }

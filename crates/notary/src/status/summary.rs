@@ -118,7 +118,7 @@ impl Overview {
             title: "Notaries",
             headings: &[
                 "Notary", "Address", "State", "Load", "Sessions", "Proofs", "Aborted", "Refused", "Wait p50",
-                "Wait p99", "Key", "Key age", "Release",
+                "Wait p99", "Key", "Key age", "Release", "Region",
             ],
             rows: self.notaries.iter().map(notary_row).collect(),
         };
@@ -146,6 +146,7 @@ fn notary_row(notary: &LiveNotary) -> Row {
             or_dash(report.key_id.map(|id| format!("{id:.8}"))),
             or_dash(report.key_age_s.map(age)),
             or_dash(report.release.as_ref()),
+            or_dash(report.region.as_ref()),
         ]);
     }
     Row { serves: notary.state == "serving", cells }
