@@ -42,4 +42,6 @@ pub use protocol::{
     status::{Seat, Signed, State, Status},
 };
 pub use replica::{Replica, clock::WallClock};
+#[cfg(feature = "testing")]
+pub use store::fill::fill;
 pub use store::folder::{adopt, create};

@@ -1,19 +1,23 @@
 //! A log on this machine: its processes, what they use, and what can be done to them.
 
-use std::{collections::HashMap, fs, path::Path, time::Duration};
+use std::{collections::HashMap, fs, ops::Range, path::Path, process::Stdio, time::Duration};
 
-use anyhow::{Result, ensure};
-use blindnotary_log::{Reader, State};
+use anyhow::{Context, Result, ensure};
+use blindnotary_log::{Reader, ReplicaConfig, State};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::RootKey;
 use clap::ValueEnum;
 use testbed::{Cluster, Node, Options, procfs};
 use tokio::time::{Instant, sleep};
 
+use crate::history::History;
+
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Event {
     /// Nothing
     Steady,
+    /// Nothing, and no attestations either. Reports and polls go on
+    Idle,
     /// The leader gets SIGKILL, and is started again 3 s later
     Kill,
     /// The leader is frozen for 3 s
@@ -24,6 +28,20 @@ pub enum Event {
     Restart,
     /// A follower gets SIGKILL, and is started again with an empty disk
     Wipe,
+    /// `log audit` runs, and goes on from where the last such round ended
+    Audit,
+    /// The round lasts until every replica has checked its whole folder once since its start
+    Scrub,
+}
+
+/// What came of an event.
+pub struct Outcome {
+    /// From the start of a replica until it served with a vote again, or while an audit or the wait for a scrub lasted.
+    pub during: Range<Instant>,
+    /// The most memory that this replica or the audit has used.
+    pub peak_mib: f64,
+    /// How many entries a second were copied, audited or scrubbed.
+    pub rate: Option<f64>,
 }
 
 /// The replica processes.
@@ -58,6 +76,36 @@ impl Local {
         self.cluster.nodes().filter(|node| node.role == "replica").cloned().collect()
     }
 
+    /// Replaces the log with one that holds `history`. The replicas share its sealed files, through hard links.
+    pub async fn fill(&mut self, history: &History) -> Result<()> {
+        let nodes: Vec<_> = self.cluster.nodes().cloned().collect();
+        nodes.iter().try_for_each(|node| self.cluster.kill(&node.name))?;
+        let replicas = self.replicas();
+        for (seat, node) in replicas.iter().enumerate() {
+            let config = ReplicaConfig::load(node.argv.last().context("no configuration")?.as_ref())?;
+            fs::remove_dir_all(&node.data_dir)?;
+            if seat == 0 {
+                history.found(&config).await?;
+                continue;
+            }
+            let first = &replicas[0].data_dir;
+            fs::create_dir(&node.data_dir)?;
+            let mut parts = testbed::list_folder(first)?;
+            parts.sort();
+            for part in parts {
+                let (from, to) = (first.join(&part), node.data_dir.join(&part));
+                match part.starts_with("entries/segments") || part.starts_with("entries/keys") {
+                    _ if from.is_dir() => fs::create_dir(to)?,
+                    true => fs::hard_link(from, to)?,
+                    false => drop(fs::copy(from, to)?),
+                }
+            }
+            blindnotary_log::adopt(&config).await?;
+        }
+        replicas.iter().try_for_each(|node| self.cluster.restart(&node.name))?;
+        self.wait_for(&replicas, &[State::Leader]).await.map(drop)
+    }
+
     /// The first of `nodes` to be in one of `states`.
     async fn wait_for(&self, nodes: &[Node], states: &[State]) -> Result<Node> {
         let readers: Vec<_> =
@@ -74,14 +122,15 @@ impl Local {
         }
     }
 
-    /// Returns how long the replica took, from its start, to serve with a vote again.
-    pub async fn suffer(&mut self, event: Event) -> Result<Option<Duration>> {
+    pub async fn suffer(&mut self, event: Event) -> Result<Option<Outcome>> {
         let replicas = self.replicas();
         let on_follower = matches!(event, Event::Restart | Event::Wipe) && replicas.len() > 1;
         let victim =
             self.wait_for(&replicas, &[if on_follower { State::Follower } else { State::Leader }]).await?;
         match event {
-            Event::Steady => return Ok(None),
+            Event::Steady | Event::Idle => return Ok(None),
+            Event::Audit => return self.audit().await.map(Some),
+            Event::Scrub => return scrub(&replicas).await.map(Some),
             Event::Pause => self.cluster.pause(&victim.name)?,
             Event::Stop => self
                 .cluster
@@ -100,8 +149,31 @@ impl Local {
         } else {
             self.cluster.restart(&victim.name)
         }?;
-        self.wait_for(&[victim], &[State::Follower, State::Leader]).await?;
-        Ok(Some(begun.elapsed()))
+        self.wait_for(std::slice::from_ref(&victim), &[State::Follower, State::Leader]).await?;
+        let copied = (event == Event::Wipe).then(|| metric(&victim, "entries")).transpose()?;
+        let rate = copied.map(|entries| entries / begun.elapsed().as_secs_f64());
+        Ok(Some(Outcome {
+            during: begun..Instant::now(),
+            peak_mib: peak_mib(self.cluster.node(&victim.name).pid),
+            rate,
+        }))
+    }
+
+    async fn audit(&self) -> Result<Outcome> {
+        let begun = Instant::now();
+        let mut command = self.cluster.command();
+        command.args(["--json", "log", "audit", "--config", "client.toml", "--state", "audit"]);
+        let mut audit = command.stdout(Stdio::piped()).spawn()?;
+        let mut peak = 0f64;
+        while audit.try_wait()?.is_none() {
+            peak = peak.max(peak_mib(audit.id().cast_signed()));
+            sleep(Duration::from_millis(10)).await;
+        }
+        let report: serde_json::Value = serde_json::from_slice(&audit.wait_with_output()?.stdout)?;
+        let read = report["entries"].as_f64().zip(report["resumed_at"].as_f64());
+        let (entries, resumed_at) = read.with_context(|| format!("the audit failed: {report}"))?;
+        let rate = Some((entries - resumed_at) / begun.elapsed().as_secs_f64());
+        Ok(Outcome { during: begun..Instant::now(), peak_mib: peak, rate })
     }
 
     pub fn usage(&mut self) -> Usage {
@@ -119,7 +191,33 @@ impl Local {
     }
 }
 
-/// The blocks in use, since journal files are sparse.
+/// Gives the rate of the slowest replica's pass.
+async fn scrub(replicas: &[Node]) -> Result<Outcome> {
+    let begun = Instant::now();
+    let mut seconds = 0f64;
+    for node in replicas {
+        while metric(node, "scrub_seconds")?.is_nan() {
+            sleep(Duration::from_millis(200)).await;
+        }
+        seconds = seconds.max(metric(node, "scrub_seconds")?);
+    }
+    let rate =
+        Some(metric(&replicas[0], "scrubbed_entries_total")?.min(metric(&replicas[0], "entries")?) / seconds);
+    let peak_mib = replicas.iter().map(|node| peak_mib(node.pid)).fold(0.0, f64::max);
+    Ok(Outcome { during: begun..Instant::now(), peak_mib, rate })
+}
+
+fn peak_mib(pid: i32) -> f64 {
+    procfs::status_mib(pid, "VmHWM:").unwrap_or(0.0)
+}
+
+fn metric(node: &Node, name: &str) -> Result<f64> {
+    let page = String::from_utf8(testbed::http_get(node.http, "/metrics", Duration::from_secs(10))?)?;
+    let prefix = format!("blindnotary_log_{name} ");
+    Ok(page.lines().find_map(|line| line.strip_prefix(&prefix)).context("no such metric")?.parse()?)
+}
+
+/// The blocks in use.
 fn disk_bytes(path: &Path) -> u64 {
     let Ok(entries) = fs::read_dir(path) else {
         return fs::metadata(path).map_or(0, |file| std::os::unix::fs::MetadataExt::blocks(&file) * 512);

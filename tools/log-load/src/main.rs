@@ -1,17 +1,22 @@
 //! Loads a log of real replica processes, and prints one line of figures for each round.
 
+mod history;
 mod local;
 mod traffic;
 
 use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use blindnotary_net::{FleetDir, disk};
-use blindnotary_trust::Root;
+use blindnotary_net::{Credentials, FleetDir, disk};
+use blindnotary_trust::{Entry, Role, Root, Scope};
 use clap::Parser;
 use futures::{StreamExt, TryStreamExt, stream};
-use local::{Event, Local};
-use tokio::time::{Instant, sleep};
+use history::History;
+use local::{Event, Local, Outcome};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 use traffic::{Notary, Traffic, deadline};
 
 /// Measures the issuance log alone. Every append waits for its receipt and verifies it.
@@ -44,9 +49,18 @@ struct Args {
     /// How many times to go through the rounds
     #[arg(long, default_value_t = 1)]
     repeat: usize,
-    /// Audit the log at the end
-    #[arg(long)]
-    audit: bool,
+    /// Begin with a log of about this many entries, of commitments and attestations
+    #[arg(long, default_value_t = 0)]
+    entries: u64,
+    /// Begin with a log in which every notary has had a new key each hour, for this many days
+    #[arg(long, default_value_t = 0)]
+    days: u64,
+    /// Begin by revoking this many former members
+    #[arg(long, default_value_t = 0)]
+    revocations: u64,
+    /// With --fleet, write that beginning to this replica's empty data folder, and exit. The other seats adopt copies
+    #[arg(long, value_name = "FILE", requires = "fleet")]
+    found: Option<PathBuf>,
 }
 
 /// The median, the 99th and 99.9th percentiles and the greatest, in milliseconds.
@@ -68,48 +82,70 @@ async fn main() -> Result<()> {
     let fleet = FleetDir::load(dir)?;
     let root =
         Root::new(disk::read_key(&dir.join("root.key"))?, &fleet.name, fleet.replicas.len().try_into()?)?;
-    let joins = stream::iter(0..args.notaries.get())
-        .map(|number| Notary::join(&root, number, &fleet.replicas, args.session_ms));
+    let enroll = |number| root.enroll(&format!("load-{number}"), Role::Notary, None).map(Credentials::from);
+    let notaries: Vec<_> = (0..args.notaries.get()).map(enroll).collect::<Result<_, _>>()?;
+    let history = History::new(notaries.clone(), args.entries, args.days);
+    if let Some(config) = &args.found {
+        return history.found(&blindnotary_log::ReplicaConfig::load(config)?).await;
+    }
+    if args.entries + args.days > 0 {
+        local.as_mut().context("with --fleet, --entries and --days need --found")?.fill(&history).await?;
+    }
+    let joins = stream::iter(notaries).map(|notary| Notary::join(notary, &fleet.replicas, args.session_ms));
     let traffic = Arc::new(Traffic::new(joins.buffered(16).try_collect().await?, args.rate));
+    traffic.remember(history.sample());
+    for number in 0..args.revocations {
+        let former = root.enroll(&format!("former-{number}"), Role::Notary, None)?;
+        let revocation = Entry::Revocation(Box::new(root.revoke(former.certificate(), Scope::Retired)));
+        traffic.log().append(&revocation, deadline()).await?;
+    }
     local.as_mut().map(Local::usage);
 
-    println!("{:29}{:^32}{:>8}{:^16}{:^28}", "", "receipt, ms", "both", "lookup, ms", "largest replica");
     println!(
-        "round      entries attested/s     p50     p99   p99.9     max     p99     p50     p99   cores    MiB  bytes/entry  back in, s"
+        "{:27}{:^28}{:^14}{:^19}{:^25}",
+        "", "receipt, ms", "lookup, ms", "largest replica", "the event"
+    );
+    println!(
+        "round      entries attest/s    p50    p99  p99.9    max    p50    p99  cores  MiB  B/ent      s  peak MiB entries/s"
     );
     for event in args.rounds.repeat(args.repeat) {
         let begun = Instant::now();
         let length = Duration::from_secs(args.seconds);
-        let load = tokio::spawn(traffic.clone().issue(length));
-        let load = async { anyhow::Ok((load.await??, begun.elapsed().as_secs_f64())) };
+        let (busy, is_busy) = watch::channel(event != Event::Idle);
+        let loaded = if event == Event::Idle { Duration::ZERO } else { length };
+        let load = tokio::spawn(traffic.clone().issue(loaded, is_busy));
         let fault = async {
-            let Some(local) = &mut local else { return Ok(None) };
-            sleep(Duration::from_secs(1)).await;
-            local.suffer(event).await
+            sleep(if event == Event::Idle { length } else { Duration::from_secs(1) }).await;
+            let outcome = if let Some(local) = &mut local { local.suffer(event).await } else { Ok(None) };
+            busy.send_replace(false);
+            outcome
         };
-        let ((waits, seconds), lookups, back) = tokio::try_join!(load, traffic.look_up(length), fault)?;
+        let (mut waits, lookups, outcome) =
+            tokio::try_join!(async { load.await? }, traffic.look_up(loaded), fault)?;
+        let seconds = begun.elapsed().as_secs_f64();
 
         let entries = traffic.log().status(deadline()).await?.size;
         let rate = waits.len() as f64 / seconds;
-        let [p50, p99, p999, max] = spread(waits.iter().flatten().copied());
-        let [_, both, ..] = spread(waits.iter().map(|waits| waits.iter().sum()));
+        // These take their own time, and the rest of the round would dilute their effect.
+        if let (Event::Wipe | Event::Audit | Event::Scrub, Some(outcome)) = (event, &outcome) {
+            waits.retain(|(begun, _)| outcome.during.contains(begun));
+        }
+        let [p50, p99, p999, max] = spread(waits.iter().flat_map(|(_, waits)| *waits));
         let [found_p50, found_p99, ..] = spread(lookups);
         let usage = local.as_mut().map(Local::usage).map_or(String::new(), |usage| {
             let cores = usage.cpu_seconds / seconds;
             let bytes = usage.disk_bytes / entries as f64;
-            format!("{cores:>8.2}{:>7.0}{bytes:>13.0}", usage.memory_mib)
+            format!("{cores:>7.3}{:>5.0}{bytes:>7.0}", usage.memory_mib)
         });
-        let back = back.map_or(String::new(), |back| format!("{:>12.2}", back.as_secs_f64()));
+        let outcome = outcome.map_or(String::new(), |Outcome { during, peak_mib, rate }| {
+            let rate = rate.map_or(String::new(), |rate| format!("{rate:>10.0}"));
+            format!("{:>7.2}{peak_mib:>10.0}{rate}", (during.end - during.start).as_secs_f64())
+        });
         let name = format!("{event:?}").to_lowercase();
         println!(
-            "{name:<8}{entries:>10}{rate:>11.0}{p50:>8.2}{p99:>8.2}{p999:>8.1}{max:>8.1}{both:>8.1}\
-             {found_p50:>8.2}{found_p99:>8.2}{usage}{back}"
+            "{name:<8}{entries:>10}{rate:>9.0}{p50:>7.2}{p99:>7.2}{p999:>7.1}{max:>7.1}\
+             {found_p50:>7.2}{found_p99:>7.2}{usage}{outcome}"
         );
-    }
-    if args.audit {
-        let begun = Instant::now();
-        let audit = blindnotary_log::audit(&fleet.replicas, root.key(), |_, _| ()).await?;
-        println!("audited {} entries in {:.1} s", audit.head.size, begun.elapsed().as_secs_f64());
     }
     Ok(())
 }

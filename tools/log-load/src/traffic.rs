@@ -5,10 +5,11 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use blindnotary_log::{Load, LogClient, REPORT_INTERVAL};
 use blindnotary_net::Credentials;
-use blindnotary_trust::{Entry, NodeId, Role, Root, SessionId, SigningKey};
+use blindnotary_trust::{Entry, NodeId, SessionId, SigningKey};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::{
+    sync::watch,
     task::JoinSet,
     time::{Instant, sleep, sleep_until},
 };
@@ -20,8 +21,11 @@ pub fn deadline() -> Instant {
 /// How many lookups a round makes, and about how many of its sessions it keeps to be looked up.
 const LOOKUPS: u32 = 1000;
 
-/// The time to each of an attestation's two verified receipts.
-pub type Waits = [Duration; 2];
+/// How often a notary has its keys counted, as a real one does.
+const RECOUNT_EVERY: u32 = 5;
+
+/// When an attestation began, and the time to each of its two verified receipts.
+pub type Waits = (Instant, [Duration; 2]);
 
 pub struct Notary {
     node: NodeId,
@@ -32,23 +36,26 @@ pub struct Notary {
 }
 
 impl Notary {
-    /// Enrolls, registers a key, and reports its load for as long as the program runs.
-    pub async fn join(root: &Root, number: usize, replicas: &[String], session_ms: u64) -> Result<Arc<Self>> {
-        let credentials = Credentials::from(root.enroll(&format!("load-{number}"), Role::Notary, None)?);
+    /// Registers a key. For as long as the program runs, it reports its load and has its keys counted.
+    pub async fn join(credentials: Credentials, replicas: &[String], session_ms: u64) -> Result<Arc<Self>> {
+        let name = credentials.certificate().name().to_owned();
         let log = LogClient::connect(replicas, &credentials);
         let key = SigningKey::generate(credentials.identity());
         log.append(&Entry::KeyRegistered(Box::new(key.certificate().clone())), deadline()).await?;
         let reporter = log.clone();
         tokio::spawn(async move {
             let load = Load {
-                address: format!("load-{number}.invalid:1"),
+                address: format!("{name}.invalid:1"),
                 // Real borrowers of the same fleet must not be sent here.
                 accepting: false,
                 detail: vec![0; 256],
                 ..Load::default()
             };
             sleep(REPORT_INTERVAL.mul_f64(rand::random())).await;
-            loop {
+            for round in rand::random_range(0..RECOUNT_EVERY).. {
+                if round % RECOUNT_EVERY == 0 {
+                    reporter.keys_registered(deadline()).await.ok();
+                }
                 reporter.report(load.clone(), deadline()).await.ok();
                 sleep(REPORT_INTERVAL).await;
             }
@@ -65,7 +72,7 @@ impl Notary {
         self.log.append(&Entry::Commitment { session, digest }, deadline()).await?;
         let committed = Instant::now();
         self.log.append(&self.key.attest(session, digest), deadline()).await?;
-        Ok((session, [committed - due, committed.elapsed()]))
+        Ok((session, (due, [committed - due, committed.elapsed()])))
     }
 }
 
@@ -82,12 +89,18 @@ impl Traffic {
         Self { notaries, rate: rate.into(), logged: Mutex::default() }
     }
 
+    /// Adds sessions to those that are looked up.
+    pub fn remember(&self, sessions: Vec<SessionId>) {
+        self.logged.lock().extend(sessions);
+    }
+
     pub fn log(&self) -> &LogClient {
         &self.notaries[0].log
     }
 
-    /// Starts attestations on random notaries, whether or not earlier ones have finished.
-    pub async fn issue(self: Arc<Self>, length: Duration) -> Result<Vec<Waits>> {
+    /// Starts attestations on random notaries, whether or not earlier ones have finished. It goes on for `length`, and then
+    /// for as long as `busy` holds.
+    pub async fn issue(self: Arc<Self>, length: Duration, busy: watch::Receiver<bool>) -> Result<Vec<Waits>> {
         let mut running = JoinSet::new();
         let mut issued = Vec::new();
         let mut due = Instant::now();
@@ -99,7 +112,7 @@ impl Traffic {
                 self.logged.lock().push(session);
             }
         };
-        while due < end {
+        while due < end || *busy.borrow() {
             if due > Instant::now() {
                 sleep_until(due).await;
             }

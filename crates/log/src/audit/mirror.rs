@@ -1,7 +1,7 @@
 //! An auditor's own copy of the log. It is a ledger as a replica's is, so its memory doesn't grow with the log.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -125,7 +125,14 @@ impl Mirror {
 
 /// Appends `entries` up to the first that breaks a rule, and says how it does.
 fn first_violation(ledger: &Ledger, entries: Arc<Vec<Entry>>) -> io::Result<Option<String>> {
-    let checks = Checks::begin(entries, |id| ledger.key(id).ok()?);
+    // A key may sign among the entries that register it.
+    let fresh = entries
+        .iter()
+        .filter_map(|entry| if let Entry::KeyRegistered(key) = entry { Some(key) } else { None });
+    let fresh: HashMap<_, _> = fresh.map(|key| (key.id(), key)).collect();
+    let checks = Checks::begin(entries.clone(), |id| {
+        fresh.get(&id).copied().cloned().or_else(|| ledger.key(id).ok()?)
+    });
     for case in checks.cases() {
         // Entries carry no log time, but it can't have been less than this.
         let admitted_ms = Subject::of(case.entry).session_key().map_or(0, |(session, _)| session.time_ms());

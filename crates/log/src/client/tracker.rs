@@ -19,7 +19,7 @@ use std::{
 };
 
 use blindnotary_net::Connector;
-use blindnotary_trust::canonical;
+use blindnotary_trust::{Revocation, canonical};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -56,6 +56,8 @@ pub(super) struct Route {
     remote: Arc<Remote>,
     /// Whether the replica passes requests on.
     detour: bool,
+    /// Those in its last status, if it can leave them out of the next.
+    revocations: Mutex<Vec<Revocation>>,
 }
 
 impl Route {
@@ -68,16 +70,24 @@ impl Route {
     }
 
     async fn status(&self) -> io::Result<Status> {
+        // After a failure the replica may be another, or of an older release.
+        let known = std::mem::take(&mut *self.revocations.lock());
+        let unless = |last: &Revocation| Request::StatusUnless(known.len() as u64, last.signature);
         let reply = if self.detour {
             self.call(&Request::Status, PATIENCE).await
         } else {
-            self.remote.probe(&Request::Status, PATIENCE).await
+            self.remote.probe(&known.last().map_or(Request::Status, unless), PATIENCE).await
         };
-        match reply? {
-            Reply::Status(status) => Ok(status),
-            Reply::Retry(obstacle) => Err(io::Error::other(obstacle)),
-            _ => Err(unexpected()),
+        let status = match reply? {
+            Reply::Status(status) => status,
+            Reply::ShortStatus(status) => Status { revocations: known, ..status },
+            Reply::Retry(obstacle) => return Err(io::Error::other(obstacle)),
+            _ => return Err(unexpected()),
+        };
+        if status.level > level::OLDEST {
+            self.revocations.lock().clone_from(&status.revocations);
         }
+        Ok(status)
     }
 }
 
@@ -170,7 +180,8 @@ impl Tracker {
     }
 
     async fn poll(self: Arc<Self>, address: String, remote: Arc<Remote>) {
-        let [direct, detour] = [false, true].map(|detour| Arc::new(Route { remote: remote.clone(), detour }));
+        let [direct, detour] = [false, true]
+            .map(|detour| Arc::new(Route { remote: remote.clone(), detour, revocations: Mutex::default() }));
         tokio::join!(self.poll_directly(&address, direct), self.poll_through(&address, detour));
     }
 
@@ -350,7 +361,11 @@ mod tests {
     #[test]
     fn the_latest_replica_to_take_over_gets_requests_while_the_search_goes_on() {
         let connector = rpc::anonymous(Fleet::new().root.key());
-        let route = || Route { remote: Remote::new(connector.clone(), Vec::new()).into(), detour: false };
+        let route = || Route {
+            remote: Remote::new(connector.clone(), Vec::new()).into(),
+            detour: false,
+            revocations: Mutex::default(),
+        };
         let [first, second] = [(); 2].map(|()| Arc::new(route()));
         let tracker = Tracker::default();
         let hear = |route, term, state, taking_over| {

@@ -1,6 +1,8 @@
 //! The requests that a replica answers, and its replies.
 
-use blindnotary_trust::{Certificate, Checkpoint, Entry, KeyCertificate, KeyId, Receipt, SessionId};
+use blindnotary_trust::{
+    Certificate, Checkpoint, Entry, KeyCertificate, KeyId, Receipt, SessionId, Signature,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -47,13 +49,19 @@ pub(crate) enum Request {
     ReportInPool(Load, Sender, Pool),
     /// Asks any replica for the receipt of a session's entry that is on its way to the leader.
     AwaitReceipt(Entry),
+    /// Asks for the status without its revocations, if they are this many and the last has this signature. They only
+    /// grow in number, and every node polls the leader.
+    StatusUnless(u64, Signature),
 }
 
 impl Request {
     /// The level that a replica needs to read it.
     pub fn level(&self) -> u8 {
         match self {
-            Self::ReportInPool(..) | Self::AwaitReceipt(_) | Self::Peer(PeerRequest::Leaves(_)) => 3,
+            Self::ReportInPool(..)
+            | Self::AwaitReceipt(_)
+            | Self::StatusUnless(..)
+            | Self::Peer(PeerRequest::Leaves(_)) => 3,
             _ => level::OLDEST,
         }
     }
@@ -76,6 +84,8 @@ pub(crate) enum Reply {
     Names(Vec<String>),
     Attested(Listing),
     Sample(Vec<Sampled>),
+    /// A status whose revocations are left out, since the caller has them.
+    ShortStatus(#[serde(with = "status::wire")] Status),
 }
 
 /// Why a replica can't serve a request at the moment.

@@ -223,6 +223,7 @@ impl Core {
         self.peers.seats(&self.health())
     }
 
+    /// Its status, with the revocations left out.
     pub fn status(&self) -> Status {
         let health = self.health();
         let Progress { head, at, .. } = self.progress.borrow().clone();
@@ -238,7 +239,7 @@ impl Core {
             },
             term: self.inspect(|raft| raft.current_term).unwrap_or(0),
             members: self.peers.seats(&health),
-            revocations: head.revocations.to_vec(),
+            revocations: Vec::new(),
             clock_ms,
             level: health.level,
             taking_over: self.is_taking_over(),

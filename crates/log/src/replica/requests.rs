@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindnotary_trust::{Certificate, Entry, Role, SessionId, canonical};
+use blindnotary_trust::{Certificate, Entry, Role, SessionId, Signature, canonical};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
@@ -22,7 +22,7 @@ use crate::{
         load::REPORT_INTERVAL,
         message::{MAX_READ, Obstacle, Reply, Request},
         peer::{PeerReply, PeerRequest},
-        status::State,
+        status::{State, Status},
     },
     rpc,
     store::ledger::Ledger,
@@ -85,7 +85,10 @@ impl Desk {
         match request {
             _ if self.core.halted.borrow().is_some() => Err(Obstacle::Stopping.into()),
             _ if self.core.is_disk_hung()
-                && !matches!(request, Request::Status | Request::Peer(PeerRequest::Hello)) =>
+                && !matches!(
+                    request,
+                    Request::Status | Request::StatusUnless(..) | Request::Peer(PeerRequest::Hello)
+                ) =>
             {
                 Err(Obstacle::Recovering.into())
             }
@@ -120,7 +123,8 @@ impl Desk {
         let core = &self.core;
         match request {
             Request::Peer(_) | Request::Forward(_) | Request::Forwarded(..) => Err(Refusal::NotYours.into()),
-            Request::Status => Ok(Reply::Status(core.status())),
+            Request::Status => Ok(self.status(None)),
+            Request::StatusUnless(count, last) => Ok(self.status(Some((count, last)))),
             _ if core.caught_up.get().is_none() => Err(Obstacle::Recovering.into()),
             Request::Heads | Request::Read(_) | Request::Attested { .. }
                 if core.checkpoints.is_disputed() =>
@@ -182,6 +186,19 @@ impl Desk {
                 }
                 Ok(Reply::Notaries(self.board.lock().all()))
             }
+        }
+    }
+
+    /// `known` is how many revocations the caller has, and the signature of the last.
+    fn status(&self, known: Option<(u64, Signature)>) -> Reply {
+        let status = self.core.status();
+        // Read second, so that none under the status's size is missing.
+        let revocations = self.core.progress.borrow().head.revocations.clone();
+        match revocations.last() {
+            Some(last) if known == Some((revocations.len() as u64, last.signature)) => {
+                Reply::ShortStatus(status)
+            }
+            _ => Reply::Status(Status { revocations: revocations.to_vec(), ..status }),
         }
     }
 

@@ -6,6 +6,8 @@
 mod active_keys;
 pub(crate) mod archive;
 pub(crate) mod files;
+#[cfg(feature = "testing")]
+pub(crate) mod fill;
 pub(crate) mod folder;
 pub(crate) mod jobs;
 pub(crate) mod leaves;
