@@ -1,5 +1,7 @@
 # Selectors that search, on pages that stay hidden
 
+[misleading-pages.md](misleading-pages.md) replaces what this says of `sup`, of the first id, and of `!=`.
+
 ## The problem
 
 A pointer names whichever account comes first, and most figures on HTML pages have no id. Filters and CSS need more of the page than those did: every item, the values that they test, and the real tree. Review had also found fields that were misread with every hidden byte honest: an unknown charset taken for ASCII, `$12<sup>50</sup>`, hidden text, a repeated key.

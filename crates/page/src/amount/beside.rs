@@ -3,7 +3,10 @@
 //! That text stays hidden, and is proved to pass an automaton. The rules are about the form of a mark,
 //! not about words, so they hold in any language.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::{LazyLock, Mutex, PoisonError},
+};
 
 use blindnotary_zk::relation::{Automaton, Shape};
 use encoding_rs::Encoding;
@@ -61,6 +64,13 @@ enum State {
 impl Side {
     /// The texts on this side that hold no sign.
     pub fn without_sign(self, encoding: &'static Encoding) -> Shape {
+        // Each takes tens of milliseconds to make, and a prover reads its page several times.
+        static MADE: LazyLock<Mutex<HashMap<(Side, &Encoding), Shape>>> = LazyLock::new(Mutex::default);
+        let mut made = MADE.lock().unwrap_or_else(PoisonError::into_inner);
+        made.entry((self, encoding)).or_insert_with(|| self.shape(encoding)).clone()
+    }
+
+    fn shape(self, encoding: &'static Encoding) -> Shape {
         let decoder = decoder(encoding);
         let step = |&(state, place): &(State, usize), byte: u8| {
             let (symbols, next) = decoder[place][usize::from(byte)];

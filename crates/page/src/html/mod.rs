@@ -15,12 +15,10 @@ mod xhtml;
 
 use std::{
     cell::{Ref, RefCell},
-    collections::HashMap,
     ops::Range,
     rc::Rc,
 };
 
-use blindnotary_zk::relation::Shape;
 use browser::Browser;
 pub(crate) use ego_tree::NodeId;
 use encoding_rs::{Encoding, UTF_8};
@@ -31,7 +29,6 @@ use xhtml::Xhtml;
 
 use crate::{
     Edition,
-    amount::beside::Side,
     body::Page,
     charset,
     error::{Error, Kind, Result},
@@ -63,8 +60,6 @@ pub(crate) struct Document {
     encoding: Option<&'static Encoding>,
     /// Made once the whole page is read.
     outline: Option<css::Outline>,
-    /// The shape of a text without a sign, for each side that has been asked about.
-    signless: HashMap<Side, Shape>,
 }
 
 enum Builder {
@@ -96,7 +91,6 @@ impl Document {
             failure: None,
             encoding,
             outline: None,
-            signless: HashMap::new(),
         })
     }
 

@@ -24,7 +24,7 @@ impl Document {
     /// Why the amount in `element` may have a sign beside it. With `lone_word`, one word after
     /// it counts as a sign. What is beside it stays hidden.
     pub fn sign_beside(
-        &mut self,
+        &self,
         tape: &mut Tape,
         element: NodeId,
         lone_word: bool,
@@ -46,9 +46,7 @@ impl Document {
                 texts.reverse();
             }
             tape.spend(texts.iter().map(Range::len).sum())?;
-            let encoding = self.encoding.unwrap_or(UTF_8);
-            let shape = self.signless.entry(side).or_insert_with(|| side.without_sign(encoding));
-            if !tape.has_shape(texts, shape.clone())? {
+            if !tape.has_shape(texts, side.without_sign(self.encoding.unwrap_or(UTF_8)))? {
                 return Ok(Some(cause));
             }
         }

@@ -43,9 +43,9 @@ impl Reader<'_, '_> {
     fn ask<T: Default>(
         &mut self,
         found: &Match,
-        ask: impl FnOnce(&mut Document, &mut Tape, NodeId) -> Result<T>,
+        ask: impl FnOnce(&Document, &mut Tape, NodeId) -> Result<T>,
     ) -> Result<T> {
-        match (&found.place, &mut self.document) {
+        match (&found.place, &self.document) {
             (Place::Element(element, _), Some(page)) if !found.sign_inside => {
                 self.tape.ask_new(self.edition, |tape| ask(page, tape, *element))
             }

@@ -21,6 +21,25 @@ fn a_proof_of_format_1_verifies_and_is_marked_as_one() {
     assert!(verified.cautions().concat().contains("session is of release 0.1.0"));
 }
 
+/// These samples have filters, labels, substrings, absences and text beside an amount.
+#[test]
+fn proofs_of_formats_2_and_3_still_meet_their_templates() {
+    for (folder, version) in [("v2-selectors", 2), ("v3-selectors", 3)] {
+        let text = |name: &str| String::from_utf8(sample(&format!("{folder}/{name}"))).unwrap();
+        for (name, shown) in [("html", "link is \"Card\""), ("json", "name is \"Ann\"")] {
+            let trust = Trust::from_json(&text("trust.json")).unwrap();
+            let template = Template::parse(&text(&format!("{name}.json"))).unwrap();
+            let roots = Roots::from_pem(text("ca.pem").as_bytes()).unwrap();
+            let proof = sample(&format!("{folder}/{name}.proof"));
+            assert_eq!(proof[b"BNPROOF".len()], version);
+            let verified =
+                verify(&proof, &Policy { roots, ..Policy::template(trust, template, "l") }, 0).unwrap();
+            assert!(verified.is_valid());
+            assert_eq!(verified.report().unwrap().findings.last().unwrap().text, shown);
+        }
+    }
+}
+
 /// The notary learns this block's encryption. That of zero or of a counter block would let it forge or read.
 #[test]
 fn the_fingerprints_block_is_none_that_gcm_encrypts() {
