@@ -116,7 +116,8 @@ fn goodput(seconds: &[Second]) -> f64 {
 fn a_flood_keeps_a_link_of_any_rate_full_and_its_queue_short() {
     for link_mbit in [100.0, 250.0, 1000.0, 2000.0] {
         let history = simulate(120, |_| World { link_mbit, arrivals: 95.0, ..CALM });
-        let steady = &history[40..];
+        // The first seconds of a flood admit some 70 sessions, which take the narrowest link 35 s.
+        let steady = &history[60..];
         assert!(goodput(steady) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(steady));
         assert!(longest_wait(steady) < 6.0, "{} s at {link_mbit}", longest_wait(steady));
     }
@@ -187,4 +188,10 @@ fn an_unsteady_link_is_kept_full_for_fast_and_for_middling_borrowers() {
         assert!(goodput(steady) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(steady));
         assert!(longest_wait(steady) < 3.0 * alone + 4.0, "{} s at {link_mbit}", longest_wait(steady));
     }
+}
+
+#[test]
+fn a_growing_crowd_of_middling_borrowers_is_not_taken_for_a_full_link() {
+    let history = simulate(120, |_| World { link_mbit: 10_000.0, arrivals: 8.0, usual: HOME / 4.0, ..CALM });
+    assert!(history.iter().all(|second| second.refused == 0.0 && second.most_held == 0));
 }

@@ -16,6 +16,8 @@ const SAMPLE: Duration = Duration::from_secs(1);
 const LONG_WAIT: Duration = Duration::from_secs(1);
 /// Until more has been seen, the link is taken to carry 1 Gbit/s, in bytes a second.
 const ASSUMED_RATE: f64 = 125e6;
+/// The same while sessions are slow: 400 Mbit/s.
+const DOUBTED_RATE: f64 = 50e6;
 /// By how much admissions may outrun the best recent rate, so that the rate can grow.
 const HEADROOM: f64 = 2.0;
 /// The seconds in which the best rate fades by a factor of e.
@@ -141,7 +143,11 @@ impl Transfers {
 
     /// The bytes a second at which to admit, at most. It bounds what a burst can bring in before the window closes.
     pub fn plausible_rate(&self) -> f64 {
-        ASSUMED_RATE.max(HEADROOM * self.best_rate)
+        if self.window.is_in_doubt() {
+            DOUBTED_RATE.max(HEADROOM * self.rate)
+        } else {
+            ASSUMED_RATE.max(HEADROOM * self.best_rate)
+        }
     }
 
     pub fn held(&self) -> usize {

@@ -4,7 +4,7 @@
 //! as the notary's own link. No count of bytes tells those apart, but an experiment does: let fewer sessions
 //! transfer, and see whether the total falls. If it doesn't, the others were only slowing everyone down.
 //!
-//! So when many sessions are slow, the window closes on the youngest of them. Each second it then moves by a step:
+//! So when many sessions are slow and their total has stopped growing, a window closes on the youngest of them. Each second it then moves by a step:
 //! up if the sessions inside it are fast, or if the last few steps show that their number matters, and otherwise down.
 //! So it stays a little above the fewest that fill the bottleneck. Once it has hardly been needed for a while, it is lifted.
 
@@ -47,7 +47,7 @@ pub(super) struct Window {
     limit: Option<f64>,
     /// The bytes a second below which a session counts as slow.
     suspicious: f64,
-    /// The logarithms of the sessions and of the total, in the latest samples since the window closed.
+    /// The logarithms of the sessions and of the total, in the latest samples since sessions became slow.
     trials: VecDeque<(f64, f64)>,
     /// What the trials last showed.
     sessions_matter: bool,
@@ -73,6 +73,11 @@ impl Window {
         self.limit.map_or(usize::MAX, |limit| limit.round() as usize)
     }
 
+    /// Whether sessions have been slow lately, and it isn't settled that they are slow by themselves.
+    pub fn is_in_doubt(&self) -> bool {
+        !self.trials.is_empty()
+    }
+
     pub fn observe(&mut self, sample: Sample) {
         tracing::trace!(?sample, limit = self.limit, "the link");
         let on_link = sample.running - sample.queued;
@@ -80,16 +85,20 @@ impl Window {
         let is_binding = sample.held >= 1.0;
         let is_slow = pace < self.suspicious && (is_binding || on_link >= CROWD);
         if self.limit.is_none() && !is_slow {
-            self.suspicious = self.suspicious.max(pace / 2.0).min(SUSPICIOUS);
+            *self = Self { suspicious: self.suspicious.max(pace / 2.0).min(SUSPICIOUS), ..Self::default() };
             return;
         }
         self.learn(sample);
+        // A crowd that is still growing makes the experiment by itself, and a second sample shows the result.
+        if self.trials.len() < 2 {
+            return;
+        }
         let limit = self.limit.unwrap_or(f64::INFINITY);
         if is_slow && !self.sessions_matter && sample.running > LEAST {
             self.limit = Some((limit.min(sample.running) / STEP).max(LEAST));
             self.unneeded = 0;
         } else if is_binding || self.unneeded < UNNEEDED {
-            self.limit = Some(limit.max(sample.running * STEP));
+            self.limit = self.limit.map(|limit| limit.max(sample.running * STEP));
             self.unneeded = if is_binding { 0 } else { self.unneeded + 1 };
         } else {
             // If they are still slow, they are slow by themselves.

@@ -1,0 +1,196 @@
+#!/usr/bin/env python3
+"""Runs `bench` against notaries whose own links are capped, with an optional burst, and prints how it went over time.
+
+The kernel caps what each notary sends to borrowers, and the notaries aren't told. Everything runs in a new network
+namespace. It needs root, and touches no other network. Arguments that it doesn't know go to `bench`.
+"""
+
+import argparse
+import contextlib
+import ctypes
+import json
+import math
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+CLONE_NEWNET = 0x40000000
+QUEUE_SECONDS = 0.05
+SPAN_SECONDS = 5
+
+
+def run(command: str) -> None:
+    subprocess.run(command.split(), check=True)
+
+
+def cap(ports: list[int], mbit: float) -> None:
+    """Gives what leaves each port a link of its own."""
+    run("tc qdisc add dev lo root handle 1: htb")
+    queue = max(int(mbit * 125_000 * QUEUE_SECONDS), 100_000)
+    for number, port in enumerate(ports, 1):
+        run(
+            f"tc class add dev lo parent 1: classid 1:{number} htb rate {mbit}mbit burst 64k cburst 64k quantum 60000"
+        )
+        run(f"tc qdisc add dev lo parent 1:{number} bfifo limit {queue}")
+        run(
+            f"tc filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:{number}"
+        )
+
+
+@contextlib.contextmanager
+def serving(*command: Path | str) -> Iterator[subprocess.Popen[bytes]]:
+    with subprocess.Popen(
+        command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    ) as server:
+        try:
+            yield server
+        finally:
+            server.terminate()
+
+
+def describe(samples: list[dict[str, Any]], start: int, seconds: int) -> None:
+    """One line for each span: the waits of those who arrived in it, and the proofs that ended in it."""
+    print("second  arrived  failed  refusals  p50 s  p99 s  proofs/s")
+    for first in range(0, seconds, SPAN_SECONDS):
+        span = range((start + first) * 1000, (start + first + SPAN_SECONDS) * 1000)
+        arrived = [sample for sample in samples if int(sample["arrived_ms"]) in span]
+        waits = sorted(sample["wait_s"] or math.inf for sample in arrived) or [math.nan]
+        ended = sum(
+            int(sample["ended_ms"]) in span and not sample["failure"]
+            for sample in samples
+        )
+        refusals = sum(sample["effort"]["refusals"] for sample in arrived)
+        print(
+            f"{first:6} {len(arrived):8} {waits.count(math.inf):7} {refusals:9}"
+            f" {waits[len(waits) // 2]:6.2f} {waits[len(waits) * 99 // 100]:6.2f} {ended / SPAN_SECONDS:9.1f}"
+        )
+    waits = sorted(sample["wait_s"] or math.inf for sample in samples)
+    print(
+        f"All {len(waits)}: p50 {waits[len(waits) // 2]:.2f} s, p99 {waits[len(waits) * 99 // 100]:.2f} s.",
+        end=" ",
+    )
+    print(
+        "Failures:",
+        dict(
+            Counter(
+                sample["failure"]["kind"] for sample in samples if sample["failure"]
+            )
+        ),
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--programs", type=Path, default=Path("target/release"))
+    parser.add_argument("--notaries", type=int, default=3)
+    parser.add_argument("--threads", type=int, default=1, help="of each notary")
+    parser.add_argument("--mbit", type=float, default=250, help="each notary's link")
+    parser.add_argument("--rate", type=float, default=11, help="borrowers a second")
+    parser.add_argument("--seconds", type=int, default=70)
+    parser.add_argument(
+        "--burst",
+        type=float,
+        default=0,
+        help="more borrowers a second during the event",
+    )
+    parser.add_argument(
+        "--freeze-log", action="store_true", help="stop every replica during the event"
+    )
+    parser.add_argument(
+        "--event", type=int, nargs=2, default=[10, 25], metavar=("FROM", "TO")
+    )
+    options, rest = parser.parse_known_args()
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
+        raise OSError(ctypes.get_errno(), "can't make a network namespace")
+    run("ip link set lo up")
+
+    with contextlib.ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        fleet = ["cluster", "up", f"--dir={folder}", f"--notaries={options.notaries}"]
+        fleet.append(f"--notary-setting=threads={options.threads}")
+        cluster = stack.enter_context(serving(options.programs / "blindnotary", *fleet))
+        stack.enter_context(
+            serving(
+                options.programs / "harbor",
+                f"--dir={folder}/bank",
+                "--listen=127.0.0.1:8443",
+            )
+        )
+        while not (folder / "nodes.json").exists():
+            if cluster.poll() is not None:
+                raise SystemExit("the fleet didn't start")
+            time.sleep(0.1)
+        nodes = json.loads((folder / "nodes.json").read_text())
+        cap(
+            [
+                int(node["addr"].split(":")[1])
+                for node in nodes
+                if node["role"] == "notary"
+            ],
+            options.mbit,
+        )
+
+        start = int(time.time()) + 4
+        begin, end = options.event
+        loads = [(options.rate, 0, options.seconds)] + [(options.burst, begin, end)] * (
+            options.burst > 0
+        )
+        benches = [
+            subprocess.Popen(
+                [
+                    options.programs / "bench",
+                    *(
+                        "--borrower=library",
+                        f"--config={folder}/client.toml",
+                        f"--samples={folder}/{seed}.samples",
+                    ),
+                    *(
+                        "--bank=127.0.0.1:8443",
+                        f"--cacert={folder}/bank/ca.pem",
+                        f"--seed={seed}",
+                    ),
+                    *(
+                        f"--rate={rate}",
+                        f"--start-at={start + first}",
+                        f"--duration={last - first}s",
+                        *rest,
+                    ),
+                ],
+                stdout=subprocess.DEVNULL,
+            )
+            for seed, (rate, first, last) in enumerate(loads)
+        ]
+        for second, order in [
+            (begin, signal.SIGSTOP),
+            (end, signal.SIGCONT),
+        ] * options.freeze_log:
+            time.sleep(max(0, start + second - time.time()))
+            for node in nodes:
+                if node["role"] == "replica":
+                    os.kill(node["pid"], order)
+        for bench in benches:
+            bench.wait()
+        logs = "".join(
+            Path(node["log"]).read_text() for node in nodes if node["role"] == "notary"
+        )
+        ends = [json.loads(line) for line in logs.splitlines() if '"session"' in line]
+        print(
+            "Sessions:",
+            dict(Counter(end.get("reason", end["message"]) for end in ends)),
+        )
+        lines = [
+            line
+            for path in folder.glob("*.samples")
+            for line in path.read_text().splitlines()
+        ]
+        describe([json.loads(line) for line in lines], start, options.seconds)
+
+
+if __name__ == "__main__":
+    main()
