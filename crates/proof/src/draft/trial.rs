@@ -80,7 +80,7 @@ impl TriedPage {
         // Whatever stops this listing also stops the prover's own reading below, which reports it.
         let _ = read_openly(request, &texts, &mut |reader| {
             for field in request.fields().iter().filter(|field| field.selector.is_in_body()) {
-                let matches = reader.select(&field.selector, Quantity::All).unwrap_or_default();
+                let matches = answers::matches(field, Quantity::Candidates, reader).unwrap_or_default();
                 let matches = matches.iter().filter_map(|found| describe(reader, found)).collect();
                 page.fields.push(TriedField { name: field.name.clone(), matches });
             }
