@@ -60,7 +60,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Choosing a notary, and leaving one](failover.md) | Current |
 | [Reaching notaries and relays on port 443](reachability.md) | Current |
 | [From the marketplace's page to a proof](borrower-flow.md) | Current |
-| [The extension and the lender's page](extension.md) | Current |
+| [The extension and the lender's page](extension.md) | Replaced in part, by the next |
+| [What the marketplace's screens may take on trust](marketplace-trust.md) | Current |
 | [The browser's wait](browser-speed.md) | Current |
 | [A worker, and what is left of the browser's wait](browser-worker.md) | Current |
 | [Python and Kotlin](bindings.md) | Current |

@@ -1,5 +1,7 @@
 # From the marketplace's page to a proof
 
+Since 0.3.0 there is only the borrower's extension, and the rules on where a credential may go are in the client library. [marketplace-trust.md](marketplace-trust.md) replaces the diagnosis of a login that is tied to an address.
+
 A proof in the first extension took about 20 steps in five places, and only for a GET with cookies. The aim was three presses and a login, on sites with bearer tokens, POSTs and sibling hosts, without making the extension anyone's deputy.
 
 ## Two extensions

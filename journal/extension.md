@@ -1,5 +1,7 @@
 # The extension and the lender's page
 
+The extension that this describes, which picked fields by hand, was deleted in 0.3.0: `template new` is the one way to draft. The lender's page now has [its fleet built in](marketplace-trust.md).
+
 ## Which fields to offer
 
 The borrower must choose before the notarized request, so that the session can be prepared meanwhile. The list has to come from somewhere else.

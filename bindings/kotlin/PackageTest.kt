@@ -38,13 +38,13 @@ fun main() {
         val name = prover.prove(page, Disclosure(reveal = listOf("/name"))).file
         check(verify(name, Expected(trust, url = url, cacert = ca)).fields == mapOf("/name" to read("ann.name")))
 
-        val carla = PageRequest("$url?charset=latin1", mapOf("Authorization" to "Bearer ${read("carla")}"))
+        val latin = PageRequest("https://harbor.test:$port/api/accounts?charset=latin1", mapOf("Cookie" to read("cookie")))
         val whole = Disclosure(reveal = listOf("body"), revealQuery = listOf("charset"))
-        val first = prover.prove(carla, whole)
-        val body = verify(first.file, Expected(trust, url = carla.url, cacert = ca)).body
-        check(body.contentEquals(File("carla.page").readBytes()) && first.advice == null)
-        thrown { prover.prove(carla.copy(url = "${carla.url}&cut=9"), whole) }
-        check(prover.prove(carla, whole).advice == "log_in_again")
+        val first = prover.prove(latin, whole)
+        val body = verify(first.file, Expected(trust, url = latin.url, cacert = ca)).body
+        check(body.contentEquals(File("latin1.page").readBytes()) && first.advice == null)
+        thrown { prover.prove(latin.copy(url = "${latin.url}&cut=9"), whole) }
+        check(prover.prove(latin, whole).advice == "log_in_again")
     }
     println("The Kotlin package proves and verifies.")
 }

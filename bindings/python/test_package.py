@@ -86,15 +86,15 @@ class Package(unittest.TestCase):
             verify(proof, Expected(trust=TRUST, cacert=CA, url=URL, bind=None))  # type: ignore[arg-type]
 
     def test_a_body_that_is_not_utf8_comes_as_its_bytes(self) -> None:
-        url = f"{URL}?charset=latin1"
-        page = PageRequest(url=url, headers={"Authorization": f"Bearer {read('carla')}"})
+        url = f"https://harbor.test:{PORT}/api/accounts?charset=latin1"
+        page = PageRequest(url=url, headers={"Cookie": read("cookie")})
         whole = Disclosure(reveal=["body"], reveal_query=["charset"])
-        expected = Expected(trust=TRUST, cacert=CA, url=url)
-        body = verify(PROVER.prove(page, whole).file, expected).body
-        self.assertEqual(body, Path("carla.page").read_bytes())
-        self.assertRaises(UnicodeDecodeError, (body or b"").decode)
-        part = Disclosure(reveal=["/id"], reveal_query=["charset"])
-        self.assertIsNone(verify(PROVER.prove(page, part).file, expected).body)
+        expected = Expected(trust=TRUST, cacert=CA, url=url, get=["body"])
+        verdict = verify(PROVER.prove(page, whole).file, expected)
+        self.assertEqual(verdict.body, Path("latin1.page").read_bytes())
+        self.assertEqual(verdict.fields, {})
+        part = Disclosure(reveal=["/name"], reveal_query=["charset"])
+        self.assertIsNone(PROVER.prove(page, part).shown.body)
 
     def test_a_proof_advises_a_new_login_once_a_session_was_lost(self) -> None:
         headers = {"Authorization": f"Bearer {read('eve')}"}

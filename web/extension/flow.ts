@@ -117,6 +117,7 @@ async function prove(bank: Bank, login: Login, proving: Proving): Promise<Outcom
   const { kind = "", advice, message } = outcome.failure ?? {};
   if (kind !== "status" && kind !== "login_page") return outcome;
   if (advice === "give_up" || advice === "retry") return failed("bank_unavailable", message);
+  if (advice !== "log_in_again") return outcome;
   // The bank didn't give the page. What it gives this device tells why.
   return failed(CAUSES[await rehearse(bank, prover, await currentLogin(bank, prover))], message);
 }

@@ -302,6 +302,11 @@ for (const brand of BRANDS) {
       });
     }
 
+    test("a page that is gone isn't taken for a lapsed login", async () => {
+      const template = serveName((isNotarized, response) => isNotarized && response.writeHead(404).end());
+      await fails((await apply(undefined, {}, template)).flow, THEIRS, "The details couldn't be read from harbor.test");
+    });
+
     for (const [whom, title] of [
       ["one request", "Your bank turned the check away"],
       ["the browser too", "Your bank showed another page"],

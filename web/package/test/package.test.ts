@@ -158,7 +158,13 @@ test("a body that isn't UTF-8 comes as its exact bytes, and one with a hidden pa
   const url = `${request.url}&charset=latin1`;
   const options = { ...borrower, reveal: ["body"], revealQuery: ["size", "charset"] };
   const { proof, capture } = await api.prove({ ...request, url }, options);
-  const { body } = await api.verify(proof, { ...lender, url });
+  const { body, fields } = await api.verify(proof, { ...lender, url, get: ["body"] });
+  assert.deepEqual(fields, {});
+  const plain = await api.verify((await api.prove(request, { ...borrower, reveal: ["body"] })).proof, {
+    ...lender,
+    get: ["body"],
+  });
+  assert.equal(plain.fields.body, new TextDecoder().decode(plain.body));
   assert.equal(body?.length, 32768);
   assert.throws(() => new TextDecoder("utf-8", { fatal: true }).decode(body));
   const part = await api.disclose(capture, { reveal: [BALANCE], revealQuery: options.revealQuery });

@@ -267,7 +267,8 @@ async fn the_fleets_page_is_green_only_while_every_enrolled_node_is_well() {
     };
     says(r#"class="margin">The log can lose one more replica"#).await;
 
-    let relay = ["--role", "relay", "--name", "late", "--addr", "127.0.0.1:1", "--allow", "harbor.test:443"];
+    let relay =
+        ["--role", "relay", "--name", "late", "--addr", "ws://127.0.0.1:1", "--allow", "harbor.test:443"];
     stage.run(&[&["enroll", "--dir", "."][..], &relay].concat()).ok();
     says(r#"class="margin bad">No relay serves"#).await;
     says("No relay reports from: ").await;

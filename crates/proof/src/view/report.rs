@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::{AlsoShown, Finding, TlsReport, View};
-use crate::{Selector, error::Result};
+use crate::{Selector, error::Result, selector::Part};
 
 /// A stretch of text, or a gap: `{"text": "…"}` or `{"hidden": 12}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -36,6 +36,7 @@ pub struct Report {
     /// The values that selectors tested, as far as the proof discloses them.
     pub also_shown: Vec<AlsoShown>,
     /// The text of each selector, or of each shown field of a template: a list for `all`, null if absent.
+    /// A `body` that isn't text is left out.
     #[cfg_attr(feature = "typescript", ts(type = "Record<string, string | string[] | null>"))]
     pub fields: BTreeMap<String, Value>,
     /// For each selector or field with a lower bound, the amount that its number reaches.
@@ -176,7 +177,13 @@ pub struct HeaderReport {
 impl View {
     /// The report of a proof that has only this session, with no verdict.
     pub(crate) fn report_of(&self, get: &[Selector]) -> Result<Report> {
-        let fields = self.asked_or_chosen(get).map(|selector| Ok((selector, self.get(selector)?)));
+        // A PDF that was decoded as text would be mangled, and yet pass for what the server sent.
+        let decode = |body| self.body_encoding.decode_without_bom_handling_and_without_replacement(body);
+        let is_binary = |selector: &Selector| {
+            selector.part == Part::Body && self.body().is_some_and(|body| decode(body).is_none())
+        };
+        let fields = self.asked_or_chosen(get).filter(|selector| !is_binary(selector));
+        let fields = fields.map(|selector| Ok((selector, self.get(selector)?)));
         let fields: Vec<_> = fields.collect::<Result<_>>()?;
         let shown = fields.iter().map(|(selector, text)| Finding::shown(selector, text));
         let findings = shown.chain(self.fields.at_least.iter().map(Finding::at_least)).collect();
