@@ -293,3 +293,20 @@ async fn regions_reach_the_borrowers_list_and_the_greeting() {
     let enroll = ["enroll", "--dir", ".", "--name", "x", "--role"];
     stage.run(&[&enroll[..], &["operator", "--region", "eu"]].concat()).refused(2, "region");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_notary_behind_a_sick_link_is_not_ready_but_serves_whoever_comes() {
+    let stage = Stage::new(1, &[]);
+    let link = testbed::link::Link::new("2/2/0".parse().unwrap());
+    let mut crawling = JoinSet::new();
+    for _ in 0..3 {
+        let stream = secure(&stage, link.connect(stage.notary(0)).await.unwrap()).await;
+        let mut borrower = Borrower::ask(greeted(stream).await.0, &stage.config.ticket).await.unwrap();
+        crawling.spawn(async move { drop(borrower.prepare().await) });
+    }
+    until("the verdict", async || stage.get(NOTARY, "/readyz").ends_with("slow_link\n")).await;
+    let (_, greeting) = greeted(secure(&stage, connect(stage.notary(0)).await).await).await;
+    assert!(greeting.load > Load::FULL && greeting.load < Load::CLOSED);
+    stage.proved().await;
+    stage.until_ready(NOTARY).await;
+}
