@@ -30,6 +30,11 @@ fun main() {
         check(thrown { verify(proof, expected.copy(bind = "loan 2")) }.reason() == "bind")
         check(thrown { verify(proof.copyOf(proof.size - 1), expected) }.kind() != "policy")
 
+        prover.startTemplate(template, "loan 1").use { pending ->
+            pending.loginSubmitted()
+            check(verify(pending.finish(mapOf("token" to read("ann"))).file, expected).valid)
+        }
+
         val poor = thrown { prover.proveTemplate(template, mapOf("token" to read("bob")), "loan 3") }
         check(poor.reason() == "unmet") { poor }
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 import unittest
 from pathlib import Path
 
@@ -62,6 +63,15 @@ class Package(unittest.TestCase):
         expected.require_tls13 = False
         expected.bind = "loan 2"
         self.assertEqual(self.refusal(proof, expected), ("policy", "bind"))
+
+    def test_a_proof_can_start_before_the_login(self) -> None:
+        pending = PROVER.start_template(TEMPLATE, "loan 4")
+        pending.login_submitted()
+        time.sleep(1)
+        proof = pending.finish({"token": read("ann")}).file
+        expected = Expected(trust=TRUST, cacert=CA, template=TEMPLATE, bind="loan 4")
+        self.assertEqual(verify(proof, expected).fields, {"holder": read("ann.name")})
+        self.assertRaises(Failure, pending.finish, {})
 
     def test_too_little_money_gives_no_proof(self) -> None:
         with self.assertRaises(Failure) as caught:

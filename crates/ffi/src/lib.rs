@@ -3,11 +3,13 @@
 //! The forms and the defaults are the libraries' own, and so the command's. Every call blocks.
 
 mod failure;
+mod pending;
 mod prove;
 mod stack;
 mod verify;
 
 pub use failure::Failure;
+pub use pending::PendingProof;
 pub use prove::{Disclosure, PageRequest, Proof, Prover, ProverSettings, Resolve};
 pub use verify::{Expected, Verdict, verify};
 

@@ -1,6 +1,7 @@
 //! The borrower's side.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindnotary_client::{
@@ -10,6 +11,7 @@ use blindnotary_client::{
 use tokio::runtime::Runtime;
 
 use crate::failure::Failure;
+use crate::pending::{HoleValues, PendingProof};
 use crate::stack::on_own_stack;
 use crate::verify::Verdict;
 
@@ -140,17 +142,25 @@ impl Prover {
         picks: Option<HashMap<String, u32>>,
         allow: Vec<String>,
     ) -> Result<Proof, Failure> {
-        let template = Template::parse(&template).map_err(Error::usage)?;
-        let mut holes = Values::default();
-        values.iter().for_each(|(name, value)| holes.set(name, value));
-        let picks = picks.into_iter().flatten().map(|(field, index)| (field, index as usize)).collect();
-        let options = TemplateOptions {
-            bind,
-            choices: Choices { picks, allow, ..Choices::default() },
-            ..TemplateOptions::default()
-        };
-        let login = async { Ok(holes.into()) };
-        on_own_stack(|| proof(self.runtime.block_on(self.client.prove_template(&template, login, &options))?))
+        let (template, options) = template_and_options(&template, bind, picks, allow)?;
+        on_own_stack(|| self.run_template(&template, &options, async { Ok(values) }))
+    }
+
+    /// Starts on a template's proof before the borrower logs in, which takes most of the wait out of the way.
+    /// It returns at once. The arguments are those of `prove_template`.
+    #[uniffi::method(default(picks = None, allow = []))]
+    pub fn start_template(
+        self: Arc<Self>,
+        template: String,
+        bind: String,
+        picks: Option<HashMap<String, u32>>,
+        allow: Vec<String>,
+    ) -> Result<PendingProof, Failure> {
+        let (template, options) = template_and_options(&template, bind, picks, allow)?;
+        Ok(PendingProof::start(options.signal.clone(), move |values| {
+            let values = async { values.await.map_err(|_| Error::usage("the proof was cancelled")) };
+            self.run_template(&template, &options, values)
+        }))
     }
 
     /// Proves one page.
@@ -184,6 +194,34 @@ impl Prover {
         let options = Options { bind, disclosure, follow_redirects: page.follow_redirects };
         on_own_stack(|| proof(self.runtime.block_on(self.client.prove(&request, &options))?))
     }
+}
+
+impl Prover {
+    fn run_template(
+        &self,
+        template: &Template,
+        options: &TemplateOptions,
+        values: impl Future<Output = Result<HoleValues, Error>>,
+    ) -> Result<Proof, Failure> {
+        let login = async {
+            let mut holes = Values::default();
+            values.await?.iter().for_each(|(name, value)| holes.set(name, value));
+            Ok(holes.into())
+        };
+        proof(self.runtime.block_on(self.client.prove_template(template, login, options))?)
+    }
+}
+
+fn template_and_options(
+    template: &str,
+    bind: String,
+    picks: Option<HashMap<String, u32>>,
+    allow: Vec<String>,
+) -> Result<(Template, TemplateOptions), Failure> {
+    let picks = picks.into_iter().flatten().map(|(field, index)| (field, index as usize)).collect();
+    let choices = Choices { picks, allow, ..Choices::default() };
+    let options = TemplateOptions { bind, choices, ..TemplateOptions::default() };
+    Ok((Template::parse(template).map_err(Error::usage)?, options))
 }
 
 fn proof<Kept>(proved: Proved<Kept>) -> Result<Proof, Failure> {

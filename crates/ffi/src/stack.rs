@@ -2,12 +2,15 @@
 
 use std::{panic, thread};
 
-const STACK: usize = 8 << 20;
+/// A thread with room for a session.
+pub(crate) fn thread() -> thread::Builder {
+    thread::Builder::new().stack_size(8 << 20)
+}
 
 /// Runs `work` on another thread, and waits for it.
 pub(crate) fn on_own_stack<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     thread::scope(|scope| {
-        let worker = thread::Builder::new().stack_size(STACK).spawn_scoped(scope, work);
+        let worker = thread().spawn_scoped(scope, work);
         worker
             .expect("the system has another thread")
             .join()
