@@ -1,0 +1,9 @@
+//! The `fleet-sim` command.
+
+use clap::Parser;
+use fleet_sim::Scenario;
+
+fn main() -> anyhow::Result<()> {
+    print!("{}", fleet_sim::run(&Scenario::parse())?);
+    Ok(())
+}

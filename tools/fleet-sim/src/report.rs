@@ -1,0 +1,117 @@
+//! What became of each borrower, and the figures drawn from that.
+
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use testbed::percentile;
+
+/// The seconds that each line of the timeline covers.
+const SPAN: u64 = 5;
+
+/// One borrower.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Visit {
+    /// When it came.
+    pub arrived: Duration,
+    /// Its region's place in the scenario.
+    pub region: usize,
+    /// Its tenant's.
+    pub tenant: usize,
+    /// How long its proof took. There is none if it failed.
+    pub wait: Option<Duration>,
+    /// Whether a notary of its own region made the proof.
+    pub near: bool,
+    /// How often it was turned away.
+    pub refusals: u32,
+}
+
+impl Visit {
+    pub(crate) fn new(arrived: Duration, region: usize, tenant: usize) -> Self {
+        Self { arrived, region, tenant, wait: None, near: false, refusals: 0 }
+    }
+
+    /// Whether it came within these seconds of the run.
+    pub fn came_in(&self, seconds: Range<u64>) -> bool {
+        seconds.contains(&self.arrived.as_secs())
+    }
+}
+
+/// Some borrowers' figures. Waits are in seconds, and a failure's is infinite.
+#[derive(Debug)]
+pub struct Group {
+    /// How many they are.
+    pub count: usize,
+    /// The percentage who failed.
+    pub failed: f64,
+    /// The percentage who got a proof from their own region.
+    pub near: f64,
+    /// The median wait.
+    pub p50: f64,
+    /// The 99th percentile.
+    pub p99: f64,
+    /// How often they were turned away, in all.
+    pub refusals: u32,
+}
+
+/// The outcome of a run.
+#[derive(Debug, PartialEq)]
+pub struct Report {
+    pub(crate) regions: Vec<String>,
+    pub(crate) tenants: usize,
+    pub(crate) visits: Vec<Visit>,
+}
+
+impl Report {
+    /// The figures of the borrowers who are `chosen`.
+    pub fn of(&self, chosen: impl Fn(&Visit) -> bool) -> Group {
+        let visits: Vec<_> = self.visits.iter().filter(|visit| chosen(visit)).collect();
+        let mut waits: Vec<_> =
+            visits.iter().map(|it| it.wait.map_or(f64::INFINITY, |wait| wait.as_secs_f64())).collect();
+        waits.sort_by(f64::total_cmp);
+        let [p50, p99] = [50, 99].map(|percent| percentile(&waits, percent).unwrap_or(f64::NAN));
+        let percent = |is: fn(&Visit) -> bool| {
+            100.0 * visits.iter().filter(|it| is(it)).count() as f64 / visits.len() as f64
+        };
+        let refusals = visits.iter().map(|visit| visit.refusals).sum();
+        Group {
+            count: visits.len(),
+            failed: percent(|it| it.wait.is_none()),
+            near: percent(|it| it.near),
+            p50,
+            p99,
+            refusals,
+        }
+    }
+
+    /// The proofs a second that were finished within these seconds of the run.
+    pub fn goodput(&self, seconds: Range<u64>) -> f64 {
+        let ends = self.visits.iter().filter_map(|visit| Some((visit.arrived + visit.wait?).as_secs()));
+        ends.filter(|end| seconds.contains(end)).count() as f64 / (seconds.end - seconds.start) as f64
+    }
+}
+
+impl fmt::Display for Group {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { count, failed, near, p50, p99, refusals } = self;
+        write!(f, "{count:>9} {failed:>7.2} {near:>7.2} {p50:>7.2} {p99:>7.2} {refusals:>9}")
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "             borrowers failed%   near%   p50 s   p99 s  refusals  proofs/s")?;
+        let last = self.visits.last().map_or(0, |visit| visit.arrived.as_secs());
+        for span in (0..=last).step_by(SPAN as usize).map(|from| from..from + SPAN) {
+            let group = self.of(|visit| visit.came_in(span.clone()));
+            writeln!(f, "{:<12} {group} {:>9.1}", format!("from {} s", span.start), self.goodput(span))?;
+        }
+        for (region, name) in self.regions.iter().enumerate() {
+            writeln!(f, "region {name:<5} {}", self.of(|visit| visit.region == region))?;
+        }
+        for tenant in 0..self.tenants {
+            writeln!(f, "tenant {tenant:<5} {}", self.of(|visit| visit.tenant == tenant))?;
+        }
+        writeln!(f, "all          {}", self.of(|_| true))
+    }
+}

@@ -1,0 +1,175 @@
+//! The clock, and what happens to the fleet as a whole.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::Result;
+use blindnotary_notary::admission::Slot;
+use blindnotary_wire::Peer;
+use rand::distr::{Distribution, weighted::WeightedIndex};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::borrower::{self, Borrower};
+use crate::notary::{self, Notary};
+use crate::report::{Report, Visit};
+use crate::scenario::Scenario;
+
+/// The round trip from a borrower to its own region.
+const ACCESS: Duration = Duration::from_millis(40);
+/// How often the log hears each notary's load.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the log goes on naming a notary that has fallen silent.
+const LISTED_FOR: Duration = Duration::from_secs(3);
+/// How many notaries of its own region a greeting names, and how many of others.
+const NAMED: [usize; 2] = [6, 2];
+/// How long the log confirms nothing when its leader's region is lost.
+const ELECTION: Duration = Duration::from_millis(1500);
+
+pub(crate) enum Event {
+    /// A borrower arrives.
+    Arrival { in_burst: bool },
+    /// The log hears the notaries' loads.
+    Reports,
+    /// The notaries of this region fall silent.
+    Loss(usize),
+    /// Something happens to the borrower with this number, unless it has since left this round.
+    Borrower { id: usize, round: u32, event: borrower::Event },
+    /// Something happens to a session at a notary.
+    Session { notary: usize, slot: Slot, event: notary::Event },
+}
+
+/// The clock, what is due, and the run's one source of chance.
+pub(crate) struct Agenda {
+    pub now: Duration,
+    pub rng: ChaCha8Rng,
+    /// By time, and then in the order in which they were added.
+    events: BTreeMap<(Duration, u64), Event>,
+    added: u64,
+}
+
+impl Agenda {
+    pub fn at(&mut self, time: Duration, event: Event) {
+        self.added += 1;
+        self.events.insert((time, self.added), event);
+    }
+
+    pub fn after(&mut self, delay: Duration, event: Event) {
+        self.at(self.now + delay, event);
+    }
+}
+
+/// The notaries, and what borrowers can learn of them.
+pub(crate) struct Fleet<'a> {
+    pub scenario: &'a Scenario,
+    pub notaries: Vec<Notary>,
+    /// The list in every borrower's configuration.
+    pub listed: Vec<String>,
+    /// For each region, the notaries that the log names, as they last reported.
+    reported: Vec<Vec<Peer>>,
+    /// When the log confirms nothing.
+    pub stall: Range<Duration>,
+}
+
+impl Fleet<'_> {
+    /// The round trip from a borrower in `region` to a notary.
+    pub fn round_trip(&self, region: usize, notary: usize) -> Duration {
+        let regions = &self.scenario.distances;
+        ACCESS + regions.round_trip(&regions.names()[region], &regions.names()[self.notaries[notary].region])
+    }
+
+    /// The notaries that this one names in a greeting or a refusal.
+    pub fn others(&self, notary: usize, rng: &mut ChaCha8Rng) -> Vec<Peer> {
+        let Notary { region, name, .. } = &self.notaries[notary];
+        let mut others: Vec<_> = self.reported[*region].sample(rng, NAMED[0]).cloned().collect();
+        for _ in 0..NAMED[1] {
+            let far = (region + rng.random_range(1..self.reported.len())) % self.reported.len();
+            others.extend(self.reported[far].choose(rng).cloned());
+        }
+        others.retain(|other| other.name != *name);
+        others
+    }
+
+    fn hear_reports(&mut self, now: Duration) {
+        self.reported.iter_mut().for_each(Vec::clear);
+        for notary in self.notaries.iter_mut().filter(|it| it.lost_at.is_none_or(|at| now < at + LISTED_FOR))
+        {
+            let region = Some(self.scenario.distances.names()[notary.region].clone());
+            let peer =
+                Peer { name: notary.name.clone(), addr: notary.address(), region, load: notary.load(now) };
+            self.reported[notary.region].push(peer);
+        }
+    }
+}
+
+/// Runs a scenario until its last borrower has a proof or has failed.
+pub fn run(scenario: &Scenario) -> Result<Report> {
+    scenario.check()?;
+    let regions = scenario.distances.names();
+    let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+    let notaries: Vec<_> =
+        (0..scenario.notaries.into()).map(|id| Notary::new(id, scenario, &mut rng)).collect();
+    let listed = notaries.iter().map(|it| format!("{}={}", regions[it.region], it.address())).collect();
+    let reported = vec![Vec::new(); regions.len()];
+    let mut fleet = Fleet { scenario, notaries, listed, reported, stall: Range::default() };
+    let shares = WeightedIndex::new((0..regions.len()).map(|at| scenario.shares.get(at).unwrap_or(&1.0)))?;
+    let tenants = WeightedIndex::new(&scenario.tenants)?;
+
+    let mut agenda = Agenda { now: Duration::ZERO, rng, events: BTreeMap::new(), added: 0 };
+    agenda.at(Duration::ZERO, Event::Reports);
+    agenda.at(Duration::ZERO, Event::Arrival { in_burst: false });
+    if scenario.burst.is_some() {
+        agenda.at(scenario.at, Event::Arrival { in_burst: true });
+    }
+    if let Some(lost) = regions.iter().position(|name| scenario.lose.as_ref() == Some(name)) {
+        agenda.at(scenario.at, Event::Loss(lost));
+        fleet.stall = scenario.at..scenario.at + ELECTION;
+    }
+
+    let mut borrowers = HashMap::new();
+    let mut visits = Vec::new();
+    while let Some(((now, _), event)) = agenda.events.pop_first() {
+        agenda.now = now;
+        match event {
+            Event::Arrival { in_burst } => {
+                let (rate, end, tenant) = match scenario.burst.filter(|_| in_burst) {
+                    Some(rate) => (rate, scenario.at + scenario.burst_for, 0),
+                    None => (scenario.rate, scenario.duration, tenants.sample(&mut agenda.rng)),
+                };
+                let visit = Visit::new(now, shares.sample(&mut agenda.rng), tenant);
+                borrowers.insert(visits.len(), Borrower::arrive(visits.len(), visit, &fleet, &mut agenda));
+                visits.push(visit);
+                let next = now + Duration::from_secs_f64(-(1.0 - agenda.rng.random::<f64>()).ln() / rate);
+                if next < end {
+                    agenda.at(next, Event::Arrival { in_burst });
+                }
+            }
+            Event::Reports => {
+                fleet.hear_reports(now);
+                if now < scenario.duration || !borrowers.is_empty() {
+                    agenda.after(REPORT_INTERVAL, Event::Reports);
+                }
+            }
+            Event::Loss(region) => {
+                fleet
+                    .notaries
+                    .iter_mut()
+                    .filter(|it| it.region == region)
+                    .for_each(|it| it.lose(&mut agenda));
+            }
+            Event::Borrower { id, round, event } => {
+                let Some(borrower) = borrowers.get_mut(&id).filter(|it| it.round == round) else { continue };
+                if let Some(visit) = borrower.handle(event, &mut fleet, &mut agenda) {
+                    visits[id] = visit;
+                    borrowers.remove(&id);
+                }
+            }
+            Event::Session { notary, slot, event } => {
+                fleet.notaries[notary].handle(slot, event, &fleet.stall, &mut agenda);
+            }
+        }
+    }
+    Ok(Report { regions: regions.to_vec(), tenants: scenario.tenants.len(), visits })
+}
