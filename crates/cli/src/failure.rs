@@ -63,7 +63,13 @@ impl Failure {
 
     /// Says what to do about it.
     pub fn advising(self, advice: blindnotary_client::Advice) -> Self {
-        Self { advice: Some(advice.name()), ..self }
+        let retry_after_ms = match advice {
+            blindnotary_client::Advice::Retry(wait) => {
+                Some(u64::try_from(wait.as_millis()).unwrap_or(u64::MAX))
+            }
+            _ => None,
+        };
+        Self { advice: Some(advice.name()), retry_after_ms, ..self }
     }
 
     /// Adds a field beside `error` in the JSON output.
@@ -84,10 +90,6 @@ impl From<blindnotary_client::Error> for Failure {
             kind => Self::new(kind.name(), error.party(), &error),
         };
         let failure = failure.advising(error.advice());
-        match error.retry_after() {
-            Some(wait) if error.is_refusal() => failure.retry_after(wait),
-            Some(wait) => Self { exit_code: 1, ..failure.retry_after(wait) },
-            None => failure,
-        }
+        if error.is_refusal() { Self { exit_code: 75, ..failure } } else { failure }
     }
 }

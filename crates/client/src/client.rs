@@ -147,9 +147,11 @@ impl<P: Platform> Client<P> {
         let fleet = self.fleet(0, None, Turns::default())?;
         let capacity = request_bytes.clamp(1, MAX_REQUEST);
         let plan = Plan::new(mode, capacity).map_err(Error::usage)?;
+        fleet.set_awaits_login(true);
         let mut fetch = Fetch::new(&self.context, &fleet);
         let (session, state) = fetch.prepare(plan).await.map_err(|error| fetch.attempts.conclude(error))?;
         drop(fetch);
+        fleet.set_awaits_login(false);
         Ok(Prepared { fleet, session, state })
     }
 
@@ -235,7 +237,7 @@ impl<P: Platform> Client<P> {
         }
         let Context { memory, platform, .. } = &self.context;
         let chooser = match self.fixed {
-            Some(_) => Chooser::fixed(addresses),
+            Some(_) => Chooser::fixed(addresses, Memory::default(), platform.now()),
             None => Chooser::new(addresses, memory.clone(), u64::from_le_bytes(random()), platform.now()),
         };
         Ok(Fleet::new(access, chooser, siblings, turns))

@@ -53,6 +53,8 @@ pub enum Kind {
     NotaryMisbehaved,
     /// The notary's heartbeats stopped.
     NotarySilent,
+    /// The notary sent so slowly that another took over.
+    NotarySlow,
     /// The connection to the notary ended.
     NotaryLost,
     /// A relay failed, and the platform has another to try.
@@ -94,6 +96,7 @@ impl Kind {
             Self::Clock => "clock",
             Self::NotaryMisbehaved => "notary_misbehaved",
             Self::NotarySilent => "notary_silent",
+            Self::NotarySlow => "notary_slow",
             Self::NotaryLost => "notary_lost",
             Self::RelayLost => "relay_lost",
             Self::KeysRefused => "keys_refused",

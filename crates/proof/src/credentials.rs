@@ -27,6 +27,10 @@ const IN_PAGE: &str = "page's field";
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Credentials {
     found: Vec<Credential>,
+    /// Those too short to look for in a page.
+    short: Vec<Credential>,
+    /// Those of basic authentication, which a person has chosen.
+    passwords: Vec<Zeroizing<Vec<u8>>>,
     /// Each range of a body that is to be shown, with the rest of the words that it cuts.
     cut: Vec<Zeroizing<Vec<u8>>>,
 }
@@ -60,11 +64,27 @@ impl Credentials {
         self.found.iter().map(|credential| &credential.value[..])
     }
 
+    /// The secrets that are short enough to be found by a few lucky guesses, such as a PIN or a password.
+    pub fn guessable(&self) -> impl Iterator<Item = &[u8]> {
+        // Browsers send many short cookies beside the one that is the login.
+        let has_long_login = self.found.iter().any(|credential| names_secret(&credential.name));
+        let short = self.short.iter().filter(move |credential| match credential.what {
+            "cookie" if has_long_login => false,
+            "cookie" | "header" => self.found.is_empty() || names_secret(&credential.name),
+            "query value" => names_secret(&credential.name),
+            _ => true,
+        });
+        short.map(|credential| &credential.value[..]).chain(self.passwords.iter().map(|value| &value[..]))
+    }
+
     pub(crate) fn add(&mut self, what: &'static str, name: &str, value: &[u8]) {
         let value = value.trim_ascii();
         let value = value.strip_prefix(b"\"").and_then(|rest| rest.strip_suffix(b"\"")).unwrap_or(value);
-        if value.len() >= MIN_LEN {
-            self.found.push(Credential { what, name: name.to_owned(), value: value.to_vec().into() });
+        let credential = Credential { what, name: name.to_owned(), value: value.to_vec().into() };
+        match value.len() {
+            0 => {}
+            1..MIN_LEN => self.short.push(credential),
+            _ => self.found.push(credential),
         }
     }
 
@@ -81,6 +101,9 @@ impl Credentials {
                 value.split(|&byte| byte == b';').for_each(|pair| self.add_cookie(pair));
             } else if header.is("authorization") {
                 self.add("header", &header.name, after_scheme(value));
+                if value.get(..6).is_some_and(|scheme| scheme.eq_ignore_ascii_case(b"basic ")) {
+                    self.passwords.push(value.to_vec().into());
+                }
             } else if !is_ordinary(&header.name) && !tape.is_shown(header.value.clone()) {
                 self.add_header(&header.name, value);
             }
@@ -112,7 +135,7 @@ impl Credentials {
         for pair in body.split(|&byte| byte == b'&') {
             let Some(at) = pair.iter().position(|&byte| byte == b'=') else { continue };
             let name = percent_decode(&pair[..at]).decode_utf8_lossy();
-            if has_secrets_name(&name) {
+            if names_secret(&name) {
                 self.add(IN_BODY, &name, &pair[at + 1..]);
             }
         }
@@ -123,7 +146,7 @@ impl Credentials {
         match (json, secret) {
             (Value::Object(members), _) => {
                 for (key, value) in members {
-                    self.add_json(value, if has_secrets_name(key) { Some(key) } else { secret });
+                    self.add_json(value, if names_secret(key) { Some(key) } else { secret });
                 }
             }
             (Value::Array(items), _) => items.iter().for_each(|item| self.add_json(item, secret)),
@@ -237,6 +260,13 @@ impl Credential {
         spellings.dedup();
         spellings.into_iter().map(Zeroizing::new)
     }
+}
+
+/// Whether a value with this name is likely a secret. Short words count only at an end, as in `card_pin`.
+fn names_secret(name: &str) -> bool {
+    let lower = name.to_ascii_lowercase();
+    has_secrets_name(name)
+        || ["otp", "pin"].iter().any(|word| lower.starts_with(word) || lower.ends_with(word))
 }
 
 /// A header's value without a first word such as `Bearer`.

@@ -8,6 +8,9 @@
 //! relay    close   1000 when the server's stream has ended, else a code from 4000 up with a reason
 //! ```
 //!
+//! With `"heartbeat": true` in the first message, the relay answers "alive" in place of "ready". From the browser's
+//! first bytes on, it repeats that whenever it has sent nothing for 250 ms.
+//!
 //! So a browser opens its WebSocket during a session's set-up, and pays no round trip for it later.
 
 mod config;

@@ -1,6 +1,10 @@
 //! One browser's connection, from its ticket to the end of the server's stream.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::{
+    pin::pin,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
 
 use blindnotary_net::{Origin, web::Io};
 use futures::{SinkExt, Stream, StreamExt};
@@ -29,6 +33,8 @@ use crate::{
 };
 
 const VERSION: u32 = 1;
+const ALIVE: &str = "alive";
+const HEARTBEAT: Duration = Duration::from_millis(250);
 const MAX_MESSAGE: usize = 32 << 10;
 /// How often a browser is pinged in each [`Limits::step`], once its server is dialled.
 const PINGS_PER_STEP: u32 = 4;
@@ -46,6 +52,9 @@ pub(crate) struct Open {
     ticket: String,
     host: String,
     port: u16,
+    /// Whether it wants heartbeats. A browser can't see pings, so only these tell a silent relay from a slow server.
+    #[serde(default)]
+    heartbeat: bool,
 }
 
 /// An admitted browser's request, and its places under the limits.
@@ -132,7 +141,7 @@ impl Tunnels {
         let limits = &self.limits;
         let locate = timeout(limits.step, self.servers.locate(&open.host, open.port));
         let addresses = locate.await.unwrap_or(Err(End::Unreachable))?;
-        browser.send(Message::text("ready")).await.or(Err(End::Done))?;
+        browser.send(Message::text(if open.heartbeat { ALIVE } else { "ready" })).await.or(Err(End::Done))?;
 
         let (mut to_browser, from_browser) = browser.split();
         let silent = AtomicU32::new(0);
@@ -147,7 +156,13 @@ impl Tunnels {
             bytes = receive(&mut from_browser, &mut room_up) => bytes?,
             () = drained => return Err(End::NotServing),
         };
-        let dial = timeout(limits.step, TcpStream::connect(&addresses[..])).await;
+        let mut dial = pin!(timeout(limits.step, TcpStream::connect(&addresses[..])));
+        let dial = loop {
+            tokio::select! {
+                dialled = &mut dial => break dialled,
+                () = sleep(HEARTBEAT), if open.heartbeat => to_browser.send(Message::text(ALIVE)).await.or(Err(End::Done))?,
+            }
+        };
         let mut server = dial.ok().and_then(Result::ok).ok_or(End::Unreachable)?;
         server.set_nodelay(true).or(Err(End::Unreachable))?;
         let (mut from_server, mut to_server) = server.split();
@@ -169,6 +184,7 @@ impl Tunnels {
             loop {
                 let message = tokio::select! {
                     _ = pings.tick() => Message::Ping(Bytes::new()),
+                    () = sleep(HEARTBEAT), if open.heartbeat => Message::text(ALIVE),
                     read = from_server.read(&mut buffer) => {
                         // To the browser a reset is a close. TLS and HTTP framing tell it whether the page is whole.
                         let Ok(length @ 1..) = read else { return Ok(()) };

@@ -191,3 +191,19 @@ async fn a_dead_browser_loses_its_tunnel_and_a_live_one_outwaits_a_slow_server()
     slow_server.shutdown().await.unwrap();
     assert_eq!(live.await.unwrap(), (b"page".to_vec(), 1000));
 }
+
+#[tokio::test]
+async fn a_browser_that_asks_for_heartbeats_gets_them_while_the_server_is_silent() {
+    let setup = Setup::new(Limits::default(), true).await;
+    let socket = TcpStream::connect(setup.relay).await.unwrap();
+    let (mut browser, _) = client_async(format!("ws://{}/", setup.relay), socket).await.unwrap();
+    let open = json!({
+        "version": 1, "ticket": setup.ticket("shop"), "host": "bank.test", "port": setup.port(), "heartbeat": true,
+    });
+    browser.send(Message::text(open.to_string())).await.unwrap();
+    browser.send(Message::binary(b"hello".to_vec())).await.unwrap();
+    let _silent = setup.bank.accept().await.unwrap();
+    for _ in 0..3 {
+        assert_eq!(browser.next().await.unwrap().unwrap(), Message::text("alive"));
+    }
+}

@@ -177,6 +177,11 @@ impl Collector {
         self.whole > 0 && self.whole == self.wire.len()
     }
 
+    /// Whether a part of a record has come after the last whole one.
+    pub fn is_inside_a_record(&self) -> bool {
+        self.whole < self.wire.len()
+    }
+
     /// Whether an encrypted alert has come. Which one is unknown until [`Self::open`], but nothing follows it.
     /// In TLS 1.3 an alert looks like data.
     pub fn alerted(&self) -> bool {

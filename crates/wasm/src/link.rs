@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use blindnotary_client::{Budgets, Client, Config, Error};
+use blindnotary_client::{Budgets, Client, Config, Error, choice::Memory};
 use futures::future::{Either, select};
 use js_sys::{Function, Promise};
 use serde::Deserialize;
@@ -18,6 +18,8 @@ use crate::{
 thread_local! {
     /// Each call has a client of its own, and a login's lost sessions must outlive it.
     static BUDGETS: Budgets = Budgets::default();
+    /// What earlier calls have learned about notaries and relays.
+    static MEMORY: Memory = Memory::default();
 }
 
 #[derive(Deserialize)]
@@ -49,7 +51,8 @@ impl Link {
         let settings: Settings = parse(settings)?;
         let mut configs = settings.configs.iter().map(|text| Config::from_toml(text).map_err(Error::from));
         let first = configs.next().ok_or_else(|| usage("give the text of a client.toml as `config`"))??;
-        let mut client = Client::on(JavaScript(transport), &first)?
+        let mut client = Client::on(JavaScript::new(transport, MEMORY.with(Memory::clone)), &first)?
+            .memory(MEMORY.with(Memory::clone))
             .roots(settings::roots(settings.cacert.as_deref())?)
             .budgets(BUDGETS.with(Budgets::clone))
             .on_progress(move |progress| {

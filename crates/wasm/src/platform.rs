@@ -3,11 +3,12 @@
 use std::{
     io,
     pin::Pin,
+    rc::Rc,
     task::{Context, Poll, ready},
     time::Duration,
 };
 
-use blindnotary_client::{Error, Kind, Party, Platform, Pump};
+use blindnotary_client::{Error, Kind, Party, Platform, Pump, Relays, choice::Memory};
 use blindnotary_proof::HeadStart;
 use futures::{
     FutureExt,
@@ -25,7 +26,9 @@ extern "C" {
     #[wasm_bindgen(method, catch)]
     fn notary(this: &Transport, address: &str) -> Result<Socket, Failure>;
     #[wasm_bindgen(method, catch)]
-    fn server(this: &Transport, host: &str, port: u16) -> Result<Socket, Failure>;
+    fn server(this: &Transport, host: &str, port: u16, relay: Option<&str>) -> Result<Socket, Failure>;
+    #[wasm_bindgen(method, getter)]
+    fn relays(this: &Transport) -> Vec<String>;
     #[wasm_bindgen(method, catch)]
     fn helper(this: &Transport, seeds: &[u8]) -> Result<Socket, Failure>;
 
@@ -42,6 +45,8 @@ extern "C" {
     fn write(this: &Socket, bytes: &[u8]);
     #[wasm_bindgen(method)]
     fn close(this: &Socket);
+    #[wasm_bindgen(method, js_name = becomeIrreplaceable)]
+    fn become_irreplaceable(this: &Socket);
 
     type Failure;
     #[wasm_bindgen(method, getter)]
@@ -55,24 +60,29 @@ extern "C" {
 
 impl From<Failure> for io::Error {
     fn from(failure: Failure) -> Self {
-        let message = failure.message().unwrap_or_default();
+        Self::other(failure.message().unwrap_or_default())
+    }
+}
+
+impl Failure {
+    /// What this means on a connection through a relay.
+    fn of_relay(self) -> Error {
+        let message = self.message().unwrap_or_default();
         let by_relay = |kind: Kind| Error::new(kind, Party::Relay, &message);
-        Self::other(match failure.name().as_deref() {
-            Some("RelayLost") => by_relay(Kind::RelayLost).transient(),
-            Some("RelayDown") => by_relay(Kind::Unreachable).transient(),
+        match self.name().as_deref() {
             Some("RelayBusy") => by_relay("busy".into()).transient(),
             Some("RelayRefused") => by_relay("relay_refused".into()),
             Some("RelayVersion") => by_relay(Kind::Version),
             Some("TicketExpired") => by_relay("ticket_expired".into()),
             Some("TicketInvalid") => by_relay("ticket_invalid".into()),
             Some("ServerUnreachable") => Error::new(Kind::Unreachable, Party::Server, message).transient(),
-            _ => return Self::other(message),
-        })
+            _ => by_relay(Kind::Unreachable).transient(),
+        }
     }
 }
 
-async fn settle(promise: Promise) -> io::Result<()> {
-    JsFuture::from(promise).await.map(drop).map_err(|error| error.unchecked_into::<Failure>().into())
+async fn settle(promise: Promise) -> Result<(), Failure> {
+    JsFuture::from(promise).await.map(drop).map_err(JsCast::unchecked_into)
 }
 
 /// A socket that is closed on drop.
@@ -80,11 +90,13 @@ pub struct Stream {
     socket: Socket,
     unread: Cursor<Vec<u8>>,
     readable: Option<JsFuture>,
+    /// The relay that it goes through, and the others.
+    relay: Option<(String, Rc<Relays>)>,
 }
 
 impl Stream {
     fn new(socket: Socket) -> Self {
-        Self { socket, unread: Cursor::default(), readable: None }
+        Self { socket, unread: Cursor::default(), readable: None, relay: None }
     }
 
     async fn connected(self) -> io::Result<Self> {
@@ -101,9 +113,13 @@ impl Drop for Stream {
 
 impl AsyncRead for Stream {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
-        let Self { socket, unread, readable } = self.get_mut();
+        let Self { socket, unread, readable, relay } = self.get_mut();
         while unread.position() == unread.get_ref().len() as u64 {
-            match socket.take()? {
+            let taken = socket.take().map_err(|failure| match relay {
+                Some((url, relays)) => io::Error::other(relays.lost(url, failure.of_relay(), now())),
+                None => failure.into(),
+            });
+            match taken? {
                 Some(bytes) if bytes.is_empty() => break,
                 Some(bytes) => *unread = Cursor::new(bytes),
                 None => {
@@ -137,7 +153,28 @@ pub fn now_ms() -> u64 {
     js_sys::Date::now() as u64
 }
 
-pub struct JavaScript(pub Transport);
+fn now() -> Duration {
+    Duration::from_secs_f64(milliseconds() / 1000.0)
+}
+
+pub struct JavaScript {
+    transport: Transport,
+    /// None where servers are reached directly.
+    relays: Option<Rc<Relays>>,
+}
+
+impl JavaScript {
+    pub fn new(transport: Transport, memory: Memory) -> Self {
+        let listed = transport.relays();
+        Self { transport, relays: (!listed.is_empty()).then(|| Relays::new(listed, memory).into()) }
+    }
+
+    async fn locate(&self, host: &str, port: u16, relay: Option<&str>) -> Result<Stream, Failure> {
+        let route = Stream::new(self.transport.server(host, port, relay)?);
+        settle(route.socket.located()).await?;
+        Ok(route)
+    }
+}
 
 impl Platform for JavaScript {
     type Stream = Stream;
@@ -151,7 +188,7 @@ impl Platform for JavaScript {
         seeds: &[u8; HeadStart::SEEDS_LEN],
         mut accept: impl FnMut(&[u8]) -> bool,
     ) {
-        let Ok(helper) = self.0.helper(seeds).map(Stream::new) else { return };
+        let Ok(helper) = self.transport.helper(seeds).map(Stream::new) else { return };
         while let Ok(chunk) = helper.socket.take() {
             match chunk.map(Zeroizing::new) {
                 Some(piece) if accept(&piece) => {}
@@ -162,17 +199,25 @@ impl Platform for JavaScript {
     }
 
     async fn dial_notary(&self, address: &str) -> io::Result<Stream> {
-        Stream::new(self.0.notary(address)?).connected().await
+        Stream::new(self.transport.notary(address)?).connected().await
     }
 
     async fn locate_server(&self, host: &str, port: u16) -> io::Result<Stream> {
-        let route = Stream::new(self.0.server(host, port)?);
-        settle(route.socket.located()).await?;
-        Ok(route)
+        let Some(relays) = &self.relays else { return Ok(self.locate(host, port, None).await?) };
+        let through = |url: String| async move {
+            let mut route = self.locate(host, port, Some(&url)).await.map_err(Failure::of_relay)?;
+            route.relay = Some((url, relays.clone()));
+            Ok(route)
+        };
+        relays.open(self, through).await.map_err(io::Error::other)
     }
 
     async fn dial_server(&self, route: Stream) -> io::Result<Stream> {
         route.connected().await
+    }
+
+    fn becomes_irreplaceable(&self, server: &Stream) {
+        server.socket.become_irreplaceable();
     }
 
     async fn sleep(&self, duration: Duration) {
@@ -182,7 +227,7 @@ impl Platform for JavaScript {
     }
 
     fn now(&self) -> Duration {
-        Duration::from_secs_f64(milliseconds() / 1000.0)
+        now()
     }
 
     fn wall_clock(&self) -> Duration {

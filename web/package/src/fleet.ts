@@ -38,7 +38,8 @@ function transportFor(config: string, relay: FleetOptions["relay"], resolve: Rec
   const overWebSocket = webSockets(relays, listed.ticket);
   if (relay === undefined && environment.direct) return environment.direct(resolve, overWebSocket);
   if (relays.length === 0) throw usage("a browser can't open TCP connections, so it needs a relay");
-  if (!relays.every((url) => /^wss?:\/\/./.test(url))) throw usage("a relay's address is a ws:// or wss:// URL");
+  if (!relays.every((url) => /^([\w.-]+=)?wss?:\/\/./.test(url)))
+    throw usage("a relay's address is a ws:// or wss:// URL");
   if (typeof WebSocket === "undefined") {
     throw usage("a relay needs WebSocket, which Node 20 has only with --experimental-websocket");
   }

@@ -38,6 +38,7 @@ class Direct extends Socket {
 
 environment.load = readFile;
 environment.direct = (resolve, overWebSocket) => ({
+  relays: [],
   notary(address) {
     if (address.includes("://")) return overWebSocket.notary(address);
     const colon = address.lastIndexOf(":");

@@ -5,7 +5,9 @@ import type { Server } from "./spares.js";
 /** Opens sockets. Neither call waits. */
 export interface Transport {
   notary(address: string): Socket;
-  server(host: string, port: number): Socket;
+  /** The relays to choose from, each as `URL` or `REGION=URL`. With none, servers are reached directly. */
+  relays: string[];
+  server(host: string, port: number, relay?: string): Socket;
   /** Where a way to a server can be made ready without its noticing. */
   spares?: { renew(servers: Server[]): void; close(): void };
 }
@@ -29,6 +31,8 @@ export abstract class Socket {
   /** `bytes` is a view of the module's memory, and is valid only during the call. */
   abstract write(bytes: Uint8Array<ArrayBuffer>): void;
   abstract close(): void;
+  /** No other session can follow this one, so a silent relay is worth waiting for. */
+  becomeIrreplaceable(): void {}
 
   /** The next bytes, an empty array at the end of the stream, or undefined if nothing has come yet. */
   take(): Uint8Array | undefined {

@@ -17,26 +17,34 @@ const FRESH_MS = 10_000;
 const LIFE_MS = 20_000;
 
 export class Spares<S extends Spare> {
-  #kept: (Server & { spare: S; at: number })[] = [];
+  #kept: (Server & { relay: string; spare: S; at: number })[] = [];
+  /** The relay that was last dialled, which the module will most likely choose again. */
+  #relay: string | undefined;
   #expiry: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(readonly open: (server: Server) => S) {}
+  constructor(readonly open: (relay: string, server: Server) => S) {}
 
   /** Has a spare for each of `servers` from now on, for at least ten seconds. */
   renew(servers: Server[]): void {
-    if (this.#kept.some(({ at }) => Date.now() - at < FRESH_MS)) return;
+    const relay = this.#relay;
+    if (relay === undefined || this.#kept.some(({ at }) => Date.now() - at < FRESH_MS)) return;
     this.close();
-    this.#kept = servers.map((server) => ({ ...server, spare: this.open(server), at: Date.now() }));
+    this.#kept = servers.map((server) => ({ ...server, relay, spare: this.open(relay, server), at: Date.now() }));
     this.#expiry = setTimeout(() => this.close(), LIFE_MS);
   }
 
   /** A spare, or else a new connection. The clock is asked too, since a sleeping device's timers are late. */
-  take(server: Server): S {
+  take(relay: string, server: Server): S {
+    this.#relay = relay;
     const index = this.#kept.findIndex(
-      ({ host, port, spare, at }) =>
-        host === server.host && port === server.port && spare.isOpen && Date.now() - at < LIFE_MS,
+      ({ host, port, spare, at, ...kept }) =>
+        kept.relay === relay &&
+        host === server.host &&
+        port === server.port &&
+        spare.isOpen &&
+        Date.now() - at < LIFE_MS,
     );
-    return index < 0 ? this.open(server) : this.#kept.splice(index, 1)[0]!.spare;
+    return index < 0 ? this.open(relay, server) : this.#kept.splice(index, 1)[0]!.spare;
   }
 
   close(): void {

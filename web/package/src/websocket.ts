@@ -1,24 +1,21 @@
-// WebSocket, to a notary and through one of the relays to the server.
+// WebSocket, to a notary or through a relay to the server. The module chooses which notary and which relay.
 
 import { Socket, type Transport } from "./socket.js";
-import { Spares } from "./spares.js";
+import { type Server, Spares } from "./spares.js";
 
 type Close = Pick<CloseEvent, "code" | "reason">;
 
-interface Listener {
-  /** The socket is open, and its opening has been answered. */
-  ready: () => void;
-  bytes?: (chunk: Uint8Array) => void;
-  closed: (close: Close) => void;
-}
-
-/** How long a relay has before the next one is tried beside it. */
-const HEDGE_MS = 1500;
-/** How long a server may be silent before its relay is asked for a sign of life. */
-const QUIET_MS = 3000;
-/** How long a relay has to answer. With the pause above, it is less than the library gives a server. */
-const ANSWER_MS = 8000;
-const TICK_MS = 500;
+const TICK_MS = 125;
+/** How long a relay, which sends four heartbeats a second, may be silent on a link that is known to be clear. */
+const SILENCE_MS = 1250;
+/** How long it may be silent otherwise, and where no other session can follow. */
+const LAST_SILENCE_MS = 9000;
+/** A notary's heartbeat shows for this long that the link is clear. */
+const CLEAR_MS = 500;
+/** A longer message from a notary is no heartbeat. A relay's may be queued behind it. */
+const HEARTBEAT_BYTES = 100;
+/** How long a socket that doesn't open may hold up another in Firefox, which opens one to an address at a time. */
+const MAKE_WAY_MS = 1500;
 
 const NORMAL: Close = { code: 1000, reason: "" };
 const BROKEN: Close = { code: 1006, reason: "" };
@@ -37,60 +34,68 @@ const FAULTS: Record<number, string> = {
   4009: "RelayVersion",
 };
 
-/** The relays that failed at their last use, which are tried after the others. */
-const suspects = new Set<string>();
+/** The sockets that have yet to open, oldest first. */
+const opening = new Set<WebSocket>();
 
-/** With an `opening`, the socket sends it first, and is ready once a text message answers. */
-function open(url: string, listener: Listener, opening?: string): WebSocket {
-  if (typeof WebSocket === "undefined") throw new Error("Node 20 has WebSocket only with --experimental-websocket");
-  const socket = new WebSocket(url);
-  socket.binaryType = "arraybuffer";
-  socket.onopen = () => (opening === undefined ? listener.ready() : socket.send(opening));
-  socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) =>
-    typeof data === "string" ? listener.ready() : listener.bytes?.(new Uint8Array(data));
-  socket.onclose = ({ code, reason }) => {
-    discard(socket);
-    listener.closed({ code, reason });
-  };
-  // Browsers follow an error with a close event. Node doesn't always.
-  socket.onerror = () => setTimeout(() => void socket.onclose?.(BROKEN as CloseEvent));
-  return socket;
-}
-
-/** Closes a socket without a word to its listener. */
-function discard(socket: WebSocket): void {
-  socket.onopen = socket.onmessage = socket.onclose = null;
-  socket.close();
-}
-
-function send(socket: WebSocket | undefined, bytes: Uint8Array<ArrayBuffer>): void {
-  if (socket?.readyState === WebSocket.OPEN) socket.send(bytes.slice());
-}
-
-/** A timer that counts in ticks, so that long arithmetic on this thread isn't taken for a peer's silence. */
-function after(ms: number, then: () => void): () => void {
-  const timer = setInterval(() => {
-    if ((ms -= TICK_MS) > 0) return;
-    clearInterval(timer);
-    then();
-  }, TICK_MS);
-  return () => clearInterval(timer);
-}
-
-class ToNotary extends Socket {
+/** What the two kinds of connection share. */
+abstract class Wired extends Socket {
   readonly #socket: WebSocket;
   readonly #ready = settlement();
+  readonly #ticks = setInterval(() => this.tick(), TICK_MS);
+  #openingMs = 0;
 
-  constructor(address: string) {
+  constructor(url: string) {
     super();
-    this.#socket = open(/^wss?:\/\//.test(address) ? address : `ws://${address}/`, {
-      ready: this.#ready.resolve,
-      bytes: (chunk) => this.received(chunk),
-      closed: ({ code }) => {
-        this.#ready.reject(new Error("no connection could be made"));
-        this.ended(code === NORMAL.code ? undefined : new Error("the connection broke"));
-      },
-    });
+    try {
+      if (typeof WebSocket === "undefined") throw new Error("Node 20 has WebSocket only with --experimental-websocket");
+      // A browser won't even try some addresses, such as ws:// from an https:// page.
+      this.#socket = new WebSocket(url);
+    } catch (error) {
+      clearInterval(this.#ticks);
+      throw error;
+    }
+    const socket = this.#socket;
+    opening.add(socket);
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => {
+      opening.delete(socket);
+      this.opened();
+    };
+    socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) =>
+      this.heard(typeof data === "string" ? data : new Uint8Array(data));
+    socket.onclose = (close) => this.fail(close);
+    // Browsers follow an error with a close event. Node doesn't always.
+    socket.onerror = () => setTimeout(() => void socket.onclose?.(BROKEN as CloseEvent));
+  }
+
+  protected abstract opened(): void;
+  protected abstract heard(message: string | Uint8Array): void;
+  protected abstract explain(close: Close): Error;
+
+  /** Time is counted in ticks, so that long arithmetic on this thread isn't taken for a peer's silence. */
+  protected tick(): void {
+    if (!opening.has(this.#socket) || !globalThis.navigator?.userAgent.includes("Firefox/")) return;
+    const host = (socket: WebSocket) => new URL(socket.url).hostname;
+    const [first, next] = [...opening].filter((other) => host(other) === host(this.#socket));
+    if (first === this.#socket && (this.#openingMs += TICK_MS) >= MAKE_WAY_MS && next) this.fail(HUNG);
+  }
+
+  protected ready(): void {
+    this.#ready.resolve();
+  }
+
+  protected fail(close: Close): void {
+    this.close();
+    this.#ready.reject(this.explain(close));
+    this.ended(close.code === NORMAL.code ? undefined : this.explain(close));
+  }
+
+  protected send(message: string | Uint8Array<ArrayBuffer>): void {
+    if (this.#socket.readyState === WebSocket.OPEN) this.#socket.send(message.slice());
+  }
+
+  get isOpen(): boolean {
+    return this.#socket.onclose !== null;
   }
 
   connect(): Promise<void> {
@@ -98,141 +103,117 @@ class ToNotary extends Socket {
   }
 
   write(bytes: Uint8Array<ArrayBuffer>): void {
-    send(this.#socket, bytes);
+    this.send(bytes);
   }
 
   close(): void {
+    clearInterval(this.#ticks);
+    opening.delete(this.#socket);
+    this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
     this.#socket.close();
   }
 }
 
-/** A stream to a server, through whichever relay is ready first. */
-class Relayed extends Socket {
-  readonly #untried: string[];
-  readonly #tried: string[] = [];
-  readonly #ready = settlement();
-  /** Each open socket, with what stops its timers. */
-  readonly #sockets = new Map<WebSocket, () => void>();
-  readonly #refusals: Error[] = [];
-  #chosen: { socket: WebSocket; relay: string } | undefined;
-  #stopWatching = () => {};
+/** What the notaries' messages show of the borrower's own link. With no notary, nothing of ours can clog it. */
+class OwnLink {
+  readonly notaries = new Set<Socket>();
+  #heartbeatAt = -Infinity;
+
+  heard(bytes: number): void {
+    this.#heartbeatAt = bytes <= HEARTBEAT_BYTES ? performance.now() : -Infinity;
+  }
+
+  get isClear(): boolean {
+    return this.notaries.size === 0 || performance.now() - this.#heartbeatAt < CLEAR_MS;
+  }
+}
+
+class ToNotary extends Wired {
+  #wasOpen = false;
 
   constructor(
-    readonly relays: string[],
-    readonly host: string,
-    readonly opening: string,
+    address: string,
+    readonly link: OwnLink,
   ) {
-    super();
-    this.#untried = [...relays].sort((a, b) => Number(suspects.has(a)) - Number(suspects.has(b)));
-    this.#tryNext();
+    super(/^wss?:\/\//.test(address) ? address : `ws://${address}/`);
   }
 
-  #tryNext(): void {
-    const relay = this.#untried.shift();
-    if (relay === undefined) return;
-    this.#tried.push(relay);
-    const closed = (close: Close) => {
-      this.#drop(socket);
-      if (socket === this.#chosen?.socket) return this.#end(relay, close);
-      this.#passOver(relay, close);
-    };
-    const ready = () => {
-      for (const slower of this.#tried.slice(0, this.#tried.indexOf(relay))) suspects.add(slower);
-      suspects.delete(relay);
-      this.#sockets.get(socket)?.();
-      for (const other of this.#sockets.keys()) if (other !== socket) this.#drop(other);
-      this.#chosen = { socket, relay };
-      this.#ready.resolve();
-    };
-    const bytes = (chunk: Uint8Array) => {
-      this.#watch();
-      this.received(chunk);
-    };
-    let socket: WebSocket;
-    try {
-      socket = open(relay, { ready, bytes, closed }, this.opening);
-    } catch (error) {
-      // A browser won't even try some addresses, such as ws:// from an https:// page.
-      return this.#passOver(relay, { ...BROKEN, reason: (error as Error).message });
-    }
-    // Firefox opens one WebSocket to an address at a time, so one that is stuck holds up the relays beside it.
-    const makeWay = () => socket.readyState === WebSocket.CONNECTING && relay !== this.#tried.at(-1) && closed(HUNG);
-    const timers = [
-      after(HEDGE_MS, () => this.#tryNext()),
-      after(2 * HEDGE_MS, makeWay),
-      after(ANSWER_MS, () => closed(HUNG)),
-    ];
-    this.#sockets.set(socket, () => timers.forEach((stop) => stop()));
+  protected opened(): void {
+    this.#wasOpen = true;
+    this.link.notaries.add(this);
+    this.ready();
   }
 
-  #passOver(relay: string, close: Close): void {
-    suspects.add(relay);
-    this.#refusals.push(this.#explain(relay, close));
-    this.#tryNext();
-    // A relay that gave a reason says more than one that is down.
-    const telling = this.#refusals.find(({ name }) => name !== "RelayDown") ?? this.#refusals[0]!;
-    if (this.#sockets.size === 0) this.#ready.reject(telling);
+  protected heard(message: string | Uint8Array): void {
+    if (typeof message === "string") return;
+    this.link.heard(message.length);
+    this.received(message);
   }
 
-  /** Silence may be the server's or the relay's. A second connection, which reaches no server, tells which. */
-  #watch(): void {
-    this.#stopWatching();
-    const chosen = this.#chosen;
-    if (!chosen || !this.#sockets.has(chosen.socket)) return;
-    this.#stopWatching = after(QUIET_MS, () => {
-      const alive = () => this.#watch();
-      const probe = open(chosen.relay, { ready: alive, closed: alive }, this.opening);
-      const stop = after(ANSWER_MS, () => this.#end(chosen.relay, HUNG));
-      this.#stopWatching = () => {
-        stop();
-        discard(probe);
-      };
-    });
+  protected explain(): Error {
+    return new Error(this.#wasOpen ? "the connection broke" : "no connection could be made");
   }
 
-  #end(relay: string, close: Close): void {
-    this.close();
-    if (close.code === NORMAL.code) return this.ended();
-    suspects.add(relay);
-    const error = this.#explain(relay, close);
-    // Only then is another session worth its cost. Firefox also waits ever longer to redial an address that failed.
-    const hasOther = this.relays.some((other) => !suspects.has(other));
-    if (hasOther && ["RelayDown", "RelayBusy"].includes(error.name)) error.name = "RelayLost";
-    this.ended(error);
+  override close(): void {
+    this.link.notaries.delete(this);
+    super.close();
+  }
+}
+
+/** A stream to a server through one relay. */
+class Relayed extends Wired {
+  /** The relay's answer to the opening. It is "alive" from one that sends heartbeats once it has been sent bytes. */
+  #answer: string | undefined;
+  #hasWritten = false;
+  #isIrreplaceable = false;
+  #silentMs = 0;
+  #silentOnClearLinkMs = 0;
+
+  constructor(
+    readonly relay: string,
+    readonly server: Server,
+    readonly ticket: string,
+    readonly link: OwnLink,
+  ) {
+    super(relay);
   }
 
-  #explain(relay: string, { code, reason }: Close): Error {
-    const why = reason || (this.#chosen ? "its connection broke" : "it can't be reached");
-    const error = new Error(`the relay at ${relay} failed to carry the request to ${this.host}: ${why}`);
+  protected opened(): void {
+    this.send(JSON.stringify({ version: 1, ticket: this.ticket, ...this.server, heartbeat: true }));
+  }
+
+  protected heard(message: string | Uint8Array): void {
+    this.#silentMs = this.#silentOnClearLinkMs = 0;
+    if (typeof message !== "string") return this.received(message);
+    this.#answer ??= message;
+    this.ready();
+  }
+
+  protected override tick(): void {
+    super.tick();
+    if (this.#answer !== "alive" || !this.#hasWritten) return;
+    this.#silentMs += TICK_MS;
+    if (this.link.isClear && !this.#isIrreplaceable) this.#silentOnClearLinkMs += TICK_MS;
+    if (this.#silentMs >= LAST_SILENCE_MS || this.#silentOnClearLinkMs >= SILENCE_MS) this.fail(HUNG);
+  }
+
+  protected explain({ code, reason }: Close): Error {
+    const why = reason || (this.#answer ? "its connection broke" : "it can't be reached");
+    const error = new Error(`the relay at ${this.relay} failed to carry the request to ${this.server.host}: ${why}`);
     return Object.assign(error, { name: FAULTS[code] ?? "RelayDown" });
   }
 
-  #drop(socket: WebSocket): void {
-    this.#sockets.get(socket)?.();
-    this.#sockets.delete(socket);
-    discard(socket);
-  }
-
-  get isOpen(): boolean {
-    return this.#sockets.size > 0;
-  }
-
   override located(): Promise<void> {
-    return this.#ready.promise;
+    return this.connect();
   }
 
-  connect(): Promise<void> {
-    return this.#ready.promise;
+  override write(bytes: Uint8Array<ArrayBuffer>): void {
+    this.#hasWritten = true;
+    super.write(bytes);
   }
 
-  write(bytes: Uint8Array<ArrayBuffer>): void {
-    this.#watch();
-    send(this.#chosen?.socket, bytes);
-  }
-
-  close(): void {
-    this.#stopWatching();
-    for (const socket of this.#sockets.keys()) this.#drop(socket);
+  override becomeIrreplaceable(): void {
+    this.#isIrreplaceable = true;
   }
 }
 
@@ -247,8 +228,12 @@ function settlement() {
 
 /** Reaches notaries over WebSocket, and servers through `relays`. */
 export function webSockets(relays: string[], ticket: string): Transport {
-  const spares = new Spares(
-    ({ host, port }) => new Relayed(relays, host, JSON.stringify({ version: 1, ticket, host, port })),
-  );
-  return { notary: (address) => new ToNotary(address), server: (host, port) => spares.take({ host, port }), spares };
+  const link = new OwnLink();
+  const spares = new Spares((relay, server) => new Relayed(relay, server, ticket, link));
+  return {
+    relays,
+    notary: (address) => new ToNotary(address, link),
+    server: (host, port, relay) => spares.take(relay!, { host, port }),
+    spares,
+  };
 }

@@ -131,7 +131,9 @@ impl Args {
         }
         let disclosure = self.disclosure.disclosure()?;
         let options = Options { bind: self.bind.clone(), disclosure, follow_redirects: self.location };
-        let proved = self.drive(&sources, output, async |client| client.prove(&request, &options).await)?;
+        let proved = self.drive(&sources, output, request.is_repeatable(), async |client| {
+            client.prove(&request, &options).await
+        })?;
         match proved.warning() {
             Some(_) if self.fail => {
                 let message = format!("the server answered with status {}", proved.verified.status());
@@ -154,7 +156,8 @@ impl Args {
             choices: self.disclosure.choices()?,
             ..TemplateOptions::default()
         };
-        let proved = self.drive(&sources, output, async |client| {
+        let repeatable = template.requests().iter().all(|request| request.repeatable());
+        let proved = self.drive(&sources, output, repeatable, async |client| {
             client.prove_template(&template, login, &options).await
         })?;
         Ok(proved.map_capture(|capture| Kept::Template(capture.into())))
@@ -165,20 +168,21 @@ impl Args {
         &self,
         sources: &Sources,
         output: &Output,
+        repeatable: bool,
         work: impl AsyncFnOnce(&Client<Tokio>) -> Result<T, Error>,
     ) -> Result<T, Failure> {
         // A request that can't be repeated must not be spent before a bad path is noticed.
         let named = self.config.iter().chain(&self.template).chain(&self.server.cacert).map(PathBuf::as_path);
         files::check_outputs(sources.paths().chain(named), [&self.proof].into_iter().chain(&self.keep))?;
         let spinner = if self.silent { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
-        let met_server = Arc::new(AtomicBool::new(false));
-        let client = self.client()?.on_progress(observer(spinner.clone(), self.silent, met_server.clone()));
+        let reached = Arc::new(Reached::default());
+        let client = self.client()?.on_progress(observer(spinner.clone(), self.silent, reached.clone()));
 
         spinner.enable_steady_tick(Duration::from_millis(100));
         let outcome = crate::block_on(async {
             let limit = self.max_time.filter(|limit| !limit.is_zero()).unwrap_or(Duration::MAX);
             let outcome = tokio::time::timeout(limit, work(&client)).await;
-            outcome.map_err(|_| timed_out(&spinner.message(), met_server.load(Ordering::Relaxed)))
+            outcome.map_err(|_| timed_out(&spinner.message(), &reached, repeatable))
         });
         spinner.finish_and_clear();
         outcome?.or_else(|error| {
@@ -222,13 +226,10 @@ impl Args {
     }
 }
 
-fn observer(
-    spinner: ProgressBar,
-    silent: bool,
-    met_server: Arc<AtomicBool>,
-) -> impl Fn(&Progress<'_>) + use<> {
+fn observer(spinner: ProgressBar, silent: bool, reached: Arc<Reached>) -> impl Fn(&Progress<'_>) + use<> {
     move |progress| {
-        met_server.fetch_or(matches!(progress, Progress::Handshake), Ordering::Relaxed);
+        reached.server.fetch_or(matches!(progress, Progress::Handshake), Ordering::Relaxed);
+        reached.request.fetch_or(matches!(progress, Progress::Waiting), Ordering::Relaxed);
         let text = escape(&progress.to_string());
         match progress {
             // These stay on the screen, and reach a log file too.
@@ -240,12 +241,24 @@ fn observer(
     }
 }
 
-/// A notary can also hide a failed guess by stalling until the caller gives up.
-fn timed_out(step: &str, met_server: bool) -> Failure {
-    let message = format!("--max-time passed at the step \"{step}\"");
-    if !met_server {
-        return Failure::local("timeout", message);
+/// How far any of a proof's sessions has got.
+#[derive(Default)]
+struct Reached {
+    server: AtomicBool,
+    request: AtomicBool,
+}
+
+/// `repeatable` says whether all of the proof's requests are. A notary can hide a failed guess by stalling until
+/// the caller gives up, so a session that has met the server counts as lost.
+fn timed_out(step: &str, reached: &Reached, repeatable: bool) -> Failure {
+    let failure =
+        |remark| Failure::local("timeout", format!("--max-time passed at the step \"{step}\"; {remark}"));
+    if reached.request.load(Ordering::Relaxed) && !repeatable {
+        failure("the request may have reached the server, so see whether it took effect, and log in afresh before another try")
+            .advising(Advice::CheckOutcome)
+    } else if reached.server.load(Ordering::Relaxed) {
+        failure("log in afresh before another try").advising(Advice::LogInAgain)
+    } else {
+        failure("nothing was sent, so it is safe to try again").advising(Advice::Retry(Duration::ZERO))
     }
-    Failure::local("timeout", format!("{message}; log in afresh before another try"))
-        .advising(Advice::LogInAgain)
 }

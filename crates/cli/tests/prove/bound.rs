@@ -110,11 +110,58 @@ async fn a_templates_login_in_a_query_is_counted_across_calls() {
         json!({"url": stage.bank.url("/api/accounts?key={{key}}"), "fields": {"sum": {"select": BALANCE}}});
     let template = Template::parse(&json!({"version": 1, "requests": [request]}).to_string()).unwrap();
     let options = TemplateOptions { bind: "loan 7".into(), ..Default::default() };
-    for (key, expected) in [("first", 3), ("first", 0), ("second", 3)] {
+    for (key, expected) in [("first", 3), ("first", 0), ("second", 3)].map(|(key, n)| (key.repeat(4), n)) {
         let mut values = Values::default();
-        values.set("key", key);
+        values.set("key", &key);
         let error = client.prove_template(&template, ok(values.into()), &options).await.err().unwrap();
         assert_eq!((error.advice(), guesses.swap(0, Ordering::Relaxed)), (Advice::LogInAgain, expected));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_short_secret_gets_one_failed_session_and_a_short_setting_does_not_make_one() {
+    let stage = Stage::new(1, &[]);
+    let (guesser, guesses) = stage.guesser(usize::MAX).await;
+    let page = |rest: &str| Request::new(&stage.bank.url(&format!("/api/accounts{rest}"))).unwrap();
+    let logged_in = |request: Request| request.header("Cookie", "sid=0123456789abcdef0123").unwrap();
+    for (request, expected) in [
+        (page("").basic_auth(b"ann:correct horse battery"), 1),
+        (page("").header("Cookie", "id=4711").unwrap(), 1),
+        (page("").header("Cookie", "_ga=GA1.2.1234567890.1234567890; session=4711").unwrap(), 1),
+        (page("?password=hunter2"), 1),
+        (logged_in(page("").header("X-Pin", "1234").unwrap()), 1),
+        (logged_in(page("").body("card_pin=1234")), 1),
+        (logged_in(page("?month=3").header("Cookie", "lang=en; session_count=2").unwrap()), 3),
+    ] {
+        let client = stage.client().only_notaries(vec![guesser.clone()]);
+        let options = balance();
+        let outcomes = join_all([(); 4].map(|()| client.prove(&request, &options))).await;
+        assert!(
+            outcomes.into_iter().all(|outcome| outcome.is_err_and(|error| error.retry_after().is_none()))
+        );
+        assert_eq!(
+            guesses.swap(0, Ordering::Relaxed),
+            expected,
+            "{:?}",
+            request.to_bytes().map(|it| String::from_utf8(it.to_vec()))
+        );
+    }
+}
+
+#[test]
+fn a_time_limit_advises_by_how_far_the_proof_got() {
+    let stage = Stage::new(1, &[]);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent = listener.local_addr().unwrap().to_string();
+    for (flags, advice) in [
+        (&["--notary", &silent][..], "retry"),
+        (&[], "log_in_again"),
+        (&["-d", "month=3", "--reveal-request-body"], "check_outcome"),
+    ] {
+        let error =
+            stage.prove("/api/accounts?delay_ms=50000", &[&["-m", "4"], flags].concat()).failed(1, "local");
+        assert_eq!((&error["kind"], &error["advice"]), (&json!("timeout"), &json!(advice)));
+        assert_eq!(error["retry_after_ms"].is_null(), advice != "retry");
     }
 }
 

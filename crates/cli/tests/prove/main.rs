@@ -2,6 +2,7 @@
 
 mod bound;
 mod cheater;
+mod choice;
 mod command;
 mod curl;
 mod examples;
@@ -13,6 +14,7 @@ mod puppet;
 mod ready;
 #[path = "../rig/mod.rs"]
 mod rig;
+mod sick;
 mod slow;
 mod spare;
 mod tap;

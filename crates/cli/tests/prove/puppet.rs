@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_client::{Client, Platform, Pump, Tokio};
+use blindnotary_client::{Client, Error, Kind, Party, Platform, Pump, Tokio};
 use futures::{AsyncRead, AsyncWrite, FutureExt, future::LocalBoxFuture};
 
 use crate::rig::{PATIENCE, Stage, until};
@@ -28,6 +28,10 @@ pub struct World {
     pub steps: Vec<&'static str>,
     /// Whether nothing can be read from servers.
     pub servers_held: bool,
+    /// How many sessions' connections to the server fail after the request, as if their relay were lost.
+    pub relays_to_lose: usize,
+    /// Whether the first notary hangs up at the same moment.
+    pub cuts_with_relay: bool,
     /// How far the clock moves for each byte that is read from a notary, as on a slow link.
     pub byte_time: Duration,
     /// The bytes read from notaries when a server was last dialled.
@@ -223,6 +227,12 @@ impl AsyncRead for Stream {
     ) -> Poll<io::Result<usize>> {
         let Self { socket, puppet, line, .. } = &mut *self;
         let mut world = puppet.world();
+        if line.is_none() && world.relays_to_lose > 0 && world.steps.last() == Some(&"waiting") {
+            world.relays_to_lose -= 1;
+            world.lines[0].cut |= world.cuts_with_relay;
+            let lost = Error::new(Kind::RelayLost, Party::Relay, "the relay stopped answering").transient();
+            return Poll::Ready(Err(io::Error::other(lost)));
+        }
         match line.map(|line| &world.lines[line]) {
             Some(Line { cut: true, .. }) => return Poll::Ready(Ok(0)),
             Some(Line { held: true, .. }) => return world.wait(context),

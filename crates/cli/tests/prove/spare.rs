@@ -113,9 +113,10 @@ async fn a_spares_hello_does_not_cross_the_refusal_of_a_lookup() {
         stage.puppet(vec![stage.notary(1).to_string(), slow], "proving", silence_the_first);
     let mut show = puppet.show(stage.prove_with(&client, stage.request()));
     show.until("the last message", |world| world.has("proving")).await;
-    show.advance_until(1000, |world| world.lines.len() == 2).await;
+    show.advance_until(1000, |world| world.lines.len() == 3).await;
+    puppet.change(|world| world.lines[2].held = true);
     show.until("the lookup", |_| asked.load(Relaxed)).await;
-    show.advance_until(100, |world| world.lines.len() == 3).await;
+    puppet.change(|world| world.lines[2].held = false);
     show.until("the spare's greeting", |world| world.lines[2].bytes_read >= world.lines[1].bytes_read).await;
     go.notify_one();
     show.until("the spare's end", |world| world.lines[2].dropped).await;

@@ -12,13 +12,21 @@ use super::Distance;
 const MEASURED_FOR: Duration = Duration::from_secs(600);
 /// How long a node that failed a session, or was too slow for one, is tried last.
 const DOUBTED_FOR: Duration = Duration::from_secs(60);
+/// How long the borrower's own link is taken to be slow, once a second notary was no faster than the first.
+const SLOW_LINK_FOR: Duration = Duration::from_secs(60);
 /// Addresses remembered. At this many, all are forgotten.
 const MAX_ADDRESSES: usize = 2048;
 
 /// How far nodes are, and which have lately failed. It only orders addresses, and never rules one out.
 /// Clones share it, and must be given times from one clock.
 #[derive(Clone, Default)]
-pub struct Memory(Arc<Mutex<HashMap<String, Note>>>);
+pub struct Memory(Arc<Mutex<Notes>>);
+
+#[derive(Default)]
+struct Notes {
+    nodes: HashMap<String, Note>,
+    slow_link_until: Duration,
+}
 
 #[derive(Default)]
 struct Note {
@@ -37,7 +45,7 @@ pub(super) struct Recalled {
 
 impl Memory {
     pub(super) fn recall(&self, address: &str, now: Duration) -> Recalled {
-        self.notes().get(address).map_or_else(Recalled::default, |note| Recalled {
+        self.notes().nodes.get(address).map_or_else(Recalled::default, |note| Recalled {
             region: note.region.clone(),
             distance: note.distance.filter(|_| now < note.measured_until),
             doubted: now < note.doubted_until,
@@ -60,15 +68,24 @@ impl Memory {
         self.change(address, |note| note.doubted_until = now + DOUBTED_FOR);
     }
 
+    /// Notes that slow downloads are the doing of the borrower's own link, and no notary's.
+    pub(crate) fn blame_own_link(&self, now: Duration) {
+        self.notes().slow_link_until = now + SLOW_LINK_FOR;
+    }
+
+    pub(crate) fn own_link_is_slow(&self, now: Duration) -> bool {
+        now < self.notes().slow_link_until
+    }
+
     fn change(&self, address: &str, change: impl FnOnce(&mut Note)) {
-        let nodes = &mut self.notes();
+        let nodes = &mut self.notes().nodes;
         if nodes.len() == MAX_ADDRESSES {
             nodes.clear();
         }
         change(nodes.entry(address.to_owned()).or_default());
     }
 
-    fn notes(&self) -> MutexGuard<'_, HashMap<String, Note>> {
+    fn notes(&self) -> MutexGuard<'_, Notes> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -171,10 +171,10 @@ impl Chooser {
         chooser
     }
 
-    /// Tries only these addresses, in this order.
-    pub fn fixed(listed: &[String]) -> Self {
-        let mut chooser = Self::empty(Memory::default(), 0, true);
-        listed.iter().for_each(|entry| chooser.add_listed(Listed::split(entry), Duration::ZERO));
+    /// Tries only these addresses, in this order, except that those which have failed go last.
+    pub fn fixed(listed: &[String], memory: Memory, now: Duration) -> Self {
+        let mut chooser = Self::empty(memory, 0, true);
+        listed.iter().for_each(|entry| chooser.add_listed(Listed::split(entry), now));
         chooser
     }
 

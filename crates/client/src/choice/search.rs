@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use blindnotary_wire::Load;
+use blindnotary_wire::{FRESH, Load};
 
 use super::{
     Chooser, DIALS_IN_A_SESSION, Distance, FIRST_PAUSE, LIGHT, MAX_FAILURES, Prospect, Purpose, Reply, queue,
@@ -57,8 +57,8 @@ pub struct Search<'a> {
     purpose: Purpose<'a>,
     /// How long to wait for room.
     patience: Duration,
-    /// When that is over. It runs from the start of the first round that was refused.
-    deadline: Option<Duration>,
+    /// When the first round began that was refused.
+    refused_since: Option<Duration>,
     refusals: u32,
     /// When the last round began, and the earliest that the next may.
     began: Duration,
@@ -110,7 +110,7 @@ impl<'a> Search<'a> {
     /// second round.
     pub fn new(purpose: Purpose<'a>, patience: Duration) -> Self {
         let (began, not_before, round) = Default::default();
-        Self { purpose, patience, deadline: None, refusals: 0, began, not_before, round }
+        Self { purpose, patience, refused_since: None, refusals: 0, began, not_before, round }
     }
 
     /// What to do now.
@@ -172,11 +172,21 @@ impl<'a> Search<'a> {
 
     /// The notary that was taken has refused, with the `hint` that [`Chooser::refused`] returned.
     pub fn refused(&mut self, hint: Duration) {
-        self.deadline.get_or_insert(self.began.saturating_add(self.patience));
+        self.refused_since.get_or_insert(self.began);
         self.refusals += 1;
         if self.is_crowded() {
             self.not_before = self.began + (hint / QUICK_REFUSALS).clamp(LEAST_PACE, SLOWEST_PACE);
         }
+    }
+
+    /// Whether a hello now should ask only for spare room, so that a crowd's leftovers delay no newcomer.
+    pub fn is_low_priority(&self, now: Duration) -> bool {
+        self.refused_since.is_some_and(|since| now - since >= FRESH)
+    }
+
+    /// When the borrower stops waiting for room.
+    fn deadline(&self) -> Option<Duration> {
+        self.refused_since.map(|since| since.saturating_add(self.patience))
     }
 
     fn is_crowded(&self) -> bool {
@@ -201,7 +211,8 @@ impl<'a> Search<'a> {
         let start = nearer.unwrap_or(earliest).max(self.not_before).max(now);
         // A hint from before this search has no deadline yet, and may be of any length. No failure's pause is longer.
         let longest = self.patience.max(FIRST_PAUSE * (1 << MAX_FAILURES));
-        if start > self.deadline.unwrap_or(now.saturating_add(longest)) && (start > now || self.is_crowded())
+        if start > self.deadline().unwrap_or(now.saturating_add(longest))
+            && (start > now || self.is_crowded())
         {
             return Some(Step::GiveUp(GiveUp::NoRoom));
         }
@@ -210,7 +221,7 @@ impl<'a> Search<'a> {
 
     /// When a notary that has refused may be asked again, if waiting for that promises to beat `predicted`.
     fn worth_waiting_for(&self, all: &[Prospect], predicted: Duration, now: Duration) -> Option<Duration> {
-        let deadline = self.deadline?;
+        let deadline = self.deadline()?;
         let resting = all.iter().filter(|it| it.class == (false, 0) && now < it.node.not_before);
         let better =
             resting.filter(|it| it.node.not_before - now + it.predicted() + WORTH_A_DIAL < predicted);

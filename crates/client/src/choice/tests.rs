@@ -56,7 +56,11 @@ impl Borrower {
     }
 
     fn fixed(nodes: &[Fake]) -> Self {
-        Self { chooser: Chooser::fixed(&list(nodes, false)), now: Duration::ZERO, dials: 0 }
+        Self {
+            chooser: Chooser::fixed(&list(nodes, false), Memory::default(), Duration::ZERO),
+            now: Duration::ZERO,
+            dials: 0,
+        }
     }
 
     fn find<'n>(&mut self, purpose: Purpose, nodes: &'n [Fake]) -> Result<&'n Fake, GiveUp> {

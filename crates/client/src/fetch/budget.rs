@@ -27,22 +27,38 @@ struct Count {
     spent: u32,
     /// Sessions under way. Each might fail, so with `spent` they never pass the limit.
     running: u32,
+    /// Those of them in which a guess is possible.
+    exposed: u32,
+    has_short_secret: bool,
     waiting: Waiting,
+    observer: Option<Arc<dyn Fn(u32) + Send + Sync>>,
 }
 
 impl Count {
+    fn limit(&self) -> u32 {
+        if self.has_short_secret { 1 } else { Budget::LIMIT }
+    }
+
     fn spend(&mut self, sessions: u32) {
         self.spent = (self.spent + sessions).min(Budget::LIMIT);
     }
 }
 
 impl Budget {
-    /// How many sessions of one login may fail after a guess was possible.
+    /// How many sessions of one login may fail after a guess was possible. With a PIN, a password or another
+    /// secret of under 16 bytes in the request, only one may.
     pub const LIMIT: u32 = 3;
 
     /// Carries on from a stored [`spent`](Self::spent). A fresh login starts from `Budget::default()`.
     pub fn resume(spent: u32) -> Self {
         Self(Arc::new(Count { spent: spent.min(Self::LIMIT), ..Count::default() }.into()))
+    }
+
+    /// Calls `observer` with what [`spent`](Self::spent) would be if the program ended now, whenever that may have
+    /// changed. It hears of a session before a guess is possible in it. Store the number, and resume from it.
+    pub fn on_change(self, observer: impl Fn(u32) + Send + Sync + 'static) -> Self {
+        self.count().observer = Some(Arc::new(observer));
+        self
     }
 
     /// How many have failed. A session that was cancelled counts too.
@@ -52,17 +68,27 @@ impl Budget {
 
     /// How many more may fail.
     pub fn left(&self) -> u32 {
-        Self::LIMIT - self.spent()
+        let count = self.count();
+        count.limit().saturating_sub(count.spent)
+    }
+
+    /// Allows only one failed session. What three could tell a notary is harmless for a cookie, and not for a PIN.
+    pub(crate) fn guard_short_secret(&self) {
+        self.count().has_short_secret = true;
+    }
+
+    pub(crate) fn has_short_secret(&self) -> bool {
+        self.count().has_short_secret
     }
 
     /// Waits until one more session may run. There is none once the budget is spent.
     pub(crate) async fn permit(&self) -> Option<Permit> {
         poll_fn(|context| {
             let mut count = self.count();
-            if count.spent == Self::LIMIT {
+            if count.spent >= count.limit() {
                 return Poll::Ready(None);
             }
-            if count.spent + count.running >= Self::LIMIT {
+            if count.spent + count.running >= count.limit() {
                 count.waiting.add(context.waker());
                 return Poll::Pending;
             }
@@ -86,7 +112,18 @@ impl Budget {
             Poll::Pending
         });
         let lost = lost.await;
-        self.count().spend(lost);
+        self.change(|count| count.spend(lost));
+    }
+
+    /// Changes the count, and tells all who watch it.
+    fn change(&self, change: impl FnOnce(&mut Count)) {
+        let mut count = self.count();
+        change(&mut count);
+        let at_worst = (count.spent + count.exposed).min(Self::LIMIT);
+        let (waiting, observer) = (std::mem::take(&mut count.waiting), count.observer.clone());
+        drop(count);
+        waiting.wake();
+        observer.inspect(|observer| observer(at_worst));
     }
 
     fn count(&self) -> MutexGuard<'_, Count> {
@@ -144,7 +181,12 @@ impl Permit {
     }
 
     fn reach(&mut self, stage: Stage) {
-        *self.stage.0.lock().unwrap_or_else(PoisonError::into_inner) = stage;
+        let before =
+            std::mem::replace(&mut *self.stage.0.lock().unwrap_or_else(PoisonError::into_inner), stage);
+        if before.is_costly() != stage.is_costly() {
+            self.budget
+                .change(|count| if stage.is_costly() { count.exposed += 1 } else { count.exposed -= 1 });
+        }
     }
 }
 
@@ -167,12 +209,12 @@ impl Exposure {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let mut count = self.budget.count();
-        count.running -= 1;
-        count.spend(self.stage.get().is_costly().into());
-        let waiting = std::mem::take(&mut count.waiting);
-        drop(count);
-        waiting.wake();
+        let lost = self.stage.get().is_costly().into();
+        self.budget.change(|count| {
+            count.running -= 1;
+            count.exposed -= lost;
+            count.spend(lost);
+        });
     }
 }
 
@@ -222,6 +264,18 @@ pub mod tests {
         drop((third, run_to(&budget, Stage::Exposed)));
         assert_eq!(budget.left(), 0);
         assert!(budget.permit().now_or_never().unwrap().is_none());
+    }
+
+    #[test]
+    fn an_observer_hears_of_a_session_before_it_can_be_lost() {
+        let heard = Arc::new(Mutex::new(Vec::new()));
+        let log = heard.clone();
+        let budget = Budget::resume(1).on_change(move |count| log.lock().unwrap().push(count));
+        let mut served = run_to(&budget, Stage::Exposed);
+        assert_eq!((heard.lock().unwrap().clone(), budget.spent()), (vec![2], 1));
+        served.reach(Stage::Cleared);
+        drop((served, run_to(&budget, Stage::Sent)));
+        assert_eq!(*heard.lock().unwrap(), [2, 1, 2, 2, 2]);
     }
 
     #[test]

@@ -16,7 +16,7 @@ use futures::{FutureExt, future::Either};
 use self::{
     budget::{Budget, Stage},
     retry::{Attempts, Setback},
-    spare::covering,
+    spare::{Cover, SetUp, Spare},
 };
 pub use self::{order::Order, standby::Expected};
 use crate::{
@@ -69,12 +69,23 @@ impl<'a, P: Platform> Fetch<'a, P> {
 
     /// Runs a whole set-up.
     pub async fn prepare(&mut self, plan: Plan) -> Result<(Admitted<P>, borrower::Prepared), Error> {
+        let Self { context, fleet, .. } = *self;
         loop {
-            let (session, proposal) = self.fleet.admit(self.context, plan, ready(Ok(plan))).await?;
-            match Box::pin(session.set_up(self.context, proposal)).await {
-                Ok(state) => return Ok((session, state)),
-                Err(error) => self.failed(&session, Stage::SetUp, error, true)?,
+            let (admitted, start) = match self.unused.take() {
+                Some(spare) => spare,
+                None => {
+                    let (admitted, proposal) = fleet.admit(context, plan, ready(Ok(plan))).await?;
+                    (admitted, Start::Cold(proposal))
+                }
+            };
+            let cover = Cover { context, fleet, notary: &admitted.notary, plan };
+            let set_up = |spare, proposal, doubt| spare::set_up(context, fleet, spare, proposal, doubt);
+            let (outcome, spare) = Box::pin(cover.run(admitted.set_up(context, start), set_up)).await;
+            match outcome {
+                Ok(prepared) => return Ok((admitted, prepared)),
+                Err(error) => self.failed(&admitted, Stage::SetUp, error, true)?,
             }
+            self.adopt(admitted, spare).await?;
         }
     }
 
@@ -82,23 +93,25 @@ impl<'a, P: Platform> Fetch<'a, P> {
     pub async fn run(&mut self, order: &Order<'_>) -> Result<Served, Error> {
         let Self { context, fleet, .. } = *self;
         self.expectation = Expectation::EAGER;
+        if order.has_short_secret() {
+            self.attempts.budget().guard_short_secret();
+        }
         loop {
             let permit = self.attempts.permit().await?;
             let stage = permit.view();
-            let replaceable = order.repeatable && !self.attempts.is_last_chance();
-            self.unused.take_if(|(_, start)| !start.suits(order, replaceable));
+            let is_last = self.attempts.is_last_chance();
+            self.unused.take_if(|(_, start)| !start.suits(order, order.repeatable && !is_last));
             let survey = context.surveys.terms(&*context.platform, order.target(context));
             let (admitted, start, survey) = self.next_session(order, Box::pin(survey).shared()).await?;
-            let plan = start.plan();
-            let expectation = if replaceable { self.expectation } else { self.expectation.last_resort() };
-            let session = Session { context, fleet, admitted: &admitted, order, expectation, replaceable };
+            let may_repeat = order.repeatable && self.attempts.may_repeat_for_free();
+            let expectation = if may_repeat { self.expectation } else { self.expectation.last_resort() };
+            let session =
+                Session { context, fleet, admitted: &admitted, order, expectation, is_last, may_repeat };
+            let cover = Cover { context, fleet, notary: &admitted.notary, plan: start.plan() };
+            let set_up = |spare, proposal, doubt| spare::set_up(context, fleet, spare, proposal, doubt);
             // Boxed, or every future around this one would be as large, and be copied across the stack.
             let run = Box::pin(session.run(start, survey, permit));
-            let set_up = |spare, proposal| spare::set_up(context, fleet, spare, proposal);
-            let (outcome, spare) = match replaceable && !fleet.has_siblings() {
-                true => Box::pin(covering(context, fleet, &admitted.notary, plan, run, set_up)).await,
-                false => (run.await, None),
-            };
+            let (outcome, spare) = Box::pin(cover.run(run, set_up)).await;
             if stage.get() >= Stage::Sent && !order.repeatable {
                 self.attempts.delivered(&order.method);
             }
@@ -122,10 +135,7 @@ impl<'a, P: Platform> Fetch<'a, P> {
                 Err(error) => error,
             };
             self.failed(&admitted, stage.get(), error, order.repeatable)?;
-            if let Some(mut spare) = spare {
-                admitted.notary.leave();
-                self.adopt(output(spare.as_mut()).await)?;
-            }
+            self.adopt(admitted, spare).await?;
         }
     }
 
@@ -149,8 +159,17 @@ impl<'a, P: Platform> Fetch<'a, P> {
         Ok((admitted, Start::Cold(proposal), Either::Right(survey)))
     }
 
-    /// Makes a spare the next session, unless its set-up failed.
-    fn adopt(&mut self, (spare, start): (Admitted<P>, Result<Start<'a, P>, Error>)) -> Result<(), Error> {
+    /// Leaves a failed session, and makes its spare the next one, if it has one whose set-up succeeds.
+    async fn adopt(
+        &mut self,
+        failed: Admitted<P>,
+        spare: Option<Spare<impl Future<Output = SetUp<'a, P>>>>,
+    ) -> Result<(), Error> {
+        let Some(mut spare) = spare else { return Ok(()) };
+        failed.notary.leave();
+        // At once, so that its download leaves the link to the spare.
+        drop(failed);
+        let (spare, start) = output(spare.as_mut()).await;
         spare.report(self.context);
         match start {
             Ok(start) => self.unused = Some((spare, start)),

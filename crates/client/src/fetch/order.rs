@@ -1,6 +1,6 @@
 //! What one fetch is for.
 
-use blindnotary_proof::{Binding, Disclosure};
+use blindnotary_proof::{Binding, Credentials, Disclosure};
 use blindnotary_tls::ServerName;
 use zeroize::Zeroizing;
 
@@ -24,6 +24,12 @@ pub struct Order<'a> {
 }
 
 impl Order<'_> {
+    /// Whether the request holds a secret that a few lucky guesses could find.
+    pub fn has_short_secret(&self) -> bool {
+        !Credentials::of_request(&self.request)
+            .is_ok_and(|credentials| credentials.guessable().next().is_none())
+    }
+
     /// The server that the request goes to.
     pub fn target<'a, P>(&'a self, context: &'a Context<P>) -> Target<'a> {
         Target { only_tls13: self.only_tls13, ..context.target(&self.name, self.port) }

@@ -7,8 +7,9 @@ use crate::{
 
 /// Sessions of one request that may fail at any stage.
 const MAX_FAILED: usize = 6;
-/// Sessions of one request that may be committed too early. They cost the login nothing, only time.
-const MAX_PAUSES: usize = 2;
+/// Sessions of one request that may end early at no cost to the login, having been committed during a pause or
+/// cut off by a relay. A notary that guesses right goes unseen in them, so they are few.
+const MAX_FREE: usize = 2;
 
 /// A session that failed.
 pub struct Setback {
@@ -64,15 +65,20 @@ impl Attempts {
     /// Waits until the budget allows one more session.
     pub async fn permit(&self) -> Result<Permit, Error> {
         self.budget.permit().await.ok_or_else(|| {
-            let message = format!("{} sessions with this login have failed", Budget::LIMIT);
+            let message = "no more sessions with this login may fail";
             Error::new(Kind::LoginSpent, Party::Local, message)
         })
     }
 
-    /// Whether no other session could follow the next one's failure.
+    /// Whether no other session could follow the next one, should that fail once a guess was possible.
     pub fn is_last_chance(&self) -> bool {
-        let pauses = self.errors().filter(|error| error.cause() == Kind::Paused).count();
-        self.budget.left() <= 1 || pauses >= MAX_PAUSES || self.setbacks.len() + 1 >= MAX_FAILED
+        self.budget.left() <= 1 || self.setbacks.len() + 1 >= MAX_FAILED
+    }
+
+    /// Whether another session could follow the next one, should that end early with its notary cleared.
+    pub fn may_repeat_for_free(&self) -> bool {
+        let free = self.setbacks.iter().filter(|setback| setback.stage == Stage::Cleared).count();
+        free < MAX_FREE && self.setbacks.len() + 1 < MAX_FAILED
     }
 
     /// A request that mustn't be sent twice may have reached the server.
@@ -125,6 +131,10 @@ impl Attempts {
                  see whether it took effect, and log in afresh before another try"
                 ))
             }
+            (Some(advice), _) if self.budget.has_short_secret() => error.advising(advice).noting(
+                "the request holds a short secret, such as a PIN or a password, and each failed session may tell \
+                 a dishonest notary a little about it; use a new one, or log in afresh, before another try",
+            ),
             (Some(advice), _) => error.advising(advice).noting(
                 "log in afresh before another try, since each failed session may tell a dishonest notary \
                  a little about this login",
@@ -134,7 +144,9 @@ impl Attempts {
 
     /// What must take the place of the error's own advice, if anything.
     fn advice(&self, last: &Error) -> Option<Advice> {
-        let lost_some = self.budget.spent() > 0;
+        // A relay that failed in call after call would otherwise give a notary any number of sessions.
+        let was_cut_off = |it: &Setback| it.stage == Stage::Cleared && it.error.cause() == Kind::RelayLost;
+        let lost_some = self.budget.spent() > 0 || self.setbacks.iter().any(was_cut_off);
         let is_about_the_answer =
             last.party() == Party::Local || matches!(last.cause(), Kind::Status | Kind::LoginPage);
         let is_hopeless = last.advice() == Advice::GiveUp && last.party() == Party::Server;

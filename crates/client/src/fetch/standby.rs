@@ -53,7 +53,13 @@ impl<'a, P: Platform> Fetch<'a, P> {
         login: &AwaitedLogin<'_>,
         cue: impl Future<Output = Result<T, E>>,
     ) -> Result<Result<T, E>, Error> {
-        let mut cue = pin!(maybe_done(cue));
+        let fleet = self.fleet;
+        fleet.set_awaits_login(true);
+        let mut cue = pin!(maybe_done(async {
+            let cued = cue.await;
+            fleet.set_awaits_login(false);
+            cued
+        }));
         self.unused = Box::pin(self.keep_a_session(expected, login, cue.as_mut())).await?;
         Ok(output(cue).await)
     }

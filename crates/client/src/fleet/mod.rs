@@ -5,11 +5,15 @@ mod admission;
 pub mod claims;
 pub mod dialling;
 pub mod notary;
+pub mod pulse;
 mod reach;
 pub mod turns;
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -45,6 +49,7 @@ pub struct Fleet {
     /// The notaries of the other fetches of the same request, if there are any.
     siblings: Option<Claims>,
     turns: Turns,
+    awaits_login: AtomicBool,
     history: Mutex<History>,
 }
 
@@ -78,11 +83,24 @@ pub enum HelloOutcome<P: Platform> {
 impl Fleet {
     pub fn new(access: Arc<Access>, chooser: Chooser, siblings: Option<Claims>, turns: Turns) -> Self {
         let chooser = SharedChooser::new(chooser);
-        Self { access, chooser, siblings, turns, meter: Arc::default(), history: Mutex::default() }
+        Self {
+            access,
+            chooser,
+            siblings,
+            turns,
+            meter: Arc::default(),
+            awaits_login: false.into(),
+            history: Mutex::default(),
+        }
     }
 
     pub fn has_siblings(&self) -> bool {
         self.siblings.is_some()
+    }
+
+    /// While a login is awaited nobody waits for a session, so hellos ask only for spare room.
+    pub fn set_awaits_login(&self, awaits: bool) {
+        self.awaits_login.store(awaits, Relaxed);
     }
 
     /// How often a notary has turned the borrower away.
@@ -121,7 +139,9 @@ impl Fleet {
             if proposal.plan() != likely {
                 proposal = Proposal::new(likely);
             }
-            match self.hello(context, notary, proposal).await {
+            let low_priority =
+                self.awaits_login.load(Relaxed) || search.is_low_priority(context.platform.now());
+            match self.hello(context, notary, proposal, low_priority).await {
                 HelloOutcome::Admitted(admitted) => return Ok(*admitted),
                 HelloOutcome::Refused(error) => search.refused(error.retry_after().ok_or(error)?),
                 HelloOutcome::None => {}
@@ -146,6 +166,7 @@ impl Fleet {
         context: &Context<P>,
         notary: Notary<P>,
         proposal: Proposal,
+        low_priority: bool,
     ) -> HelloOutcome<P> {
         let platform = &*context.platform;
         let mut turn = self.turns.take(&notary.name).await;
@@ -162,11 +183,8 @@ impl Fleet {
             self.note_failure(Error::new(Kind::TooFewNotaries, Party::Notary, message).transient());
             return HelloOutcome::None;
         };
-        let hello = Hello {
-            ticket: self.access.ticket.clone(),
-            offer: proposal.offer().to_vec(),
-            low_priority: false,
-        };
+        let hello =
+            Hello { ticket: self.access.ticket.clone(), offer: proposal.offer().to_vec(), low_priority };
         notary.link.send_message(Message::Hello(hello));
         let failure = match notary.receive(Phase::ADMISSION).await {
             Ok(Message::Admitted(id)) => {
@@ -338,6 +356,12 @@ impl Fleet {
         let wait = self.chooser.lock().refused(&notary.address, refusal, now);
         let mut history = self.history();
         history.refusals += 1;
-        history.last_refusal.insert(error.refused_for(wait)).clone()
+        let error = error.refused_for(wait);
+        // Notaries fill up once the log is down, so that stays the cause.
+        if party == Party::Log || history.last_refusal.as_ref().is_none_or(|last| last.party() != Party::Log)
+        {
+            history.last_refusal = Some(error.clone());
+        }
+        error
     }
 }

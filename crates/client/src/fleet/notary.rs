@@ -1,6 +1,14 @@
 //! The connection to one notary: dialling it, and noticing when it fails.
 
-use std::{io, net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::IpAddr,
+    sync::{
+        Arc, Mutex, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use blindnotary_net::tls;
 use blindnotary_session::{
@@ -8,11 +16,14 @@ use blindnotary_session::{
     borrower::{self, Failure},
 };
 use blindnotary_trust::SessionId;
-use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Message, Side};
+use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Load, Message, Side};
 use futures::FutureExt;
 use futures_rustls::{TlsConnector, client::TlsStream};
 
-use super::dialling::DialError;
+use super::{
+    dialling::DialError,
+    pulse::{GLANCE, Pulse},
+};
 use crate::{
     Error, Kind, Party, Platform,
     choice::Reply,
@@ -26,12 +37,12 @@ use crate::{
 const DIAL: Duration = Duration::from_secs(8);
 /// The silence, beyond the link's own delay, after which a notary counts as gone: four heartbeats.
 const SILENCE: Duration = Duration::from_secs(1);
-/// The same where no other session can follow.
-const LAST_SILENCE: Duration = Duration::from_secs(10);
-/// The silence, beyond the link's own delay, after which a notary is doubted: a heartbeat is overdue.
+/// The silence that is put up with where no other session can follow. The borrower is told within 10 s.
+pub const LAST_SILENCE: Duration = Duration::from_millis(9500);
+/// The silence or lag, beyond the link's own delay, after which a notary is doubted: a heartbeat is overdue.
 const DOUBT: Duration = wire::HEARTBEAT.saturating_add(GLANCE);
-/// How often a doubted notary is looked at, and the least delay that a link is taken to have.
-const GLANCE: Duration = Duration::from_millis(50);
+/// The lag, beyond the wait that a notary's load announced, after which a faster one may take over.
+const FAR_BEHIND: Duration = Duration::from_millis(900);
 /// How far a session's time may be from this machine's: more than a wrong time zone explains.
 const MAX_SKEW_HOURS: u64 = 24;
 
@@ -42,26 +53,31 @@ const MAX_SKEW_HOURS: u64 = 24;
 pub struct Phase {
     name: &'static str,
     deadline: Duration,
-    least_silence: Duration,
+    /// Whether its steps download much.
+    has_bulk: bool,
 }
 
 impl Phase {
     pub const ADMISSION: Self = Self::new("admission", 10);
-    pub const SETUP: Self = Self::new("the set-up", 300);
-    pub const HANDSHAKE: Self = Self::new("the handshake", 35);
+    pub const SETUP: Self = Self { has_bulk: true, ..Self::new("the set-up", 300) };
+    pub const HANDSHAKE: Self = Self { has_bulk: true, ..Self::new("the handshake", 35) };
     pub const RESPONSE: Self = Self::new("the wait for the page", 600);
     pub const COMMITMENT: Self = Self::new("the commitment", 20);
     pub const ATTESTATION: Self = Self::new("the attestation", 20);
     pub const LOOKUP: Self = Self::new("a lookup", 10);
 
     const fn new(name: &'static str, seconds: u64) -> Self {
-        Self { name, deadline: Duration::from_secs(seconds), least_silence: Duration::ZERO }
+        Self { name, deadline: Duration::from_secs(seconds), has_bulk: false }
     }
+}
 
-    /// Giving up on a silent notary gains nothing unless another session can follow.
-    pub fn patient_unless(self, replaceable: bool) -> Self {
-        Self { least_silence: if replaceable { Duration::ZERO } else { LAST_SILENCE }, ..self }
-    }
+/// What seems to be wrong with a notary.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Doubt {
+    /// A heartbeat is overdue, or the connection has failed.
+    Silent,
+    /// It sends, but too little. The borrower's own link may be the cause.
+    Slow,
 }
 
 /// A notary that has proved its name and sent its greeting.
@@ -69,11 +85,16 @@ pub struct Notary<P: Platform> {
     pub address: String,
     /// The name in its certificate.
     pub name: String,
+    pub region: Option<String>,
     /// From dialling to the greeting: two round trips.
     pub dial_time: Duration,
     pub link: Connection<TlsStream<Metered<P::Stream>>>,
     /// By how much to stretch the silence that is put up with.
     pub patience: u32,
+    /// The wait that the load in its greeting announced.
+    queue: Duration,
+    pulse: Mutex<Pulse>,
+    irreplaceable: AtomicBool,
     platform: Arc<P>,
 }
 
@@ -130,6 +151,10 @@ impl<P: Platform> Notary<P> {
                         dial_time: platform.now() - started,
                         link,
                         patience: 1,
+                        region: greeting.region.clone(),
+                        queue: Duration::from_millis(greeting.load.min(Load::FULL).0.into()),
+                        pulse: Mutex::default(),
+                        irreplaceable: false.into(),
                         platform: platform.clone(),
                     };
                     Ok((notary, Reply::of(certificate.name(), greeting)))
@@ -175,6 +200,7 @@ impl<P: Platform> Notary<P> {
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         // The notary comes first, so that the server is never dialled for a session that has ended.
+        let phase = Phase { has_bulk: false, ..phase };
         self.guard(phase, race(self.link.watch().map(|fault| Err(self.failed(phase, fault))), work)).await
     }
 
@@ -183,24 +209,69 @@ impl<P: Platform> Notary<P> {
         drop(self.beside(Phase::RESPONSE, std::future::pending::<Result<(), _>>()).await);
     }
 
-    /// Returns once the connection has failed or a heartbeat is overdue, by a limit that is stretched
-    /// `patience` times. Only the session reads, so it must be polled beside this.
-    pub async fn falters(&self, patience: u32) {
-        let limit = (DOUBT + self.dial_time.clamp(GLANCE, SILENCE)) * self.patience * patience;
-        let lost = self.until(|| self.link.fault().is_some());
-        race(self.link.quiet(limit, |duration| self.platform.sleep(duration)), lost).await;
+    /// No other session can follow this one, so leaving a silent notary early would gain nothing.
+    pub fn becomes_irreplaceable(&self) {
+        self.irreplaceable.store(true, Relaxed);
     }
 
-    /// Returns once the session has read more from the notary than it has now.
-    pub fn speaks(&self) -> impl Future<Output = ()> {
-        let heard = self.link.traffic().received;
-        self.until(move || self.link.traffic().received != heard)
+    pub fn is_irreplaceable(&self) -> bool {
+        self.irreplaceable.load(Relaxed)
     }
 
-    async fn until(&self, condition: impl Fn() -> bool) {
-        while !condition() {
+    /// Returns once there is reason for doubt, by limits that are stretched `patience` times. Slowness counts only
+    /// while the caller `minds_speed`. Only the session reads, so it must be polled beside this.
+    pub async fn falters(&self, patience: u32, minds_speed: impl Fn() -> bool) -> Doubt {
+        let delay = self.dial_time.clamp(GLANCE, SILENCE);
+        self.until(|pulse| {
+            if self.link.fault().is_some() || pulse.silent >= (DOUBT + delay) * self.patience * patience {
+                return Some(Doubt::Silent);
+            }
+            // A new connection takes a few round trips to reach its speed.
+            let is_slow = pulse.behind >= (DOUBT + delay * 2 + self.queue) * patience;
+            (is_slow && minds_speed()).then_some(Doubt::Slow)
+        })
+        .await
+    }
+
+    /// Returns once a doubted notary is heard from and has caught up, or can't be replaced any more.
+    pub async fn recovers(&self, minds_speed: impl Fn() -> bool) {
+        self.until(|pulse| {
+            let is_well = pulse.silent < DOUBT && (pulse.behind < DOUBT || !minds_speed());
+            ((is_well && self.link.fault().is_none()) || self.is_irreplaceable()).then_some(())
+        })
+        .await
+    }
+
+    /// Whether the session has lagged for long enough to be given up for a faster one.
+    pub fn is_far_behind(&self) -> bool {
+        self.pulse(None).behind >= FAR_BEHIND + self.queue && !self.is_irreplaceable()
+    }
+
+    /// The error of a session that is given up for being slow.
+    pub fn outrun(&self) -> Error {
+        let Self { name, address, .. } = self;
+        let (kind, how) = match self.pulse(None).silent < DOUBT {
+            true => (Kind::NotarySlow, "was too slow"),
+            false => (Kind::NotarySilent, "went silent"),
+        };
+        Error::new(kind, Party::Notary, format!("the notary {name} ({address}) {how}")).transient()
+    }
+
+    async fn until<T>(&self, outcome: impl Fn(Pulse) -> Option<T>) -> T {
+        loop {
+            if let Some(outcome) = outcome(self.pulse(None)) {
+                return outcome;
+            }
             self.platform.sleep(GLANCE).await;
         }
+    }
+
+    /// The pulse as of now, at which `phase` begins, if one does.
+    fn pulse(&self, phase: Option<Phase>) -> Pulse {
+        let mut pulse = self.pulse.lock().unwrap_or_else(PoisonError::into_inner);
+        pulse.observe(self.platform.now(), self.link.traffic(), self.dial_time / 2);
+        pulse.expects_bulk = phase.map_or(pulse.expects_bulk, |phase| phase.has_bulk);
+        *pulse
     }
 
     /// The server's certificate is judged at the session's time, which the notary chose. A false one
@@ -234,10 +305,13 @@ impl<P: Platform> Notary<P> {
     }
 
     async fn guard<T>(&self, phase: Phase, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-        let limit = (SILENCE + self.dial_time.min(SILENCE)) * self.patience;
-        let limit = limit.max(phase.least_silence);
-        let silence = self.link.silence(limit, |duration| self.platform.sleep(duration));
-        let work = race(work, silence.map(|fault| Err(self.failed(phase, fault))));
+        self.pulse(Some(phase));
+        let silence = self.until(|pulse| {
+            let usual = (SILENCE + self.dial_time.min(SILENCE)) * self.patience;
+            let limit = if self.is_irreplaceable() { LAST_SILENCE } else { usual.min(LAST_SILENCE) };
+            (pulse.silent >= limit).then(|| Err(self.failed(phase, Fault::Silent)))
+        });
+        let work = race(work, silence);
         within(&*self.platform, phase.deadline, work).await.unwrap_or_else(|| {
             Err(self.error(
                 Kind::Timeout,

@@ -4,6 +4,7 @@ pub mod idle;
 pub mod meter;
 #[cfg(feature = "tokio")]
 pub mod native;
+pub mod relays;
 mod wait;
 
 use std::{io, net::IpAddr, time::Duration};
@@ -56,6 +57,10 @@ pub trait Platform: 'static {
 
     /// Connects to the server.
     async fn dial_server(&self, route: Self::Route) -> io::Result<Self::Stream>;
+
+    /// No other session can follow the one on this connection to a server, so a platform that would give up a
+    /// silent relay after a second should wait nine.
+    fn becomes_irreplaceable(&self, _server: &Self::Stream) {}
 
     /// Waits.
     async fn sleep(&self, duration: Duration);

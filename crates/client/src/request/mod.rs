@@ -142,8 +142,10 @@ impl Request {
         let from_jar = self.jar.iter().flat_map(|jar| jar.matching(&self.address.scope()));
         let basic = self.credentials.iter().map(|value| value.as_bytes());
         let given = self.values("cookie").chain(self.values("authorization"));
-        budget::login_hash(from_jar.chain(basic).chain(given))
-            .or_else(|| budget::login_hash(Credentials::of_request(&self.to_bytes().ok()?).ok()?.values()))
+        budget::login_hash(from_jar.chain(basic).chain(given)).or_else(|| {
+            let credentials = Credentials::of_request(&self.to_bytes().ok()?).ok()?;
+            budget::login_hash(credentials.values().chain(credentials.guessable()))
+        })
     }
 
     /// The server's name, or its IP address without brackets.
@@ -165,7 +167,7 @@ impl Request {
     }
 
     /// Whether sending it twice is harmless.
-    pub(crate) fn is_repeatable(&self) -> bool {
+    pub fn is_repeatable(&self) -> bool {
         matches!(self.method_name(), "GET" | "HEAD")
     }
 

@@ -176,6 +176,11 @@ impl<P: Platform> Server<'_, P> {
         }
     }
 
+    /// No other session can follow the one on this connection.
+    pub(crate) fn becomes_irreplaceable(&self) {
+        self.platform.becomes_irreplaceable(&self.stream);
+    }
+
     /// Tells the server why the client is leaving, if it is.
     async fn object_to<T>(&mut self, said: &Said<T>) -> Result<(), Error> {
         match said.as_ref().err().and_then(tls::Error::alert_record) {

@@ -17,16 +17,14 @@ use super::{Fetched, Session, handshake::SentRecords};
 use crate::{
     Error, Platform, Progress,
     answer::Answer,
-    fleet::notary::Phase,
+    fleet::notary::{LAST_SILENCE, Phase},
     platform::{output, race, within},
 };
 
 /// How long after the borrower's last message a lost attestation is still expected to reach the log,
 /// when a new session would do as well.
 const BRIEF_LOOKUP: Duration = Duration::from_millis(300);
-/// The same otherwise: past the notary's own deadline for logging it.
-const LAST_LOOKUP: Duration = Duration::from_secs(12);
-/// How much longer the last lookup may take.
+/// How much longer the last of those lookups may take.
 const LOOKUP_GRACE: Duration = Duration::from_secs(2);
 
 /// All that the borrower keeps of a session, but for its attestation.
@@ -82,7 +80,7 @@ impl<P: Platform> Session<'_, P> {
 
     /// The session's last message or, if that is lost, the same from the log.
     async fn attestation(&self, digest: Digest) -> Result<Attestation, Error> {
-        let Self { context, fleet, admitted, replaceable, .. } = *self;
+        let Self { context, fleet, admitted, .. } = *self;
         let is_ours = |attestation: &Attestation| {
             attestation
                 .verify(&fleet.access.trust)
@@ -91,8 +89,12 @@ impl<P: Platform> Session<'_, P> {
         let sent = context.platform.now();
         let lookup = pin!(async {
             fleet.chooser.lock().doubt(&admitted.notary.address, context.platform.now());
-            let until = sent + if replaceable { BRIEF_LOOKUP } else { LAST_LOOKUP };
-            let limit = until.saturating_sub(context.platform.now()) + LOOKUP_GRACE;
+            let (wait, grace) = match admitted.notary.is_irreplaceable() {
+                true => (LAST_SILENCE, Duration::ZERO),
+                false => (BRIEF_LOOKUP, LOOKUP_GRACE),
+            };
+            let until = sent + wait;
+            let limit = until.saturating_sub(context.platform.now()) + grace;
             within(&*context.platform, limit, fleet.look_up(context, admitted.id, until, is_ours))
                 .await
                 .flatten()
@@ -106,7 +108,7 @@ impl<P: Platform> Session<'_, P> {
             }
         })));
         // The log is asked from the first overdue heartbeat on, while the notary may still answer.
-        race(reply.as_mut(), admitted.notary.falters(1)).await;
+        race(reply.as_mut(), admitted.notary.falters(1, || false).map(drop)).await;
         match select(pin!(output(reply)), lookup).await {
             Either::Left((Ok(attestation), _)) | Either::Right((Some(attestation), _)) => Ok(attestation),
             Either::Left((Err(failure), lookup)) => lookup.await.ok_or(failure),

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use blindnotary_proof::{Binding, Completeness, completeness};
 use blindnotary_session::borrower;
-use blindnotary_tls::{Collector, Keys, Plaintext};
+use blindnotary_tls::{Collector, Keys, Plaintext, Version, record::ContentType};
 
-use super::{Redirect, Session};
+use super::{Redirect, Session, handshake::SentRecords};
 use crate::{
     Error, Kind, Party, Platform, Progress,
     answer::Answer,
@@ -36,7 +36,7 @@ impl<P: Platform> Session<'_, P> {
         self.context.report(Progress::Waiting);
         let reading =
             response.read(self.expectation, |bytes| self.context.report(Progress::Receiving { bytes }));
-        self.admitted.notary.beside(Phase::RESPONSE.patient_unless(self.replaceable), reading).await
+        self.admitted.notary.beside(Phase::RESPONSE, reading).await
     }
 
     /// Commits to the records, and gets the keys once the log has that.
@@ -50,7 +50,7 @@ impl<P: Platform> Session<'_, P> {
         let notary = &self.admitted.notary;
         let link = &mut notary.link.clone();
         let commit = sent.commit(link, collector.records(), binding.digest());
-        notary.step(Phase::COMMITMENT.patient_unless(self.replaceable), commit).await
+        notary.step(Phase::COMMITMENT, commit).await
     }
 
     /// Decrypts the records. Fails if they hold less than a response, and no other session can do better.
@@ -63,7 +63,7 @@ impl<P: Platform> Session<'_, P> {
         let plaintext = collector.open(&released.keys)?;
         let contents = match judge(&plaintext, &self.order.method)? {
             Completeness::Incomplete { missing } if end == End::Closed => return Err(cut_short(missing)),
-            Completeness::Incomplete { .. } if self.replaceable => Contents::Unfinished,
+            Completeness::Incomplete { .. } if self.may_repeat => Contents::Unfinished,
             Completeness::Incomplete { .. } => {
                 return Err(truncated(
                     "the server paused for so long that its response was taken to have ended",
@@ -116,6 +116,46 @@ impl<P: Platform> Session<'_, P> {
         within(&*context.platform, READ_ON, reading).await.unwrap_or_else(late)
     }
 
+    /// For a session whose relay was lost. The relay may be hiding a failed guess, so the session costs the login
+    /// nothing only if the release shows that the server got an honest request, and that nobody changed its records.
+    pub(super) async fn excuse(
+        &self,
+        sent: borrower::Sent,
+        records: &SentRecords,
+        collector: &Collector,
+        failure: &Error,
+    ) -> Result<Passed, Error> {
+        let keys = self.keys_after(failure, sent, collector).await?;
+        let version = keys.server_iv.version();
+        let honest = keys.client_cipher().seal(
+            ContentType::ApplicationData,
+            version.first_data_seq(),
+            &self.order.request,
+        );
+        // In TLS 1.3 the borrower reads each record's first byte, so half a record could hold a guess that no tag checks.
+        let is_whole = version == Version::Tls12 || !collector.is_inside_a_record();
+        let is_unchanged = collector.records().is_empty() || collector.open(&keys).is_ok();
+        (honest == records.request && is_whole && is_unchanged)
+            .then_some(Passed(()))
+            .ok_or_else(|| failure.clone())
+    }
+
+    /// Commits to whatever came before a `failure`, only to get the keys and so check the notary.
+    async fn keys_after(
+        &self,
+        failure: &Error,
+        sent: borrower::Sent,
+        collector: &Collector,
+    ) -> Result<Keys, Error> {
+        let notary = &self.admitted.notary;
+        let link = &mut notary.link.clone();
+        let released = notary.step(Phase::COMMITMENT, sent.commit(link, collector.records(), random())).await;
+        notary.leave();
+        released
+            .map(|released| released.keys)
+            .map_err(|error| error.noting(format_args!("before that, {failure}")))
+    }
+
     /// For a server that failed before any of its response came. A notary can bring that about with false
     /// keys, and the release shows whether it did. Returns the error to report.
     pub(super) async fn find_fault(
@@ -124,15 +164,12 @@ impl<P: Platform> Session<'_, P> {
         collector: &Collector,
         failure: Error,
     ) -> Error {
-        let link = &mut self.admitted.notary.link.clone();
-        let commit = sent.commit(link, collector.records(), random());
-        let released = match self.admitted.notary.step(Phase::COMMITMENT, commit).await {
-            Ok(released) => released,
-            Err(error) => return error.noting(format_args!("before that, {failure}")),
+        let keys = match self.keys_after(&failure, sent, collector).await {
+            Ok(keys) => keys,
+            Err(error) => return error,
         };
-        self.admitted.notary.leave();
         // In TLS 1.3 the server's reason is encrypted.
-        match collector.open(&released.keys) {
+        match collector.open(&keys) {
             Err(reason) if collector.finished() => reason.into(),
             _ => failure,
         }

@@ -134,6 +134,12 @@ impl<'a, P: Platform> Session<'a, P> {
         };
         let (request, sent) = notary.step(Phase::HANDSHAKE, seal).await?;
         exposure.request_leaves();
+        if self.is_last || !self.order.repeatable {
+            notary.becomes_irreplaceable();
+        }
+        if notary.is_irreplaceable() && !self.may_repeat {
+            server.becomes_irreplaceable();
+        }
         server.send(&[&held_back[..], &request].concat()).await?;
         let response = Response::new(server, collector, notary.dial_time);
         Ok((response, sent, SentRecords { finished: finished_record, request }))

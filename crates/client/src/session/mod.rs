@@ -19,7 +19,10 @@ use crate::{
     Error, Kind, Party, Platform,
     answer::Answer,
     context::Context,
-    fetch::{Order, budget::Permit},
+    fetch::{
+        Order,
+        budget::{Exposure, Permit},
+    },
     fleet::{Admitted, Fleet},
     server::response::{Expectation, Response},
 };
@@ -31,8 +34,10 @@ pub struct Session<'a, P: Platform> {
     pub admitted: &'a Admitted<P>,
     pub order: &'a Order<'a>,
     pub expectation: Expectation,
-    /// Whether another session may follow a failure of this one, once the request is out.
-    pub replaceable: bool,
+    /// Whether no other session may follow, should this one fail once a guess was possible.
+    pub is_last: bool,
+    /// Whether the request may be sent again, should this session end early with its notary cleared.
+    pub may_repeat: bool,
 }
 
 /// A response that points elsewhere.
@@ -77,14 +82,14 @@ impl<'a, P: Platform> Session<'a, P> {
         let was_ready = matches!(start, Start::Ready(_));
         // Once there is an exposure, any way out but `clear` counts against the login.
         let ((keyed, sealer), mut exposure) = match start {
-            Start::Ready(ready) => (ready.resume(), permit.expose()),
+            Start::Ready(ready) => (ready.resume(), self.expose(permit)),
             start => {
                 let request_len = Some(order.request.len());
                 let handshake = Handshake { context, admitted, target: order.target(context), request_len };
                 let Some(greeted) = handshake.greet_server(start, survey).await? else {
                     return Ok(Outcome::OtherMode);
                 };
-                let exposure = permit.expose();
+                let exposure = self.expose(permit);
                 let (keyed, checking) = handshake.derive_keys(greeted, &exposure).await?;
                 ((keyed, Sealer::Unchecked(checking)), exposure)
             }
@@ -95,6 +100,10 @@ impl<'a, P: Platform> Session<'a, P> {
                 let error = self.find_fault(sent, &response.collector, error).await;
                 let hung_up = was_ready && matches!(error.cause(), Kind::KeysRefused | Kind::Truncated);
                 return Err(if hung_up { ready::hung_up() } else { error });
+            }
+            Err(error) if error.cause() == Kind::RelayLost && self.may_repeat => {
+                exposure.clear(self.excuse(sent, &records, &response.collector, &error).await?);
+                return Err(error);
             }
             end => end?,
         };
@@ -117,5 +126,12 @@ impl<'a, P: Platform> Session<'a, P> {
         };
         exposure.clear(passed);
         Ok(Outcome::Served(served))
+    }
+
+    fn expose(&self, permit: Permit) -> Exposure {
+        if self.is_last {
+            self.admitted.notary.becomes_irreplaceable();
+        }
+        permit.expose()
     }
 }

@@ -56,14 +56,20 @@ pub enum Dialling {
 }
 
 impl<P: Platform> Admitted<P> {
-    /// Runs the whole set-up.
+    /// Runs what is left of the whole set-up.
     pub async fn set_up(
         &self,
         context: &Context<P>,
-        proposal: borrower::Proposal,
+        start: Start<'_, P>,
     ) -> Result<borrower::Prepared, Error> {
-        self.report(context);
-        let (prepared, _) = self.finish_set_up(context, self.begin_set_up(context, proposal).await?).await?;
+        let prepared = match start {
+            Start::Cold(proposal) => {
+                self.report(context);
+                self.finish_set_up(context, self.begin_set_up(context, proposal).await?).await?.0
+            }
+            Start::Prepared(prepared) => *prepared,
+            Start::Ready(_) => unreachable!("a ready session is past its set-up"),
+        };
         self.complete(prepared).await
     }
 

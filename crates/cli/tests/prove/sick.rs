@@ -1,0 +1,110 @@
+//! Notaries that are slow or fall silent late, and relays that are lost.
+
+use std::{thread, time::Duration};
+
+use blindnotary_client::{Advice, Budget, Kind};
+use testbed::link::{Link, Shape};
+
+use crate::{
+    rig::{Stage, whole_body},
+    tap::{Fate, tap},
+};
+
+impl Stage {
+    /// A way to the first notary that falls to 2 Mbit/s once so many bytes have come from it.
+    fn slowing_after(&self, bytes: usize) -> String {
+        let mut passed = 0;
+        tap(self.notary(0), move |chunk| {
+            passed += if chunk.from_client { 0 } else { chunk.length };
+            if passed > bytes && !chunk.from_client {
+                thread::sleep(Duration::from_micros(4 * chunk.length as u64));
+            }
+            Fate::Pass
+        })
+    }
+}
+
+#[test]
+fn a_slow_notary_is_left_for_a_faster_one_by_a_get_or_a_post_that_has_not_left() {
+    let stage = Stage::new(2, &[]);
+    let healthy = stage.notary(1).to_string();
+    let post = ["-d", "month=3", "--reveal-request-body"];
+    for (after, flags, advice) in
+        [(50_000, &[][..], None), (50_000, &post, None), (3_000_000, &post, Some("log_in_again"))]
+    {
+        let requests = stage.bank.exchanges().len();
+        let notaries = ["--notary", &stage.slowing_after(after), "--notary", &healthy];
+        let report = stage.prove("/api/accounts", &[&notaries, flags].concat()).ok();
+        assert_eq!(report["setbacks"][0]["kind"], "notary_slow");
+        assert_eq!((report["advice"].as_str(), stage.bank.exchanges().len()), (advice, requests + 1));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_that_is_being_prepared_leaves_a_slow_notary_too() {
+    let stage = Stage::new(2, &[]);
+    let client = stage.client().only_notaries(vec![stage.slowing_after(50_000), stage.notary(1).to_string()]);
+    let proved =
+        client.prove_prepared(client.prepare(2048).await.unwrap(), &stage.request(), &whole_body()).await;
+    assert_eq!(proved.unwrap().verified.attested().next().unwrap().notary, "notary-1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_borrower_whose_own_link_is_slow_keeps_its_notary() {
+    let stage = Stage::new(2, &[]);
+    let link = Link::new("5/5/20".parse::<Shape>().unwrap());
+    let proxies = [0, 1].map(|index| link.proxy(stage.notary(index)).unwrap());
+    let [first, second] = proxies.each_ref().map(|proxy| proxy.addr().to_string());
+    let alone = stage.prove("/api/accounts", &["--notary", &stage.notary(0).to_string()]).ok();
+    let report = stage.prove("/api/accounts", &["--notary", &first, "--notary", &second]).ok();
+    assert_eq!(report["attempts"], 1);
+    let wasted = report["bytes_down"].as_u64().unwrap().saturating_sub(alone["bytes_down"].as_u64().unwrap());
+    assert!(wasted < 1_000_000, "{wasted} bytes");
+}
+
+/// The notary is silent while the page is awaited, and still when the borrower commits.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_posts_ten_seconds_do_not_start_again_with_each_phase() {
+    let stage = Stage::new(1, &[]);
+    let (client, puppet) = stage.puppet(vec![stage.notary(0).to_string()], "waiting", |world| {
+        (world.lines[0].held, world.servers_held) = (true, true);
+    });
+    let mut show = puppet.show(stage.prove_with(&client, stage.request().body("month=3")));
+    show.until("the request", |world| world.has("waiting")).await;
+    show.advance(9000).await;
+    puppet.change(|world| world.servers_held = false);
+    show.until("the commitment", |world| world.has("attesting")).await;
+    show.advance(450).await;
+    let error = show.finish_after(100).await.err().unwrap();
+    assert_eq!((error.cause(), error.advice()), (Kind::NotarySilent, Advice::CheckOutcome));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_relay_costs_the_login_nothing_twice_and_then_counts() {
+    let mut stage = Stage::new(1, &[]);
+    for bank in ["--key p256", "--key p256 --only tls13"] {
+        stage.change_bank(bank);
+        for (lost, spent) in [(2, 0), (3, 1)] {
+            let (client, puppet) = stage.puppet(vec![stage.notary(0).to_string()], "connecting", |_| {});
+            puppet.change(|world| world.relays_to_lose = lost);
+            let budget = Budget::default();
+            let request = stage.request().budget(budget.clone());
+            let proved = puppet.show(stage.prove_with(&client, request)).finish().await.unwrap();
+            assert_eq!((proved.stats.setbacks.len(), budget.spent()), (lost, spent));
+        }
+    }
+}
+
+/// A relay that works with the notary could otherwise hide each failed guess.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_relay_counts_if_the_notary_withholds_its_release() {
+    let stage = Stage::new(2, &[]);
+    let notaries = vec![stage.notary(0).to_string(), stage.notary(1).to_string()];
+    let (client, puppet) = stage.puppet(notaries, "waiting", |world| world.relays_to_lose = 1);
+    let budget = Budget::default();
+    let mut show = puppet.show(stage.prove_with(&client, stage.request().budget(budget.clone())));
+    puppet.change(|world| world.cuts_with_relay = true);
+    show.until("the next session", |world| world.has("retrying")).await;
+    show.finish().await.unwrap();
+    assert_eq!(budget.spent(), 1);
+}
