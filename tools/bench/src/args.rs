@@ -87,6 +87,10 @@ pub struct Args {
     /// How long each prepared session waits for its login
     #[arg(long, value_parser = parse_duration, default_value = "0s", requires = "prepared", help_heading = "Borrowers")]
     pub hold: Duration,
+    /// After --hold, say that the login was submitted, and end it this much later. The session does its handshake
+    /// meanwhile. Over 15 s, it lapses as after a mistyped login, and the traffic shows what that wastes
+    #[arg(long, value_name = "LEAD", value_parser = parse_duration, requires = "prepared", help_heading = "Borrowers")]
+    pub ready: Option<Duration>,
     /// When a borrower gives up, not counting the bank's delay or --hold
     #[arg(long, value_parser = parse_duration, default_value = "5m", help_heading = "Borrowers")]
     pub timeout: Duration,

@@ -24,7 +24,10 @@ fn cold_and_prepared_runs_are_verified_and_merged() {
     let cold = bench(dir.path(), &format!("{small} --tenants 3,1 --rate 5 --samples cold"));
     assert_eq!(cold["verified"], 2, "{cold}");
     assert!(cold["wait"]["p50"].as_f64().unwrap() > cold["bytes_down"].as_f64().unwrap() * 8.0 / 400e6);
-    bench(dir.path(), &format!("{small} --prepared --format html --reveal fields --samples prepared"));
+    bench(
+        dir.path(),
+        &format!("{small} --prepared --ready 100ms --format html --reveal fields --samples prepared"),
+    );
 
     let both = bench(dir.path(), "--merge cold prepared");
     assert_eq!([&both["verified"], &both["wait"]["count"], &both["wait_prepared"]["count"]], [4, 2, 2]);

@@ -8,9 +8,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
-use blindnotary_client::{Client, Options, Platform, Progress, Pump, Tokio};
+use blindnotary_client::{Client, LoginSignal, Options, Platform, Progress, Pump, Tokio};
 use futures::io::{AsyncRead, AsyncWrite};
 use testbed::link::{Link, Shape};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::compat::{FuturesAsyncReadCompatExt, TokioAsyncReadCompatExt};
 use tokio_util::io::InspectReader;
@@ -33,6 +34,8 @@ pub async fn prove(
 
     let steps = Arc::new(Mutex::new(Steps::default()));
     let seen = steps.clone();
+    let prepared = Arc::new(Notify::new());
+    let tell_prepared = prepared.clone();
     let received = Arc::new(Mutex::new(HashMap::new()));
     let platform = Linked {
         native: Tokio::default(),
@@ -45,7 +48,14 @@ pub async fn prove(
     let client = client.on_progress(move |step| {
         let mut seen = seen.lock().expect("no holder panics");
         match step {
-            Progress::Preparing { .. } => seen.ready = None,
+            Progress::Preparing { .. } => {
+                seen.sessions += 1;
+                seen.prepared = None;
+            }
+            Progress::Prepared => {
+                seen.prepared = (seen.sessions == 1).then(Instant::now);
+                tell_prepared.notify_one();
+            }
             Progress::Waiting => seen.asked = Some(Instant::now()),
             _ => {}
         }
@@ -56,13 +66,18 @@ pub async fn prove(
         if !stage.args.prepared {
             return client.prove(&request, &options).await;
         }
-        let prepared = client.prepare_for(&request.host(), request.port(), arrival.work.request).await?;
-        steps.lock().expect("no holder panics").ready = Some(Instant::now());
-        if !arrival.hold.is_zero() {
+        let signal = LoginSignal::default();
+        let login = async {
+            prepared.notified().await;
             tokio::time::sleep(arrival.hold).await;
-        }
-        from = Instant::now();
-        client.prove_prepared(prepared, &request, &options).await
+            if let Some(lead) = stage.args.ready {
+                signal.submitted();
+                tokio::time::sleep(lead).await;
+            }
+            from = Instant::now();
+            Ok(request.clone())
+        };
+        client.prove_after_login(&request, arrival.work.request, &signal, login, &options).await
     };
     let proved = match outcome.await {
         Ok(proved) => proved,
@@ -81,15 +96,16 @@ pub async fn prove(
         bytes_down: stats.bytes_down,
         ..Effort::default()
     };
-    let Steps { ready, asked } = *steps.lock().expect("no holder panics");
-    Ok(Ok(Proved { job, proof: proved.proof, waited, asked, held_from: ready, effort }))
+    let Steps { prepared, asked, .. } = *steps.lock().expect("no holder panics");
+    Ok(Ok(Proved { job, proof: proved.proof, waited, asked, held_from: prepared, effort }))
 }
 
 /// When a borrower passed some steps.
 #[derive(Clone, Copy, Default)]
 struct Steps {
+    sessions: u32,
     /// The end of preparation, until another session takes that one's place.
-    ready: Option<Instant>,
+    prepared: Option<Instant>,
     asked: Option<Instant>,
 }
 

@@ -48,7 +48,11 @@ pub async fn visit(stage: Arc<Stage>, arrival: Arrival) -> Result<Sample> {
             Borrower::Library => library::prove(&stage, &arrival, link).await,
         }
     };
-    let outcome = tokio::time::timeout(stage.args.timeout + arrival.hold + arrival.bank_delay, attempt).await;
+    let outcome = tokio::time::timeout(
+        stage.args.timeout + arrival.hold + stage.args.ready.unwrap_or_default() + arrival.bank_delay,
+        attempt,
+    )
+    .await;
     let outcome =
         outcome.unwrap_or_else(|_| Ok(Err(Failure::new("gave_up", "no proof within --timeout"))))?;
 
