@@ -15,7 +15,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     template.missing(&values);
     template.holes().iter().for_each(|hole| values.set(&hole.name, value));
     for (index, request) in template.requests().iter().enumerate() {
-        let _ = template.locate(index, sent.as_bytes(), None);
+        let _ = template.locate(&[index], sent.as_bytes(), None);
         let headers = [("Cookie".to_owned(), sent.to_string())];
         let observed = Observed {
             method: request.method(),
@@ -27,7 +27,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         template.take_login(&observed, &mut values);
         let Ok(bytes) = template.fill(index, &values) else { continue };
         Disclosure::body().check_request(&bytes).unwrap();
-        let found = template.locate(index, &bytes, None).unwrap();
+        let found = template.locate(&[index], &bytes, None).unwrap().fillings.concat();
         let in_holes = found.iter().filter(|filling| filling.hole.is_some());
         let expected = request.holes().map(|(name, _)| values.get(name).unwrap().as_bytes());
         assert!(in_holes.map(|filling| &bytes[filling.range.clone()]).eq(expected));
@@ -36,12 +36,12 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let hidden: Vec<_> = secret.map(|filling| filling.range.clone()).collect();
         let mut redacted = bytes.to_vec();
         hidden.iter().for_each(|run| redacted[run.clone()].fill(0));
-        assert_eq!(template.locate(index, &redacted, Some(&hidden)).unwrap(), found);
+        assert_eq!(template.locate(&[index], &redacted, Some(&hidden)).unwrap().fillings.concat(), found);
 
         let mut recording = FIXTURE.carrying(&bytes, response.as_bytes());
         recording.binding = Binding::for_template("loan", &template);
-        let _ = recording.learn(&template, index, &mut values);
-        if let Ok(claim) = fuzzing::plan_template(&template, &[&recording]) {
+        let _ = recording.learn(&template, &[index], &mut values);
+        if let Ok(claim) = fuzzing::plan_template(&template, &[&recording], &[vec![index]]) {
             fuzzing::read(&claim).expect("a planned claim decodes").iter().for_each(inspect);
         }
     }

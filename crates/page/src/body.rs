@@ -5,7 +5,7 @@ use encoding_rs::Encoding;
 use crate::{
     charset,
     error::{Kind, Result},
-    http::Response,
+    http::{Framing, Response},
     tape::Tape,
 };
 
@@ -24,7 +24,12 @@ impl Page {
         // Of several types browsers go by the last, but may keep an earlier one's charset.
         let last = Self::new(response.content_types.last().map_or("", String::as_str));
         let charset = charset::of_content_type(&response.content_types.join(","));
-        Self { charset, partial: response.is_partial(), may_be_cut: response.may_be_cut, ..last }
+        Self {
+            charset,
+            partial: response.is_partial(),
+            may_be_cut: response.framing == Framing::Close,
+            ..last
+        }
     }
 
     /// Of a whole body with this Content-Type.

@@ -49,7 +49,7 @@ pub(crate) fn check_status(request: &Request, response: &Response) -> Result<()>
     Kind::Response.unless(status == 206 || !is_range, problem)
 }
 
-/// `tape` starts with the response, and `picks` has a number for each field.
+/// `tape` is the stream in which the response lies, and `picks` has a number for each field.
 pub(crate) fn walk(
     template: &Template,
     request: &Request,

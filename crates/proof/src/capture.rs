@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
-    Choices, Contents, Disclosure, Draft, HeadStart, Recording,
+    Choices, Contents, Disclosure, HeadStart, Recording,
     claim::stored_template,
     error::{Kind, Result},
     evidence::v1,
     format::{Format, Versioned},
 };
 
-const CAPTURE: Format = Format { name: "capture", magic: b"BNCAPTR", version: 2 };
+const CAPTURE: Format = Format { name: "capture", magic: b"BNCAPTR", version: 3 };
 
 /// An attested session, from which any number of proofs can be made offline.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,8 +30,10 @@ pub struct Capture {
 pub struct TemplateCapture {
     /// What they were made for.
     pub template: Template,
-    /// All fetches of the first request, then those of the second, and so on.
+    /// Each session.
     pub captures: Vec<Capture>,
+    /// For each session, the indexes of the requests that it carries. See [`Template::check_group`].
+    pub groups: Vec<Vec<usize>>,
 }
 
 /// A capture of either kind.
@@ -46,8 +48,10 @@ pub enum Kept {
 #[derive(Serialize, Deserialize)]
 enum Stored<Session> {
     Page(Session),
-    /// The template's JSON, and its sessions.
+    /// Version 2: the template's JSON, and a session for each fetch of each request.
     Template(String, Vec<Session>),
+    /// Since version 3: the template's JSON, its sessions, and their groups.
+    Grouped(String, Vec<Session>, Vec<Vec<usize>>),
 }
 
 impl Capture {
@@ -78,15 +82,21 @@ impl Capture {
 impl TemplateCapture {
     /// Makes a proof, and tells what a lender will see in it.
     pub fn disclose(&self, choices: &Choices) -> Result<(Vec<u8>, Contents)> {
-        let recordings: Vec<_> = self.captures.iter().map(|capture| &capture.recording).collect();
-        let attestations: Vec<_> = self.captures.iter().map(|capture| capture.attestation.clone()).collect();
-        Draft::of_template(HeadStart::default(), &self.template, &recordings, choices)?
-            .complete(&attestations)
+        self.draft(HeadStart::default(), choices)?.complete(&self.attestations())
+    }
+
+    /// Each session's attestation.
+    pub fn attestations(&self) -> Vec<Attestation> {
+        self.captures.iter().map(|capture| capture.attestation.clone()).collect()
+    }
+
+    pub(crate) fn recordings(&self) -> Vec<&Recording> {
+        self.captures.iter().map(|capture| &capture.recording).collect()
     }
 
     /// The capture as a file, which is as secret as the login. [`Kept::from_bytes`] reads it.
     pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
-        encode(&Stored::Template(self.template.to_json(), self.captures.iter().collect()))
+        encode(&Stored::Grouped(self.template.to_json(), self.captures.iter().collect(), self.groups.clone()))
     }
 }
 
@@ -102,7 +112,19 @@ impl Kept {
             }
             Versioned::Later(_, Stored::Page(capture)) => Self::Page(Box::new(capture)),
             Versioned::Later(_, Stored::Template(text, captures)) => {
-                Self::Template(Box::new(TemplateCapture { template: stored_template(&text)?, captures }))
+                let template = stored_template(&text)?;
+                Self::Template(Box::new(TemplateCapture {
+                    groups: template.separate_groups(),
+                    template,
+                    captures,
+                }))
+            }
+            Versioned::Later(_, Stored::Grouped(text, captures, groups)) => {
+                Self::Template(Box::new(TemplateCapture {
+                    template: stored_template(&text)?,
+                    captures,
+                    groups,
+                }))
             }
         })
     }

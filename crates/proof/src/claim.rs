@@ -17,8 +17,10 @@ use crate::{
 pub(crate) enum Claim {
     /// One session, and fields of the borrower's choice.
     Page { evidence: Box<Evidence>, fields: Fields },
-    /// All that a template asks for.
+    /// All that a template asks for, with a session for each fetch of each request, in the template's order.
     Template(TemplateClaim),
+    /// All that a template asks for, and for each session the indexes of the requests that it carries.
+    Pipelined(TemplateClaim, #[serde(deserialize_with = "few")] Vec<Vec<usize>>),
 }
 
 impl Claim {
@@ -26,7 +28,7 @@ impl Claim {
     pub fn sessions(&self) -> &[Evidence] {
         match self {
             Self::Page { evidence, .. } => std::slice::from_ref(evidence),
-            Self::Template(claim) => &claim.sessions,
+            Self::Template(claim) | Self::Pipelined(claim, _) => &claim.sessions,
         }
     }
 
@@ -38,7 +40,7 @@ impl Claim {
     pub fn edition(&self) -> Edition {
         match self {
             Self::Page { fields, .. } => fields.edition,
-            Self::Template(claim) => claim.edition,
+            Self::Template(claim) | Self::Pipelined(claim, _) => claim.edition,
         }
     }
 
@@ -46,7 +48,7 @@ impl Claim {
     pub fn of_edition(mut self, edition: Edition) -> Self {
         match &mut self {
             Self::Page { fields, .. } => fields.edition = edition,
-            Self::Template(claim) => claim.edition = edition,
+            Self::Template(claim) | Self::Pipelined(claim, _) => claim.edition = edition,
         }
         self
     }
@@ -54,7 +56,7 @@ impl Claim {
     pub fn sessions_mut(&mut self) -> &mut [Evidence] {
         match self {
             Self::Page { evidence, .. } => std::slice::from_mut(evidence),
-            Self::Template(claim) => &mut claim.sessions,
+            Self::Template(claim) | Self::Pipelined(claim, _) => &mut claim.sessions,
         }
     }
 }
@@ -64,10 +66,11 @@ impl Claim {
 pub(crate) struct TemplateClaim {
     /// Its JSON. A lender compares its hash with that of its own.
     pub template: String,
-    /// All fetches of the first request, then those of the second, and so on.
+    /// In the order of their attestations.
     #[serde(deserialize_with = "few")]
     pub sessions: Vec<Evidence>,
-    /// For each session and each of its fields, which match is meant, if the field has `any`.
+    /// For each fetch and each of its fields, which match is meant, if the field has `any`. All fetches of the
+    /// first request come first, then those of the second, and so on.
     #[serde(deserialize_with = "few")]
     pub picks: Vec<Vec<u32>>,
     /// The version of the proof's format.
@@ -87,12 +90,6 @@ pub(crate) fn for_sessions<'s>(
     mut statements: impl Iterator<Item = &'s Statement>,
 ) -> Template {
     if statements.all(|statement| statement.version() < 3) { template.with_inner_equals() } else { template }
-}
-
-/// Fails with `kind` unless `template` needs this many sessions.
-pub(crate) fn check_count(template: &Template, sessions: usize, kind: Kind) -> Result<()> {
-    let needed = template.requests().len() * template.fetches();
-    kind.unless(sessions == needed, format_args!("the template needs {needed} sessions, not {sessions}"))
 }
 
 /// The parts of a page that a proof is about. The verifier walks to each of these.

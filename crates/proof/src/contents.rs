@@ -1,6 +1,10 @@
 //! All that a proof shows, of one session or of several.
 
-use std::{collections::BTreeSet, fmt, ops::Deref};
+use std::{
+    collections::{BTreeSet, HashMap, hash_map::Entry},
+    fmt,
+    ops::Deref,
+};
 
 use blindnotary_template::Template;
 use blindnotary_tls::Roots;
@@ -12,7 +16,7 @@ use crate::{
     findings::Findings,
 };
 
-/// All that a proof shows. It dereferences to the [`View`] of its first session, and `Display` lays all
+/// All that a proof shows. It dereferences to the [`View`] of its first page, and `Display` lays all
 /// of it out for a terminal.
 pub struct Contents {
     /// Never empty.
@@ -21,7 +25,7 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// Each session.
+    /// Each fetch of each request. Several may share a session.
     pub fn views(&self) -> &[View] {
         &self.views
     }
@@ -50,8 +54,15 @@ impl Contents {
 
     /// Checks that each session's handshake was with the host that its request names.
     pub(crate) fn check_handshakes(&mut self, transcripts: &[&Transcript], roots: &Roots) -> Result<()> {
-        for (view, transcript) in self.views.iter_mut().zip(transcripts) {
-            view.peer = Some(transcript.check_handshake(&view.server(), roots)?);
+        let mut peers = HashMap::new();
+        for view in &mut self.views {
+            let peer = match peers.entry((view.fetch.session, view.server())) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => {
+                    new.insert(transcripts[view.fetch.session].check_handshake(&view.server(), roots)?)
+                }
+            };
+            view.peer = Some(peer.clone());
         }
         Ok(())
     }

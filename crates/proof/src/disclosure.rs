@@ -11,7 +11,7 @@ use crate::{
     credentials::Credentials,
     error::{Error, Kind, Result},
     headers::{HARMLESS_IN_REQUEST, HARMLESS_IN_RESPONSE, show_listed},
-    http::{Request, Response},
+    http::{Pipeline, Request, Response},
     tape::Tape,
 };
 
@@ -128,12 +128,12 @@ impl Disclosure {
         Ok(Fields { reveal: self.reveal.clone(), at_least: self.at_least.clone(), ..Fields::default() })
     }
 
-    /// The request's method, and what stays hidden of it. Its credentials join `credentials`.
+    /// What the request asks of the server, and what stays hidden of it. Its credentials join `credentials`.
     pub(crate) fn plan_request(
         &self,
         text: &[u8],
         credentials: &mut Credentials,
-    ) -> Result<(String, Vec<Range<usize>>)> {
+    ) -> Result<(Pipeline, Vec<Range<usize>>)> {
         let mut tape = Tape::planning(text);
         let request = Request::walk(&mut tape)?;
         self.fields()?.walk_request(&request, &mut tape)?;
@@ -147,7 +147,7 @@ impl Disclosure {
             }
         }
         credentials.add_request(&request, &tape);
-        Ok((request.method, tape.hidden()))
+        Ok((request.pipeline(), tape.hidden()))
     }
 }
 

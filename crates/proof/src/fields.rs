@@ -50,7 +50,7 @@ impl Fields {
         Ok(())
     }
 
-    /// `tape` starts with the response.
+    /// `tape` is the stream in which the response lies.
     pub fn walk_response(&self, response: &Response, tape: &mut Tape) -> Result<Body> {
         self.walk_response_and(response, tape, None)
     }
@@ -63,7 +63,7 @@ impl Fields {
                 Part::Body => {
                     response.body.iter().try_for_each(|piece| tape.show(piece.clone()).map(drop))?
                 }
-                Part::Response => drop(tape.show(0..tape.len())?),
+                Part::Response => drop(tape.show(response.extent.clone())?),
                 _ => {}
             }
         }

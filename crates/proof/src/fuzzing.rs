@@ -12,9 +12,13 @@ pub fn plan(recording: &Recording, disclosure: &Disclosure) -> Result<Vec<u8>, E
     recording.plan(disclosure).map(|(claim, _)| canonical::encode(&claim))
 }
 
-/// The same for a template's sessions.
-pub fn plan_template(template: &Template, recordings: &[&Recording]) -> Result<Vec<u8>, Error> {
-    let (claim, _) = crate::draft::template::plan(template, recordings, &Choices::default())?;
+/// The encoded claim of a template's sessions, which carry these groups of its requests.
+pub fn plan_template(
+    template: &Template,
+    recordings: &[&Recording],
+    groups: &[Vec<usize>],
+) -> Result<Vec<u8>, Error> {
+    let (claim, _) = crate::draft::template::plan(template, recordings, groups, &Choices::default())?;
     Ok(canonical::encode(&claim))
 }
 

@@ -39,6 +39,7 @@ mod findings;
 mod format;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod groups;
 mod headers;
 mod policy;
 mod reading;
@@ -62,19 +63,19 @@ pub use blindnotary_tls::Roots;
 pub use blindnotary_trust::Trust;
 pub use blindnotary_zk::relation::HeadStart;
 pub use capture::{Capture, Kept, TemplateCapture};
-pub use completeness::{Completeness, completeness};
+pub use completeness::{Completeness, completeness, completeness_of_each};
 pub use contents::Contents;
 pub use credentials::Credentials;
 pub use disclosure::{DiscloseOptions, Disclosure};
 pub use draft::{
     Checked, Draft,
-    template::Choices,
+    template::{Choices, learn},
     trial::{TriedField, TriedMatch, TriedPage},
 };
 pub use error::{Error, Kind};
 pub use evidence::{Recording, WriteKeys};
 pub use format::MAX_FILE;
-pub use http::is_token;
+pub use http::{Pipeline, is_token, marker, with_marker};
 pub use policy::{ExpectedBody, ExpectedPage, Form, HandshakeRules, Policy, VerifyOptions, roughly};
 pub use selector::Selector;
 pub use verified::Verified;

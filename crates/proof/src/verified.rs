@@ -88,14 +88,19 @@ impl Verified {
         self.witnesses.iter().map(|witness| &witness.attested)
     }
 
-    /// The position of the first session's attestation in the issuance log.
-    pub fn log_index(&self) -> u64 {
-        self.witnesses[0].attested.log_index
+    /// The notary's word on the session that carried a page.
+    pub(crate) fn witness(&self, view: &View) -> &Witness {
+        &self.witnesses[view.fetch.session]
     }
 
-    /// The name of the notary that attested the first session.
+    /// The position of the first page's attestation in the issuance log.
+    pub fn log_index(&self) -> u64 {
+        self.witness(self).attested.log_index
+    }
+
+    /// The name of the notary that attested the first page.
     pub fn notary(&self) -> &str {
-        &self.witnesses[0].attested.notary
+        &self.witness(self).attested.notary
     }
 
     /// How old the oldest `trust.json` was that the proof needed. A revocation since then is unknown.
@@ -131,8 +136,9 @@ impl Verified {
             }
             report.at_least.entry(threshold.selector().to_string()).or_insert(threshold.amount());
         }
-        let sessions = report.sessions.iter_mut().zip(self.attested());
-        for (session, attested) in sessions.chain([(&mut report.first, &self.witnesses[0].attested)]) {
+        let sessions = report.sessions.iter_mut().zip(self.views());
+        for (session, view) in sessions.chain([(&mut report.first, &self.views()[0])]) {
+            let attested = &self.witness(view).attested;
             session.log_index = Some(attested.log_index);
             session.notary = Some(attested.notary.clone());
         }

@@ -22,6 +22,7 @@ mod age;
 mod alphabet;
 mod chosen;
 mod field;
+mod group;
 mod hole;
 mod json;
 mod logins;
@@ -50,7 +51,7 @@ pub use request::Request;
 pub use template::Template;
 pub use url::{QUERY_SEPARATORS, Url, hole_name, name_and_value};
 pub use values::Values;
-pub use wire::Filling;
+pub use wire::{Filling, Located};
 
 /// The JSON Schema of a template. It describes the keys and their types; [`Template::parse`] checks more.
 pub const SCHEMA: &str = include_str!("../template.schema.json");

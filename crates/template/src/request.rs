@@ -112,6 +112,11 @@ impl Request {
         self.body.as_ref().is_some_and(|body| !body.text.is_empty())
     }
 
+    /// Whether its method is one that servers expect a body with.
+    pub(crate) fn expects_body(&self) -> bool {
+        ["POST", "PUT", "PATCH"].contains(&self.method.as_str())
+    }
+
     /// Whether its body is one GraphQL request whose text has no mutation.
     pub fn is_graphql_query(&self) -> bool {
         let Some(Json::Object(members)) = self.body.as_ref().and_then(|body| body.json.as_ref()) else {

@@ -59,12 +59,12 @@ impl Template {
         self.fleets
     }
 
-    /// How many sessions a proof has for each request.
+    /// How many of a proof's sessions carry each request.
     pub fn fetches(&self) -> usize {
         self.notaries.max(self.fleets)
     }
 
-    /// The requests, in the order of their sessions in a proof.
+    /// The requests, in the order of their pages in a proof.
     pub fn requests(&self) -> &[Request] {
         &self.requests
     }

@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use blindnotary_page::error::{Error, Kind, Result};
+use blindnotary_page::{
+    error::{Error, Kind, Result},
+    http::marker,
+};
 use blindnotary_tls::record::MAX_PLAINTEXT;
 use zeroize::Zeroizing;
 
@@ -33,6 +36,15 @@ pub struct Filling<'t> {
     pub alphabet: Alphabet,
 }
 
+/// The values in a record of requests.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Located<'t> {
+    /// Those of each request.
+    pub fillings: Vec<Vec<Filling<'t>>>,
+    /// Whether the marker follows the requests.
+    pub has_marker: bool,
+}
+
 /// One pass over a request's bytes. [`lay_out`] drives it, so writing and reading can't disagree.
 trait Pass {
     fn text(&mut self, text: &str) -> Result<()>;
@@ -49,8 +61,8 @@ trait Pass {
     }
 }
 
-/// Goes through a request's head.
-fn lay_out(request: &Request, pass: &mut impl Pass) -> Result<()> {
+/// Goes through a request's head. One that `is_followed` by anything keeps the connection open.
+fn lay_out(request: &Request, is_followed: bool, pass: &mut impl Pass) -> Result<()> {
     pass.text(&format!("{} ", request.method))?;
     pass.pattern(&request.target)?;
     pass.text(&format!(" HTTP/1.1\r\nHost: {}\r\n", request.url.authority()))?;
@@ -68,12 +80,13 @@ fn lay_out(request: &Request, pass: &mut impl Pass) -> Result<()> {
         while pass.optional_cookie("; ")? {}
         pass.text("\r\n")?;
     }
-    if request.body.is_some() || ["POST", "PUT", "PATCH"].contains(&request.method.as_str()) {
+    if request.body.is_some() || request.expects_body() {
         pass.text("Content-Length: ")?;
         pass.body_length()?;
         pass.text("\r\n")?;
     }
-    pass.text("Accept-Encoding: identity\r\nConnection: close\r\n\r\n")
+    pass.text("Accept-Encoding: identity\r\nConnection: ")?;
+    pass.text(if is_followed { "keep-alive\r\n\r\n" } else { "close\r\n\r\n" })
 }
 
 struct Writer<'a> {
@@ -106,25 +119,32 @@ impl Pass for Writer<'_> {
     }
 }
 
-/// Writes a request with whatever `values` has, unchecked.
-pub(crate) fn write(request: &Request, values: &Values) -> Result<Zeroizing<Vec<u8>>> {
-    let goes_along = |(name, value): &(&str, &str)| {
-        request.allows_cookie(name)
-            && !value.is_empty()
-            && OPTIONAL_COOKIE.spells(without_padding(value.as_bytes()))
-    };
-    let cookies = values.cookies_for(request.host()).filter(goes_along).collect::<Vec<_>>().into_iter();
-    let empty = Pattern::default();
-    let body = request.body.as_ref().map_or(&empty, |body| &body.pattern);
-    let lengths = body.0.iter().map(|part| match part {
-        Part::Text(text) => text.len(),
-        Part::Hole(name, _) => values.get(name).map_or(0, str::len),
-    });
+/// Writes a record of these requests with whatever `values` has, unchecked.
+pub(crate) fn write(requests: &[&Request], values: &Values, has_marker: bool) -> Result<Zeroizing<Vec<u8>>> {
     // Growing the buffer would leave copies of the login behind.
     let bytes = Vec::with_capacity(MAX_PLAINTEXT).into();
-    let mut writer = Writer { bytes, values, cookies, body_len: lengths.sum() };
-    lay_out(request, &mut writer)?;
-    writer.pattern(body)?;
+    let mut writer = Writer { bytes, values, cookies: Vec::new().into_iter(), body_len: 0 };
+    for (position, request) in requests.iter().enumerate() {
+        let goes_along = |(name, value): &(&str, &str)| {
+            request.allows_cookie(name)
+                && !value.is_empty()
+                && OPTIONAL_COOKIE.spells(without_padding(value.as_bytes()))
+        };
+        writer.cookies =
+            values.cookies_for(request.host()).filter(goes_along).collect::<Vec<_>>().into_iter();
+        let empty = Pattern::default();
+        let body = request.body.as_ref().map_or(&empty, |body| &body.pattern);
+        let lengths = body.0.iter().map(|part| match part {
+            Part::Text(text) => text.len(),
+            Part::Hole(name, _) => values.get(name).map_or(0, str::len),
+        });
+        writer.body_len = lengths.sum();
+        lay_out(request, has_marker || position + 1 < requests.len(), &mut writer)?;
+        writer.pattern(body)?;
+    }
+    if has_marker {
+        writer.text(&marker(&requests[0].url.authority()))?;
+    }
     Ok(writer.bytes)
 }
 
@@ -136,14 +156,14 @@ struct Matcher<'t, 'a> {
     hidden: Option<&'a [Range<usize>]>,
     at: usize,
     found: Vec<Filling<'t>>,
-    body_len: Option<&'a [u8]>,
+    body_len: &'a [u8],
 }
 
 impl<'a> Matcher<'_, 'a> {
     /// The bytes from here to the next hidden one.
     fn shown(&self) -> &'a [u8] {
         let end = self.hidden.and_then(<[_]>::first).map_or(self.bytes.len(), |run| run.start);
-        &self.bytes[self.at..end]
+        self.bytes.get(self.at..end.min(self.bytes.len())).unwrap_or_default()
     }
 
     fn take_while(&mut self, alphabet: Alphabet) -> Range<usize> {
@@ -156,7 +176,7 @@ impl<'a> Matcher<'_, 'a> {
     fn secret(&mut self, alphabet: Alphabet) -> Result<Range<usize>> {
         match self.hidden {
             None => Ok(self.take_while(alphabet)),
-            Some([run, later @ ..]) if run.start == self.at => {
+            Some([run, later @ ..]) if run.start == self.at && run.end <= self.bytes.len() => {
                 self.hidden = Some(later);
                 self.at = run.end;
                 Ok(run.clone())
@@ -170,6 +190,21 @@ impl<'a> Matcher<'_, 'a> {
         let len = self.shown().iter().take(2).take_while(|&&byte| byte == b'=').count();
         self.at += len;
         len
+    }
+
+    /// Passes over the body, which must be exactly as long as the head says.
+    fn body(&mut self) -> Result<()> {
+        let stated = str::from_utf8(self.body_len).unwrap_or_default();
+        let len = stated.parse::<usize>().ok().filter(|len| len.to_string() == stated);
+        let end = len.and_then(|len| self.at.checked_add(len)).filter(|&end| end <= self.bytes.len());
+        // The prover would otherwise read a final hole on into the next request.
+        self.bytes = &self.bytes[..end.ok_or_else(|| self.differs())?];
+        self.request.body.iter().try_for_each(|body| self.pattern(&body.pattern))?;
+        self.finish()
+    }
+
+    fn finish(&self) -> Result<()> {
+        if self.at == self.bytes.len() { Ok(()) } else { Err(self.differs()) }
     }
 
     fn differs(&self) -> Error {
@@ -211,50 +246,98 @@ impl Pass for Matcher<'_, '_> {
     }
 
     fn body_length(&mut self) -> Result<()> {
-        self.body_len = Some(&self.bytes[self.take_while(Alphabet::DIGITS)]);
+        self.body_len = &self.bytes[self.take_while(Alphabet::DIGITS)];
         Ok(())
     }
 }
 
 impl Template {
-    /// The exact bytes to send for the request with this index.
+    /// The exact bytes to send for the request with this index, in a session of its own.
     pub fn fill(&self, index: usize, values: &Values) -> Result<Zeroizing<Vec<u8>>> {
-        for (name, _) in self.requests[index].holes() {
+        self.fill_group(&[index], values, false)
+    }
+
+    /// The record that carries the requests with these indexes, and behind them the marker if `has_marker` holds.
+    pub fn fill_group(
+        &self,
+        group: &[usize],
+        values: &Values,
+        has_marker: bool,
+    ) -> Result<Zeroizing<Vec<u8>>> {
+        self.check_group(group)?;
+        let requests = self.requests_of(group);
+        for (name, _) in requests.iter().flat_map(|request| request.holes()) {
             let hole = self.hole(name);
             let value = values.get(name).ok_or_else(|| Kind::Usage.error(format!("{hole} has no value")))?;
             hole.check(value.as_bytes()).map_err(|error| Kind::Usage.error(error))?;
         }
-        write(&self.requests[index], values)
+        write(&requests, values, has_marker)
     }
 
-    /// A generous guess at a request's length, for preparing its session before the values are known.
+    /// A generous guess at the length of [`Template::fill_group`], for preparing a session before the values are known.
+    pub fn group_len(&self, group: &[usize], has_marker: bool) -> usize {
+        let requests = self.requests_of(group);
+        let room = |request: &&Request| {
+            let lengths = request.holes().map(|(name, _)| &self.hole(name).length);
+            let values: usize = lengths.map(|length| USUAL_VALUE.clamp(*length.start(), *length.end())).sum();
+            values + USUAL_VALUE * request.optional_cookies.len() + 4
+        };
+        let fixed =
+            write(&requests, &Values::default(), has_marker).map_or(MAX_PLAINTEXT, |bytes| bytes.len());
+        (fixed + requests.iter().map(room).sum::<usize>()).min(MAX_PLAINTEXT)
+    }
+
+    /// [`Template::group_len`] of one request without the marker.
     pub fn request_len(&self, index: usize) -> usize {
-        let request = &self.requests[index];
-        let lengths = request.holes().map(|(name, _)| &self.hole(name).length);
-        let values: usize = lengths.map(|length| USUAL_VALUE.clamp(*length.start(), *length.end())).sum();
-        let fixed = write(request, &Values::default()).map_or(MAX_PLAINTEXT, |bytes| bytes.len());
-        (fixed + values + USUAL_VALUE * request.optional_cookies.len() + 4).min(MAX_PLAINTEXT)
+        self.group_len(&[index], false)
     }
 
-    /// Checks that `bytes` are exactly the request with this index, and finds each value in them.
+    fn requests_of(&self, group: &[usize]) -> Vec<&Request> {
+        group.iter().map(|&index| &self.requests[index]).collect()
+    }
+
+    /// Checks that `bytes` are exactly the requests with these indexes and perhaps the marker, and finds each value.
     ///
     /// A verifier gives the `hidden` runs, in order, which must be exactly the values that aren't to be
     /// shown. It must then have each proved to keep to its alphabet. The prover gives none.
     pub fn locate(
         &self,
-        index: usize,
+        group: &[usize],
         bytes: &[u8],
         hidden: Option<&[Range<usize>]>,
-    ) -> Result<Vec<Filling<'_>>> {
-        let request = &self.requests[index];
-        let mut matcher =
-            Matcher { template: self, request, bytes, hidden, at: 0, found: Vec::new(), body_len: None };
-        lay_out(request, &mut matcher)?;
-        let body_len = (bytes.len() - matcher.at).to_string();
-        request.body.iter().try_for_each(|body| matcher.pattern(&body.pattern))?;
-        if matcher.at != bytes.len() || matcher.body_len.is_some_and(|stated| stated != body_len.as_bytes()) {
-            return Err(matcher.differs());
+    ) -> Result<Located<'_>> {
+        self.check_group(group)?;
+        let first = &self.requests[group[0]];
+        let marker = marker(&first.url.authority());
+        // At most one reading fits, since the last request says `close` in one and `keep-alive` in the other.
+        let plain = self.locate_exactly(group, (bytes, hidden), None);
+        match plain {
+            Err(_) if bytes.ends_with(marker.as_bytes()) => {
+                self.locate_exactly(group, (bytes, hidden), Some(&marker))
+            }
+            _ => plain,
         }
-        Ok(matcher.found)
+    }
+
+    fn locate_exactly(
+        &self,
+        group: &[usize],
+        (bytes, hidden): (&[u8], Option<&[Range<usize>]>),
+        marker: Option<&str>,
+    ) -> Result<Located<'_>> {
+        let request = &self.requests[group[0]];
+        let mut matcher =
+            Matcher { template: self, request, bytes, hidden, at: 0, found: Vec::new(), body_len: b"" };
+        let mut fillings = Vec::new();
+        for (position, request) in self.requests_of(group).into_iter().enumerate() {
+            matcher = Matcher { request, body_len: b"0", ..matcher };
+            lay_out(request, marker.is_some() || position + 1 < group.len(), &mut matcher)?;
+            matcher.body()?;
+            matcher.bytes = bytes;
+            fillings.push(std::mem::take(&mut matcher.found));
+        }
+        matcher.text(marker.unwrap_or_default())?;
+        matcher.finish()?;
+        Ok(Located { fillings, has_marker: marker.is_some() })
     }
 }

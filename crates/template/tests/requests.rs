@@ -52,7 +52,7 @@ fn only_the_templates_own_parts_of_a_real_request_are_sent() {
          Accept-Encoding: identity\r\nConnection: close\r\n\r\n\
          {\"query\":\"{a}\",\"variables\":{\"page\":12,\"csrf\":\"x_1\"}}"
     );
-    let found = template.locate(0, &sent, None).unwrap();
+    let found = template.locate(&[0], &sent, None).unwrap().fillings.concat();
     let texts: Vec<_> = found.iter().map(|it| str::from_utf8(&sent[it.range.clone()]).unwrap()).collect();
     assert_eq!(texts, ["c-1", "a.b", "e.y.J", "s%3A1", "2", "12", "x_1"]);
     assert!(template.request_len(0) > sent.len());

@@ -207,10 +207,5 @@ pub fn candidates(capture: &[u8], field: &str) -> Result<Vec<String>, Failure> {
     let Kept::Template(capture) = Kept::from_bytes(capture)? else {
         return Err(usage("that capture isn't of a template"));
     };
-    let TemplateCapture { template, captures } = &*capture;
-    let has_it = |request: &Request| request.fields().iter().any(|it| it.name == field);
-    let index = template.requests().iter().position(has_it).unwrap_or_default();
-    let session =
-        captures.get(index * template.fetches()).ok_or_else(|| usage("the capture lacks a session"))?;
-    Ok(session.recording.candidates(template, field)?)
+    Ok(capture.candidates(field)?)
 }

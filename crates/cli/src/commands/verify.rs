@@ -173,9 +173,12 @@ fn verdict(verified: &Verified) -> String {
     } else {
         "\nThe proof is genuine. Whether it is of the right page is for you to judge."
     });
-    for (attested, tls) in verified.attested().zip(verified.views().iter().filter_map(View::tls)) {
+    for attested in verified.attested() {
         text += &format!("\nAttested by {}, log entry {}.", escape(&attested.notary), attested.log_index);
-        text += &format!(" The session used {}.", tls.version);
+        let view = verified.views().iter().find(|view| view.session() == attested.session);
+        if let Some(tls) = view.and_then(View::tls) {
+            text += &format!(" The session used {}.", tls.version);
+        }
     }
     for certificate in verified.certificates() {
         let names = escape(&certificate.names.join(", "));

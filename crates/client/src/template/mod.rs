@@ -7,7 +7,7 @@ mod values;
 
 use std::pin::pin;
 
-use blindnotary_proof::{Binding, Choices, Draft, Template, TemplateCapture, Values};
+use blindnotary_proof::{Binding, Choices, Template, TemplateCapture, Values};
 use futures::{
     StreamExt,
     channel::oneshot,
@@ -213,7 +213,7 @@ impl<'a> Run<'a> {
         let Served::Page(fetched) = served else { unreachable!("no redirect is followed") };
         let index = number / self.template.fetches();
         let values = &mut self.values[number % self.template.fetches()];
-        if let Err(error) = fetched.capture.recording.learn(self.template, index, values) {
+        if let Err(error) = fetched.capture.recording.learn(self.template, &[index], values) {
             let wants_html =
                 self.template.requests()[index].fields().iter().any(|field| field.selector.is_html());
             return Err(fetched.answer.explain(error, wants_html));
@@ -238,17 +238,15 @@ async fn disclose<P: Platform>(
 ) -> Result<Proved<TemplateCapture>, Error> {
     context.report(Progress::Proving);
     let captures = fetched.into_iter().flatten().map(|fetched| fetched.capture).collect();
-    let capture = TemplateCapture { template: template.clone(), captures };
+    let capture =
+        TemplateCapture { template: template.clone(), captures, groups: template.separate_groups() };
     let choices = options.choices.clone();
     let roots = context.roots.clone();
     let trust: Vec<_> = fleets[..template.fleets()].iter().map(|fleet| fleet.access.trust.clone()).collect();
     let head_start = context.idle_work.take();
     let work = move || {
-        let recordings: Vec<_> = capture.captures.iter().map(|capture| &capture.recording).collect();
-        let attestations: Vec<_> =
-            capture.captures.iter().map(|capture| capture.attestation.clone()).collect();
-        let draft = Draft::of_template(head_start, &capture.template, &recordings, &choices);
-        match draft.and_then(|draft| draft.check(&roots)?.attach(&attestations, &trust)) {
+        let draft = capture.draft(head_start, &choices);
+        match draft.and_then(|draft| draft.check(&roots)?.attach(&capture.attestations(), &trust)) {
             Ok((proof, verified)) => Ok(Proved { proof, verified, capture, stats: Stats::default() }),
             Err(error) => Err(Error::from(error).with_template_capture(capture)),
         }

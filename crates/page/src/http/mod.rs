@@ -1,12 +1,14 @@
 //! HTTP/1.1 framing (RFC 9112), walked over text that is partly hidden.
 
+mod pipeline;
 mod request;
 mod response;
 
 use std::ops::Range;
 
+pub use pipeline::{Pipeline, Responses, marker, with_marker};
 pub use request::Request;
-pub use response::{Head, Response};
+pub use response::{Framing, Head, Response};
 
 use crate::{
     error::{Error, Kind, Result},
@@ -18,7 +20,8 @@ const MAX_HEADERS: usize = 2048;
 
 const LINE_BREAK: Set = Set::of(b"\r\n");
 const BLANK: Set = Set::of(b" \t");
-const NAME_END: Set = LINE_BREAK.with(BLANK).with(Set::of(b":;,="));
+const WHITE_SPACE: Set = LINE_BREAK.with(BLANK);
+const NAME_END: Set = WHITE_SPACE.with(Set::of(b":;,="));
 
 /// The headers that say where a body ends and how it is read.
 const FRAMING: [&str; 3] = ["content-length", "transfer-encoding", "content-encoding"];
@@ -80,8 +83,8 @@ struct Reader<'t, 'a> {
 }
 
 impl<'t, 'a> Reader<'t, 'a> {
-    fn new(tape: &'t mut Tape<'a>, kind: Kind) -> Self {
-        Self { tape, at: 0, kind, headers_left: MAX_HEADERS }
+    fn new(tape: &'t mut Tape<'a>, at: usize, kind: Kind) -> Self {
+        Self { tape, at, kind, headers_left: MAX_HEADERS }
     }
 
     fn bad(&self, problem: &str) -> Error {
@@ -174,12 +177,5 @@ impl<'t, 'a> Reader<'t, 'a> {
         let start = self.at;
         self.at += len as usize;
         Ok(start..self.at)
-    }
-
-    fn finish(&self) -> Result<()> {
-        match self.tape.len() - self.at {
-            0 => Ok(()),
-            extra => Err(self.bad(&format!("is followed by {extra} more bytes"))),
-        }
     }
 }

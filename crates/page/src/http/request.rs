@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use blindnotary_zk::relation::{ByteSet, Shape};
 
-use super::{Header, LINE_BREAK, Reader, is_token, number, value};
+use super::{Header, LINE_BREAK, Pipeline, Reader, is_token, marker, number, value};
 use crate::{
     error::{Kind, Result},
     tape::{Set, Tape},
@@ -52,10 +52,12 @@ pub struct Request {
     pub headers: Vec<Header>,
     /// Where the body lies.
     pub body: Range<usize>,
+    /// Whether the [`marker`] follows it, and ends the record.
+    pub has_marker: bool,
 }
 
 impl Request {
-    /// Walks all of `tape`. Values in the query, most header values and the body may be hidden.
+    /// Walks all of `tape`: one request, and perhaps the [`marker`]. Values in the query, most header values and the body may be hidden.
     pub fn walk(tape: &mut Tape) -> Result<Self> {
         let request = Self::walk_v1(tape)?;
         for (_, value) in &request.query {
@@ -66,7 +68,16 @@ impl Request {
 
     /// The walk of a proof in the first format, which doesn't prove that hidden values in the query are ASCII.
     pub fn walk_v1(tape: &mut Tape) -> Result<Self> {
-        let mut reader = Reader::new(tape, Kind::Request);
+        let request = Self::walk_from(tape, 0)?;
+        let extra = tape.len() - request.body.end;
+        let problem = format_args!("the request is followed by {extra} more bytes");
+        Kind::Request.unless(extra == 0 || request.has_marker, problem)?;
+        Ok(request)
+    }
+
+    /// Walks the request that starts `at`, whatever follows it. Hidden values in its query aren't proved to be ASCII.
+    pub fn walk_from(tape: &mut Tape, at: usize) -> Result<Self> {
+        let mut reader = Reader::new(tape, at, Kind::Request);
         let method = reader.word(VALUE_END)?;
         if !is_token(method) || method.eq_ignore_ascii_case(b"CONNECT") || reader.next()? != b' ' {
             return Err(reader.bad("has no method that can be proved"));
@@ -104,8 +115,15 @@ impl Request {
             .map_or(Some(0), |length| number(length.as_bytes(), 10))
             .ok_or_else(|| reader.bad("has a malformed or repeated Content-Length"))?;
         let body = reader.take(length)?;
-        reader.finish()?;
-        Ok(Self { method: String::from_utf8_lossy(method).into_owned(), target, query, host, headers, body })
+        let marker = marker(&host);
+        let has_marker = tape.len() - body.end == marker.len() && tape.has(body.end, marker.as_bytes())?;
+        let method = String::from_utf8_lossy(method).into_owned();
+        Ok(Self { method, target, query, host, headers, body, has_marker })
+    }
+
+    /// What a record that has only this request, and any marker, asks of its server.
+    pub fn pipeline(&self) -> Pipeline {
+        Pipeline { has_marker: self.has_marker, ..Pipeline::single(&self.method) }
     }
 
     /// The name in Host, without a port.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{BLANK, Header, LINE_BREAK, Reader, number, value};
+use super::{BLANK, Header, LINE_BREAK, Reader, WHITE_SPACE, number, value};
 use crate::{
     Edition, MAX_BODY,
     error::{Error, Kind, Result},
@@ -26,8 +26,23 @@ pub struct Head {
     pub headers: Vec<Header>,
 }
 
+/// What says where a response's body ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Framing {
+    /// The request's method or the status: there is no body.
+    Bodyless,
+    /// An empty chunk.
+    Chunked,
+    /// Content-Length.
+    Length,
+    /// Only the close. Servers close in the same way when they give a response up, so the body may be cut.
+    Close,
+}
+
 /// The layout of a response.
 pub struct Response {
+    /// Where all of it lies. That of a stream's last response takes in any stray bytes after it.
+    pub extent: Range<usize>,
     /// The 1xx responses.
     pub interim: Vec<Head>,
     /// The final response.
@@ -42,15 +57,22 @@ pub struct Response {
     pub codings: Vec<String>,
     /// The value of each Content-Type.
     pub content_types: Vec<String>,
-    /// Whether only the close delimits the body. Servers close in the same way when they give a response up.
-    pub may_be_cut: bool,
+    /// What says where the body ends.
+    pub framing: Framing,
 }
 
 impl Response {
     /// Walks all of `tape`, which answers a request with `method`. `closed` says whether
     /// close_notify follows. Most header values, chunk extensions and the body may be hidden.
     pub fn walk(tape: &mut Tape, method: &str, closed: bool) -> Result<Self> {
-        let mut reader = Reader::new(tape, Kind::Response);
+        let mut response = Self::walk_from(tape, 0, method, closed)?;
+        response.end_stream(tape)?;
+        Ok(response)
+    }
+
+    /// Walks the response that begins at `start`, whatever follows it.
+    pub(super) fn walk_from(tape: &mut Tape, start: usize, method: &str, closed: bool) -> Result<Self> {
+        let mut reader = Reader::new(tape, start, Kind::Response);
         let mut interim = Vec::new();
         let head = loop {
             let head = head(&mut reader)?;
@@ -79,31 +101,42 @@ impl Response {
         let mut body = Vec::new();
         let mut extensions = Vec::new();
         let mut trailers = Vec::new();
-        let mut may_be_cut = false;
-        if method == "HEAD" || matches!(head.status, 204 | 304) {
+        let framing = if method == "HEAD" || matches!(head.status, 204 | 304) {
             // Such a response ends with its headers, whatever they say.
+            Framing::Bodyless
         } else if !transfer.is_empty() && reader.tape.has(head.line.start, b"HTTP/1.0")? {
             return Err(reader.bad("is HTTP/1.0, but has a Transfer-Encoding"));
         } else if transfer.pop_if(|last| last == "chunked").is_some() {
             chunks(&mut reader, &mut body, &mut extensions)?;
             trailers = reader.headers()?;
+            Framing::Chunked
         } else if let Some(lengths) = lengths.filter(|_| transfer.is_empty()) {
             let mut lengths = lengths.split(',').map(|length| number(length.trim().as_bytes(), 10));
             let length = lengths.next().flatten().filter(|&first| lengths.all(|other| other == Some(first)));
             let length = length.ok_or_else(|| reader.bad("has a malformed Content-Length"))?;
             check_length(length)?;
             body.push(reader.take(length)?);
+            Framing::Length
         } else if closed {
-            may_be_cut = true;
             body.push(reader.take((reader.tape.len() - reader.at) as u64)?);
+            Framing::Close
         } else {
             let cause = "only the close delimits the body, and no close_notify marks it";
             return Err(Kind::Incomplete.error(format!("{}: {cause}", Error::incomplete(None))));
-        }
-        after_the_body(&mut reader)?;
+        };
         check_length(body.iter().map(|piece| piece.len() as u64).sum())?;
         codings.append(&mut transfer);
-        Ok(Self { interim, head, body, extensions, trailers, codings, content_types, may_be_cut })
+        let extent = start..reader.at;
+        Ok(Self { extent, interim, head, body, extensions, trailers, codings, content_types, framing })
+    }
+
+    /// Takes this for the last response. Stray bytes after it are no part of the page, and may stay hidden. A further
+    /// response means that the server saw more requests than were sent, so these might not answer the whole of ours.
+    pub(super) fn end_stream(&mut self, tape: &mut Tape) -> Result<()> {
+        let rest = tape.past(self.extent.end, WHITE_SPACE)?;
+        self.extent.end = tape.len();
+        Kind::Response
+            .unless(!is_response_at(tape, rest)?, "the server's response is followed by another response")
     }
 
     /// The headers called `name`, or else the trailers, which must be disclosed.
@@ -138,11 +171,8 @@ impl Response {
     }
 }
 
-/// Stray bytes after the body are no part of the page, and may stay hidden. A second response means that
-/// the server saw two requests, so the first might not answer the whole of this one.
-fn after_the_body(reader: &mut Reader) -> Result<()> {
-    let rest = reader.tape.past(reader.at, const { LINE_BREAK.with(BLANK) })?;
-    if reader.tape.has(rest, b"HTTP/")? { Err(reader.bad("is followed by another response")) } else { Ok(()) }
+pub(super) fn is_response_at(tape: &mut Tape, at: usize) -> Result<bool> {
+    tape.has(at, b"HTTP/")
 }
 
 fn check_length(length: u64) -> Result<()> {
@@ -176,7 +206,7 @@ fn chunks(
     extensions: &mut Vec<Range<usize>>,
 ) -> Result<()> {
     loop {
-        let size = reader.word(const { LINE_BREAK.with(BLANK).with(Set::of(b";")) })?;
+        let size = reader.word(const { WHITE_SPACE.with(Set::of(b";")) })?;
         let size = number(size, 16).ok_or_else(|| reader.bad("has a malformed chunk size"))?;
         reader.at = reader.tape.past(reader.at, BLANK)?;
         if reader.tape.is(reader.at, b';')? {

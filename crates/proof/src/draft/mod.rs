@@ -9,7 +9,7 @@ use blindnotary_trust::{Attestation, Trust};
 use crate::{
     Contents, Disclosure, HandshakeRules, HeadStart, Recording, Verified, claim::Claim,
     credentials::Credentials, disclosure::show_harmless, error::Result, evidence::Transcript,
-    format::Unsigned, http::Response, policy::check_sessions, reading::Reading, tape::Tape,
+    format::Unsigned, http::Responses, policy::check_sessions, reading::Reading, tape::Tape,
     verified::check_attestations,
 };
 
@@ -32,12 +32,12 @@ impl Recording {
         let texts = self.decrypt()?;
         let fields = disclosure.fields()?;
         let mut credentials = disclosure.earlier.clone();
-        let (method, in_request) = disclosure.plan_request(&texts.request, &mut credentials)?;
+        let (pipeline, in_request) = disclosure.plan_request(&texts.request, &mut credentials)?;
         let mut tape = Tape::planning(texts.data());
-        let response = Response::walk(&mut tape, &method, texts.closed)?;
-        fields.walk_response(&response, &mut tape)?;
-        show_harmless(&response, &mut tape)?;
-        credentials.add_response(&response, texts.data(), &disclosure.reveal);
+        let Responses { pages, marker } = pipeline.walk(&mut tape, texts.closed)?;
+        fields.walk_response(&pages[0], &mut tape)?;
+        pages.iter().chain(&marker).try_for_each(|response| show_harmless(response, &mut tape))?;
+        credentials.add_response(&pages[0], texts.data(), &disclosure.reveal);
         let evidence = Box::new(self.evidence(&texts, &in_request, &tape.hidden())?);
         Ok((Claim::Page { evidence, fields }, credentials))
     }

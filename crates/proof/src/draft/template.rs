@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 
 use blindnotary_page::{Edition, Quantity, Reader};
 use blindnotary_template::{Field, Request, Template, Test, Values};
+use blindnotary_tls::Plaintext;
 use serde::Deserialize;
 
 use super::Draft;
 use crate::{
-    Disclosure, HeadStart, Recording, answers,
-    claim::{Claim, TemplateClaim, check_count, for_sessions},
+    Disclosure, HeadStart, Recording, TemplateCapture, answers,
+    claim::{Claim, TemplateClaim, for_sessions},
     credentials::Credentials,
     disclosure::show_harmless,
     error::{Kind, Result},
     evidence::{Evidence, Texts},
-    http::{Header, Response},
+    groups::{self, Fetch},
+    http::{Header, Response, Responses},
     selector::Part,
     tape::Tape,
 };
@@ -35,41 +37,61 @@ pub struct Choices {
 }
 
 impl Recording {
-    /// Checks that this session got the page that the template's request `index` expects, and sets each
-    /// hole that a field of the page equals.
+    /// Checks that this session got the pages that the template's requests in `group` expect, and sets each
+    /// hole that a field of a page equals.
     ///
     /// It judges no bound. If the next request depended on one, whoever sees the traffic could tell the outcome.
-    pub fn learn(&self, template: &Template, index: usize, values: &mut Values) -> Result<()> {
-        picks(template, index, &self.decrypt()?, &Choices::default(), values).map(drop)
+    pub fn learn(&self, template: &Template, group: &[usize], values: &mut Values) -> Result<()> {
+        let texts = self.decrypt()?;
+        for (&index, page) in group.iter().zip(pages(template, group, &texts)?) {
+            picks(template, index, (&page, texts.data()), &Choices::default(), values)?;
+        }
+        Ok(())
     }
+}
 
+/// Like [`Recording::learn`], for a response to the request `index` that came over an ordinary connection.
+///
+/// No proof rests on that response: a lender compares the holes with the pages that a notary attested.
+pub fn learn(template: &Template, index: usize, plaintext: &Plaintext, values: &mut Values) -> Result<()> {
+    let method = template.requests()[index].method();
+    let page = Response::walk(&mut Tape::open(&plaintext.data), method, plaintext.close_notify())?;
+    picks(template, index, (&page, &plaintext.data), &Choices::default(), values).map(drop)
+}
+
+/// The layout of each response to a session's `group`. Nothing that this looks at is disclosed.
+fn pages(template: &Template, group: &[usize], texts: &Texts) -> Result<Vec<Response>> {
+    let has_marker = template.locate(group, &texts.request, None)?.has_marker;
+    let pipeline = groups::pipeline(template, group, has_marker);
+    Ok(pipeline.walk(&mut Tape::open(texts.data()), texts.closed)?.pages)
+}
+
+impl TemplateCapture {
     /// The text of every match of a field, for the borrower to pick from.
-    pub fn candidates(&self, template: &Template, field: &str) -> Result<Vec<String>> {
-        let mut requests = template.requests().iter();
-        let found = requests
-            .find_map(|request| Some((request, request.fields().iter().find(|it| it.name == field)?)));
-        let (request, field) =
+    pub fn candidates(&self, field: &str) -> Result<Vec<String>> {
+        let Self { template, captures, groups } = self;
+        let fetches = groups::fetches(template, groups, captures.len(), Kind::Usage)?;
+        let found = fetches.iter().find_map(|fetch| {
+            let request = &template.requests()[fetch.request];
+            Some((fetch, request, request.fields().iter().find(|it| it.name == field)?))
+        });
+        let (fetch, request, field) =
             found.ok_or_else(|| Kind::Usage.error(format!("the template has no field {field}")))?;
+        let session = captures[fetch.session].recording.decrypt()?;
+        let page = &pages(template, &groups[fetch.session], &session)?[fetch.position];
         let mut texts = Vec::new();
-        read_openly(request, &self.decrypt()?, &mut |reader| {
+        read_openly(request, (page, session.data()), &mut |reader| {
             let matches = answers::matches(field, Quantity::Candidates, reader)?;
             texts = matches.iter().map(|found| reader.text(found)).collect::<Result<_>>()?;
             Ok(())
         })?;
         Ok(texts)
     }
-}
 
-impl Draft {
-    /// Makes all of a template's proof but its attestations. `recordings` has all fetches of the first
-    /// request, then those of the second, and so on.
-    pub fn of_template(
-        head_start: HeadStart,
-        template: &Template,
-        recordings: &[&Recording],
-        choices: &Choices,
-    ) -> Result<Self> {
-        let (claim, mut credentials) = plan(template, recordings, choices)?;
+    /// Makes all of the proof but its attestations.
+    pub fn draft(&self, head_start: HeadStart, choices: &Choices) -> Result<Draft> {
+        let (template, recordings) = (&self.template, &self.recordings());
+        let (claim, mut credentials) = plan(template, recordings, &self.groups, choices)?;
         let reading = claim.read()?;
         for field in template.fields() {
             let is_bulk = matches!(field.selector.part, Part::Body | Part::Bytes(_));
@@ -79,26 +101,26 @@ impl Draft {
             }
         }
         credentials.check(&reading.contents, &choices.show_credentials)?;
-        Self::new(head_start, claim, reading, recordings)
+        Draft::new(head_start, claim, reading, recordings)
     }
 }
 
 pub(crate) fn plan(
     template: &Template,
     recordings: &[&Recording],
+    groups: &[Vec<usize>],
     choices: &Choices,
 ) -> Result<(Claim, Credentials)> {
-    check_count(template, recordings.len(), Kind::Usage)?;
+    let fetches = groups::fetches(template, groups, recordings.len(), Kind::Usage)?;
     let template = &for_sessions(template.clone(), recordings.iter().map(|recording| &recording.statement));
     for name in choices.picks.keys() {
         let is_open = template.fields().any(|field| field.any && field.name == *name);
         Kind::Usage.unless(is_open, format_args!("the template has no field {name} with any"))?;
     }
     let texts: Vec<Texts> = recordings.iter().map(|recording| recording.decrypt()).collect::<Result<_>>()?;
-    let sessions = || texts.iter().enumerate().map(|(number, texts)| (number / template.fetches(), texts));
     let mut values = Values::default();
-    for (index, texts) in sessions() {
-        for filling in template.locate(index, &texts.request, None)? {
+    for (group, texts) in groups.iter().zip(&texts) {
+        for filling in template.locate(group, &texts.request, None)?.fillings.concat() {
             let Some(hole) = filling.hole.filter(|hole| !hole.fresh) else { continue };
             let value = String::from_utf8_lossy(&texts.request[filling.range]);
             let agrees = values.get(&hole.name).is_none_or(|other| other == value);
@@ -106,54 +128,75 @@ pub(crate) fn plan(
             values.set(&hole.name, &value);
         }
     }
-    let mut claim = TemplateClaim {
+    let layouts = groups.iter().zip(&texts).map(|(group, texts)| pages(template, group, texts));
+    let layouts: Vec<_> = layouts.collect::<Result<_>>()?;
+    let mut by_position: Vec<_> = groups.iter().map(|group| vec![Vec::new(); group.len()]).collect();
+    for &Fetch { request, session, position } in &fetches {
+        let page = (&layouts[session][position], texts[session].data());
+        by_position[session][position] = picks(template, request, page, choices, &mut values)?;
+    }
+    let mut credentials = Credentials::default();
+    let sessions = groups.iter().zip(recordings).zip(&texts).zip(&by_position);
+    let sessions = sessions.map(|(((group, recording), texts), picks)| {
+        evidence(template, group, recording, texts, picks, &mut credentials)
+    });
+    let claim = TemplateClaim {
         template: template.to_json(),
-        sessions: Vec::new(),
-        picks: Vec::new(),
+        sessions: sessions.collect::<Result<_>>()?,
+        picks: fetches.iter().map(|fetch| by_position[fetch.session][fetch.position].clone()).collect(),
         edition: Edition::LATEST,
     };
-    let mut credentials = Credentials::default();
-    for ((index, texts), recording) in sessions().zip(recordings) {
-        let picks = picks(template, index, texts, choices, &mut values)?;
-        claim.sessions.push(evidence(template, index, recording, texts, &picks, &mut credentials)?);
-        claim.picks.push(picks);
-    }
     for hole in template.holes().iter().filter(|hole| !hole.shown) {
         credentials.add("hole", &hole.name, values.get(&hole.name).unwrap_or_default().as_bytes());
     }
-    Ok((Claim::Template(claim), credentials))
+    let is_separate = groups == template.separate_groups();
+    Ok((
+        if is_separate { Claim::Template(claim) } else { Claim::Pipelined(claim, groups.to_vec()) },
+        credentials,
+    ))
 }
 
 /// Hides all of one session that a verifier can do without.
 fn evidence(
     template: &Template,
-    index: usize,
+    group: &[usize],
     recording: &Recording,
     texts: &Texts,
-    picks: &[u32],
+    picks: &[Vec<u32>],
     credentials: &mut Credentials,
 ) -> Result<Evidence> {
-    let request = &template.requests()[index];
+    let requests = || group.iter().map(|&index| &template.requests()[index]);
+    let located = template.locate(group, &texts.request, None)?;
     let mut in_request = Vec::new();
-    for filling in template.locate(index, &texts.request, None)? {
-        let is_hidden = filling.hole.is_none_or(|hole| !hole.shown);
-        // That the lender wants to see a login doesn't make it safe to show.
-        if is_hidden || request.may_log_in_with(&filling.name) {
-            let what = if filling.hole.is_some() { "hole" } else { "cookie" };
-            credentials.add(what, &filling.name, &texts.request[filling.range.clone()]);
+    for (request, fillings) in requests().zip(located.fillings) {
+        for filling in fillings {
+            let is_hidden = filling.hole.is_none_or(|hole| !hole.shown);
+            // That the lender wants to see a login doesn't make it safe to show.
+            if is_hidden || request.may_log_in_with(&filling.name) {
+                let what = if filling.hole.is_some() { "hole" } else { "cookie" };
+                credentials.add(what, &filling.name, &texts.request[filling.range.clone()]);
+            }
+            in_request.extend(is_hidden.then_some(filling.range));
         }
-        in_request.extend(is_hidden.then_some(filling.range));
     }
     let mut tape = Tape::planning(texts.data());
-    let response = Response::walk(&mut tape, request.method(), texts.closed)?;
-    answers::walk(template, request, (picks, Edition::LATEST), &response, &mut tape)?;
-    show_harmless(&response, &mut tape)?;
-    for Header { value, .. } in dispositions(&response) {
-        // The file's name, which follows, may be the customer's.
-        let len = texts.data()[value.clone()].iter().take_while(|&&byte| byte != b';').count();
-        tape.show(value.start..value.start + len)?;
+    let pipeline = groups::pipeline(template, group, located.has_marker);
+    let Responses { pages, marker } = pipeline.walk(&mut tape, texts.closed)?;
+    for ((request, response), picks) in requests().zip(&pages).zip(picks) {
+        answers::walk(template, request, (picks, Edition::LATEST), response, &mut tape)?;
+        show_harmless(response, &mut tape)?;
+        for Header { value, .. } in dispositions(response) {
+            // The file's name, which follows, may be the customer's.
+            let len = texts.data()[value.clone()].iter().take_while(|&&byte| byte != b';').count();
+            tape.show(value.start..value.start + len)?;
+        }
+        credentials.add_response(
+            response,
+            texts.data(),
+            request.fields().iter().map(|field| &field.selector),
+        );
     }
-    credentials.add_response(&response, texts.data(), request.fields().iter().map(|field| &field.selector));
+    marker.iter().try_for_each(|response| show_harmless(response, &mut tape))?;
     recording.evidence(texts, &in_request, &tape.hidden())
 }
 
@@ -161,19 +204,21 @@ fn dispositions(response: &Response) -> impl Iterator<Item = &Header> {
     response.head.headers.iter().filter(|header| header.is("content-disposition"))
 }
 
+/// A response's layout, and the stream in which it lies.
+pub(super) type Page<'a> = (&'a Response, &'a [u8]);
+
 /// Lets `read` see the whole body. Nothing that it looks at is disclosed.
 pub(super) fn read_openly(
     request: &Request,
-    texts: &Texts,
+    (response, stream): Page,
     read: &mut dyn FnMut(&mut Reader) -> Result<()>,
 ) -> Result<()> {
-    let mut tape = Tape::open(texts.data());
-    let response = Response::walk(&mut tape, request.method(), texts.closed)?;
-    answers::check_status(request, &response)?;
+    let mut tape = Tape::open(stream);
+    answers::check_status(request, response)?;
     // A missing field says more of a login page than its type does, so that error comes first.
-    Disclosure::body().fields()?.walk_response_and(&response, &mut tape, Some(read))?;
+    Disclosure::body().fields()?.walk_response_and(response, &mut tape, Some(read))?;
     let dispositions: Vec<_> =
-        dispositions(&response).map(|header| header.text(&mut tape)).collect::<Result<_>>()?;
+        dispositions(response).map(|header| header.text(&mut tape)).collect::<Result<_>>()?;
     request.check_response_kind(&response.content_types, &dispositions)
 }
 
@@ -181,13 +226,13 @@ pub(super) fn read_openly(
 pub(super) fn picks(
     template: &Template,
     index: usize,
-    texts: &Texts,
+    page: Page,
     choices: &Choices,
     values: &mut Values,
 ) -> Result<Vec<u32>> {
     let request = &template.requests()[index];
     let mut picks = Vec::new();
-    read_openly(request, texts, &mut |reader| {
+    read_openly(request, page, &mut |reader| {
         for field in request.fields() {
             let pick = field.selector.is_in_body().then(|| pick(template, field, choices, values, reader));
             picks.push(pick.transpose().map_err(|error| error.of_field(&field.name))?.unwrap_or(0) as u32);

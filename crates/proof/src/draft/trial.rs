@@ -10,7 +10,6 @@ use crate::{
     Choices,
     answers::{self, Answer},
     error::Result,
-    evidence::Texts,
     findings::Findings,
     http::Response,
     tape::Tape,
@@ -67,18 +66,14 @@ impl TriedPage {
         values: &mut Values,
     ) -> Self {
         let request = &template.requests()[index];
-        let texts = Texts {
-            request: Vec::new().into(),
-            data_len: response.len(),
-            response: response.to_vec(),
-            closed,
-        };
         let mut page = Self::default();
-        if let Ok(mut response) = Response::walk(&mut Tape::open(response), request.method(), closed) {
-            (page.status, page.content_type) = (Some(response.head.status), response.content_types.pop());
-        }
+        let layout = match Response::walk(&mut Tape::open(response), request.method(), closed) {
+            Ok(layout) => layout,
+            Err(error) => return Self { problems: vec![error.to_string()], ..page },
+        };
+        (page.status, page.content_type) = (Some(layout.head.status), layout.content_types.last().cloned());
         // Whatever stops this listing also stops the prover's own reading below, which reports it.
-        let _ = read_openly(request, &texts, &mut |reader| {
+        let _ = read_openly(request, (&layout, response), &mut |reader| {
             for field in request.fields().iter().filter(|field| field.selector.is_in_body()) {
                 let matches = answers::matches(field, Quantity::Candidates, reader).unwrap_or_default();
                 let matches = matches.iter().filter_map(|found| describe(reader, found)).collect();
@@ -86,9 +81,9 @@ impl TriedPage {
             }
             Ok(())
         });
-        let picks = picks(template, index, &texts, &Choices::default(), values);
+        let picks = picks(template, index, (&layout, response), &Choices::default(), values);
         page.is_found = picks.is_ok();
-        let judged = picks.and_then(|picks| judge(template, index, &texts, &picks));
+        let judged = picks.and_then(|picks| judge(template, index, response, closed, &picks));
         page.problems.extend(judged.err().map(|error| error.to_string()));
         page
     }
@@ -108,10 +103,10 @@ impl TriedPage {
 }
 
 /// Makes the checks of the fields that a prover and a verifier would.
-fn judge(template: &Template, index: usize, texts: &Texts, picks: &[u32]) -> Result<()> {
+fn judge(template: &Template, index: usize, response: &[u8], closed: bool, picks: &[u32]) -> Result<()> {
     let request = &template.requests()[index];
-    let mut tape = Tape::planning(texts.data());
-    let response = Response::walk(&mut tape, request.method(), texts.closed)?;
+    let mut tape = Tape::planning(response);
+    let response = Response::walk(&mut tape, request.method(), closed)?;
     let walked = answers::walk(template, request, (picks, Edition::LATEST), &response, &mut tape)?;
     let mut findings = Findings::new(template.clone());
     request.fields().iter().zip(walked.answers).try_for_each(|(field, answer)| match answer {

@@ -20,6 +20,7 @@ use crate::{
     Binding, Statement, Threshold,
     error::{Kind, Result},
     excerpt::{Excerpt, Redacted},
+    http::{Pipeline, Response},
     received_hash,
     relation::{Direction, Relations, Sealed, Side, check_size},
     sent_hash,
@@ -135,9 +136,13 @@ impl Opened<'_> {
         Tape::hiding(&self.received.bytes[..self.records.data_len], &self.received.hidden)
     }
 
-    /// Whether close_notify follows the data.
-    pub fn closed(&self) -> bool {
-        self.records.closed(&self.received.bytes)
+    /// Walks the framing of all of [`Opened::response_tape`], and gives each request's response.
+    pub fn pages(&self, pipeline: &Pipeline, tape: &mut Tape) -> Result<Vec<Response>> {
+        // Proofs of older sessions are spared some checks, which nothing new may escape.
+        let is_single = pipeline.methods.len() == 1 && !pipeline.has_marker;
+        let problem = "a session of a release before 0.3.0 has one request, and nothing behind it";
+        Kind::Request.unless(is_single || self.evidence.transcript.statement.version() >= 3, problem)?;
+        Ok(pipeline.walk(tape, self.records.closed(&self.received.bytes))?.pages)
     }
 
     /// Claims that the request is what the walked `tape` says.

@@ -36,8 +36,7 @@ fn check_response_kind(request: &Request, view: &View) -> Result<()> {
 /// The checks that need the handshakes and the attestations. `proof` was made from `template`.
 pub(crate) fn check_sessions(template: &Template, proof: &Verified, rules: HandshakeRules) -> Result<()> {
     let fetches = template.fetches();
-    let by_request = proof.views().chunks(fetches).zip(proof.witnesses.chunks(fetches));
-    for (request, (views, witnesses)) in template.requests().iter().zip(by_request) {
+    for (request, views) in template.requests().iter().zip(proof.views().chunks(fetches)) {
         let is_tied_by_credential =
             template.requests().len() > 1 && !template.link().is_some_and(|link| request.answers(link));
         let rules = HandshakeRules {
@@ -54,6 +53,7 @@ pub(crate) fn check_sessions(template: &Template, proof: &Verified, rules: Hands
                 "the server asked for a certificate, which may have been another person's than the link";
             expect("certificate", !(is_tied_by_credential && may_know_client), problem)?;
         }
+        let witnesses = Vec::from_iter(views.iter().map(|view| proof.witness(view)));
         let notaries = witnesses.iter().map(|it| it.attested.notary_key).collect::<HashSet<_>>().len();
         let fleets = witnesses.iter().map(|it| it.root.to_string()).collect::<HashSet<_>>().len();
         for (what, found, needed) in

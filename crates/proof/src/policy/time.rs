@@ -80,6 +80,9 @@ pub(super) fn check_age(view: &View, limit: Duration, now_ms: u64) -> Result<()>
 }
 
 /// Fails unless the pages of different requests were made within the window. Each request has `fetches` views.
+///
+/// Two pages of one session are compared like any others, so such a session itself lasts no longer than the window. A
+/// borrower could otherwise stop reading the first page, move the money, and then let the second be served.
 pub(super) fn check_window(views: &[View], fetches: usize) -> Result<()> {
     for (index, earlier) in views.iter().enumerate() {
         let mut others = views.iter().enumerate().filter(|(other, _)| other / fetches != index / fetches);

@@ -10,7 +10,7 @@ use crate::{
     claim::{Claim, Fields},
     error::{Kind, Result},
     evidence::Evidence,
-    http::{Request, Response},
+    http::Request,
     relation::Relations,
     tape::Tape,
 };
@@ -29,7 +29,8 @@ impl Claim {
         Kind::Format.unless(self.edition() == Edition::LATEST || !is_new, problem)?;
         match self {
             Self::Page { evidence, fields } => Self::read_page(evidence, fields),
-            Self::Template(claim) => claim.read(),
+            Self::Template(claim) => claim.read(None),
+            Self::Pipelined(claim, groups) => claim.read(Some(groups)),
         }
     }
 
@@ -45,7 +46,7 @@ impl Claim {
         opened.relate_request(&mut relations, &sent_tape)?;
 
         let mut tape = opened.response_tape();
-        let response = Response::walk(&mut tape, &request.method, opened.closed())?;
+        let response = opened.pages(&request.pipeline(), &mut tape)?.remove(0);
         // Nothing makes a borrower deliver the request that the notary tagged.
         let problem = "the server's 408 says that it never got the request";
         Kind::Response.unless(response.head.status != 408, problem)?;

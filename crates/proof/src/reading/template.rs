@@ -6,18 +6,19 @@ use std::{
 };
 
 use blindnotary_page::Edition;
-use blindnotary_template::{Alphabet, Filling, Hole, Template};
+use blindnotary_template::{Alphabet, Filling, Hole, Located, Template};
 use blindnotary_zk::relation::{ByteSet, Shape};
 
 use super::Reading;
 use crate::{
     Contents, MAX_BODY, View,
-    answers::{self, Answer},
-    claim::{TemplateClaim, check_count, for_sessions, stored_template},
+    answers::{self, Answer, Walked},
+    claim::{TemplateClaim, for_sessions, stored_template},
     error::{Kind, Result},
     evidence::{Evidence, Opened},
     excerpt::Redacted,
     findings::Findings,
+    groups::{self, Fetch},
     http::{Request, Response},
     relation::{Relations, Sealed},
     tape::Tape,
@@ -27,20 +28,30 @@ use crate::{
 const MAX_BODIES: usize = 4 * MAX_BODY;
 
 impl TemplateClaim {
-    pub fn read(&self) -> Result<Reading> {
+    /// Without `groups`, each fetch of each request has a session of its own.
+    pub fn read(&self, groups: Option<&[Vec<usize>]>) -> Result<Reading> {
         let template = for_sessions(
             stored_template(&self.template)?,
             self.sessions.iter().map(|it| &it.transcript.statement),
         );
-        check_count(&template, self.sessions.len(), Kind::Format)?;
-        check_count(&template, self.picks.len(), Kind::Format)?;
+        let problem = "the proof is in a format that is older than its shared sessions";
+        Kind::Format.unless(self.edition == Edition::LATEST || groups.is_none(), problem)?;
+        let separate = template.separate_groups();
+        let groups = groups.unwrap_or(&separate);
+        let fetches = groups::fetches(&template, groups, self.sessions.len(), Kind::Format)?;
+        let problem = format_args!("the template needs picks for {} pages", fetches.len());
+        Kind::Format.unless(self.picks.len() == fetches.len(), problem)?;
         self.check_bindings(&template)?;
         let problem = "the proof is in a format that is older than its template";
         Kind::Format.unless(self.edition == Edition::LATEST || !template.has_new_keys(), problem)?;
         let opened: Vec<_> = self.sessions.iter().map(Evidence::open).collect::<Result<_>>()?;
         let mut linker = Linker {
             template: &template,
-            edition: self.edition,
+            claim: self,
+            groups,
+            fetches: &fetches,
+            opened: &opened,
+            sessions: opened.iter().map(|_| None).collect(),
             relations: Relations::new(false),
             findings: Findings::new(template.clone()),
             texts: Vec::new(),
@@ -48,10 +59,7 @@ impl TemplateClaim {
             references: HashMap::new(),
             compares_every_fetch: self.sessions.iter().any(|it| it.transcript.statement.version() >= 3),
         };
-        let sessions = self.sessions.iter().zip(&opened).zip(&self.picks).enumerate();
-        let views = sessions
-            .map(|(number, ((evidence, opened), picks))| linker.session(number, evidence, opened, picks));
-        let views = views.collect::<Result<_>>()?;
+        let views = (0..fetches.len()).map(|number| linker.fetch(number)).collect::<Result<_>>()?;
         Ok(Reading {
             relations: linker.relations,
             contents: Contents { views, findings: Some(linker.findings) },
@@ -77,20 +85,39 @@ impl TemplateClaim {
 /// Some bytes of a direction: its index among [`Linker::texts`], and their places in it.
 type Place = (usize, Vec<Range<usize>>);
 
-/// A hole's name and, if it is fresh, its session's number.
+/// A hole's name and, if it is fresh, its fetch's number.
 type HoleKey<'t> = (&'t str, Option<usize>);
 
-/// Reads sessions one after another, and ties each to those before it.
+/// A session's responses by position, each until its fetch is read.
+type Pages = Vec<Option<(Response, Walked)>>;
+
+/// A session of which some fetch has been read.
+struct Session<'t> {
+    /// The index of its record among [`Linker::texts`].
+    sent: usize,
+    has_marker: bool,
+    /// By position, the layout and the values of each request that is still to be read.
+    requests: Vec<Option<(Request, Vec<Filling<'t>>)>>,
+    /// Once they are walked: the index of the responses among [`Linker::texts`], and each of them.
+    received: Option<(usize, Pages)>,
+}
+
+/// Reads fetches one after another, and ties each to those before it.
 struct Linker<'t, 'e> {
     template: &'t Template,
-    edition: Edition,
+    claim: &'t TemplateClaim,
+    groups: &'t [Vec<usize>],
+    /// A fetch's number is its index here.
+    fetches: &'t [Fetch],
+    opened: &'e [Opened<'e>],
+    sessions: Vec<Option<Session<'t>>>,
     relations: Relations,
     findings: Findings,
     /// Both directions of each session so far.
     texts: Vec<Sealed<'e>>,
     bodies_len: usize,
     /// What each later place of a hidden hole must equal: where the hole first stood in each fetch of the first
-    /// request that has it, with that session's number.
+    /// request that has it, with that fetch's number.
     ///
     /// A dishonest notary can give its session two keys, and so two texts. Only one fetch of each request need
     /// be an honest notary's, so a comparison through a single fetch would prove nothing.
@@ -100,46 +127,45 @@ struct Linker<'t, 'e> {
 }
 
 impl<'t, 'e> Linker<'t, 'e> {
-    fn session(
-        &mut self,
-        number: usize,
-        evidence: &Evidence,
-        opened: &'e Opened,
-        picks: &[u32],
-    ) -> Result<View> {
+    /// A stored proof verifies only if its relations keep this order: a record, its first holes, the responses.
+    fn fetch(&mut self, number: usize) -> Result<View> {
         let template = self.template;
-        let index = number / template.fetches();
-        let request = &template.requests()[index];
-        let layout = self.request(
-            number,
-            opened,
-            template.locate(index, &opened.sent.bytes, Some(&opened.sent.hidden))?,
-        )?;
+        let Fetch { request, session: index, position } = self.fetches[number];
+        let (request, opened) = (&template.requests()[request], &self.opened[index]);
+        let mut session = self.sessions[index].take().map_or_else(|| self.record(index), Ok)?;
 
-        let mut tape = opened.response_tape();
-        let response = Response::walk(&mut tape, request.method(), opened.closed())?;
-        let walked = answers::walk(template, request, (picks, self.edition), &response, &mut tape)?;
-        self.bodies_len += walked.body.text.bytes.len();
-        let problem = format_args!("the pages together are larger than the limit of {MAX_BODIES} bytes");
-        Kind::TooLarge.unless(self.bodies_len <= MAX_BODIES, problem)?;
-        self.texts.push(opened.relate_response(&mut self.relations, tape, &[])?);
-        for (field, answer) in request.fields().iter().zip(&walked.answers) {
-            if let (Answer::Tied(range, alphabet), Some(name)) = (answer, field.hole()) {
-                self.hidden(
+        let (layout, fillings) = session.requests[position].take().expect("a position has one fetch");
+        for Filling { hole, range, alphabet, .. } in fillings {
+            match hole {
+                Some(hole) if hole.shown => self.findings.add_hole(
+                    hole,
                     number,
-                    Some(template.hole(name)),
-                    in_response(range, &response.body),
-                    *alphabet,
-                )?;
+                    &String::from_utf8_lossy(&opened.sent.bytes[range]),
+                )?,
+                _ => self.hidden(number, hole, (session.sent, vec![range]), alphabet)?,
             }
         }
-        let view = View::new(
-            evidence,
+
+        let received =
+            session.received.take().map_or_else(|| self.responses(index, session.has_marker), Ok)?;
+        let (text, pages) = session.received.insert(received);
+        let (response, walked) = pages[position].take().expect("a position has one fetch");
+        for (field, answer) in request.fields().iter().zip(&walked.answers) {
+            if let (Answer::Tied(range, alphabet), Some(name)) = (answer, field.hole()) {
+                let place = (*text, in_response(range, &response.body));
+                self.hidden(number, Some(template.hole(name)), place, *alphabet)?;
+            }
+        }
+        self.sessions[index] = Some(session);
+
+        let mut view = View::new(
+            &self.claim.sessions[index],
             &walked.outside,
             (&opened.sent, layout),
             (&opened.received, response),
             walked.body,
         );
+        view.fetch = self.fetches[number];
         for ((field, answer), count) in request.fields().iter().zip(walked.answers).zip(walked.counts) {
             self.findings.add_count(field, count);
             let texts = match answer {
@@ -153,34 +179,57 @@ impl<'t, 'e> Linker<'t, 'e> {
         Ok(view)
     }
 
-    fn request(&mut self, number: usize, opened: &'e Opened, fillings: Vec<Filling<'t>>) -> Result<Request> {
+    /// Claims that a session's record is its group's requests.
+    fn record(&mut self, index: usize) -> Result<Session<'t>> {
+        let opened = &self.opened[index];
         let Redacted { bytes, hidden } = &opened.sent;
+        let Located { fillings, has_marker } =
+            self.template.locate(&self.groups[index], bytes, Some(hidden))?;
         self.texts.push(opened.relate_request(&mut self.relations, &Tape::hiding(bytes, hidden))?);
-        // No value can leave its place, so the request has the layout that it would have with any other.
+        // No value can leave its place, so the requests have the layout that they would have with any other.
         let mut sample = bytes.clone();
-        for Filling { hole, range, alphabet, .. } in fillings {
-            match hole {
-                Some(hole) if hole.shown => {
-                    self.findings.add_hole(hole, number, &String::from_utf8_lossy(&bytes[range]))?
-                }
-                _ => {
-                    sample[range.clone()].fill(b'x');
-                    self.hidden(number, hole, vec![range], alphabet)?;
-                }
-            }
+        hidden.iter().for_each(|run| sample[run.clone()].fill(b'x'));
+        let mut requests = Vec::new();
+        let mut at = 0;
+        for fillings in fillings {
+            let layout = Request::walk_from(&mut Tape::open(&sample), at)?;
+            at = layout.body.end;
+            requests.push(Some((layout, fillings)));
         }
-        Request::walk(&mut Tape::open(&sample))
+        Ok(Session { sent: self.texts.len() - 1, has_marker, requests, received: None })
     }
 
-    /// Claims that these bytes of the latest text keep to `alphabet`, and are what `hole` is elsewhere.
+    /// Walks to the fields of all of a session's responses, and claims what that takes.
+    fn responses(&mut self, index: usize, has_marker: bool) -> Result<(usize, Pages)> {
+        let opened = &self.opened[index];
+        let mut tape = opened.response_tape();
+        let pipeline = groups::pipeline(self.template, &self.groups[index], has_marker);
+        let mut pages = Vec::new();
+        for (position, response) in opened.pages(&pipeline, &mut tape)?.into_iter().enumerate() {
+            let mut all = self.fetches.iter().zip(&self.claim.picks);
+            let (fetch, picks) = all
+                .find(|(fetch, _)| (fetch.session, fetch.position) == (index, position))
+                .expect("a position has one fetch");
+            let request = &self.template.requests()[fetch.request];
+            let walked =
+                answers::walk(self.template, request, (picks, self.claim.edition), &response, &mut tape)?;
+            self.bodies_len += walked.body.text.bytes.len();
+            let problem = format_args!("the pages together are larger than the limit of {MAX_BODIES} bytes");
+            Kind::TooLarge.unless(self.bodies_len <= MAX_BODIES, problem)?;
+            pages.push(Some((response, walked)));
+        }
+        self.texts.push(opened.relate_response(&mut self.relations, tape, &[])?);
+        Ok((self.texts.len() - 1, pages))
+    }
+
+    /// Claims that the bytes at a place keep to `alphabet`, and are what `hole` is elsewhere.
     fn hidden(
         &mut self,
         number: usize,
         hole: Option<&'t Hole>,
-        ranges: Vec<Range<usize>>,
+        (text, ranges): Place,
         alphabet: Alphabet,
     ) -> Result<()> {
-        let text = self.texts.len() - 1;
         let here = (&self.texts[text], &ranges[..]);
         self.relations.require(here, Shape::within(ByteSet::of(&alphabet.bytes())))?;
         let Some(hole) = hole else { return Ok(()) };

@@ -31,14 +31,17 @@ use crate::{
     evidence::Evidence,
     excerpt::Redacted,
     fields::{Body, unmatched},
+    groups::Fetch,
     http::{Header, Request, Response},
     selector::Part,
     tape::Tape,
 };
 
-/// All that a proof shows of its session. `Display` lays it out for a terminal.
+/// All that a proof shows of one request and its response. `Display` lays it out for a terminal.
 pub struct View {
     session: SessionId,
+    /// Which of a template's requests this is, and where in the proof's sessions it lies.
+    pub(crate) fetch: Fetch,
     bind: Option<String>,
     fields: Fields,
     layout: Request,
@@ -87,6 +90,7 @@ impl View {
             fields: fields.clone(),
             request_body: request.body.iter().all(is_text).then(|| sent.bytes[layout.body.clone()].to_vec()),
             statement_version: evidence.transcript.statement.version(),
+            fetch: Fetch::default(),
             peer: None,
             times: evidence.transcript.statement.times(),
             layout,

@@ -53,7 +53,7 @@ pub struct Report {
     pub chosen: BTreeMap<String, String>,
     /// The template that the proof was made from.
     pub template: Option<TemplateReport>,
-    /// With a template, every session.
+    /// With a template, every fetch of every request, in the template's order. Several may name one session.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sessions: Vec<SessionReport>,
     /// The age of the lender's `trust.json`, if that says when it was issued.
@@ -99,7 +99,7 @@ pub struct CertificateReport {
     pub may_know_client: bool,
 }
 
-/// One session of a proof.
+/// One request of a proof, its response, and the session that carried them.
 #[derive(Clone, Debug, Serialize)]
 #[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct SessionReport {
@@ -112,6 +112,10 @@ pub struct SessionReport {
     /// The session.
     #[cfg_attr(feature = "typescript", ts(type = "string"))]
     pub session: SessionId,
+    /// The request's index in the template, from 0.
+    pub request_index: usize,
+    /// How many requests the session carried before this one.
+    pub position: usize,
     /// The attestation's position in the log, once it is verified.
     pub log_index: Option<u64>,
     /// The notary that attested, once that is verified.
@@ -218,6 +222,8 @@ impl View {
             time: self.time(),
             time_ms: self.session.time_ms(),
             session: self.session,
+            request_index: self.fetch.request,
+            position: self.fetch.position,
             log_index: None,
             notary: None,
             fresh_handshake: self.statement_version > 1,

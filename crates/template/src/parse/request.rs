@@ -86,7 +86,7 @@ pub(super) fn read(json: &Json, at: String, mistakes: &mut Mistakes) -> Option<R
     };
     if mistakes.0.len() == mistakes_before {
         // Whatever a verifier would refuse of any request, such as a header that names another host.
-        let sample = wire::write(&request, &Values::default());
+        let sample = wire::write(&[&request], &Values::default(), false);
         mistakes.note(&object.at, sample.and_then(|bytes| http::Request::walk(&mut Tape::open(&bytes))));
     }
     Some(request)

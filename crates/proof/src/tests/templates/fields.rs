@@ -96,10 +96,7 @@ fn any_takes_one_match_and_all_takes_every_one() {
         json!({"one": {"select": "$.a[*]", "any": true}, "each": {"select": "$.b[*]", "all": true}}),
     );
     shown.fetch(page_of(r#"{"a":["first","second"],"b":[1,2]}"#));
-    assert_eq!(
-        shown.sessions[0].0.recording.candidates(&shown.template, "one").unwrap(),
-        ["first", "second"]
-    );
+    assert_eq!(shown.capture().candidates("one").unwrap(), ["first", "second"]);
     let proof =
         shown.honest_proof(&Choices { picks: [("one".to_owned(), 1)].into(), ..Choices::default() }).unwrap();
     assert!(!contains(&proof, "first"));

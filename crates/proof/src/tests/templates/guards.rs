@@ -5,7 +5,7 @@ use std::io::Write;
 use flate2::write::GzEncoder;
 
 use super::*;
-use crate::{Draft, MAX_BODY, format::Parsed};
+use crate::{MAX_BODY, format::Parsed};
 
 fn of_a() -> Loan {
     of_fields(json!({"a": {"select": "/a"}}))
@@ -30,9 +30,9 @@ fn fetch_compressed(loan: &mut Loan, request: &str, body: &[u8]) {
 fn every_session_and_every_field_has_a_pick() {
     let mut loan = of_a();
     let proof = loan.fetch(exchange()).lying_proof();
-    for (picks, words) in [(vec![], "needs 1 sessions"), (vec![vec![]], "a pick for each field")] {
+    for (picks, words) in [(vec![], "needs picks for 1 pages"), (vec![vec![]], "a pick for each field")] {
         let Claim::Template(claim) = Parsed::new(&proof).unwrap().claim else { panic!("another claim") };
-        refused(TemplateClaim { picks, ..claim }.read(), Kind::Format, words);
+        refused(TemplateClaim { picks, ..claim }.read(None), Kind::Format, words);
     }
 }
 
@@ -104,14 +104,16 @@ fn the_borrower_learns_why_a_template_is_not_met() {
         json!({"version": 1, "notaries": 2, "requests": [{"url": "https://harbor.test/", "fields": fields}]}),
     );
     loan.fetch(exchange()).fetch(exchange());
-    let captures = || loan.sessions.iter().map(|(capture, _)| capture);
-    let recordings = Vec::from_iter(captures().map(|capture| &capture.recording));
-    let draft =
-        |recordings| Draft::of_template(Default::default(), &loan.template, recordings, &Choices::default());
-    refused(draft(&recordings[..1]), Kind::Usage, "needs 2 sessions");
-    let checked = draft(&recordings).unwrap().check(&loan.world.roots).unwrap();
-    let attestations = Vec::from_iter(captures().map(|capture| capture.attestation.clone()));
-    refused(checked.attach(&attestations, &loan.policy().trust), Kind::Policy, "2 different notaries");
+    let capture = loan.capture();
+    let draft = |capture: &TemplateCapture| capture.draft(Default::default(), &Choices::default());
+    let short = TemplateCapture { captures: capture.captures[..1].to_vec(), ..capture.clone() };
+    refused(draft(&short), Kind::Usage, "needs 2 sessions");
+    let checked = draft(&capture).unwrap().check(&loan.world.roots).unwrap();
+    refused(
+        checked.attach(&capture.attestations(), &loan.policy().trust),
+        Kind::Policy,
+        "2 different notaries",
+    );
 }
 
 /// With one request there is no link for a certificate to get around.

@@ -51,7 +51,7 @@ fn one_persons_pages_are_linked_unseen() {
         format!("HTTP/1.1 200 OK\r\nContent-Type: text/json\r\nTransfer-Encoding: chunked\r\n\r\n{chunks}");
     loan.fetch(me("\"customer-7\"")).fetch((money("").0, chunked));
     let mut values = Values::default();
-    loan.sessions[0].0.recording.learn(&loan.template, 0, &mut values).unwrap();
+    loan.sessions[0].0.recording.learn(&loan.template, &[0], &mut values).unwrap();
     assert_eq!(values.get("customer"), Some("customer-7"));
     let proof = loan.honest_proof(&Choices::default()).unwrap();
     assert!(!contains(&proof, "omer-7"));

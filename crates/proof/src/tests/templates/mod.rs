@@ -34,6 +34,8 @@ struct Loan {
     world: World,
     template: Template,
     sessions: Vec<(Capture, Exchange)>,
+    /// The requests that each session carries, if any session is shared.
+    groups: Option<Vec<Vec<usize>>>,
 }
 
 impl Loan {
@@ -42,6 +44,7 @@ impl Loan {
             world: World::new(),
             template: Template::parse(&template.to_string()).unwrap(),
             sessions: Vec::new(),
+            groups: None,
         }
     }
 
@@ -82,17 +85,29 @@ impl Loan {
             picks,
             edition: Default::default(),
         };
-        proof_of_all(&Vec::from_iter(sessions.iter().map(|(capture, _)| capture)), &Claim::Template(claim))
+        let claim = match self.groups.clone() {
+            Some(groups) => Claim::Pipelined(claim, groups),
+            None => Claim::Template(claim),
+        };
+        proof_of_all(&Vec::from_iter(sessions.iter().map(|(capture, _)| capture)), &claim)
     }
 
     fn lie(&mut self) -> Result<Verified> {
         verify(&self.lying_proof(), &self.policy(), self.world.now_ms)
     }
 
+    fn capture(&self) -> TemplateCapture {
+        TemplateCapture {
+            template: self.template.clone(),
+            captures: self.sessions.iter().map(|(capture, _)| capture.clone()).collect(),
+            groups: self.groups.clone().unwrap_or_else(|| self.template.separate_groups()),
+        }
+    }
+
     /// What the library's own prover makes of the sessions. It uses them up.
     fn honest_proof(&mut self, choices: &Choices) -> Result<Vec<u8>> {
-        let captures = self.sessions.drain(..).map(|(capture, _)| capture).collect();
-        let bytes = TemplateCapture { template: self.template.clone(), captures }.to_bytes();
+        let bytes = self.capture().to_bytes();
+        self.sessions.clear();
         let Kept::Template(kept) = Kept::from_bytes(&bytes)? else { panic!("another kind of capture") };
         Ok(kept.disclose(choices)?.0)
     }
