@@ -41,7 +41,7 @@ use crate::{
 };
 
 /// Appends under way to a far or slow follower. While they all are, batches gather into the next.
-const WINDOW: usize = 16;
+const WINDOW: usize = 64;
 const SLOW: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(3);
 const BULK_PATIENCE: Duration = Duration::from_secs(30);
