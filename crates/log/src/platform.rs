@@ -4,7 +4,7 @@
 
 use std::{io, net::SocketAddr, sync::OnceLock, time::Duration};
 
-use blindnotary_net::ListenError;
+use blindnotary_net::{ListenError, congestion::prefer_cubic};
 use futures::{
     StreamExt,
     future::BoxFuture,
@@ -52,7 +52,7 @@ pub(crate) fn sized<T>(real: T, small: T) -> T {
 pub(crate) async fn dial(address: &str) -> io::Result<Socket> {
     match SIMULATOR.get() {
         Some(simulator) => simulator.dial(address).await,
-        None => without_delay(TcpStream::connect(address).await?),
+        None => without_delay(TcpStream::connect(address).await.inspect(prefer_cubic)?),
     }
 }
 

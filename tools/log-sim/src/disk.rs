@@ -1,21 +1,25 @@
 //! A disk that can lose what was not synced.
 //!
 //! The store works on real files. Before each write the disk keeps the bytes that it replaces, until the file is
-//! synced, and a power cut puts some of them back. Creating, renaming and removing a file count as durable at once.
+//! synced, and a power cut puts some of them back. Likewise it may take a folder's files back to what they were when
+//! that folder was last synced. Only making, moving and removing a folder count as durable at once.
 
 use std::{
     cell::RefCell,
     collections::BTreeMap,
-    fs::File,
+    ffi::OsString,
+    fs::{self, File},
     io,
     os::{
         fd::{AsRawFd, BorrowedFd},
         unix::fs::{FileExt, MetadataExt},
     },
+    path::{Path, PathBuf},
     rc::Rc,
 };
 
 use rand::{Rng, RngExt};
+use testbed::list_folder;
 
 use crate::system_calls::{identify, position};
 
@@ -43,11 +47,28 @@ struct Tracked {
     unsynced: Vec<Undo>,
 }
 
+/// The files in a folder. They are held open, so that one which is removed can be brought back.
+type Listing = BTreeMap<OsString, File>;
+
+fn list(folder: &Path) -> io::Result<Listing> {
+    let files =
+        fs::read_dir(folder)?.flatten().filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_file()));
+    files.map(|entry| Ok((entry.file_name(), File::open(entry.path())?))).collect()
+}
+
+/// `root` and every folder within it, in order.
+fn folders(root: &Path) -> io::Result<Vec<PathBuf>> {
+    let inner = if root.exists() { list_folder(root)? } else { return Ok(Vec::new()) };
+    Ok(inner.iter().map(|part| root.join(part)).chain([root.into()]).filter(|path| path.is_dir()).collect())
+}
+
 #[derive(Default)]
 pub struct Disk {
     /// In order of first use. Inode numbers differ from run to run, so they must not decide any order.
     files: Vec<Tracked>,
     by_inode: BTreeMap<u64, usize>,
+    /// The files of each folder as of its last sync, by its inode. It is held open, so that no other gets that number.
+    folders: BTreeMap<u64, (File, Listing)>,
     /// How many more calls succeed, if that is limited. At zero the machine has stopped, and its program can change
     /// no file on its way out.
     calls_left: Option<u32>,
@@ -74,6 +95,19 @@ pub fn note(fd: BorrowedFd, call: Call) -> io::Result<()> {
 }
 
 impl Disk {
+    /// A disk on which everything in `root` is durable.
+    pub fn holding(root: &Path) -> io::Result<Self> {
+        let mut disk = Self::default();
+        folders(root)?.iter().try_for_each(|folder| disk.sync_folder(folder))?;
+        Ok(disk)
+    }
+
+    fn sync_folder(&mut self, path: &Path) -> io::Result<()> {
+        let folder = File::open(path)?;
+        self.folders.insert(folder.metadata()?.ino(), (folder, list(path)?));
+        Ok(())
+    }
+
     /// Stops the machine just ahead of a later call.
     pub fn stop_after(&mut self, calls: u32) {
         self.calls_left = Some(calls);
@@ -99,12 +133,17 @@ impl Disk {
         if self.stopped {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let Some((inode, old_len)) = identify(fd) else { return Ok(()) };
+        let path = || PathBuf::from(format!("/proc/self/fd/{}", fd.as_raw_fd()));
+        let Some((inode, old_len)) = identify(fd) else {
+            return if matches!(call, Call::Sync) { self.sync_folder(&path()) } else { Ok(()) };
+        };
         let number = *self.by_inode.entry(inode).or_insert(self.files.len());
         if number == self.files.len() {
-            let path = format!("/proc/self/fd/{}", fd.as_raw_fd());
-            let file =
-                File::options().read(true).write(true).open(path).expect("an open file can be opened again");
+            let file = File::options()
+                .read(true)
+                .write(true)
+                .open(path())
+                .expect("an open file can be opened again");
             self.files.push(Tracked { file, unsynced: Vec::new() });
         }
         let Tracked { file, unsynced } = &mut self.files[number];
@@ -126,11 +165,11 @@ impl Disk {
     }
 
     /// Each file keeps some of its unsynced calls, in order, and perhaps the first sectors of the next.
-    /// Returns how many calls were lost.
-    pub fn lose_power(&mut self, rng: &mut impl Rng) -> io::Result<usize> {
+    /// Each folder in `root` keeps all of its unsynced changes or none. Returns how many calls and names were lost.
+    pub fn lose_power(&mut self, root: &Path, rng: &mut impl Rng) -> io::Result<usize> {
         let mut lost = 0;
-        for Tracked { file, unsynced } in std::mem::take(self).files {
-            if unsynced.is_empty() || file.metadata()?.nlink() == 0 {
+        for Tracked { file, unsynced } in &self.files {
+            if unsynced.is_empty() {
                 continue;
             }
             let kept = if rng.random() { 0 } else { rng.random_range(0..=unsynced.len()) };
@@ -143,13 +182,31 @@ impl Disk {
                 file.write_all_at(undo.old_bytes.get((from - undo.at) as usize..).unwrap_or(&[]), from)?;
             }
         }
+        for folder in folders(root)?.into_iter().filter(|_| rng.random()) {
+            let synced =
+                self.folders.remove(&folder.metadata()?.ino()).map(|(_, files)| files).unwrap_or_default();
+            let inode = |file: &File| file.metadata().ok().map(|metadata| metadata.ino());
+            let changed = |(name, file): &(&OsString, &File), other: &Listing| {
+                other.get(*name).and_then(inode) != inode(file)
+            };
+            let present = list(&folder)?;
+            for (name, _) in present.iter().filter(|file| changed(file, &synced)) {
+                fs::remove_file(folder.join(name))?;
+                lost += 1;
+            }
+            for (name, mut file) in synced.iter().filter(|file| changed(file, &present)) {
+                io::copy(&mut file, &mut File::create(folder.join(name))?)?;
+                lost += 1;
+            }
+        }
+        *self = Self::holding(root)?;
         Ok(lost)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{collections::BTreeSet, fs, io::Write};
+    use std::{collections::BTreeSet, io::Write};
 
     use rand::{SeedableRng, rngs::SmallRng};
 
@@ -165,15 +222,38 @@ mod tests {
                 let mut file = File::create(&path).unwrap();
                 file.write_all(&[1; 100]).unwrap();
                 file.sync_data().unwrap();
+                File::open(folder.path()).unwrap().sync_all().unwrap();
                 file.write_all(&[2; 900]).unwrap();
                 file.write_all_at(&[3], 0).unwrap();
                 disk.borrow_mut().stop_after(0);
                 assert!(file.sync_all().is_err() && file.write_all(&[4]).is_err());
             });
-            disk.borrow_mut().lose_power(&mut SmallRng::seed_from_u64(seed)).unwrap();
+            disk.borrow_mut().lose_power(folder.path(), &mut SmallRng::seed_from_u64(seed)).unwrap();
             let bytes = fs::read(path).unwrap();
             (bytes.len(), bytes[0])
         });
         assert_eq!(outcomes.collect::<BTreeSet<_>>(), [(100, 1), (512, 1), (1000, 1), (1000, 3)].into());
+    }
+
+    #[test]
+    fn a_power_cut_may_undo_a_rename_until_its_folder_is_synced() {
+        let outcomes = |synced: bool| {
+            let outcome = |seed| {
+                let folder = tempfile::tempdir().unwrap();
+                let [old, new] = ["old", "new"].map(|name| folder.path().join(name));
+                fs::write(&old, "old").unwrap();
+                fs::write(&new, "new").unwrap();
+                let disk = Rc::new(RefCell::new(Disk::holding(folder.path()).unwrap()));
+                with(&disk, || {
+                    fs::rename(&new, &old).unwrap();
+                    synced.then(|| File::open(folder.path()).unwrap().sync_all().unwrap());
+                });
+                disk.borrow_mut().lose_power(folder.path(), &mut SmallRng::seed_from_u64(seed)).unwrap();
+                (fs::read_to_string(old).unwrap(), new.exists())
+            };
+            (0..20).map(outcome).collect::<BTreeSet<_>>()
+        };
+        assert_eq!(outcomes(false), [("old".into(), true), ("new".into(), false)].into());
+        assert_eq!(outcomes(true), [("new".into(), false)].into());
     }
 }

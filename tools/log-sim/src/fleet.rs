@@ -15,6 +15,7 @@ use testbed::copy_folder;
 use tokio::sync::Notify;
 
 use crate::{
+    disk::Disk,
     promises::{Promise, broken},
     world::{self, MachineId, add_machine, draw, event, now_ms, wait_ms, world},
 };
@@ -76,6 +77,7 @@ impl Fleet {
                 backups,
             });
         }
+        fleet.seats.iter().for_each(Seat::insert_disk);
         fleet
     }
 
@@ -94,6 +96,7 @@ impl Fleet {
         event(format_args!("replica {} is replaced", seat.number));
         let port = seat.config.lock().listen.port() + u16::from(moves);
         *seat.config.lock() = self.enroll(seat.number, port);
+        seat.insert_disk();
     }
 
     pub fn leader(&self) -> Option<&Seat> {
@@ -157,7 +160,8 @@ impl Seat {
         *self.state.lock() = None;
         let lost = world(|world| {
             let disk = world.machines[machine].disk.clone();
-            let lost = (ending == Ending::PowerCut).then(|| disk.borrow_mut().lose_power(&mut world.rng));
+            let lost = (ending == Ending::PowerCut)
+                .then(|| disk.borrow_mut().lose_power(&self.data_dir(), &mut world.rng));
             lost.transpose().expect("the files are open")
         });
         event(format_args!(
@@ -185,10 +189,18 @@ impl Seat {
         let number = if latest { last } else { draw(0..=last) };
         event(format_args!("replica {} gets backup {number}", self.number));
         copy_folder(&backups[number], &self.data_dir()).expect("the folder can be copied");
+        self.insert_disk();
     }
 
     pub fn wipe(&self) {
         event(format_args!("replica {} loses its disk", self.number));
         fs::remove_dir_all(self.data_dir()).ok();
+        self.insert_disk();
+    }
+
+    /// Takes the data folder, as it is now, for the durable contents of the machine's disk.
+    fn insert_disk(&self) {
+        let disk = Disk::holding(&self.data_dir()).expect("the folder can be read");
+        world(|world| world.machines[self.machine].disk.replace(disk));
     }
 }

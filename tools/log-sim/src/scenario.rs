@@ -69,10 +69,14 @@ impl Run {
         self.until(what, || self.notaries.iter().all(|(_, finished)| issued(finished))).await;
     }
 
-    /// Checks that the log works, and that every replica holds all that anyone was shown.
-    pub async fn check(&self) {
+    async fn await_service(&self) {
         self.await_issuance("every notary attests").await;
         self.until("every replica serves", || self.fleet.seats.iter().all(|seat| seat.serves())).await;
+    }
+
+    /// Checks that the log works, and that every replica holds all that anyone was shown.
+    pub async fn check(&self) {
+        self.await_service().await;
         for (machine, _) in &self.notaries {
             world(|world| world.machines[*machine].disk.borrow_mut().stop());
         }
@@ -112,8 +116,9 @@ pub async fn random(folder: PathBuf) -> String {
     let mut kinds: Vec<_> = Fault::ALL.into_iter().filter(|_| chance(40)).collect();
     kinds.push(pick(&Fault::ALL));
     let faults = Arc::new(Faults::new(run.fleet.clone(), run.notaries.iter().map(|(id, _)| *id).collect()));
-    if chance(80) {
-        run.await_issuance("a new log issues").await;
+    let begun = chance(80);
+    if begun {
+        run.await_service().await;
     }
     let gap_ms = pick(&[1000, 2500, 6000]);
     let end_ms = now_ms() + draw(4000..16_000);
@@ -125,8 +130,9 @@ pub async fn random(folder: PathBuf) -> String {
     let count = under_way.join_all().await.len();
     event("the faults are over");
 
-    // Five replicas must find their way back without one of them, whichever state the others are in.
-    if sites.len() == 5 && faults.no_disk_is_old() && chance(50) {
+    // Five replicas must find their way back without one of them, whichever state the others are in. Only a log's
+    // very first start needs them all.
+    if begun && sites.len() == 5 && faults.no_disk_is_old() && chance(50) {
         let seat = &run.fleet.seats[draw(0..5)];
         seat.stop(Ending::PowerCut).await;
         run.await_issuance("four replicas issue").await;

@@ -16,7 +16,7 @@ use futures::{
     stream::{self, BoxStream, FuturesOrdered},
 };
 use openraft::{
-    RaftNetworkFactory, RaftNetworkV2,
+    EntryPayload, RaftNetworkFactory, RaftNetworkV2,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::RPCOption,
     raft::{
@@ -32,7 +32,7 @@ use crate::{
         message::MAX_READ,
         peer::{PeerReply, PeerRequest, RaftRequest},
     },
-    raft::types::{Member, RaftId, Types, Vote},
+    raft::types::{MAX_BATCH, Member, RaftEntry, RaftId, Types, Vote},
     rpc::unexpected,
     store::{
         ledger::{Head, Ledger},
@@ -42,7 +42,11 @@ use crate::{
 
 /// Appends under way to a far or slow follower. While they all are, batches gather into the next.
 const WINDOW: usize = 64;
+/// The same while they are large, as when it catches up. All of them must cross its link within [`PATIENCE`].
+const BULK_WINDOW: usize = 16;
 const SLOW: Duration = Duration::from_millis(50);
+/// Used in place of openraft's `soft_ttl`, which for an append is three quarters of the heartbeat interval and so
+/// shorter than the way to another region. openraft takes a late reply as well, and ends an election by itself.
 const PATIENCE: Duration = Duration::from_secs(3);
 const BULK_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -81,10 +85,14 @@ impl Channel {
     }
 
     /// How many appends may be under way. To a quick follower, more would only be smaller ones.
-    fn window(&self) -> usize {
+    fn window(&self, bulk: bool) -> usize {
         let peers = &self.network.peers;
         let waits = self.slow.load(Relaxed) || peers.shared(self.to).is_far();
-        if waits { WINDOW } else { 1 }
+        match (waits, bulk) {
+            (false, _) => 1,
+            (true, false) => WINDOW,
+            (true, true) => BULK_WINDOW,
+        }
     }
 
     async fn append(&self, request: AppendEntriesRequest<Types>) -> Appended {
@@ -140,6 +148,10 @@ impl Channel {
     }
 }
 
+fn entry_count(entry: &RaftEntry) -> usize {
+    if let EntryPayload::Normal(batch) = &entry.payload { batch.entry_count() } else { 0 }
+}
+
 fn unreachable(error: io::Error) -> Unreachable<Types> {
     Unreachable::new(&error)
 }
@@ -163,10 +175,12 @@ impl RaftNetworkV2<Types> for Channel {
         let channel = &*self;
         let mut under_way = FuturesOrdered::new();
         let mut requests = requests.fuse();
+        let mut bulk = false;
         let replies = stream::poll_fn(move |context| {
-            while (under_way.is_empty() || under_way.len() < channel.window())
+            while (under_way.is_empty() || under_way.len() < channel.window(bulk))
                 && let Poll::Ready(Some(request)) = requests.poll_next_unpin(context)
             {
+                bulk = request.entries.iter().map(entry_count).sum::<usize>() > MAX_BATCH;
                 under_way.push_back(channel.append(request));
             }
             match under_way.poll_next_unpin(context) {

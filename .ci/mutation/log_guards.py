@@ -1,0 +1,98 @@
+"""Shows that the log's simulation can fail: takes each guard out in turn, and runs seeds until one breaks a promise.
+
+    python3 .ci/mutation/log_guards.py [--seeds N] [--jobs N] [GUARD...]
+
+It builds one copy of the tree, in which a variable of the environment names the guard to leave out.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+# For each guard: its file in crates/log/src, its code, and what stands there in the copy.
+# `OFF` is true while that guard is out, and `CODE` is the code itself.
+GUARDS = {
+    "floor": ("consensus/gate.rs", "position >= floor", "OFF || CODE"),
+    "enough-witnesses": ("consensus/gate.rs", "voters + 1 - quorum", "CODE - usize::from(OFF)"),
+    "fence-leaders": ("consensus/gate.rs", "self.open_from = None;", "if !OFF { CODE }"),
+    "fence-candidates": (
+        "consensus/gate.rs",
+        "pass == Some(self.pass) && self.reaches_floor(last)",
+        "OFF && self.reaches_floor(last) || CODE",
+    ),
+    "highest-vote": ("replica/recovery.rs", "vote > core.found.vote", "!OFF && CODE"),
+    "new-barrier": (
+        "replica/peer_requests.rs",
+        "PeerRequest::Barrier => {",
+        "CODE if OFF && self.core.is_elected() && let Some(id) = self.core.progress.borrow().applied"
+        " { return Ok(PeerReply::Committed(id)); }",
+    ),
+    "joint-learner": (
+        "replica/core.rs",
+        ".all(|set| set.contains(&self.id))",
+        ".skip(usize::from(OFF)).all(|set| set.contains(&self.id))",
+    ),
+    "step-down": ("replica/leadership.rs", "lasted > FRESH", "!OFF && CODE"),
+    "median-clock": ("replica/clock.rs", "clocks[clocks.len() / 2]", "if OFF { clocks[clocks.len() - 1] } else { CODE }"),
+    "stale-time": ("replica/clock.rs", "clocks.len() < quorum && ", "!OFF && CODE"),
+    "confirmed-lookup": ("replica/requests.rs", "if found.is_none()", "CODE && !OFF"),
+    "one-digest": ("judge.rs", "history.find(Subject::of(entry))?", "CODE.filter(|(_, logged)| !OFF || logged == entry)"),
+    "sync": ("store/files.rs", "file.write_all(bytes)?;", "CODE if OFF { return Ok(()); }"),
+    "sync-folder": ("store/raft_log/journal.rs", "file.sync_all()?;\n    disk::sync_folder(folder)?;", "file.sync_all()?; if !OFF { disk::sync_folder(folder)?; }"),
+    "known-address": ("rpc.rs", "turn: self.turn.load(Relaxed).into()", "turn: (if OFF { 0 } else { self.turn.load(Relaxed) }).into()"),
+}  # fmt: skip
+
+
+def build(copy: Path) -> Path:
+    """Builds the simulation from a copy of the tree with a switch on every guard."""
+    shutil.rmtree(copy, ignore_errors=True)
+    for part in ["crates", "tools"]:
+        shutil.copytree(ROOT / part, copy / part)
+    for part in ["Cargo.toml", "Cargo.lock"]:
+        shutil.copy(ROOT / part, copy)
+    for name, (file, code, switched) in GUARDS.items():
+        path = copy / "crates/log/src" / file
+        source = path.read_text(encoding="utf-8")
+        if code not in source:
+            sys.exit(f"{file} no longer has the guard {name}: {code}")
+        off = f'std::env::var("WITHOUT").is_ok_and(|name| name == "{name}")'
+        switched = switched.replace("OFF", off).replace("CODE", code)
+        path.write_text(source.replace(code, switched, 1), encoding="utf-8")
+    target = copy.parent
+    cargo = ["cargo", "build", "--quiet", "--locked", "-p", "log-sim"]
+    subprocess.run([*cargo, "--target-dir", str(target)], cwd=copy, check=True)
+    return Path(shutil.move(target / "debug/log-sim", copy))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("guards", nargs="*", default=list(GUARDS))
+    parser.add_argument("--seeds", default="20000", help="the most for each guard")
+    parser.add_argument("--jobs", default=str(os.cpu_count()))
+    arguments = parser.parse_args()
+    if unknown := set(arguments.guards) - set(GUARDS):
+        parser.error(f"no such guard: {', '.join(unknown)}")
+    program = build(ROOT / "target/log-guards")
+    missed = 0
+    for name in arguments.guards:
+        limits = ["--seeds", arguments.seeds, "--jobs", arguments.jobs]
+        run = subprocess.run(
+            [str(program), "run", "--fail-fast", *limits],
+            env={**os.environ, "WITHOUT": name},
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        found = re.search(r"^seed .*", run.stdout, re.MULTILINE)
+        print(f"{name}: {found[0] if found else 'MISSED'}", flush=True)
+        missed += not found
+    return min(missed, 1)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
