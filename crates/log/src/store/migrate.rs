@@ -116,6 +116,10 @@ fn failed(path: &Path, error: fjall::Error) -> io::Error {
     use fjall::Error as Fjall;
     match error {
         Fjall::Locked => jobs::busy(),
+        // It has taken the folder for a new one, and found parts of the old in its way.
+        Fjall::Io(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            damaged(format_args!("{} has lost a file", path.display()))
+        }
         Fjall::Io(error) | Fjall::Storage(LsmError::Io(error)) => unreadable(path, error),
         Fjall::JournalRecovery(_)
         | Fjall::InvalidVersion(_)

@@ -5,8 +5,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use super::{FIRST, Sample};
+use super::{FIRST, MARKED, SEALED, Sample};
 use crate::store::{
+    archive::Stretch,
     files::damage,
     folder::{Flaw, Folder},
 };
@@ -32,21 +33,13 @@ fn harm(path: &Path, harm: Harm) {
     fs::write(path, bytes).unwrap();
 }
 
-/// Harms each file and folder of `sound` in turn, and returns how many of those copies were found damaged.
-async fn harm_each(sample: &Sample, sound: &Path) -> usize {
-    let copy = tempfile::tempdir().unwrap();
+/// Harms each file and folder of a sample in turn, and returns how many of those copies were found damaged.
+async fn harm_each(sample: &Sample, harms: &[Harm]) -> usize {
+    let (sound, copy) = (sample.copy(), tempfile::tempdir().unwrap());
+    let sound = sound.path();
     let copy = copy.path();
     let mut found = 0;
     for part in testbed::list_folder(sound).unwrap() {
-        let harms = [
-            Harm::Remove,
-            Harm::Cut(0),
-            Harm::Cut(4),
-            Harm::Cut(7),
-            Harm::Flip(0),
-            Harm::Flip(3),
-            Harm::Flip(7),
-        ];
         for &how in &harms[..if sound.join(&part).is_dir() { 1 } else { harms.len() }] {
             testbed::copy_folder(sound, copy).unwrap();
             harm(&copy.join(&part), how);
@@ -64,10 +57,29 @@ async fn harm_each(sample: &Sample, sound: &Path) -> usize {
 
 #[tokio::test]
 async fn no_harm_to_any_file_or_folder_changes_an_entry_or_a_verdict() {
-    let converted = FIRST.copy();
-    FIRST.replay(converted.path()).await.unwrap();
-    let found = harm_each(&FIRST, converted.path()).await;
-    assert!(found > 20, "only {found} were found damaged");
+    use Harm::{Cut, Flip, Remove};
+    let found = harm_each(&SEALED, &[Remove, Cut(0), Cut(4), Cut(7), Flip(0), Flip(3), Flip(7)]).await;
+    assert!(found > 140, "only {found} were found damaged");
+}
+
+#[tokio::test]
+async fn no_loss_from_an_old_folder_changes_an_entry_or_a_verdict_in_its_conversion() {
+    let found = harm_each(&MARKED, &[Harm::Remove, Harm::Cut(4)]).await;
+    assert!(found > 30, "only {found} were found damaged");
+}
+
+/// Nothing reads some of these pages until the scrub does.
+#[test]
+fn a_scrub_finds_a_flipped_bit_in_any_file_of_the_ledger_or_of_rafts_log() {
+    let parts = testbed::list_folder(SEALED.copy().path()).unwrap();
+    for part in parts.iter().filter(|part| part.components().count() > 1) {
+        let dir = SEALED.copy();
+        let Folder { raft_log, ledger, .. } = Folder::open(dir.path(), SEALED.root(), 0, false).unwrap();
+        let scrub = || raft_log.verify().and(ledger.begin_scrub()?.1.into_iter().try_for_each(Stretch::verify));
+        scrub().unwrap();
+        harm(&dir.path().join(part), Harm::Flip(7));
+        assert!(scrub().is_err_and(|error| damage(&error).is_some()), "{part:?}");
+    }
 }
 
 #[test]

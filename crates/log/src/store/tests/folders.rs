@@ -5,7 +5,7 @@ use std::fs;
 use blindnotary_trust::testing::Fleet;
 use openraft::{RaftLogReader, storage::RaftStateMachine};
 
-use super::{FIRST, reopen};
+use super::{FIRST, MARKED, SEALED, reopen};
 use crate::{
     judge::{History, Subject},
     raft::types::RaftId,
@@ -41,12 +41,21 @@ async fn a_folder_of_the_first_release_is_converted() {
     assert!(refusal(root, 0).contains("replica.toml is missing"));
 }
 
+#[tokio::test]
+async fn a_folder_of_each_later_release_opens_whole() {
+    for sample in [MARKED, SEALED] {
+        let dir = sample.copy();
+        let entries = sample.replay(dir.path()).await.unwrap();
+        assert_eq!(sample.replay(dir.path()).await.unwrap(), entries);
+    }
+}
+
 /// Until the label changes, any of the new files may be missing or torn. Afterwards, any of the old ones.
 #[tokio::test]
 async fn a_conversion_that_is_cut_off_anywhere_is_finished_at_the_next_start() {
-    let converted = FIRST.copy();
-    FIRST.replay(converted.path()).await.unwrap();
-    let old = FIRST.copy();
+    let converted = MARKED.copy();
+    MARKED.replay(converted.path()).await.unwrap();
+    let old = MARKED.copy();
     for (whole, partial) in [(&old, &converted), (&converted, &old)] {
         let parts = testbed::list_folder(partial.path()).unwrap();
         let parts: Vec<_> = parts.iter().filter(|part| !whole.path().join(part).exists()).collect();
@@ -63,7 +72,7 @@ async fn a_conversion_that_is_cut_off_anywhere_is_finished_at_the_next_start() {
                     Err(_) => fs::create_dir_all(dir.path().join(part)).unwrap(),
                 }
             }
-            FIRST.replay(dir.path()).await.unwrap_or_else(|error| panic!("{:?}: {error}", parts[count - 1]));
+            MARKED.replay(dir.path()).await.unwrap_or_else(|error| panic!("{:?}: {error}", parts[count - 1]));
             assert!(!dir.path().join("raft").exists() && !dir.path().join("ledger").exists());
         }
     }

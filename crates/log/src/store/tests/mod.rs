@@ -31,6 +31,22 @@ const FIRST: Sample = Sample {
     hash: "87b404fce50682befb443516fb1922478a49d54067433630bba1a7be66fca363",
 };
 
+/// Written by release 0.2.0, which added the mark and a kind of revocation.
+const MARKED: Sample = Sample {
+    name: "replica-v1-marked",
+    root: "d06c003df5753265a63d5e3fd05e06346a5837f46654e71996d664cf817580c8",
+    size: 94,
+    hash: "0909523bfff3ff72720862a2c6130df0da3650ce5c397b229525d50677f60920",
+};
+
+/// Format 2, with segments of 16 entries, a merged index, a tail, and batches after the snapshot.
+const SEALED: Sample = Sample {
+    name: "replica-v2",
+    root: "4ae06b8bd7667f6bb7f1779255a6dade8beec48c245064462c75a8f4fdc0c1d7",
+    size: 296,
+    hash: "660b90b888f708d7188f111fba1dbef8700741488db2c6c30f00f0f43bedebf3",
+};
+
 impl Sample {
     fn root(&self) -> RootKey {
         self.root.parse().unwrap()
