@@ -11,6 +11,8 @@ tests:
       - { series: 'blindnotary_notary_refused_total{reason="busy"}', values: 0+6x30 }
       - { series: blindnotary_log_margin, values: 2 2 0 0 2x26 }
       - { series: blindnotary_log_clock_offset_seconds, values: 1x30 }
+      - { series: blindnotary_log_disk_days_left, values: 400x30 }
+      - { series: blindnotary_log_disk_free_bytes, values: 1e11x30 }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: [] }
   - name: sick
@@ -23,6 +25,7 @@ tests:
       - { series: blindnotary_notary_admitted_total, values: 0+600x1500 }
       - { series: 'blindnotary_notary_refused_total{reason="busy"}', values: 0+90x1500 }
       - { series: blindnotary_log_margin, values: 0x1500 }
+      - { series: blindnotary_log_disk_days_left, values: 2x1500 }
       - { series: blindnotary_log_set_aside, values: 1x1500 }
       - { series: blindnotary_log_clock_offset_seconds, values: -60x1500 }
       - { series: blindnotary_relay_connections, values: 4000x1500 }
@@ -32,4 +35,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1500m
-        exp_samples: [{ labels: "{}", value: 11 }]
+        exp_samples: [{ labels: "{}", value: 13 }]

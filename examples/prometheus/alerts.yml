@@ -37,10 +37,24 @@ groups:
         annotations:
           summary: The node runs but doesn't serve. Its /readyz says why.
       - alert: ReplicaIsDamaged
-        expr: blindnotary_log_set_aside == 1 or blindnotary_log_repair_due == 1
+        expr: >
+          blindnotary_log_set_aside == 1 or blindnotary_log_repair_due == 1
+          or increase(blindnotary_log_mended_segments_total[1d]) > 0
         labels: { severity: ticket }
         annotations:
           summary: The replica found its store damaged or forked, and has rebuilt it or waits to. Check the disk.
+      - alert: LogDiskFillsThisMonth
+        expr: blindnotary_log_disk_days_left < 30
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: 'The log fills this disk in {{ $value | printf "%.0f" }} days. Enlarge it.'
+      - alert: LogDiskIsNearlyFull
+        expr: blindnotary_log_disk_days_left < 3 or blindnotary_log_disk_free_bytes < 2^30
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Under three days or a gigabyte are left. A replica with a full disk stops, and all of them grow alike.
       - alert: ClockIsOff
         expr: abs(blindnotary_log_clock_offset_seconds) > 30
         for: 5m

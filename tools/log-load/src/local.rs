@@ -30,7 +30,7 @@ pub enum Event {
     Wipe,
     /// `log audit` runs, and goes on from where the last such round ended
     Audit,
-    /// The round lasts until every replica has checked its whole folder once since its start
+    /// The round lasts for 5 s of a scrub. Each replica begins one 10 s after its start
     Scrub,
 }
 
@@ -191,18 +191,16 @@ impl Local {
     }
 }
 
-/// Gives the rate of the slowest replica's pass.
+/// Waits until a scrub is under way, and gives its rate on the first replica.
 async fn scrub(replicas: &[Node]) -> Result<Outcome> {
-    let begun = Instant::now();
-    let mut seconds = 0f64;
-    for node in replicas {
-        while metric(node, "scrub_seconds")?.is_nan() {
-            sleep(Duration::from_millis(200)).await;
-        }
-        seconds = seconds.max(metric(node, "scrub_seconds")?);
+    let scrubbed = || metric(&replicas[0], "scrubbed_entries_total");
+    let before = scrubbed()?;
+    while scrubbed()? == before {
+        sleep(Duration::from_millis(20)).await;
     }
-    let rate =
-        Some(metric(&replicas[0], "scrubbed_entries_total")?.min(metric(&replicas[0], "entries")?) / seconds);
+    let (begun, before) = (Instant::now(), scrubbed()?);
+    sleep(Duration::from_secs(5)).await;
+    let rate = Some((scrubbed()? - before) / begun.elapsed().as_secs_f64());
     let peak_mib = replicas.iter().map(|node| peak_mib(node.pid)).fold(0.0, f64::max);
     Ok(Outcome { during: begun..Instant::now(), peak_mib, rate })
 }

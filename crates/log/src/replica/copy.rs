@@ -89,20 +89,9 @@ async fn copy_from(core: &Core, source: &Peer) -> io::Result<()> {
 
 /// Copies `count` segments from `first` on. Some are fetched, some indexed and one sealed, all at the same time.
 async fn copy_segments(core: &Core, source: &Peer, first: &Segment, count: u64) -> io::Result<()> {
-    let step = first.room().min(MAX_READ);
-    let index = |parts: Vec<(u64, Leaves)>| {
-        let mut segment = first.holding(parts[0].0);
-        blocking(move || {
-            // What is wrong here is the source's fault, and must not pass for damage to this replica's folder.
-            segment.fill(parts.iter().flat_map(|(_, leaves)| leaves.iter())).map_err(|_| unexpected())?;
-            Ok(segment)
-        })
-    };
-    let parts = fetch(core, source, first.start()..first.start() + count * first.room(), step);
-    let fetched = parts.try_chunks((first.room() / step) as usize).map_err(|failed| failed.1);
     let (indexed, mut queue) = tokio::sync::mpsc::channel(1);
     let produce = async move {
-        let mut segments = std::pin::pin!(fetched.map_ok(index).try_buffered(INDEXED));
+        let mut segments = std::pin::pin!(segments(core, source, first, count));
         while let Some(segment) = segments.try_next().await? {
             indexed.send(segment).await.map_err(io::Error::other)?;
         }
@@ -116,6 +105,41 @@ async fn copy_segments(core: &Core, source: &Peer, first: &Segment, count: u64) 
     };
     let (produced, sealed) = futures::join!(produce, seal);
     sealed.and(produced)
+}
+
+/// Replaces the damaged file of the segment that begins at the entry `first`, from any replica that has it.
+pub(super) async fn mend(core: &Core, first: u64) -> bool {
+    let damaged = core.ledger.segment_at(first);
+    for peer in core.peers.others() {
+        let source = core.peers.separate(peer.id);
+        let seal = |segment| core.ledger.run(move |ledger| ledger.mend(&segment));
+        match segments(core, &source, &damaged, 1).try_for_each(seal).await {
+            Ok(()) => return true,
+            Err(error) => tracing::warn!(seat = source.id.seat(), %error, "can't copy a segment"),
+        }
+    }
+    false
+}
+
+/// The source's `count` segments from `first` on, hashed and indexed here.
+fn segments(
+    core: &Core,
+    source: &Peer,
+    first: &Segment,
+    count: u64,
+) -> impl Stream<Item = io::Result<Segment>> {
+    let step = first.room().min(MAX_READ);
+    let index = |parts: Vec<(u64, Leaves)>| {
+        let mut segment = core.ledger.segment_at(parts[0].0);
+        blocking(move || {
+            // What is wrong here is the source's fault, and must not pass for damage to this replica's folder.
+            segment.fill(parts.iter().flat_map(|(_, leaves)| leaves.iter())).map_err(|_| unexpected())?;
+            Ok(segment)
+        })
+    };
+    let parts = fetch(core, source, first.start()..first.start() + count * first.room(), step);
+    let fetched = parts.try_chunks((first.room() / step) as usize).map_err(|failed| failed.1);
+    fetched.map_ok(index).try_buffered(INDEXED)
 }
 
 /// The leaves in `range`, `step` at a time, each lot with the index of its first.

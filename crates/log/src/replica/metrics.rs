@@ -64,6 +64,7 @@ pub(super) struct Metrics {
     pub repairs: Reasons,
     pub repair_due: Gauge,
     pub scrubbed: Counter,
+    pub mended: Counter,
     pub scrub_seconds: Fraction,
     pub disk_free: Fraction,
     pub days_left: Fraction,
@@ -85,6 +86,7 @@ impl Default for Metrics {
             repairs: Reasons::default().with(&Flaw::ALL),
             repair_due: Gauge::default(),
             scrubbed: Counter::default(),
+            mended: Counter::default(),
             scrub_seconds: unknown(),
             disk_free: unknown(),
             days_left: unknown(),
@@ -109,6 +111,7 @@ impl Metrics {
             "1 while damage waits until this replica can be spared",
             self.repair_due.clone(),
         );
+        registry.register("mended_segments", "Damaged files that were copied anew", self.mended.clone());
         registry.register("scrubbed_entries", "Entries checked in the background", self.scrubbed.clone());
         registry.register(
             "scrub_seconds",

@@ -7,17 +7,19 @@ use std::{
     time::Duration,
 };
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::core::Core;
+use super::{copy, core::Core};
 use crate::{
     platform::blocking,
     store::{files::damage, folder, ledger::Ledger, raft_log::RaftLog},
 };
 
-/// After each step it rests this many times as long, so it takes a twentieth of one core and of the disk's time.
-const REST: u32 = 19;
-/// After a pass it pauses this many times as long, within the limits below. So an old log idles like a new one.
+/// About 320,000 entries a second, for which hashing takes a hundredth of one core.
+const BYTES_A_SECOND: f64 = 48e6;
+/// After each step it rests at least this many times as long, so it takes at most a fifth of a slow disk's time.
+const REST: u32 = 4;
+/// After a pass it pauses this many times as long, within the limits below.
 const PAUSE: u32 = 30;
 const LEAST_PAUSE: Duration = Duration::from_secs(10);
 const MOST_PAUSE: Duration = Duration::from_secs(24 * 3600);
@@ -55,14 +57,21 @@ async fn pass(core: &Core, path: &Path, raft_log: RaftLog) -> io::Result<()> {
     let first = rand::random_range(0..=stretches.len());
     stretches.rotate_left(first);
     for stretch in stretches {
-        let entries = stretch.entries;
-        let timed = move || {
-            let begun = Instant::now();
-            stretch.verify().map(|()| begun.elapsed())
-        };
-        let took = jobs.run(timed).await?;
+        let (entries, first) = (stretch.entries, stretch.first);
+        let least = Duration::from_secs_f64(stretch.bytes() as f64 / BYTES_A_SECOND);
+        let begun = Instant::now();
+        let outcome = jobs.run(|| stretch.verify()).await;
+        let next = begun + least.max(begun.elapsed() * (1 + REST));
+        if let Err(error) = outcome {
+            let Some(first) = first.filter(|_| damage(&error).is_some()) else { return Err(error) };
+            if !copy::mend(core, first).await {
+                return Err(error);
+            }
+            tracing::error!(%error, "a sealed file was damaged, and has been copied from another replica");
+            core.metrics.mended.inc();
+        }
         core.metrics.scrubbed.inc_by(entries);
-        sleep(took * REST).await;
+        sleep_until(next).await;
     }
     if core.state().serves() {
         // Removing a whole copy takes long, and says nothing about the store's progress.

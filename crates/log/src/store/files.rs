@@ -108,6 +108,14 @@ pub(super) fn verify_records(path: &Path, end: u64) -> io::Result<()> {
     check_sum(path, end == 0 || records::<()>(&read(path)?).any(|(place, ())| place.end == end))
 }
 
+/// Fails unless the disk under `path` has room for a ledger of `entries`, at 160 bytes each. The error says how much.
+pub(crate) fn check_room(path: &Path, entries: u64, remedy: &str) -> io::Result<()> {
+    let needed = entries.saturating_mul(160);
+    let Some(free) = free_bytes(path).filter(|free| *free < needed) else { return Ok(()) };
+    let why = format!("{entries} entries need {} MiB, and {} are free. {remedy}", needed >> 20, free >> 20);
+    Err(io::Error::new(ErrorKind::StorageFull, why))
+}
+
 /// How many more bytes the disk under `path` takes.
 #[cfg(unix)]
 pub(crate) fn free_bytes(path: &Path) -> Option<u64> {

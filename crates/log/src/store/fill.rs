@@ -37,7 +37,7 @@ pub async fn fill(
     let first = ledger.missing_segment()?;
     let (length, segments) = (first.room(), entries.div_ceil(first.room()));
     let build = |number: u64| {
-        let mut segment = first.holding(number * length);
+        let mut segment = ledger.segment_at(number * length);
         segment.fill(Leaves::of(&make(number * length..(number + 1) * length))?.iter())?;
         io::Result::Ok(segment)
     };

@@ -23,8 +23,6 @@ use crate::raft::format::{Format, Written};
 
 /// The databases' folders.
 pub(super) const OLD_PARTS: [&str; 2] = ["raft", "ledger"];
-/// The room asked for each entry. A commitment and its attestation take 145 bytes each.
-const ENTRY_BYTES: u64 = 160;
 const CHUNK: u64 = 4096;
 const REPORT: Duration = Duration::from_secs(10);
 
@@ -44,13 +42,9 @@ pub(super) fn copy(folder: &Path, root: RootKey, jobs: &Arc<Jobs>) -> io::Result
 fn copy_entries(old: &Old, path: &Path, root: RootKey, jobs: &Arc<Jobs>) -> io::Result<()> {
     let saved: Saved = old.get("snapshot")?.map_or(Ok(Saved::default()), |bytes| decode(&bytes))?;
     let size = saved.head.checkpoint.size;
-    if let Some(free) = files::free_bytes(old.path).filter(|free| *free < size * ENTRY_BYTES) {
-        let [needed, free] = [size * ENTRY_BYTES, free].map(|bytes| bytes >> 20);
-        return Err(io::Error::other(format!(
-            "converting it to this release's format needs {needed} MiB, and {free} are free. Make room, or empty the \
-             folder so that this replica copies the log from the others"
-        )));
-    }
+    let remedy = "They must be copied to this release's format. Make room, or empty the folder, so that this replica \
+        copies the log from the others";
+    files::check_room(old.path, size, remedy)?;
     tracing::info!(entries = size, "converting the data folder to this release's format");
     Ledger::create(path, usual_height(), &Applied::default())?;
     let (ledger, Applied { .. }) = Ledger::open(path, root, jobs.clone())?;

@@ -94,11 +94,6 @@ impl Segment {
         Self { number, height, leaves, tree, sessions, keys, key_entries }
     }
 
-    /// An empty segment of the same height, in the place where the entry at `index` belongs.
-    pub fn holding(&self, index: u64) -> Self {
-        Self::new(index >> self.height, self.height)
-    }
-
     /// The index in the log of its first entry.
     pub fn start(&self) -> u64 {
         self.number << self.height

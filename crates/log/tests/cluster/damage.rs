@@ -15,6 +15,16 @@ fn remove(path: &Path) {
     if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }.unwrap();
 }
 
+/// Changes a stopped replica's snapshot, so that its checksum still fits.
+fn edit_snapshot(cluster: &Cluster, seat: usize, edit: impl FnOnce(&mut [u8])) {
+    let path = cluster.nodes[seat].config.data_dir.join("entries/snapshot");
+    let mut record = fs::read(&path).unwrap();
+    edit(&mut record[12..]);
+    let checksum = xxh3_64(&record[12..]);
+    record[4..12].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(path, record).unwrap();
+}
+
 /// Enough batches for a snapshot, so that a start doesn't simply apply everything again.
 async fn issue_past_a_snapshot(notary: &Notary) -> Vec<Attestation> {
     notary.issue(300).await
@@ -102,13 +112,8 @@ async fn a_lone_replica_knows_that_it_has_lost_what_it_confirmed() {
 /// others accept.
 fn fork(cluster: &mut Cluster, seat: usize) {
     cluster.crash(seat);
-    let path = cluster.nodes[seat].config.data_dir.join("entries/snapshot");
-    let mut record = fs::read(&path).unwrap();
-    // After the record's length and checksum come the height, the size in two bytes, the hash, and the time in six.
-    record[12 + 1 + 2 + 32 + 5] += 1;
-    let checksum = xxh3_64(&record[12..]);
-    record[4..12].copy_from_slice(&checksum.to_le_bytes());
-    fs::write(path, record).unwrap();
+    // After the height come the size in two bytes, the hash, and the time in six.
+    edit_snapshot(cluster, seat, |snapshot| snapshot[1 + 2 + 32 + 5] += 1);
     cluster.boot(seat);
 }
 
@@ -154,4 +159,28 @@ async fn a_flipped_bit_that_nothing_reads_is_found_and_repaired_once_the_replica
     cluster.verify(&[issued, notary.issue(1).await].concat()).await;
     assert_eq!(cluster.metric(seat, "repairs_total{reason=\"Damaged\"}"), 1.0);
     until("the damaged copy is gone", async || (!folder.join("damaged").exists()).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_segment_is_copied_anew_while_the_replica_serves() {
+    let mut cluster = Cluster::start(3).await;
+    let seat = cluster.seats().await[1];
+    cluster.crash(seat);
+    // Segments of 16 entries.
+    edit_snapshot(&cluster, seat, |snapshot| snapshot[0] = 4);
+    cluster.boot(seat);
+    let issued = issue_past_a_snapshot(&cluster.notary().await).await;
+
+    let folder = cluster.nodes[seat].config.data_dir.clone();
+    let file = folder.join("entries/segments/000003");
+    until("later ones are sealed", async || folder.join("entries/keys/1-000000").exists().then_some(()))
+        .await;
+    let sound = fs::read(&file).unwrap();
+    fs::write(&file, &sound[..100]).unwrap();
+    until("it is mended", async || (cluster.metric(seat, "mended_segments_total") == 1.0).then_some(()))
+        .await;
+    assert_eq!(fs::read(&file).unwrap(), sound);
+    assert_eq!(cluster.metric(seat, "repairs_total{reason=\"Damaged\"}"), 0.0);
+    assert!(cluster.metric(seat, "disk_days_left") > 0.0);
+    cluster.verify(&issued).await;
 }

@@ -1,6 +1,6 @@
 //! The log as outsiders see it: HTTP, and the audit.
 
-use blindnotary_log::AuditError;
+use blindnotary_log::{AuditError, audit_from};
 use blindnotary_trust::Entry;
 use futures::future::join_all;
 use signed_note::{Note, StandardVerifier, Verifier, VerifierList};
@@ -73,12 +73,45 @@ async fn other_libraries_verify_a_followers_checkpoint_and_tiles() {
     assert!(matches!(audit, Err(AuditError::Incomplete(_))), "{audit:?}");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_audit_outlasts_a_restart_and_the_next_reads_only_what_is_new() {
+    let mut cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    let commit = async |count| {
+        let commits = (0..count).map(|_| notary.log.commit(notary.session(0), [0; 32], deadline()));
+        assert!(join_all(commits).await.iter().all(Result::is_ok));
+    };
+    // More than two reads' worth.
+    commit(9000).await;
+    cluster.verify(&[]).await;
+    let (state, addresses, root) = (cluster.path("audit"), cluster.addresses.clone(), cluster.root.key());
+    let seat = cluster.seats().await[1];
+    let mut restarted = false;
+    let restart = |_, _| {
+        if !std::mem::replace(&mut restarted, true) {
+            cluster.crash(seat);
+            cluster.boot(seat);
+        }
+    };
+    let first = audit_from(&state, &addresses, root, restart).await.unwrap();
+    assert!(first.replicas.iter().all(|(_, checked)| *checked == Ok(9001)), "{first:?}");
+
+    commit(10).await;
+    cluster.verify(&[]).await;
+    let mut reads = Vec::new();
+    let second = audit_from(&state, &addresses, root, |done, _| reads.push(done)).await.unwrap();
+    assert_eq!((second.resumed_at, second.head.size, second.kinds["commitment"]), (9001, 9011, 9010));
+    assert!(reads.iter().all(|done| *done > 9001), "{reads:?}");
+}
+
 /// Founding a log twice is the one way to get two histories under the same keys.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_audit_finds_two_histories() {
     let mut cluster = Cluster::start(1).await;
     let notary = cluster.notary().await;
     notary.issue(1).await;
+    let (state, root) = (cluster.path("audit"), cluster.root.key());
+    assert_eq!(audit_from(&state, &cluster.addresses, root, |_, _| ()).await.unwrap().cosigned, 3);
 
     let mut config = cluster.nodes[0].config.clone();
     config.listen = crate::harness::free_address();
@@ -91,6 +124,17 @@ async fn the_audit_finds_two_histories() {
     log.ready(deadline()).await.unwrap();
     log.append(&Entry::KeyRegistered(Box::new(notary.key.certificate().clone())), deadline()).await.unwrap();
     log.commit(notary.session(0), [0; 32], deadline()).await.unwrap();
+
+    // The twin alone is a sound log, but not the one that was audited before.
+    let twin = config.replicas.clone();
+    let against_earlier = async || audit_from(&state, &twin, root, |_, _| ()).await.unwrap_err().to_string();
+    assert!(against_earlier().await.starts_with("the log has shrunk to 2 entries"));
+    for _ in 0..2 {
+        log.commit(notary.session(0), [0; 32], deadline()).await.unwrap();
+        blindnotary_log::audit(&twin, root, |_, _| ()).await.unwrap();
+        assert!(against_earlier().await.contains("gives another hash"));
+    }
+    assert_eq!(audit_from(&state, &cluster.addresses, root, |_, _| ()).await.unwrap().resumed_at, 3);
 
     cluster.addresses.extend(config.replicas);
     let audit = blindnotary_log::audit(&cluster.addresses, cluster.root.key(), |_, _| ()).await;

@@ -99,7 +99,7 @@ fn damage(saboteur: &mut Saboteur<'_>, lose: bool) -> Result<()> {
     let path = folder.join(part);
     if !lose {
         let mut bytes = fs::read(&path)?;
-        // A new journal is zeros from its last write on.
+        // A sealed file's last page is filled with zeros.
         let used = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0);
         bytes[saboteur.rng.random_range(0..=used)] ^= 1 << saboteur.rng.random_range(0..8);
         fs::write(path, bytes)?;

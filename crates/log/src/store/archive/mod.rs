@@ -23,6 +23,7 @@ use std::{
     sync::Arc,
 };
 
+use blindnotary_net::disk;
 use blindnotary_trust::Digest;
 use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -33,7 +34,7 @@ use self::{
     filter::Filter,
     key_index::{Index, KeyRows, Merge},
     pages::Paged,
-    sealed::{Part, Sealed, Sessions},
+    sealed::{Part, Sealed, Sessions, Summary},
 };
 use super::{
     active_keys::ActiveKeys,
@@ -74,9 +75,15 @@ pub(crate) struct Stretch {
     place: Range<u64>,
     /// How many entries count as checked once it is.
     pub entries: u64,
+    /// The index of the first entry in the file, if that is a segment's.
+    pub first: Option<u64>,
 }
 
 impl Stretch {
+    pub fn bytes(&self) -> u64 {
+        self.place.end - self.place.start
+    }
+
     /// Reads it, and compares every checksum.
     pub fn verify(self) -> io::Result<()> {
         self.file.open()?.visit(self.place, |_| ())
@@ -147,11 +154,29 @@ impl Archive {
             let shorter = writing.catalog.truncate(&self.catalog.read(), segment.number)?;
             *self.catalog.write() = shorter;
         }
+        let summary =
+            self.write(self.paged(Index { level: 0, number: segment.number }, root), segment, root)?;
+        self.record(writing, Record::Segment(summary))?;
+        self.merge(writing)
+    }
+
+    /// Writes a sealed segment's file anew, if `segment` has the hash that the catalog gives. A crash leaves either file.
+    pub fn mend(&self, segment: &Segment) -> io::Result<()> {
+        let _writing = self.writing.lock();
+        let known = self.catalog.read().segments.get(segment.number as usize).map(|summary| summary.root);
+        let root = known.filter(|root| segment.root() == Some(*root));
+        let root = root.ok_or_else(|| io::Error::other("the copy has another hash"))?;
+        let file = self.paged(Index { level: 0, number: segment.number }, root);
+        let draft = Paged { path: file.path.with_extension("new"), ..file };
+        self.write(draft.clone(), segment, root)?;
+        fs::rename(draft.path, &file.path)?;
+        disk::sync_folder(disk::parent(&file.path))
+    }
+
+    fn write(&self, file: Paged, segment: &Segment, root: Digest) -> io::Result<Summary> {
         let mut active = self.active_keys(segment.number)?;
         segment.key_entries.iter().for_each(|(index, entry)| active.apply(*index, entry));
-        let file = self.paged(Index { level: 0, number: segment.number }, root);
-        self.record(writing, Record::Segment(sealed::write(file, segment, root, &active)?))?;
-        self.merge(writing)
+        sealed::write(file, segment, root, &active)
     }
 
     fn record(&self, writing: &mut Writing, record: Record) -> io::Result<()> {
@@ -306,6 +331,7 @@ impl Archive {
                 file: self.file(index),
                 place: start..len.min(start + SCRUBBED),
                 entries: u64::from(index.level == 0 && start == 0) << self.height,
+                first: (index.level == 0).then_some(index.number << self.height),
             })
         };
         files.into_iter().flat_map(cut).collect()

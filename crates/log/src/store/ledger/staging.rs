@@ -42,6 +42,16 @@ impl Ledger {
         if segment.number == self.archive.count() { self.archive.seal(segment) } else { Ok(()) }
     }
 
+    /// The segment in which the entry at `index` belongs, empty.
+    pub fn segment_at(&self, index: u64) -> Segment {
+        Segment::new(index >> self.height, self.height)
+    }
+
+    /// Replaces a sealed segment's damaged file, if `segment` has the same hash.
+    pub fn mend(&self, segment: &Segment) -> io::Result<()> {
+        self.archive.mend(segment)
+    }
+
     /// Makes `staged` the segment after the archive's last, with at least the entries that the ledger has applied.
     fn align(&self, staged: &mut Segment) -> io::Result<()> {
         let missing = self.missing_segment()?;

@@ -75,7 +75,8 @@ fn a_scrub_finds_a_flipped_bit_in_any_file_of_the_ledger_or_of_rafts_log() {
     for part in parts.iter().filter(|part| part.components().count() > 1) {
         let dir = SEALED.copy();
         let Folder { raft_log, ledger, .. } = Folder::open(dir.path(), SEALED.root(), 0, false).unwrap();
-        let scrub = || raft_log.verify().and(ledger.begin_scrub()?.1.into_iter().try_for_each(Stretch::verify));
+        let scrub =
+            || raft_log.verify().and(ledger.begin_scrub()?.1.into_iter().try_for_each(Stretch::verify));
         scrub().unwrap();
         harm(&dir.path().join(part), Harm::Flip(7));
         assert!(scrub().is_err_and(|error| damage(&error).is_some()), "{part:?}");

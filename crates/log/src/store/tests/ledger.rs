@@ -286,6 +286,33 @@ fn a_catch_up_may_be_interrupted_and_overtaken() {
 }
 
 #[test]
+fn only_the_same_entries_mend_a_segment() {
+    let fleet = Fleet::new();
+    let dir = tempfile::tempdir().unwrap();
+    let ledger = open(&fleet, dir.path(), 4);
+    let entries = commitments(&fleet, 64);
+    apply_all(&ledger, &entries);
+    save(&ledger);
+    fs::remove_file(dir.path().join("entries/segments/000001")).unwrap();
+    let mend = |copy: &[Entry]| {
+        let mut segment = ledger.segment_at(16);
+        segment.fill(Leaves::of(copy).unwrap().iter()).unwrap();
+        ledger.mend(&segment)
+    };
+    assert!(mend(&entries[17..33]).is_err() && ledger.entries(0..64).is_err());
+    mend(&entries[16..32]).unwrap();
+    assert_eq!(ledger.entries(0..64).unwrap(), entries);
+}
+
+#[test]
+fn room_is_asked_for_before_a_long_copy() {
+    let dir = tempfile::tempdir().unwrap();
+    files::check_room(dir.path(), 1000, "").unwrap();
+    let refusal = files::check_room(dir.path(), 1 << 50, "Make room").unwrap_err();
+    assert!(refusal.to_string().ends_with("are free. Make room") && files::damage(&refusal).is_none());
+}
+
+#[test]
 fn growth_is_taken_from_the_last_day_or_week() {
     const HOUR: u64 = 3_600_000;
     let fleet = Fleet::new();
