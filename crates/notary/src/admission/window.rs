@@ -22,6 +22,11 @@ const LEAST: f64 = 3.0;
 const MATTERS: f64 = 0.2;
 /// Over how many samples that is judged. A busy machine's total varies by a tenth from one to the next.
 const JUDGED: usize = 6;
+/// How many samples are searched for one that got the same total from far fewer sessions, which settles the matter.
+const REMEMBERED: usize = 30;
+/// The same total is at least this part of it, and far fewer sessions are at most this part of them.
+const SAME_TOTAL: f64 = 0.9;
+const FAR_FEWER: f64 = 0.6;
 /// After this many samples in which it held back less than one session on average, the window is lifted.
 const UNNEEDED: u32 = 10;
 /// Sessions that were slow by themselves must get slower by this factor to be suspected again.
@@ -43,12 +48,21 @@ pub(super) struct Sample {
     pub held: f64,
 }
 
+impl Sample {
+    /// Whether this sample got about the same total as `other`, or more, from far fewer sessions.
+    fn outdoes(self, other: Self) -> bool {
+        self.rate >= SAME_TOTAL * other.rate && self.running <= FAR_FEWER * other.running
+    }
+}
+
 pub(super) struct Window {
     limit: Option<f64>,
     /// The bytes a second below which a session counts as slow.
     suspicious: f64,
-    /// The logarithms of the sessions and of the total, in the latest samples since sessions became slow.
-    trials: VecDeque<(f64, f64)>,
+    /// The latest samples since sessions became slow, newest first.
+    trials: VecDeque<Sample>,
+    /// The sample before those.
+    before: Sample,
     /// What the trials last showed.
     sessions_matter: bool,
     /// How many samples in a row hardly needed the window.
@@ -61,6 +75,7 @@ impl Default for Window {
             limit: None,
             suspicious: SUSPICIOUS,
             trials: VecDeque::new(),
+            before: Sample::default(),
             sessions_matter: false,
             unneeded: 0,
         }
@@ -85,8 +100,15 @@ impl Window {
         let is_binding = sample.held >= 1.0;
         let is_slow = pace < self.suspicious && (is_binding || on_link >= CROWD);
         if self.limit.is_none() && !is_slow {
-            *self = Self { suspicious: self.suspicious.max(pace / 2.0).min(SUSPICIOUS), ..Self::default() };
+            *self = Self {
+                suspicious: self.suspicious.max(pace / 2.0).min(SUSPICIOUS),
+                before: sample,
+                ..Self::default()
+            };
             return;
+        }
+        if self.trials.is_empty() && self.before.outdoes(sample) {
+            self.trials.push_front(self.before);
         }
         self.learn(sample);
         // A crowd that is still growing makes the experiment by itself, and a second sample shows the result.
@@ -107,17 +129,49 @@ impl Window {
         }
     }
 
-    /// Fits a line through the trials, unless they all had about as many sessions.
+    /// Fits a line through the logarithms of the last trials, unless they all had about as many sessions.
     fn learn(&mut self, sample: Sample) {
-        self.trials.truncate(JUDGED - 1);
-        self.trials.push_front((sample.running.max(1.0).ln(), sample.rate.max(1.0).ln()));
+        self.trials.truncate(REMEMBERED - 1);
+        self.trials.push_front(sample);
+        let points =
+            self.trials.iter().take(JUDGED).map(|it| (it.running.max(1.0).ln(), it.rate.max(1.0).ln()));
         let mean = |of: &dyn Fn(f64, f64) -> f64| {
-            self.trials.iter().map(|&(x, y)| of(x, y)).sum::<f64>() / self.trials.len() as f64
+            points.clone().map(|(x, y)| of(x, y)).sum::<f64>() / points.len() as f64
         };
         let centre = mean(&|x, _| x);
         let variance = mean(&|x, _| (x - centre).powi(2));
         if variance.sqrt() > STEP.ln() / 4.0 {
             self.sessions_matter = mean(&|x, y| (x - centre) * y) / variance > MATTERS;
         }
+        // Over a narrow range the line can be fooled by noise, and with no range it is never corrected.
+        self.sessions_matter &= !self.trials.iter().any(|earlier| earlier.outdoes(sample));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn slow(running: f64, rate: f64) -> Sample {
+        Sample { rate, pace: 1e6, running, ..Sample::default() }
+    }
+
+    /// Memory caps the sessions, so that their number no longer varies.
+    #[test]
+    fn a_misleading_rise_does_not_acquit_a_full_link() {
+        let mut window = Window::default();
+        for (running, rate) in [
+            (30.0, 29e6),
+            (80.0, 24e6),
+            (90.0, 25e6),
+            (90.0, 26e6),
+            (95.0, 28e6),
+            (100.0, 30e6),
+            (105.0, 31e6),
+        ] {
+            window.observe(slow(running, rate));
+        }
+        (0..12).for_each(|_| window.observe(slow(105.0, 30e6)));
+        assert!(window.limit() < 30);
     }
 }
