@@ -238,9 +238,10 @@ impl Admission {
             + (1.0 - TENANT_WEIGHT) * (1.0 - self.origins.of_total(&owner.origin));
         let limit = OPEN + (1.0 - OPEN) * claim;
         let flow_limit = if low_priority { limit - LOW_PRIORITY * (1.0 - claim) } else { limit };
+        let kept_out = low_priority && claim < TENANT_WEIGHT && !self.transfers.has_spare_room();
         loop {
             let usage = self.usage();
-            let flows = usage.flowing() < flow_limit;
+            let flows = usage.flowing() < flow_limit && !kept_out;
             if flows && usage.highest() < limit && self.memory + cost.memory as u64 <= self.capacity.memory {
                 return Ok(self.open(owner, cost));
             }

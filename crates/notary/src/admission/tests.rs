@@ -216,3 +216,21 @@ fn a_hello_of_low_priority_leaves_room_for_others_and_hears_of_no_share() {
     assert_eq!(ledger.admit(owner("a", 1), cost(2048), true).unwrap_err().reason, Reason::Busy);
     assert!(ledger.admit(owner("b", 2), cost(2048), true).is_ok());
 }
+
+#[test]
+fn low_priority_stays_out_of_a_closed_window_that_is_mostly_full() {
+    let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
+    let slots: Vec<_> = (0..10).map(|_| ledger.admit(owner("a", 1), cost(2048), false).unwrap()).collect();
+    for second in 1..=2 {
+        for &slot in &slots {
+            ledger.progress(slot, Progress { produced: 0, delivered: second * 500_000, transferring: true });
+        }
+        ledger.advance(Duration::from_secs(second), 0);
+    }
+    assert_eq!(ledger.take_orders(), [(slots[8], Order::Hold), (slots[9], Order::Hold)]);
+    slots[..4].iter().for_each(|&slot| ledger.leave(slot, None));
+    assert_eq!(ledger.take_orders(), [(slots[8], Order::Send), (slots[9], Order::Send)]);
+    assert!(ledger.admit(owner("a", 1), cost(2048), true).is_err());
+    slots[4..6].iter().for_each(|&slot| ledger.leave(slot, None));
+    assert!(ledger.admit(owner("a", 1), cost(2048), true).is_ok());
+}

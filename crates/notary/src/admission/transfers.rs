@@ -20,6 +20,8 @@ const ASSUMED_RATE: f64 = 125e6;
 const DOUBTED_RATE: f64 = 50e6;
 /// By how much admissions may outrun the best recent rate, so that the rate can grow.
 const HEADROOM: f64 = 2.0;
+/// The part of a closed window up to which there is room to spare. The window lies above what fills the link.
+const SPARE: f64 = 0.6;
 /// The seconds in which the best rate fades by a factor of e.
 const FADE: f64 = 600.0;
 
@@ -148,6 +150,11 @@ impl Transfers {
         } else {
             ASSUMED_RATE.max(HEADROOM * self.best_rate)
         }
+    }
+
+    /// Whether one more session would leave the others as fast as on an idle link.
+    pub fn has_spare_room(&self) -> bool {
+        (self.line.len() as f64) < SPARE * self.window.limit() as f64
     }
 
     pub fn held(&self) -> usize {
