@@ -4,7 +4,7 @@ import type { Progress, Template, TemplateField } from "blindnotary";
 import { proxy, wrap } from "comlink";
 
 import { type Failure, type Outcome, ownFailure } from "../ui/outcome.js";
-import { budgetOf } from "./budget.js";
+import { storedCount } from "./budget.js";
 import { askForAccess, builtInAccess, hasAccess, holdAccess, patternOf, sitesOf } from "./access.js";
 import { type Asker, meetAsker } from "./asker.js";
 import { Bank } from "./bank.js";
@@ -77,10 +77,15 @@ async function getConsent(origin: string, bind: string, template: Template): Pro
 interface Proving {
   outcome: Promise<Outcome<Shared>>;
   onProgress?: (progress: Progress) => void;
+  onSessionsLost?: (count: number) => void;
 }
 
 function begin(): Proving {
-  const proving: Proving = { outcome: prover.begin(proxy((progress: Progress) => proving.onProgress?.(progress))) };
+  const outcome = prover.begin(
+    proxy((progress: Progress) => proving.onProgress?.(progress)),
+    proxy((count: number) => proving.onSessionsLost?.(count)),
+  );
+  const proving: Proving = { outcome };
   return proving;
 }
 
@@ -108,12 +113,11 @@ async function prove(bank: Bank, login: Login, proving: Proving): Promise<Outcom
   const { pressed, tell } = screens.proving(names);
   void unlessLeft(pressed);
   void raiseSelf();
-  const budget = await budgetOf(credentials(bank.template, login.taken));
-  const outcome = await budget.spend(bank.template.sessions, tell, (onProgress) => {
-    proving.onProgress = onProgress;
-    void prover.logIn({ requests: [...login.requests, ...login.cookies], sessionsLost: budget.lost });
-    return proving.outcome;
-  });
+  const { lost, store } = await storedCount(credentials(bank.template, login.taken));
+  proving.onProgress = ({ message }) => tell(message);
+  proving.onSessionsLost = store;
+  void prover.logIn({ requests: [...login.requests, ...login.cookies], sessionsLost: lost });
+  const outcome = await proving.outcome;
   const { kind = "", advice, message } = outcome.failure ?? {};
   if (kind !== "status" && kind !== "login_page") return outcome;
   if (advice === "give_up" || advice === "retry") return failed("bank_unavailable", message);

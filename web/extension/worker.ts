@@ -9,7 +9,7 @@ import { siteOf } from "./cookies.js";
 import { patternOf } from "./access.js";
 import type { Marketplace } from "./marketplace.js";
 
-export type Shared = blindnotary.Disclosed & blindnotary.Counted;
+export type Shared = blindnotary.Disclosed;
 
 const loaded = blindnotary.init(new URL("blindnotary.wasm", location.href));
 /** Checks the ask anew each time, since it expires. */
@@ -55,15 +55,15 @@ const prover = {
     blindnotary.hasFields(template, index, body, contentType),
 
   /** Prepares the sessions, and proves once `logIn` is called. */
-  begin: (onProgress: (progress: blindnotary.Progress) => void) => {
+  begin: (onProgress: (progress: blindnotary.Progress) => void, onSessionsLost: (count: number) => void) => {
     login = Promise.withResolvers();
     const { promise } = login;
     return attempt(async (): Promise<Shared> => {
       const { config, relay, bind } = await readAsk();
-      const options = { config, relay, cacert, bind, onProgress, login: promise, loggingIn };
+      const options = { config, relay, cacert, bind, onProgress, onSessionsLost, login: promise, loggingIn };
       const proved = await blindnotary.proveTemplate(template, options);
       capture = proved.capture;
-      return { proof: proved.proof, view: proved.view, sessionsLost: proved.sessionsLost };
+      return { proof: proved.proof, view: proved.view };
     });
   },
 

@@ -6,7 +6,7 @@ use blindnotary_client::{Budget, Error, Login, Party, TemplateOptions};
 use blindnotary_page::{Edition, Quantity, body::Page, tape::Tape};
 use blindnotary_proof::{Kept, TemplateCapture};
 use blindnotary_template::{Field, Observed, Place, Request, Template, Test, Values};
-use js_sys::Promise;
+use js_sys::{Function, Promise};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
@@ -181,6 +181,7 @@ pub async fn prove_template(
     template: String,
     settings: String,
     login: Promise,
+    on_sessions_lost: Option<Function>,
 ) -> Result<Outcome, JsValue> {
     let template = parse(&template)?;
     let mut settings = Settings::new(&settings)?;
@@ -191,7 +192,13 @@ pub async fn prove_template(
         let json = JsFuture::from(login).await.ok().and_then(|json| json.as_string()).unwrap_or_default();
         let sources: Sources =
             serde_json::from_str(&json).map_err(|error| Error::usage(format_args!("bad login: {error}")))?;
-        let own = sources.sessions_lost.map(|lost| budget.get_or_init(|| Budget::resume(lost)).clone());
+        // A listener that throws must not cost the session.
+        let tell = move |count: u32| {
+            drop(on_sessions_lost.as_ref().map(|it| it.call1(&JsValue::NULL, &count.into())))
+        };
+        let own = sources
+            .sessions_lost
+            .map(|lost| budget.get_or_init(|| Budget::resume(lost).on_change(tell)).clone());
         Ok(Login { values: sources.take(&template)?.0, budget: own })
     };
     link.run(async {

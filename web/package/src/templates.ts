@@ -78,6 +78,11 @@ export interface TemplateOptions extends FleetOptions, Choices {
    * request. Relays are then dialled ahead, which saves three round trips if the login comes within ten seconds.
    */
   loggingIn?: EventTarget;
+  /**
+   * For a login with `sessionsLost`: hears what that count would be if the program ended now, before each session in
+   * which a notary could test a guess and again after it. Store the number, and give it with the login next time.
+   */
+  onSessionsLost?: (count: number) => void;
 }
 
 /** What a login gives a template. It holds credentials. */
@@ -105,7 +110,7 @@ export function readTemplate(template: string): Promise<Template> {
 
 /** Fetches a template's requests through notaries, and returns one proof that has passed the verifier. */
 export function proveTemplate(template: string, options: TemplateOptions): Promise<Proved> {
-  const { login, loggingIn, signal, ...rest } = options;
+  const { login, loggingIn, signal, onSessionsLost, ...rest } = options;
   const abandoned = new AbortController();
   const sources = Promise.resolve(login ?? {})
     .then(encodeLogin)
@@ -117,7 +122,7 @@ export function proveTemplate(template: string, options: TemplateOptions): Promi
     const stop = () => loggingIn?.removeEventListener("activity", renew);
     loggingIn?.addEventListener("activity", renew);
     void sources.then(stop);
-    const proving = async () => rust.prove_template(link, template, encode(others), sources);
+    const proving = async () => rust.prove_template(link, template, encode(others), sources, onSessionsLost);
     const outcome = await proving().finally(stop);
     const { fields, ...files } = unpack<Omit<Proved, "proof" | "capture">>(outcome);
     return { ...fields, ...files };

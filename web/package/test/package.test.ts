@@ -310,11 +310,14 @@ test("a template is prepared while its login is awaited, proved and verified", a
 
   let logIn!: (login: Package.TemplateLogin) => void;
   const login = new Promise<Package.TemplateLogin>((resolve) => (logIn = resolve));
+  const counts: number[] = [];
+  const onSessionsLost = (count: number) => counts.push(count);
   const onProgress = ({ step }: Package.Progress) =>
-    step === "preparing" && logIn({ requests: [{ method: "GET", ...page }] });
+    step === "preparing" && logIn({ requests: [{ method: "GET", ...page }], sessionsLost: 1 });
   const { config, cacert, resolve } = borrower;
   const fleet = { config, cacert, resolve, bind: "loan 7" };
-  const { proof, view } = await api.proveTemplate(template, { ...fleet, login, onProgress });
+  const { proof, view } = await api.proveTemplate(template, { ...fleet, login, onProgress, onSessionsLost });
+  assert.deepEqual([Math.max(...counts), counts.at(-1)], [2, 1]);
   const options = { trust: lender.trust, cacert, template, bind: "loan 7" };
   const verified = await api.verify(proof, options);
   assert.deepEqual([verified.valid, Object.values(verified.at_least), verified.fields], [true, ["5000"], view.fields]);
