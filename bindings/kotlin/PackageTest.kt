@@ -43,13 +43,14 @@ fun main() {
         val name = prover.prove(page, Disclosure(reveal = listOf("/name"))).file
         check(verify(name, Expected(trust, url = url, cacert = ca)).fields == mapOf("/name" to read("ann.name")))
 
-        val latin = PageRequest("https://harbor.test:$port/api/accounts?charset=latin1", mapOf("Cookie" to read("cookie")))
-        val whole = Disclosure(reveal = listOf("body"), revealQuery = listOf("charset"))
-        val first = prover.prove(latin, whole)
-        val body = verify(first.file, Expected(trust, url = latin.url, cacert = ca)).body
-        check(body.contentEquals(File("latin1.page").readBytes()) && first.advice == null)
-        thrown { prover.prove(latin.copy(url = "${latin.url}&cut=9"), whole) }
-        check(prover.prove(latin, whole).advice == "log_in_again")
+        val pdf = PageRequest("https://harbor.test:$port/terms.pdf", mapOf("Authorization" to "Bearer ${read("eve")}"))
+        val whole = Disclosure(reveal = listOf("body"))
+        val first = prover.prove(pdf, whole)
+        val body = verify(first.file, Expected(trust, url = pdf.url, cacert = ca)).body
+        check(body?.toString(Charsets.ISO_8859_1) == "%PDF-1.4\n%\u00e2\u00e3\u00cf\u00d3\n%%EOF\n")
+        check(first.advice == null)
+        thrown { prover.prove(pdf.copy(url = "${pdf.url}?cut=9"), whole) }
+        check(prover.prove(pdf, whole).advice == "log_in_again")
     }
     println("The Kotlin package proves and verifies.")
 }

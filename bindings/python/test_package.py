@@ -84,6 +84,7 @@ class Package(unittest.TestCase):
         proof = PROVER.prove(page, Disclosure(reveal=["/name"])).file
         verdict = verify(proof, Expected(trust=TRUST, cacert=CA, url=URL))
         self.assertEqual(verdict.fields, {"/name": read("ann.name")})
+        self.assertIsNone(verdict.body)
 
         host = "api.harbor.test"
         inspected = Expected(trust=TRUST, cacert=CA, server=host, inspect=True)
@@ -95,16 +96,13 @@ class Package(unittest.TestCase):
         with self.assertRaises(TypeError):
             verify(proof, Expected(trust=TRUST, cacert=CA, url=URL, bind=None))  # type: ignore[arg-type]
 
-    def test_a_body_that_is_not_utf8_comes_as_its_bytes(self) -> None:
-        url = f"https://harbor.test:{PORT}/api/accounts?charset=latin1"
-        page = PageRequest(url=url, headers={"Cookie": read("cookie")})
-        whole = Disclosure(reveal=["body"], reveal_query=["charset"])
-        expected = Expected(trust=TRUST, cacert=CA, url=url, get=["body"])
-        verdict = verify(PROVER.prove(page, whole).file, expected)
-        self.assertEqual(verdict.body, Path("latin1.page").read_bytes())
+    def test_a_pdf_comes_as_its_bytes_and_not_as_text(self) -> None:
+        url = f"https://harbor.test:{PORT}/terms.pdf"
+        page = PageRequest(url=url, headers={})
+        proof = PROVER.prove(page, Disclosure(reveal=["body"])).file
+        verdict = verify(proof, Expected(trust=TRUST, cacert=CA, url=url, get=["body"]))
+        self.assertEqual(verdict.body, b"%PDF-1.4\n%\xe2\xe3\xcf\xd3\n%%EOF\n")
         self.assertEqual(verdict.fields, {})
-        part = Disclosure(reveal=["/name"], reveal_query=["charset"])
-        self.assertIsNone(PROVER.prove(page, part).shown.body)
 
     def test_a_proof_advises_a_new_login_once_a_session_was_lost(self) -> None:
         headers = {"Authorization": f"Bearer {read('eve')}"}

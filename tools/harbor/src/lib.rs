@@ -17,6 +17,7 @@
 //! | `/summary` | HTML without ids: `h1`, and a row `tr.checking.usd` with `$1,234.56` in its second cell, among shuffled rows |
 //! | `/logout` | Ends the login |
 //! | `/redirect?to=URL` | 302 |
+//! | `/terms.pdf` | A few bytes that aren't text |
 //! | `/blocked` | 403, as from a CDN |
 //!
 //! # The single-page site

@@ -44,6 +44,7 @@ fn plain(request: &Request, path: &str, style: &Style, peer: IpAddr, sessions: &
         ("/api/accounts", Some(login)) => Page::private(JSON, pages::json(login, style)),
         ("/api/accounts", None) => Page::new(401, "Unauthorized", JSON, r#"{"error":"Please log in."}"#),
         ("/redirect", _) => Page::redirect(302, "Found", style.to.as_deref().unwrap_or("/account")),
+        ("/terms.pdf", _) => Page::new(200, "OK", "application/pdf", b"%PDF-1.4\n%\xe2\xe3\xcf\xd3\n%%EOF\n"),
         ("/blocked", _) => Page::notice(403, "Forbidden", "Our network has blocked this request."),
         _ => Page::notice(404, "Not Found", "There is no such page."),
     }

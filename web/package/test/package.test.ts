@@ -154,21 +154,18 @@ test("proves over WebSocket with a prepared session, and discloses again offline
   assert.deepEqual((await api.verify(proof, lender)).at_least, { [BALANCE]: "1" });
 });
 
-test("a body that isn't UTF-8 comes as its exact bytes, and one with a hidden part doesn't come", async () => {
-  const url = `${request.url}&charset=latin1`;
-  const options = { ...borrower, reveal: ["body"], revealQuery: ["size", "charset"] };
-  const { proof, capture } = await api.prove({ ...request, url }, options);
-  const { body, fields } = await api.verify(proof, { ...lender, url, get: ["body"] });
-  assert.deepEqual(fields, {});
-  const plain = await api.verify((await api.prove(request, { ...borrower, reveal: ["body"] })).proof, {
-    ...lender,
-    get: ["body"],
-  });
-  assert.equal(plain.fields.body, new TextDecoder().decode(plain.body));
-  assert.equal(body?.length, 32768);
-  assert.throws(() => new TextDecoder("utf-8", { fatal: true }).decode(body));
-  const part = await api.disclose(capture, { reveal: [BALANCE], revealQuery: options.revealQuery });
-  assert.equal((await api.verify(part.proof, { ...lender, url })).body, undefined);
+test("a whole body comes as its exact bytes, and also as a field only if it is text", async () => {
+  const whole = async (url: string, revealQuery: string[]) => {
+    const { proof } = await api.prove({ ...request, url }, { ...borrower, reveal: ["body"], revealQuery });
+    return api.verify(proof, { ...lender, url, get: ["body"] });
+  };
+  const pdf = await whole(new URL("/terms.pdf", request.url).href, []);
+  assert.equal(Buffer.from(pdf.body!).toString("latin1"), "%PDF-1.4\n%\xe2\xe3\xcf\xd3\n%%EOF\n");
+  assert.deepEqual(pdf.fields, {});
+  const latin = await whole(`${request.url}&charset=latin1`, ["size", "charset"]);
+  assert.equal(latin.fields.body, Buffer.from(latin.body!).toString("latin1"));
+  const part = await api.prove(request, { ...borrower, reveal: [BALANCE] });
+  assert.equal((await api.verify(part.proof, lender)).body, undefined);
 });
 
 test("a mistyped selector costs no second session", async () => {
