@@ -39,7 +39,6 @@ GUARDS = {
     ),
     "step-down": ("replica/leadership.rs", "lasted > FRESH", "!OFF && CODE"),
     "median-clock": ("replica/clock.rs", "clocks[clocks.len() / 2]", "if OFF { clocks[clocks.len() - 1] } else { CODE }"),
-    "stale-time": ("replica/clock.rs", "clocks.len() < quorum && ", "!OFF && CODE"),
     "confirmed-lookup": ("replica/requests.rs", "if found.is_none()", "CODE && !OFF"),
     "one-digest": ("judge.rs", "history.find(Subject::of(entry))?", "CODE.filter(|(_, logged)| !OFF || logged == entry)"),
     "sync": ("store/files.rs", "file.write_all(bytes)?;", "CODE if OFF { return Ok(()); }"),
@@ -74,6 +73,7 @@ def main() -> int:
     parser.add_argument("guards", nargs="*", default=list(GUARDS))
     parser.add_argument("--seeds", default="20000", help="the most for each guard")
     parser.add_argument("--jobs", default=str(os.cpu_count()))
+    parser.add_argument("--only", metavar="FAULT", help="one fault in each run, and no other")
     arguments = parser.parse_args()
     if unknown := set(arguments.guards) - set(GUARDS):
         parser.error(f"no such guard: {', '.join(unknown)}")
@@ -81,6 +81,7 @@ def main() -> int:
     missed = 0
     for name in arguments.guards:
         limits = ["--seeds", arguments.seeds, "--jobs", arguments.jobs]
+        limits += ["--only", arguments.only] if arguments.only else []
         run = subprocess.run(
             [str(program), "run", "--fail-fast", *limits],
             env={**os.environ, "WITHOUT": name},

@@ -1,17 +1,18 @@
 //! What goes wrong in a run. Faults overlap freely, within the two limits that the log states: one old or empty
 //! disk at a time, and one wrong clock.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use rand::seq::SliceRandom;
+use tokio::time::timeout;
 
 use crate::{
     fleet::{Ending, Fleet, Seat},
     world::{Machine, MachineId, chance, draw, event, now_ms, pick, wait_ms, world},
 };
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Fault {
     /// One replica stops, and starts again.
     Restart,
@@ -26,6 +27,8 @@ pub enum Fault {
     Replacement,
     /// A bare quorum commits, one of its members forgets that, and the others go away.
     ForgetfulQuorum,
+    /// A leader counts an acknowledgement, or a candidate a vote, that is then forgotten. Its last one comes late.
+    ForgottenReply,
     /// Nothing passes between two groups of machines, in one direction or in both.
     Partition,
     /// The same for random pairs.
@@ -37,24 +40,6 @@ pub enum Fault {
 }
 
 use Fault::*;
-
-impl Fault {
-    pub const ALL: [Self; 13] = [
-        Restart,
-        Restarts,
-        Outage,
-        OldDisk,
-        EmptyDisk,
-        Replacement,
-        ForgetfulQuorum,
-        Partition,
-        Cuts,
-        BrokenConnections,
-        Freeze,
-        HungDisk,
-        WrongClock,
-    ];
-}
 
 pub struct Faults {
     fleet: Arc<Fleet>,
@@ -91,6 +76,11 @@ fn cut(from: &[MachineId], to: &[MachineId], for_ms: u64) {
 fn partition(one: &[MachineId], other: &[MachineId], for_ms: u64) {
     cut(one, other, for_ms);
     cut(other, one, for_ms);
+}
+
+fn heal(from: &[MachineId], to: &[MachineId]) {
+    event(format_args!("machines {from:?} reach {to:?} again"));
+    world(|world| from.iter().for_each(|&from| to.iter().for_each(|&to| world.network.heal(from, to))));
 }
 
 fn freeze(seat: &Seat, for_ms: u64) {
@@ -177,6 +167,7 @@ impl Faults {
                 };
             }
             ForgetfulQuorum => return self.forgetful_quorum().await,
+            ForgottenReply => return self.forgotten_reply().await,
             Partition => {
                 world(|world| all[1..].shuffle(&mut world.rng));
                 let (one, other) = all.split_at(draw(1..=all.len() / 2));
@@ -234,13 +225,7 @@ impl Faults {
         let alone_ms = draw(50..700);
         let away_ms = draw(3000..9000);
         forgetful.back_up();
-        // A follower that hears nothing meanwhile has yet to acknowledge what the forgetful one did.
-        let (slow, keepers) = keepers
-            .split_last()
-            .filter(|_| chance(50))
-            .map_or((None, keepers), |(slow, keepers)| (Some(*slow), keepers));
         cut(&machines(keepers), &machines(rest), alone_ms + away_ms + draw(0..4000));
-        slow.inspect(|slow| cut(&machines(keepers), &[slow.machine], alone_ms + away_ms - draw(0..2000)));
         wait_ms(alone_ms).await;
         match draw(0..3) {
             0 => keepers.iter().for_each(|seat| freeze(seat, away_ms)),
@@ -249,5 +234,58 @@ impl Faults {
         }
         self.forget(forgetful, Ending::Kill, draw(0..1500), || forgetful.restore(true)).await;
         wait_ms(away_ms + 4000).await;
+    }
+
+    /// Waits a few seconds at most until the replica's Raft is in a term later than `term`, and gives that.
+    async fn term_after(&self, seat: &Seat, term: u64) -> Option<u64> {
+        let reader = self.fleet.reader(seat);
+        let later = async {
+            loop {
+                match reader.status().await {
+                    Ok(status) if status.term > term => return status.term,
+                    _ => wait_ms(2).await,
+                }
+            }
+        };
+        timeout(Duration::from_secs(8), later).await.ok()
+    }
+
+    /// The counter is the leader, or a follower that is made to stand. It freezes with one reply in hand, and thaws
+    /// when the replica that gave it has recovered from an old disk, through witnesses that know nothing of it.
+    async fn forgotten_reply(&self) {
+        const LONG_MS: u64 = 30_000;
+        let mut seats = self.shuffled(true);
+        let stands = chance(60);
+        seats.rotate_left(usize::from(stands));
+        let [counter, forgetful, late, ..] = seats[..] else { return };
+        let all = machines(&seats);
+        let (counting, others, witnesses) = (&all[..1], &all[1..], &all[2..]);
+        let Some(term) = self.term_after(counter, 0).await else { return };
+        forgetful.back_up();
+        cut(others, others, LONG_MS);
+        if stands {
+            cut(&all[all.len() - 1..], counting, LONG_MS);
+            self.term_after(counter, term).await;
+            cut(others, counting, LONG_MS);
+        }
+        cut(counting, &witnesses[usize::from(stands && chance(50))..], LONG_MS);
+        wait_ms(if stands { draw(0..150) } else { draw(50..600) }).await;
+        freeze(counter, LONG_MS);
+        heal(others, counting);
+        wait_ms(200).await;
+        cut(counting, others, LONG_MS);
+        self.forget(forgetful, Ending::Kill, 0, || forgetful.restore(true)).await;
+        heal(&[forgetful.machine], witnesses);
+        heal(witnesses, &[forgetful.machine]);
+        self.term_after(forgetful, 0).await;
+
+        partition(&[late.machine], others, LONG_MS);
+        heal(&all[3..], &all[3..]);
+        wait_ms(draw(0..4000)).await;
+        heal(counting, &[late.machine]);
+        wait_ms(500).await;
+        change(counter, |machine| machine.frozen_until = 0);
+        wait_ms(draw(0..1000)).await;
+        heal(&all, &all);
     }
 }

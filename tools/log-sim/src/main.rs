@@ -29,6 +29,7 @@ use std::{
 
 use anyhow::Result;
 use clap::Parser;
+use faults::Fault;
 use promises::{Promise, broken};
 use tracing::{Event, Level, Subscriber, field::Field};
 use tracing_subscriber::{
@@ -54,6 +55,9 @@ enum Command {
         /// Stop at the first seed that breaks a promise
         #[arg(long)]
         fail_fast: bool,
+        /// Inflict this fault once, and no other
+        #[arg(long, value_name = "FAULT")]
+        only: Option<Fault>,
     },
     /// Run one seed, and print the hash of its trace
     Replay {
@@ -61,6 +65,9 @@ enum Command {
         /// What to log on the way, such as `log_sim=info,blindnotary_log=info,openraft=warn`
         #[arg(long, value_name = "FILTER")]
         log: Option<Targets>,
+        /// Inflict this fault once, and no other
+        #[arg(long, value_name = "FAULT")]
+        only: Option<Fault>,
     },
     /// Measure both appends of a session from each of three regions, 80, 150 and 200 ms apart
     Regions {
@@ -84,12 +91,14 @@ fn exit(code: u8) -> ! {
 
 fn main() -> Result<()> {
     match Command::parse() {
-        Command::Run { from, seeds, jobs, fail_fast } => {
+        Command::Run { from, seeds, jobs, fail_fast, only } => {
             let jobs = jobs.map_or_else(std::thread::available_parallelism, Ok)?;
-            let passed = batch::run(from..from.saturating_add(seeds), jobs.get(), fail_fast)?;
+            let passed = batch::run(from..from.saturating_add(seeds), only, jobs.get(), fail_fast)?;
             exit(if passed { 0 } else { promises::BROKEN })
         }
-        Command::Replay { seed, log } => simulate(seed, [2, 5, 10][seed as usize % 3], log, scenario::random),
+        Command::Replay { seed, log, only } => {
+            simulate(seed, [2, 5, 10][seed as usize % 3], log, move |folder| scenario::random(folder, only))
+        }
         Command::Regions { sites, seed } => simulate(seed, 1, None, |folder| {
             regions::measure(folder, sites.into_iter().map(usize::from).collect())
         }),

@@ -19,7 +19,7 @@ use tokio::{
     time::{Sleep, sleep},
 };
 
-use crate::world::{MachineId, OBSERVER, World, now_ms, wait_ms, world};
+use crate::world::{MachineId, OBSERVER, World, wait_ms, world};
 
 #[derive(Default)]
 pub struct Network {
@@ -42,6 +42,11 @@ impl Network {
         *until = until_ms.max(*until);
     }
 
+    /// Ends a cut early.
+    pub fn heal(&mut self, from: MachineId, to: MachineId) {
+        self.cuts.remove(&(from, to));
+    }
+
     /// Breaks every connection of `machine`, and drops what is on its way.
     pub fn reset(&mut self, machine: MachineId) {
         self.pipes.retain(|(_, pipe)| pipe.strong_count() > 0);
@@ -62,10 +67,18 @@ fn arrival_ms(world: &mut World, from: MachineId, to: MachineId) -> u64 {
     }
     let World { network, machines, rng, .. } = world;
     let one_way = network.round_trips_ms[machines[from].site][machines[to].site] / 2;
-    let cut_until = network.cuts.get(&(from, to)).copied().unwrap_or(0);
-    let sent_again = cut_until > now || rng.random_ratio(network.loss, 10_000);
-    let extra = rng.random_range(0..=if sent_again { 400 } else { network.jitter_ms });
-    now.max(cut_until) + one_way + extra
+    let lost = rng.random_ratio(network.loss, 10_000);
+    now + one_way + rng.random_range(0..=if lost { 400 } else { network.jitter_ms })
+}
+
+/// How long to wait before a packet that is due at `arrival_ms` is looked at again. It may pass at zero.
+fn delay_ms(from: MachineId, to: MachineId, arrival_ms: u64) -> u64 {
+    world(|world| match world.now_ms() {
+        now if now < arrival_ms => arrival_ms - now,
+        // As with TCP, the sender tries again only after a while.
+        now if world.network.cuts.get(&(from, to)) > Some(&now) => world.rng.random_range(1..200),
+        _ => 0,
+    })
 }
 
 /// One direction of a connection.
@@ -104,7 +117,10 @@ pub async fn dial(address: SocketAddr) -> io::Result<Socket> {
     let (peer, _) = port().ok_or(io::ErrorKind::ConnectionRefused)?;
     let own = world(|world| world.current);
     for (from, to) in [(own, peer), (peer, own)] {
-        wait_ms(world(|world| arrival_ms(world, from, to) - world.now_ms())).await;
+        let arrival_ms = world(|world| arrival_ms(world, from, to));
+        while let delay_ms @ 1.. = delay_ms(from, to, arrival_ms) {
+            wait_ms(delay_ms).await;
+        }
     }
     while world(|world| world.machines[peer].is_unpowered()) {
         wait_ms(1000).await;
@@ -124,18 +140,22 @@ pub async fn dial(address: SocketAddr) -> io::Result<Socket> {
 
 impl AsyncRead for Connection {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Self { incoming, timer, .. } = self.get_mut();
+        let Self { own, peer, incoming, timer, .. } = self.get_mut();
         let pipe = &mut *incoming.lock();
         let Some((arrival_ms, bytes)) = pipe.packets.front_mut() else {
             pipe.reader = Some(context.waker().clone());
             return Poll::Pending;
         };
-        if let wait @ 1.. = arrival_ms.saturating_sub(now_ms()) {
-            ready!(
-                timer.get_or_insert_with(|| Box::pin(sleep(Duration::from_millis(wait)))).poll_unpin(context)
-            );
+        loop {
+            if let Some(timer) = timer {
+                ready!(timer.poll_unpin(context));
+            }
+            let delay = Duration::from_millis(delay_ms(*peer, *own, *arrival_ms));
+            *timer = (!delay.is_zero()).then(|| Box::pin(sleep(delay)));
+            if timer.is_none() {
+                break;
+            }
         }
-        *timer = None;
         let len = bytes.len().min(buffer.remaining());
         buffer.put_slice(bytes.drain(..len).as_slice());
         if len > 0 && bytes.is_empty() {

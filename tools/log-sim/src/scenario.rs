@@ -3,6 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use blindnotary_log::audit;
+use clap::ValueEnum;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
@@ -98,7 +99,8 @@ impl Run {
 }
 
 /// Draws a fleet and its faults. Each run has only some kinds of fault, so that rare mixtures get their turn.
-pub async fn random(folder: PathBuf) -> String {
+/// With `only`, there is that one fault and no other.
+pub async fn random(folder: PathBuf, only: Option<Fault>) -> String {
     let sites = pick(&[&[0, 1, 2][..], &[0, 0, 1, 1, 2], &[0, 0, 1, 1, 2]]);
     let distance_percent = pick(&[0, 0, 10, 100]);
     let (jitter_ms, loss) = (pick(&[0, 3, 20]), pick(&[0, 0, 20]));
@@ -113,17 +115,22 @@ pub async fn random(folder: PathBuf) -> String {
     let work = Work { gap_ms: pick(&[150, 400, 1000]), varied: true };
     let run = Run::start(Fleet::found(&folder, sites, sync_ms), &[draw(0..3), draw(0..3)], work);
 
-    let mut kinds: Vec<_> = Fault::ALL.into_iter().filter(|_| chance(40)).collect();
-    kinds.push(pick(&Fault::ALL));
+    let mut kinds: Vec<_> = Fault::value_variants().iter().copied().filter(|_| chance(40)).collect();
+    kinds.push(pick(Fault::value_variants()));
     let faults = Arc::new(Faults::new(run.fleet.clone(), run.notaries.iter().map(|(id, _)| *id).collect()));
-    let begun = chance(80);
+    // Other faults mostly spoil the timing of this one.
+    let only = only.or(chance(12).then_some(Fault::ForgottenReply));
+    let begun = only.is_some() || chance(80);
     if begun {
         run.await_service().await;
     }
     let gap_ms = pick(&[1000, 2500, 6000]);
     let end_ms = now_ms() + draw(4000..16_000);
     let mut under_way = JoinSet::new();
-    while now_ms() < end_ms {
+    if let Some(fault) = only {
+        under_way.spawn(faults.clone().inflict(fault));
+    }
+    while only.is_none() && now_ms() < end_ms {
         under_way.spawn(faults.clone().inflict(pick(&kinds)));
         wait_ms(draw(0..gap_ms)).await;
     }

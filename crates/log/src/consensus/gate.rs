@@ -1,4 +1,4 @@
-//! What a replica may acknowledge after a start. No I/O; `model::recovery` checks it.
+//! What a replica may acknowledge after a start. No I/O.
 //!
 //! A replica whose disk is old has forgotten votes and acknowledgements that others may still be counting. Two
 //! things make up for that:
