@@ -216,6 +216,10 @@ impl RaftNetworkV2<Types> for Channel {
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
             closed = cancel => Err(closed.into()),
+            // A machine that loses power closes no connection, and the transfer would wait out its patience.
+            () = self.network.peers.await_new_pass(self.to) => {
+                Err(unreachable(io::Error::other("it has started again")).into())
+            }
             vote = self.transfer(vote, snapshot.into()) => Ok(SnapshotResponse::new(vote.map_err(unreachable)?)),
         }
     }

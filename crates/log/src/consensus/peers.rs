@@ -5,7 +5,7 @@ use std::{collections::HashMap, io, sync::Arc, time::Duration};
 use blindnotary_net::Connector;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     judge::History,
@@ -188,6 +188,15 @@ impl Peers {
     pub fn learn_pass(&self, id: RaftId, pass: u64) {
         if let Some(heard) = self.known.lock().heard.get_mut(&id) {
             heard.pass = pass;
+        }
+    }
+
+    /// Returns once `id` shows another pass than now, as it does after a start.
+    pub async fn await_new_pass(&self, id: RaftId) {
+        let pass = || self.known.lock().heard.get(&id).map(|heard| heard.pass);
+        let first = pass();
+        while pass() == first {
+            sleep(ALIVE / 4).await;
         }
     }
 
