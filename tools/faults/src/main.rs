@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use faults::load::{Load, Target, Workload};
+use faults::load::{Load, Target, Workload, start_banks};
 use faults::local::{self, Plan};
 use faults::{
     check,
@@ -84,8 +84,13 @@ fn main() -> Result<ExitCode> {
             kept
         }
         Command::Load { dir, workload, seconds, crowd, banks, out } => {
-            let target = Target { binary: testbed::binary()?, dir, detours: HashMap::new(), banks };
-            let load = Load::start(target, &workload, &out)?;
+            let target = Target {
+                binary: testbed::binary()?,
+                dir,
+                detours: HashMap::new(),
+                regions: Default::default(),
+            };
+            let load = Load::start(target, start_banks(banks)?, &workload, &out)?;
             crowd.into_iter().for_each(|size| load.crowd(size));
             let wait =
                 async { tokio::time::timeout(Duration::from_secs(seconds), tokio::signal::ctrl_c()).await };

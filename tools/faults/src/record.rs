@@ -162,6 +162,9 @@ pub enum Outcome {
 pub struct Call {
     /// The name in the notary's certificate.
     pub notary: String,
+    /// Whether the tester put that notary in another region than the borrower.
+    #[serde(default)]
+    pub far: bool,
     /// The hello or the lookup.
     pub asked: Ms,
     /// A hash of the hello's offer, which holds the borrower's first public value. A lookup has none.

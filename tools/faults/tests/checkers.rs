@@ -16,7 +16,16 @@ fn each_checker_passes_a_real_record_and_fails_a_doctored_one() {
     let dir = tempfile::tempdir().unwrap();
     let only = ["kill-notary-at-reply", "rotate", "empty-disk-follower", "kill-notary-at-release"];
     let only = only.iter().map(|name| name.parse().unwrap()).collect();
-    let plan = Plan { notaries: 2, replicas: 3, short: false, only, rounds: 1, calm: 500, previous: None };
+    let plan = Plan {
+        notaries: 2,
+        replicas: 3,
+        distances: None,
+        short: false,
+        only,
+        rounds: 1,
+        calm: 500,
+        previous: None,
+    };
     let workload = Workload { seed: 1, rate: 1, link: testbed::link::Shape::OPEN, slow: false, mixed: false };
     local::run(&testbed::binary().unwrap(), &plan, &workload, dir.path()).unwrap();
     let record = Record::load(dir.path()).unwrap();
@@ -37,6 +46,11 @@ fn each_checker_passes_a_real_record_and_fails_a_doctored_one() {
     keep_time(&mut steady);
     assert!(check::timing(&steady).holds(), "{}", check::timing(&steady));
     assert_caught(&steady, check::timing, TIMING);
+
+    // Somebody else's crowd need not get the tester's borrowers refused.
+    declare(&mut steady, Effect::Overload);
+    assert!(check::overload(&steady).holds(), "{}", check::overload(&steady));
+    assert_caught(&steady, check::overload, UNREFUSED);
 }
 
 const RELEASE: &[Doctoring] = &[
@@ -161,17 +175,20 @@ const OVERLOAD: &[Doctoring] = &[
     ("failed by the bank", |record| proved(record).outcome = failure("tls", None)),
     ("didn't end cleanly", |record| proved(record).outcome = failure("notary_misbehaved", None)),
     ("aborted with internal", |record| finished(record).abort = Some("internal".into())),
-    ("met no refusal", |record| {
-        record
-            .history
-            .errands
-            .iter_mut()
-            .for_each(|errand| errand.calls.retain(|call| call.refusal.is_none()));
-        declare(record, Effect::Overload);
-    }),
+];
+
+const UNREFUSED: &[Doctoring] = &[
+    ("a crowd met no refusal", |record| proved(record).kind = Kind::Crowd),
+    ("had no proof in", |record| proved(record).ended += 10_001),
+    ("had no proof in", |record| proved(record).outcome = failure("unreachable", Some(1000))),
+    ("has no borrowers who were not refused", |record| record.history.faults[0].to = 1),
 ];
 
 const TIMING: &[Doctoring] = &[
+    ("2 of 2 borrowers went to another region", |record| {
+        finished(record).far = true;
+        record.history.errands.extend_from_within(..);
+    }),
     ("a stall of 2000 ms", |record| record.history.appends.last_mut().unwrap().ended += 2000),
     ("a stall of 2000 ms", |record| {
         record.history.appends.last_mut().unwrap().ended += 2000;

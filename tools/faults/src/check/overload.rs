@@ -1,12 +1,14 @@
 //! Promise 5.
 
 use super::verdict::Verdict;
-use crate::record::{Call, Effect, Errand, Ms, Outcome, Record};
+use crate::record::{Call, Effect, Errand, Fault, Kind, Ms, Outcome, Record};
 
 /// How long the bank waits for a handshake.
 const BANK_LIMIT_MS: Ms = 30_000;
 /// A client hangs up on a notary that is silent for longer, and so never reads a later refusal.
 const SILENCE_MS: Ms = 1000;
+/// The longest wait of a borrower who counts as shielded from a crowd.
+const SHIELDED_MS: Ms = 10_000;
 
 /// Refusals carry a hint that the client obeys, and an admitted session ends in time, one way or the other.
 pub fn overload(record: &Record) -> Verdict {
@@ -45,8 +47,7 @@ pub fn overload(record: &Record) -> Verdict {
 
     let refusals = || record.calls().filter_map(|(_, call)| call.refusal.as_ref());
     for crowd in record.faults(Effect::Overload) {
-        let refused = refusals().any(|refusal| (crowd.from..=crowd.to).contains(&refusal.at));
-        verdict.require(refused, "a crowd met no refusal");
+        refuses_or_shields(record, crowd, &mut verdict);
     }
     verdict.saw(refusals().count(), "refusals");
     verdict.needs(record.sessions().count(), "admitted sessions");
@@ -56,6 +57,29 @@ pub fn overload(record: &Record) -> Verdict {
         .evidence
         .push(format!("{longest} ms at most from dialling the bank to the request or the hang-up"));
     verdict
+}
+
+/// A crowd of the tester's own must meet a refusal. Of another's, the record shows only the tester's borrowers, whose
+/// small tenant is let into the notaries' reserve. So if none of them is refused, all must be served promptly.
+fn refuses_or_shields(record: &Record, crowd: &Fault, verdict: &mut Verdict) {
+    let during = crowd.from..=crowd.to;
+    let mut refusals = record.calls().filter_map(|(_, call)| call.refusal.as_ref());
+    if refusals.any(|refusal| during.contains(&refusal.at)) {
+        return;
+    }
+    let came = || record.history.errands.iter().filter(|errand| during.contains(&errand.began));
+    verdict.require(came().all(|errand| errand.kind != Kind::Crowd), "a crowd met no refusal");
+    let judged: Vec<_> =
+        came().filter(|errand| matches!(errand.kind, Kind::Get | Kind::Post | Kind::Pair)).collect();
+    verdict.needs(judged.len(), "borrowers who were not refused during another's crowd");
+    for Errand { id, outcome, began, ended, .. } in judged {
+        verdict.require(
+            matches!(outcome, Outcome::Proved { .. }) && ended - began <= SHIELDED_MS,
+            format_args!(
+                "nobody was refused during a crowd, and errand {id} had no proof in {SHIELDED_MS} ms"
+            ),
+        );
+    }
 }
 
 fn hints(errand: &Errand, verdict: &mut Verdict) {

@@ -65,6 +65,7 @@ pub fn timing(record: &Record) -> Verdict {
     let mut by_leader = Vec::new();
     let mut excused = Vec::new();
     let mut weak = Vec::new();
+    let mut far = Vec::new();
     let mut failures = BTreeMap::<_, usize>::new();
     for errand in record.history.errands.iter().filter(|errand| TIMED.contains(&errand.kind)) {
         let during = errand.began..errand.ended;
@@ -78,6 +79,9 @@ pub fn timing(record: &Record) -> Verdict {
         } else if errand.kind == Kind::Weak {
             // Its link alone takes longer than the limit, but it must not fail.
             weak.push(errand);
+        } else if is_far(errand) {
+            // Likewise, the way to another region.
+            far.push(errand);
         } else if errand
             .calls
             .iter()
@@ -96,7 +100,15 @@ pub fn timing(record: &Record) -> Verdict {
     let waits = |errands: &[&Errand]| errands.iter().map(|errand| wait(errand)).collect();
     verdict.spread("POSTs that kept their session", waits(&posts));
     verdict.spread("borrowers on weak links", waits(&weak));
-    for errand in calm.iter().chain(&posts).chain(&by_notary).chain(&by_leader).chain(&weak) {
+    verdict.spread("borrowers served by another region", waits(&far));
+    let is_untroubled = |errand: &&&Errand| cause(record, &(errand.began..errand.ended)).is_empty();
+    let strayed = far.iter().filter(is_untroubled).count();
+    let untroubled = strayed + calm.iter().chain(&posts).filter(is_untroubled).count();
+    verdict.require(
+        strayed <= untroubled.div_ceil(100),
+        format_args!("with no fault, {strayed} of {untroubled} borrowers went to another region"),
+    );
+    for errand in calm.iter().chain(&far).chain(&posts).chain(&by_notary).chain(&by_leader).chain(&weak) {
         if let Outcome::Failed { message, .. } = &errand.outcome {
             verdict.require(
                 false,
@@ -169,6 +181,10 @@ fn stalls(record: &Record) -> Vec<Stall> {
 
 fn term(reading: &Reading) -> Option<u64> {
     if let Answer::Served { term, .. } = reading.answer { Some(term) } else { None }
+}
+
+fn is_far(errand: &Errand) -> bool {
+    errand.calls.iter().any(|call| call.far && call.served())
 }
 
 /// Whether a POST left, and its notary was lost before the attestation.

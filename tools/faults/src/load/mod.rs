@@ -2,6 +2,7 @@
 //!
 //! The borrowers are the product's own client. All that they exchange with notaries passes a [tap](Point).
 
+mod banks;
 mod dump;
 mod errand;
 mod observers;
@@ -11,7 +12,7 @@ mod shared;
 mod tap;
 mod trip;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -29,10 +30,11 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
+pub use self::banks::{Banks, start_banks};
 use self::shared::Shared;
 pub use self::shared::{RECEIPT_DEADLINE, RECOVERY, Target, Workload};
 pub use self::trip::{Held, Point};
-use crate::record::{self, BankRequest, Effect, Fault, History, Kind, Ms, Tls};
+use crate::record::{self, BankRequest, Effect, Fault, History, Kind, Ms};
 
 /// How long the errands that are under way at the end may still take. A slow one needs over a minute.
 const LAST_ERRANDS: Duration = Duration::from_secs(300);
@@ -49,36 +51,30 @@ pub struct Load {
 }
 
 impl Load {
-    /// Starts the banks, the borrowers and the observers. The record goes to the new or empty folder `out`.
-    pub fn start(target: Target, workload: &Workload, out: &Path) -> Result<Self> {
+    /// Starts the borrowers and the observers. The record goes to the new or empty folder `out`.
+    pub fn start(target: Target, banks: Banks, workload: &Workload, out: &Path) -> Result<Self> {
         fs::create_dir_all(out).with_context(|| format!("can't make {}", out.display()))?;
         ensure!(fs::read_dir(out)?.next().is_none(), "{} is not empty", out.display());
         fs::create_dir(out.join("proofs"))?;
-        let fleet = FleetDir::load(&target.dir)?;
-        let notaries = notary_credentials(&target.dir)?;
-        let mut banks = BTreeMap::new();
-        let kinds = [
-            (Tls::Usual, ""),
-            (Tls::Tls13, " --only tls13"),
-            (Tls::Aes256, " --only aes256"),
-            (Tls::X25519, " --only x25519"),
-        ];
-        for (offset, (tls, only)) in (0..).zip(kinds) {
-            let mut options: harbor::Options = format!("--key p256{only}").parse()?;
-            if let Some(first) = target.banks {
-                options.listen =
-                    (first.ip(), first.port().checked_add(offset).context("no such port")?).into();
+        let mut fleet = FleetDir::load(&target.dir)?;
+        for url in &mut fleet.relays {
+            if let Some(detour) = url.strip_prefix("ws://").and_then(|address| target.detours.get(address)) {
+                *url = format!("ws://{detour}");
             }
-            banks.insert(tls, harbor::Bank::start(options)?);
         }
+        let notaries = notary_credentials(&target.dir)?;
         let authorities: String = banks.values().map(harbor::Bank::ca_pem).collect();
         fs::copy(target.dir.join(record::TRUST), out.join(record::TRUST))?;
         fs::write(out.join(record::AUTHORITY), &authorities)?;
 
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed()?;
         let ticket = Ticket::mint(fleet.issuer()?.identity(), "faults", since_1970.as_secs() + 7 * 86_400)?;
-        let config =
-            Config::new(fleet.root.to_string(), fleet.notaries.clone(), fleet.replicas.clone(), ticket);
+        let config = Config::new(
+            fleet.root.to_string(),
+            fleet.listed(&fleet.notaries),
+            fleet.replicas.clone(),
+            ticket,
+        );
         let work = Runtime::new()?;
         let io = Builder::new_multi_thread().enable_all().build()?;
         let history = History {
@@ -120,6 +116,11 @@ impl Load {
     /// The record's clock.
     pub fn now(&self) -> Ms {
         self.shared.now()
+    }
+
+    /// Borrowers a second, on average.
+    pub fn rate(&self) -> usize {
+        usize::from(self.shared.workload.rate) * mixes(&self.shared).len()
     }
 
     /// Records a fault that has been in force since `from`.

@@ -50,14 +50,16 @@ impl Platform for Tapped {
 
     async fn dial_notary(&self, address: &str) -> io::Result<Self::Stream> {
         let trip = self.0.clone();
-        let address = self.0.shared.route(address);
+        let errand = trip.errand.lock().id;
+        let distance = trip.shared.distance(errand, address);
+        let address = trip.shared.route(address);
         self.open(async move {
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-            let stream = trip.link.connect(listener.local_addr()?).await?;
+            let stream = trip.link.beyond(distance).connect(listener.local_addr()?).await?;
             let (near, _) = listener.accept().await?;
             let connector = Connector::new(tls::client_config(trip.shared.root(), Role::Notary));
             let (far, certificate) = connector.connect(&address).await?;
-            tokio::spawn(tap::run(trip, near, far, certificate.name().to_owned()));
+            tokio::spawn(tap::run(trip, near, far, certificate.name().to_owned(), !distance.is_zero()));
             Ok(Box::new(stream) as Carrier)
         })
         .await

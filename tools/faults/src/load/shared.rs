@@ -1,6 +1,6 @@
 //! The settings of a load, and the state that its parts share.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,11 +10,12 @@ use blindnotary_client::{Config, Roots};
 use blindnotary_net::{Credentials, FleetDir};
 use blindnotary_trust::{Checkpoint, RootKey};
 use parking_lot::Mutex;
-use testbed::link::Shape;
+use testbed::{Regions, link::Shape};
 use tokio::runtime::Handle;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use crate::record::{Errand, Head, History, Ms, Tls};
+use super::banks::Banks;
+use crate::record::{Errand, Head, History, Ms};
 
 /// How long a fleet may take to be whole again, once nothing is being done to it.
 pub const RECOVERY: Duration = Duration::from_secs(60);
@@ -50,8 +51,8 @@ pub struct Target {
     pub dir: PathBuf,
     /// Proxies to dial in place of nodes' addresses. Reads of the log never use them.
     pub detours: HashMap<String, SocketAddr>,
-    /// The first of the banks' four ports, if relays must find them.
-    pub banks: Option<SocketAddr>,
+    /// The regions that borrowers are dealt to, and the delays to add on their way to notaries.
+    pub regions: Regions,
 }
 
 pub(super) struct Shared {
@@ -61,7 +62,7 @@ pub(super) struct Shared {
     pub workload: Workload,
     pub config: Config,
     pub notaries: HashMap<String, Credentials>,
-    pub banks: BTreeMap<Tls, harbor::Bank>,
+    pub banks: Banks,
     pub roots: Roots,
     pub origin: (Instant, Ms),
     pub history: Mutex<History>,
@@ -80,6 +81,14 @@ impl Shared {
 
     pub fn root(&self) -> RootKey {
         self.fleet.root
+    }
+
+    /// The round trip from an errand's region to that of the notary at `address`.
+    pub fn distance(&self, errand: usize, address: &str) -> Duration {
+        let regions = &self.target.regions;
+        // In runs of three, because every third errand is a template's.
+        let pair = regions.nth(errand / 3).zip(self.fleet.regions.get(address));
+        pair.map_or(Duration::ZERO, |(own, its)| regions.round_trip(own, its))
     }
 
     pub fn route(&self, address: &str) -> String {

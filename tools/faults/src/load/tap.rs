@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use blindnotary_net::{ClientStream, tls::Clients};
 use blindnotary_trust::Attestation;
-use blindnotary_wire::{Frame, HEADER_LEN, Header, Message};
+use blindnotary_wire::{Frame, FrameError, HEADER_LEN, Header, Message};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -22,6 +22,7 @@ const POINT_LEN: usize = 65;
 struct Tap {
     trip: Arc<Trip>,
     notary: String,
+    is_far: bool,
     /// Its place among the errand's calls, from the borrower's first message on.
     call: OnceLock<usize>,
 }
@@ -31,12 +32,13 @@ pub(super) async fn run(
     near: TcpStream,
     far: ClientStream,
     notary: String,
+    is_far: bool,
 ) -> io::Result<()> {
     let credentials = trip.shared.notaries.get(&notary).ok_or(io::ErrorKind::NotFound)?;
     let (near, _) = credentials.acceptor(Clients::Anonymous).accept(near).await?;
     let (near_in, near_out) = tokio::io::split(near);
     let (far_in, far_out) = tokio::io::split(far);
-    let tap = Tap { trip, notary, call: OnceLock::new() };
+    let tap = Tap { trip, notary, is_far, call: OnceLock::new() };
     tokio::join!(
         carry(near_in, far_out, |frame| tap.upward(frame)),
         carry(far_in, near_out, |frame| tap.downward(frame)),
@@ -58,23 +60,32 @@ async fn carry<F: Future<Output = Fate>>(
     mut to: impl AsyncWrite + Unpin,
     decide: impl Fn(Frame) -> F,
 ) {
-    while let Ok(frame) = read_frame(&mut from).await {
-        match decide(frame).await {
-            Fate::Pass(frame) => drop(to.write_all(&frame.encode()).await.and(to.flush().await)),
-            Fate::Drop => {}
-            Fate::Cut => break,
-        }
+    while let Ok((frame, bytes)) = read_frame(&mut from).await {
+        let bytes = match frame {
+            Some(frame) => match decide(frame).await {
+                Fate::Pass(frame) => frame.encode(),
+                Fate::Drop => continue,
+                Fate::Cut => break,
+            },
+            None => bytes,
+        };
+        drop(to.write_all(&bytes).await.and(to.flush().await));
     }
     to.shutdown().await.ok();
 }
 
-async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Frame> {
-    let mut header = [0; HEADER_LEN];
-    from.read_exact(&mut header).await?;
-    let header = Header::parse(header).map_err(io::Error::other)?;
+/// The next frame, unless it is of another release, and its bytes.
+async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<(Option<Frame>, Vec<u8>)> {
+    let mut start = [0; HEADER_LEN];
+    from.read_exact(&mut start).await?;
+    let header = Header::parse(start).map_err(io::Error::other)?;
     let mut payload = vec![0; header.payload_len()];
     from.read_exact(&mut payload).await?;
-    Frame::decode(header, payload).map_err(io::Error::other)
+    let bytes = [&start[..], &payload].concat();
+    match Frame::decode(header, payload) {
+        Err(FrameError::Version { .. }) => Ok((None, bytes)),
+        frame => Ok((Some(frame.map_err(io::Error::other)?), bytes)),
+    }
 }
 
 impl Tap {
@@ -152,6 +163,7 @@ impl Tap {
                 notary: self.notary.clone(),
                 asked: self.trip.shared.now(),
                 offer,
+                far: self.is_far,
                 ..Call::default()
             });
             calls.len() - 1

@@ -57,6 +57,10 @@ pub enum Fault {
     Plain(Plain),
     /// One that isn't.
     Grey(Grey),
+    /// One between borrowers and the nodes that they use.
+    Reach(Reach),
+    /// The notaries go back to the previous release and forward again, while borrowers of both keep coming.
+    UpgradeNotaries,
     /// The replicas go back to the previous release and forward again, one at a time.
     Upgrade,
 }
@@ -84,11 +88,29 @@ pub enum Grey {
     ClockJump,
 }
 
+/// A fault that puts notaries or relays out of borrowers' reach, wholly or nearly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Reach {
+    /// Every node of the leader's region is cut off.
+    LoseRegion,
+    /// The notaries' links are their only limit, and a burst comes.
+    FullLinks,
+    /// A notary's link falls to 2 Mbit/s.
+    SlowNotary,
+    /// A relay's link does.
+    SlowRelay,
+    /// A relay gets SIGSTOP.
+    PauseRelay,
+    /// A relay gets SIGKILL.
+    KillRelay,
+}
+
 impl Fault {
-    /// Every fault but [`Upgrade`](Self::Upgrade), which needs a second program.
+    /// Every fault but the upgrades, which need a second program.
     pub fn all() -> Vec<Self> {
         let grey = Grey::value_variants().iter().copied().map(Self::Grey);
-        Plain::all().into_iter().map(Self::Plain).chain(grey).collect()
+        let reach = Reach::value_variants().iter().copied().map(Self::Reach);
+        Plain::all().into_iter().map(Self::Plain).chain(grey).chain(reach).collect()
     }
 
     /// One fault of each sort, with victims drawn by `rng`.
@@ -103,6 +125,8 @@ impl fmt::Display for Fault {
         match self {
             Self::Plain(fault) => fault.fmt(f),
             Self::Grey(fault) => f.pad(fault.to_possible_value().ok_or(fmt::Error)?.get_name()),
+            Self::Reach(fault) => f.pad(fault.to_possible_value().ok_or(fmt::Error)?.get_name()),
+            Self::UpgradeNotaries => f.pad("upgrade-notaries"),
             Self::Upgrade => f.pad("upgrade"),
         }
     }
@@ -229,7 +253,7 @@ impl FromStr for Fault {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
-        let all = || Self::all().into_iter().chain([Self::Upgrade]);
+        let all = || Self::all().into_iter().chain([Self::Upgrade, Self::UpgradeNotaries]);
         all().find(|fault| fault.to_string() == name).ok_or_else(|| {
             let names: Vec<_> = all().map(|fault| fault.to_string()).collect();
             format!("the faults are {}", names.join(", "))

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::sleep;
@@ -10,8 +11,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use blindnotary_log::{Reader, ReplicaConfig, State};
 use blindnotary_net::{ClientStream, Connector, Credentials, FleetDir, tls};
+use blindnotary_notary::NotaryConfig;
 use blindnotary_trust::{Role, RootKey};
-use testbed::{Cluster, Network, Node, OUTSIDE};
+use testbed::{Cluster, Network, Node, OUTSIDE, Regions};
 use tokio::runtime::Runtime;
 
 use crate::load::{RECOVERY, Target};
@@ -39,8 +41,12 @@ pub(super) struct Testbed {
     /// Names, by seat.
     pub replicas: Vec<String>,
     pub notaries: Vec<String>,
+    pub relays: Vec<String>,
+    pub regions: Regions,
+    /// The most sessions that a notary is set to hold.
+    seats: Option<NonZeroU32>,
     /// The previous release's program, and the nodes that run it.
-    previous: Option<PathBuf>,
+    pub previous: Option<PathBuf>,
     outdated: HashSet<String>,
     root: RootKey,
     runtime: Runtime,
@@ -48,7 +54,12 @@ pub(super) struct Testbed {
 
 impl Testbed {
     /// Starts `cluster up`, and restarts each node with the proxies in place of the replicas' addresses.
-    pub fn start(binary: &Path, previous: Option<PathBuf>, options: &testbed::Options) -> Result<Self> {
+    pub fn start(
+        binary: &Path,
+        previous: Option<PathBuf>,
+        regions: Regions,
+        options: &testbed::Options,
+    ) -> Result<Self> {
         let mut cluster = Cluster::start(binary, options)?;
         let nodes: Vec<Node> = cluster.nodes().cloned().collect();
         let names =
@@ -57,12 +68,16 @@ impl Testbed {
             network: Network::insert(&mut cluster)?,
             replicas: names("replica"),
             notaries: names("notary"),
+            relays: names("relay"),
+            regions,
+            seats: NotaryConfig::load(cluster.node("notary-0").config())?.max_sessions,
             root: FleetDir::load(cluster.dir())?.root,
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
             cluster,
             previous,
             outdated: HashSet::new(),
         };
+        fleet.spread()?;
         fleet.revive()?;
         fleet.await_health()?;
         Ok(fleet)
@@ -71,11 +86,24 @@ impl Testbed {
     pub fn target(&self, binary: &Path) -> Result<Target> {
         let detour = |node: &Node| Ok((node.addr.to_string(), self.network.address(OUTSIDE, &node.name)?));
         let detours = self.cluster.nodes().map(detour).collect::<Result<_>>()?;
-        Ok(Target { binary: binary.to_owned(), dir: self.cluster.dir().to_owned(), detours, banks: None })
+        Ok(Target {
+            binary: binary.to_owned(),
+            dir: self.cluster.dir().to_owned(),
+            detours,
+            regions: self.regions.clone(),
+        })
+    }
+
+    /// Gives the routes between nodes their regions' lengths, if there are regions.
+    pub fn spread(&self) -> Result<()> {
+        if !self.regions.names().is_empty() {
+            self.network.spread(&self.cluster, &self.regions)?;
+        }
+        Ok(())
     }
 
     pub fn everyone(&self) -> Vec<String> {
-        [&self.replicas[..], &self.notaries].concat()
+        [&self.replicas[..], &self.notaries, &self.relays].concat()
     }
 
     pub fn pause(&self, names: &[String]) -> Result<()> {
@@ -126,6 +154,26 @@ impl Testbed {
             command
         });
         started.with_context(|| format!("can't start {name}; a slow disk needs strace"))
+    }
+
+    /// Lets a node finish its sessions, starts it again, and waits until the fleet is healthy.
+    pub fn restart_gently(&mut self, name: &str) -> Result<()> {
+        self.cluster.terminate(name)?;
+        self.cluster.wait_for_exit(name)?;
+        self.launch(name, Launch::Plain)?;
+        self.await_health().map(drop)
+    }
+
+    /// Restarts the notaries in turn, with their limit on sessions or without.
+    pub fn limit_seats(&mut self, limited: bool) -> Result<()> {
+        for name in self.notaries.clone() {
+            let path = self.cluster.node(&name).config();
+            let mut config = NotaryConfig::load(path)?;
+            config.max_sessions = self.seats.filter(|_| limited);
+            fs::write(path, config.to_toml())?;
+            self.restart_gently(&name)?;
+        }
+        Ok(())
     }
 
     /// Says which release a node runs from its next start on.
@@ -241,7 +289,7 @@ fn fake_clock<'a>(command: &'a mut Command, time: &str) -> &'a mut Command {
     command.envs([("LD_PRELOAD", FAKETIME), ("FAKETIME", time), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")])
 }
 
-fn run(command: &mut Command) -> Result<Vec<u8>> {
+pub(super) fn run(command: &mut Command) -> Result<Vec<u8>> {
     let output = command.output()?;
     ensure!(output.status.success(), "{command:?} failed: {}", output.stderr.trim_ascii().escape_ascii());
     Ok(output.stdout)

@@ -3,6 +3,8 @@
 mod fault;
 mod fleet;
 mod grey;
+mod pools;
+mod reach;
 mod saboteur;
 mod storm;
 
@@ -15,11 +17,12 @@ use anyhow::{Context, Result};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
+use testbed::Regions;
 
-pub use self::fault::{Cut, Disk, Fault, Grey, Plain, Victim};
+pub use self::fault::{Cut, Disk, Fault, Grey, Plain, Reach, Victim};
 use self::fleet::Testbed;
 use self::saboteur::Saboteur;
-use crate::load::{Load, Workload};
+use crate::load::{Load, Workload, start_banks};
 
 /// The fleet, and what is done to it.
 #[derive(Clone, Debug, clap::Args)]
@@ -30,6 +33,9 @@ pub struct Plan {
     /// How many log replicas
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..=9))]
     pub replicas: u8,
+    /// Deal nodes and borrowers to regions with these round trips in ms, such as a:b=80,b:c=150,a:c=200
+    #[arg(long, value_name = "A:B=MS,...")]
+    pub distances: Option<Regions>,
     /// Do one fault of each sort, in place of all
     #[arg(long)]
     pub short: bool,
@@ -42,17 +48,22 @@ pub struct Plan {
     /// Milliseconds of health between two faults
     #[arg(long, default_value_t = 3000, value_name = "MS")]
     pub calm: u64,
-    /// The `blindnotary` of the previous release, which the fault `upgrade` needs
+    /// The `blindnotary` of the previous release, which the faults `upgrade` and `upgrade-notaries` need
     #[arg(long, value_name = "FILE")]
     pub previous: Option<PathBuf>,
 }
 
 impl Plan {
-    fn deal(&self, rng: &mut ChaCha8Rng) -> Vec<Fault> {
+    fn deal(&self, workload: &Workload, rng: &mut ChaCha8Rng) -> Vec<Fault> {
         let round = |_| match (self.short, &self.only[..]) {
             (true, _) => Fault::sample(rng),
             (false, []) => {
                 let mut all = Fault::all();
+                all.retain(|fault| match fault {
+                    Fault::Reach(Reach::LoseRegion) => self.distances.is_some(),
+                    Fault::Reach(Reach::KillRelay | Reach::PauseRelay | Reach::SlowRelay) => workload.mixed,
+                    _ => true,
+                });
                 all.shuffle(rng);
                 all
             }
@@ -67,21 +78,31 @@ impl Plan {
 /// A fleet that doesn't recover ends the run early. That is a finding in the record, not an error.
 pub fn run(binary: &Path, plan: &Plan, workload: &Workload, out: &Path) -> Result<()> {
     let mut rng = ChaCha8Rng::seed_from_u64(!workload.seed);
-    let faults = plan.deal(&mut rng);
+    let faults = plan.deal(workload, &mut rng);
     if faults.iter().any(|fault| matches!(fault, Fault::Plain(Plain::Skew(_)) | Fault::Grey(Grey::ClockJump)))
     {
         fleet::check_faketime()?;
     }
     // Any one notary has room for four seconds of arrivals.
     let seats = 4 * usize::from(workload.rate).max(2);
+    let regions = plan.distances.clone().unwrap_or_default();
+    let banks = start_banks(None)?;
+    let mut flags = regions.flags();
+    if workload.mixed {
+        flags.push("--relays=2".into());
+        for bank in banks.values() {
+            flags.push(format!("--allow={}:{}", bank.host(), bank.addr().port()));
+            flags.push(format!("--resolve={}", bank.resolve()));
+        }
+    }
     let options = testbed::Options {
         notaries: plan.notaries.into(),
         replicas: plan.replicas.into(),
         notary_settings: vec![format!("max_sessions = {seats}"), "rotate_every_s = 20".into()],
-        flags: Vec::new(),
+        flags,
     };
-    let mut fleet = Testbed::start(binary, plan.previous.clone(), &options)?;
-    let load = Load::start(fleet.target(binary)?, workload, out)?;
+    let mut fleet = Testbed::start(binary, plan.previous.clone(), regions, &options)?;
+    let load = Load::start(fleet.target(binary)?, banks, workload, out)?;
 
     let capacity = seats * options.notaries;
     let start = Instant::now();
@@ -113,7 +134,12 @@ fn inflict(saboteur: &mut Saboteur<'_>, fault: Fault) -> Result<()> {
     saboteur.leader = saboteur.fleet.await_health()?;
     match fault {
         Fault::Plain(fault) => saboteur.inflict(fault)?,
-        Fault::Grey(fault) => grey::inflict(saboteur, fault)?,
+        Fault::Grey(fault) => {
+            grey::inflict(saboteur, fault)?;
+            saboteur.fleet.spread()?;
+        }
+        Fault::Reach(fault) => reach::inflict(saboteur, fault)?,
+        Fault::UpgradeNotaries => pools::upgrade(saboteur)?,
         Fault::Upgrade => grey::upgrade(saboteur)?,
     }
     saboteur.fleet.await_health().map(drop)

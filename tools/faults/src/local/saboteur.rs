@@ -276,7 +276,7 @@ impl Saboteur<'_> {
     }
 
     /// Adds the victims to the fault's description.
-    fn name(&mut self, names: Vec<String>) -> Vec<String> {
+    pub fn name(&mut self, names: Vec<String>) -> Vec<String> {
         self.what += &format!(" ({})", names.join(", "));
         names
     }
