@@ -116,12 +116,13 @@ impl Notary {
     pub fn admit(
         &mut self,
         owner: Owner,
+        low_priority: bool,
         borrower: Contact,
         round_trip: Duration,
         agenda: &mut Agenda,
     ) -> Result<(), Full> {
         let cost = self.cost;
-        let admitted = self.ledger(agenda.now).admit(owner, cost, false).map(|slot| {
+        let admitted = self.ledger(agenda.now).admit(owner, cost, low_priority).map(|slot| {
             let (computed, delivered, spent, held, parked) = Default::default();
             self.sessions
                 .insert(slot, Session { borrower, round_trip, computed, delivered, spent, held, parked });
