@@ -22,7 +22,7 @@ pub use connection::{ACK_STEP, Connection, Fault, MAX_READ_AHEAD, Pump, Side, Tr
 pub use error::{FrameError, VERSION};
 pub use frame::{Frame, HEADER_LEN, Header, MAX_MESSAGE};
 pub use message::{
-    Abort, FRESH, Greeting, Hello, Load, Lookup, MAX_OFFER, MAX_PEERS, Message, Peer, Phase, Reason, Refusal,
+    Abort, Greeting, Hello, Load, Lookup, MAX_OFFER, MAX_PEERS, Message, Peer, Phase, Reason, Refusal,
     is_plain,
 };
 

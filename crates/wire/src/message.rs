@@ -11,8 +11,6 @@ use crate::error::{FrameError, VERSION};
 pub const MAX_OFFER: usize = 256;
 /// The most notaries that one message lists.
 pub const MAX_PEERS: usize = 16;
-/// For how long after its first refusal a borrower still asks at the usual priority.
-pub const FRESH: std::time::Duration = std::time::Duration::from_secs(2);
 /// The longest name or address of a notary, in bytes.
 const MAX_NAME: usize = 260;
 
@@ -84,7 +82,7 @@ pub struct Hello {
     /// The opening of the session's protocol.
     pub offer: Vec<u8>,
     /// Asks only for room that other borrowers leave spare. It is set for a session that is prepared ahead of a
-    /// login, and by a borrower who has been refused for [`FRESH`] or longer. A crowd's leftovers then delay no newcomer.
+    /// login, and by a borrower who has been refused several times. A crowd's leftovers then delay no newcomer.
     pub low_priority: bool,
 }
 

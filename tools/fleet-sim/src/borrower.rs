@@ -147,7 +147,7 @@ impl Borrower {
         let origin = IpAddr::from(Ipv4Addr::from_bits(self.id as u32)).into();
         let owner = Owner { tenant: self.visit.tenant.to_string().into(), origin };
         let round_trip = fleet.round_trip(self.visit.region, id);
-        let low_priority = self.search.is_low_priority(agenda.now - round_trip);
+        let low_priority = self.search.is_low_priority();
         fleet.notaries[id].admit(owner, low_priority, self.contact(), round_trip, agenda)
     }
 

@@ -49,8 +49,13 @@ const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const DIALS_IN_A_SESSION: u32 = 13;
 /// The load that a node is taken to have until it says, and up to which no lighter one is looked for.
 const LIGHT: Load = Load(300);
-/// How much later room is expected, for each refusal from about as far away.
-const WAIT_PER_REFUSAL: Duration = Duration::from_millis(400);
+/// How much later room is expected, for each refusal from about as far away. It outweighs any distance, so the refused
+/// try the regions in turn, and an overload falls on all of them alike.
+const WAIT_PER_REFUSAL: Duration = Duration::from_secs(8);
+/// A borrower who can dial no node within about this time, at a round trip of 90 ms, is away from every region.
+const AWAY: Duration = Duration::from_millis(230);
+/// How many times as much a load beyond [`LIGHT`] weighs for that borrower.
+const AWAY_WEIGHT: u64 = 4;
 
 /// Why a node is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,11 +150,13 @@ struct Prospect<'a> {
     dial_time: Option<Duration>,
     /// The predicted time of a session there, with no load.
     unloaded: Duration,
+    /// The dial time of the nearest of all nodes.
+    nearest: Duration,
 }
 
 impl Prospect<'_> {
     fn predicted(&self) -> Duration {
-        self.unloaded + queue(self.node.load.unwrap_or(LIGHT))
+        self.unloaded + queue(self.node.load.unwrap_or(LIGHT), self.nearest)
     }
 }
 
@@ -227,7 +234,9 @@ impl Chooser {
         let hint = Duration::from_millis(refusal.retry_after_ms.unwrap_or(1000).max(100).into());
         let closed = matches!(refusal.reason, Reason::Draining | Reason::LogUnavailable);
         self.learn(&refusal.others, now);
-        self.refusals.extend(self.node(address).and_then(|node| node.distance).map(Distance::dial_time));
+        // One that is closed says nothing about its neighbours' room.
+        let distance = self.node(address).and_then(|node| node.distance).filter(|_| !closed);
+        self.refusals.extend(distance.map(Distance::dial_time));
         // Behind every drawn place, so that refusals go round the notaries.
         let last = (!self.fixed).then_some(u64::from(u32::MAX) + self.refusals.len() as u64);
         self.update(address, |node| {
@@ -316,12 +325,12 @@ impl Chooser {
             .map(|node| {
                 let (dial_time, unloaded) = prospect(node);
                 let class = (purpose == Purpose::Session && self.is_used(node), node.failures);
-                Prospect { node, class, dial_time, unloaded }
+                Prospect { node, class, dial_time, unloaded, nearest }
             })
             .collect();
         all.sort_by_key(|it| {
             let load = it.node.load.filter(|&load| load >= Load::FULL).unwrap_or(LIGHT);
-            (it.class, it.unloaded + queue(load), it.node.place)
+            (it.class, it.unloaded + queue(load, nearest), it.node.place)
         });
         all
     }
@@ -409,7 +418,11 @@ impl Chooser {
     }
 }
 
-/// The wait that a load stands for.
-fn queue(load: Load) -> Duration {
-    Duration::from_millis(load.0.into())
+/// The wait that a load stands for, to a borrower whose `nearest` node takes this long to dial.
+///
+/// Borrowers whose own region is lost all have the same next best. If they weighed load as others do, they would fill
+/// it before a farther region seemed worth the way, and its own borrowers would be refused.
+fn queue(load: Load, nearest: Duration) -> Duration {
+    let beyond_light = if nearest > AWAY { load.0.saturating_sub(LIGHT.0) } else { 0 };
+    Duration::from_millis(u64::from(load.0) + (AWAY_WEIGHT - 1) * u64::from(beyond_light))
 }

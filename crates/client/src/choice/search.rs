@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use blindnotary_wire::{FRESH, Load};
+use blindnotary_wire::Load;
 
 use super::{
     Chooser, DIALS_IN_A_SESSION, Distance, FIRST_PAUSE, LIGHT, MAX_FAILURES, Prospect, Purpose, Reply, queue,
@@ -22,6 +22,8 @@ const WORTH_A_DIAL: Duration = Duration::from_millis(150);
 const COST_OF_WAITING: u32 = 4;
 /// Refusals after which the whole fleet counts as busy, and rounds keep a pace.
 const QUICK_REFUSALS: u32 = 3;
+/// Hellos after which only spare room is asked for. It is a count, since a time would give far borrowers fewer.
+const FULL_PRIORITY_TRIES: u32 = 4;
 /// The least time from one such round's start to the next. A round takes about this long from the far side of the
 /// world, so a near borrower gets no more tries than a far one.
 const LEAST_PACE: Duration = Duration::from_millis(750);
@@ -101,7 +103,7 @@ struct Candidate {
 
 impl Candidate {
     fn predicted(&self, chooser: &Chooser) -> Duration {
-        chooser.unloaded(self.dial_time, chooser.nearest()) + queue(self.load)
+        chooser.unloaded(self.dial_time, chooser.nearest()) + queue(self.load, chooser.nearest())
     }
 }
 
@@ -180,8 +182,8 @@ impl<'a> Search<'a> {
     }
 
     /// Whether a hello now should ask only for spare room, so that a crowd's leftovers delay no newcomer.
-    pub fn is_low_priority(&self, now: Duration) -> bool {
-        self.refused_since.is_some_and(|since| now - since >= FRESH)
+    pub fn is_low_priority(&self) -> bool {
+        self.refusals >= FULL_PRIORITY_TRIES
     }
 
     /// When the borrower stops waiting for room.
@@ -301,7 +303,7 @@ impl<'a> Search<'a> {
             .take(2)
             .min_by_key(|it| it.predicted())
             .filter(|it| {
-                let is_nearer = it.unloaded + queue(best.load) < best.predicted(chooser);
+                let is_nearer = it.unloaded + queue(best.load, it.nearest) < best.predicted(chooser);
                 let is_worth_a_look = is_nearer || (best.load > LIGHT && !self.is_crowded());
                 is_worth_a_look && it.predicted() + WORTH_A_DIAL < best.predicted(chooser)
             });
@@ -365,7 +367,7 @@ impl<'a> Search<'a> {
             return Duration::ZERO;
         };
         let due = last.began + best.dial_time;
-        let queue = queue(best.load.min(Load::FULL));
+        let queue = queue(best.load.min(Load::FULL), chooser.nearest());
         // Beyond the noise in a dial's time, a late answer also means a longer way for each round trip.
         let noise = chooser.nearest().saturating_sub(best.dial_time);
         due + (queue / COST_OF_WAITING).min(noise + queue / DIALS_IN_A_SESSION)

@@ -205,15 +205,27 @@ fn only_an_open_list_grows_and_leads_to_a_lighter_notary() {
 }
 
 #[test]
-fn a_full_region_is_waited_for_briefly_and_then_left() {
+fn the_refused_try_the_regions_in_turn_but_a_closed_notary_sends_nobody_far() {
     let nodes = fleet(3, &[80, 300]);
-    for (labelled, seed) in [true, false].into_iter().flat_map(|it| (0..20).map(move |seed| (it, seed))) {
-        for (full_for_ms, region) in [(900, "r0"), (60_000, "r1")] {
-            let mut borrower = Borrower::cold(&nodes, labelled, seed);
-            let (node, _) = borrower.ask(&nodes, |node, now| node.region == "r1" || now > MS * full_for_ms);
-            assert_eq!(node.unwrap().region, region, "{labelled} {seed}");
-            assert!(borrower.now < 6000 * MS);
+    for seed in 0..20 {
+        for (reason, region) in [(Reason::Busy, "r1"), (Reason::Draining, "r0")] {
+            let mut borrower = Borrower::cold(&nodes, true, seed);
+            let first = borrower.find(Session, &nodes).unwrap();
+            borrower.refuse(first, reason, 1000);
+            let second = borrower.find(Session, &nodes).unwrap();
+            assert_eq!([&*first.region, &*second.region], ["r0", region], "{seed}");
+            borrower.refuse(second, reason, 1000);
+            assert_eq!(borrower.find(Session, &nodes).unwrap().region, "r0", "{seed}");
         }
+    }
+}
+
+#[test]
+fn only_a_borrower_who_is_far_from_every_region_goes_farther_for_a_lighter_load() {
+    for (dial_ms, region) in [([80, 220], "r0"), ([240, 380], "r1")] {
+        let mut nodes = fleet(3, &dial_ms);
+        nodes[..3].iter_mut().for_each(|node| node.reply.load = Load(950));
+        assert_eq!(Borrower::cold(&nodes, true, 0).find(Session, &nodes).unwrap().region, region);
     }
 }
 

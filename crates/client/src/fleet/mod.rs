@@ -139,8 +139,7 @@ impl Fleet {
             if proposal.plan() != likely {
                 proposal = Proposal::new(likely);
             }
-            let low_priority =
-                self.awaits_login.load(Relaxed) || search.is_low_priority(context.platform.now());
+            let low_priority = self.awaits_login.load(Relaxed) || search.is_low_priority();
             match self.hello(context, notary, proposal, low_priority).await {
                 HelloOutcome::Admitted(admitted) => return Ok(*admitted),
                 HelloOutcome::Refused(error) => search.refused(error.retry_after().ok_or(error)?),

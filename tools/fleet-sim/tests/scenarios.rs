@@ -1,0 +1,64 @@
+//! The fleet's targets, in simulation. Each scenario is a command line of `fleet-sim`.
+
+use clap::Parser;
+use fleet_sim::{Report, Scenario};
+
+/// Nine notaries that can make 65 proofs a second in all.
+const THREE_REGIONS: &str = "--notaries 9 --distances a:b=80,b:c=150,a:c=200";
+
+fn run(line: &str) -> Report {
+    fleet_sim::run(&Scenario::parse_from(format!("fleet-sim {line}").split(' '))).unwrap()
+}
+
+#[test]
+fn a_thousand_notaries_lose_their_busiest_region_and_no_borrower() {
+    let report = run("--shares 30,25,15,15,15 --duration 8s --lose a --at 4s");
+    let calm = report.of(|visit| visit.came_in(0..2));
+    assert!(calm.count > 3800 && calm.near >= 99.9 && calm.p99 < 2.2, "{report}");
+    assert_eq!(report.of(|_| true).failed, 0.0, "{report}");
+    assert_eq!(report.of(|visit| visit.region == 0 && visit.came_in(4..8)).near, 0.0, "{report}");
+    assert!(report.of(|visit| visit.region != 0).p99 < 3.5, "{report}");
+}
+
+#[test]
+fn a_seed_decides_the_whole_run() {
+    let [first, again, other] = [1, 1, 2]
+        .map(|seed| run(&format!("{THREE_REGIONS} --rate 80 --duration 20s --lose b --seed {seed}")));
+    assert!(first == again && first != other);
+}
+
+#[test]
+fn at_four_fifths_of_capacity_borrowers_stay_in_their_region() {
+    let report = run(&format!("{THREE_REGIONS} --rate 52 --duration 120s"));
+    for region in 0..3 {
+        let group = report.of(|visit| visit.region == region);
+        assert!(group.near >= 99.0 && group.p99 < 4.0, "{report}");
+    }
+}
+
+#[test]
+fn a_lost_region_is_spread_over_the_others() {
+    let report = run(&format!("{THREE_REGIONS} --rate 39 --lose b --duration 120s"));
+    assert_eq!(report.of(|_| true).failed, 0.0, "{report}");
+    assert!(report.of(|visit| visit.region != 1).p99 < 3.5, "{report}");
+}
+
+#[test]
+fn an_overload_after_a_loss_falls_on_every_region_and_wastes_no_capacity() {
+    let report = run(&format!("{THREE_REGIONS} --rate 52 --lose b --duration 120s"));
+    let failed = [0, 1, 2].map(|region| report.of(|visit| visit.region == region).failed);
+    assert!(failed[1] < 2.0 * f64::midpoint(failed[0], failed[2]), "{report}");
+    assert!(report.goodput(30..120) > 0.9 * 6.0 * 7.2, "{report}");
+}
+
+#[test]
+fn full_links_stay_full_in_a_burst_spare_small_tenants_and_recover() {
+    let report = run(
+        "--notaries 9 --distances a:b=0 --appends 20ms --link-mbit 250 --rate 35 --burst 65 --duration 70s",
+    );
+    // The links can carry 44 proofs a second, and the burst lasts from 15 to 30 s.
+    assert!(report.goodput(20..35) > 0.9 * 44.4, "{report}");
+    assert!(report.of(|visit| visit.came_in(50..70)).p99 < 2.2, "{report}");
+    assert!(report.of(|visit| visit.tenant == 0).failed > 5.0, "{report}");
+    assert_eq!(report.of(|visit| visit.tenant > 0).failed, 0.0, "{report}");
+}
