@@ -17,7 +17,8 @@ fn a_thousand_notaries_lose_their_busiest_region_and_no_borrower() {
     assert!(calm.count > 3800 && calm.near >= 99.9 && calm.p99 < 2.2, "{report}");
     assert_eq!(report.of(|_| true).failed, 0.0, "{report}");
     assert_eq!(report.of(|visit| visit.region == 0 && visit.came_in(4..8)).near, 0.0, "{report}");
-    assert!(report.of(|visit| visit.region != 0).p99 < 3.5, "{report}");
+    // Those who came sooner also wait for the log's election, whose length is not simulated but given.
+    assert!(report.of(|visit| visit.region != 0 && visit.came_in(5..8)).p99 < 2.5, "{report}");
 }
 
 #[test]
@@ -47,7 +48,7 @@ fn a_lost_region_is_spread_over_the_others() {
 fn an_overload_after_a_loss_falls_on_every_region_and_wastes_no_capacity() {
     let report = run(&format!("{THREE_REGIONS} --rate 52 --lose b --duration 120s"));
     let failed = [0, 1, 2].map(|region| report.of(|visit| visit.region == region).failed);
-    assert!(failed[1] < 2.0 * f64::midpoint(failed[0], failed[2]), "{report}");
+    assert!(failed.iter().all(|worst| failed.iter().all(|other| *worst < 2.0 * other)), "{report}");
     assert!(report.goodput(30..120) > 0.9 * 6.0 * 7.2, "{report}");
 }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 use blindnotary_wire::Load;
 
 use super::{
-    Chooser, DIALS_IN_A_SESSION, Distance, FIRST_PAUSE, LIGHT, MAX_FAILURES, Prospect, Purpose, Reply, queue,
+    AWAY, Chooser, DIALS_IN_A_SESSION, Distance, FIRST_PAUSE, LIGHT, MAX_FAILURES, Prospect, Purpose, Reply,
+    queue,
 };
 
 /// A node that answers within this time is near enough: its round trip is at most 60 ms.
@@ -24,6 +25,8 @@ const COST_OF_WAITING: u32 = 4;
 const QUICK_REFUSALS: u32 = 3;
 /// Hellos after which only spare room is asked for. It is a count, since a time would give far borrowers fewer.
 const FULL_PRIORITY_TRIES: u32 = 4;
+/// How many more a borrower gets who is [`AWAY`]. Its hellos follow older greetings, so each is likelier to be refused.
+const EXTRA_TRIES: u32 = 3;
 /// The least time from one such round's start to the next. A round takes about this long from the far side of the
 /// world, so a near borrower gets no more tries than a far one.
 const LEAST_PACE: Duration = Duration::from_millis(750);
@@ -62,6 +65,7 @@ pub struct Search<'a> {
     /// When the first round began that was refused.
     refused_since: Option<Duration>,
     refusals: u32,
+    is_away: bool,
     /// When the last round began, and the earliest that the next may.
     began: Duration,
     not_before: Duration,
@@ -112,7 +116,7 @@ impl<'a> Search<'a> {
     /// second round.
     pub fn new(purpose: Purpose<'a>, patience: Duration) -> Self {
         let (began, not_before, round) = Default::default();
-        Self { purpose, patience, refused_since: None, refusals: 0, began, not_before, round }
+        Self { purpose, patience, refused_since: None, refusals: 0, is_away: false, began, not_before, round }
     }
 
     /// What to do now.
@@ -158,6 +162,7 @@ impl<'a> Search<'a> {
             self.round.to_replace += 1;
             return;
         }
+        self.is_away = chooser.nearest() > AWAY;
         let candidate = Candidate { address: address.to_owned(), dial_time, load: reply.load, answered: now };
         if self.round.best.as_ref().is_none_or(|best| candidate.predicted(chooser) < best.predicted(chooser))
         {
@@ -183,7 +188,7 @@ impl<'a> Search<'a> {
 
     /// Whether a hello now should ask only for spare room, so that a crowd's leftovers delay no newcomer.
     pub fn is_low_priority(&self) -> bool {
-        self.refusals >= FULL_PRIORITY_TRIES
+        self.refusals >= FULL_PRIORITY_TRIES + if self.is_away { EXTRA_TRIES } else { 0 }
     }
 
     /// When the borrower stops waiting for room.
