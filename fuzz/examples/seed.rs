@@ -166,6 +166,18 @@ fn seed_templates() -> Result {
             )?;
         }
     }
+    let responses = [
+        "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}\r\n",
+        "HTTP/1.1 200 OK\r\nContent-Length: 7\r\nConnection: close\r\n\r\n</html>",
+        "HTTP/1.1 103 A\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1;a\r\nx\r\n0\r\nB: c\r\n\r\n",
+        "HTTP/1.1 304 A\r\nContent-Length: 9\r\n\r\n",
+        "HTTP/1.0 204 A\r\nConnection: keep-alive\r\n\r\n",
+    ];
+    for (first, second) in responses.iter().flat_map(|first| responses.map(|second| (first, second))) {
+        for shape in ["\x01\0\0\0\0", "\x04\0\0\0\0"] {
+            seed("pipelines", [shape, first, second].concat().into_bytes())?;
+        }
+    }
     Ok(())
 }
 
@@ -229,9 +241,20 @@ fn seed_fleet(fleet: &Fleet, Capture { attestation, .. }: &Capture) -> Result {
 
     let load = wire::Load(500);
     let region = Some("eu".to_owned());
-    let others = vec![wire::Peer { region: region.clone(), name: "notary-1".into(), addr: "127.0.0.1:7001".into(), load }];
+    let others = vec![wire::Peer {
+        region: region.clone(),
+        name: "notary-1".into(),
+        addr: "127.0.0.1:7001".into(),
+        load,
+    }];
     for message in [
-        Message::Greeting(wire::Greeting { protocol: 1, region, name: "notary-0".into(), load, others: others.clone() }),
+        Message::Greeting(wire::Greeting {
+            protocol: 1,
+            region,
+            name: "notary-0".into(),
+            load,
+            others: others.clone(),
+        }),
         Message::Hello(wire::Hello { ticket: ticket.clone(), offer: vec![1; 40], low_priority: false }),
         Message::Lookup(wire::Lookup { ticket: ticket.clone(), session }),
         Message::Refused(wire::Refusal { reason: wire::Reason::Busy, retry_after_ms: Some(300), others }),

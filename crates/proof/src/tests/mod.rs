@@ -8,6 +8,7 @@ mod handshakes;
 mod liar;
 mod lies;
 mod linking;
+mod markers;
 mod modes;
 mod reports;
 mod requests;

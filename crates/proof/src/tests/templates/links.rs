@@ -31,7 +31,7 @@ pub(super) fn money(owner: &str) -> Exchange {
     get("/money", "Cookie: S=«sid»\r\n", &format!(r#"{{"balance":«9000»,"owner":{owner}}}"#))
 }
 
-fn at(sent: u64, committed: u64) -> impl FnOnce(&mut Recording) {
+pub(super) fn at(sent: u64, committed: u64) -> impl FnOnce(&mut Recording) {
     move |recording| {
         let Statement::V3(Timed { sent_ms, committed_ms, .. }) = &mut recording.statement else {
             panic!("an old statement")
@@ -174,7 +174,7 @@ fn copy(nonce: u8, session: &str, name: &str, balance: u32) -> Exchange {
     )
 }
 
-fn change_notary(loan: &mut Loan) -> &mut Loan {
+pub(super) fn change_notary(loan: &mut Loan) -> &mut Loan {
     let fleet = &mut loan.world.fleet;
     fleet.notary = fleet.root.enroll("notary-1", Role::Notary, None).unwrap();
     fleet.signing_key = SigningKey::generate(&fleet.notary);

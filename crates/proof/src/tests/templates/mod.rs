@@ -7,6 +7,7 @@ mod holes;
 mod links;
 mod lists;
 mod picks;
+mod pipelines;
 mod responses;
 
 use blindnotary_template::Template;

@@ -1,0 +1,115 @@
+//! A request with the marker behind it, and borrowers who send something else there or misread its answer.
+
+use blindnotary_tls::Plaintext;
+
+use super::{fixture::*, liar::*};
+use crate::*;
+
+const POST: &str =
+    "POST /pay HTTP/1.1\r\nHost: harbor.test\r\nConnection: close\r\nContent-Length: 3\r\n\r\na=1";
+const ANSWER: &str = "HTTP/1.1 200 OK\r\nSet-Cookie: visit=c00kie\r\nContent-Length: 500\r\n\r\n";
+
+fn record() -> String {
+    String::from_utf8(with_marker(POST.as_bytes()).unwrap().to_vec()).unwrap()
+}
+
+fn receipt() -> String {
+    page("application/json", r#"{"paid":5}"#)
+}
+
+#[test]
+fn the_page_is_proved_and_the_markers_answer_stays_hidden() {
+    let marker = "HEAD / HTTP/1.1\r\nHost: harbor.test\r\nConnection: close\r\n\r\n";
+    assert_eq!(record(), POST.replace("close", "keep-alive") + marker);
+    let world = World::new();
+    let capture = world.exchange(record(), receipt() + ANSWER);
+    let mut policy = Policy::url(world.trust.clone(), "https://harbor.test/pay").unwrap();
+    let Form::Url(expected) = &mut policy.form else { panic!("another form") };
+    (expected.method, expected.body) = ("POST".to_owned(), ExpectedBody::Any);
+    policy.roots = world.roots.clone();
+    for selector in ["/paid", "body", "response"] {
+        let (proof, _) = capture.disclose(&reveal(&[selector])).unwrap();
+        assert!(!contains(&proof, "c00kie"));
+        let verified = verify(&proof, &policy, world.now_ms).unwrap();
+        assert!(verified.is_valid() && verified.hides_part_of_response());
+        assert_eq!(get(&verified, "/paid").unwrap(), "5");
+    }
+    refused(world.field(&capture, "header:Set-Cookie"), Kind::Selector, "no such header");
+    // An answer that tells only of the server keeps the cheaper proof, which discloses the server's key.
+    let capture = world.exchange(record(), receipt() + "HTTP/1.1 404 No\r\nServer: x\r\n\r\n");
+    assert!(!world.prove(&capture, &Disclosure::body()).unwrap().hides_part_of_response());
+}
+
+#[test]
+fn nothing_but_the_marker_may_follow_a_request() {
+    let world = World::new();
+    for request in [
+        record().replace("HEAD /", "HEAD /x"),
+        record().replace("HEAD /", "POST /"),
+        record().replace("HEAD /", "HEAD «/»"),
+        record().replace("/ HTTP/1.1\r\nHost: harbor", "/ HTTP/1.1\r\nHost: friend"),
+        record().replace("close\r\n", "close\r\nCookie: a=1\r\n"),
+        record().replace("Length: 3", "Length: 4"),
+        record() + &marker("harbor.test"),
+        record() + "\r\n",
+    ] {
+        refused(
+            hide(&world, &request, &(receipt() + ANSWER), &reveal(&["/paid"])),
+            Kind::Request,
+            "more bytes",
+        );
+    }
+    refused(with_marker(record().as_bytes()), Kind::Usage, "marker already");
+    let mut old = world.exchange(record(), receipt() + ANSWER).recording;
+    as_version_2(&mut old);
+    refused(world.prove(&world.attest(old), &reveal(&["/paid"])), Kind::Request, "before 0.3.0");
+}
+
+#[test]
+fn exactly_one_whole_answer_follows_the_page() {
+    let world = World::new();
+    let short_by = |len: usize| receipt().replace("Length: 10", &format!("Length: {}", 10 + len));
+    for (response, kind, words) in [
+        (receipt(), Kind::Incomplete, "not every request"),
+        (receipt() + ANSWER.trim_end(), Kind::Incomplete, "cut short"),
+        (receipt() + ANSWER + ANSWER, Kind::Response, "another response"),
+        (receipt() + ANSWER + "«HTTP/1.1 200 OK»", Kind::Disclosure, "doesn't establish"),
+        (receipt() + "«" + ANSWER + "»", Kind::Response, "something other than a response"),
+        // A body that is short of its length isn't filled from the marker's answer.
+        (short_by(9) + ANSWER, Kind::Response, "something other than a response"),
+        (short_by(ANSWER.len()) + ANSWER, Kind::Incomplete, "not every request"),
+    ] {
+        refused(hide(&world, &record(), &response, &Disclosure::body()), kind, words);
+    }
+}
+
+#[test]
+fn a_page_that_says_it_is_the_last_needs_no_answer_to_the_marker() {
+    let world = World::new();
+    let closed =
+        |response: &str| world.script(record().as_bytes(), [data(response.as_bytes()), CLOSE_NOTIFY]);
+    let closing = receipt().replace("OK\r\n", "OK\r\nConnection: close\r\n");
+    let undelimited = |page: &str| page.replace("Content-Length: 10\r\n", "");
+    for response in [closing.clone(), closing.clone() + ANSWER, undelimited(&closing)] {
+        assert_eq!(world.field(&closed(&response), "/paid").unwrap(), "5");
+    }
+    let swallowing = closed(&(undelimited(&receipt()) + ANSWER));
+    refused(world.field(&swallowing, "body"), Kind::Response, "doesn't say where it ends");
+}
+
+#[test]
+fn the_borrower_is_told_of_a_whole_page_only_once_the_markers_answer_is_whole() {
+    let pipeline = Pipeline::of(record().as_bytes()).unwrap();
+    assert_eq!(pipeline, Pipeline { methods: vec!["POST".to_owned()], has_marker: true });
+    let stream = receipt() + ANSWER;
+    for len in 0..=stream.len() {
+        let plaintext = Plaintext { data: stream.as_bytes()[..len].to_vec(), alert: None };
+        match &completeness_of_each(&plaintext, &pipeline).unwrap()[..] {
+            [Completeness::Complete { status: 200, set_cookies, .. }] => {
+                assert!(len == stream.len() && set_cookies.is_empty())
+            }
+            [Completeness::Incomplete { missing: None }] => assert!(len < stream.len()),
+            _ => panic!("at {len} bytes"),
+        }
+    }
+}
