@@ -20,7 +20,7 @@ pub(crate) enum Claim {
     /// All that a template asks for, with a session for each fetch of each request, in the template's order.
     Template(TemplateClaim),
     /// All that a template asks for, and for each session the indexes of the requests that it carries.
-    Pipelined(TemplateClaim, #[serde(deserialize_with = "few")] Vec<Vec<usize>>),
+    Pipelined(TemplateClaim, #[serde(deserialize_with = "few_of_few")] Vec<Vec<usize>>),
 }
 
 impl Claim {
@@ -102,6 +102,14 @@ pub(crate) struct Fields {
     /// The version of the proof's format.
     #[serde(skip)]
     pub edition: Edition,
+}
+
+/// Reads a list of lists, with the limit of [`few`] on each.
+fn few_of_few<'de, D: Deserializer<'de>>(input: D) -> std::result::Result<Vec<Vec<usize>>, D::Error> {
+    #[derive(Deserialize)]
+    struct Inner(#[serde(deserialize_with = "few")] Vec<usize>);
+
+    Ok(few(input)?.into_iter().map(|Inner(items)| items).collect())
 }
 
 /// Reads a list of at most [`MAX_SELECTORS`] items, each of which takes more room than its bytes.

@@ -145,12 +145,16 @@ fn check(name: &str, server: &Server, has_files: bool) {
                 let ours =
                     ours.map_err(|error| TestCaseError::fail(format!("{error}: {}", stream.escape_ascii())))?;
                 prop_assert!(ours.starts_with(&theirs), "{}", stream.escape_ascii());
-                let meant = Vec::from_iter(requests.into_iter().map(|(.., page)| page));
-                prop_assert!(
-                    ours.starts_with(&meant) && theirs.len() >= meant.len(),
-                    "{}",
-                    stream.escape_ascii()
-                );
+                prop_assert!(theirs.len() >= requests.len(), "{}", stream.escape_ascii());
+                for ((status, body), (head, _, meant)) in ours.iter().zip(&requests) {
+                    // Caddy 2.6 sometimes drops the origin of a kept-alive POST, and ends the chunks as if they were whole.
+                    let is_cut = name == "caddy" && head.starts_with("POST") && meant.1.starts_with(body);
+                    prop_assert!(
+                        *status == meant.0 && (*body == meant.1 || is_cut),
+                        "{}",
+                        stream.escape_ascii()
+                    );
+                }
                 read.update(|count| count + 1);
             }
         }

@@ -280,6 +280,7 @@ fn the_groups_fetch_each_request_as_often_as_the_template_asks() {
         (&[&[0, 1, 0]], "twice"),
         (&[&[0, 2]], "that the template has"),
         (&[&[]], "that the template has"),
+        (&[&[0; 65]], "damaged"),
         (&[&[0], &[1]], "needs 2 sessions"),
     ] {
         refused(grouped(by_field(), groups).fetch(ann()).lie(), Kind::Format, words);
