@@ -113,16 +113,20 @@ fn every_kind_of_framing_ends_where_the_next_response_starts() {
     }
     // Such a response ends with its head, whatever length it declares.
     for status in [204, 304] {
-        let mut loan = Loan::new(json!({"version": 1, "link": "sid", "link_by_login": true, "requests": [
-            {"url": "https://harbor.test/ping", "headers": {"Cookie": "S={{sid}}"}, "status": status,
-             "fields": {"state": {"select": "header:State"}}},
-            {"url": "https://harbor.test/money", "headers": {"Cookie": "S={{sid}}"},
-             "fields": {"balance": {"select": "/balance", "at_least": "5000"}}}]}));
-        loan = grouped(loan, &[&[0, 1]]);
-        let ping = get("/ping", "Cookie: S=«sid»\r\n", "").0;
         let empty = format!("HTTP/1.1 {status} X\r\nState: on\r\nContent-Length: 30\r\n\r\n");
-        assert!(loan.fetch(joined(vec![(ping, empty), money("7")])).lie().is_ok());
+        assert!(after_ping(status, empty, money("7").1).is_ok());
     }
+}
+
+/// Proves a session whose first page has a field only in its head, so that no reader looks at its body.
+fn after_ping(status: u16, first: String, second: String) -> Result<Verified> {
+    let loan = Loan::new(json!({"version": 1, "link": "sid", "link_by_login": true, "requests": [
+        {"url": "https://harbor.test/ping", "headers": {"Cookie": "S={{sid}}"}, "status": status,
+         "fields": {"state": {"select": "header:State"}}},
+        {"url": "https://harbor.test/money", "headers": {"Cookie": "S={{sid}}"},
+         "fields": {"balance": {"select": "/balance", "at_least": "5000"}}}]}));
+    let ping = get("/ping", "Cookie: S=«sid»\r\n", "").0;
+    grouped(loan, &[&[0, 1]]).fetch(joined(vec![(ping, first), (money("").0, second)])).lie()
 }
 
 #[test]
@@ -182,7 +186,9 @@ fn a_page_that_is_longer_than_it_declares_cannot_spell_the_next() {
     let miscounted = |content_type: &str, before: &str, rest: &str| {
         let page = format!("{}{rest}", before.replace('*', &"é".repeat(rest.len())));
         let len = unmarked(&page).chars().count();
-        format!("HTTP/1.1 200 OK\r\nContent-Type: {content_type}\r\nContent-Length: {len}\r\n\r\n{page}")
+        format!(
+            "HTTP/1.1 200 OK\r\nState: on\r\nContent-Type: {content_type}\r\nContent-Length: {len}\r\n\r\n{page}"
+        )
     };
     let fields = json!({"name": {"select": "#name"}, "id": {"select": "#id", "equals": "{{customer}}"}});
     let mut loan = grouped(changed(0, json!({"fields": fields})), &[&[0, 1]]);
@@ -196,14 +202,9 @@ fn a_page_that_is_longer_than_it_declares_cannot_spell_the_next() {
     assert!(loan.fetch(answered(&[&honest, &money("«7»").1])).prove().is_ok());
 
     // In JSON the memo has no line break, but it could lend its status to the real response.
-    let stream =
-        miscounted("application/json", r#"{"name":"Ann","id":«7»,"a":"*","b":"}"#, r#"HTTP/1.1 200 OK"}"#);
-    let denied = money("«7»").1.replace("200 OK", "403 Forbidden");
-    refused(
-        shared().fetch(answered(&[&stream, &denied])).lie(),
-        Kind::Response,
-        "a part of the page before it",
-    );
+    let stream = miscounted("application/json", r#"{"a":"*","b":""#, r#"HTTP/1.1 200 OK"}"#);
+    let denied = money("7").1.replace("200 OK", "403 Forbidden");
+    refused(after_ping(200, stream, denied), Kind::Response, "a part of the page before it");
 }
 
 #[test]
