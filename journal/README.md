@@ -51,6 +51,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [What `verify` requires unasked, and what `prove` keeps back](lender-defaults.md) | Current |
 | [Templates, and tying pages to one person](templates.md) | Current |
 | [Running a template's sessions](template-sessions.md) | Current |
+| [Reading several responses from one session](pipelined-responses.md) | Current |
 | [The lender's proof in a browser](proving-speed.md) | Current |
 
 ## Borrowers and browsers

@@ -38,7 +38,7 @@ A proof without shared sessions keeps the claim's variant 1, and one with them h
 ## What other parsers and servers showed
 
 - **hyper:** 2,000 generated streams read alike, and 2,000 damaged ones never read differently.
-- **httparse, and lying about hidden bytes:** FUZZED inputs, with no difference.
+- **httparse, and lying about hidden bytes:** 1,227,996 fuzzed inputs in four minutes, with no difference.
 - **Node, Apache, HAProxy and Caddy:** 256 random pipelines each, of up to 8 requests, were all framed as hyper frames them, and in order.
 - **nginx 1.22** takes an origin's 103 for the final response, and passes on what follows as it is, with the origin's `Connection: close`. We refused 79 of 256 pipelines as having announced the close, and read the other 177. Hyper stops there too.
 - **Caddy 2.6.2 ends a chunked page that it gave up as if it were whole.** I took this for a fault of pipelining, since it cut 80 of 2,400 pipelined POSTs and none of 2,400 single ones, nor any GET. It is keep-alive that does it. These are cuts in 1,200 POSTs, on a very busy machine:
