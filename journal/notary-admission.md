@@ -1,5 +1,7 @@
 # Admitting sessions by real room
 
+[full-links.md](full-links.md) replaces what this says about bandwidth, and the fitted table of costs at its end.
+
 ## The problem
 
 A cap on sessions is the wrong measure. One that waits for a bank holds 62 KiB and no processor; one in set-up holds

@@ -83,3 +83,9 @@ Those were the aims beyond the limits, and two of them pull against each other.
 - **Bytes.** Of 8.07 MB, the garbled tables are 3.0, the linear test 1.6, the OT extensions 1.7 and the one-hot strings 1.2. With 16 and 18 trees the total was 7.67 MB, and the notary took an estimated 4 ms more. Only silent OT would remove enough, and one public implementation is reported to take 0.5 s for a million.
 - **Time.** A saturated one-core notary takes 47 ms. The largest item left that we know how to cut is the base OTs, at 3.6 ms, and we [took our kernel for them out again](base-ots.md). Batches cut to fit each draw would save an estimated 1 ms of copying.
 - **Memory.** A lone session has about 14 MiB live, at the end of the set-up: all the notary's MACs (4.7 MB), the S-boxes' keys and vectors (3.5 MB), and tables and batches not yet sent (3.7 MB). Garbling each circuit later would save under 1 MB by our count, since the download needs a steady supply. Sessions that overlap don't peak together, and average 9 to 15 MiB.
+
+## Looking for copies
+
+With silent OT, copying and clearing memory are 9.5% of a live notary's samples, the kernel 9% and TLS's encryption about 1%. We hoped
+for one or two large copies. By caller, the largest is 0.9%, in the encoder of silent OT, and the next five are 0.4 to 0.7% each.
+Removing all six would gain under 4%, so we removed none. The profile is of a development build on the shared Zen 5.

@@ -1,5 +1,7 @@
 # Telling a slow borrower from one that holds a place
 
+Progress is now what the borrower has acknowledged, and no longer what the kernel has taken: see [full-links.md](full-links.md#a-large-buffer).
+
 ## The problem
 
 A session holds 10 to 65 MiB until its request is tagged. An honest borrower at 1 Mbit/s each way needs 55 s to get
