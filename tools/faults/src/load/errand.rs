@@ -69,8 +69,12 @@ pub(super) fn send(shared: &Arc<Shared>, kind: Kind, trap: Option<Trap>) -> Join
     });
     let trap = Mutex::new(trap);
     let withheld = Notify::new();
-    let relay = id.into();
-    let trip = Arc::new(Trip { shared: shared.clone(), kind, link, errand, trap, withheld, relay });
+    // Borrowers start at different relays.
+    let mut relays = shared.fleet.relays.clone();
+    let first = id % relays.len().max(1);
+    relays.rotate_left(first);
+    let relays = blindnotary_client::Relays::new(relays, Default::default());
+    let trip = Arc::new(Trip { shared: shared.clone(), kind, link, errand, trap, withheld, relays });
     let run = async move {
         let outcome = tokio::select! {
             outcome = trip.prove(id, &login) => outcome,

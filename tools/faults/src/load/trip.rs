@@ -1,6 +1,6 @@
 //! What one errand's client and its taps share.
 
-use std::sync::{Arc, atomic::AtomicUsize};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use testbed::link::Link;
@@ -42,8 +42,7 @@ pub(super) struct Trip {
     pub trap: Mutex<Option<Trap>>,
     /// A tap has kept a message back.
     pub withheld: Notify,
-    /// Which relay to try first, modulo their number.
-    pub relay: AtomicUsize,
+    pub relays: blindnotary_client::Relays,
 }
 
 impl Trip {
