@@ -7,6 +7,7 @@ import { after, before, test } from "node:test";
 
 import { prove, verify } from "blindnotary";
 
+import { Gate } from "./gate.js";
 import { type Demo, listen, start, startDemo, stopAll, until } from "./stage.js";
 
 let demo: Demo;
@@ -47,5 +48,16 @@ for (const only of ["tls13,x25519", "aes256"]) {
     const { proof, view } = await prove({ url }, { config, cacert, relay: `ws://${relay.addr}`, reveal: ["body"] });
     const verified = await verify(proof, { trust: demo.read("trust.json"), url, status: 403, cacert });
     assert.deepEqual([verified.valid, verified.response], [true, view.response]);
+
+    // The first relay freezes once the request has left, and the notary is not to blame.
+    const gate = await Gate.before(relay.addr);
+    const again = await prove(
+      { url, headers: { Cookie: "session=0123456789abcdef0123" } },
+      {
+        ...{ config, cacert, relay: [gate.url, `ws://${relay.addr}/`], reveal: ["body"] },
+        onProgress: ({ step }) => step === "waiting" && (gate.mode = "hung"),
+      },
+    );
+    assert.deepEqual([again.attempts, again.advice], [2, undefined]);
   });
 }

@@ -10,7 +10,6 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
 use std::{io, mem};
 
 use futures::io::{AsyncRead, AsyncWrite};
@@ -50,9 +49,6 @@ pub enum Fault {
     /// The stream failed.
     #[error("the connection failed: {0}")]
     Broken(io::ErrorKind),
-    /// The peer said nothing for as long as [`Connection::silence`] allowed.
-    #[error("it went silent")]
-    Silent,
     /// The peer's bytes made no sense.
     #[error(transparent)]
     Frame(#[from] FrameError),
@@ -362,27 +358,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             if let Err(fault) = poll_fn(|cx| lock(reading.0).poll_fill(cx, true)).await {
                 return fault;
             }
-        }
-    }
-
-    /// Fails the connection once it has been [`quiet`](Self::quiet) for `limit`.
-    pub async fn silence<F: Future>(&self, limit: Duration, sleep: impl FnMut(Duration) -> F) -> Fault {
-        self.quiet(limit, sleep).await;
-        self.fail(Fault::Silent)
-    }
-
-    /// Returns once a reader has waited for `limit` and no byte has come. Race it against the session.
-    ///
-    /// It counts sleeps and reads no clock, so a pause of this process isn't blamed on the peer.
-    pub async fn quiet<F: Future>(&self, limit: Duration, mut sleep: impl FnMut(Duration) -> F) {
-        const TICKS: u32 = 12;
-        let mut quiet = 0;
-        let mut received = self.traffic().received;
-        while quiet < TICKS {
-            sleep(limit / TICKS).await;
-            let now = self.traffic();
-            quiet = if now.waiting && now.received == received { quiet + 1 } else { 0 };
-            received = now.received;
         }
     }
 

@@ -1,12 +1,10 @@
 //! Connections over loopback sockets.
 
-use std::time::Duration;
 
 use blindnotary_wire::*;
 use proptest::prelude::*;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::sleep;
 use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
 
 type End = Connection<Compat<TcpStream>>;
@@ -131,25 +129,6 @@ async fn reading_ahead_is_bounded() {
         notary.send(vec![0; MAX_FRAME]).await.unwrap();
     }
     assert!(matches!(borrower.watch().await, Fault::Frame(FrameError::Malformed(_))));
-}
-
-#[tokio::test]
-async fn silence_is_noticed_only_once_the_heartbeats_stop() {
-    let (borrower, notary) = pair().await;
-    let mut ticks = 0;
-    let tick = |_| {
-        ticks += 1;
-        if ticks <= 30 {
-            notary.heartbeat();
-        }
-        sleep(Duration::from_millis(10))
-    };
-    let fault = tokio::select! {
-        fault = borrower.watch() => fault,
-        fault = borrower.silence(Duration::from_secs(1), tick) => fault,
-    };
-    assert_eq!(fault, Fault::Silent);
-    assert!(ticks >= 38);
 }
 
 #[tokio::test]

@@ -36,6 +36,8 @@ use crate::{
 const PATIENCE: [u32; 3] = [1, 2, 4];
 /// The round trips from a set-up's end to a session's.
 const ROUND_TRIPS_LEFT: u32 = 22;
+/// How many times faster a spare must download. Two sessions that share one slow link differ by less.
+const CLEARLY_FASTER: f64 = 3.0;
 
 /// A spare, and how its set-up went.
 pub type SetUp<'a, P> = (Admitted<P>, Result<Start<'a, P>, Error>);
@@ -119,21 +121,25 @@ impl<'a, P: Platform> Cover<'a, '_, P> {
     ) -> Verdict {
         let platform = &*self.context.platform;
         let (began, before) = (platform.now(), self.notary.link.traffic().received);
-        // How long the rest of the download would take, at the rate since the spare was admitted.
-        let time_left = |notary: &Notary<P>, before: u64| {
+        // The bytes a second since the spare was admitted, and how many seconds the rest would take at that rate.
+        let forecast = |notary: &Notary<P>, before: u64| {
             let received = notary.link.traffic().received;
-            let left = (self.plan.cost().traffic as u64).saturating_sub(received);
-            (platform.now() - began).mul_f64(left as f64 / (received - before).max(1) as f64)
+            let rate = (received - before).max(1) as f64 / (platform.now() - began).max(GLANCE).as_secs_f64();
+            (rate, (self.plan.cost().traffic as u64).saturating_sub(received) as f64 / rate)
         };
         spare.as_mut().await;
-        let spare_needs = match spare.output_mut() {
-            Some((other, Ok(_))) => {
-                time_left(&other.notary, 0).max(other.notary.dial_time / 2 * ROUND_TRIPS_LEFT)
-            }
+        let other = match spare.output_mut() {
+            Some((other, Ok(_))) => &other.notary,
             _ if doubt == Doubt::Slow => return Verdict::DropSpare,
             _ => return pending().await,
         };
-        while !(self.notary.is_far_behind() && time_left(self.notary, before) > spare_needs) {
+        let (spares_rate, spares_download) = forecast(other, 0);
+        let spare_needs = spares_download.max((other.dial_time / 2 * ROUND_TRIPS_LEFT).as_secs_f64());
+        loop {
+            let (rate, needs) = forecast(self.notary, before);
+            if self.notary.is_far_behind() && spares_rate > rate * CLEARLY_FASTER && needs > spare_needs {
+                break;
+            }
             platform.sleep(GLANCE).await;
         }
         Verdict::Switch

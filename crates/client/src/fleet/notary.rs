@@ -309,7 +309,8 @@ impl<P: Platform> Notary<P> {
         let silence = self.until(|pulse| {
             let usual = (SILENCE + self.dial_time.min(SILENCE)) * self.patience;
             let limit = if self.is_irreplaceable() { LAST_SILENCE } else { usual.min(LAST_SILENCE) };
-            (pulse.silent >= limit).then(|| Err(self.failed(phase, Fault::Silent)))
+            (pulse.silent >= limit)
+                .then(|| Err(self.error(Kind::NotarySilent, Party::Notary, phase, "it went silent")))
         });
         let work = race(work, silence);
         within(&*self.platform, phase.deadline, work).await.unwrap_or_else(|| {
@@ -335,7 +336,6 @@ impl<P: Platform> Notary<P> {
             Fault::Aborted(Abort::CheckFailed(_)) => self.misbehaved(phase, fault),
             Fault::Aborted(abort) => self.error(abort.label(), Party::Notary, phase, fault),
             Fault::Frame(error) => self.misbehaved(phase, error),
-            Fault::Silent => self.error(Kind::NotarySilent, Party::Notary, phase, fault),
             Fault::Closed | Fault::Broken(_) => self.error(Kind::NotaryLost, Party::Notary, phase, fault),
         }
     }

@@ -202,7 +202,7 @@ impl Session {
         Err(match (error, self.link.fault()) {
             (Error::CheckFailed(_), _) => Abort::CheckFailed(phase).into(),
             (Error::Link(_), Some(Fault::Aborted(why))) => End::Left(Some(why)),
-            (Error::Link(_), Some(Fault::Closed | Fault::Broken(_) | Fault::Silent)) => End::Left(None),
+            (Error::Link(_), Some(Fault::Closed | Fault::Broken(_))) => End::Left(None),
             (Error::Link(_), None) => Abort::Internal.into(),
             _ => Abort::Malformed(phase).into(),
         })
