@@ -18,6 +18,8 @@ const TEXT_FRAME = 0x81;
 const BINARY_FRAME = 0x82;
 
 export class Gate {
+  /** The one that last carried the first bytes for a server. */
+  static lastUsed: Gate | undefined;
   mode: Mode = "open";
   connections = 0;
   /** The connections on which a relay's client has sent bytes for the server. */
@@ -55,6 +57,7 @@ export class Gate {
         if (from === near && bytes[0] === BINARY_FRAME && !isUsed) {
           isUsed = true;
           this.requests++;
+          Gate.lastUsed = this;
           if (this.mode === "freezing") this.mode = "hung";
         }
         if (from === near && this.mode === "newer" && bytes[0] === TEXT_FRAME) bytes[VERSION_AT]! ^= 0b11;

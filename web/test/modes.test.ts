@@ -49,15 +49,21 @@ for (const only of ["tls13,x25519", "aes256"]) {
     const verified = await verify(proof, { trust: demo.read("trust.json"), url, status: 403, cacert });
     assert.deepEqual([verified.valid, verified.response], [true, view.response]);
 
-    // The first relay freezes once the request has left, and the notary is not to blame.
-    const gate = await Gate.before(relay.addr);
-    const again = await prove(
-      { url, headers: { Cookie: "session=0123456789abcdef0123" } },
-      {
-        ...{ config, cacert, relay: [gate.url, `ws://${relay.addr}/`], reveal: ["body"] },
-        onProgress: ({ step }) => step === "waiting" && (gate.mode = "hung"),
-      },
-    );
+    // The relay freezes once the request has left, and the notary is not to blame.
+    const gates = [await Gate.before(relay.addr), await Gate.before(relay.addr)];
+    let frozen: Gate | undefined;
+    const onProgress = ({ step }: { step: string }) => {
+      if (step === "waiting") (frozen ??= Gate.lastUsed)!.mode = "hung";
+    };
+    const page = { url: `${url}?delay_ms=500`, headers: { Cookie: "session=0123456789abcdef0123" } };
+    const again = await prove(page, {
+      config,
+      cacert,
+      relay: gates.map(({ url }) => url),
+      reveal: ["body"],
+      onProgress,
+    });
+    for (const gate of gates) gate.reset();
     assert.deepEqual([again.attempts, again.advice], [2, undefined]);
   });
 }

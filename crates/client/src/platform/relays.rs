@@ -64,11 +64,10 @@ impl Relays {
     }
 
     /// Notes that an open connection through `url` has failed, and returns the error to report. Another session is
-    /// worth its cost only if the relay was at fault and another hasn't failed.
+    /// worth its cost only if the relay was at fault and there is another.
     pub fn lost(&self, url: &str, error: Error, now: Duration) -> Error {
-        let mut chooser = self.chooser(now);
-        chooser.doubt(url, now);
-        if error.party() == Party::Relay && error.retry_after().is_some() && chooser.has_sound_node() {
+        self.chooser(now).doubt(url, now);
+        if error.party() == Party::Relay && error.retry_after().is_some() && self.listed.len() > 1 {
             return Error::new(Kind::RelayLost, Party::Relay, error).transient();
         }
         error
