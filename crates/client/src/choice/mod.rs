@@ -200,11 +200,6 @@ impl Chooser {
         self.node(address).is_some_and(|node| node.not_before > now)
     }
 
-    /// Whether any address is left that has never failed.
-    pub fn has_sound_node(&self) -> bool {
-        self.nodes.iter().any(|node| node.failures == 0)
-    }
-
     /// The address failed. It goes to the back, and is left alone for a moment.
     pub fn failed(&mut self, address: &str, now: Duration) {
         self.update(address, |node| {

@@ -177,7 +177,7 @@ fn a_notary_that_failed_one_proof_is_passed_over_by_the_next_for_a_minute() {
         );
     }
     assert!(Borrower::new(&listed[..1], &memory, 0).find(Session, &nodes).is_ok());
-    assert!(Chooser::new(&listed[..1], memory, 0, 61_000 * MS).has_sound_node());
+    assert!(!memory.recall(&nodes[0].address, 61_000 * MS).doubted);
 }
 
 #[test]
