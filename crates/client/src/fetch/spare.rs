@@ -81,7 +81,7 @@ impl<'a, P: Platform> Cover<'a, '_, P> {
 
             let mut recovers = pin!(notary.recovers(minds_speed));
             let needless = race(session.as_mut(), recovers.as_mut()).map(|()| None);
-            let Some((other, proposal)) = race(needless, self.approach()).await else { continue };
+            let Some((other, proposal)) = race(needless, self.approach(doubt)).await else { continue };
             // A slow notary may only be busy, and then so may the fleet be.
             let hello = fleet.hello(context, other, proposal, doubt == Doubt::Slow);
             let HelloOutcome::Admitted(admitted) = race(meanwhile(session.as_mut()), hello).await else {
@@ -101,10 +101,15 @@ impl<'a, P: Platform> Cover<'a, '_, P> {
     }
 
     /// Dials another notary. A queue on the borrower's own link holds up that dial, and one on the first notary's doesn't.
-    async fn approach(&self) -> Option<(Notary<P>, Proposal)> {
+    async fn approach(&self, doubt: Doubt) -> Option<(Notary<P>, Proposal)> {
         let Self { context, fleet, notary, plan } = *self;
         let mut search = Search::new(Purpose::Spare(&notary.name), Duration::ZERO);
         let (other, proposal) = fleet.approach(context, &mut search, plan).await.ok()?;
+        let has_queued = other.region == notary.region && other.dial_time > notary.dial_time * 2 + GLANCE * 2;
+        if doubt == Doubt::Slow && has_queued {
+            context.memory.blame_own_link(context.platform.now());
+            return None;
+        }
         Some((other, proposal))
     }
 
