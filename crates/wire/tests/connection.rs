@@ -1,6 +1,5 @@
 //! Connections over loopback sockets.
 
-
 use blindnotary_wire::*;
 use proptest::prelude::*;
 use tokio::io::AsyncWriteExt;
