@@ -58,7 +58,9 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 
 | Decision | State |
 |---|---|
-| [Choosing a notary, and leaving one](failover.md) | Current |
+| [Choosing a notary, and leaving one](failover.md) | Partly replaced |
+| [Choosing a notary by predicted time](choosing.md) | Current |
+| [Leaving a slow notary or a silent relay](sick-notaries.md) | Current |
 | [Reaching notaries and relays on port 443](reachability.md) | Current |
 | [From the marketplace's page to a proof](borrower-flow.md) | Current |
 | [The extension and the lender's page](extension.md) | Replaced in part, by the next |

@@ -1,5 +1,7 @@
 # Choosing a notary, and leaving one
 
+[choosing.md](choosing.md) has replaced the section "Choosing". [sick-notaries.md](sick-notaries.md) adds slow notaries, gives a POST a spare until it leaves, and has one limit on silence for the whole session.
+
 ## The problem
 
 A proof whose notary dies must still arrive within 6 s, and preferably 4, on a link where an undisturbed one takes about 1.8 s. Sessions can't be resumed, so a failure costs the work lost, the time to notice, and a whole new session. Retries aren't free either: a cheating notary can test a guess by failing a session, so only three may fail once the key exchange has begun, and a POST can't be sent twice at all.

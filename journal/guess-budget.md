@@ -1,5 +1,7 @@
 # Holding the bound on a notary's guesses
 
+[sick-notaries.md](sick-notaries.md) lowers the bound to one session for a short secret, and says when a lost relay isn't counted.
+
 ## The problem
 
 A notary can test a guess about a session's secrets, and a wrong guess fails the session. `prove` therefore stopped after three failed sessions. But the bound was one call's, and the error that ended a call was whichever came last. A notary that guessed twice and then refused earned "try again in 16 s", and a script that obeyed gave up 64 bits of its cookie in 118 sessions. A cut page earned the same advice for ever, a server's failure replaced the news of a caught cheater, and a notary that lied in the key schedule passed for a broken server.
