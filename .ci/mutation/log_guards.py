@@ -52,8 +52,11 @@ def build(copy: Path) -> Path:
     shutil.rmtree(copy, ignore_errors=True)
     for part in ["crates", "tools"]:
         shutil.copytree(ROOT / part, copy / part)
-    for part in ["Cargo.toml", "Cargo.lock"]:
-        shutil.copy(ROOT / part, copy)
+    shutil.copy(ROOT / "Cargo.lock", copy)
+    # Under another version, Cargo shares the libraries' builds and never takes the copy's for the tree's.
+    manifest = (ROOT / "Cargo.toml").read_text(encoding="utf-8")
+    manifest = re.sub(r'(?m)^version = "(.*)"', r'version = "\1+guards"', manifest)
+    (copy / "Cargo.toml").write_text(manifest, encoding="utf-8")
     for name, (file, code, switched) in GUARDS.items():
         path = copy / "crates/log/src" / file
         source = path.read_text(encoding="utf-8")
@@ -63,7 +66,7 @@ def build(copy: Path) -> Path:
         switched = switched.replace("OFF", off).replace("CODE", code)
         path.write_text(source.replace(code, switched, 1), encoding="utf-8")
     target = copy.parent
-    cargo = ["cargo", "build", "--quiet", "--locked", "-p", "log-sim"]
+    cargo = ["cargo", "build", "--quiet", "--offline", "-p", "log-sim"]
     subprocess.run([*cargo, "--target-dir", str(target)], cwd=copy, check=True)
     return Path(shutil.move(target / "debug/log-sim", copy))
 
