@@ -90,6 +90,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A log of any length, in constant memory](log-storage.md) | Current |
 | [Receipts in a few milliseconds, and 10,000 attestations a second](log-receipts.md) | Current |
 | [Keeping the log's tail under 50 ms](log-latency.md) | Current |
+| [A receipt across regions](log-regions.md) | Current |
+| [Replaying the log's failures from a seed](log-simulation.md) | Current |
 | [A replica that can't trust its own disk](log-recovery.md) | Current |
 | [Replicas that are alive and of no use](grey-failures.md) | Current |
 | [Knowing that a store is whole](store-integrity.md) | Current |

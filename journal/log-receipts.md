@@ -1,5 +1,7 @@
 # Receipts in a few milliseconds, and 10,000 attestations a second
 
+Across regions a follower now gives the receipt, a round trip sooner: see [log-regions.md](log-regions.md).
+
 A borrower waits for two appends, each with a receipt that a majority signed. Figures are from `log-load` with five replicas on one otherwise idle 32-core machine, three runs each, unless they say otherwise.
 
 ## When replicas sign

@@ -1,5 +1,7 @@
 # A replica that can't trust its own disk
 
+The hand-written models below were replaced by [a simulation of the real replicas](log-simulation.md).
+
 ## The problem
 
 Raft assumes that a voter remembers what it acknowledged. A restored backup, a snapshotted virtual machine or a disk that lied about a sync breaks that, and the replica can't tell. openraft has no guard. The obvious rule is to ask n − quorum + 1 others how far they are, and to catch up to that before voting. With three replicas it is enough, since that is everyone. With five it isn't, and the model checker shows three ways to lose a commit under it:

@@ -76,7 +76,9 @@ def main() -> int:
     parser.add_argument("guards", nargs="*", default=list(GUARDS))
     parser.add_argument("--seeds", default="20000", help="the most for each guard")
     parser.add_argument("--jobs", default=str(os.cpu_count()))
-    parser.add_argument("--only", metavar="FAULT", help="one fault in each run, and no other")
+    parser.add_argument(
+        "--only", metavar="FAULT", help="one fault in each run, and no other"
+    )
     arguments = parser.parse_args()
     if unknown := set(arguments.guards) - set(GUARDS):
         parser.error(f"no such guard: {', '.join(unknown)}")

@@ -252,3 +252,27 @@ async fn the_log_tells_of_keys_twins_and_relays() {
     }
     assert_eq!(relay.keyholders(deadline()).await, Ok(Vec::new()));
 }
+
+/// The commitment is logged just behind the revocation, while the follower that is asked for its receipt knows of neither.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_near_follower_gives_no_receipt_to_a_notary_whose_revocation_came_first() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    cluster.move_away(leader, FAR);
+    let [revoked, honest] = [cluster.notary().await, cluster.notary().await];
+    let issued = [revoked.issue(2).await, honest.issue(2).await].concat();
+    let from = blindnotary_trust::Scope::FromIndex(issued[3].receipt.index + 1);
+    let revocation = cluster.root.revoke(revoked.credentials.certificate(), from);
+    let revocation = Entry::Revocation(Box::new(revocation));
+    // The follower answers first, then.
+    cluster.cut(leader, CLIENTS);
+    // One client sends the two in order. Any node may hand in a revocation, its own included.
+    let (_, refused, granted) = tokio::join!(
+        biased;
+        revoked.log.append(&revocation, deadline()),
+        revoked.log.commit(revoked.session(0), [1; 32], deadline()),
+        honest.log.commit(honest.session(0), [1; 32], deadline()),
+    );
+    assert_eq!(refused.map(drop), Err(Refusal::Revoked.into()));
+    granted.unwrap();
+}

@@ -1,0 +1,38 @@
+# Replaying the log's failures from a seed
+
+The log had two kinds of test. Models explored every state of a hand-written Raft, and shared only the recovery gate with
+the product. Cluster tests ran the product, but raced real clocks, so a failure came once in hundreds of runs and then
+not again. [The simulation](../docs/simulation.md) runs the product itself, repeatably.
+
+## Options
+
+These were compared by argument; only the chosen ones were built.
+
+| Question | Option | Why not, or why |
+|---|---|---|
+| Machines | turmoil | Its one-way partition drops segments for good, where TCP delivers them late, and it has no frozen host. We would have used little but its loop |
+| | One runtime for all | A crash must end every task of one replica, openraft's included, and a runtime doesn't know whose they are |
+| | **One paused Tokio runtime for each process, in turns of 2 to 10 ms** | Dropping it is a crash, and skipping its turn is a freeze |
+| Disk | A trait under the store, with files in memory | The store would be written against it for ever, and its real implementation would go untested |
+| | **Real files in memory, with the C library's `write` and `fsync` replaced** | The store is plain `std::fs`. It was rewritten from fjall to files of our own while this was built, and the simulation ran both unchanged. The price is 90 lines of `unsafe` in a test tool, and Linux only |
+| Randomness | A generator passed to all code | It reaches neither Tokio's `select!` nor hash maps, and one stray call would spoil it |
+| | **`getrandom` replaced, and a process for each seed** | Reaches all but ring's TLS keys, which change no length and so no behaviour. A seed that I ran in a debug and a release build gave the same trace in both |
+
+The product got one module, `platform.rs`, for sockets and disk threads. TLS and every signature stay real.
+
+## Cost
+
+A seed takes 0.37 s of a core in a release build and 0.48 s in a debug build, on a machine whose 32 cores had a load of
+90. The profile is flat: a third is elliptic curves, a fifth Tokio, and a tenth each the allocator and the kernel.
+Faking the signatures would have saved that third, at the price of a build in which they aren't checked.
+
+## What it found
+
+| Seed | Finding | Change |
+|---|---|---|
+| 2, and about one in twelve | **A replica that took its seat at a new address never joined a log older than 4,096 batches,** which an idle log is after 14 minutes. It needs a snapshot, each attempt opened a new connection, and each new connection began with the dead, configured address. The cluster test of that case used a young log | A further connection begins with the address that works |
+| 156, with `--only forgotten-reply` | A replica that lost power while it received a snapshot stayed out for 30 s, the leader's patience on the dead connection | The leader begins anew when the receiver shows a new pass |
+
+Two halts were limits that the log has on purpose, and the scenario now stays clear of them. A log's very first start
+needs all its founders. And a seat that moves can't be asked to bear witness until a leader has logged its address, so
+three replicas that restart at that moment wait until the operator lists it.
