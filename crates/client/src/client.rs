@@ -24,7 +24,7 @@ use crate::{
     request::{MAX_REQUEST, Request},
     server::{Target, survey::Surveys},
     session::Start,
-    template::{self, Login, TemplateOptions},
+    template::{self, Fleets, Login, Share, TemplateOptions},
 };
 
 /// A borrower's way to a fleet. It holds no connection, and may make any number of proofs at once, though
@@ -116,7 +116,7 @@ impl<P: Platform> Client<P> {
 
     /// Fetches a page through a notary and proves it. Drop the future to cancel.
     ///
-    /// A failed notary is replaced by another, unless a request other than GET or HEAD has left.
+    /// A failed notary is replaced by another, unless a request that isn't [repeatable](Request::repeatable) has left.
     /// After a failure, do as [`Error::advice`] says.
     pub async fn prove(&self, request: &Request, options: &Options) -> Result<Proved, Error> {
         let fleet = self.fleet(0, None, Turns::default())?;
@@ -207,17 +207,19 @@ impl<P: Platform> Client<P> {
                 "the template asks for {wanted} fleets, so give each one's --config"
             )));
         }
-        let mut fleets = Vec::new();
+        (0..wanted).try_for_each(|index| self.addresses(index).map(drop))?;
         let turns: Vec<_> = (0..wanted).map(|_| Turns::default()).collect();
-        for _ in template.requests() {
-            let claims: Vec<_> =
-                (0..wanted).map(|_| (template.fetches() > wanted).then(Claims::default)).collect();
-            for fetch in 0..template.fetches() {
-                let index = fetch % wanted;
-                fleets.push(self.fleet(index, claims[index].clone(), turns[index].clone())?);
-            }
-        }
-        self.ahead_of(Box::pin(template::prove(&self.context, &fleets, template, login, options))).await
+        let per_fleet = |_| Vec::from_iter((0..wanted).map(|_| Claims::default()));
+        let claims: Vec<_> = template.requests().iter().map(per_fleet).collect();
+        let for_share = |Share { group, fetch }: &Share| {
+            let index = fetch % wanted;
+            let siblings = Claims::joint(group.iter().map(|&request| &claims[request][index]));
+            self.fleet(index, (template.fetches() > wanted).then_some(siblings), turns[index].clone())
+                .expect("each fleet lists a notary")
+        };
+        let trust = self.fleets[..wanted].iter().map(|access| access.trust.clone()).collect();
+        let proof = template::prove(&self.context, Fleets { for_share, trust }, template, login, options);
+        self.ahead_of(Box::pin(proof)).await
     }
 
     /// The count of the sessions that this request's login has lost.
@@ -229,12 +231,16 @@ impl<P: Platform> Client<P> {
         self.context.idle_work.along(&*self.context.platform, proof).await
     }
 
+    fn addresses(&self, fleet: usize) -> Result<&[String], Error> {
+        match &self.fixed.as_ref().unwrap_or(&self.fleets[fleet].addresses)[..] {
+            [] => Err(Error::new(Kind::Config, Party::Local, "the client configuration lists no notary")),
+            addresses => Ok(addresses),
+        }
+    }
+
     fn fleet(&self, index: usize, siblings: Option<Claims>, turns: Turns) -> Result<Fleet, Error> {
         let access = self.fleets[index].clone();
-        let addresses = self.fixed.as_ref().unwrap_or(&access.addresses);
-        if addresses.is_empty() {
-            return Err(Error::new(Kind::Config, Party::Local, "the client configuration lists no notary"));
-        }
+        let addresses = self.addresses(index)?;
         let Context { memory, platform, .. } = &self.context;
         let chooser = match self.fixed {
             Some(_) => Chooser::fixed(addresses, Memory::default(), platform.now()),

@@ -6,11 +6,12 @@ use blindnotary_tls::{Roots, ServerName};
 
 use crate::{
     choice::Memory,
+    error::Error,
     fetch::budget::{Budget, Budgets},
-    platform::idle::IdleWork,
+    platform::{Platform, idle::IdleWork},
     progress::Progress,
     request::Request,
-    server::{Target, survey::Surveys},
+    server::{Target, direct::Direct, survey::Surveys},
 };
 
 pub struct Context<P> {
@@ -23,6 +24,14 @@ pub struct Context<P> {
     pub memory: Memory,
     pub surveys: Surveys,
     pub idle_work: IdleWork,
+}
+
+impl<P: Platform> Context<P> {
+    /// An ordinary connection to a server. With no notary to tell the time, this machine's clock judges the chain.
+    pub async fn connect_directly(&self, target: Target<'_>) -> Result<Direct<'_, P>, Error> {
+        let time_ms = self.platform.wall_clock().as_millis() as u64;
+        target.connect_directly(&*self.platform, &self.surveys, time_ms).await
+    }
 }
 
 impl<P> Context<P> {

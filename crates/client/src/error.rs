@@ -63,6 +63,8 @@ pub enum Kind {
     KeysRefused,
     /// The session was committed during a pause in the response.
     Paused,
+    /// Several requests shared a session, and their answers can be proved only with a session for each.
+    Unshared,
     /// The server hung up on a session that had waited for its request.
     HungUp,
     /// The response ended early.
@@ -101,6 +103,7 @@ impl Kind {
             Self::RelayLost => "relay_lost",
             Self::KeysRefused => "keys_refused",
             Self::Paused => "paused",
+            Self::Unshared => "unshared",
             Self::HungUp => "hung_up",
             Self::Truncated => "truncated",
             Self::Status => "status",

@@ -1,8 +1,8 @@
 //! The proof of one page, through any redirects.
 
-use std::{fmt::Display, slice, time::Duration};
+use std::{fmt::Display, slice, sync::Arc, time::Duration};
 
-use blindnotary_proof::Binding;
+use blindnotary_proof::{Binding, with_marker};
 
 use crate::{
     answer::check_redirected_path,
@@ -10,6 +10,7 @@ use crate::{
     fetch::{
         Expected, Fetch, Order,
         budget::Budget,
+        has_short_secret,
         login::{AwaitedLogin, LoginSignal},
         retry::Attempts,
     },
@@ -69,7 +70,8 @@ async fn prove_since<P: Platform>(
         let fetched = loop {
             let served = fetch.run(&hop.order()?).await?;
             match served {
-                Served::Page(fetched) => break fetched,
+                Served::Pages(fetched) => break fetched,
+                Served::Apart => unreachable!("a page has one request"),
                 Served::Redirect(redirect) => {
                     hop.follow(&redirect)?;
                     context.report(Progress::Redirected { status: redirect.status });
@@ -104,15 +106,20 @@ impl Hop {
         if !follow_redirects {
             disclosure.check_query_names(&request).map_err(Error::usage)?;
         }
+        let disclosure = disclosure.clone();
         Ok(Order {
             name: self.request.host().parse()?,
             port: self.request.port(),
             only_tls13: self.request.is_only_tls13(),
-            method: self.request.method_name().to_owned(),
-            request,
+            methods: vec![self.request.method_name().to_owned()],
+            marked: with_marker(&request).ok(),
+            has_short_secret: has_short_secret(&request),
+            record: request,
             repeatable: self.request.is_repeatable(),
             binding: Box::new(|| Binding::new(bind.clone())),
-            disclosure: Some(disclosure.clone()),
+            drafting: Some(Arc::new(move |head_start, recording| {
+                recording.disclose_from(head_start, &disclosure)
+            })),
             follow_redirects: *follow_redirects,
         })
     }
@@ -135,11 +142,11 @@ impl Hop {
 
     /// `typed` is the path and query that the caller gave.
     fn finish(&self, fleet: &Fleet, fetched: Fetched, typed: &str) -> Result<Proved, Error> {
-        let Fetched { capture, answer, checked } = fetched;
-        let attached = checked.expect("the order had a disclosure").and_then(|checked| {
+        let Fetched { capture, answers, checked } = fetched;
+        let attached = checked.expect("the order said how to prove it").and_then(|checked| {
             checked.attach(slice::from_ref(&capture.attestation), slice::from_ref(&fleet.access.trust))
         });
-        let mut outcome = attached.map_err(|error| answer.explain(error, self.options.wants_html()));
+        let mut outcome = attached.map_err(|error| answers[0].explain(error, self.options.wants_html()));
         if !self.options.disclosure.show_credentials.iter().any(|name| name == "path") {
             outcome = outcome
                 .and_then(|made| check_redirected_path(typed, self.request.address().path()).map(|()| made));

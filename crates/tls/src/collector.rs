@@ -31,6 +31,7 @@ pub struct Collector {
     peek: std::vec::IntoIter<u8>,
     handshake_len: usize,
     data_len: usize,
+    last_data_len: usize,
     alert_len: usize,
 }
 
@@ -75,6 +76,7 @@ impl Collector {
             whole: 0,
             handshake_len: 0,
             data_len: 0,
+            last_data_len: 0,
             alert_len: 0,
         }
     }
@@ -111,6 +113,7 @@ impl Collector {
         while let Some(frame) = Frame::parse(&self.wire[self.whole..], Some(version))? {
             let (_, ciphertext, _) = frame.parts(version);
             let len = ciphertext.len();
+            let data_before = self.data_len;
             match frame.ty {
                 // A response starts with "HTTP", and a ticket or an alert does not.
                 _ if version == Version::Tls13 => {
@@ -125,6 +128,7 @@ impl Collector {
                 _ => self.handshake_len += len,
             }
             self.whole += frame.wire_len();
+            self.last_data_len = self.data_len - data_before;
             if self.data_len > MAX_RESPONSE_PLAINTEXT {
                 return Err(Error::TooLarge { what: "response", limit: MAX_RESPONSE_PLAINTEXT });
             }
@@ -170,6 +174,11 @@ impl Collector {
     /// first of them counts too.
     pub fn data_len(&self) -> usize {
         self.data_len
+    }
+
+    /// How much of [`Self::data_len`] the last whole record holds.
+    pub fn last_data_len(&self) -> usize {
+        self.last_data_len
     }
 
     /// Whether the bytes so far end with a whole encrypted record.

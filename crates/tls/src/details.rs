@@ -21,6 +21,9 @@ pub struct Details {
     pub alpn: bool,
     /// Every DNS name in its own certificate, wildcards included.
     pub names: Vec<String>,
+    /// SHA-256 of that certificate's SubjectPublicKeyInfo.
+    #[serde(skip)]
+    pub key_sha256: [u8; 32],
     /// Whether it asked for a client certificate. It gets an empty one.
     pub asks_for_certificate: bool,
 }

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::message::Request;
 use crate::reseal::{Resealer, SecretLog};
-use crate::{End, Exchange, ExtendedMaster, Only, Shared, Style, legacy, site};
+use crate::{End, Exchange, ExtendedMaster, Only, Pipelined, Shared, Style, legacy, site};
 
 const IDLE: Duration = Duration::from_secs(120);
 const MAX_REQUEST: usize = 1 << 20;
@@ -44,14 +44,25 @@ pub(crate) async fn serve(socket: TcpStream, shared: Arc<Shared>) -> io::Result<
         let request = timeout(IDLE, connection.request(&mut received)).await??;
         let (page, style) = site::answer(&request, peer, &connection.shared.sessions);
         let response = style.encode(&page, request.method == "HEAD");
-        let end = style.end(request.wants_close);
+        let options = &connection.shared.options;
+        let end = match options.pipelined {
+            Pipelined::Close if !received.is_empty() => End::Fin,
+            _ => style.end(request.wants_close && !options.ignore_close),
+        };
+        if options.pipelined == Pipelined::Drop || style.drop_next {
+            received.clear();
+        }
+        let is_rehearsal = request.method == "HEAD" && request.target == "/";
         let status = page.status;
         let body = page.body;
         let set_cookie = page.cookie.map(|(_, value)| value);
         let response_len = response.iter().map(Vec::len).sum();
         let exchange =
             Exchange { client_random, request: request.bytes, status, body, response_len, set_cookie };
-        connection.shared.remember(|history| history.exchanges.push(exchange));
+        connection.shared.remember(|history| match is_rehearsal {
+            true => history.heads.push(exchange),
+            false => history.exchanges.push(exchange),
+        });
         connection.respond(&response, &style).await?;
         if end != End::Open {
             return connection.end(end).await;

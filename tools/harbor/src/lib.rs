@@ -119,6 +119,7 @@ struct Shared {
 struct History {
     client_randoms: Vec<[u8; 32]>,
     exchanges: Vec<Exchange>,
+    heads: Vec<Exchange>,
     request_bytes: usize,
 }
 

@@ -54,6 +54,12 @@ pub struct Options {
     /// Ignore ALPN, as a file or mail server may.
     #[arg(long)]
     pub no_alpn: bool,
+    /// Stay open after every response, whatever the request's `Connection` says.
+    #[arg(long)]
+    pub ignore_close: bool,
+    /// What it does with a request that arrives together with the one before.
+    #[arg(long, value_enum, default_value_t)]
+    pub pipelined: Pipelined,
     /// Issue session tickets.
     #[arg(long)]
     pub tickets: bool,
@@ -93,6 +99,18 @@ impl std::str::FromStr for Options {
     fn from_str(flags: &str) -> Result<Self, clap::Error> {
         Self::try_parse_from(["harbor"].into_iter().chain(flags.split_whitespace()))
     }
+}
+
+/// What becomes of a pipelined request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum Pipelined {
+    /// It is answered in its turn.
+    #[default]
+    Answer,
+    /// It is thrown away, and the connection stays open.
+    Drop,
+    /// The connection closes without a word.
+    Close,
 }
 
 /// A kind of key.

@@ -46,6 +46,8 @@ pub struct Style {
     pub key_update: bool,
     /// What follows the response. By default close_notify, unless the connection can be kept alive.
     pub end: Option<End>,
+    /// Throw away any request that arrived together with this one.
+    pub drop_next: bool,
     /// Where `/redirect` leads.
     pub to: Option<String>,
 }
@@ -69,6 +71,7 @@ impl Default for Style {
             tickets: 0,
             key_update: false,
             end: None,
+            drop_next: false,
             to: None,
         }
     }

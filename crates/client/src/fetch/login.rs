@@ -62,18 +62,28 @@ impl<'a> AwaitedLogin<'a> {
         Self { signal, budget: OnceLock::new() }
     }
 
-    /// Waits until a session should do its handshake: after a submission beyond the `heeded` ones, or once the
-    /// login has arrived. After any failure that is never, since one more could spend the login.
-    pub async fn permit(&self, heeded: &mut u32) -> Permit {
-        *heeded = poll_fn(|context| {
+    /// Waits for a submission beyond the `heeded` ones.
+    pub async fn submission(&self, heeded: &mut u32) {
+        *heeded = self.submissions_once(|count| count > *heeded).await;
+    }
+
+    /// The number of submissions, as soon as `is_due` accepts it.
+    async fn submissions_once(&self, is_due: impl Fn(u32) -> bool) -> u32 {
+        poll_fn(|context| {
             let mut submissions = self.signal.submissions();
-            if submissions.count > *heeded || self.budget.get().is_some() {
+            if is_due(submissions.count) {
                 return Poll::Ready(submissions.count);
             }
             submissions.waiting.add(context.waker());
             Poll::Pending
         })
-        .await;
+        .await
+    }
+
+    /// Waits until a session should do its handshake: after a submission beyond the `heeded` ones, or once the
+    /// login has arrived. After any failure that is never, since one more could spend the login.
+    pub async fn permit(&self, heeded: &mut u32) -> Permit {
+        *heeded = self.submissions_once(|count| count > *heeded || self.budget.get().is_some()).await;
         let early = match self.budget.get() {
             None => unblemished(&self.signal.unclaimed).await,
             Some(_) => None,

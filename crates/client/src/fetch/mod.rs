@@ -11,21 +11,27 @@ use std::future::{Pending, pending, ready};
 
 use blindnotary_session::{Plan, borrower};
 use blindnotary_tls::Terms;
-use futures::{FutureExt, future::Either};
+use futures::{
+    FutureExt,
+    future::{Either, join},
+};
 
 use self::{
     budget::{Budget, Stage},
     retry::{Attempts, Setback},
     spare::{Cover, SetUp, Spare},
 };
-pub use self::{order::Order, standby::Expected};
+pub use self::{
+    order::{Drafting, Order, has_short_secret},
+    standby::Expected,
+};
 use crate::{
     context::Context,
     error::{Error, Kind, Party},
     fleet::{Admitted, Fleet},
-    platform::{Platform, output},
+    platform::{Platform, meanwhile, output, race},
     progress::Stats,
-    server::response::Expectation,
+    server::{habits::Habits, response::Expectation},
     session::{Outcome, Served, Session, Start},
 };
 
@@ -92,8 +98,8 @@ impl<'a, P: Platform> Fetch<'a, P> {
     /// Runs sessions until one is served, or no other may follow.
     pub async fn run(&mut self, order: &Order<'_>) -> Result<Served, Error> {
         let Self { context, fleet, .. } = *self;
-        self.expectation = Expectation::EAGER;
-        if order.has_short_secret() {
+        self.expectation = if order.is_shared() { Expectation::SHARED } else { Expectation::EAGER };
+        if order.has_short_secret {
             self.attempts.budget().guard_short_secret();
         }
         loop {
@@ -102,7 +108,15 @@ impl<'a, P: Platform> Fetch<'a, P> {
             let is_last = self.attempts.is_last_chance();
             self.unused.take_if(|(_, start)| !start.suits(order, order.repeatable && !is_last));
             let survey = context.surveys.terms(&*context.platform, order.target(context));
-            let (admitted, start, survey) = self.next_session(order, Box::pin(survey).shared()).await?;
+            let habits = Box::pin(async {
+                match order.marked() {
+                    Some(_) => context.habits(order.target(context)).await,
+                    None => Habits::default(),
+                }
+            })
+            .shared();
+            let next = self.next_session(order, Box::pin(survey).shared(), habits.clone());
+            let (admitted, start, survey) = race(next, meanwhile(habits.clone().map(drop))).await?;
             let may_repeat = order.repeatable && self.attempts.may_repeat_for_free();
             let expectation = if may_repeat { self.expectation } else { self.expectation.last_resort() };
             let session =
@@ -110,10 +124,12 @@ impl<'a, P: Platform> Fetch<'a, P> {
             let cover = Cover { context, fleet, notary: &admitted.notary, plan: start.plan() };
             let set_up = |spare, proposal, doubt| spare::set_up(context, fleet, spare, proposal, doubt);
             // Boxed, or every future around this one would be as large, and be copied across the stack.
-            let run = Box::pin(session.run(start, survey, permit));
-            let (outcome, spare) = Box::pin(cover.run(run, set_up)).await;
+            let run = Box::pin(session.run(start, survey.clone(), habits.clone(), permit));
+            // Both go on beside the session, so that one whose mode is refused needs no second survey.
+            let inquiries = meanwhile(join(survey, habits).map(drop));
+            let (outcome, spare) = race(Box::pin(cover.run(run, set_up)), inquiries).await;
             if stage.get() >= Stage::Sent && !order.repeatable {
-                self.attempts.delivered(&order.method);
+                self.attempts.delivered(&order.methods[0]);
             }
 
             let error = match outcome {
@@ -132,6 +148,15 @@ impl<'a, P: Platform> Fetch<'a, P> {
                     self.expectation = expectation;
                     Error::new(Kind::Paused, Party::Server, "the server paused in the middle of the page")
                 }
+                Ok(Outcome::Unshared(why)) => {
+                    self.failed(
+                        &admitted,
+                        stage.get(),
+                        Error::new(Kind::Unshared, Party::Server, why),
+                        true,
+                    )?;
+                    return Ok(Served::Apart);
+                }
                 Err(error) => error,
             };
             self.failed(&admitted, stage.get(), error, order.repeatable)?;
@@ -144,18 +169,27 @@ impl<'a, P: Platform> Fetch<'a, P> {
         &mut self,
         order: &Order<'_>,
         survey: S,
+        habits: impl Future<Output = Habits> + Clone,
     ) -> Result<(Admitted<P>, Start<'a, P>, Either<Pending<S::Output>, S>), Error> {
         let Self { context, fleet, .. } = *self;
         let target = order.target(context);
         let fits = |start: &Start<'_, P>| {
             context.surveys.known(target).is_none_or(|terms| terms.mode == start.plan().mode())
         };
+        let marked = order.marked().map_or(0, <[_]>::len);
+        // Another set-up takes far less than the silence that the marker saves.
+        if self.unused.as_ref().is_some_and(|(_, start)| start.plan().request_capacity() < marked)
+            && habits.clone().await.marker_answer().is_some()
+        {
+            self.unused = None;
+        }
         if let Some((admitted, start)) = self.unused.take().filter(|(_, start)| fits(start)) {
             // Its own hello will tell as soon as a survey would.
             return Ok((admitted, start, Either::Left(pending())));
         }
-        let (admitted, proposal) =
-            fleet.admit_for(context, target, order.request.len(), survey.clone()).await?;
+        let may_mark = habits.now_or_never().is_none_or(|habits| habits.marker_answer().is_some());
+        let capacity = order.record.len().max(if may_mark { marked } else { 0 });
+        let (admitted, proposal) = fleet.admit_for(context, target, capacity, survey.clone()).await?;
         Ok((admitted, Start::Cold(proposal), Either::Right(survey)))
     }
 

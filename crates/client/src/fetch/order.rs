@@ -1,36 +1,61 @@
 //! What one fetch is for.
 
-use blindnotary_proof::{Binding, Credentials, Disclosure};
+use std::sync::Arc;
+
+use blindnotary_proof::{Binding, Credentials, Draft, HeadStart, Recording};
 use blindnotary_tls::ServerName;
 use zeroize::Zeroizing;
 
-use crate::{context::Context, server::Target};
+use crate::{context::Context, request::MAX_REQUEST, server::Target};
 
-/// A request as it will be sent, and what is wanted of its answer.
+/// Makes the lender's proof from one session, but for its attestation.
+pub type Drafting =
+    Arc<dyn Fn(HeadStart, &Recording) -> Result<Draft, blindnotary_proof::Error> + Send + Sync>;
+
+/// The requests of one session as they will be sent, and what is wanted of their answers.
 pub struct Order<'a> {
     pub name: ServerName,
     pub port: u16,
     /// Whether the lender requires TLS 1.3.
     pub only_tls13: bool,
-    pub method: String,
-    pub request: Zeroizing<Vec<u8>>,
-    /// Whether sending it twice is harmless.
+    /// The method of each request.
+    pub methods: Vec<String>,
+    /// The requests, of which the last says `Connection: close`.
+    pub record: Zeroizing<Vec<u8>>,
+    /// The requests and then the marker, for a server that ignores that. See [`marked`](Self::marked).
+    pub marked: Option<Zeroizing<Vec<u8>>>,
+    /// Whether sending them twice is harmless.
     pub repeatable: bool,
+    /// See [`has_short_secret`].
+    pub has_short_secret: bool,
     /// Makes each session's binding. They differ, so that notaries can't link them.
     pub binding: Box<dyn Fn() -> Binding + Send + Sync + 'a>,
-    /// What to prove of it, if it is a proof's only page.
-    pub disclosure: Option<Disclosure>,
+    /// How to prove it, if it is a proof's only session.
+    pub drafting: Option<Drafting>,
     pub follow_redirects: bool,
 }
 
+/// Whether one request holds a secret that a few lucky guesses could find.
+pub fn has_short_secret(request: &[u8]) -> bool {
+    !Credentials::of_request(request).is_ok_and(|credentials| credentials.guessable().next().is_none())
+}
+
 impl Order<'_> {
-    /// Whether the request holds a secret that a few lucky guesses could find.
-    pub fn has_short_secret(&self) -> bool {
-        !Credentials::of_request(&self.request)
-            .is_ok_and(|credentials| credentials.guessable().next().is_none())
+    /// Whether it has several requests.
+    pub fn is_shared(&self) -> bool {
+        self.methods.len() > 1
     }
 
-    /// The server that the request goes to.
+    /// The record with the marker, if that could help and do no harm. A lone repeatable request needs none, since
+    /// a brief silence ends it. A server may take a body that it doesn't expect for the next request.
+    pub fn marked(&self) -> Option<&[u8]> {
+        let expects_body = self.methods.last().is_some_and(|it| ["POST", "PUT", "PATCH"].contains(&&**it));
+        let helps = self.is_shared() || !self.repeatable;
+        let is_safe = expects_body || self.record.ends_with(b"\r\n\r\n");
+        self.marked.as_deref().map(Vec::as_slice).filter(|it| helps && is_safe && it.len() <= MAX_REQUEST)
+    }
+
+    /// The server that the requests go to.
     pub fn target<'a, P>(&'a self, context: &'a Context<P>) -> Target<'a> {
         Target { only_tls13: self.only_tls13, ..context.target(&self.name, self.port) }
     }

@@ -41,6 +41,12 @@ impl Attempts {
         Self::new(self.budget.clone(), self.caller_counts)
     }
 
+    /// Goes on from the history of a session whose place this request takes.
+    pub fn having(mut self, earlier: Self) -> Self {
+        self.absorb(earlier);
+        self
+    }
+
     /// Takes in the history of another request of the same proof.
     pub fn absorb(&mut self, other: Self) {
         self.setbacks.extend(other.setbacks);
@@ -90,7 +96,10 @@ impl Attempts {
     /// session may follow. `repeatable` says whether its request may be sent twice.
     pub fn failed(&mut self, setback: Setback, repeatable: bool) -> Result<&Setback, Error> {
         let another_may_do_better = matches!(setback.error.party(), Party::Notary | Party::Log)
-            || matches!(setback.error.cause(), Kind::RelayLost | Kind::Paused | Kind::HungUp);
+            || matches!(
+                setback.error.cause(),
+                Kind::RelayLost | Kind::Paused | Kind::HungUp | Kind::Unshared
+            );
         if !another_may_do_better || (setback.stage == Stage::Sent && !repeatable) {
             return Err(setback.error);
         }

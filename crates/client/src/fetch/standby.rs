@@ -18,7 +18,8 @@ use crate::{
     fleet::Admitted,
     platform::{Platform, meanwhile, output, race},
     progress::Progress,
-    server::Target,
+    request::MAX_REQUEST,
+    server::{Target, habits::marker_room},
     session::{Handshake, Start},
 };
 
@@ -60,7 +61,17 @@ impl<'a, P: Platform> Fetch<'a, P> {
             fleet.set_awaits_login(false);
             cued
         }));
-        self.unused = Box::pin(self.keep_a_session(expected, login, cue.as_mut())).await?;
+        let context = self.context;
+        // A request that gets one session may need the marker. What the rehearsal finds is remembered for it.
+        let marker_room = if expected.repeatable { 0 } else { marker_room(&expected.target.authority()) };
+        let expected = Expected { capacity: (expected.capacity + marker_room).min(MAX_REQUEST), ..expected };
+        let rehearsal = async {
+            if !expected.repeatable {
+                context.habits(expected.target).await;
+            }
+        };
+        let keeping = Box::pin(self.keep_a_session(expected, login, cue.as_mut()));
+        self.unused = race(keeping, meanwhile(rehearsal)).await?;
         Ok(output(cue).await)
     }
 

@@ -8,9 +8,17 @@ use std::{
     },
 };
 
-/// The names of the notaries that are serving the request, or have served it. Clones share them.
-#[derive(Clone, Default)]
-pub struct Claims(Arc<Mutex<HashSet<String>>>);
+/// For each of a session's requests, the names of the notaries that are serving it, or have served it. Clones
+/// share them.
+#[derive(Clone)]
+pub struct Claims(Vec<Arc<Mutex<HashSet<String>>>>);
+
+impl Default for Claims {
+    /// Those of one request.
+    fn default() -> Self {
+        Self(vec![Arc::default()])
+    }
+}
 
 /// One session's hold on a notary. It lapses when dropped, unless it is kept.
 pub struct Claim {
@@ -20,14 +28,24 @@ pub struct Claim {
 }
 
 impl Claims {
-    /// There is none if another fetch has this notary.
-    pub fn claim(self, name: &str) -> Option<Claim> {
-        let is_free = self.names().insert(name.to_owned());
-        is_free.then(|| Claim { claims: self, name: name.to_owned(), kept: false.into() })
+    /// Those of a session that carries several requests.
+    pub fn joint<'a>(each: impl Iterator<Item = &'a Self>) -> Self {
+        Self(each.flat_map(|claims| claims.0.clone()).collect())
     }
 
-    fn names(&self) -> MutexGuard<'_, HashSet<String>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    /// There is none if another fetch of any of the requests has this notary. One task makes all of a proof's claims.
+    pub fn claim(self, name: &str) -> Option<Claim> {
+        if self.names().any(|names| names.contains(name)) {
+            return None;
+        }
+        for mut names in self.names() {
+            names.insert(name.to_owned());
+        }
+        Some(Claim { claims: self, name: name.to_owned(), kept: false.into() })
+    }
+
+    fn names(&self) -> impl Iterator<Item = MutexGuard<'_, HashSet<String>>> {
+        self.0.iter().map(|names| names.lock().unwrap_or_else(PoisonError::into_inner))
     }
 }
 
@@ -41,7 +59,9 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         if !*self.kept.get_mut() {
-            self.claims.names().remove(&self.name);
+            for mut names in self.claims.names() {
+                names.remove(&self.name);
+            }
         }
     }
 }

@@ -35,6 +35,7 @@ pub struct Request {
     credentials: Option<Zeroizing<String>>,
     budget: Option<Budget>,
     only_tls13: bool,
+    repeatable: bool,
 }
 
 impl Request {
@@ -61,6 +62,7 @@ impl Request {
             credentials: None,
             budget: None,
             only_tls13: false,
+            repeatable: false,
         };
         match login {
             Some(login) => request.basic_auth(&login),
@@ -129,6 +131,13 @@ impl Request {
         self
     }
 
+    /// Says that sending this request twice is harmless, as it is for a search or a GraphQL query. It then gets
+    /// another session when one fails, as a GET does.
+    pub fn repeatable(mut self) -> Self {
+        self.repeatable = true;
+        self
+    }
+
     pub(crate) fn is_only_tls13(&self) -> bool {
         self.only_tls13
     }
@@ -168,7 +177,7 @@ impl Request {
 
     /// Whether sending it twice is harmless.
     pub fn is_repeatable(&self) -> bool {
-        matches!(self.method_name(), "GET" | "HEAD")
+        self.repeatable || matches!(self.method_name(), "GET" | "HEAD")
     }
 
     /// The bytes that the server will get.

@@ -1,5 +1,7 @@
 //! The connection to the server that is being notarized.
 
+pub mod direct;
+pub mod habits;
 mod probe;
 pub mod response;
 pub mod survey;
@@ -61,6 +63,13 @@ pub struct ClientHello {
 }
 
 impl Target<'_> {
+    /// The server as a Host header names it.
+    pub(crate) fn authority(&self) -> String {
+        let name = self.name.to_string();
+        let host = if name.contains(':') { format!("[{name}]") } else { name };
+        if self.port == 443 { host } else { format!("{host}:{}", self.port) }
+    }
+
     pub(crate) async fn locate<P: Platform>(&self, platform: &P) -> Result<P::Route, Error> {
         let located =
             within(platform, GREETING, platform.locate_server(&self.name.to_string(), self.port)).await;

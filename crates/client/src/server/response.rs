@@ -2,7 +2,8 @@
 //!
 //! An alert or a close ends it for certain. A server that ignores `Connection: close` looks like one that is
 //! pausing, so silence after a whole record counts too. If that guess was wrong, the keys show it, and what
-//! the rest of that response looked like tells the next session how long to wait.
+//! the rest of that response looked like tells the next session how long to wait. Where there can be no next
+//! session, the marker's answer takes the guess's place: see [`habits`](super::habits).
 
 use std::time::Duration;
 
@@ -19,6 +20,10 @@ const BRIEF_AT_MOST: Duration = Duration::from_secs(2);
 /// The silence that ends a response which can't be asked for again.
 const LONG: Duration = Duration::from_secs(10);
 
+/// The silence that ends a shared session which shows no other sign of its end. It must outlast the time that a
+/// server takes over its next answer, and a wrong guess costs a session for each request.
+const BETWEEN_ANSWERS: Duration = Duration::from_secs(3);
+
 /// How much silence ends a response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Expectation {
@@ -26,6 +31,8 @@ pub struct Expectation {
     length: usize,
     /// The silence needed before that.
     patience: Duration,
+    /// A brief silence is also enough after a record of this length, which is that of the marker's answer.
+    marker_answer: Option<usize>,
 }
 
 /// How a stretch of reading ended.
@@ -39,23 +46,36 @@ pub enum End {
 
 impl Expectation {
     /// Where a wrong guess costs only another session.
-    pub const EAGER: Self = Self { length: 0, patience: LONG };
+    pub const EAGER: Self = Self::brief_from(0, LONG);
+    /// For several requests in one session, whose server should close or answer the marker.
+    pub const SHARED: Self = Self::brief_from(usize::MAX, BETWEEN_ANSWERS);
+    /// For a reader that has the keys, and so needs no silence.
+    pub const AT_ONCE: Self = Self::brief_from(usize::MAX, Duration::ZERO);
+
+    const fn brief_from(length: usize, patience: Duration) -> Self {
+        Self { length, patience, marker_answer: None }
+    }
+
+    /// For a record of requests that ends with the marker, if there is an `answer`'s length to look for.
+    pub fn or_marker(self, answer: Option<usize>) -> Self {
+        Self { marker_answer: answer, ..self }
+    }
 
     /// After a session that committed too early, and then saw the response through.
     pub fn learned(length: usize, end: End, longest_pause: Duration) -> Self {
         match end {
             // This server does close, so there is nothing to guess.
-            End::Closed => Self { length: usize::MAX, patience: STALL },
+            End::Closed => Self::brief_from(usize::MAX, STALL),
             // A page that has shrunk since never reaches the length.
             End::Quiet => {
-                Self { length, patience: (longest_pause * 3 / 2 + Duration::from_secs(1)).min(STALL) }
+                Self::brief_from(length, (longest_pause * 3 / 2 + Duration::from_secs(1)).min(STALL))
             }
         }
     }
 
     /// Where a wrong guess costs the proof.
     pub fn last_resort(self) -> Self {
-        Self { length: usize::MAX, patience: self.patience.max(LONG) }
+        Self::brief_from(usize::MAX, self.patience.max(LONG))
     }
 }
 
@@ -80,6 +100,12 @@ impl<'a, P: Platform> Response<'a, P> {
         Self { began, last_heard: began, server, collector, seen: 0, longest_pause: Duration::ZERO }
     }
 
+    /// Tells whether the server closes now that its response is known to be whole.
+    pub async fn settle(&mut self) -> Result<End, Error> {
+        self.seen = 0;
+        self.read(Expectation::EAGER, |_| {}).await
+    }
+
     /// Reads until the response seems to have ended. It must first grow past where it last seemed to.
     pub async fn read(
         &mut self,
@@ -90,12 +116,18 @@ impl<'a, P: Platform> Response<'a, P> {
         while !self.collector.alerted() {
             let length = self.collector.data_len();
             let may_end = length > self.seen && self.collector.at_record_boundary();
+            let last = self.collector.last_data_len();
+            let is_marked = expectation.marker_answer == Some(last) && length > last;
             let limit = match may_end {
                 false => STALL,
-                true if length < expectation.length => expectation.patience,
+                true if length < expectation.length && !is_marked => expectation.patience,
                 // Slow start and lost packets pause a stream for a round trip or two.
                 true => (self.server.round_trip * 5 / 2).clamp(BRIEF, BRIEF_AT_MOST),
             };
+            if limit.is_zero() {
+                self.seen = length;
+                return Ok(End::Quiet);
+            }
             let Some(bytes) = within(platform, limit, self.server.receive()).await else {
                 let message = format!(
                     "the server sent nothing for {} s, with its response unfinished",

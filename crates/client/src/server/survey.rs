@@ -2,17 +2,17 @@
 
 use std::{
     collections::HashMap,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
 
 use blindnotary_tls::{Inquiry, Survey, Terms};
-use futures::future::join_all;
+use futures::{future::join_all, lock};
 
 use crate::{
     error::{Error, Kind},
     platform::{Platform, random, within},
-    server::Target,
+    server::{Target, habits::Remembered},
 };
 
 /// The least time that an inquiry after the first gets. Some servers ignore a hello that they don't like.
@@ -31,7 +31,17 @@ fn key(target: Target<'_>) -> Key {
 
 /// What a client has learned about servers.
 #[derive(Default)]
-pub struct Surveys(Mutex<HashMap<Key, Finding>>);
+pub struct Surveys(Mutex<HashMap<Key, Arc<Notes>>>);
+
+/// What it has learned about one.
+#[derive(Default)]
+pub(super) struct Notes {
+    finding: Mutex<Option<Finding>>,
+    /// Held during a survey, so that others wait for its result and start none of their own.
+    surveying: lock::Mutex<()>,
+    /// Held during a rehearsal, for the same reason.
+    pub habits: lock::Mutex<Remembered>,
+}
 
 #[derive(Clone, Copy)]
 enum Finding {
@@ -41,34 +51,67 @@ enum Finding {
 }
 
 impl Surveys {
-    fn findings(&self) -> MutexGuard<'_, HashMap<Key, Finding>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    pub(super) fn notes(&self, target: Target<'_>) -> Arc<Notes> {
+        let mut all = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if all.len() > MAX_KNOWN {
+            all.clear();
+        }
+        all.entry(key(target)).or_default().clone()
+    }
+
+    fn finding(&self, target: Target<'_>) -> Option<Finding> {
+        *self.notes(target).finding.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn note(&self, target: Target<'_>, finding: Finding) {
-        let mut findings = self.findings();
-        if findings.len() == MAX_KNOWN {
-            findings.clear();
-        }
-        findings.insert(key(target), finding);
+        *self.notes(target).finding.lock().unwrap_or_else(PoisonError::into_inner) = Some(finding);
+    }
+
+    /// The server has completed a handshake on these terms.
+    pub(super) fn note_terms(&self, target: Target<'_>, terms: Terms) {
+        self.note(target, Finding::Takes(terms));
     }
 
     /// The terms that the server last took.
     pub fn known(&self, target: Target<'_>) -> Option<Terms> {
-        match self.findings().get(&key(target)) {
-            Some(Finding::Takes(terms)) => Some(*terms),
+        match self.finding(target) {
+            Some(Finding::Takes(terms)) => Some(terms),
             _ => None,
         }
     }
 
     /// Whether the server has answered at all, so that there is no point in guessing.
     pub fn has_heard_from(&self, target: Target<'_>) -> bool {
-        self.findings().contains_key(&key(target))
+        self.finding(target).is_some()
     }
 
     /// The known terms, or else those that a survey finds.
     pub async fn terms(&self, platform: &impl Platform, target: Target<'_>) -> Result<Terms, Error> {
-        if let Some(terms) = self.known(target) {
+        match self.known(target) {
+            Some(terms) => Ok(terms),
+            None => self.other_than(platform, target, None).await,
+        }
+    }
+
+    /// The server's terms, now that it has refused a hello on these. A survey under way is waited for.
+    pub async fn after_refusal(
+        &self,
+        platform: &impl Platform,
+        target: Target<'_>,
+        refused: Terms,
+    ) -> Result<Terms, Error> {
+        self.other_than(platform, target, Some(refused)).await
+    }
+
+    async fn other_than(
+        &self,
+        platform: &impl Platform,
+        target: Target<'_>,
+        refused: Option<Terms>,
+    ) -> Result<Terms, Error> {
+        let notes = self.notes(target);
+        let _surveying = notes.surveying.lock().await;
+        if let Some(terms) = self.known(target).filter(|&terms| Some(terms) != refused) {
             return Ok(terms);
         }
         for _ in 0..MAX_RELAYS_LOST {
@@ -81,7 +124,7 @@ impl Surveys {
     }
 
     /// Asks the server afresh. If no terms will do, the error names what it lacks.
-    pub async fn renew(&self, platform: &impl Platform, target: Target<'_>) -> Result<Terms, Error> {
+    async fn renew(&self, platform: &impl Platform, target: Target<'_>) -> Result<Terms, Error> {
         let mut survey =
             if target.only_tls13 { Survey::of_tls13(target.name) } else { Survey::new(target.name) };
         let mut inquiries = survey.inquiries(random);

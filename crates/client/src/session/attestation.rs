@@ -53,20 +53,19 @@ impl<P: Platform> Session<'_, P> {
         &self,
         released: borrower::Released,
         recording: Recording,
-        answer: Answer,
+        answers: Vec<Answer>,
     ) -> Result<Fetched, Error> {
         let Self { context, order, .. } = *self;
         context.report(Progress::Proving);
-        let wanted = order.disclosure.clone().map(|disclosure| (context.idle_work.take(), disclosure));
+        let wanted = order.drafting.clone().map(|drafting| (context.idle_work.take(), drafting));
         let roots = context.roots.clone();
         let checked = context.platform.compute(move || {
-            let checked = wanted.map(|(head_start, disclosure)| {
-                recording.disclose_from(head_start, &disclosure)?.check(&roots)
-            });
+            let checked =
+                wanted.map(|(head_start, drafting)| drafting(head_start, &recording)?.check(&roots));
             (recording, checked)
         });
         let (attestation, (recording, checked)) = try_join!(self.prove_honesty(released), checked.map(Ok))?;
-        Ok(Fetched { capture: Capture { recording, attestation }, answer, checked })
+        Ok(Fetched { capture: Capture { recording, attestation }, answers, checked })
     }
 
     /// Proves to the notary that the borrower computed honestly, which it answers with the attestation.

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use blindnotary_proof::{Binding, Completeness, completeness};
+use blindnotary_proof::{Binding, Completeness, Pipeline, completeness_of_each};
 use blindnotary_session::borrower;
 use blindnotary_tls::{Collector, Keys, Plaintext, Version, record::ContentType};
 
-use super::{Redirect, Session, handshake::SentRecords};
+use super::{Redirect, Sending, Session, handshake::SentRecords};
 use crate::{
     Error, Kind, Party, Platform, Progress,
     answer::Answer,
@@ -23,19 +23,25 @@ pub struct Passed(());
 
 /// What the records held when they were committed to.
 pub enum Contents {
-    Page(Answer),
+    /// An answer to each request.
+    Pages(Vec<Answer>),
     /// A redirect that is to be followed.
     Redirect(Redirect),
     /// Only the start of a response, since the server had merely paused.
     Unfinished,
+    /// Less than a provable answer to each of several requests, for this reason.
+    Unshared(Error),
 }
 
 impl<P: Platform> Session<'_, P> {
     /// Collects the response, still encrypted, until it seems to have ended.
-    pub(super) async fn receive(&self, response: &mut Response<'_, P>) -> Result<End, Error> {
+    pub(super) async fn receive(
+        &self,
+        response: &mut Response<'_, P>,
+        expectation: Expectation,
+    ) -> Result<End, Error> {
         self.context.report(Progress::Waiting);
-        let reading =
-            response.read(self.expectation, |bytes| self.context.report(Progress::Receiving { bytes }));
+        let reading = response.read(expectation, |bytes| self.context.report(Progress::Receiving { bytes }));
         self.admitted.notary.beside(Phase::RESPONSE, reading).await
     }
 
@@ -58,10 +64,28 @@ impl<P: Platform> Session<'_, P> {
         &self,
         collector: &Collector,
         released: &borrower::Released,
+        pipeline: &Pipeline,
         end: End,
     ) -> Result<(Contents, Passed), Error> {
         let plaintext = collector.open(&released.keys)?;
-        let contents = match judge(&plaintext, &self.order.method)? {
+        let mut judged = match judge(&plaintext, pipeline) {
+            Ok(judged) if judged.len() == pipeline.methods.len() => judged,
+            judged if self.order.is_shared() && self.may_repeat => {
+                let why = judged
+                    .err()
+                    .unwrap_or_else(|| truncated("the server didn't answer every request in time"));
+                return Ok((Contents::Unshared(why), Passed(())));
+            }
+            judged => judged?,
+        };
+        let answers = judged.iter().filter_map(|response| match response {
+            Completeness::Complete { status, content_type, .. } => {
+                Some(Answer::new(*status, content_type.as_deref(), &plaintext.data))
+            }
+            Completeness::Incomplete { .. } => None,
+        });
+        let answers = answers.collect();
+        let contents = match judged.remove(0) {
             Completeness::Incomplete { missing } if end == End::Closed => return Err(cut_short(missing)),
             Completeness::Incomplete { .. } if self.may_repeat => Contents::Unfinished,
             Completeness::Incomplete { .. } => {
@@ -77,9 +101,7 @@ impl<P: Platform> Session<'_, P> {
             } if self.order.follow_redirects => {
                 Contents::Redirect(Redirect { status, location, set_cookies })
             }
-            Completeness::Complete { status, content_type, .. } => {
-                Contents::Page(Answer::new(status, content_type.as_deref(), &plaintext.data))
-            }
+            Completeness::Complete { .. } => Contents::Pages(answers),
         };
         Ok((contents, Passed(())))
     }
@@ -88,16 +110,17 @@ impl<P: Platform> Session<'_, P> {
     pub(super) async fn read_on(
         &self,
         mut response: Response<'_, P>,
+        pipeline: &Pipeline,
         keys: &Keys,
     ) -> Result<Expectation, Error> {
-        let Self { context, order, .. } = *self;
+        let Self { context, .. } = *self;
         self.admitted.notary.leave();
         let reading = async {
             loop {
                 let end = response
                     .read(Expectation::EAGER, |bytes| context.report(Progress::Receiving { bytes }))
                     .await?;
-                match judge(&response.collector.open(keys)?, &order.method)? {
+                match judge(&response.collector.open(keys)?, pipeline)?[0] {
                     Completeness::Complete { .. } => {
                         return Ok(Expectation::learned(
                             response.collector.data_len(),
@@ -121,17 +144,14 @@ impl<P: Platform> Session<'_, P> {
     pub(super) async fn excuse(
         &self,
         sent: borrower::Sent,
-        records: &SentRecords,
+        (sending, records): (&Sending<'_>, &SentRecords),
         collector: &Collector,
         failure: &Error,
     ) -> Result<Passed, Error> {
         let keys = self.keys_after(failure, sent, collector).await?;
         let version = keys.server_iv.version();
-        let honest = keys.client_cipher().seal(
-            ContentType::ApplicationData,
-            version.first_data_seq(),
-            &self.order.request,
-        );
+        let honest =
+            keys.client_cipher().seal(ContentType::ApplicationData, version.first_data_seq(), sending.record);
         // In TLS 1.3 the borrower reads each record's first byte, so half a record could hold a guess that no tag checks.
         let is_whole = version == Version::Tls12 || !collector.is_inside_a_record();
         let is_unchanged = collector.records().is_empty() || collector.open(&keys).is_ok();
@@ -176,9 +196,9 @@ impl<P: Platform> Session<'_, P> {
     }
 }
 
-/// Whether the records so far hold a whole response.
-fn judge(plaintext: &Plaintext, method: &str) -> Result<Completeness, Error> {
-    completeness(plaintext, method).map_err(|error| Error::new(error.kind(), Party::Server, error))
+/// Whether the records so far hold a whole response to each request.
+fn judge(plaintext: &Plaintext, pipeline: &Pipeline) -> Result<Vec<Completeness>, Error> {
+    completeness_of_each(plaintext, pipeline).map_err(|error| Error::new(error.kind(), Party::Server, error))
 }
 
 fn cut_short(missing: Option<u64>) -> Error {

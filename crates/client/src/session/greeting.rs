@@ -13,7 +13,7 @@ use super::{Start, handshake::Handshake, set_up::Dialling};
 use crate::{
     Error, Platform, Progress,
     fleet::notary::Phase,
-    server::{ClientHello, Greeting, Server},
+    server::{ClientHello, Greeting, Server, direct::refuses_terms},
 };
 
 /// A session whose server has answered its hello.
@@ -84,9 +84,11 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
                 }
             }
         };
-        if let Err(tls::Error::Refused(..) | tls::Error::Lacks(_) | tls::Error::OtherGroup) = said {
-            let found =
-                admitted.notary.beside(Phase::HANDSHAKE, context.surveys.renew(platform, target)).await?;
+        if said.as_ref().is_err_and(refuses_terms) {
+            let found = admitted
+                .notary
+                .beside(Phase::HANDSHAKE, context.surveys.after_refusal(platform, target, terms))
+                .await?;
             if found.mode != mode {
                 return Ok(None);
             }

@@ -122,14 +122,15 @@ impl<'a, P: Platform> Session<'a, P> {
         &self,
         Keyed { mut server, collector, finished_record, held_back }: Keyed<'a, P>,
         sealer: Sealer,
+        record: &[u8],
         exposure: &mut Exposure,
     ) -> Result<(Response<'a, P>, borrower::Sent, SentRecords), Error> {
         let notary = &self.admitted.notary;
         let link = &mut notary.link.clone();
         let seal = async {
             match sealer {
-                Sealer::Unchecked(checking) => checking.seal(link, &self.order.request).await,
-                Sealer::Checked(ready) => ready.seal(link, &self.order.request).await,
+                Sealer::Unchecked(checking) => checking.seal(link, record).await,
+                Sealer::Checked(ready) => ready.seal(link, record).await,
             }
         };
         let (request, sent) = notary.step(Phase::HANDSHAKE, seal).await?;

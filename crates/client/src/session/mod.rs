@@ -10,7 +10,9 @@ mod handshake;
 mod ready;
 mod set_up;
 
-use blindnotary_proof::{Capture, Checked};
+use std::time::Duration;
+
+use blindnotary_proof::{Capture, Checked, Pipeline};
 use blindnotary_tls::Terms;
 
 use self::{attestation::recording, commitment::Contents, handshake::Sealer};
@@ -24,8 +26,15 @@ use crate::{
         budget::{Exposure, Permit},
     },
     fleet::{Admitted, Fleet},
-    server::response::{Expectation, Response},
+    platform::within,
+    server::{
+        habits::Habits,
+        response::{Expectation, Response},
+    },
 };
+
+/// How long a session that could send its request waits for a rehearsal to end. Without one it sends no marker.
+const REHEARSAL_GRACE: Duration = Duration::from_millis(500);
 
 /// One attempt at an order, with the notary that admitted it.
 pub struct Session<'a, P: Platform> {
@@ -40,6 +49,13 @@ pub struct Session<'a, P: Platform> {
     pub may_repeat: bool,
 }
 
+/// The record that a session sends, and how its responses will end.
+struct Sending<'a> {
+    record: &'a [u8],
+    pipeline: Pipeline,
+    expectation: Expectation,
+}
+
 /// A response that points elsewhere.
 pub struct Redirect {
     pub status: u16,
@@ -50,15 +66,18 @@ pub struct Redirect {
 /// An attested session.
 pub struct Fetched {
     pub capture: Capture,
-    pub answer: Answer,
-    /// The proof of the order's disclosure, if it has one.
+    /// One for each request.
+    pub answers: Vec<Answer>,
+    /// The lender's proof, if the order says how to make it.
     pub checked: Option<Result<Checked, blindnotary_proof::Error>>,
 }
 
 /// The server's whole answer.
 pub enum Served {
-    Page(Box<Fetched>),
+    Pages(Box<Fetched>),
     Redirect(Redirect),
+    /// Nothing that can be proved, unless each request gets a session of its own.
+    Apart,
 }
 
 /// How a session ended, if no party failed.
@@ -66,43 +85,51 @@ pub enum Outcome {
     Served(Served),
     /// It committed during a pause in the response.
     TooEarly(Expectation),
+    /// Its requests can't share a session, for this reason.
+    Unshared(Error),
     /// It was set up for another mode than the server needs, and ended before the key exchange.
     OtherMode,
 }
 
 impl<'a, P: Platform> Session<'a, P> {
     /// Runs the session. `survey` may show early that the server needs another mode, but isn't waited for.
+    /// `habits` is awaited only if the order has a marker to add.
     pub async fn run(
         &self,
         start: Start<'a, P>,
         survey: impl Future<Output = Result<Terms, Error>>,
+        habits: impl Future<Output = Habits>,
         permit: Permit,
     ) -> Result<Outcome, Error> {
         let Self { context, admitted, order, .. } = *self;
         let was_ready = matches!(start, Start::Ready(_));
         // Once there is an exposure, any way out but `clear` counts against the login.
-        let ((keyed, sealer), mut exposure) = match start {
-            Start::Ready(ready) => (ready.resume(), self.expose(permit)),
+        let capacity = start.plan().request_capacity();
+        let (sending, (keyed, sealer), mut exposure) = match start {
+            Start::Ready(ready) => (self.choose(habits, capacity).await, ready.resume(), self.expose(permit)),
             start => {
-                let request_len = Some(order.request.len());
-                let handshake = Handshake { context, admitted, target: order.target(context), request_len };
+                let handshake =
+                    Handshake { context, admitted, target: order.target(context), request_len: None };
                 let Some(greeted) = handshake.greet_server(start, survey).await? else {
                     return Ok(Outcome::OtherMode);
                 };
+                let sending = self.choose(habits, capacity).await;
+                let handshake = Handshake { request_len: Some(sending.record.len()), ..handshake };
                 let exposure = self.expose(permit);
                 let (keyed, checking) = handshake.derive_keys(greeted, &exposure).await?;
-                ((keyed, Sealer::Unchecked(checking)), exposure)
+                (sending, (keyed, Sealer::Unchecked(checking)), exposure)
             }
         };
-        let (mut response, sent, records) = self.send_request(keyed, sealer, &mut exposure).await?;
-        let end = match self.receive(&mut response).await {
+        let (mut response, sent, records) =
+            self.send_request(keyed, sealer, sending.record, &mut exposure).await?;
+        let end = match self.receive(&mut response, sending.expectation).await {
             Err(error) if error.party() == Party::Server && response.collector.data_len() == 0 => {
                 let error = self.find_fault(sent, &response.collector, error).await;
                 let hung_up = was_ready && matches!(error.cause(), Kind::KeysRefused | Kind::Truncated);
                 return Err(if hung_up { ready::hung_up() } else { error });
             }
             Err(error) if error.cause() == Kind::RelayLost && self.may_repeat => {
-                exposure.clear(self.excuse(sent, &records, &response.collector, &error).await?);
+                exposure.clear(self.excuse(sent, (&sending, &records), &response.collector, &error).await?);
                 return Err(error);
             }
             end => end?,
@@ -110,22 +137,47 @@ impl<'a, P: Platform> Session<'a, P> {
 
         let binding = (self.order.binding)();
         let released = self.commit(sent, &response.collector, &binding).await?;
-        let (contents, passed) = self.open(&response.collector, &released, end)?;
+        let (contents, passed) = self.open(&response.collector, &released, &sending.pipeline, end)?;
         let served = match contents {
             Contents::Unfinished => {
                 exposure.clear(passed);
-                return self.read_on(response, &released.keys).await.map(Outcome::TooEarly);
+                return self
+                    .read_on(response, &sending.pipeline, &released.keys)
+                    .await
+                    .map(Outcome::TooEarly);
+            }
+            Contents::Unshared(why) => {
+                exposure.clear(passed);
+                admitted.notary.leave();
+                return Ok(Outcome::Unshared(why));
             }
             Contents::Redirect(redirect) => Served::Redirect(redirect),
-            Contents::Page(answer) => {
+            Contents::Pages(answers) => {
                 let Response { collector, server, .. } = response;
                 drop(server);
                 let recording = recording(&released, binding, records, collector);
-                Served::Page(self.attest(released, recording, answer).await?.into())
+                Served::Pages(self.attest(released, recording, answers).await?.into())
             }
         };
         exposure.clear(passed);
         Ok(Outcome::Served(served))
+    }
+
+    /// Adds the marker if the server's `habits` call for it, and a session of this `capacity` has room for it.
+    async fn choose(&self, habits: impl Future<Output = Habits>, capacity: usize) -> Sending<'a> {
+        let Self { context, order, expectation, .. } = *self;
+        let marked = order.marked().filter(|marked| marked.len() <= capacity);
+        let answer = match marked {
+            Some(_) => {
+                within(&*context.platform, REHEARSAL_GRACE, habits).await.and_then(Habits::marker_answer)
+            }
+            None => None,
+        };
+        Sending {
+            record: marked.filter(|_| answer.is_some()).unwrap_or(&order.record),
+            pipeline: Pipeline { methods: order.methods.clone(), has_marker: answer.is_some() },
+            expectation: expectation.or_marker(answer),
+        }
     }
 
     fn expose(&self, permit: Permit) -> Exposure {

@@ -1,39 +1,51 @@
-//! The proof of a template: a session for each fetch of each request, side by side where they can be.
+//! The proof of a template: as few sessions as its requests and their servers allow, side by side where they can be.
 
 mod draft;
+mod lookup;
+mod run;
 mod sending;
+mod sharing;
 mod trial;
 mod values;
 
 use std::pin::pin;
 
-use blindnotary_proof::{Binding, Choices, Template, TemplateCapture, Values};
+use blindnotary_proof::{Choices, Template, TemplateCapture, Values, template::Request};
+use blindnotary_tls::ServerName;
+use blindnotary_trust::Trust;
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
     channel::oneshot,
-    future::{Either, select},
+    future::{join, join_all, maybe_done},
     stream::FuturesUnordered,
 };
 
 pub use self::{
     draft::{DraftOptions, Drafted, draft_template, fill_undecided},
+    run::Share,
     sending::check_sending,
     trial::{Needs, TriedRequest, try_template},
 };
+use self::{
+    lookup::Connections,
+    run::{Cue, Run, Uncued},
+    sharing::Sharing,
+};
 use crate::{
+    answer::Answer,
     context::Context,
     error::Error,
     fetch::{
-        Expected, Fetch, Order,
+        Expected, Fetch,
         budget::Budget,
         login::{AwaitedLogin, LoginSignal},
         retry::Attempts,
     },
     fleet::Fleet,
     options::Proved,
-    platform::Platform,
+    platform::{Platform, meanwhile, output, race},
     progress::{Progress, Stats},
-    server::Target,
+    server::{Target, habits::KEEP_ALIVE},
     session::{Fetched, Served},
 };
 
@@ -63,190 +75,230 @@ pub struct TemplateOptions {
     pub signal: LoginSignal,
 }
 
-/// A session's request, and its part of the login's budget.
-struct Cue<'a> {
-    order: Order<'a>,
-    attempts: Attempts,
+/// The fleets that a template's sessions go through.
+pub struct Fleets<F> {
+    /// Makes one session's way to its fleet.
+    pub for_share: F,
+    pub trust: Vec<Trust>,
 }
 
-/// Sessions are numbered by request, and then by fetch. `fleets` has an entry for each.
+/// All that is left of one share's sessions.
+struct Ended {
+    share: Share,
+    stats: Stats,
+    attempts: Attempts,
+    /// There are no pages if it was called off, or if its requests must go apart.
+    outcome: Result<Option<Box<Fetched>>, Error>,
+}
+
 pub async fn prove<P: Platform>(
     context: &Context<P>,
-    fleets: &[Fleet],
+    Fleets { for_share, trust }: Fleets<impl Fn(&Share) -> Fleet>,
     template: &Template,
     login: impl Future<Output = Result<Login, Error>>,
     options: &TemplateOptions,
 ) -> Result<Proved<TemplateCapture>, Error> {
     let awaited = &AwaitedLogin::new(&options.signal);
-    let mut cues = Vec::new();
     let mut sessions = FuturesUnordered::new();
-    for (number, fleet) in fleets.iter().enumerate() {
+    let open = |share: Share| {
         let (cue, cued) = oneshot::channel();
-        cues.push(Some(cue));
-        sessions.push(async move {
-            let mut fetch = Fetch::new(context, fleet);
-            let outcome =
-                fetch_on_cue(&mut fetch, template, number / template.fetches(), awaited, cued).await;
-            (number, fetch, outcome)
-        });
-    }
-    let logs_in = async {
-        let login = login.await?;
-        let started = context.platform.now();
-        let run = Run::new(context, template, options, login)?;
-        awaited.arrives(run.attempts.budget()).await;
-        Ok::<_, Error>((run, started))
+        let session = fetch_on_cue(context, for_share(&share), template, share.clone(), awaited, cued);
+        (Uncued { share, cue, inherited: None }, session)
     };
-    let (run, started) = match select(pin!(logs_in), sessions.next()).await {
-        Either::Left((logged_in, _)) => logged_in?,
-        Either::Right((ended, _)) => {
-            let Some((_, fetch, Err(error))) = ended else {
-                unreachable!("only a failure comes before its cue")
-            };
-            return Err(fetch.attempts.conclude(error));
-        }
+    let open_all = |groups: Vec<Vec<usize>>| -> (Vec<_>, Vec<_>) {
+        let fetches = |group: Vec<usize>| {
+            (0..template.fetches()).map(move |fetch| Share { group: group.clone(), fetch })
+        };
+        groups.into_iter().flat_map(fetches).map(&open).unzip()
     };
 
-    let mut run = Run { fetched: cues.iter().map(|_| None).collect(), cues, ..run };
+    // While the login is pending, sessions are prepared for the groups that it will most likely allow.
+    let mut login = pin!(maybe_done(async {
+        let login = login.await?;
+        let started = context.platform.now();
+        let (values, attempts) = take_login(context, template, options, login)?;
+        awaited.arrives(attempts.budget()).await;
+        Ok::<_, Error>((values, attempts, started))
+    }));
+    let from_login = template.missing(&Values::default());
+    let likely = Sharing::new(template, |name| from_login.contains(&name));
+    let mut uncued = Vec::new();
+    let mut held = Connections::new();
+    if let Some(pipelines) =
+        race(login.as_mut().map(|()| None), rehearse(context, template, &likely).map(Some)).await
+    {
+        let opened =
+            open_all(likely.groups(template, &pipelines, |index| template.request_len(index) + KEEP_ALIVE));
+        uncued = opened.0;
+        sessions.extend(opened.1);
+        let sources = if pipelines.contains(&true) { &likely.sources[..] } else { &[] };
+        let ahead = lookup::connect_ahead(context, (template, sources), awaited, &mut held);
+        beside(&mut sessions, race(login.as_mut(), ahead)).await?;
+    }
+    let (values, attempts, started) = output(login).await?;
+
+    // With the login at hand from the start, the sessions are opened only now, at their exact lengths.
+    let sharing = Sharing::new(template, |name| values.get(name).is_some());
+    let may_share = uncued.is_empty() || uncued.iter().any(|it| it.share.group.len() > 1);
+    let sources = if may_share { &sharing.sources[..] } else { &[] };
+    let looking = Box::pin(lookup::look_up(context, (template, sources), &values, held));
+    let (foreseen, pipelines) = match uncued.is_empty() {
+        true => join(looking, rehearse(context, template, &sharing).map(Some)).await,
+        false => (beside(&mut sessions, looking).await?, None),
+    };
+    let (foreseen, mut failure) = match foreseen {
+        Ok(foreseen) => (foreseen, None),
+        Err(error) => (Default::default(), Some(error)),
+    };
+    if let Some(pipelines) = pipelines.filter(|_| failure.is_none()) {
+        let len =
+            |index| template.fill(index, &foreseen.values).map_or(usize::MAX, |it| it.len() + KEEP_ALIVE);
+        let opened = open_all(sharing.groups(template, &pipelines, len));
+        uncued = opened.0;
+        sessions.extend(opened.1);
+    }
+
+    let mut run = Run::new((template, options), values, foreseen, attempts);
+    run.uncued = uncued;
     let mut stats = Stats::default();
-    let mut failure = run.cue_those_ready().err();
-    // After a failure those under way are seen through. Dropped, each would cost the login a session.
-    while let Some((number, fetch, outcome)) = {
-        run.cues.iter_mut().filter(|_| failure.is_some()).for_each(|cue| *cue = None);
-        sessions.next().await
-    } {
-        stats.add(fetch.stats());
-        run.attempts.absorb(fetch.attempts);
-        let outcome = outcome.and_then(|served| served.map_or(Ok(()), |served| run.note(number, served)));
-        if let Err(error) = outcome {
-            failure = Some(Attempts::graver(failure.take(), error));
+    loop {
+        if failure.is_none() {
+            failure = run.advance(sessions.len()).err();
         }
+        // After a failure those under way are seen through. Dropped, each would cost the login a session.
+        run.uncued.retain(|_| failure.is_none());
+        let Some(Ended { share, stats: mut cost, attempts, outcome }) = sessions.next().await else { break };
+        match outcome.and_then(|fetched| fetched.map_or(Ok(false), |fetched| run.note(&share, fetched))) {
+            Ok(false) if failure.is_none() => {
+                cost.setbacks.clear();
+                let mut history = Some(run.attempts.fork().having(attempts));
+                for &index in &share.group {
+                    let (uncued, session) = open(Share { group: vec![index], fetch: share.fetch });
+                    run.uncued.push(Uncued { inherited: history.take(), ..uncued });
+                    sessions.push(session);
+                }
+            }
+            noted => {
+                run.attempts.absorb(attempts);
+                if let Err(error) = noted {
+                    failure = Some(Attempts::graver(failure.take(), error));
+                }
+            }
+        }
+        stats.add(cost);
     }
     let proved = match failure {
         Some(error) => Err(error),
-        None => disclose(context, fleets, template, options, run.fetched).await,
+        None => disclose(context, trust, template, options, run.fetched).await,
     };
     let proved = proved.map_err(|error| run.attempts.conclude(error))?;
     Ok(Proved { stats: Stats { elapsed: context.platform.now() - started, ..stats }, ..proved })
 }
 
-/// Fetches the request with this index once it is cued. There is no answer if the cue is called off.
-async fn fetch_on_cue<P: Platform>(
-    fetch: &mut Fetch<'_, P>,
+/// Checks the login's values, and finds its budget.
+fn take_login<P>(
+    context: &Context<P>,
     template: &Template,
-    index: usize,
+    options: &TemplateOptions,
+    Login { mut values, budget }: Login,
+) -> Result<(Values, Attempts), Error> {
+    blindnotary_proof::check_reference(&options.bind).map_err(Error::usage)?;
+    let login = values::check(template, &values, &options.choices)?;
+    sending::drop_spent_tokens(template, &mut values);
+    let caller_counts = budget.is_some();
+    let budget = budget.or_else(|| login.map(|login| context.budgets.of(login))).unwrap_or_default();
+    Ok((values, Attempts::new(budget, caller_counts)))
+}
+
+/// For each list of candidates, whether its server lets requests share a session.
+async fn rehearse<P: Platform>(context: &Context<P>, template: &Template, sharing: &Sharing) -> Vec<bool> {
+    let mut rehearsals = Vec::new();
+    for candidates in &sharing.candidates {
+        let request = &template.requests()[candidates[0]];
+        rehearsals.push(async move {
+            let Ok(name) = request.host().parse() else { return false };
+            context.habits(target_of(context, &name, request)).await.pipelines()
+        });
+    }
+    join_all(rehearsals).await
+}
+
+/// Runs `work` while sessions wait for their cues. One that ends before its cue has failed for good.
+async fn beside<T>(
+    sessions: &mut FuturesUnordered<impl Future<Output = Ended>>,
+    work: impl Future<Output = T>,
+) -> Result<T, Error> {
+    let failure = async {
+        match sessions.next().await {
+            Some(Ended { attempts, outcome: Err(error), .. }) => Err(attempts.conclude(error)),
+            _ => meanwhile(async {}).await,
+        }
+    };
+    race(work.map(Ok), failure).await
+}
+
+/// Keeps a session for a share, and fetches it once it is cued.
+async fn fetch_on_cue<P: Platform>(
+    context: &Context<P>,
+    fleet: Fleet,
+    template: &Template,
+    share: Share,
     login: &AwaitedLogin<'_>,
     cued: oneshot::Receiver<Cue<'_>>,
-) -> Result<Option<Served>, Error> {
-    let request = &template.requests()[index];
-    let name = request.host().parse()?;
-    let target =
-        Target { only_tls13: request.requires_tls13(), ..fetch.context.target(&name, request.port()) };
-    let expected =
-        Expected { target, capacity: template.request_len(index), repeatable: request.repeatable() };
-    let Ok(Cue { order, attempts }) = fetch.stand_by(expected, login, cued).await? else { return Ok(None) };
-    fetch.take_login(attempts);
-    fetch.run(&order).await.map(Some)
+) -> Ended {
+    let mut fetch = Fetch::new(context, &fleet);
+    let outcome = async {
+        let request = &template.requests()[share.group[0]];
+        let name = request.host().parse()?;
+        let expected = Expected {
+            target: target_of(context, &name, request),
+            capacity: template.group_len(&share.group, false),
+            repeatable: request.repeatable(),
+        };
+        let Ok(Cue { order, attempts }) = fetch.stand_by(expected, login, cued).await? else {
+            return Ok(None);
+        };
+        fetch.take_login(attempts);
+        match fetch.run(&order).await? {
+            Served::Pages(fetched) => Ok(Some(fetched)),
+            Served::Apart => Ok(None),
+            Served::Redirect(_) => unreachable!("no redirect is followed"),
+        }
+    }
+    .await;
+    Ended { share, stats: fetch.stats(), attempts: fetch.attempts, outcome }
 }
 
-/// A template's sessions, from the login on.
-struct Run<'a> {
-    template: &'a Template,
-    options: &'a TemplateOptions,
-    /// For each fetch, since a response may give a value that is good for one use.
-    values: Vec<Values>,
-    /// For the sessions that have yet to be given their request.
-    cues: Vec<Option<oneshot::Sender<Cue<'a>>>>,
-    fetched: Vec<Option<Box<Fetched>>>,
-    /// Those of all sessions that have ended.
-    attempts: Attempts,
+fn target_of<'a, P>(context: &'a Context<P>, name: &'a ServerName, request: &Request) -> Target<'a> {
+    Target { only_tls13: request.requires_tls13(), ..context.target(name, request.port()) }
 }
 
-impl<'a> Run<'a> {
-    fn new<P>(
-        context: &Context<P>,
-        template: &'a Template,
-        options: &'a TemplateOptions,
-        Login { mut values, budget }: Login,
-    ) -> Result<Self, Error> {
-        blindnotary_proof::check_reference(&options.bind).map_err(Error::usage)?;
-        let login = values::check(template, &values, &options.choices)?;
-        sending::drop_spent_tokens(template, &mut values);
-        let caller_counts = budget.is_some();
-        let budget = budget.or_else(|| login.map(|login| context.budgets.of(login))).unwrap_or_default();
-        Ok(Self {
-            template,
-            options,
-            values: vec![values; template.fetches()],
-            fetched: Vec::new(),
-            cues: Vec::new(),
-            attempts: Attempts::new(budget, caller_counts),
-        })
-    }
-
-    fn cue_those_ready(&mut self) -> Result<(), Error> {
-        let Self { template, options, .. } = *self;
-        for (number, cue) in self.cues.iter_mut().enumerate() {
-            let index = number / template.fetches();
-            let values = &self.values[number % template.fetches()];
-            let Some(cue) = cue.take_if(|_| template.is_ready(index, values)) else { continue };
-            let request = &template.requests()[index];
-            let order = Order {
-                name: request.host().parse()?,
-                port: request.port(),
-                only_tls13: request.requires_tls13(),
-                method: request.method().to_owned(),
-                request: template.fill(index, values)?,
-                repeatable: request.repeatable(),
-                binding: Box::new(|| Binding::for_template(&options.bind, template)),
-                disclosure: None,
-                follow_redirects: false,
-            };
-            // A session that has failed already takes no cue.
-            drop(cue.send(Cue { order, attempts: self.attempts.fork() }));
-        }
-        Ok(())
-    }
-
-    /// Takes in a session's answer, and starts the requests that were waiting for it.
-    fn note(&mut self, number: usize, served: Served) -> Result<(), Error> {
-        let Served::Page(fetched) = served else { unreachable!("no redirect is followed") };
-        let index = number / self.template.fetches();
-        let values = &mut self.values[number % self.template.fetches()];
-        if let Err(error) = fetched.capture.recording.learn(self.template, &[index], values) {
-            let wants_html =
-                self.template.requests()[index].fields().iter().any(|field| field.selector.is_html());
-            return Err(fetched.answer.explain(error, wants_html));
-        }
-        self.fetched[number] = Some(fetched);
-        self.cue_those_ready()?;
-        // Without this, a request that waits for an optional field which turned out absent would wait for ever.
-        let has_ended = |(cue, fetched): (&Option<_>, &Option<_>)| cue.is_some() || fetched.is_some();
-        if self.cues.iter().any(Option::is_some) && self.cues.iter().zip(&self.fetched).all(has_ended) {
-            return Err(Error::usage("no response gave the value that a later request needs"));
-        }
-        Ok(())
-    }
+/// Says why the `answer` to a request isn't the page that the template expects.
+fn explain(request: &Request, answer: Answer, error: blindnotary_proof::Error) -> Error {
+    answer.explain(error, request.fields().iter().any(|field| field.selector.is_html()))
 }
 
 async fn disclose<P: Platform>(
     context: &Context<P>,
-    fleets: &[Fleet],
+    trust: Vec<Trust>,
     template: &Template,
     options: &TemplateOptions,
-    fetched: Vec<Option<Box<Fetched>>>,
+    mut fetched: Vec<(Share, Box<Fetched>)>,
 ) -> Result<Proved<TemplateCapture>, Error> {
-    context.report(Progress::Proving);
-    let captures = fetched.into_iter().flatten().map(|fetched| fetched.capture).collect();
-    let capture =
-        TemplateCapture { template: template.clone(), captures, groups: template.separate_groups() };
+    fetched.sort_by_key(|(share, _)| (share.group[0], share.fetch));
+    let checked = fetched[0].1.checked.take();
+    let (groups, captures) =
+        fetched.into_iter().map(|(share, fetched)| (share.group, fetched.capture)).unzip();
+    let capture = TemplateCapture { template: template.clone(), captures, groups };
     let choices = options.choices.clone();
     let roots = context.roots.clone();
-    let trust: Vec<_> = fleets[..template.fleets()].iter().map(|fleet| fleet.access.trust.clone()).collect();
-    let head_start = context.idle_work.take();
+    let head_start = checked.is_none().then(|| {
+        context.report(Progress::Proving);
+        context.idle_work.take()
+    });
     let work = move || {
-        let draft = capture.draft(head_start, &choices);
-        match draft.and_then(|draft| draft.check(&roots)?.attach(&capture.attestations(), &trust)) {
+        let check = || capture.draft(head_start.unwrap_or_default(), &choices)?.check(&roots);
+        match checked.unwrap_or_else(check).and_then(|it| it.attach(&capture.attestations(), &trust)) {
             Ok((proof, verified)) => Ok(Proved { proof, verified, capture, stats: Stats::default() }),
             Err(error) => Err(Error::from(error).with_template_capture(capture)),
         }

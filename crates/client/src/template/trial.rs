@@ -4,8 +4,12 @@ use blindnotary_proof::{Choices, Template, TriedPage, Values};
 use blindnotary_tls::{Details, Roots};
 use serde::Serialize;
 
-use super::values;
-use crate::{error::Error, platform::Platform, server::Target};
+use super::{lookup::objections, values};
+use crate::{
+    error::Error,
+    platform::Platform,
+    server::{Target, survey::Surveys},
+};
 
 /// Headers that stay whether or not the bank needs them: the prover's own, and the one that keeps caches away.
 const ALWAYS_SENT: &[&str] = &["accept-encoding", "cache-control", "connection", "content-length", "host"];
@@ -47,6 +51,7 @@ pub async fn try_template<P: Platform>(
     values::check(template, &values, choices)?;
     let mut waiting = Vec::from_iter(0..template.requests().len());
     let mut tried = Vec::new();
+    let surveys = Surveys::default();
     while let Some(next) = waiting.iter().position(|&index| template.is_ready(index, &values)) {
         let index = waiting.remove(next);
         let request = &template.requests()[index];
@@ -59,19 +64,17 @@ pub async fn try_template<P: Platform>(
         let bytes = template.fill(index, &values)?;
         let known = values.clone();
         let fetch = async |bytes: &[u8], values: &mut Values| {
-            let (plaintext, server) = target.fetch_alone(platform, request.method(), bytes).await?;
+            let time_ms = platform.wall_clock().as_millis() as u64;
+            let direct = target.connect_directly(platform, &surveys, time_ms).await?;
+            let server = direct.collector.details().clone();
+            let plaintext = direct.fetch(request.method(), bytes).await?;
             Ok::<_, Error>((
                 TriedPage::new(template, index, &plaintext.data, plaintext.close_notify(), values),
                 server,
             ))
         };
         let (mut page, server) = fetch(&bytes, &mut values).await?;
-        let pins = request.certificate().check_names(&server.names);
-        page.problems.extend(pins.err().map(|error| error.to_string()));
-        if !server.alpn && !request.allows_no_alpn() {
-            page.problems
-                .push("the server doesn't agree to HTTP/1.1 by ALPN, so it needs allow_no_alpn".to_owned());
-        }
+        page.problems.extend(objections(request, &server));
         let again = async |bytes: &[u8]| Ok(fetch(bytes, &mut known.clone()).await?.0);
         let needs = match request.repeatable() && page.is_found() {
             true => find_needs(&String::from_utf8_lossy(&bytes), &page, again).await?,

@@ -90,8 +90,19 @@ impl TemplateCapture {
 
     /// Makes all of the proof but its attestations.
     pub fn draft(&self, head_start: HeadStart, choices: &Choices) -> Result<Draft> {
-        let (template, recordings) = (&self.template, &self.recordings());
-        let (claim, mut credentials) = plan(template, recordings, &self.groups, choices)?;
+        Draft::of_template(head_start, &self.template, (&self.recordings(), &self.groups), choices)
+    }
+}
+
+impl Draft {
+    /// Like [`TemplateCapture::draft`], for sessions whose attestations don't exist yet.
+    pub fn of_template(
+        head_start: HeadStart,
+        template: &Template,
+        (recordings, groups): (&[&Recording], &[Vec<usize>]),
+        choices: &Choices,
+    ) -> Result<Self> {
+        let (claim, mut credentials) = plan(template, recordings, groups, choices)?;
         let reading = claim.read()?;
         for field in template.fields() {
             let is_bulk = matches!(field.selector.part, Part::Body | Part::Bytes(_));

@@ -145,6 +145,7 @@ impl Flight {
             ocsp_staple,
             alpn: peer.alpn,
             names: peer.names.clone(),
+            key_sha256: peer.key_sha256,
             asks_for_certificate: request.is_some(),
         };
         Ok(Self {

@@ -1,0 +1,136 @@
+//! Finding out, with no login, what a server does with a second request in one record, and after the last.
+//!
+//! The borrower rehearses over an ordinary connection, with `HEAD /` in the place of a real request and the
+//! [`marker`](blindnotary_proof::marker) behind it. Nothing in the outcome depends on a login or a page.
+
+use std::time::Duration;
+
+use blindnotary_proof::{Completeness, Pipeline, completeness_of_each, marker, with_marker};
+
+use crate::{
+    context::Context,
+    error::Error,
+    platform::{Platform, within},
+    server::{
+        Target,
+        response::{End, Expectation},
+    },
+};
+
+/// What a request grows by when another follows it: `keep-alive` in place of `close`.
+pub const KEEP_ALIVE: usize = 5;
+/// The most that a rehearsal may take, from the dial.
+const REHEARSAL: Duration = Duration::from_secs(5);
+/// How long the server may think before its first answer. A slower marker would cost more than it saves.
+const FIRST_ANSWER: Duration = Duration::from_secs(1);
+/// How much longer than the first answer the second may take.
+const SECOND_ANSWER: Duration = Duration::from_millis(300);
+
+/// How a server treats requests that share a record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Habits {
+    /// It doesn't answer them all, or nothing would show when it has, or the rehearsal failed.
+    #[default]
+    OneAtATime,
+    /// It answers them all, and closes when the last one asks it to.
+    Closes,
+    /// It answers them all and stays open. Its answer to the marker is a record of this many bytes.
+    StaysOpen { marker_answer: usize },
+}
+
+impl Habits {
+    /// Whether requests may share a session.
+    pub fn pipelines(self) -> bool {
+        self != Self::OneAtATime
+    }
+
+    /// The length of the marker's answer, if the marker is both needed and safe.
+    pub fn marker_answer(self) -> Option<usize> {
+        if let Self::StaysOpen { marker_answer } = self { Some(marker_answer) } else { None }
+    }
+}
+
+/// The most that the marker adds to a request for this server.
+pub fn marker_room(authority: &str) -> usize {
+    marker(authority).len() + KEEP_ALIVE
+}
+
+impl<P: Platform> Context<P> {
+    /// The server's habits: as remembered, or else from a rehearsal. If that fails, a session will say why.
+    pub async fn habits(&self, target: Target<'_>) -> Habits {
+        let notes = self.surveys.notes(target);
+        let mut habits = notes.habits.lock().await;
+        if let Some(known) = habits.recall(self.platform.now()) {
+            return known;
+        }
+        let found = within(&*self.platform, REHEARSAL, Box::pin(self.rehearse(target))).await;
+        // A connection that failed says nothing about the server.
+        if let Some(Err(_)) = found {
+            return Habits::default();
+        }
+        habits.note(found.and_then(Result::ok).unwrap_or_default(), self.platform.now())
+    }
+
+    async fn rehearse(&self, target: Target<'_>) -> Result<Habits, Error> {
+        let platform = &*self.platform;
+        let record = with_marker(marker(&target.authority()).as_bytes())?;
+        let pipeline = Pipeline::of(&record)?;
+        let direct = self.connect_directly(target).await?;
+        let patience = FIRST_ANSWER + 2 * direct.server.round_trip;
+        let sent = platform.now();
+        let mut answering = direct.send(&record).await?;
+        let begins = answering.response.read(Expectation::AT_ONCE, |_| {});
+        if within(platform, patience, begins).await.transpose()?.is_none() {
+            return Ok(Habits::OneAtATime);
+        }
+        let is_whole = |plaintext| {
+            let has_both = |data: &[u8]| last_head_len(data).is_some();
+            matches!(
+                completeness_of_each(plaintext, &pipeline).as_deref(),
+                Ok([Completeness::Complete { .. }])
+            ) && has_both(&plaintext.data)
+        };
+        let first = answering.plaintext()?;
+        let patience = 2 * (platform.now() - sent) + SECOND_ANSWER;
+        let rest = match is_whole(&first) {
+            true => None,
+            false => within(platform, patience, answering.read_all(&pipeline)).await.transpose()?,
+        };
+        let answers = rest.as_ref().unwrap_or(&first);
+        if !is_whole(answers) {
+            return Ok(Habits::OneAtATime);
+        }
+        let response = &mut answering.response;
+        let marker_answer = response.collector.last_data_len();
+        Ok(match response.settle().await? {
+            End::Closed => Habits::Closes,
+            End::Quiet if last_head_len(&answers.data) == Some(marker_answer) => {
+                Habits::StaysOpen { marker_answer }
+            }
+            End::Quiet => Habits::OneAtATime,
+        })
+    }
+}
+
+/// In answers to HEAD, the length of the last head, if another comes before it.
+fn last_head_len(answers: &[u8]) -> Option<usize> {
+    let mut ends = memchr::memmem::rfind_iter(answers, b"\r\n\r\n");
+    Some(ends.next()? - ends.next()?)
+}
+
+/// A server's habits, for as long as they can be trusted not to have changed.
+#[derive(Default)]
+pub struct Remembered(Option<(Habits, Duration)>);
+
+impl Remembered {
+    const FOR: Duration = Duration::from_secs(600);
+
+    fn recall(&self, now: Duration) -> Option<Habits> {
+        self.0.filter(|(_, until)| now < *until).map(|(habits, _)| habits)
+    }
+
+    fn note(&mut self, habits: Habits, now: Duration) -> Habits {
+        self.0 = Some((habits, now + Self::FOR));
+        habits
+    }
+}

@@ -1,0 +1,118 @@
+//! Getting values from responses over ordinary connections, so that the requests which need them can share a
+//! session with the requests that give them. See [`sharing`](super::sharing).
+
+use std::{collections::BTreeMap, time::Duration};
+
+use blindnotary_proof::{Completeness, Template, Values, completeness, learn, template::Request};
+use blindnotary_tls::Details;
+use futures::future::join_all;
+
+use super::{explain, sharing::answers, target_of};
+use crate::{
+    answer::Answer,
+    context::Context,
+    error::Error,
+    fetch::login::AwaitedLogin,
+    platform::{Platform, within},
+    server::direct::Direct,
+};
+
+/// How long a connection waits for the login's end. Like a ready session's, that is half of what a bank allows.
+const HOLD: Duration = Duration::from_secs(15);
+
+/// A connection for each of some requests, by its index.
+pub type Connections<'a, P> = BTreeMap<usize, Direct<'a, P>>;
+
+/// What lookups have found.
+#[derive(Default)]
+pub struct Foreseen {
+    /// The login's values, and those that were found.
+    pub values: Values,
+    /// For each hole that was found, the index of the request that gave it.
+    pub sources: BTreeMap<String, usize>,
+}
+
+/// Each time the borrower submits a login, opens the `connections` that its lookups will need. It never ends.
+pub async fn connect_ahead<'a, P: Platform>(
+    context: &'a Context<P>,
+    (template, sources): (&Template, &[usize]),
+    login: &AwaitedLogin<'_>,
+    connections: &mut Connections<'a, P>,
+) {
+    let mut heeded = 0;
+    loop {
+        if within(&*context.platform, HOLD, login.submission(&mut heeded)).await.is_none() {
+            connections.clear();
+            login.submission(&mut heeded).await;
+        }
+        *connections = connect_all(context, template, sources.iter().copied()).await;
+    }
+}
+
+/// Sends each of the `sources` whose holes can be filled. A connection that fails only leaves its values unknown,
+/// and their requests then wait for a session's. A response that isn't the template's page is an error.
+pub async fn look_up<'a, P: Platform>(
+    context: &'a Context<P>,
+    (template, sources): (&Template, &[usize]),
+    values: &Values,
+    mut held: Connections<'a, P>,
+) -> Result<Foreseen, Error> {
+    let lacking = Vec::from_iter(sources.iter().copied().filter(|index| !held.contains_key(index)));
+    let mut fresh = connect_all(context, template, lacking.into_iter()).await;
+    let mut foreseen = Foreseen { values: values.clone(), sources: BTreeMap::new() };
+    for &index in sources {
+        let request = &template.requests()[index];
+        let Ok(bytes) = template.fill(index, &foreseen.values) else { continue };
+        let fetch = async |direct: Option<Direct<'a, P>>| {
+            let plaintext = direct?.fetch(request.method(), &bytes).await.ok()?;
+            let Ok(Completeness::Complete { status, content_type, .. }) =
+                completeness(&plaintext, request.method())
+            else {
+                return None;
+            };
+            Some((Answer::new(status, content_type.as_deref(), &plaintext.data), plaintext))
+        };
+        let fetched = match held.remove(&index) {
+            None => fetch(fresh.remove(&index)).await,
+            // The server may have tired of a connection that waited.
+            waited => match fetch(waited).await {
+                None => fetch(connect(context, request).await).await,
+                fetched => fetched,
+            },
+        };
+        let Some((answer, plaintext)) = fetched else { continue };
+        let unknown = Vec::from_iter(answers(request).filter(|name| foreseen.values.get(name).is_none()));
+        learn(template, index, &plaintext, &mut foreseen.values)
+            .map_err(|error| explain(request, answer, error))?;
+        foreseen.sources.extend(unknown.into_iter().map(|name| (name.to_owned(), index)));
+    }
+    Ok(foreseen)
+}
+
+async fn connect_all<'a, P: Platform>(
+    context: &'a Context<P>,
+    template: &Template,
+    indexes: impl Iterator<Item = usize>,
+) -> Connections<'a, P> {
+    let mut connecting = Vec::new();
+    for index in indexes {
+        connecting.push(async move { Some((index, connect(context, &template.requests()[index]).await?)) });
+    }
+    join_all(connecting).await.into_iter().flatten().collect()
+}
+
+/// A connection to a server that the template would accept for this request.
+async fn connect<'a, P: Platform>(context: &'a Context<P>, request: &Request) -> Option<Direct<'a, P>> {
+    let name = request.host().parse().ok()?;
+    let direct = Box::pin(context.connect_directly(target_of(context, &name, request))).await.ok()?;
+    objections(request, direct.collector.details()).is_empty().then_some(direct)
+}
+
+/// Why a lender would refuse a session with this server for this request.
+pub fn objections(request: &Request, server: &Details) -> Vec<String> {
+    let pins = request.certificate().check(&server.names, &server.key_sha256);
+    let lacks_alpn = !server.alpn && !request.allows_no_alpn();
+    let alpn =
+        lacks_alpn.then_some("the server doesn't agree to HTTP/1.1 by ALPN, so it needs allow_no_alpn");
+    pins.err().map(|error| error.to_string()).into_iter().chain(alpn.map(str::to_owned)).collect()
+}
