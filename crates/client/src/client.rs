@@ -249,3 +249,18 @@ impl<P: Platform> Client<P> {
         Ok(Fleet::new(access, chooser, siblings, turns))
     }
 }
+
+#[cfg(all(test, feature = "tokio"))]
+mod tests {
+    use super::*;
+
+    /// Compiles only if proofs can be spawned on a runtime with several threads.
+    #[expect(dead_code, reason = "it need only compile")]
+    fn spawn(client: &'static Client<crate::Tokio>, request: Request, template: Template) {
+        tokio::spawn(async move { client.prove(&request, &Options::default()).await.is_ok() });
+        tokio::spawn(async move {
+            let login = async { Ok(Login::default()) };
+            client.prove_template(&template, login, &TemplateOptions::default()).await.is_ok()
+        });
+    }
+}

@@ -1,6 +1,6 @@
 //! The proof of one page, through any redirects.
 
-use std::{fmt::Display, slice, sync::Arc, time::Duration};
+use std::{fmt::Display, slice, time::Duration};
 
 use blindnotary_proof::{Binding, with_marker};
 
@@ -8,7 +8,7 @@ use crate::{
     answer::check_redirected_path,
     error::{Error, Kind, Party},
     fetch::{
-        Expected, Fetch, Order,
+        Drafting, Expected, Fetch, Order,
         budget::Budget,
         has_short_secret,
         login::{AwaitedLogin, LoginSignal},
@@ -106,7 +106,6 @@ impl Hop {
         if !follow_redirects {
             disclosure.check_query_names(&request).map_err(Error::usage)?;
         }
-        let disclosure = disclosure.clone();
         Ok(Order {
             name: self.request.host().parse()?,
             port: self.request.port(),
@@ -117,9 +116,7 @@ impl Hop {
             record: request,
             repeatable: self.request.is_repeatable(),
             binding: Box::new(|| Binding::new(bind.clone())),
-            drafting: Some(Arc::new(move |head_start, recording| {
-                recording.disclose_from(head_start, &disclosure)
-            })),
+            drafting: Some(Drafting::Page(disclosure.clone())),
             follow_redirects: *follow_redirects,
         })
     }

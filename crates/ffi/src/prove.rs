@@ -58,6 +58,9 @@ pub struct PageRequest {
     /// Whether to follow redirects on the same host.
     #[uniffi(default = false)]
     pub follow_redirects: bool,
+    /// Whether sending it twice is harmless, as it always is for GET and HEAD.
+    #[uniffi(default = false)]
+    pub repeatable: bool,
 }
 
 /// What the lender may see of a page: the flags of `blindnotary prove`. It needs `reveal` or `at_least`.
@@ -180,6 +183,9 @@ impl Prover {
         }
         if let Some(method) = &page.method {
             request = request.method(method)?;
+        }
+        if page.repeatable {
+            request = request.repeatable();
         }
         let disclosure = DiscloseOptions {
             reveal: disclosure.reveal,

@@ -19,14 +19,17 @@ struct Page {
     url: String,
     method: Option<String>,
     headers: Vec<(String, String)>,
+    #[serde(default)]
+    repeatable: bool,
 }
 
 fn request(page: &str, body: Option<Vec<u8>>) -> Result<Request, Failure> {
-    let Page { url, method, headers } = parse(page)?;
+    let Page { url, method, headers, repeatable } = parse(page)?;
     let build = || {
         let request =
             method.iter().try_fold(Request::new(&url)?, |request, method| request.method(method))?;
         let request = body.into_iter().fold(request, Request::body);
+        let request = if repeatable { request.repeatable() } else { request };
         headers.iter().try_fold(request, |request, (name, value)| request.header(name, value))
     };
     Ok(build().map_err(Error::from)?)

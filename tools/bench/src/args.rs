@@ -30,10 +30,18 @@ pub struct Args {
     #[arg(long = "method", value_name = "METHOD[@WEIGHT]", default_value = "get", help_heading = "Work",
         default_values_if("mixed", "true", ["get@3", "post@1"]))]
     pub methods: Vec<Weighted<Method>>,
-    /// What the bank does after the page: `notify` and close, just `fin`, or stay `open`
+    /// What the bank does after the page: `notify` and close, just `fin`, or stay `open` after this page only. A bank
+    /// that is to `ignore` `Connection: close` stays open after every page
     #[arg(long = "end", value_name = "END[@WEIGHT]", default_value = "notify", help_heading = "Work",
         default_values_if("mixed", "true", ["notify@6", "fin@2", "open@2"]))]
     pub ends: Vec<Weighted<End>>,
+    /// Prove a template of this many GETs of the bank's API, each of --request bytes. Its pages are under 1 kB
+    #[arg(long, value_name = "REQUESTS", value_parser = clap::value_parser!(u8).range(2..=16), help_heading = "Work",
+        conflicts_with_all = ["mixed", "methods", "page", "format", "reveal"])]
+    pub template: Option<u8>,
+    /// The template's other requests need a value from the first one's response
+    #[arg(long, requires = "template", help_heading = "Work")]
+    pub dependent: bool,
     /// The page's size in bytes
     #[arg(long, default_value_t = 32768, help_heading = "Work")]
     pub page: usize,

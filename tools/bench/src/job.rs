@@ -11,6 +11,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use crate::args::{Args, Format, Reveal};
 use crate::mix::{Method, Work};
 use crate::stage::Stage;
+use crate::template::TemplateJob;
 
 pub struct Job {
     pub url: String,
@@ -20,6 +21,8 @@ pub struct Job {
     pub cookies: String,
     /// The selectors to disclose; none for the whole body.
     pub reveal: Vec<&'static str>,
+    /// What is proved in place of the page, if anything.
+    pub template: Option<TemplateJob>,
     login: Login,
 }
 
@@ -27,13 +30,16 @@ impl Job {
     /// A new customer, with enough cookies to make the request exactly as long as asked.
     pub fn new(args: &Args, work: Work, port: u16, delay: Duration) -> Result<Self> {
         let path = if args.format == Format::Json { "/api/accounts" } else { "/account" };
-        let query = format!("size={}&delay_ms={}&end={}", args.page, delay.as_millis(), work.end);
+        let query = format!("size={}&delay_ms={}{}", args.page, delay.as_millis(), work.end.query());
         let login = Login::fresh();
         let mut job = Self {
             url: format!("https://{}:{port}{path}?{query}", harbor::HOST),
             form: (work.method == Method::Post).then_some("view=all"),
             cookies: format!("{}; prefs=", login.cookie),
             reveal: if args.reveal == Reveal::Fields { selectors(args.format).into() } else { vec!["body"] },
+            template: (args.template)
+                .map(|count| TemplateJob::new(args, count.into(), work, &login, port, delay))
+                .transpose()?,
             login,
         };
         let least = job.request()?.to_bytes()?.len();
@@ -56,6 +62,9 @@ impl Job {
 
     /// Does what a lender would, and compares the outcome with what the bank knows of this customer.
     pub fn check(&self, stage: &Stage, proof: &[u8]) -> Result<()> {
+        if let Some(job) = &self.template {
+            return job.check(stage, &self.login, proof);
+        }
         let policy =
             Policy { roots: stage.roots.clone(), ..Policy::inspect(stage.trust.clone(), harbor::HOST)? };
         let verified = verify(proof, &policy, 0)?;

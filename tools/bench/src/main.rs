@@ -7,6 +7,7 @@ mod load;
 mod mix;
 mod report;
 mod stage;
+mod template;
 mod usage;
 
 use std::fs::{self, File};

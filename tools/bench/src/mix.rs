@@ -65,12 +65,20 @@ pub enum Method {
     Post,
 }
 
-/// Named as the bank's query names them.
-#[derive(Clone, Copy, ValueEnum)]
+/// What the bank does after a page.
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub enum End {
     Notify,
     Fin,
     Open,
+    Ignore,
+}
+
+impl End {
+    /// What a page's query needs for it. A bank closes with `notify` unless it is told otherwise.
+    pub fn query(self) -> String {
+        if matches!(self, Self::Notify | Self::Ignore) { String::new() } else { format!("&end={self}") }
+    }
 }
 
 macro_rules! spelled_as_in_clap {

@@ -59,6 +59,8 @@ impl Failure {
 /// What a proof took, named as in `prove --json`.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Effort {
+    /// Empty for a template that a process proved.
+    #[serde(default)]
     pub session: String,
     /// The notary that sent the most bytes; known only of the library.
     pub notary_address: Option<String>,

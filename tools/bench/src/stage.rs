@@ -15,7 +15,7 @@ use testbed::{Cluster, Network, Regions};
 use tokio::runtime::Handle;
 
 use crate::args::{Args, Borrower};
-use crate::mix::Weighted;
+use crate::mix::{End, Weighted};
 
 pub struct Stage {
     pub args: Args,
@@ -27,11 +27,13 @@ pub struct Stage {
     pub notary_regions: HashMap<String, String>,
     pub tenants: Vec<Tenant>,
     pub trust: Trust,
-    pub bank: SocketAddr,
+    bank: SocketAddr,
     pub roots: Roots,
     pub cacert: PathBuf,
     pub scratch: TempDir,
     _own_bank: Option<harbor::Bank>,
+    /// The same bank, but ignoring `Connection: close`.
+    open_bank: Option<harbor::Bank>,
     _network: Option<Network>,
 }
 
@@ -100,20 +102,30 @@ impl Stage {
             ensure!(is_known, "neither --distances nor the list of notaries has the region {from:?}");
         }
 
+        let start_bank = |ignore_close| {
+            let (dir, only) = (Some(scratch.path().to_owned()), args.only.clone());
+            harbor::Bank::start(harbor::Options {
+                forget: true,
+                dir,
+                only,
+                ignore_close,
+                ..Default::default()
+            })
+        };
         let (_own_bank, bank, cacert) = match (&args.bank, &args.cacert) {
             (Some(addr), Some(cacert)) => (None, resolve(addr)?, cacert.clone()),
             _ => {
-                let bank = harbor::Bank::start(harbor::Options {
-                    forget: true,
-                    only: args.only.clone(),
-                    ..Default::default()
-                })?;
+                let bank = start_bank(false)?;
                 let addr = bank.addr();
-                let cacert = scratch.path().join("ca.pem");
-                fs::write(&cacert, bank.ca_pem())?;
-                (Some(bank), addr, cacert)
+                (Some(bank), addr, scratch.path().join("ca.pem"))
             }
         };
+        let ignores = args.ends.iter().any(|end| end.value == End::Ignore);
+        ensure!(
+            !ignores || args.bank.is_none(),
+            "with --bank, start it with --ignore-close instead of --end ignore"
+        );
+        let open_bank = ignores.then(|| start_bank(true)).transpose()?;
         let roots = Roots::from_pem(&fs::read(&cacert).context("can't read --cacert")?)?;
         let trust = Trust::new(tenants[0].config.root.parse()?);
         Ok(Self {
@@ -129,8 +141,14 @@ impl Stage {
             cacert,
             scratch,
             _own_bank,
+            open_bank,
             _network,
         })
+    }
+
+    /// The bank that ends its pages so.
+    pub fn bank(&self, end: End) -> SocketAddr {
+        self.open_bank.as_ref().filter(|_| end == End::Ignore).map_or(self.bank, harbor::Bank::addr)
     }
 }
 

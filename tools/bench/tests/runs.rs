@@ -78,3 +78,15 @@ fn regions_are_reported_apart_and_the_log_is_a_round_trip_away() {
     assert!(a["wait"]["p50"].as_f64().unwrap() > 2.0 * 0.2, "{report}");
     assert!(c["wait"]["p50"].as_f64().unwrap() > 10.0 * 0.2, "{report}");
 }
+
+#[test]
+fn templates_and_a_bank_that_ignores_close_are_verified() {
+    let dir = tempfile::tempdir().unwrap();
+    let small = "--warmup 0 --proofs 1 --request 600 --link none";
+    for work in
+        ["--template 3", "--template 2 --dependent --prepared --ready 1s", "--method post --end ignore"]
+    {
+        let report = bench(dir.path(), &format!("{small} {work}"));
+        assert!(report["verified"] == 1 && report["bytes_down"].as_f64().unwrap() < 9e6, "{report}");
+    }
+}

@@ -58,7 +58,11 @@ fn route(request: &Request, path: &str, peer: IpAddr, sessions: &Sessions) -> Pa
             sessions.end(login);
             ok(json!({}))
         }
-        ("GET", ["v2", "me"], Some(login)) => ok(person(login)),
+        ("GET", ["v2", "me"], Some(login)) => {
+            let mut person = person(login);
+            person["visit"] = hex::encode(rand::random::<[u8; 4]>()).into();
+            ok(person)
+        }
         ("GET", ["v2", "customers", id, "accounts"], Some(login)) if *id == login.customer => {
             ok(json!({ "customer": login.customer, "accounts": accounts(login) }))
         }

@@ -30,7 +30,7 @@
 //! | `POST /v2/sessions` with `{"user":"ann"}` | `/token` and `/customer` |
 //! | `GET /v2/sessions` | The same again: a page that echoes a credential |
 //! | `DELETE /v2/sessions` | Ends the login |
-//! | `GET /v2/me` | `/id`, `/name` and `/email` |
+//! | `GET /v2/me` | `/id`, `/name`, `/email`, and `/visit`, which is new each time |
 //! | `GET /v2/customers/ID/accounts` | `/customer`, and `/accounts` in a new order each time, each with `number`, `type`, `currency`, `balance` (`"$1,234.56"`), `cents` and `limit`. 403 for another's ID |
 //! | `POST /graphql` | `/data/customer` with `id`, `name`, `email` and `accounts`. Aliases work. The page sends [`GRAPHQL_QUERY`] with `variables.customer` |
 //!
@@ -77,7 +77,7 @@ use tokio::runtime::Runtime;
 pub use account::Login;
 pub use api::{GRAPHQL_QUERY, tracking_cookies};
 pub use certificates::Identity;
-pub use options::{Chain, ClientCertificate, ExtendedMaster, Key, Only, Options, Signature};
+pub use options::{Chain, ClientCertificate, ExtendedMaster, Key, Only, Options, Pipelined, Signature};
 pub use response::{Charset, End, Framing, Style};
 
 /// The bank's name, unless [`Options::host`] gives another. It is in no DNS.
@@ -220,9 +220,14 @@ impl Bank {
         Login::fresh()
     }
 
-    /// Every request that it has answered or begun to answer, oldest first.
+    /// Every request that it has answered or begun to answer, oldest first, but for its [`heads`](Self::heads).
     pub fn exchanges(&self) -> Vec<Exchange> {
         self.shared.history().exchanges.clone()
+    }
+
+    /// Every `HEAD /`, with which a borrower finds out how a server ends its responses.
+    pub fn heads(&self) -> Vec<Exchange> {
+        self.shared.history().heads.clone()
     }
 
     /// The random of every ClientHello that it has received, oldest first.
@@ -230,9 +235,10 @@ impl Bank {
         self.shared.history().client_randoms.clone()
     }
 
-    /// How many bytes of application data it has received, whole requests or not.
+    /// How many bytes of application data it has received, whole requests or not, but for its [`heads`](Self::heads).
     pub fn request_bytes(&self) -> usize {
-        self.shared.history().request_bytes
+        let history = self.shared.history();
+        history.request_bytes - history.heads.iter().map(|head| head.request.len()).sum::<usize>()
     }
 }
 

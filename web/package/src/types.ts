@@ -15,8 +15,10 @@ export type { SessionReport as SessionView } from "./generated/SessionReport.js"
 /** The request to notarize. `Connection: close` and `Accept-Encoding: identity` are always sent. */
 export interface PageRequest {
   url: string;
-  /** GET by default, or POST with a body. Only GET and HEAD are ever sent twice. */
+  /** GET by default, or POST with a body. */
   method?: string;
+  /** Whether sending it twice is harmless. Without this, only GET and HEAD are ever sent twice. */
+  repeatable?: boolean;
   headers?: Iterable<readonly [string, string]> | Record<string, string>;
   body?: string | ArrayBuffer | ArrayBufferView;
 }

@@ -49,6 +49,9 @@ pub struct Args {
     /// Follow redirects on the same host, each with a new session
     #[arg(short = 'L', long)]
     location: bool,
+    /// Sending this request twice is harmless, so it may be tried again as a GET is
+    #[arg(long, conflicts_with = "template")]
+    repeatable: bool,
     /// Write nothing, and fail, unless the page's status is 2xx
     #[arg(short = 'f', long)]
     fail: bool,
@@ -124,7 +127,10 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
 impl Args {
     fn prove_page(&self, output: &Output) -> Result<Proved<Kept>, Failure> {
         let mut sources = Sources::default();
-        let request = self.request.build(&mut sources)?;
+        let mut request = self.request.build(&mut sources)?;
+        if self.repeatable {
+            request = request.repeatable();
+        }
         request.to_bytes()?;
         if self.config.len() > 1 {
             return Err(Failure::usage("several --config go with a template that asks for several fleets"));

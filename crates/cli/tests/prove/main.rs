@@ -14,6 +14,7 @@ mod puppet;
 mod ready;
 #[path = "../rig/mod.rs"]
 mod rig;
+mod sharing;
 mod sick;
 mod slow;
 mod spare;

@@ -13,7 +13,7 @@ use blindnotary_session::{Plan, borrower};
 use blindnotary_tls::Terms;
 use futures::{
     FutureExt,
-    future::{Either, join},
+    future::{Either, maybe_done},
 };
 
 use self::{
@@ -29,9 +29,9 @@ use crate::{
     context::Context,
     error::{Error, Kind, Party},
     fleet::{Admitted, Fleet},
-    platform::{Platform, meanwhile, output, race},
+    platform::{Platform, along_with, output},
     progress::Stats,
-    server::{habits::Habits, response::Expectation},
+    server::response::Expectation,
     session::{Outcome, Served, Session, Start},
 };
 
@@ -108,15 +108,13 @@ impl<'a, P: Platform> Fetch<'a, P> {
             let is_last = self.attempts.is_last_chance();
             self.unused.take_if(|(_, start)| !start.suits(order, order.repeatable && !is_last));
             let survey = context.surveys.terms(&*context.platform, order.target(context));
-            let habits = Box::pin(async {
-                match order.marked() {
-                    Some(_) => context.habits(order.target(context)).await,
-                    None => Habits::default(),
+            let mut rehearsal = Box::pin(maybe_done(async {
+                if order.marked().is_some() {
+                    context.habits(order.target(context)).await;
                 }
-            })
-            .shared();
-            let next = self.next_session(order, Box::pin(survey).shared(), habits.clone());
-            let (admitted, start, survey) = race(next, meanwhile(habits.clone().map(drop))).await?;
+            }));
+            let next = self.next_session(order, Box::pin(survey).shared());
+            let (admitted, start, survey) = along_with(next, rehearsal.as_mut()).await?;
             let may_repeat = order.repeatable && self.attempts.may_repeat_for_free();
             let expectation = if may_repeat { self.expectation } else { self.expectation.last_resort() };
             let session =
@@ -124,10 +122,10 @@ impl<'a, P: Platform> Fetch<'a, P> {
             let cover = Cover { context, fleet, notary: &admitted.notary, plan: start.plan() };
             let set_up = |spare, proposal, doubt| spare::set_up(context, fleet, spare, proposal, doubt);
             // Boxed, or every future around this one would be as large, and be copied across the stack.
-            let run = Box::pin(session.run(start, survey.clone(), habits.clone(), permit));
+            let run = Box::pin(session.run(start, survey.clone(), permit));
             // Both go on beside the session, so that one whose mode is refused needs no second survey.
-            let inquiries = meanwhile(join(survey, habits).map(drop));
-            let (outcome, spare) = race(Box::pin(cover.run(run, set_up)), inquiries).await;
+            let run = along_with(along_with(Box::pin(cover.run(run, set_up)), survey), rehearsal);
+            let (outcome, spare) = run.await;
             if stage.get() >= Stage::Sent && !order.repeatable {
                 self.attempts.delivered(&order.methods[0]);
             }
@@ -169,7 +167,6 @@ impl<'a, P: Platform> Fetch<'a, P> {
         &mut self,
         order: &Order<'_>,
         survey: S,
-        habits: impl Future<Output = Habits> + Clone,
     ) -> Result<(Admitted<P>, Start<'a, P>, Either<Pending<S::Output>, S>), Error> {
         let Self { context, fleet, .. } = *self;
         let target = order.target(context);
@@ -179,7 +176,7 @@ impl<'a, P: Platform> Fetch<'a, P> {
         let marked = order.marked().map_or(0, <[_]>::len);
         // Another set-up takes far less than the silence that the marker saves.
         if self.unused.as_ref().is_some_and(|(_, start)| start.plan().request_capacity() < marked)
-            && habits.clone().await.marker_answer().is_some()
+            && context.habits(target).await.marker_answer().is_some()
         {
             self.unused = None;
         }
@@ -187,7 +184,7 @@ impl<'a, P: Platform> Fetch<'a, P> {
             // Its own hello will tell as soon as a survey would.
             return Ok((admitted, start, Either::Left(pending())));
         }
-        let may_mark = habits.now_or_never().is_none_or(|habits| habits.marker_answer().is_some());
+        let may_mark = context.known_habits(target).is_none_or(|habits| habits.marker_answer().is_some());
         let capacity = order.record.len().max(if may_mark { marked } else { 0 });
         let (admitted, proposal) = fleet.admit_for(context, target, capacity, survey.clone()).await?;
         Ok((admitted, Start::Cold(proposal), Either::Right(survey)))

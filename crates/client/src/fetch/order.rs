@@ -1,16 +1,34 @@
 //! What one fetch is for.
 
-use std::sync::Arc;
-
-use blindnotary_proof::{Binding, Credentials, Draft, HeadStart, Recording};
+use blindnotary_proof::{Binding, Choices, Credentials, Disclosure, Draft, HeadStart, Recording, Template};
 use blindnotary_tls::ServerName;
 use zeroize::Zeroizing;
 
 use crate::{context::Context, request::MAX_REQUEST, server::Target};
 
-/// Makes the lender's proof from one session, but for its attestation.
-pub type Drafting =
-    Arc<dyn Fn(HeadStart, &Recording) -> Result<Draft, blindnotary_proof::Error> + Send + Sync>;
+/// What the lender's proof of a lone session is to show.
+#[derive(Clone)]
+pub enum Drafting {
+    Page(Disclosure),
+    /// With the indexes of the session's requests.
+    Template(Box<Template>, Vec<usize>, Choices),
+}
+
+impl Drafting {
+    /// Makes all of the proof but its attestation.
+    pub fn draft(
+        self,
+        head_start: HeadStart,
+        recording: &Recording,
+    ) -> Result<Draft, blindnotary_proof::Error> {
+        match self {
+            Self::Page(disclosure) => recording.disclose_from(head_start, &disclosure),
+            Self::Template(template, group, choices) => {
+                Draft::of_template(head_start, &template, (&[recording], &[group]), &choices)
+            }
+        }
+    }
+}
 
 /// The requests of one session as they will be sent, and what is wanted of their answers.
 pub struct Order<'a> {

@@ -16,7 +16,7 @@ use super::{Fetch, Unused, budget::Permit, login::AwaitedLogin};
 use crate::{
     error::Error,
     fleet::Admitted,
-    platform::{Platform, meanwhile, output, race},
+    platform::{Platform, along_with, meanwhile, output, race},
     progress::Progress,
     request::MAX_REQUEST,
     server::{Target, habits::marker_room},
@@ -71,7 +71,7 @@ impl<'a, P: Platform> Fetch<'a, P> {
             }
         };
         let keeping = Box::pin(self.keep_a_session(expected, login, cue.as_mut()));
-        self.unused = race(keeping, meanwhile(rehearsal)).await?;
+        self.unused = along_with(keeping, rehearsal).await?;
         Ok(output(cue).await)
     }
 

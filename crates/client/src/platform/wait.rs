@@ -1,13 +1,13 @@
 //! Ways to wait for several things at once.
 
 use std::{
-    future::pending,
+    future::{pending, poll_fn},
     pin::{Pin, pin},
     task::Waker,
     time::Duration,
 };
 
-use futures::future::{Either, MaybeDone, select};
+use futures::future::{Either, MaybeDone, maybe_done, select};
 
 use super::Platform;
 
@@ -34,6 +34,16 @@ pub async fn within<T>(
 pub async fn meanwhile<T>(work: impl Future<Output = ()>) -> T {
     work.await;
     pending().await
+}
+
+/// The output of `work`. Until then `side` is kept going too.
+pub async fn along_with<W: Future>(work: W, side: impl Future) -> W::Output {
+    let (mut work, mut side) = (pin!(work), pin!(maybe_done(side)));
+    poll_fn(|context| {
+        let _ = side.as_mut().poll(context);
+        work.as_mut().poll(context)
+    })
+    .await
 }
 
 /// Sees `work` through.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use blindnotary_proof::{Completeness, Pipeline, completeness_of_each, marker, with_marker};
+use blindnotary_tls::Plaintext;
 
 use crate::{
     context::Context,
@@ -71,6 +72,11 @@ impl<P: Platform> Context<P> {
         habits.note(found.and_then(Result::ok).unwrap_or_default(), self.platform.now())
     }
 
+    /// The server's habits, if they are remembered.
+    pub fn known_habits(&self, target: Target<'_>) -> Option<Habits> {
+        self.surveys.notes(target).habits.try_lock()?.recall(self.platform.now())
+    }
+
     async fn rehearse(&self, target: Target<'_>) -> Result<Habits, Error> {
         let platform = &*self.platform;
         let record = with_marker(marker(&target.authority()).as_bytes())?;
@@ -83,21 +89,14 @@ impl<P: Platform> Context<P> {
         if within(platform, patience, begins).await.transpose()?.is_none() {
             return Ok(Habits::OneAtATime);
         }
-        let is_whole = |plaintext| {
-            let has_both = |data: &[u8]| last_head_len(data).is_some();
-            matches!(
-                completeness_of_each(plaintext, &pipeline).as_deref(),
-                Ok([Completeness::Complete { .. }])
-            ) && has_both(&plaintext.data)
-        };
         let first = answering.plaintext()?;
         let patience = 2 * (platform.now() - sent) + SECOND_ANSWER;
-        let rest = match is_whole(&first) {
+        let rest = match is_whole(&first, &pipeline) {
             true => None,
             false => within(platform, patience, answering.read_all(&pipeline)).await.transpose()?,
         };
         let answers = rest.as_ref().unwrap_or(&first);
-        if !is_whole(answers) {
+        if !is_whole(answers, &pipeline) {
             return Ok(Habits::OneAtATime);
         }
         let response = &mut answering.response;
@@ -110,6 +109,12 @@ impl<P: Platform> Context<P> {
             End::Quiet => Habits::OneAtATime,
         })
     }
+}
+
+/// Whether both requests of a rehearsal have their answers.
+fn is_whole(answers: &Plaintext, pipeline: &Pipeline) -> bool {
+    matches!(completeness_of_each(answers, pipeline).as_deref(), Ok([Completeness::Complete { .. }]))
+        && last_head_len(&answers.data).is_some()
 }
 
 /// In answers to HEAD, the length of the last head, if another comes before it.

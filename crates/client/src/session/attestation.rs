@@ -61,7 +61,7 @@ impl<P: Platform> Session<'_, P> {
         let roots = context.roots.clone();
         let checked = context.platform.compute(move || {
             let checked =
-                wanted.map(|(head_start, drafting)| drafting(head_start, &recording)?.check(&roots));
+                wanted.map(|(head_start, drafting)| drafting.draft(head_start, &recording)?.check(&roots));
             (recording, checked)
         });
         let (attestation, (recording, checked)) = try_join!(self.prove_honesty(released), checked.map(Ok))?;

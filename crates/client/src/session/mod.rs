@@ -93,12 +93,10 @@ pub enum Outcome {
 
 impl<'a, P: Platform> Session<'a, P> {
     /// Runs the session. `survey` may show early that the server needs another mode, but isn't waited for.
-    /// `habits` is awaited only if the order has a marker to add.
     pub async fn run(
         &self,
         start: Start<'a, P>,
         survey: impl Future<Output = Result<Terms, Error>>,
-        habits: impl Future<Output = Habits>,
         permit: Permit,
     ) -> Result<Outcome, Error> {
         let Self { context, admitted, order, .. } = *self;
@@ -106,14 +104,14 @@ impl<'a, P: Platform> Session<'a, P> {
         // Once there is an exposure, any way out but `clear` counts against the login.
         let capacity = start.plan().request_capacity();
         let (sending, (keyed, sealer), mut exposure) = match start {
-            Start::Ready(ready) => (self.choose(habits, capacity).await, ready.resume(), self.expose(permit)),
+            Start::Ready(ready) => (self.choose(capacity).await, ready.resume(), self.expose(permit)),
             start => {
                 let handshake =
                     Handshake { context, admitted, target: order.target(context), request_len: None };
                 let Some(greeted) = handshake.greet_server(start, survey).await? else {
                     return Ok(Outcome::OtherMode);
                 };
-                let sending = self.choose(habits, capacity).await;
+                let sending = self.choose(capacity).await;
                 let handshake = Handshake { request_len: Some(sending.record.len()), ..handshake };
                 let exposure = self.expose(permit);
                 let (keyed, checking) = handshake.derive_keys(greeted, &exposure).await?;
@@ -163,14 +161,14 @@ impl<'a, P: Platform> Session<'a, P> {
         Ok(Outcome::Served(served))
     }
 
-    /// Adds the marker if the server's `habits` call for it, and a session of this `capacity` has room for it.
-    async fn choose(&self, habits: impl Future<Output = Habits>, capacity: usize) -> Sending<'a> {
+    /// Adds the marker if the server's habits call for it, and a session of this `capacity` has room for it.
+    async fn choose(&self, capacity: usize) -> Sending<'a> {
         let Self { context, order, expectation, .. } = *self;
         let marked = order.marked().filter(|marked| marked.len() <= capacity);
         let answer = match marked {
-            Some(_) => {
-                within(&*context.platform, REHEARSAL_GRACE, habits).await.and_then(Habits::marker_answer)
-            }
+            Some(_) => within(&*context.platform, REHEARSAL_GRACE, context.habits(order.target(context)))
+                .await
+                .and_then(Habits::marker_answer),
             None => None,
         };
         Sending {

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use blindnotary_proof::{Completeness, Template, Values, completeness, learn, template::Request};
-use blindnotary_tls::Details;
+use blindnotary_tls::{Details, Plaintext};
 use futures::future::join_all;
 
 use super::{explain, sharing::answers, target_of};
@@ -45,7 +45,7 @@ pub async fn connect_ahead<'a, P: Platform>(
             connections.clear();
             login.submission(&mut heeded).await;
         }
-        *connections = connect_all(context, template, sources.iter().copied()).await;
+        *connections = connect_all(context, template, sources).await;
     }
 }
 
@@ -58,28 +58,17 @@ pub async fn look_up<'a, P: Platform>(
     mut held: Connections<'a, P>,
 ) -> Result<Foreseen, Error> {
     let lacking = Vec::from_iter(sources.iter().copied().filter(|index| !held.contains_key(index)));
-    let mut fresh = connect_all(context, template, lacking.into_iter()).await;
+    let mut fresh = connect_all(context, template, &lacking).await;
     let mut foreseen = Foreseen { values: values.clone(), sources: BTreeMap::new() };
     for &index in sources {
         let request = &template.requests()[index];
         let Ok(bytes) = template.fill(index, &foreseen.values) else { continue };
-        let fetch = async |direct: Option<Direct<'a, P>>| {
-            let plaintext = direct?.fetch(request.method(), &bytes).await.ok()?;
-            let Ok(Completeness::Complete { status, content_type, .. }) =
-                completeness(&plaintext, request.method())
-            else {
-                return None;
-            };
-            Some((Answer::new(status, content_type.as_deref(), &plaintext.data), plaintext))
-        };
-        let fetched = match held.remove(&index) {
-            None => fetch(fresh.remove(&index)).await,
-            // The server may have tired of a connection that waited.
-            waited => match fetch(waited).await {
-                None => fetch(connect(context, request).await).await,
-                fetched => fetched,
-            },
-        };
+        let was_held = held.contains_key(&index);
+        let mut fetched = fetch(held.remove(&index).or(fresh.remove(&index)), request, &bytes).await;
+        // The server may have tired of a connection that waited.
+        if fetched.is_none() && was_held {
+            fetched = fetch(connect(context, request).await, request, &bytes).await;
+        }
         let Some((answer, plaintext)) = fetched else { continue };
         let unknown = Vec::from_iter(answers(request).filter(|name| foreseen.values.get(name).is_none()));
         learn(template, index, &plaintext, &mut foreseen.values)
@@ -89,13 +78,28 @@ pub async fn look_up<'a, P: Platform>(
     Ok(foreseen)
 }
 
+/// The whole response to a request, unless its connection fails.
+async fn fetch<P: Platform>(
+    direct: Option<Direct<'_, P>>,
+    request: &Request,
+    bytes: &[u8],
+) -> Option<(Answer, Plaintext)> {
+    let plaintext = direct?.fetch(request.method(), bytes).await.ok()?;
+    match completeness(&plaintext, request.method()).ok()? {
+        Completeness::Complete { status, content_type, .. } => {
+            Some((Answer::new(status, content_type.as_deref(), &plaintext.data), plaintext))
+        }
+        Completeness::Incomplete { .. } => None,
+    }
+}
+
 async fn connect_all<'a, P: Platform>(
     context: &'a Context<P>,
     template: &Template,
-    indexes: impl Iterator<Item = usize>,
+    indexes: &[usize],
 ) -> Connections<'a, P> {
     let mut connecting = Vec::new();
-    for index in indexes {
+    for &index in indexes {
         connecting.push(async move { Some((index, connect(context, &template.requests()[index]).await?)) });
     }
     join_all(connecting).await.into_iter().flatten().collect()

@@ -224,10 +224,10 @@ async fn rehearse<P: Platform>(context: &Context<P>, template: &Template, sharin
 }
 
 /// Runs `work` while sessions wait for their cues. One that ends before its cue has failed for good.
-async fn beside<T>(
+async fn beside<W: Future>(
     sessions: &mut FuturesUnordered<impl Future<Output = Ended>>,
-    work: impl Future<Output = T>,
-) -> Result<T, Error> {
+    work: W,
+) -> Result<W::Output, Error> {
     let failure = async {
         match sessions.next().await {
             Some(Ended { attempts, outcome: Err(error), .. }) => Err(attempts.conclude(error)),

@@ -1,8 +1,6 @@
 //! A template's sessions: which there are, when each gets its requests, and what their answers lead to.
 
-use std::sync::Arc;
-
-use blindnotary_proof::{Binding, Draft, Template, Values};
+use blindnotary_proof::{Binding, Template, Values};
 use futures::channel::oneshot;
 
 use super::{TemplateOptions, explain, lookup::Foreseen};
@@ -105,12 +103,8 @@ impl<'a> Run<'a> {
         let Self { template, options, .. } = *self;
         let first = &template.requests()[group[0]];
         let is_only_session = group.len() == template.requests().len() && template.fetches() == 1;
-        let drafting = is_only_session.then(|| -> Drafting {
-            let (template, groups, choices) = (template.clone(), [group.to_vec()], options.choices.clone());
-            Arc::new(move |head_start, recording| {
-                Draft::of_template(head_start, &template, (&[recording], &groups), &choices)
-            })
-        });
+        let drafting =
+            || Drafting::Template(template.clone().into(), group.to_vec(), options.choices.clone());
         let each_alone: Vec<_> =
             group.iter().map(|&index| template.fill(index, values)).collect::<Result<_, _>>()?;
         Ok(Order {
@@ -123,7 +117,7 @@ impl<'a> Run<'a> {
             repeatable: first.repeatable(),
             has_short_secret: each_alone.iter().any(|request| has_short_secret(request)),
             binding: Box::new(|| Binding::for_template(&options.bind, template)),
-            drafting,
+            drafting: is_only_session.then(drafting),
             follow_redirects: false,
         })
     }

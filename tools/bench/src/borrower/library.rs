@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
-use blindnotary_client::{Client, LoginSignal, Options, Platform, Progress, Pump, Tokio};
+use blindnotary_client::{Client, LoginSignal, Options, Platform, Progress, Pump, TemplateOptions, Tokio};
 use futures::io::{AsyncRead, AsyncWrite};
 use testbed::link::{Link, Shape};
 use tokio::sync::Notify;
@@ -20,13 +20,15 @@ use super::{Arrival, Proved};
 use crate::job::Job;
 use crate::report::{Effort, Failure};
 use crate::stage::Stage;
+use crate::template::BIND;
 
 pub async fn prove(
     stage: &Arc<Stage>,
     arrival: &Arrival,
     link: Option<Link>,
 ) -> Result<Result<Proved, Failure>> {
-    let job = Job::new(&stage.args, arrival.work, stage.bank.port(), arrival.bank_delay)?;
+    let bank = stage.bank(arrival.work.end);
+    let job = Job::new(&stage.args, arrival.work, bank.port(), arrival.bank_delay)?;
     let request = job.request()?;
     let mut options = Options::default();
     options.disclosure.reveal =
@@ -40,6 +42,7 @@ pub async fn prove(
     let platform = Linked {
         native: Tokio::default(),
         link,
+        bank,
         stage: stage.clone(),
         region: arrival.region.clone(),
         received: received.clone(),
@@ -62,12 +65,9 @@ pub async fn prove(
     });
 
     let mut from = arrival.due;
-    let outcome = async {
-        if !stage.args.prepared {
-            return client.prove(&request, &options).await;
-        }
-        let signal = LoginSignal::default();
-        let login = async {
+    let signal = LoginSignal::default();
+    let logs_in = async {
+        if stage.args.prepared {
             prepared.notified().await;
             tokio::time::sleep(arrival.hold).await;
             if let Some(lead) = stage.args.ready {
@@ -75,9 +75,27 @@ pub async fn prove(
                 tokio::time::sleep(lead).await;
             }
             from = Instant::now();
-            Ok(request.clone())
+        }
+    };
+    let outcome = async {
+        if let Some(job) = &job.template {
+            let options = TemplateOptions { bind: BIND.into(), signal: signal.clone(), ..Default::default() };
+            let login = async {
+                logs_in.await;
+                Ok(job.values().into())
+            };
+            return Ok(client.prove_template(&job.template, login, &options).await?.map_capture(drop));
+        }
+        let proved = if stage.args.prepared {
+            let login = async {
+                logs_in.await;
+                Ok(request.clone())
+            };
+            client.prove_after_login(&request, arrival.work.request, &signal, login, &options).await
+        } else {
+            client.prove(&request, &options).await
         };
-        client.prove_after_login(&request, arrival.work.request, &signal, login, &options).await
+        proved.map(|proved| proved.map_capture(drop))
     };
     let proved = match outcome.await {
         Ok(proved) => proved,
@@ -113,6 +131,7 @@ struct Steps {
 struct Linked {
     native: Tokio,
     link: Option<Link>,
+    bank: SocketAddr,
     stage: Arc<Stage>,
     region: Option<String>,
     /// The bytes that have come from each notary's address.
@@ -151,7 +170,7 @@ impl Platform for Linked {
     }
 
     async fn locate_server(&self, _host: &str, _port: u16) -> io::Result<SocketAddr> {
-        Ok(self.stage.bank)
+        Ok(self.bank)
     }
 
     async fn dial_server(&self, target: SocketAddr) -> io::Result<Self::Stream> {

@@ -15,6 +15,7 @@ use super::{Arrival, Proved};
 use crate::job::Job;
 use crate::report::{Effort, Failure};
 use crate::stage::{Stage, resolve};
+use crate::template::BIND;
 use crate::usage;
 
 /// Each takes a listening port for as long as the borrower runs.
@@ -33,7 +34,7 @@ pub async fn prove(stage: &Stage, arrival: &Arrival, link: Option<Link>) -> Resu
     let tenant = &stage.tenants[arrival.tenant];
     let mut command = Command::new(stage.args.binary.as_ref().context("no blindnotary to run")?);
     command.arg("prove");
-    let mut bank = stage.bank;
+    let mut bank = stage.bank(arrival.work.end);
     let mut proxies = Vec::new();
     if let Some(link) = link {
         let _runtime = stage.links.enter();
@@ -50,11 +51,20 @@ pub async fn prove(stage: &Stage, arrival: &Arrival, link: Option<Link>) -> Resu
     let folder = tempfile::tempdir_in(&stage.scratch)?;
     let file = folder.path().join("page.proof");
     let address = if bank.is_ipv6() { format!("[{}]", bank.ip()) } else { bank.ip().to_string() };
-    command.args([&job.url, "--json", "-H", &format!("Cookie: {}", job.cookies)]);
-    command.args(job.form.iter().flat_map(|form| ["--data", form]));
-    command.args(["--resolve", &format!("{}:{}:{address}", harbor::HOST, bank.port())]);
+    let host = if let Some(job) = &job.template {
+        let path = folder.path().join("template.json");
+        std::fs::write(&path, job.template.to_json())?;
+        command.args(["--bind", BIND, "--template"]).arg(path);
+        command.args(job.vars.iter().map(|(name, value)| format!("--var={name}={value}")));
+        format!("api.{}", harbor::HOST)
+    } else {
+        command.args([&job.url, "-H", &format!("Cookie: {}", job.cookies)]);
+        command.args(job.form.iter().flat_map(|form| ["--data", form]));
+        command.args(job.reveal.iter().flat_map(|selector| ["--reveal", selector]));
+        harbor::HOST.to_owned()
+    };
+    command.args(["--json", "--resolve", &format!("{host}:{}:{address}", bank.port())]);
     command.arg("--config").arg(&tenant.path).arg("--cacert").arg(&stage.cacert).arg("-o").arg(&file);
-    command.args(job.reveal.iter().flat_map(|selector| ["--reveal", selector]));
     let child = command
         .stdin(Stdio::null())
         .stdout(Stdio::piped())
