@@ -13,7 +13,7 @@ use crate::tap::{Fate, rewriting_tap};
 fn a_template_links_two_sessions_in_each_suite_with_no_wasted_set_up() {
     let mut stage = Stage::new(1, &[]);
     for (flags, sessions) in [("--only tls13,x25519 --tickets --padding 9", 2.0), ("--only aes256", 4.0)] {
-        stage.change_bank(flags);
+        stage.change_bank(&format!("{flags} --pipelined close"));
         stage.write_template(json!({}));
         stage.prove_template(&["--var", &stage.token_flag()]).ok();
         assert_eq!(stage.verify_template(&[]).ok()["fields"]["holder"], *stage.login.name);

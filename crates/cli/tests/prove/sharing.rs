@@ -6,7 +6,7 @@ use blindnotary_client::{Budget, Login, Progress, TemplateOptions, Values};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
-use crate::rig::Stage;
+use crate::{rig::Stage, tap::Fate};
 
 const POST: [&str; 3] = ["-d", "month=12", "--reveal-request-body"];
 
@@ -24,9 +24,8 @@ impl Stage {
         let proved = self.prove_template(&["--var", &self.token_flag()]).ok();
         assert_eq!(self.verify_template(&[]).ok()["fields"]["holder"], self.login.name);
         assert!(!self.proof_holds(&self.login.token) && !self.proof_holds(&self.login.customer));
-        assert_eq!(proved["sessions_lost"], 0);
-        let sessions = proved["sessions"].as_array().unwrap().iter().map(Value::to_string);
-        (std::collections::HashSet::<_>::from_iter(sessions).len(), proved["attempts"].as_u64().unwrap())
+        assert!(proved["advice"].is_null(), "a session was lost: {proved}");
+        (proved["sessions"].as_array().unwrap().len(), proved["attempts"].as_u64().unwrap())
     }
 
     /// How many markers the bank got behind a request with a login.
@@ -129,7 +128,7 @@ async fn a_ready_template_needs_no_new_connection_after_the_login() {
     let stage = Stage::new(1, &[]);
     let template = stage.write_template(json!({}));
     let (tell, mut steps) = mpsc::unbounded_channel();
-    let client = stage.client().on_progress(move |step: &Progress| drop(tell.send(step.step())));
+    let client = stage.client().on_progress(move |step: &Progress| tell.send(step.step()).unwrap());
     let options = TemplateOptions { bind: "loan 7".into(), ..Default::default() };
     let budget = Budget::default();
     let mut connections = 0;
@@ -149,6 +148,17 @@ async fn a_ready_template_needs_no_new_connection_after_the_login() {
     let proved = client.prove_template(&template, login, &options).await.unwrap();
     assert_eq!((proved.capture.groups, budget.spent()), (vec![vec![0, 1]], 0));
     assert_eq!(stage.bank.client_randoms().len(), connections);
+}
+
+#[test]
+fn a_shared_session_whose_notary_dies_starts_afresh_at_another() {
+    let stage = Stage::new(2, &[]);
+    stage.write_template(json!({}));
+    let [dying, other] = [stage.failing_after_request(0, Fate::Cut), stage.notary(1).to_string()];
+    let proved =
+        stage.prove_template(&["--var", &stage.token_flag(), "--notary", &dying, "--notary", &other]).ok();
+    assert_eq!((proved["sessions"].as_array().unwrap().len(), &proved["attempts"]), (1, &json!(2)));
+    stage.verify_template(&[]).ok();
 }
 
 #[test]

@@ -21,6 +21,13 @@ use crate::{
 const BIND: [&str; 4] = ["--template", "template.json", "--bind", "loan 7"];
 
 impl Stage {
+    /// A stage on which each request of a template needs a session of its own.
+    pub fn without_pipelining(notaries: usize) -> Self {
+        let mut stage = Self::new(notaries, &[]);
+        stage.change_bank("--key p256 --pipelined close");
+        stage
+    }
+
     /// The demo's: a name and a balance, linked by the customer's id. With `top` among its keys.
     pub fn write_template(&self, top: Value) -> Template {
         let text = include_str!("../../src/commands/demo/template.json");
@@ -76,7 +83,7 @@ fn values_come_from_flags_files_a_real_request_or_an_earlier_response() {
         &[&url, "-H", &bearer, "-b", &tracking, "-H", "X-Other: 1"],
     ] {
         let ran = stage.prove_template(flags);
-        assert_eq!(ran.ok()["sessions"].as_array().unwrap().len(), 2);
+        assert_eq!(ran.ok()["sessions"].as_array().unwrap().len(), 1);
         let report = stage.verify_template(&[]).ok();
         assert!(
             report["fields"]["holder"] == stage.login.name && report["at_least"]["checking"] == "5000",
@@ -123,8 +130,9 @@ fn too_low_a_balance_fails_only_after_the_same_traffic() {
     let error = stage.prove_template(&["--var", &bob, "--keep", "page.capture"]).refused(1, "less than 5000");
     assert_eq!(error["advice"], "fix_input");
     assert!(stage.cluster.path("page.capture").exists() && !stage.cluster.path("page.proof").exists());
-    assert_eq!(stage.bank.exchanges().len(), 4);
-    assert_eq!(stage.entries().iter().filter(|entry| entry["kind"] == "attestation").count(), 4);
+    // Each proof has a lookup, and a session with both requests.
+    assert_eq!(stage.bank.exchanges().len(), 6);
+    assert_eq!(stage.entries().iter().filter(|entry| entry["kind"] == "attestation").count(), 2);
 }
 
 #[test]
@@ -167,7 +175,7 @@ fn each_request_goes_through_different_fleets() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn independent_requests_are_under_way_together() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::without_pipelining(1);
     let template = stage.write_template(json!({}));
     let (client, puppet) = stage.puppet(vec![stage.notary(0).to_string()], "", |_| {});
     let options = options();
@@ -185,7 +193,7 @@ async fn independent_requests_are_under_way_together() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn sessions_are_prepared_during_the_login_and_a_lost_one_is_replaced_unnoticed() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::without_pipelining(1);
     let template = stage.write_template(json!({}));
     let (client, puppet) = stage.puppet(vec![stage.notary(0).to_string()], "", |_| {});
     let (log_in, login) = oneshot::channel::<Login>();
@@ -222,7 +230,7 @@ async fn a_bad_ticket_fails_before_the_login() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_sessions_hint_binds_the_others() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::without_pipelining(1);
     let template = stage.write_template(json!({}));
     let hellos = Arc::new(AtomicUsize::new(0));
     let counter = hellos.clone();
@@ -237,7 +245,7 @@ async fn one_sessions_hint_binds_the_others() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn all_sessions_of_a_template_share_one_budget() {
-    let stage = Stage::new(2, &[]);
+    let stage = Stage::without_pipelining(2);
     let template = stage.write_template(json!({ "notaries": 2 }));
     let cutting = |notary| stage.failing_after_request(notary, Fate::Cut);
     let budget = Budget::default();

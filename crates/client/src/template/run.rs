@@ -122,19 +122,23 @@ impl<'a> Run<'a> {
         })
     }
 
-    /// Takes in a session's answers. Returns false if they are of no use because a value that was looked up may
-    /// have changed since, so that each request needs a session of its own.
+    /// Takes in a session's answers. Returns false if sharing may be what spoiled them, so that each request needs a
+    /// session of its own: a value may have changed since its lookup, or a proxy may have cut a page short.
     pub fn note(&mut self, share: &Share, fetched: Box<Fetched>) -> Result<bool, Error> {
         let Self { template, .. } = *self;
         let mut values = self.values_for(share).unwrap_or_else(|| self.values[share.fetch].clone());
         if let Err(error) = fetched.capture.recording.learn(template, &share.group, &mut values) {
+            let pages = || share.group.iter().map(|&index| &template.requests()[index]).zip(&fetched.answers);
             let is_guess = |(name, source): (&String, &usize)| {
-                share.group.len() > 1 && share.group.contains(source) && template.link() != Some(name)
+                share.group.contains(source) && template.link() != Some(name)
             };
-            if self.foreseen.sources.iter().any(is_guess) {
+            let may_be_cut = pages().all(|(request, answer)| request.status() == answer.status)
+                && pages().rev().skip(1).any(|(request, _)| request.has_body());
+            // With several fetches this session has kept a notary that the others might need.
+            let may_part = share.group.len() > 1 && template.fetches() == 1;
+            if may_part && (may_be_cut || self.foreseen.sources.iter().any(is_guess)) {
                 return Ok(false);
             }
-            let pages = || share.group.iter().map(|&index| &template.requests()[index]).zip(&fetched.answers);
             let culprit = pages().find(|(request, answer)| {
                 request.status() != answer.status
                     || request.fields().iter().any(|field| Some(&*field.name) == error.field.as_deref())

@@ -47,7 +47,7 @@ impl Sharing {
         };
         let mut ready =
             Vec::from_iter((0..requests.len()).filter(|&index| is_ready(&requests[index], &known)));
-        ready.sort_by_key(|&index| (server(index), !template.may_be_followed(index)));
+        ready.sort_by_key(|&index| (server(index), !may_be_followed(template, index)));
         let by_server = ready.chunk_by(|&one, &other| server(one) == server(other));
         let candidates = Vec::from_iter(by_server.filter(|all| all.len() > 1).map(<[_]>::to_vec));
 
@@ -82,7 +82,7 @@ impl Sharing {
                         room = MAX_REQUEST;
                     }
                 }
-                room = if template.may_be_followed(index) { room.saturating_sub(len(index)) } else { 0 };
+                room = if may_be_followed(template, index) { room.saturating_sub(len(index)) } else { 0 };
             }
         }
         let grouped = groups.concat();
@@ -90,6 +90,14 @@ impl Sharing {
         groups.sort();
         groups
     }
+}
+
+/// Whether another request should follow this one in a session. Some proxies now and then end the response to a
+/// body that is kept alive early, as if it were whole. Only JSON shows that, since its containers must close.
+fn may_be_followed(template: &Template, index: usize) -> bool {
+    let request = &template.requests()[index];
+    let is_json = |field: &Field| field.selector.is_in_body() && !field.selector.is_html();
+    template.may_be_followed(index) && (!request.has_body() || request.fields().iter().all(is_json))
 }
 
 /// The holes that a request's response must give.

@@ -1,7 +1,10 @@
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -20,11 +23,31 @@ class Server {
         var server = HttpsServer.create(new InetSocketAddress("127.0.0.1", Integer.parseInt(args[0])), 0);
         server.setHttpsConfigurator(new HttpsConfigurator(context));
         server.createContext("/", exchange -> {
+            var method = exchange.getRequestMethod();
+            var body = exchange.getRequestBody().readAllBytes();
             exchange.getResponseHeaders().add("Content-Type", "application/json");
-            exchange.sendResponseHeaders(200, 0);
-            Files.copy(Path.of("page.json"), exchange.getResponseBody());
+            exchange.sendResponseHeaders(200, method.equals("HEAD") ? -1 : 0);
+            if (!method.equals("HEAD")) {
+                try (var page = page(body)) {
+                    page.transferTo(exchange.getResponseBody());
+                }
+            }
             exchange.close();
         });
         server.start();
+    }
+
+    /** The file or, with -Dorigin=PORT, that server's answer to a request with the same body. */
+    static InputStream page(byte[] body) throws IOException {
+        var origin = System.getProperty("origin");
+        if (origin == null) {
+            return Files.newInputStream(Path.of("page.json"));
+        }
+        var connection = URI.create("http://127.0.0.1:" + origin + "/").toURL().openConnection();
+        if (body.length > 0) {
+            connection.setDoOutput(true);
+            connection.getOutputStream().write(body);
+        }
+        return connection.getInputStream();
     }
 }

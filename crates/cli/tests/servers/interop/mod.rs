@@ -1,5 +1,6 @@
 //! Proofs from stock servers. These need the programs that `.ci/interop` installs.
 
+mod sharing;
 mod stock;
 
 use std::fs;

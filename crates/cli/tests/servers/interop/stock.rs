@@ -133,7 +133,6 @@ pub struct Server {
 }
 
 impl Server {
-    #[allow(dead_code, reason = "only the tests of proxies use it")]
     pub fn addr(&self) -> std::net::SocketAddr {
         ([127, 0, 0, 1], self.port).into()
     }
@@ -144,7 +143,6 @@ impl Server {
 }
 
 impl Recipe {
-    #[allow(dead_code, reason = "only the tests of proxies use it")]
     pub const fn new(command: &'static str, file: &'static str, text: &'static str) -> Self {
         Self { command, p256_first: "", file: (file, text) }
     }
