@@ -209,7 +209,7 @@ async fn sessions_are_prepared_during_the_login_and_a_lost_one_is_replaced_unnot
         world.steps.iter().filter(|&&step| step == "prepared").count() == 3
     })
     .await;
-    assert_eq!(stage.bank.request_bytes(), 0);
+    assert!(stage.bank.exchanges().is_empty());
 
     let before = puppet.world().steps.len();
     assert!(log_in.send(stage.values().into()).is_ok());

@@ -51,6 +51,9 @@ pub const APACHE: Recipe = Recipe {
          PidFile apache.pid
          ErrorLog server.log
          DocumentRoot {dir}
+         <Files *.json>
+             ForceType application/json
+         </Files>
          SSLEngine on
          SSLCertificateFile chain.pem
          SSLCertificateKeyFile key.pem
@@ -120,7 +123,8 @@ pub const NODE: Recipe = Recipe {
         "const { createReadStream, readFileSync } = require('node:fs');
          const options = { cert: readFileSync('chain.pem'), key: readFileSync('key.pem'), {settings} };
          require('node:https')
-             .createServer(options, (_, response) => createReadStream('page.json').pipe(response))
+             .createServer(options, (_, response) =>
+                 createReadStream('page.json').pipe(response.setHeader('Content-Type', 'application/json')))
              .listen({port}, '127.0.0.1');",
     ),
 };
