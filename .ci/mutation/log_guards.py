@@ -29,8 +29,8 @@ GUARDS = {
     "new-barrier": (
         "replica/peer_requests.rs",
         "PeerRequest::Barrier => {",
-        "CODE if OFF && self.core.is_elected() && let Some(id) = self.core.progress.borrow().applied"
-        " { return Ok(PeerReply::Committed(id)); }",
+        ("CODE if OFF && self.core.is_elected() && let Some(id) = self.core.progress.borrow().applied"
+        " { return Ok(PeerReply::Committed(id)); }"),
     ),
     "joint-learner": (
         "replica/core.rs",
