@@ -9,6 +9,8 @@
 //! | `batch` | runs many seeds, each in a process of its own |
 
 mod batch;
+#[cfg(test)]
+mod conversion;
 mod disk;
 mod faults;
 mod fleet;

@@ -132,25 +132,23 @@ fn jump(saboteur: &mut Saboteur<'_>) -> Result<()> {
 
 /// Takes each replica back to the previous release and then forward again, and kills the leader at every mix.
 ///
-/// An entry that the previous release can't read must be refused until the last replica has left that.
+/// The previous release can't open this one's data folder, so a replica goes back with an empty one. Going forward
+/// converts the folder that it has filled by then.
 pub(super) fn upgrade(saboteur: &mut Saboteur<'_>) -> Result<()> {
-    let spare = format!("spare-{}", saboteur.load.now());
-    saboteur.fleet.operate(&["enroll", "--role", "operator", "--name", &spare])?;
     for previous in [true, false] {
         for name in saboteur.fleet.replicas.clone() {
             saboteur.fleet.set_release(&name, previous)?;
+            if previous {
+                saboteur.fleet.kill(slice::from_ref(&name))?;
+                saboteur.fleet.forget_backup(&name)?;
+                saboteur.fleet.swap_disk(&name)?;
+            }
             saboteur.fleet.launch(&name, Launch::Plain)?;
             let leader = saboteur.fleet.await_health()?;
             saboteur.fleet.kill(slice::from_ref(&leader))?;
             saboteur.endure(Effect::Loss);
             saboteur.fleet.revive()?;
             saboteur.fleet.await_health()?;
-            // The leader hears of a replica's release four times a second.
-            sleep(Duration::from_secs(1));
-            let mixed = previous || saboteur.fleet.replicas.last() != Some(&name);
-            let revoked = saboteur.fleet.operate(&["revoke", "--name", &spare, "--retired"]);
-            let refused = revoked.as_ref().is_err_and(|error| error.to_string().contains("older release"));
-            ensure!(if mixed { refused } else { revoked.is_ok() }, "a revocation after {name}: {revoked:?}");
         }
     }
     Ok(())

@@ -77,7 +77,7 @@ impl Merge {
     pub fn advance(&mut self, budget: &mut u64) -> io::Result<bool> {
         while let Some(&Reverse((least, _))) = self.next.peek() {
             if *budget == 0 {
-                return self.writer.sync().map(|()| false);
+                return Ok(false);
             }
             *budget -= 1;
             let (term, _) = split(least);

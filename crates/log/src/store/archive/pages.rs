@@ -17,6 +17,8 @@ use crate::store::files::{check_sum, unreadable};
 
 const PAGE: usize = 4096;
 const CONTENT: usize = PAGE - 8;
+/// How many pages are synced at a time. A sync of Raft's log on the same disk may have to wait for that many.
+const SYNCED: u64 = 600;
 /// How many rows of a table are read at once.
 const ROWS: u64 = 128;
 
@@ -63,14 +65,16 @@ impl Writer {
             self.file.write_all(&self.of.checksum(self.pages, &self.page))?;
             self.page.clear();
             self.pages += 1;
+            if self.pages.is_multiple_of(SYNCED) {
+                self.sync()?;
+            }
             bytes = rest;
         }
         self.page.extend(bytes);
         Ok(())
     }
 
-    /// Puts the pages so far on the disk, so that the last sync of a large file is short.
-    pub fn sync(&mut self) -> io::Result<()> {
+    fn sync(&mut self) -> io::Result<()> {
         self.file.flush()?;
         self.file.get_ref().sync_data()
     }
