@@ -1,6 +1,9 @@
 //! Notaries that are slow or fall silent late, and relays that are lost.
 
-use std::{thread, time::Duration};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
 
 use blindnotary_client::{Advice, Budget, Kind};
 use testbed::link::{Link, Shape};
@@ -107,4 +110,18 @@ async fn a_lost_relay_counts_if_the_notary_withholds_its_release() {
     show.until("the next session", |world| world.has("retrying")).await;
     show.finish().await.unwrap();
     assert_eq!(budget.spent(), 1);
+}
+
+#[test]
+fn a_way_that_stalls_during_a_survey_is_not_taken_for_a_bank_that_lacks_a_mode() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --only tls13");
+    // The first hello is refused. Those that follow it at once are lost.
+    let mut stalled = None;
+    let way = tap(stage.bank.addr(), move |chunk| {
+        let is_stalled =
+            chunk.connection > 0 && stalled.get_or_insert_with(Instant::now).elapsed().as_millis() < 1500;
+        if is_stalled { Fate::Lose } else { Fate::Pass }
+    });
+    stage.probe_url(&format!("https://{}/", way.replace("127.0.0.1", stage.bank.host()))).ok();
 }
