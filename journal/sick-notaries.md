@@ -71,6 +71,10 @@ A browser can't see WebSocket pings, so it couldn't tell a frozen relay from a s
 
 The relay's messages can queue behind a notary's bulk on the borrower's own link. So the limit of 1.25 s runs only while the notary's last message was a heartbeat, or no notary is connected. Otherwise it is 9 s.
 
+**The heavy modes miss 5 s behind a frozen relay,** which matters to the fault tester's native stand-in for a browser. With one of two relays frozen four times under `faults load --rate 4 --mixed`, nobody failed, but two borrowers waited 6.00 and 6.28 s. Each had finished a first session of 2 s or more, waited 1.25 s, and began another from cold. A spare that starts at the relay's first overdue heartbeat would save about 0.5 s of that, and wasn't built.
+
+The fault tester also found that a relay which froze during a survey made a bank look unsupported, since a hello with no answer counts as ignored. A survey that meets silence and finds no mode now runs once more.
+
 **Not charging the login** needed more care. A relay can work with a notary, and "freeze" to hide the alert that a wrong guess caused. Simply not counting relays' failures would give that pair unlimited guesses. But the borrower can finish the session without the server: it commits to what it has, gets the keys, and checks the notary as usual. It then encrypts the request itself, and compares that with the record that it sent. If all agree, no guess failed, and the session is as harmless as one that gave a proof. That costs one round trip.
 
 Right guesses are free in such a session, as in any that ends well. So these sessions share the two places that a request already had for pauses, and a call that fails after one still advises a new login. A relay that is lost in the middle of TLS 1.3's own flight is still counted.
