@@ -53,7 +53,7 @@ The last row decides it. The plain test is about 3.6 MB that can't start until t
 
 ## Round trips from cold: not reduced
 
-The aim was 25 in place of 27. That count is the client's, of how often it sent and then read, and it includes reads that wait for no answer. The longest chain of messages that depend on each other is 42 one-way trips. Sending less eagerly would lower the count and lengthen the wait, so we looked only for real savings.
+The aim was 25 in place of 27. That count is the client's, of how often it sent and then read, and it includes reads that wait for no answer. The longest chain of messages that depend on each other is 38 one-way trips, or 19 round trips, between the admission and the borrower's last message. Sending less eagerly would lower the count and lengthen the wait, so we looked only for real savings.
 
 | Idea | Finding |
 |---|---|

@@ -59,3 +59,11 @@ download is garbled tables, so less of it needs fewer compressions; [tls13.md](t
 
 TLS 1.3 is tried before AES-256 because it takes the notary less time and grows more slowly with the request. At 2 KB,
 AES-256 has the shorter cold wait, since its hello needn't wait for the key share.
+
+## P-384
+
+A server of TLS 1.2 whose certificate is on P-384 may use that certificate only if the hello lists the curve, and it may then choose the curve for the key exchange too. Stock Node does. We used to ask again without P-384, which such a server refuses, and then tried TLS 1.3 at 15 MB.
+
+The conversion was already written over a curve, but with 32 bytes fixed in its types. Taking lengths from the field made P-384 one more line of a macro, and one more prime in the circuit that adds the shares. Its secret of 48 bytes still fits one block of either hash, so no other circuit changed. The reference case downloads 6.47 MB in place of 6.31, and the survey lost its third round.
+
+A server that renegotiates after the request can't be seen without sending one. `probe` could send a request with no login, but servers renegotiate for certain paths, and often only behind the login, so a pass would prove nothing. It says what it can't see, and `template try` finds out.

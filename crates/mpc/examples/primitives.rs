@@ -132,12 +132,18 @@ fn gates<const N: usize>(prg: &mut Prg) {
 }
 
 fn conversion(prg: &mut Prg) -> Result<(), Error> {
-    let pairs: Vec<_> = (0..convert::OTS).map(|_| [prg.block(), prg.block()]).collect();
+    let pairs: Vec<_> = (0..convert::ots::<convert::P256>()).map(|_| [prg.block(), prg.block()]).collect();
     let chosen: Vec<_> = pairs.iter().map(|pair| pair[0]).collect();
     let notary = || convert::Notary::<convert::P256>::new(&CONTEXT, &pairs);
     let (_, setup) = notary();
-    let borrower =
-        || convert::Borrower::<convert::P256>::new(&CONTEXT, &[0; convert::OTS / 8], &chosen, &setup);
+    let borrower = || {
+        convert::Borrower::<convert::P256>::new(
+            &CONTEXT,
+            &[0; convert::ots::<convert::P256>() / 8],
+            &chosen,
+            &setup,
+        )
+    };
     let point = borrower()?.client_point().to_vec();
     time("conversion set-up, notary", 1, || (), |()| notary());
     time("conversion set-up, borrower", 1, || (), |()| borrower());

@@ -276,12 +276,12 @@ impl Sent {
         let statement_salt = channel.recv_array(link).await?;
         let times =
             [channel.recv_array(link).await?, channel.recv_array(link).await?].map(u64::from_be_bytes);
-        let scalar = Zeroizing::new(channel.recv_array(link).await?);
+        let scalar = Zeroizing::new(channel.recv(link, witness.half.scalar.len()).await?);
         let (fingerprints, revealed) = frozen.receive(link).await?;
         witness.fingerprints = fingerprints;
 
         let shared = witness.half.shared_secret(&scalar, witness.exchange.server_point());
-        let keys = witness.exchange.keys(&*shared.ok_or(Error::CheckFailed("key share"))?);
+        let keys = witness.exchange.keys(&shared.ok_or(Error::CheckFailed("key share"))?);
         let statement = witness.statement(commitment, times);
         let has_finished = match &witness.exchange {
             KeyExchange::Tls12(exchange) => witness.finished == exchange.client_finished(&keys),

@@ -20,7 +20,7 @@ pub(crate) fn demand(plan: Plan) -> Demand {
         Version::Tls12 => v12::Schedule::demand(mode),
         Version::Tls13 => v13::Schedule::demand(mode.group),
     };
-    KeyShare::demand() + for_schedule + Records::demand(plan)
+    KeyShare::demand(mode.group) + for_schedule + Records::demand(plan)
 }
 
 /// A party's channel: the most that it accepts in a session, and the size of its flights while it

@@ -2,15 +2,11 @@
 
 use blindnotary_engine::circuit::{Builder, Value};
 use blindnotary_engine::{Channel, Demand, Engine, Role, Wires};
-use blindnotary_mpc::convert::{self, Curve, P256, X25519};
+use blindnotary_mpc::convert::{self, Curve, P256, P384, X25519};
 use blindnotary_mpc::{Error, Link};
 use blindnotary_tls::{Group, Point};
-use zeroize::Zeroizing;
 
-/// Bytes of a scalar, of the shared secret, and of a share of it.
-pub(crate) const SECRET_LEN: usize = 32;
-
-pub(crate) type SecretBytes = Zeroizing<[u8; SECRET_LEN]>;
+pub(crate) type SecretBytes = convert::Bytes;
 
 pub(crate) struct KeyShare {
     pub half: Half,
@@ -27,6 +23,7 @@ pub(crate) struct Half {
 enum Products {
     P256(Side<P256>),
     X25519(Side<X25519>),
+    P384(Side<P384>),
 }
 
 enum Side<C: Curve> {
@@ -35,8 +32,13 @@ enum Side<C: Curve> {
 }
 
 impl KeyShare {
-    pub fn demand() -> Demand {
-        Demand::of(Role::Borrower, convert::OTS) + Demand::each(8 * SECRET_LEN)
+    pub fn demand(group: Group) -> Demand {
+        let products = match group {
+            Group::P256 => Side::<P256>::demand(),
+            Group::X25519 => Side::<X25519>::demand(),
+            Group::P384 => Side::<P384>::demand(),
+        };
+        products + Demand::each(8 * group.secret_len())
     }
 
     pub async fn new(
@@ -54,6 +56,10 @@ impl KeyShare {
                 let side = Side::new(engine, link, context).await?;
                 (side.half(group), Products::X25519(side))
             }
+            Group::P384 => {
+                let side = Side::new(engine, link, context).await?;
+                (side.half(group), Products::P384(side))
+            }
         };
         Ok(Self { half, products })
     }
@@ -68,6 +74,7 @@ impl KeyShare {
         let channel = &mut engine.party.channel;
         let share = match self.products {
             Products::P256(side) => side.convert(channel, link, &server_point.bytes).await?,
+            Products::P384(side) => side.convert(channel, link, &server_point.bytes).await?,
             Products::X25519(side) => side.convert(channel, link, &server_point.bytes).await?,
         };
         Ok((commit_shares(engine, link, &share).await?, self.half))
@@ -77,7 +84,7 @@ impl KeyShare {
 pub(crate) async fn commit_shares(
     engine: &mut Engine,
     link: &mut impl Link,
-    share: &[u8; SECRET_LEN],
+    share: &[u8],
 ) -> Result<Wires, Error> {
     let borrower = engine.input(link, Role::Borrower, share).await?;
     let notary = engine.input(link, Role::Notary, share).await?;
@@ -85,12 +92,15 @@ pub(crate) async fn commit_shares(
 }
 
 /// Takes the [committed shares](KeyShare::convert) as a circuit's next inputs, and gives the shared secret as
-/// TLS spells it: big-endian on P-256, and little-endian on X25519.
+/// TLS spells it: big-endian on P-256 and P-384, and little-endian on X25519.
 pub(crate) fn add_shares(builder: &mut Builder, group: Group) -> Vec<Value> {
     const MAX: u32 = u32::MAX;
-    let [a, b] = [(); 2].map(|()| builder.big_endian_inputs(SECRET_LEN));
+    let [a, b] = [(); 2].map(|()| builder.big_endian_inputs(group.secret_len()));
     match group {
         Group::P256 => builder.add_modulo(&a, &b, &[MAX, 1, 0, 0, 0, MAX, MAX, MAX]),
+        Group::P384 => {
+            builder.add_modulo(&a, &b, &[MAX, MAX, MAX, MAX, MAX, MAX, MAX, MAX - 1, MAX, 0, 0, MAX])
+        }
         Group::X25519 => {
             let sum = builder.add_modulo(&a, &b, &[MAX >> 1, MAX, MAX, MAX, MAX, MAX, MAX, MAX - 18]);
             sum.into_iter().rev().map(|word| builder.swap_bytes(word)).collect()
@@ -101,11 +111,12 @@ pub(crate) fn add_shares(builder: &mut Builder, group: Group) -> Vec<Value> {
 impl Half {
     /// For the borrower: the secret that the server has, if `theirs` is the notary's true scalar. This
     /// doesn't rest on the joint computation, so it shows up any lie in that.
-    pub fn shared_secret(&self, theirs: &[u8; SECRET_LEN], server_point: &Point) -> Option<SecretBytes> {
-        let scalars = [&*self.scalar, theirs];
+    pub fn shared_secret(&self, theirs: &[u8], server_point: &Point) -> Option<SecretBytes> {
+        let scalars = [&self.scalar[..], theirs];
         let client = &self.client_point;
         match client.group {
             Group::P256 => convert::shared_secret::<P256>(scalars, &client.bytes, &server_point.bytes),
+            Group::P384 => convert::shared_secret::<P384>(scalars, &client.bytes, &server_point.bytes),
             Group::X25519 => {
                 let mut secret =
                     convert::shared_secret::<X25519>(scalars, &client.bytes, &server_point.bytes)?;
@@ -117,13 +128,17 @@ impl Half {
 }
 
 impl<C: Curve> Side<C> {
+    fn demand() -> Demand {
+        Demand::of(Role::Borrower, convert::ots::<C>()) + Demand::bulk(convert::setup_len::<C>())
+    }
+
     async fn new(engine: &mut Engine, link: &mut impl Link, context: &[u8; 32]) -> Result<Self, Error> {
         if engine.party.role() == Role::Notary {
-            let (share, message) = convert::Notary::new(context, &engine.offer_random(convert::OTS));
+            let (share, message) = convert::Notary::new(context, &engine.offer_random(convert::ots::<C>()));
             engine.party.channel.send(&message);
             return Ok(Self::Notary(share.into()));
         }
-        let (choices, pads) = engine.choose_random(link, convert::OTS).await?;
+        let (choices, pads) = engine.choose_random(link, convert::ots::<C>()).await?;
         let message = engine.party.channel.recv(link, convert::setup_len::<C>()).await?;
         Ok(Self::Borrower(convert::Borrower::new(context, &choices, &pads, &message)?.into()))
     }
@@ -147,15 +162,15 @@ impl<C: Curve> Side<C> {
             Self::Borrower(share) => {
                 let (waiting, question) = share.start(server_point)?;
                 let answer = channel.exchange(link, &question).await?;
-                let (share, last) =
-                    waiting.finish(&answer.try_into().expect("both messages have one length"))?;
+                let (share, last) = waiting.finish(&answer)?;
                 channel.send(&last);
-                Ok(share.into())
+                Ok(share)
             }
             Self::Notary(share) => {
-                let (waiting, answer) = share.answer(server_point, &channel.recv_array(link).await?)?;
+                let len = convert::secret_len::<C>();
+                let (waiting, answer) = share.answer(server_point, &channel.recv(link, 2 * len).await?)?;
                 channel.send(&answer);
-                Ok(waiting.finish(&channel.recv_array(link).await?)?.into())
+                waiting.finish(&channel.recv(link, len).await?)
             }
         }
     }

@@ -194,7 +194,7 @@ impl Committed {
         let channel = &mut self.sealed.party.channel;
         channel.send(&*self.salt);
         channel.send(self.times.map(u64::to_be_bytes).as_flattened());
-        channel.send(&*self.scalar);
+        channel.send(&self.scalar);
         Ok(Released { opened: self.sealed.open(link).await?, logged })
     }
 }

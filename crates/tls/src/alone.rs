@@ -26,7 +26,7 @@ enum State {
     Tls12(v12::Hello),
     Tls13(v13::Hello),
     /// With the shared secret.
-    Encrypted(v13::Encrypted, Zeroizing<[u8; 32]>),
+    Encrypted(v13::Encrypted, Zeroizing<Vec<u8>>),
 }
 
 impl<'a> Alone<'a> {
@@ -104,11 +104,7 @@ impl<'a> Alone<'a> {
         Ok((Collector::of_tls12(exchanged), keys))
     }
 
-    fn finish_tls13(
-        &mut self,
-        flight: v13::Encrypted,
-        shared: &[u8; 32],
-    ) -> Result<(Collector, Keys), Error> {
+    fn finish_tls13(&mut self, flight: v13::Encrypted, shared: &[u8]) -> Result<(Collector, Keys), Error> {
         let (verified, bytes) = flight.verify(self.roots, self.time_ms)?;
         self.outgoing.extend(bytes);
         let keys = verified.exchange.keys(shared);

@@ -119,8 +119,8 @@ pub enum Lack {
     /// It has none of our cipher suites, and chose this one when offered more.
     #[error("the server lacks AES-128-GCM with ECDHE, and AES-256-GCM in TLS 1.2: it chooses {}", suite_name(*.0))]
     Suite(u16),
-    /// It has neither of our groups, and chose this group when offered more.
-    #[error("the server lacks P-256 key exchange, and X25519: it chooses {}", group_name(*.0))]
+    /// It has none of our groups, and chose this group when offered more.
+    #[error("the server lacks key exchange on P-256, P-384 or X25519: it chooses {}", group_name(*.0))]
     Group(u16),
     /// It signs with this scheme only, or with a key on a curve that we cannot check.
     #[error(
@@ -176,7 +176,6 @@ fn suite_name(suite: u16) -> String {
 
 fn group_name(group: u16) -> String {
     match group {
-        24 => "P-384 (or its certificate is on that curve, and it ranks it first)".into(),
         25 => "P-521".into(),
         30 => "X448".into(),
         other => format!("group {other}"),

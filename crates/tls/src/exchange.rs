@@ -35,7 +35,7 @@ impl KeyExchange {
     }
 
     /// Runs the key schedule in the clear.
-    pub fn keys(&self, shared_secret: &[u8; 32]) -> Keys {
+    pub fn keys(&self, shared_secret: &[u8]) -> Keys {
         match self {
             Self::Tls12(exchange) => exchange.keys(shared_secret),
             Self::Tls13(exchange) => exchange.keys(shared_secret),

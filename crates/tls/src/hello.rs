@@ -11,7 +11,7 @@ use crate::record::TLS12;
 
 pub(crate) const P256: u16 = Group::P256.code();
 pub(crate) const X25519: u16 = Group::X25519.code();
-pub(crate) const P384: u16 = 24;
+pub(crate) const P384: u16 = Group::P384.code();
 
 /// Extension types.
 pub(crate) mod extension {
@@ -46,12 +46,14 @@ pub struct Terms {
 }
 
 impl From<Mode> for Terms {
-    /// For a server that has this mode, and no certificate on P-384.
+    /// For a server that has this mode, and no certificate on P-384 unless that is its group.
     fn from(mode: Mode) -> Self {
         let groups: &[u16] = match (mode.suite.version(), mode.group) {
             (_, Group::P256) => &[P256],
             (Version::Tls12, Group::X25519) => &[X25519, P256],
             (Version::Tls13, Group::X25519) => &[X25519],
+            (Version::Tls12, Group::P384) => &[P384, P256],
+            (Version::Tls13, Group::P384) => &[P384],
         };
         Self { mode, groups }
     }

@@ -109,14 +109,20 @@ pub enum Group {
     P256,
     /// RFC 7748.
     X25519,
+    /// secp384r1, with uncompressed points.
+    P384,
 }
 
 impl Group {
+    /// Every group.
+    pub const ALL: [Self; 3] = [Self::P256, Self::X25519, Self::P384];
+
     /// As people write it.
     pub fn name(self) -> &'static str {
         match self {
             Self::P256 => "P-256",
             Self::X25519 => "X25519",
+            Self::P384 => "P-384",
         }
     }
 
@@ -125,6 +131,15 @@ impl Group {
         match self {
             Self::P256 => 65,
             Self::X25519 => 32,
+            Self::P384 => 97,
+        }
+    }
+
+    /// Bytes in a scalar, and in the shared secret.
+    pub fn secret_len(self) -> usize {
+        match self {
+            Self::P256 | Self::X25519 => 32,
+            Self::P384 => 48,
         }
     }
 
@@ -132,11 +147,12 @@ impl Group {
         match self {
             Self::P256 => 23,
             Self::X25519 => 29,
+            Self::P384 => 24,
         }
     }
 
     pub(crate) fn find(code: u16) -> Option<Self> {
-        Mode::ALL.map(|mode| mode.group).into_iter().find(|group| group.code() == code)
+        Self::ALL.into_iter().find(|group| group.code() == code)
     }
 }
 
@@ -151,13 +167,16 @@ pub struct Mode {
 
 impl Mode {
     /// Every mode.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 9] = [
         Self { suite: Suite::Tls12Aes128, group: Group::P256 },
         Self { suite: Suite::Tls12Aes128, group: Group::X25519 },
         Self { suite: Suite::Tls12Aes256, group: Group::P256 },
         Self { suite: Suite::Tls12Aes256, group: Group::X25519 },
         Self { suite: Suite::Tls13Aes128, group: Group::P256 },
         Self { suite: Suite::Tls13Aes128, group: Group::X25519 },
+        Self { suite: Suite::Tls12Aes128, group: Group::P384 },
+        Self { suite: Suite::Tls12Aes256, group: Group::P384 },
+        Self { suite: Suite::Tls13Aes128, group: Group::P384 },
     ];
 }
 

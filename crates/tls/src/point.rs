@@ -3,19 +3,21 @@
 use curve25519_dalek::MontgomeryPoint;
 use p256::elliptic_curve::ops::ReduceNonZero;
 use p256::elliptic_curve::sec1::ToSec1Point;
-use p256::{AffinePoint, FieldBytes, PublicKey};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha384};
 use zeroize::Zeroizing;
 
 use crate::error::Error;
 use crate::mode::Group;
+
+const VALID: &str = "the point was checked";
 
 /// A key share, as TLS sends it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Point {
     /// Its group.
     pub group: Group,
-    /// An uncompressed point of P-256, or X25519's u.
+    /// An uncompressed point of P-256 or P-384, or X25519's u.
     pub bytes: Vec<u8>,
 }
 
@@ -23,7 +25,9 @@ impl Point {
     /// Takes a point that is on the curve and not of low order.
     pub fn parse(group: Group, bytes: &[u8]) -> Result<Self, Error> {
         let is_valid = match group {
-            Group::P256 => bytes.len() == group.point_len() && PublicKey::from_sec1_bytes(bytes).is_ok(),
+            _ if bytes.len() != group.point_len() => false,
+            Group::P256 => p256::PublicKey::from_sec1_bytes(bytes).is_ok(),
+            Group::P384 => p384::PublicKey::from_sec1_bytes(bytes).is_ok(),
             Group::X25519 => (bytes.try_into().ok())
                 .and_then(|u| MontgomeryPoint(u).to_edwards(0))
                 .is_some_and(|point| !point.is_small_order()),
@@ -50,7 +54,7 @@ impl Scalar {
     /// Its key share.
     pub fn point(&self) -> Point {
         let bytes = match self.group {
-            Group::P256 => self.times(AffinePoint::GENERATOR).to_vec(),
+            Group::P256 | Group::P384 => self.times(None).to_vec(),
             Group::X25519 => MontgomeryPoint::mul_base_clamped(*self.bytes).0.to_vec(),
         };
         Point { group: self.group, bytes }
@@ -60,21 +64,28 @@ impl Scalar {
     ///
     /// # Panics
     /// Unless [`Point::parse`] would take `other` in this scalar's group.
-    pub fn shared_secret(&self, other: &Point) -> Zeroizing<[u8; 32]> {
-        const VALID: &str = "the point was checked";
+    pub fn shared_secret(&self, other: &Point) -> Zeroizing<Vec<u8>> {
         Zeroizing::new(match self.group {
-            Group::P256 => {
-                let shared = self.times(*PublicKey::from_sec1_bytes(&other.bytes).expect(VALID).as_affine());
-                std::array::from_fn(|i| shared[1 + i])
-            }
+            Group::P256 | Group::P384 => self.times(Some(&other.bytes))[1..=self.group.secret_len()].to_vec(),
             Group::X25519 => {
-                MontgomeryPoint(other.bytes[..].try_into().expect(VALID)).mul_clamped(*self.bytes).0
+                MontgomeryPoint(other.bytes[..].try_into().expect(VALID)).mul_clamped(*self.bytes).0.to_vec()
             }
         })
     }
 
-    fn times(&self, point: AffinePoint) -> Zeroizing<Vec<u8>> {
-        let scalar = <p256::Scalar as ReduceNonZero<FieldBytes>>::reduce_nonzero((&*self.bytes).into());
-        (point * *Zeroizing::new(scalar)).to_affine().to_sec1_point(false).as_bytes().to_vec().into()
+    /// On P-256 or P-384: this scalar times an uncompressed point, or with none, times the generator.
+    fn times(&self, point: Option<&[u8]>) -> Zeroizing<Vec<u8>> {
+        macro_rules! times {
+            ($curve:ident, $number:expr) => {{
+                let parse = |bytes| *$curve::PublicKey::from_sec1_bytes(bytes).expect(VALID).as_affine();
+                let point = point.map_or($curve::AffinePoint::GENERATOR, parse);
+                let scalar = <$curve::Scalar as ReduceNonZero<$curve::FieldBytes>>::reduce_nonzero($number);
+                (point * *Zeroizing::new(scalar)).to_affine().to_sec1_point(false).as_bytes().to_vec().into()
+            }};
+        }
+        match self.group {
+            Group::P384 => times!(p384, &Sha384::digest(*self.bytes)),
+            _ => times!(p256, (&*self.bytes).into()),
+        }
     }
 }

@@ -3,21 +3,20 @@
 //! A server follows its own preferences, and its refusal is nearly always a bare `handshake_failure`. So
 //! one wide hello would tell little, and each suite gets a hello of its own.
 
-use crate::error::{Error, Lack, OTHER_SUITES};
+use crate::error::{Error, OTHER_SUITES};
 use crate::hello::{Offer, P256, P384, Terms, X25519};
 use crate::inquiry::Inquiry;
 use crate::mode::{Group, Mode, Suite, Version};
 use crate::pki::ServerName;
 use crate::point::Scalar;
 
-/// Without P-384, a server of TLS 1.2 can't use a certificate on that curve.
-const WITH_P384: &[u16] = &[P256, X25519, P384];
-const WITHOUT_P384: &[u16] = &[P256, X25519];
+/// The groups that a session can use. In TLS 1.2 a server's certificate must be on one of them too.
+const OUR_GROUPS: &[u16] = &[P256, X25519, P384];
 const ALL_GROUPS: &[u16] = &[P256, X25519, P384, 25, 30];
 /// ECDSA with SHA-512, Ed448, RSA-PSS with PSS keys, and SHA-1.
 const OTHER_SCHEMES: [u16; 7] = [0x0603, 0x0808, 0x0809, 0x080a, 0x080b, 0x0201, 0x0203];
 
-/// Up to four rounds of up to three inquiries. Most servers answer the first.
+/// Up to three rounds of up to three inquiries. Most servers answer the first.
 pub struct Survey {
     name: ServerName,
     round: Round,
@@ -31,8 +30,6 @@ enum Round {
     First,
     /// Every suite, the cheapest first.
     Others,
-    /// These suites again, for which the server would rather exchange keys on P-384.
-    WithoutP384(Vec<Suite>),
     /// Hellos that go beyond what a session can do, to explain the refusal.
     Beyond,
 }
@@ -58,12 +55,9 @@ impl Survey {
     pub fn inquiries(&self, mut random: impl FnMut() -> [u8; 32]) -> Vec<Inquiry> {
         let asked = match &self.round {
             Round::First => vec![Terms::default()],
-            Round::Others => vec![
-                asking(Suite::Tls12Aes128, WITH_P384),
-                asking(Suite::Tls13Aes128, WITHOUT_P384),
-                asking(Suite::Tls12Aes256, WITH_P384),
-            ],
-            Round::WithoutP384(suites) => suites.iter().map(|&suite| asking(suite, WITHOUT_P384)).collect(),
+            Round::Others => [Suite::Tls12Aes128, Suite::Tls13Aes128, Suite::Tls12Aes256]
+                .map(|suite| asking(suite, OUR_GROUPS))
+                .into(),
             Round::Beyond => [Suite::Tls12Aes128, Suite::Tls12Aes256, Suite::Tls13Aes128]
                 .map(|suite| asking(suite, ALL_GROUPS))
                 .into(),
@@ -88,24 +82,17 @@ impl Survey {
     /// Takes a round's inquiries, answered or not. There is no result if another round is due.
     pub fn conclude(&mut self, inquiries: &[Inquiry]) -> Option<Result<Terms, Error>> {
         let is_beyond = matches!(self.round, Round::Beyond);
-        let mut prefer_p384 = Vec::new();
         for inquiry in inquiries {
             match inquiry.answer() {
                 // What a server takes only beside things that we lack is of no use.
                 Ok(_) if is_beyond => {}
                 Ok(terms) => return Some(Ok(terms)),
-                Err(error) => {
-                    if error == Error::Lacks(Lack::Group(P384)) {
-                        prefer_p384.push(inquiry.asked.mode.suite);
-                    }
-                    self.refusals.push(error);
-                }
+                Err(error) => self.refusals.push(error),
             }
         }
         let reason = self.refusals.iter().find(|error| !matches!(error, Error::Refused(..)));
         self.round = match (&self.round, reason) {
             (Round::First, reason) if reason != Some(&Error::NotTls) => Round::Others,
-            (Round::Others, _) if !prefer_p384.is_empty() => Round::WithoutP384(prefer_p384),
             (_, None) if !is_beyond => Round::Beyond,
             _ => return reason.or(self.refusals.first()).cloned().map(Err),
         };

@@ -203,7 +203,7 @@ pub enum ClientCertificate {
     Required,
 }
 
-/// A restriction. All but TLS 1.3, AES-256 and X25519 rule out a notarized session, as do those first two together.
+/// A restriction. All but TLS 1.3, AES-256, X25519 and P-384 rule out a notarized session, as do those first two together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Only {
     /// TLS 1.3.

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use blindnotary_client::{Error, Request, Target};
-use blindnotary_tls::{Details, ServerName};
+use blindnotary_tls::{Details, ServerName, Version};
 use serde::Serialize;
 
 use crate::{failure::Failure, output::Output, resolve::ServerArgs};
@@ -24,6 +24,8 @@ struct Report {
     port: u16,
     #[serde(flatten)]
     details: Details,
+    /// What could still stop a session, and shows only once a request has been sent.
+    unchecked: &'static [&'static str],
     seconds: f64,
 }
 
@@ -39,11 +41,19 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         probed.map_err(|error| Failure::from(error).with("notarizable", false))
     })?;
     let seconds = started.elapsed().as_secs_f64();
-    let report = Report { notarizable: true, server: name.to_string(), port: target.port, details, seconds };
+    let unchecked: &[_] = if details.version == Version::Tls12.name() { &["renegotiation"] } else { &[] };
+    let report = Report {
+        notarizable: true,
+        server: name.to_string(),
+        port: target.port,
+        details,
+        unchecked,
+        seconds,
+    };
     output.result(&report, describe(&report))
 }
 
-fn describe(Report { server, port, details, .. }: &Report) -> String {
+fn describe(Report { server, port, details, unchecked, .. }: &Report) -> String {
     let yes = |fact| if fact { "yes" } else { "no" };
     let rows = [
         ("Version", details.version),
@@ -56,5 +66,11 @@ fn describe(Report { server, port, details, .. }: &Report) -> String {
         ("Client certificate", if details.asks_for_certificate { "optional" } else { "not asked for" }),
     ];
     let rows = rows.map(|(label, value)| format!("\n  {label:<24}{value}")).concat();
-    format!("{server} (port {port}) can be notarized.{rows}")
+    if unchecked.is_empty() {
+        return format!("{server} (port {port}) can be notarized.{rows}");
+    }
+    format!(
+        "{server} (port {port}) can be notarized, unless it renegotiates after a request, which a probe can't see.{rows}\n\
+         Some servers renegotiate for certain pages, to ask for a client certificate. `template try` sends the request, and finds out."
+    )
 }

@@ -35,6 +35,24 @@ fn extended_master_secret_required_or_unknown() {
 }
 
 #[test]
+fn a_server_that_has_only_p384() {
+    assert_all_prove(&[
+        ("--only p384", "group", json!("P-384")),
+        ("--only p384 --key p256", "group", json!("P-384")),
+        ("--only p384,aes256 --key p384", "group", json!("P-384")),
+        ("--only p384,tls13", "group", json!("P-384")),
+    ]);
+}
+
+#[test]
+fn a_probe_says_that_it_cannot_see_a_renegotiation() {
+    assert_all_prove(&[
+        ("--key p256", "unchecked", json!(["renegotiation"])),
+        ("--only tls13", "unchecked", json!([])),
+    ]);
+}
+
+#[test]
 fn an_optional_client_certificate() {
     assert_all_prove(&[("--client-certificate optional", "asks_for_certificate", json!(true))]);
 }
@@ -108,7 +126,6 @@ fn the_verifier_applies_its_own_name_and_roots() {
 fn a_refusal_names_what_the_server_lacks() {
     assert_all_refused(&[
         ("--only chacha20 --key p256", "it chooses ECDHE-ECDSA with ChaCha20"),
-        ("--only p384", "lacks P-256 key exchange, and X25519: it chooses P-384"),
         ("--only http2", "lacks HTTP/1.1"),
         (
             "--only close-notify",

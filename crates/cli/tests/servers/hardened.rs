@@ -78,7 +78,6 @@ fn a_server_that_will_not_do_is_explained() {
         ("--only tls13 --chain unknown-root", "trusted root"),
         ("--only tls13 --client-certificate required", "requires a client certificate"),
         ("--only tls13,aes256", "it chooses TLS 1.3 with AES-256-GCM"),
-        ("--only tls13,p384", "it chooses P-384"),
         ("--only tls13,http2", "lacks HTTP/1.1"),
     ]);
 }

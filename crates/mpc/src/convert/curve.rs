@@ -1,6 +1,6 @@
 //! What the conversion needs of a curve.
 
-use p256::elliptic_curve::{Field, Group, PrimeField};
+use p256::elliptic_curve::{Field, Group};
 use zeroize::{Zeroize, Zeroizing};
 
 use super::field::{self, Element};
@@ -38,17 +38,15 @@ pub(super) type Scalar<C> = <<C as Curve>::Point as Group>::Scalar;
 
 /// A uniform non-zero scalar.
 pub(super) fn random_scalar<C: Curve>() -> Zeroizing<Scalar<C>> {
+    let bytes = &mut Zeroizing::new([0; field::MAX_LEN])[..field::len::<Scalar<C>>()];
     loop {
-        if let Some(scalar) = field::parse::<Scalar<C>>(&Zeroizing::new(blindnotary_crypto::random()))
+        field::fill_randomly(bytes);
+        if let Some(scalar) = field::parse::<Scalar<C>>(bytes)
             && !scalar.is_zero_vartime()
         {
             return Zeroizing::new(scalar);
         }
     }
-}
-
-pub(super) fn scalar_bytes<C: Curve>(scalar: &Scalar<C>) -> Zeroizing<[u8; 32]> {
-    Zeroizing::new(scalar.to_repr().as_ref().try_into().expect("a scalar has 32 bytes"))
 }
 
 /// The coordinates of a non-zero `secret` times the server's point.

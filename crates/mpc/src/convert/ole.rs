@@ -4,7 +4,7 @@
 //! the sum of public random weights over its OT choices. OT j gives shares of its choice times a, and of its
 //! choice times a random mask, with which the sender shows that it used the same a every time.
 
-use blindnotary_crypto::{Gf128, Secret, random};
+use blindnotary_crypto::{Gf128, Secret};
 use subtle::{Choice, ConstantTimeEq};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
@@ -13,9 +13,18 @@ use crate::Error;
 
 /// OTs for one product. With 160 more than the field has bits, b stays hidden from a sender that guesses some
 /// of the choices.
-pub(super) const OTS: usize = 416;
-const CORRECTIONS_LEN: usize = 64 * OTS;
-pub(super) const MESSAGE_LEN: usize = CORRECTIONS_LEN + 64;
+pub(super) const fn ots<F: Element>() -> usize {
+    8 * field::len::<F>() + 160
+}
+
+const fn corrections_len<F: Element>() -> usize {
+    2 * field::len::<F>() * ots::<F>()
+}
+
+/// The corrections, an element and a hash.
+pub(super) const fn message_len<F: Element>() -> usize {
+    corrections_len::<F>() + field::len::<F>() + 32
+}
 
 /// One party's side of a product.
 #[derive(Zeroize, ZeroizeOnDrop)]
@@ -58,15 +67,16 @@ impl Oracle {
             hasher.update(part);
         }
         let mut output = hasher.finalize_xof();
-        let mut numbers = [[0; 32]; N];
+        let mut numbers = [[0; field::MAX_LEN]; N];
         let mut read = 0;
         move || {
-            field::sample(|| {
+            field::sample(|bytes| {
+                let numbers = &mut numbers.as_flattened_mut()[..N * bytes.len()];
                 if read % N == 0 {
-                    output.fill(numbers.as_flattened_mut());
+                    output.fill(numbers);
                 }
+                bytes.copy_from_slice(&numbers[read % N * bytes.len()..][..bytes.len()]);
                 read += 1;
-                numbers[(read - 1) % N]
             })
         }
     }
@@ -75,8 +85,8 @@ impl Oracle {
         self.elements::<F, 32>(Purpose::Weights, &[])
     }
 
-    fn check(&self, values: &[[u8; 32]]) -> [u8; 32] {
-        self.hasher(Purpose::Check).update(values.as_flattened()).finalize().into()
+    fn check(&self, values: &[u8]) -> [u8; 32] {
+        self.hasher(Purpose::Check).update(values).finalize().into()
     }
 
     fn stretch<F: Element>(&self, j: usize, pad: Gf128) -> [F; 2] {
@@ -96,12 +106,12 @@ pub(super) struct Sender<F: Element> {
 
 impl<F: Element> Sender<F> {
     pub(super) fn new(oracle: &Oracle, factor: F, pads: &[[Gf128; 2]]) -> Self {
-        let mask = field::sample::<F>(random);
-        let mut zeros = Zeroizing::new(Vec::with_capacity(OTS));
-        let mut corrections = Vec::with_capacity(MESSAGE_LEN);
+        let mask = field::sample::<F>(field::fill_randomly);
+        let mut zeros = Zeroizing::new(Vec::with_capacity(pads.len()));
+        let mut corrections = Vec::with_capacity(message_len::<F>());
         for (j, pair) in pads.iter().enumerate() {
             let [zero, one] = pair.map(|pad| oracle.stretch::<F>(j, pad));
-            corrections.extend(field::encode_pair([zero[0] - one[0] + factor, zero[1] - one[1] + mask]));
+            field::append(&[zero[0] - one[0] + factor, zero[1] - one[1] + mask], &mut corrections);
             zeros.push(zero);
         }
         Self { factor: Zeroizing::new(factor), mask: Zeroizing::new(mask), zeros, corrections }
@@ -111,33 +121,33 @@ impl<F: Element> Sender<F> {
         let mut message = self.corrections;
         let challenge = oracle.elements::<F, 1>(Purpose::Challenge, &[&message])();
         let mut weights = oracle.weights::<F>();
-        let mut checked = Secret::new(Vec::with_capacity(OTS));
+        let mut checked = Secret::new(Vec::with_capacity(corrections_len::<F>() / 2));
         let mut half = Half { factor: *self.factor, share: F::ZERO };
         for &[value, mask] in self.zeros.iter() {
             half.share -= weights() * value;
-            checked.push(field::encode(mask + challenge * value));
+            field::append(&[mask + challenge * value], &mut checked);
         }
-        message.extend(field::encode(*self.mask + challenge * *self.factor));
+        field::append(&[*self.mask + challenge * *self.factor], &mut message);
         message.extend(oracle.check(&checked));
         (half, message)
     }
 }
 
-/// Checks the sender's message, given the receiver's packed choices and the pads that they chose.
+/// Checks the sender's message of [`message_len`] bytes, given the receiver's packed choices and the pads that they chose.
 pub(super) fn receive<F: Element>(
     oracle: &Oracle,
     choices: &[u8],
     pads: &[Gf128],
-    message: &[u8; MESSAGE_LEN],
+    message: &[u8],
 ) -> Result<Half<F>, Error> {
-    let (corrections, response) = message.split_at(CORRECTIONS_LEN);
-    let combined = field::decode(&response.as_chunks().0[0])?;
-    let digest = &response[32..];
+    let (corrections, response) = message.split_at(corrections_len::<F>());
+    let (combined, digest) = response.split_at(field::len::<F>());
+    let combined = field::decode(combined)?;
     let challenge = oracle.elements::<F, 1>(Purpose::Challenge, &[corrections])();
     let mut weights = oracle.weights::<F>();
-    let mut checked = Secret::new(Vec::with_capacity(OTS));
+    let mut checked = Secret::new(Vec::with_capacity(corrections_len::<F>() / 2));
     let mut half = Half { factor: F::ZERO, share: F::ZERO };
-    for (j, (&pad, correction)) in pads.iter().zip(corrections.as_chunks().0).enumerate() {
+    for (j, (&pad, correction)) in pads.iter().zip(corrections.chunks(2 * field::len::<F>())).enumerate() {
         let choice = Choice::from((choices[j / 8] >> (j % 8)) & 1);
         let if_chosen = |element| F::conditional_select(&F::ZERO, &element, choice);
         let own = oracle.stretch::<F>(j, pad);
@@ -146,7 +156,7 @@ pub(super) fn receive<F: Element>(
         let weight = weights();
         half.factor += if_chosen(weight);
         half.share += weight * value;
-        checked.push(field::encode(mask + challenge * value - if_chosen(combined)));
+        field::append(&[mask + challenge * value - if_chosen(combined)], &mut checked);
     }
     if bool::from(oracle.check(&checked).ct_eq(digest)) {
         Ok(half)

@@ -8,6 +8,8 @@ use super::*;
 
 type Element = <P256 as Curve>::Element;
 
+const OTS: usize = ots::<P256>();
+const PRODUCT_OTS: usize = ole::ots::<Element>();
 const SETUP_LEN: usize = setup_len::<P256>();
 const CONTEXT: [u8; 32] = [5; 32];
 
@@ -19,11 +21,15 @@ struct Ots {
 
 impl Ots {
     fn new(seed: u128) -> Self {
+        Self::of(OTS, seed)
+    }
+
+    fn of(count: usize, seed: u128) -> Self {
         let mut prg = Prg::new(Gf128(seed));
-        let pairs: Vec<_> = (0..OTS).map(|_| [prg.block(), prg.block()]).collect();
-        let mut choices = vec![0; OTS / 8];
+        let pairs: Vec<_> = (0..count).map(|_| [prg.block(), prg.block()]).collect();
+        let mut choices = vec![0; count / 8];
         prg.fill_bytes(&mut choices);
-        let chosen = (0..OTS).map(|j| pairs[j][usize::from((choices[j / 8] >> (j % 8)) & 1)]).collect();
+        let chosen = (0..count).map(|j| pairs[j][usize::from((choices[j / 8] >> (j % 8)) & 1)]).collect();
         Self { pairs, choices, chosen }
     }
 
@@ -33,7 +39,7 @@ impl Ots {
 }
 
 fn parties<C: Curve>(seed: u128) -> (Borrower<C>, Notary<C>) {
-    let ots = Ots::new(seed);
+    let ots = Ots::of(ots::<C>(), seed);
     let (notary, message) = Notary::new(&CONTEXT, &ots.pairs);
     (ots.borrower(&message).unwrap(), notary)
 }
@@ -43,7 +49,7 @@ fn server(secret: u64) -> [u8; 65] {
 }
 
 /// The client's point and the sum of the shares, which the parties' scalars must give too.
-fn convert<C: Curve>(seed: u128, server: &[u8]) -> (Vec<u8>, [u8; 32]) {
+fn convert<C: Curve>(seed: u128, server: &[u8]) -> (Vec<u8>, Vec<u8>) {
     let (borrower, notary) = parties::<C>(seed);
     let client = borrower.client_point().to_vec();
     let ours = borrower.secret();
@@ -53,7 +59,7 @@ fn convert<C: Curve>(seed: u128, server: &[u8]) -> (Vec<u8>, [u8; 32]) {
     let (share, last) = borrower.finish(&answer).unwrap();
     let shares =
         [share, notary.finish(&last).unwrap()].map(|share| field::decode::<C::Element>(&share).unwrap());
-    let sum = field::encode::<C::Element>(shares.into_iter().sum());
+    let sum = field::encode::<C::Element>(&[shares.into_iter().sum()]).to_vec();
     assert_eq!(*shared_secret::<C>([&ours, &theirs], &client, server).unwrap(), sum);
     assert!(shared_secret::<C>([&ours, &ours], &client, server).is_none());
     (client, sum)
@@ -66,6 +72,17 @@ fn the_shares_sum_to_what_a_server_on_p256_derives() {
         let expected = P256::decode(&client).unwrap() * Scalar::from(secret);
         assert_eq!(sum, expected.to_affine().x()[..]);
     }
+}
+
+#[test]
+fn the_shares_sum_to_what_a_server_on_p384_derives() {
+    for secret in [1, 2, 77, u64::MAX].map(p384::Scalar::from) {
+        let server = P384::encode(p384::ProjectivePoint::GENERATOR * secret);
+        let (client, sum) = convert::<P384>(5, &server);
+        assert_eq!(sum, (P384::decode(&client).unwrap() * secret).to_affine().x()[..]);
+    }
+    assert_eq!(ole::ots::<<P384 as Curve>::Element>(), 384 + 160);
+    assert!(matches!(parties::<P384>(3).0.start(&server(3)), Err(Error::Malformed(_))));
 }
 
 /// A wrong sign rule would fail half of these. RFC 7748 ignores the top bit, and clears a point's small part.
@@ -97,16 +114,11 @@ fn a_sender_that_changes_its_factor_in_one_ot_is_caught_unless_that_has_no_effec
     let ots = Ots::new(1);
     let oracle = Oracle::new(&CONTEXT, 0);
     let factor = Element::from_u64(9);
-    for j in (0..ole::OTS).step_by(19) {
-        let mut sender = ole::Sender::new(&oracle, factor, &ots.pairs[..ole::OTS]);
+    for j in (0..PRODUCT_OTS).step_by(19) {
+        let mut sender = ole::Sender::new(&oracle, factor, &ots.pairs[..PRODUCT_OTS]);
         sender.corrections[64 * j + 31] ^= 1;
         let (sent, message) = sender.finish(&oracle);
-        let received = ole::receive::<Element>(
-            &oracle,
-            &ots.choices,
-            &ots.chosen[..ole::OTS],
-            &message.try_into().unwrap(),
-        );
+        let received = ole::receive::<Element>(&oracle, &ots.choices, &ots.chosen[..PRODUCT_OTS], &message);
         assert_eq!(received.is_err(), ots.chosen[j] == ots.pairs[j][1]);
         if let Ok(received) = received {
             assert_eq!(sent.share + received.share, factor * received.factor);
@@ -118,7 +130,7 @@ fn a_sender_that_changes_its_factor_in_one_ot_is_caught_unless_that_has_no_effec
 fn an_altered_set_up_is_refused() {
     let ots = Ots::new(2);
     let (_, message) = Notary::<P256>::new(&CONTEXT, &ots.pairs);
-    let ends = (1..=3).flat_map(|i| [1, 33].map(|back| 65 + i * ole::MESSAGE_LEN - back));
+    let ends = (1..=3).flat_map(|i| [1, 33].map(|back| 65 + i * ole::message_len::<Element>() - back));
     for byte in (0..SETUP_LEN).step_by(4099).chain([1, 64]).chain(ends) {
         let mut altered = message.clone();
         altered[byte] ^= 1;

@@ -65,7 +65,7 @@ impl Curve for X25519 {
         bytes.reverse();
         let x_is_odd = Choice::from(bytes[0] >> 7);
         bytes[0] &= 0x7f;
-        let y: Element = field::parse(&bytes).expect("a coordinate is reduced");
+        let y: Element = field::parse(&*bytes).expect("a coordinate is reduced");
         let a = Element::from_u64(Self::A);
         let u = (Element::ONE + y) * (Element::ONE - y).invert().expect(EXISTS);
         let v = (u * (u * (u + a) + Element::ONE)).sqrt().expect(EXISTS);

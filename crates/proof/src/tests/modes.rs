@@ -15,8 +15,17 @@ use crate::{
 const HEAD: &str = "HTTP/1.1 200 OK\r\nSet-Cookie: «hush»\r\n\r\n";
 
 fn worlds() -> impl Iterator<Item = World> {
-    let flags =
-        ["", "--only x25519", "--only aes256", "--only aes256,x25519", "--only tls13", "--only tls13,x25519"];
+    let flags = [
+        "",
+        "--only x25519",
+        "--only aes256",
+        "--only aes256,x25519",
+        "--only tls13",
+        "--only tls13,x25519",
+        "--only p384",
+        "--only aes256,p384",
+        "--only tls13,p384",
+    ];
     Mode::ALL.into_iter().zip(flags).map(|(mode, flags)| World::in_mode(mode, flags))
 }
 

@@ -51,7 +51,7 @@ impl Default for Case<'_> {
 pub struct Seen {
     pub request: Vec<u8>,
     pub exchange: Option<KeyExchange>,
-    pub shared_secret: [u8; 32],
+    pub shared_secret: Vec<u8>,
     /// In TLS 1.3, what the borrower was given to read the server's flight and its first records.
     pub handshake_secrets: Option<HandshakeSecrets>,
     pub peek: Vec<u8>,
@@ -100,7 +100,7 @@ pub struct Outcome<'a> {
 
 thread_local! {
     /// The shared secret and the exchange of this thread's session, for a lie that must be worked out.
-    pub static TRUTH: RefCell<Option<([u8; 32], KeyExchange)>> = const { RefCell::new(None) };
+    pub static TRUTH: RefCell<Option<(Vec<u8>, KeyExchange)>> = const { RefCell::new(None) };
 }
 
 pub const RECORDS: &[u8] = b"the server's encrypted records";
@@ -185,8 +185,8 @@ async fn borrow(
     if case.complete_first {
         prepared = prepared.complete(link).await?;
     }
-    seen.shared_secret = *server.shared_secret(prepared.client_point());
-    TRUTH.set(Some((seen.shared_secret, exchange.clone())));
+    seen.shared_secret = server.shared_secret(prepared.client_point()).to_vec();
+    TRUTH.set(Some((seen.shared_secret.clone(), exchange.clone())));
     let keys = seen.server_keys.insert(exchange.keys(&seen.shared_secret));
     if let [Iv::Tls12(client), Iv::Tls12(server)] = [keys.client_iv, keys.server_iv] {
         SCRIPT.with_borrow_mut(|script| script.guess = [client, server].concat());

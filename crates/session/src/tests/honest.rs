@@ -99,7 +99,7 @@ fn records_keys_and_fingerprints_match_the_standard_libraries() {
 
 #[test]
 fn a_plan_tells_its_traffic() {
-    for (mode, capacity) in Mode::ALL.into_iter().zip([2048, 8192].repeat(3)) {
+    for (mode, capacity) in Mode::ALL.into_iter().zip([2048, 8192].repeat(5)) {
         let outcome = run(&Case { mode, capacity, request_len: capacity, ..Case::default() });
         let [up, down] = outcome.ends.each_ref().map(|end| end.sent.iter().map(Vec::len).sum::<usize>());
         println!("{mode}, {capacity} bytes: {up} up, {down} down, {} one-way trips", outcome.ends[1].trips);

@@ -11,7 +11,8 @@ pub(super) const MASTER_LEN: usize = 48;
 
 /// From the shares of the pre-master secret: its inner state and its outer state.
 pub(super) fn pre_master(hash: Hash, group: Group) -> &'static Circuit {
-    static CIRCUITS: [[OnceLock<Circuit>; 2]; 2] = [const { [const { OnceLock::new() }; 2] }; 2];
+    static CIRCUITS: [[OnceLock<Circuit>; Group::ALL.len()]; 2] =
+        [const { [const { OnceLock::new() }; _] }; _];
     CIRCUITS[hash as usize][group as usize].get_or_init(|| {
         let mut builder = Builder::default();
         let secret = add_shares(&mut builder, group);

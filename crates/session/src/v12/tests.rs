@@ -1,7 +1,7 @@
 //! The whole circuits for the pre-master and the master secret, against libraries' sums and HMACs.
 
 use blindnotary_tls::Group;
-use crypto_bigint::U256;
+use crypto_bigint::U384;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256, Sha384};
 
@@ -31,28 +31,36 @@ fn finish(hash: Hash, states: &[u8]) -> Vec<u8> {
 
 /// Pairs of shares whose sums lie around the prime and far from it, with the secret as TLS spells it.
 fn cases(group: Group) -> Vec<(Vec<u8>, Vec<u8>)> {
-    let prime = U256::from_be_hex(match group {
-        Group::P256 => "ffffffff00000001000000000000000000000000ffffffffffffffffffffffff",
-        Group::X25519 => "7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffed",
-    });
+    let prime = U384::from_be_hex(&format!(
+        "{:0>96}",
+        match group {
+            Group::P256 => "ffffffff00000001000000000000000000000000ffffffffffffffffffffffff",
+            Group::X25519 => "7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffed",
+            Group::P384 =>
+                "fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffeffffffff0000000000000000ffffffff",
+        }
+    ));
+    let bytes = |number: &U384| number.to_be_bytes()[48 - group.secret_len()..].to_vec();
     let modulus = prime.to_nz().unwrap();
-    let mut shares = vec![U256::ZERO, U256::ONE, prime - U256::ONE];
+    let mut shares = vec![U384::ZERO, U384::ONE, prime - U384::ONE];
     for seed in 0..4 {
-        let share = U256::from_be_slice(&Sha256::digest([seed])) % modulus;
+        let share = U384::from_be_slice(&Sha384::digest([seed])) % modulus;
         shares.extend([share, prime - share]);
     }
     let pairs = shares.iter().flat_map(|a| shares.iter().map(move |b| [a, b]));
-    let case = |[a, b]: [&U256; 2]| {
-        let sum = a.add_mod(b, &modulus);
-        let secret = if group == Group::P256 { sum.to_be_bytes() } else { sum.to_le_bytes() };
-        ([a, b].map(|share| share.to_be_bytes().to_vec()).concat(), secret.to_vec())
+    let case = |[a, b]: [&U384; 2]| {
+        let mut secret = bytes(&a.add_mod(b, &modulus));
+        if group == Group::X25519 {
+            secret.reverse();
+        }
+        ([a, b].map(bytes).concat(), secret)
     };
     pairs.map(case).collect()
 }
 
 #[test]
 fn the_circuits_key_each_hmac_with_the_whole_secret() {
-    for (hash, group) in HASHES.into_iter().flat_map(|hash| [(hash, Group::P256), (hash, Group::X25519)]) {
+    for (hash, group) in HASHES.into_iter().flat_map(|hash| Group::ALL.map(|group| (hash, group))) {
         for (shares, secret) in cases(group) {
             let states = pre_master(hash, group).compute(&shares);
             let first_block = reference(hash, &secret);

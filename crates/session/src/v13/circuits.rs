@@ -15,7 +15,7 @@ pub(super) const LEN: usize = 32;
 
 /// From the shares of the shared secret: the handshake secret's inner and outer states.
 pub(super) fn handshake_secret(group: Group) -> &'static Circuit {
-    static CIRCUITS: [OnceLock<Circuit>; 2] = [const { OnceLock::new() }; 2];
+    static CIRCUITS: [OnceLock<Circuit>; Group::ALL.len()] = [const { OnceLock::new() }; _];
     CIRCUITS[group as usize].get_or_init(|| {
         let mut builder = Builder::default();
         let shared = add_shares(&mut builder, group);

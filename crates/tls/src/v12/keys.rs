@@ -50,7 +50,7 @@ impl Exchange {
     }
 
     /// Runs the key schedule.
-    pub fn keys(&self, pre_master: &[u8; 32]) -> Keys {
+    pub fn keys(&self, pre_master: &[u8]) -> Keys {
         let master_secret = self.prf(pre_master, &self.master_seed(), 48);
         let len = self.suite.key_len();
         let block = self.prf(&master_secret, &self.key_block_seed(), 2 * len + 8);

@@ -81,7 +81,7 @@ pub struct HandshakeSecrets {
 
 impl HandshakeSecrets {
     /// For whoever has the whole shared secret.
-    pub fn derive(shared_secret: &[u8; 32], hello_hash: &[u8; 32]) -> Self {
+    pub fn derive(shared_secret: &[u8], hello_hash: &[u8; 32]) -> Self {
         let handshake_secret = mac(&handshake_salt(), shared_secret);
         let [client, server] = Info::handshake_traffic(hello_hash).map(|info| mac(&handshake_secret, &info));
         Self { client, server }
@@ -111,7 +111,7 @@ pub struct Exchange {
 
 impl Exchange {
     /// Runs the key schedule, as far as the application's keys.
-    pub fn keys(&self, shared_secret: &[u8; 32]) -> Keys {
+    pub fn keys(&self, shared_secret: &[u8]) -> Keys {
         let handshake_secret = mac(&handshake_salt(), shared_secret);
         let master_secret = mac(&mac(&handshake_secret, &Info::derived()), &Info::master());
         let [(client_key, client_iv), (server_key, server_iv)] =

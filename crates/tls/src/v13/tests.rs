@@ -26,7 +26,7 @@ fn the_trace_on_x25519() {
         handshake_hash: bytes("9608102a0f1ccc6db6250b7b7e417b1a000eaada3daae4777a7686c9ff83df13"),
     };
     let shared = client.shared_secret(&exchange.server_point);
-    assert_eq!(*shared, bytes("8bd4054fb55b9d63fdfbacf9f04b9f0d35e6d63f537563efd46272900f89492d"));
+    assert_eq!(*shared, bytes::<32>("8bd4054fb55b9d63fdfbacf9f04b9f0d35e6d63f537563efd46272900f89492d"));
     let secrets = HandshakeSecrets::derive(&shared, &exchange.hello_hash);
     assert_eq!(*secrets.client, bytes("b3eddb126e067f35a780b3abf45e2d8f3b1a950738f52e9600746a0e27a55a21"));
     assert_eq!(*secrets.server, bytes("b67b7d690cc16c4e75e54213cb2d37b4e9c912bcded9105d42befd59d391ad38"));
@@ -47,7 +47,7 @@ fn the_trace_on_x25519() {
 /// Section 5, which has a HelloRetryRequest.
 #[test]
 fn the_trace_on_p256() {
-    let shared = bytes("c142ce13ca11b5c2233652e63ad3d97844f1621fbfb9de69d547dc8fedeabeb4");
+    let shared = bytes::<32>("c142ce13ca11b5c2233652e63ad3d97844f1621fbfb9de69d547dc8fedeabeb4");
     let hello_hash = bytes("8aa8e828ec2f8a884fec95a3139de01c15a3daa7ff5bfc3f4bfcc21b438d7bf8");
     let secrets = HandshakeSecrets::derive(&shared, &hello_hash);
     assert_eq!(*secrets.client, bytes("158aa7ab8855073582b41d674b4055cabcc534728f659314861b4e08e2011566"));

@@ -51,10 +51,8 @@ fn assert_proves(stage: &Stage, recipe: &Recipe, identity: &Identity, settings: 
 /// Proves with each kind of chain in the default settings, and with RSA in each of the others.
 fn assert_interoperates(recipe: &Recipe, default: &str, others: &[(&str, &str, Value)]) {
     let stage = Stage::new(1, &[]);
-    for (flags, order, suite) in
-        [(RSA, "", "_RSA"), (ECDSA, "", "_ECDSA"), (P384, recipe.p256_first, "_ECDSA")]
-    {
-        let report = assert_proves(&stage, recipe, &identity(flags), &format!("{default} {order}"));
+    for (flags, suite) in [(RSA, "_RSA"), (ECDSA, "_ECDSA"), (P384, "_ECDSA")] {
+        let report = assert_proves(&stage, recipe, &identity(flags), default);
         assert!(report["suite"].as_str().unwrap().contains(suite));
     }
     for (settings, fact, value) in others {
@@ -110,22 +108,23 @@ fn nginx() {
             ),
             ("ssl_buffer_size 1400; ssl_session_tickets off;", "alpn", true.into()),
             ("ssl_conf_command Options -ExtendedMasterSecret;", "extended_master", false.into()),
+            ("ssl_ecdh_curve secp384r1;", "group", "P-384".into()),
+            ("ssl_protocols TLSv1.3; ssl_ecdh_curve secp384r1;", "group", "P-384".into()),
             ("ssl_protocols TLSv1.3; ssl_ecdh_curve prime256v1;", "group", "P-256".into()),
             ("ssl_protocols TLSv1.3; ssl_verify_client optional_no_ca;", "asks_for_certificate", true.into()),
         ],
     );
     let aes256 = format!("ssl_protocols TLSv1.2; ssl_ciphers {AES256};");
     assert_hardened(&NGINX, ["ssl_protocols TLSv1.3;", &aes256, "ssl_ecdh_curve X25519;"], spaced);
-    assert_refused(&NGINX, &[("ssl_ecdh_curve secp384r1;", "P-384")]);
+    assert_refused(&NGINX, &[("ssl_ecdh_curve secp521r1;", "P-521")]);
 }
 
 #[test]
-fn a_p384_certificate_on_a_server_that_prefers_that_curve_is_explained() {
+fn a_p384_certificate_on_a_server_that_prefers_that_curve() {
     let settings =
         "ssl_protocols TLSv1.2; ssl_prefer_server_ciphers on; ssl_ecdh_curve secp384r1:prime256v1;";
     let stage = Stage::new(1, &[]);
-    let server = serve(&stage, &NGINX, &identity(P384), settings);
-    stage.probe_url(&server.url("/")).refused(1, "its certificate is on that curve");
+    assert_eq!(assert_proves(&stage, &NGINX, &identity(P384), settings)["group"], "P-384");
 }
 
 #[test]

@@ -12,16 +12,12 @@ use tempfile::TempDir;
 /// A program and its configuration. `{port}`, `{dir}`, `{page}` and `{settings}` are filled in wherever they stand.
 pub struct Recipe {
     pub command: &'static str,
-    /// Settings that put P-256 ahead of P-384, for a server that follows its own order of curves. That order
-    /// comes from the machine's OpenSSL configuration, and matters only with a certificate on P-384.
-    pub p256_first: &'static str,
     /// A file's name and text.
     file: (&'static str, &'static str),
 }
 
 pub const NGINX: Recipe = Recipe {
     command: "nginx -p {dir} -c nginx.conf -e stderr",
-    p256_first: "",
     file: (
         "nginx.conf",
         "daemon off; master_process off; pid nginx.pid; events {}
@@ -39,7 +35,6 @@ pub const NGINX: Recipe = Recipe {
 
 pub const APACHE: Recipe = Recipe {
     command: "apache2 -X -d {dir} -f apache.conf",
-    p256_first: "",
     file: (
         "apache.conf",
         "LoadModule mpm_event_module /usr/lib/apache2/modules/mod_mpm_event.so
@@ -63,7 +58,6 @@ pub const APACHE: Recipe = Recipe {
 
 pub const HAPROXY: Recipe = Recipe {
     command: "haproxy -db -f haproxy.cfg",
-    p256_first: "curves prime256v1:secp384r1",
     file: (
         "haproxy.cfg",
         "global
@@ -79,7 +73,6 @@ pub const HAPROXY: Recipe = Recipe {
 
 pub const CADDY: Recipe = Recipe {
     command: "caddy run --config Caddyfile",
-    p256_first: "",
     file: (
         "Caddyfile",
         "{
@@ -98,26 +91,22 @@ pub const CADDY: Recipe = Recipe {
 
 pub const GNUTLS: Recipe = Recipe {
     command: "gnutls-serv --port {port} --x509certfile chain.pem --x509keyfile key.pem --httpdata response {settings}",
-    p256_first: "",
     file: ("response", "{page}"),
 };
 
 /// With `-HTTP` it sends a file as the whole response, head included.
 pub const OPENSSL: Recipe = Recipe {
     command: "openssl s_server -accept 127.0.0.1:{port} -cert chain.pem -cert_chain above.pem -key key.pem {settings}",
-    p256_first: "",
     file: ("response", "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n{page}"),
 };
 
 pub const JAVA: Recipe = Recipe {
     command: "java {settings} Server.java {port}",
-    p256_first: "",
     file: ("Server.java", include_str!("Server.java")),
 };
 
 pub const NODE: Recipe = Recipe {
     command: "node server.cjs",
-    p256_first: "ecdhCurve: 'P-256:P-384'",
     file: (
         "server.cjs",
         "const { createReadStream, readFileSync } = require('node:fs');
@@ -148,7 +137,7 @@ impl Server {
 
 impl Recipe {
     pub const fn new(command: &'static str, file: &'static str, text: &'static str) -> Self {
-        Self { command, p256_first: "", file: (file, text) }
+        Self { command, file: (file, text) }
     }
 
     /// Serves `page` as `/page.json`. A program that is not installed fails the test.
