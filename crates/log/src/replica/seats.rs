@@ -43,7 +43,7 @@ impl Seating {
             let seated = self.core.peers.roster().voter_ids().any(|id| id == self.core.id)
                 && heard.elapsed() < UNHEARD;
             if self.core.state() == State::Leader {
-                timeout(PATIENCE, self.leave_joint_roster()).await.ok();
+                timeout(PATIENCE, self.finish_changes()).await.ok();
             } else if self.core.raft().is_ok() && !seated {
                 let request = PeerRequest::Join { id: self.core.id, address: address.clone() };
                 if let Err(why) = self.core.peers.ask_any(request, PATIENCE).await
@@ -56,18 +56,22 @@ impl Seating {
         }
     }
 
-    /// A leader that died between the two steps of a swap leaves both sets of voters in force.
-    async fn leave_joint_roster(&self) -> Option<()> {
+    /// Clears up after a leader that died during a change of the roster.
+    ///
+    /// Between the two steps of a swap, it leaves both sets of voters in force. If its step was never committed, it
+    /// leaves a roster that the replicas go on showing each other as the newest. Logging the true one again outranks that.
+    async fn finish_changes(&self) -> Option<()> {
         let _changing = self.reseating.try_lock().ok()?;
-        let roster = self.core.inspect(|raft| raft.membership_config.clone())?;
-        let [_, next] = &roster.get_joint_config()[..] else { return None };
-        self.core
-            .raft()
-            .ok()?
-            .change_membership(ChangeMembers::ReplaceAllVoters(next.clone()), false)
-            .await
-            .ok()
-            .map(drop)
+        let (roster, vote) = self.core.inspect(|raft| (raft.membership_config.clone(), raft.vote))?;
+        let shown = *self.core.peers.roster().log_id();
+        let overwritten = shown > *roster.log_id() && shown.is_some_and(|id| id.leader_id < vote.leader_id);
+        let voters = match &roster.get_joint_config()[..] {
+            [_, next] => next,
+            [voters] if overwritten => voters,
+            _ => return None,
+        };
+        let change = ChangeMembers::ReplaceAllVoters(voters.clone());
+        self.core.raft().ok()?.change_membership(change, false).await.ok().map(drop)
     }
 
     /// Takes `id` one step towards its seat.
