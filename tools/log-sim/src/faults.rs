@@ -25,6 +25,8 @@ pub enum Fault {
     EmptyDisk,
     /// A seat gets a new key, disk and address.
     Replacement,
+    /// The leader is lost while it gives a seat to a replica with an empty disk.
+    InterruptedSwap,
     /// A bare quorum commits, one of its members forgets that, and the others go away.
     ForgetfulQuorum,
     /// A leader counts an acknowledgement, or a candidate a vote, that is then forgotten. Its last one comes late.
@@ -166,6 +168,7 @@ impl Faults {
                         .await;
                 };
             }
+            InterruptedSwap => return self.interrupted_swap().await,
             ForgetfulQuorum => return self.forgetful_quorum().await,
             ForgottenReply => return self.forgotten_reply().await,
             Partition => {
@@ -215,6 +218,18 @@ impl Faults {
             seat.start();
         }))
         .await;
+    }
+
+    async fn interrupted_swap(&self) {
+        let seats = self.shuffled(true);
+        let [leader, heir, ..] = seats[..] else { return };
+        self.forget(heir, an_ending(), 0, || heir.wipe()).await;
+        self.term_after(heir, 0).await;
+        wait_ms(draw(0..1500)).await;
+        // Its last entries reach only some.
+        cut(&[leader.machine], &machines(&seats[draw(1..seats.len())..]), a_while());
+        wait_ms(draw(0..400)).await;
+        restart(leader, an_ending(), a_while(), || ()).await;
     }
 
     /// Random faults seldom line up like this, and it is what the log's recovery is for.

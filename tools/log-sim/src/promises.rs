@@ -41,7 +41,7 @@ pub enum Promise {
     Time,
     /// Once the faults end, receipts are given again and every replica serves.
     Resumes,
-    /// No replica panics, exits or takes its own folder for damaged, and no honest request is refused.
+    /// No replica panics, exits or takes its own folder for damaged, and no request is refused without cause.
     Sound,
 }
 
