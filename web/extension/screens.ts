@@ -63,8 +63,8 @@ function rows(className: string, pairs: [Child, Child][]): HTMLElement {
   return h("dl", className, ...pairs.map(([name, value]) => h("div", {}, h("dt", {}, name), h("dd", {}, value))));
 }
 
-function promise({ atLeast, atMost, equals, all }: TemplateField): Child {
-  const it = all ? "each one" : "it";
+function promise({ atLeast, atMost, equals, all, sum }: TemplateField): Child {
+  const it = sum ? "the total" : all ? "each one" : "it";
   if (equals !== undefined) return foreign(`Only that ${it} is “${equals}”`);
   if (atLeast || atMost) return `Only that ${it} is ${boundsInWords(atLeast, atMost)}, not the amount`;
   return all ? "Every one, as your bank shows them" : "As your bank shows it";

@@ -80,6 +80,9 @@ pub(crate) fn walk(
         for (index, field) in request.fields().iter().enumerate().filter(|(_, it)| it.selector.is_in_body()) {
             let mut read = || {
                 let matches = select(field, picks[index] as usize, reader)?;
+                let is_empty_bound = matches.is_empty() && matches!(field.test, Test::Within(_));
+                let problem = "the proof is in a format that is older than bounds on empty lists";
+                Kind::Format.unless(edition == Edition::LATEST || !is_empty_bound, problem)?;
                 let pick = matches.first().and_then(|found| found.pick.clone());
                 counts[index] = pick.as_ref().map_or(matches.len(), Pick::among);
                 if claims_whole_list(field, matches.len()) && (has_link || reader.links_to_next()?) {
@@ -135,6 +138,7 @@ fn answer(template: &Template, field: &Field, matches: &[Match], reader: &mut Re
         matches.iter().try_for_each(|found| reader.check_sign(found))?;
     }
     match &field.test {
+        Test::Within(bounds) if field.sum => reader.bound_sum(matches, bounds).map(|()| Answer::Bounded),
         Test::Within(bounds) => {
             matches.iter().try_for_each(|found| reader.bound(found, bounds))?;
             Ok(Answer::Bounded)

@@ -55,7 +55,7 @@ impl Findings {
                     .iter()
                     .flat_map(|amount| texts.iter().map(|text| amount.check(text.as_bytes(), Medium::TEXT)));
                 if let Some(unmet) = checks.find_map(|checked| checked.err()) {
-                    return Err(Kind::Selector.error(&unmet).because(unmet.reason()));
+                    return Err(unmet.error());
                 }
                 let first = self.fields.entry(field.name.clone()).or_insert_with(|| texts.clone());
                 Kind::Selector.unless(*first == texts, "two fetches of the page disagree on it")
@@ -76,6 +76,8 @@ impl Findings {
         let finding = |kind, value: &str, item: Option<usize>| {
             let which = match item {
                 _ if picked => Some(format!("1 of {matches}, picked by the borrower")),
+                _ if field.sum => Some(format!("the total of {matches}")),
+                _ if matches == 0 && kind == FindingKind::AtMost => Some("the list is empty".to_owned()),
                 _ if !field.all || matches == 0 => None,
                 Some(index) => Some(format!("item {} of {matches}", index + 1)),
                 None => Some(format!("each of {matches}")),

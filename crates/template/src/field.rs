@@ -11,12 +11,14 @@ pub struct Field {
     pub label: String,
     /// Where it is.
     pub selector: Selector,
-    /// Whether it may be absent. It then meets no test but [`Test::Show`].
+    /// Whether it may be absent. See [`Field::may_be_absent`].
     pub optional: bool,
     /// Whether the borrower picks one of several matches.
     pub any: bool,
     /// Whether every match counts.
     pub all: bool,
+    /// Whether the bounds are on the total of all matches, and not on each. It implies `all`.
+    pub sum: bool,
     /// The author's word that one page of a longer list will do for `all` or an absence.
     pub partial: bool,
     /// The author's word that the amount's sign is always in its own text, and never beside it or a picture.
@@ -50,6 +52,14 @@ impl Field {
 
     /// Whether a page in which nothing matches can satisfy it.
     pub fn may_be_absent(&self) -> bool {
-        (self.optional || self.all) && matches!(self.test, Test::Show)
+        match &self.test {
+            Test::Show => self.optional || self.all,
+            Test::Within(bounds) if self.sum => bounds.admits_zero(),
+            // "Each is at least 5,000" would be true of no accounts, and tell the lender nothing.
+            Test::Within(bounds) => {
+                self.all && self.optional && bounds.at_least().is_none() && self.selector.names_container()
+            }
+            Test::Equals(_) | Test::EqualsHole(_) => false,
+        }
     }
 }

@@ -23,7 +23,9 @@ impl Template {
         let is_new = |it: &Request| it.content_type.is_some() || it.attachment || it.allow_no_alpn;
         self.link_by_login
             || self.requests.iter().any(is_new)
-            || self.fields().any(|field| field.partial || field.sign_inside || field.shows_skipped)
+            || self
+                .fields()
+                .any(|field| field.sum || field.partial || field.sign_inside || field.shows_skipped)
     }
 
     /// Whether the link holds only if one login is always one person. It isn't so where every response names

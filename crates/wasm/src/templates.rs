@@ -78,6 +78,7 @@ fn describe_field(field: &Field) -> Value {
     described["label"] = json!(field.label);
     described["any"] = json!(field.any);
     described["all"] = json!(field.all);
+    described["sum"] = json!(field.sum);
     described["showsSkipped"] = json!(field.shows_skipped);
     described
 }

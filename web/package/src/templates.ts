@@ -19,6 +19,8 @@ export interface TemplateField {
   label: string;
   any: boolean;
   all: boolean;
+  /** Whether the bounds are on the total of all matches. */
+  sum: boolean;
   /** Whether the proof also shows the tested values of the rows that the selector skips. */
   showsSkipped: boolean;
   /** With none of these four, the field's text is shown. */

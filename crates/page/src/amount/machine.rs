@@ -4,8 +4,9 @@
 use blindnotary_zk::relation::{Automaton, ByteSet, TooManyStates};
 
 use super::{
-    Amount, Medium,
+    Amount, Medium, Variants,
     compare::{Bound, Magnitude},
+    medium::DIRECTION_MARKS,
     spelling::{Decimals, Digits, Spelling},
 };
 use crate::Markup;
@@ -27,6 +28,10 @@ pub(super) struct Machine<'a> {
     bound: Bound,
     /// Whether white space collapses, and may surround the amount.
     collapses: bool,
+    /// The direction marks that are skipped outside the number.
+    marks: &'a [char],
+    /// Whether groups of two are read.
+    twos: bool,
     /// Each character, with each way to write it.
     ways: Vec<(char, Vec<u8>)>,
 }
@@ -51,7 +56,7 @@ enum Place {
     /// After a first digit of 0, which is the whole part.
     Zero,
     /// After so many digits of a group, which may be the first. Without grouping, only the first counts.
-    Whole { digits: u8, first: bool },
+    Whole { digits: u8, groups: Groups },
     /// After so many decimals. If any number may come, only the first counts.
     Fraction(u8),
     /// The sign and the value are `None` until they come. The value saturates.
@@ -60,8 +65,18 @@ enum Place {
     Suffix(usize),
 }
 
+/// The groups of digits before the one that is being read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Groups {
+    None,
+    /// One, which groups of two may follow as well as groups of three.
+    Short,
+    Twos,
+    Threes,
+}
+
 impl<'a> Machine<'a> {
-    pub fn new(spelling: &'a Spelling, medium: Medium, demand: Demand<'a>) -> Self {
+    pub fn new(spelling: &'a Spelling, medium: Medium, variants: Variants, demand: Demand<'a>) -> Self {
         let shift = if let Decimals::Implied(count) = spelling.digits.decimals { count } else { 0 };
         let bound = match demand {
             Demand::Not(amount) | Demand::AtLeast(amount) | Demand::AtMost(amount) => {
@@ -70,10 +85,19 @@ impl<'a> Machine<'a> {
             Demand::Nothing | Demand::NotNegative => Bound::ZERO,
         };
         let mut ways: Vec<_> = (b'0'..=b'9').map(|digit| (char::from(digit), vec![digit])).collect();
-        for symbol in spelling.symbols() {
-            ways.extend(medium.ways(symbol).into_iter().map(|way| (symbol, way)));
+        // After a right-to-left mark, groups that a space or an apostrophe parts are displayed in reverse order.
+        let marks: &[char] = match spelling.digits.group {
+            _ if !variants.marks => &[],
+            Some(' ' | '\'') => &DIRECTION_MARKS[..1],
+            _ => &DIRECTION_MARKS,
+        };
+        let twos = variants.twos && spelling.digits.group == Some(',');
+        for symbol in spelling.symbols().into_iter().chain(marks.iter().copied()) {
+            // A stored proof whose example has a mark was made without the marks' names.
+            let is_read = |way: &Vec<u8>| variants.marks || !matches!(&way[..], b"&lrm;" | b"&rlm;");
+            ways.extend(medium.ways(symbol).into_iter().filter(is_read).map(|way| (symbol, way)));
         }
-        Self { spelling, demand, bound, collapses: medium.markup == Markup::Html, ways }
+        Self { spelling, demand, bound, collapses: medium.markup == Markup::Html, marks, twos, ways }
     }
 
     pub fn accepts(&self, text: &[u8]) -> bool {
@@ -119,6 +143,13 @@ impl<'a> Machine<'a> {
                 next.push(reading);
                 next.extend(self.end_number(reading));
             }
+            let skips = |reading: &&Reading| {
+                let is_outside = matches!(reading.place, Place::Prefix(_) | Place::Suffix(_));
+                is_outside && reading.pending.is_empty() && self.marks.contains(symbol)
+            };
+            next.extend(
+                readings.iter().filter(skips).map(|&reading| Reading { pending: &way[1..], ..reading }),
+            );
         }
         next.sort_unstable();
         next.dedup();
@@ -147,13 +178,19 @@ impl<'a> Machine<'a> {
                 (form.suffix.get(at) == Some(&symbol)).then_some(Place::Suffix(at + 1))?
             }
             (Place::Prefix(_), Some(0)) => Place::Zero,
-            (Place::Prefix(_), Some(_)) => Place::Whole { digits: 1, first: true },
+            (Place::Prefix(_), Some(_)) => Place::Whole { digits: 1, groups: Groups::None },
             (place @ Place::Whole { .. }, Some(_)) if group.is_none() => place,
-            (Place::Whole { digits: digits @ 0..3, first }, Some(_)) => {
-                Place::Whole { digits: digits + 1, first }
+            (Place::Whole { digits: digits @ 0..3, groups }, Some(_)) => {
+                Place::Whole { digits: digits + 1, groups }
             }
-            (place @ Place::Whole { .. }, None) if group == Some(symbol) && ends_whole(place) => {
-                Place::Whole { digits: 0, first: false }
+            (Place::Whole { digits, groups }, None) if group == Some(symbol) => {
+                let groups = match (groups, digits) {
+                    (Groups::None, 1 | 2) if self.twos => Groups::Short,
+                    (Groups::Short | Groups::Twos, 2) => Groups::Twos,
+                    (Groups::None, _) | (Groups::Short | Groups::Threes, 3) => Groups::Threes,
+                    _ => return None,
+                };
+                Place::Whole { digits: 0, groups }
             }
             (place, None) if mark == Some(symbol) && ends_whole(place) => Place::Fraction(0),
             (Place::Fraction(count), Some(_)) => match decimals {
@@ -208,5 +245,5 @@ impl<'a> Machine<'a> {
 
 /// Whether the digits so far are a whole part.
 fn ends_whole(place: Place) -> bool {
-    matches!(place, Place::Zero | Place::Whole { digits: 3, .. } | Place::Whole { first: true, .. })
+    matches!(place, Place::Zero | Place::Whole { digits: 3, .. } | Place::Whole { groups: Groups::None, .. })
 }

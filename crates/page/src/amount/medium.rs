@@ -8,7 +8,12 @@ use crate::Markup;
 const ALIKE: [&[char]; 3] =
     [&[' ', '\u{a0}', '\u{202f}', '\u{2009}'], &['-', '\u{2212}'], &['\'', '\u{2019}']];
 
-const ENTITIES: [(char, &str); 10] = [
+/// The left-to-right mark and the right-to-left one. Unlike overrides, they can't reverse a run of digits.
+pub(super) const DIRECTION_MARKS: [char; 2] = ['\u{200e}', '\u{200f}'];
+
+const ENTITIES: [(char, &str); 12] = [
+    ('\u{200e}', "lrm"),
+    ('\u{200f}', "rlm"),
     ('\u{a0}', "nbsp"),
     ('\u{2009}', "thinsp"),
     ('\u{2212}', "minus"),

@@ -7,13 +7,18 @@ mod compare;
 mod machine;
 mod medium;
 mod spelling;
+mod total;
+mod variants;
+
+use std::sync::LazyLock;
 
 pub use blindnotary_zk::relation::Amount;
 use blindnotary_zk::relation::{Automaton, Shape};
 
 use self::machine::{Demand, Machine};
-pub use self::{medium::Medium, spelling::Spelling};
-use crate::error::{Kind, Result};
+pub use self::{medium::Medium, spelling::Spelling, total::MAX_TERMS};
+pub(crate) use self::{total::Sum, variants::Variants};
+use crate::error::{Error, Kind, Result};
 
 /// The most characters in a bound on a hidden amount. It limits the work that a proof can ask of a verifier.
 pub const MAX_BOUND_LEN: usize = 24;
@@ -49,6 +54,11 @@ impl Unmet {
     /// A stable name, which tells a text that is no amount from an amount out of bounds.
     pub fn reason(&self) -> &'static str {
         if matches!(self, Self::Spelling(_)) { "spelling" } else { "unmet" }
+    }
+
+    /// This refusal as an error of its field.
+    pub fn error(&self) -> Error {
+        Kind::Selector.error(self).because(self.reason())
     }
 }
 
@@ -97,6 +107,13 @@ impl Bounds {
         self.at_most.as_ref()
     }
 
+    /// Whether zero, the sum of no amounts, is within the bounds.
+    pub fn admits_zero(&self) -> bool {
+        let zero = &"0".parse().expect("zero is an amount");
+        self.at_least().is_none_or(|least| is_at_least(zero, least))
+            && self.at_most().is_none_or(|most| is_at_least(most, zero))
+    }
+
     /// Whether whatever meets these bounds meets `other`. The same digits may be cents in another spelling,
     /// so that takes the same one.
     pub fn implies(&self, other: &Self) -> bool {
@@ -109,7 +126,7 @@ impl Bounds {
 
     /// Checks the bytes of a value, without its quotes if it has any.
     pub fn check(&self, raw: &[u8], medium: Medium) -> std::result::Result<(), Unmet> {
-        let meets = |demand| Machine::new(&self.spelling, medium, demand).accepts(raw);
+        let meets = |demand| Machine::new(&self.spelling, medium, Variants::ALL, demand).accepts(raw);
         if !meets(Demand::Nothing) {
             return Err(Unmet::Spelling(self.spelling.to_string()));
         }
@@ -147,6 +164,11 @@ impl Bounds {
 
     /// Hidden bytes have all of these shapes exactly if [`Bounds::check`] passes them.
     pub fn shapes(&self, medium: Medium) -> Result<Vec<Shape>> {
+        self.shapes_of(medium, Variants::ALL)
+    }
+
+    /// Like [`Bounds::shapes`], for amounts that need no other `variants`.
+    pub(crate) fn shapes_of(&self, medium: Medium, variants: Variants) -> Result<Vec<Shape>> {
         let mut demands: Vec<Demand> = self.at_least().map(Demand::AtLeast).into_iter().collect();
         demands.extend(self.at_most().map(Demand::AtMost));
         if demands.is_empty() {
@@ -154,7 +176,8 @@ impl Bounds {
         }
         self.check_length()?;
         let too_long = |_| Kind::TooLarge.error("the bound or the amount's example is too long to be proved");
-        let shape = |demand| Machine::new(&self.spelling, medium, demand).automaton().map_err(too_long);
+        let shape =
+            |demand| Machine::new(&self.spelling, medium, variants, demand).automaton().map_err(too_long);
         demands.into_iter().map(|demand| shape(demand).map(Shape::Automaton)).collect()
     }
 }
@@ -171,12 +194,14 @@ pub(crate) fn effort(len: usize) -> usize {
 /// The JSON numbers whose value isn't that of the decimal `plain`.
 pub(crate) fn other_than(plain: &str) -> Result<Shape> {
     let amount = plain.parse().map_err(|error| Kind::Selector.error(error))?;
-    let automaton = Machine::new(&Spelling::default(), Medium::TEXT, Demand::Not(&amount)).automaton();
+    let automaton =
+        Machine::new(&Spelling::default(), Medium::TEXT, Variants::default(), Demand::Not(&amount))
+            .automaton();
     automaton.map(Shape::Automaton).map_err(|error| Kind::TooLarge.error(error))
 }
 
 /// Every text but those like `12.000`, whose point may separate thousands.
-pub(crate) fn one_reading() -> Shape {
+pub(crate) static ONE_READING: LazyLock<Shape> = LazyLock::new(|| {
     // The digits before and after the point, or `None` once the text is unlike that.
     let step = |state: &Option<(u8, Option<u8>)>, byte| {
         Some(state.and_then(|state| match (state, byte) {
@@ -189,4 +214,4 @@ pub(crate) fn one_reading() -> Shape {
     };
     let automaton = Automaton::explore(Some((0, None)), step, |state| !matches!(state, Some((_, Some(3)))));
     Shape::Automaton(automaton.expect("it has a few dozen states"))
-}
+});

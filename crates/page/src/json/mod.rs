@@ -1,11 +1,13 @@
 //! JSON whose keys and values stay hidden: stepping over it, and searching it.
 
+mod assignment;
 mod filter;
 mod guard;
 mod paging;
 mod rest;
 mod search;
 
+pub(crate) use assignment::assigned;
 pub(crate) use guard::unguarded;
 pub(crate) use paging::links_to_next;
 pub(crate) use rest::{check_rest, has_second_text};

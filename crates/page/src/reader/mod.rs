@@ -1,5 +1,6 @@
 //! Finding what a selector names in a body, and showing it or telling where it lies.
 
+mod bound;
 mod select;
 mod sign;
 
@@ -8,7 +9,6 @@ use std::{fmt::Display, ops::Range};
 use encoding_rs::UTF_8;
 
 use crate::{
-    amount::{self, Bounds, Medium},
     body::Page,
     charset,
     edition::Edition,
@@ -75,6 +75,7 @@ pub struct Reader<'r, 'a> {
     weak_absence: Option<(Selector, &'static str)>,
     has_absence: bool,
     shows_skipped: bool,
+    made_shapes: bound::MadeShapes,
 }
 
 impl Page {
@@ -102,6 +103,7 @@ impl<'r, 'a> Reader<'r, 'a> {
             weak_absence: None,
             has_absence: false,
             shows_skipped: false,
+            made_shapes: Vec::new(),
         }
     }
 
@@ -198,30 +200,6 @@ impl<'r, 'a> Reader<'r, 'a> {
             [] => Err(Kind::Selector.error("the element is empty")),
             _ => Err(Kind::Selector.error("tags split the element's text; select the innermost element")),
         }
-    }
-
-    /// Requires a match to be an amount that meets `bounds`. It stays hidden.
-    pub fn bound(&mut self, found: &Match, bounds: &Bounds) -> Result<()> {
-        let Raw { ranges, markup, encoding } = self.raw(found)?;
-        let medium = Medium { markup, encoding };
-        self.check_sign(found)?;
-        let is_number = matches!(found.place, Place::Json(Node { string: None, .. }));
-        if !is_number
-            && bounds.depends_on_locale()
-            && !self
-                .tape
-                .ask_new(self.edition, |tape| tape.has_shape(ranges.clone(), amount::one_reading()))?
-        {
-            self.object("spelling", "the value reads two ways, since a point before three digits can separate thousands. Give the \
-                 page's spelling of 1234.56 as the amount's example: 1.235 or 1234.560")?;
-        }
-        if ranges.iter().all(|range| self.tape.known(range.clone()).is_some()) {
-            return bounds
-                .check(&self.tape.gather(&ranges), medium)
-                .map_err(|unmet| Kind::Selector.error(&unmet).because(unmet.reason()));
-        }
-        self.tape.spend(bounds.effort())?;
-        bounds.shapes(medium)?.into_iter().try_for_each(|shape| self.tape.require(ranges.clone(), shape))
     }
 
     /// Requires what `threshold` says, which is the one with this `index`.

@@ -91,13 +91,16 @@ impl Reader<'_, '_> {
 
     /// The attribute that `query` names of each of `elements`, or without one each element's text.
     fn sources(&mut self, query: &Query, elements: Found<NodeId>, quantity: Quantity) -> Result<Found<Text>> {
+        let edition = self.edition;
         let (document, tape) = self.document()?;
         let mut sources = Found::new(elements.notes);
         sources.notes.has_container |= !elements.matches.is_empty() && query.is_particular(query.css.len());
         sources.notes.in_list = elements.matches.len() > 1;
         for (element, ancestry) in elements.matches {
             let Some(name) = &query.attribute else {
-                sources.matches.push((document.source(element)?, ancestry));
+                let source = document.source(element)?;
+                let source = if edition >= Edition::V3 { json::assigned(tape, source)? } else { source };
+                sources.matches.push((source, ancestry));
                 continue;
             };
             match document.attribute(tape, element, name) {

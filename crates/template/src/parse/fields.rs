@@ -25,6 +25,7 @@ const KEYS: &[&str] = &[
     "optional",
     "any",
     "all",
+    "sum",
     "partial",
     "sign_inside",
     "shows_skipped",
@@ -88,9 +89,10 @@ fn field(name: &str, json: &Json, at: String, mistakes: &mut Mistakes) -> Option
     object.require("select", mistakes);
     let selector = object.text("select", mistakes).map(selector);
     let selector = selector.and_then(|selector| mistakes.note(&object.at("select"), selector));
-    let [optional, any, all, partial, sign_inside, shows_skipped] =
-        ["optional", "any", "all", "partial", "sign_inside", "shows_skipped"]
+    let [optional, any, all, sum, partial, sign_inside, shows_skipped] =
+        ["optional", "any", "all", "sum", "partial", "sign_inside", "shows_skipped"]
             .map(|key| object.flag(key, mistakes).unwrap_or(false));
+    let all = all || sum;
     let label = object.text("label", mistakes).unwrap_or(name).to_owned();
     let spelling = Spelling::new(object.text("amount", mistakes), object.text("negative", mistakes));
     let key = if object.get("amount").is_some() { "amount" } else { "negative" };
@@ -105,6 +107,7 @@ fn field(name: &str, json: &Json, at: String, mistakes: &mut Mistakes) -> Option
         optional,
         any,
         all,
+        sum,
         partial,
         sign_inside,
         shows_skipped,
@@ -112,6 +115,8 @@ fn field(name: &str, json: &Json, at: String, mistakes: &mut Mistakes) -> Option
         shown_amount,
     };
     mistakes.unless(!(any && all), &object.at, "a field has any or all, not both");
+    let problem = "a sum needs at_least or at_most. To see each amount, use all";
+    mistakes.unless(!sum || matches!(field.test, Test::Within(_)), &object.at("sum"), problem);
     mistakes.unless(!all || field.hole().is_none(), &object.at("all"), "a hole has one value, so use any");
     let needs_body = any || all || matches!(field.test, Test::Within(_) | Test::EqualsHole(_));
     let problem = "bounds, holes, any and all need a selector of JSON or HTML";

@@ -46,6 +46,7 @@ mod shape;
 mod statement;
 #[cfg(test)]
 mod tests;
+mod total;
 mod transcript;
 mod verifier;
 mod witness;
@@ -62,6 +63,7 @@ pub use head_start::HeadStart;
 pub use languages::{Container, JSON_REST_DEPTH};
 use layout::Layout;
 pub use shape::{ByteSet, Shape};
+pub use total::{Term, Total};
 
 /// The most blocks that one proof covers: 8 MiB of text.
 pub const MAX_BLOCKS: usize = 1 << 19;

@@ -1,10 +1,13 @@
 //! Shapes of hidden text, as constraints on its bits.
 
+use std::sync::Arc;
+
 use zeroize::Zeroizing;
 
 use super::algebra::{Bit, Octet, Ring, octet};
 use super::amount::Amount;
 use super::automaton::Automaton;
+use super::total::Total;
 
 /// A set of byte values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -45,6 +48,8 @@ pub enum Shape {
     AtLeast(Amount),
     /// A text that the automaton accepts.
     Automaton(Automaton),
+    /// Numbers whose sum is within bounds.
+    Total(Arc<Total>),
 }
 
 impl Shape {
@@ -58,7 +63,9 @@ impl Shape {
         match self {
             Self::Without(set) => text.iter().fold(true, |all, &byte| all & !set.contains(byte)),
             Self::Automaton(automaton) => automaton.admits(text),
-            Self::JsonString | Self::AtLeast(_) => self.trace(text, &mut Zeroizing::new(Vec::new())),
+            Self::JsonString | Self::AtLeast(_) | Self::Total(_) => {
+                self.trace(text, &mut Zeroizing::new(Vec::new()))
+            }
         }
     }
 
@@ -71,7 +78,7 @@ impl Shape {
                 Automaton::explore((), |_, byte| (!set.contains(byte)).then_some(()), |_| true).ok()
             }
             Self::JsonString => Automaton::explore(false, in_string, |escaped| !escaped).ok(),
-            Self::AtLeast(_) => None,
+            Self::AtLeast(_) | Self::Total(_) => None,
             Self::Automaton(automaton) => Some(automaton.clone()),
         }
     }
@@ -103,6 +110,7 @@ impl Shape {
             Self::Without(_) => 0,
             Self::JsonString => len,
             Self::AtLeast(_) => Amount::hints(len),
+            Self::Total(total) => total.hints(len),
             Self::Automaton(automaton) => len * automaton.state_bits(),
         }
     }
@@ -127,6 +135,7 @@ impl Shape {
                 checker.require_zero(escaped);
             }
             Self::AtLeast(amount) => amount.constrain(text, checker),
+            Self::Total(total) => total.constrain(text, checker),
             Self::Automaton(_) => checker.require_zero(C::Bit::bit(true)),
         }
     }
@@ -147,6 +156,10 @@ impl Shape {
             Self::Automaton(automaton) => {
                 out.push(3);
                 out.extend(automaton.digest());
+            }
+            Self::Total(total) => {
+                out.push(4);
+                total.encode(out);
             }
         }
     }

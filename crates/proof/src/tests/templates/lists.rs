@@ -7,7 +7,7 @@ use crate::format::{Parsed, Unsigned};
 
 const LOANS: &str = r#"{"loans":[{"owed":8000},{"owed":9000}]}"#;
 
-fn fetched(fields: Value, body: &str) -> Loan {
+pub(super) fn fetched(fields: Value, body: &str) -> Loan {
     let mut loan = of_fields(fields);
     let content_type = if body.starts_with('<') { "text/html" } else { "application/json" };
     loan.fetch((get("/", "", "").0, page(content_type, body)));

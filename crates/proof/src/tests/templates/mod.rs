@@ -9,6 +9,7 @@ mod lists;
 mod picks;
 mod pipelines;
 mod responses;
+mod totals;
 
 use blindnotary_template::Template;
 use serde_json::{Value, json};

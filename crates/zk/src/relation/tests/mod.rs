@@ -9,6 +9,7 @@ mod keys;
 mod lying;
 mod scanning;
 mod shapes;
+mod totals;
 
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use blindnotary_crypto::{Gf128, Prg};

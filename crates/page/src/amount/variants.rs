@@ -1,0 +1,37 @@
+//! The rarer ways to write an amount: with direction marks, or with digits grouped in twos.
+
+use std::ops::Range;
+
+use super::{Medium, medium::DIRECTION_MARKS};
+use crate::{error::Result, tape::Tape};
+
+/// Which of the rarer ways a machine reads. Each makes its automaton larger, so a hidden amount is read with
+/// them only if the proof discloses a trace of them. An amount has the same value in every machine that reads
+/// it, so a prover gains nothing by choosing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Variants {
+    /// Direction marks before the first digit and after the last.
+    pub marks: bool,
+    /// Groups of two before the last group of three, as in `1,25,000`.
+    pub twos: bool,
+}
+
+impl Variants {
+    pub const ALL: Self = Self { marks: true, twos: true };
+
+    /// Those that the amount in `ranges` needs. Discloses one mark, and the two commas around one group of two.
+    pub fn of(tape: &mut Tape, ranges: &[Range<usize>], medium: Medium) -> Result<Self> {
+        let text = tape.gather(ranges);
+        let mut show = |at: Range<usize>| {
+            let mut places = ranges.iter().cloned().flatten().skip(at.start).take(at.len());
+            places.try_for_each(|at| tape.byte(at).map(drop))
+        };
+        let mark = DIRECTION_MARKS.into_iter().flat_map(|mark| medium.ways(mark)).find_map(|way| {
+            text.windows(way.len()).position(|window| window == way).map(|at| at..at + way.len())
+        });
+        mark.clone().map_or(Ok(()), &mut show)?;
+        let group = text.windows(4).position(|window| matches!(window, [b',', _, _, b',']));
+        group.into_iter().flat_map(|at| [at, at + 3]).try_for_each(|at| show(at..at + 1))?;
+        Ok(Self { marks: mark.is_some(), twos: group.is_some() })
+    }
+}
