@@ -235,7 +235,7 @@ fn a_refusal_names_its_cause() {
     refuses(JSON, "[1,2]", "$[*]", "two matches");
     refuses(HTML, "<p><p><p>", "css:p", "3 matches");
     refuses(HTML, "<input id=a>", "#a", ">> @value");
-    refuses(HTML, "<script id=a>var a = {}</script>", "#a >> /a", "before >> isn't JSON");
+    refuses(HTML, "<script id=a>var a = {}; go()</script>", "#a >> /a", "before >> isn't JSON");
     refuses(JSON, r#"{"d":{}}"#, "/d >> /a", "isn't a string");
     refuses(JSON, r#"{"a":{"n":1},"a":{"n":2}}"#, "$[?@.n==1]", "\"a\" is repeated");
     refuses("application/json;charset=GBK", "{}", "/a", "GBK");
