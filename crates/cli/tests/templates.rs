@@ -98,6 +98,8 @@ fn a_draft_leaves_undecided_what_may_be_a_secret_or_choose_the_answer() {
         ("/a?extensions=%7B%22persistedQuery%22:1%7D", "extensions", "persisted"),
         ("/a -b AWSALB=abc123", "AWSALB", "abc123"),
         ("/a -b sessionPrefs=currency-is-the-dollar", "sessionPrefs", "dollar"),
+        ("/a -b token=USDC", "token2", "USDC"),
+        ("/a?query=%7Baccount(id:47110815)%7Bb%7D%7D", "query", "4711"),
         ("/a -H X-View:practice", "view", "practice"),
         ("/a -d pwd=CorrectHorse", "pwd", "Horse"),
         (&format!(r#"/a {json} {{"auth":{{"code":["abcdefgh"]}}}}"#), "code", "abcdefgh"),
@@ -109,7 +111,8 @@ fn a_draft_leaves_undecided_what_may_be_a_secret_or_choose_the_answer() {
             undecided == [name] && !is_valid && !request.to_string().contains(text),
             "{undecided:?} {request}"
         );
-        let (request, _, is_valid) = draft(&format!("{rest} --constant {name}"));
+        let (request, _, is_valid) =
+            draft(&format!("{rest} -H Authorization:Bearer␣ann-token --constant {name}"));
         assert!(is_valid && request.to_string().contains(text), "{request}");
     }
 }
@@ -118,7 +121,11 @@ fn a_draft_leaves_undecided_what_may_be_a_secret_or_choose_the_answer() {
 fn a_draft_of_a_plain_request_is_ready_and_has_only_the_login_as_a_hole() {
     let target = "/retail-v2/psd2-api/getBalancesV2?includeAuthorizations=true&view=all";
     for (login, header, drafted) in [
-        ("-b SESSION=abc;currency=USD;_ga=GA1.2.345", "Cookie", "SESSION={{SESSION}}; currency=USD"),
+        (
+            "-b SESSION=0123456789abcdef;currency=USD;_ga=GA1.2.345",
+            "Cookie",
+            "SESSION={{SESSION}}; currency=USD",
+        ),
         ("-b hb=0123456789abcdef", "Cookie", "hb={{hb}}"),
         ("-u ann:hush", "Authorization", "Basic {{token}}"),
         ("-H X-Identity:Bearer␣e.y.J", "X-Identity", "Bearer {{identity}}"),
@@ -132,17 +139,42 @@ fn a_draft_of_a_plain_request_is_ready_and_has_only_the_login_as_a_hole() {
 }
 
 #[test]
+fn neither_a_name_nor_an_equal_text_makes_a_setting_a_hole() {
+    let (_, undecided, _) = draft("/a -b u=ab12cd34;sortkey=currency-USD-descending");
+    assert_eq!(undecided.len(), 2, "{undecided:?}");
+    let (_, undecided, _) = draft("/a?account=1000&limit=1000 -u ann:hush --hole account");
+    assert_eq!(undecided, ["limit"]);
+    let (request, _, is_valid) = draft("/a?t=0123456789abcdef -b SID=0123456789abcdef");
+    assert!(is_valid && request["url"] == "https://bank.example/a?t={{SID}}", "{request}");
+}
+
+#[test]
+fn a_failed_handshake_gives_no_draft() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    let dir = tempfile::tempdir().unwrap();
+    let line = format!(
+        "template new --json --reveal /a -o t.json https://bank.test:{port}/ --resolve bank.test:{port}:127.0.0.1"
+    );
+    let failed = rig::blindnotary(&dir, &line);
+    assert!(failed.code != 0 && failed.stdout.contains("--offline"), "{}", failed.stdout);
+    assert!(!dir.path().join("t.json").exists());
+    rig::blindnotary(&dir, &format!("{line} --offline")).ok();
+}
+
+#[test]
 fn what_is_equal_in_two_logins_is_a_constant_and_what_differs_is_still_the_authors_to_decide() {
-    let other = "--next https://bank.example/accounts/2002?limit=1000 -b SID=bob;mode=live";
+    let other = "--next https://bank.example/accounts/2002?limit=1000 -b SID=bob-0123456789abcdef;mode=live";
     let (request, undecided, _) =
-        draft(&format!("/accounts/1001?limit=1000 -b SID=ann;mode=live;own=annlee {other}"));
+        draft(&format!("/accounts/1001?limit=1000 -b SID=ann-0123456789abcdef;mode=live;own=annlee {other}"));
     assert_eq!(request["url"], "https://bank.example/accounts/{{?account}}?limit=1000");
     assert!(
         request["headers"]["Cookie"] == "SID={{SID}}; mode=live" && undecided == ["account"],
         "{request}"
     );
 
-    let same = "https://bank.example/?k=hush-hush -b SID=ann";
+    let same = "https://bank.example/?k=hush-hush -b SID=ann-0123456789abcdef";
     let line = format!("template new --json --offline --reveal /a -o t.json {same} --next {same}");
     let dir = tempfile::tempdir().unwrap();
     rig::blindnotary(&dir, &line).refused(2, "different customers");

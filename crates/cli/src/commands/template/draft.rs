@@ -75,7 +75,7 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     if !args.offline {
         // A mistake in the flags shouldn't have to wait for the server.
         draft_template(&request, &options)?;
-        options.server = handshake(&request, &args.server, output)?;
+        options.server = Some(handshake(&request, &args.server)?);
     }
     let Drafted { text, undecided, shared, left_out } = draft_template(&request, &options)?;
     files::write(&args.template, text.as_bytes())?;
@@ -104,17 +104,17 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     output.result(&json!({ "valid": false, "undecided": undecided }), text)
 }
 
-/// What the server's handshake shows, or nothing if there is none. No request is sent.
-fn handshake(request: &Request, server: &ServerArgs, output: &Output) -> Result<Option<Details>, Failure> {
+/// What the server's handshake shows. No request is sent.
+fn handshake(request: &Request, server: &ServerArgs) -> Result<Details, Failure> {
     let name = request.host().parse().map_err(Error::from)?;
     let target = Target { name: &name, port: request.port(), roots: &server.roots()?, only_tls13: false };
     let now_ms = crate::now().as_millis() as u64;
     crate::block_on(async {
-        let probed = target.probe(&server.platform(), now_ms).await;
-        let note = |error: Error| {
-            output
-                .note(format_args!("warning: the draft pins no certificate: {}", escape(&error.to_string())))
-        };
-        Ok(probed.map_err(note).ok())
+        target.probe(&server.platform(), now_ms).await.map_err(|error| {
+            let problem = format!(
+                "the draft can't pin the bank's certificate: {error}. To draft without a pin, add --offline"
+            );
+            Failure::local("template", problem)
+        })
     })
 }

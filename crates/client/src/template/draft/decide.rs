@@ -71,7 +71,7 @@ const TRACKING_COOKIES: &[&str] = &[
 ];
 /// A value of at most this length is too short to be a secret.
 const TRIVIAL_LEN: usize = 3;
-/// A shorter value is too short to be the only login of a request.
+/// A shorter value is too short to be taken for a login.
 const LOGIN_LEN: usize = 16;
 
 /// What becomes of a value.
@@ -102,10 +102,11 @@ pub fn decide(
         decisions[index] = Decision::Hole(slots[index].name.clone());
     }
     let holes = slots.iter().zip(decisions.clone()).filter(|(_, decision)| is_hole(decision));
-    for (hole, decision) in holes.collect::<Vec<_>>().into_iter().rev() {
-        // One value gets one hole, wherever it stands.
+    // One value gets one hole, wherever it stands. Two short ones may be equal by chance.
+    let long_holes = Vec::from_iter(holes.filter(|(hole, _)| hole.text.len() >= LOGIN_LEN));
+    for (hole, decision) in long_holes.into_iter().rev() {
         for (_, other) in slots.iter().zip(&mut decisions).filter(|(slot, _)| slot.text == hole.text) {
-            if *other == Decision::Undecided || (is_hole(other) && hole.text.len() >= LOGIN_LEN) {
+            if *other == Decision::Undecided || is_hole(other) {
                 *other = decision.clone();
             }
         }
@@ -166,7 +167,8 @@ fn counterpart<'s>(slot: &Slot, others: &'s [Slot]) -> Option<&'s Slot> {
 fn is_login(slot: &Slot) -> bool {
     match slot.part {
         Part::Header => slot.scheme.is_some() || (slot.key == "authorization" && !slot.text.is_empty()),
-        Part::Cookie => is_login_cookie(&slot.key) && !is_flag(&slot.text),
+        // A short one may be a setting, as in `token=USDC`.
+        Part::Cookie => is_login_cookie(&slot.key) && slot.text.len() >= LOGIN_LEN,
         _ => false,
     }
 }
@@ -174,11 +176,9 @@ fn is_login(slot: &Slot) -> bool {
 /// The page needs a login, so a cookie or a header is it if no other value could be.
 fn login_by_elimination(slots: &[Slot], decisions: &[Decision]) -> Option<usize> {
     let open = Vec::from_iter((0..slots.len()).filter(|&index| decisions[index] == Decision::Undecided));
-    let long = Vec::from_iter(open.iter().copied().filter(|&index| slots[index].text.len() >= LOGIN_LEN));
-    let [only] = long[..] else { return None };
-    let Slot { part, key, .. } = &slots[only];
-    (matches!(part, Part::Header | Part::Cookie) && (open.len() == 1 || has_secrets_name(key)))
-        .then_some(only)
+    let [only] = open[..] else { return None };
+    let Slot { part, text, .. } = &slots[only];
+    (matches!(part, Part::Header | Part::Cookie) && text.len() >= LOGIN_LEN).then_some(only)
 }
 
 fn is_header_in(slot: &Slot, list: &[&str]) -> bool {
@@ -203,11 +203,12 @@ fn is_flag(text: &str) -> bool {
 /// Whether the value can't be a secret of the author's.
 fn is_harmless(slot: &Slot) -> bool {
     let is_graphql = match slot.key.as_str() {
-        // A string inside the query could be anything.
+        // A string or a long number inside the query could be anything.
         "query" => {
             (slot.text.contains('{') || slot.text.contains("%7B"))
                 && !slot.text.contains('"')
                 && !slot.text.contains("%22")
+                && slot.text.split(|c: char| !c.is_ascii_digit()).all(|run| run.len() <= TRIVIAL_LEN)
         }
         key => ["operationName", "extensions.persistedQuery.sha256Hash"].contains(&key),
     };
