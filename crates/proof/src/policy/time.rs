@@ -5,6 +5,8 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use jiff::fmt::rfc2822::DateTimeParser;
+
 use super::{expect, roughly, unmet};
 use crate::{Piece, View, error::Result};
 
@@ -15,8 +17,8 @@ const CLOCK_ERROR_MS: u64 = 5 * 60_000;
 /// A clock that is further behind than a wrong time zone explains would make old proofs look new.
 const MAX_AHEAD_MS: u64 = 24 * 3_600_000;
 
-/// What a response's headers say of when it was made. As in an HTTP cache, a value that can't be read
-/// counts as absent.
+/// What a response's headers say of when it was made. A value that breaks HTTP's grammar still counts
+/// if it holds a time. One that holds none tells no more than a missing header.
 pub(super) struct Stamps {
     /// `Age`: how long a cache has held it.
     cached_ms: u64,
@@ -28,12 +30,12 @@ impl Stamps {
     /// Fails if the proof hides either header. Of several values, the oldest counts.
     pub fn of(view: &View) -> Result<Self> {
         let ages = shown_values(view, "Age")?;
-        let ages = ages.iter().flat_map(|list| list.split(',')).flat_map(|age| age.trim().parse::<f64>());
-        let dates = shown_values(view, "Date")?.into_iter().flat_map(httpdate::parse_http_date);
-        let dates = dates.flat_map(|date| date.duration_since(UNIX_EPOCH));
+        let ages = ages.iter().flat_map(|list| list.split([',', ';']));
+        let ages =
+            ages.flat_map(|age| age.trim_matches(|c: char| !c.is_ascii_digit() && c != '-').parse::<f64>());
         Ok(Self {
             cached_ms: ages.map(|seconds| (1000.0 * seconds) as u64).max().unwrap_or(0),
-            date_ms: dates.map(|date| date.as_millis() as u64).min(),
+            date_ms: shown_values(view, "Date")?.into_iter().filter_map(date_ms).min(),
         })
     }
 
@@ -41,6 +43,15 @@ impl Stamps {
     fn dated_before(&self, time_ms: u64) -> u64 {
         self.date_ms.map_or(0, |date_ms| time_ms.saturating_sub(date_ms + CLOCK_ERROR_MS))
     }
+}
+
+/// Reads a date as HTTP spells one, or as mail and ISO 8601 do, which some servers take for the same.
+fn date_ms(text: &str) -> Option<u64> {
+    if let Ok(date) = httpdate::parse_http_date(text) {
+        return Some(date.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64);
+    }
+    let date = DateTimeParser::new().relaxed_weekday(true).parse_timestamp(text).or_else(|_| text.parse());
+    date.ok()?.as_millisecond().try_into().ok()
 }
 
 fn shown_values<'a>(view: &'a View, name: &str) -> Result<Vec<&'a str>> {

@@ -42,6 +42,25 @@ fn age_and_date_count_against_the_limit_on_age() {
 }
 
 #[test]
+fn a_misspelled_age_or_date_still_counts() {
+    let (mut loan, page) = one_page();
+    for header in [
+        "Age: \"@\"",
+        "Age: @s",
+        "Age: @;x=1",
+        "Date: Sun, 5 Jan # 10:00:00 GMT",
+        "Date: Mon, 05 Jan # 10:00:00 +0000",
+        "Date: Sun, 05 Jan # 10:00:00 UTC",
+        "Date: #-01-05T10:00:00Z",
+    ] {
+        let [old, fresh] =
+            [("90000", "2020"), ("9", "2999")].map(|(age, year)| header.replace('@', age).replace('#', year));
+        refused(loan.fetch(with(&old, page.clone())).lie(), Kind::Policy, "old, more than 24 hours");
+        assert!(loan.fetch(with(&fresh, page.clone())).lie().is_ok(), "{fresh}");
+    }
+}
+
+#[test]
 fn neither_header_can_be_hidden_from_a_lender() {
     let (mut loan, page) = one_page();
     for hidden in
