@@ -187,12 +187,18 @@ impl Credentials {
         }
     }
 
-    /// Adds whatever looks like a token in a whole object, body or range that a template shows. Nobody has said
-    /// what such a text holds, and the borrower didn't choose it.
-    pub(crate) fn add_unread(&mut self, field: &str, text: &[u8]) {
-        let cut = self.cut.clone();
-        for word in cut.iter().map(|text| &text[..]).chain([text]).flat_map(tokens::random_words) {
-            self.add("token in the field", field, word);
+    /// Adds whatever looks like a token in a text that a template shows, since the borrower didn't choose it.
+    ///
+    /// A body, a range (`is_bulk`), an object or a script may hold anything, so it is judged most strictly. A text of
+    /// several words isn't judged, since a payment's memo often has a reference that looks random.
+    pub(crate) fn add_field(&mut self, field: &str, text: &str, is_bulk: bool) {
+        let is_bulk = is_bulk || text.contains('{') || text.trim_start().starts_with('[');
+        let cut = if is_bulk { self.cut.clone() } else { Vec::new() };
+        let judged = (is_bulk || !text.trim().contains(char::is_whitespace)).then_some(text.as_bytes());
+        for text in cut.iter().map(|text| &text[..]).chain(judged) {
+            for word in tokens::encoded_words(text).chain(tokens::random_words(text).filter(|_| is_bulk)) {
+                self.add("token in the field", field, word);
+            }
         }
     }
 

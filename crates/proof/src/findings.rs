@@ -113,6 +113,12 @@ impl Findings {
         self.fields.get(name).map(Vec::as_slice)
     }
 
+    /// What `field` shows of the page: its matches, or the shown hole that it equals.
+    pub fn shown_by(&self, field: &Field) -> impl Iterator<Item = &String> {
+        let hole = field.hole().and_then(|name| self.holes.get(&(name.to_owned(), None)));
+        self.texts(&field.name).into_iter().flatten().chain(hole)
+    }
+
     pub fn all_texts(&self) -> impl Iterator<Item = &String> {
         self.fields.values().flatten()
     }

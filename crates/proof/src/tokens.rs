@@ -6,6 +6,8 @@ use std::ops::Range;
 pub(crate) const TOKEN_WORDS: [&str; 4] = ["authorization", "jwt", "session", "token"];
 /// A shorter run of letters and digits may well be a word or an account's number.
 const RANDOM_LEN: usize = 16;
+/// An IBAN changes between letters and digits less often than this.
+const RANDOM_CHANGES: usize = 7;
 /// A longer text before a value is no name.
 const MAX_NAME: usize = 64;
 
@@ -56,6 +58,20 @@ pub(crate) fn random_words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
         word.len() >= RANDOM_LEN
             && count(u8::is_ascii_lowercase) > 0
             && count(u8::is_ascii_digit) + count(u8::is_ascii_uppercase) > word.len() / 4
+    })
+}
+
+/// Each word of hex, Base32 or Base64 that keeps changing between letters and digits, or to capitals. A UUID is
+/// left out, since banks name accounts and payments by them.
+pub(crate) fn encoded_words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split(|byte| !byte.is_ascii_alphanumeric() && !b"-_+".contains(byte)).filter(|word| {
+        let is_uuid = word.split(|&byte| byte == b'-').map(<[u8]>::len).eq([8, 4, 4, 4, 12]);
+        let is_change = |pair: &&[u8]| {
+            pair.iter().all(u8::is_ascii_alphanumeric)
+                && (pair[0].is_ascii_digit() != pair[1].is_ascii_digit()
+                    || (pair[0].is_ascii_lowercase() && pair[1].is_ascii_uppercase()))
+        };
+        word.len() >= RANDOM_LEN && !is_uuid && word.windows(2).filter(is_change).count() >= RANDOM_CHANGES
     })
 }
 

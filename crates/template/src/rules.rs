@@ -13,7 +13,13 @@ impl Template {
         let mut mistakes = Mistakes::default();
         self.check_link_by_login(&mut mistakes);
         for (index, request) in self.requests.iter().enumerate() {
-            check_graphql_extensions(request, &format!("requests[{index}]"), &mut mistakes);
+            let at = format!("requests[{index}]");
+            check_graphql_extensions(request, &at, &mut mistakes);
+            mistakes.unless(
+                request.fields.iter().any(|field| field.selector.is_in_body() || !field.may_be_absent()),
+                &at,
+                "a login page or an error would prove these headers absent. Add a field that only the real page has",
+            );
         }
         if mistakes.0.is_empty() { Ok(()) } else { Err(mistakes) }
     }

@@ -106,9 +106,8 @@ impl Draft {
         let reading = claim.read()?;
         for field in template.fields() {
             let is_bulk = matches!(field.selector.part, Part::Body | Part::Bytes(_));
-            let texts = reading.contents.field(&field.name).unwrap_or_default().iter();
-            for text in texts.filter(|text| is_bulk || text.trim_start().starts_with(['{', '['])) {
-                credentials.add_unread(&field.name, text.as_bytes());
+            for text in reading.contents.findings.iter().flat_map(|findings| findings.shown_by(field)) {
+                credentials.add_field(&field.name, text, is_bulk);
             }
         }
         credentials.check(&reading.contents, &choices.show_credentials)?;

@@ -45,6 +45,16 @@ fn a_response_has_the_expected_type_and_is_no_attachment() {
 }
 
 #[test]
+fn an_absent_header_needs_a_field_that_marks_the_real_page() {
+    let late = json!({"select": "header:X-Overdue", "optional": true});
+    let page = || document("Content-Type: application/json");
+    let mut alone = of_document(json!({"fields": {"late": late}}));
+    refused(alone.fetch(page()).lie(), Kind::Policy, "only the real page has");
+    let mut marked = of_document(json!({"fields": {"late": late, "a": {"select": "/a"}}}));
+    assert!(marked.fetch(page()).prove().is_ok());
+}
+
+#[test]
 fn a_hidden_cookie_holds_no_second_cookie() {
     let mut loan = of_document(json!({"headers": {"Cookie": "S={{s}}"}, "optional_cookies": ["o"]}));
     let with = |cookies: &str| get("/«7»", &format!("Cookie: {cookies}\r\n"), r#"{"a":1}"#);
@@ -53,6 +63,16 @@ fn a_hidden_cookie_holds_no_second_cookie() {
     for cookies in ["S=«mode=demo»", "S=«a»; o=«mode=demo»"] {
         refused(loan.fetch(with(cookies)).lie(), Kind::Disclosure, UNPROVED);
     }
+}
+
+#[test]
+fn a_shown_hole_takes_no_token_from_the_page() {
+    let request =
+        json!({"url": "https://harbor.test/", "fields": {"a": {"select": "/a", "equals": "{{h}}"}}});
+    let mut loan = Loan::new(json!({"version": 1, "holes": {"h": {"shown": true}}, "requests": [request]}));
+    let mut prove = |text: &str| loan.fetch(get("/", "", &json!({"a": text}).to_string())).prove();
+    refused(prove("q7Xk2LmZp9Rt4VwYb8Nc3"), Kind::Credential, "--show-credential a");
+    assert!(prove("customer-0123456789").is_ok());
 }
 
 #[test]
@@ -71,6 +91,12 @@ fn a_token_that_the_page_hands_out_is_not_shown() {
         (&["/u/sessionId"], r#"{"u":{"sessionId":"123e4567-e89b-12d3-a456-426614174000"}}"#),
         (&["/t"], r#"{"t":"eyJhIjoxfQ.eyJiIjoyfQ.c2ln"}"#),
         (&["/u"], r#"{"u":["9f86d081884c7d659a2f"]}"#),
+        (&["/u"], r#"{"u":["9F86D081884C7D659A2FEAA0C55AD015"]}"#),
+        (&["/u"], r#"{"u":["q7Xk-2LmZp9_Rt4VwYb8-Nc3"]}"#),
+        (&["/u"], r#"{"u":["JBSW7DPE4PK3PXPM2ZQ6W5LT"]}"#),
+        (&["/u"], r#"{"u":"q7Xk2LmZp9Rt4VwYb8Nc3"}"#),
+        (&["/u"], r#"{"u":"/sso?t=q7Xk2LmZp9Rt4VwYb8Nc3"}"#),
+        (&["/u"], r#"{"u":"var s = {a: 'q7Xk2LmZp9Rt4VwYb8Nc3'}"}"#),
         (&["body"], r#"<input name="token" value="0000-1111-2222-3333">"#),
         (&["bytes:0-16", "bytes:17-28"], r#"{"t":"ann-token-0123456789"}"#),
         (&["bytes:6-15", "bytes:16-26"], r#"{"t":"9f86d081884c7d659a2f"}"#),
@@ -81,4 +107,14 @@ fn a_token_that_the_page_hands_out_is_not_shown() {
         "sessionExpires":"2027-01-05T13:26:33.000Z","id":"123e4567-e89b-12d3-a456-426614174000",
         "token":null,"availableBalanceAmount":5}}"#;
     assert!(prove(&["/name", "/u"], honest).is_ok() && prove(&["bytes:0-13"], honest).is_ok());
+    for text in [
+        "MT84MALT011000012345MTLCAST001S",
+        "JPMorganChaseBankNA",
+        "123e4567-e89b-12d3-a456-426614174000",
+        "2027-01-05T13:26:33.000Z",
+        "/v2/accounts/1/statements/2026/12",
+        "Payout 3MtwB7LkdI4Hu7ix28a3tqPa",
+    ] {
+        assert!(prove(&["/u"], &json!({"u": text}).to_string()).is_ok(), "{text}");
+    }
 }
