@@ -61,10 +61,16 @@ fn a_set_has_no_byte_beyond_ascii_and_a_range_no_empty_piece() {
 }
 
 /// What a verifier spends to find each selector's match, and to bound it.
-fn effort(content_type: &str, page: &str, selectors: &[&str], bounds: Option<&Bounds>) -> u64 {
+fn effort(
+    edition: Edition,
+    content_type: &str,
+    page: &str,
+    selectors: &[&str],
+    bounds: Option<&Bounds>,
+) -> u64 {
     let kind = Page::new(content_type);
     let read = |tape: &mut Tape| {
-        let mut reader = kind.reader(tape, Edition::V2);
+        let mut reader = kind.reader(tape, edition);
         for selector in selectors {
             let found = reader.select(&selector.parse().unwrap(), Quantity::One).unwrap();
             bounds.iter().for_each(|bounds| reader.bound(&found[0], bounds).unwrap());
@@ -89,14 +95,33 @@ fn each_kind_of_search_keeps_its_price() {
         "t".repeat(1100)
     );
     let bounds = Bounds::parse(Spelling::default(), Some("1.5"), None).unwrap();
-    let prices = [
-        effort("text/html", html, &["#x"], None),
-        effort("text/html", "<table><td id=x></td><b id=x></b></table>", &["#x"], None),
-        effort("text/html", html, &["css:p:nth-child(2):last-child"], None),
-        effort("text/html", html, &["css:[t*=yzz]"], None),
-        effort("text/json", &long, &["/a", "/b"], None),
-        effort("text/json", r#"{"a":{"n":1},"b":{"n":2},"c":{"n":3},"d":{"n":4}}"#, &["$[?@.n==2].n"], None),
-        effort("text/json", "[2]", &["/0"], Some(&bounds)),
-    ];
-    assert_eq!(prices, [272, 312, 672, 51_955, 3438, 53, 12_845_057]);
+    let prices = |edition| {
+        [
+            effort(edition, "text/html", html, &["#x"], None),
+            // Only the second edition takes the first of two ids.
+            effort(
+                edition,
+                "text/html",
+                &format!(
+                    "<table><td id={}></td><b id=x></b></table>",
+                    if edition == Edition::V2 { "x" } else { "y" }
+                ),
+                &["#x"],
+                None,
+            ),
+            effort(edition, "text/html", html, &["css:p:nth-child(2):last-child"], None),
+            effort(edition, "text/html", html, &["css:[t*=yzz]"], None),
+            effort(edition, "text/json", &long, &["/a", "/b"], None),
+            effort(
+                edition,
+                "text/json",
+                r#"{"a":{"n":1},"b":{"n":2},"c":{"n":3},"d":{"n":4}}"#,
+                &["$[?@.n==2].n"],
+                None,
+            ),
+            effort(edition, "text/json", "[2]", &["/0"], Some(&bounds)),
+        ]
+    };
+    assert_eq!(prices(Edition::V2), [272, 312, 672, 51_955, 3438, 53, 12_845_057]);
+    assert_eq!(prices(Edition::V3), [272, 120, 672, 51_955, 3438, 6_553_848, 12_845_057]);
 }

@@ -48,6 +48,8 @@ fn attributes_are_disclosed_only_for_a_fourth_formatting_element() {
     }
     let page = "<b a=1><b a=1><b a=1><u id=x></u><b a=1>";
     assert_eq!(seen_in(Edition::V2, HTML, page, "#x"), "<b a=.><b a=.><b a=.><u id=x></u>.......");
+    assert_eq!(seen(HTML, "<b a=1><b a=1><b a=1><u id=x></u>", "#x"), "<b a=.><b a=.><b a=.><u id=x></u>");
+    assert_eq!(seen(HTML, "<div><b id=x>1</b><p t=3>2", "#x"), "<div><b id=x>1</b><p t=.>.");
     let page = "<b a=1><b a=1><b a=1><svg id=x t=1><b a=1><i>";
     assert_eq!(seen_in(Edition::V2, HTML, page, "#x >> @t"), page.replace("<i>", "..."));
 }
