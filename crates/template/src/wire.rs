@@ -85,8 +85,9 @@ fn lay_out(request: &Request, is_followed: bool, pass: &mut impl Pass) -> Result
         pass.body_length()?;
         pass.text("\r\n")?;
     }
-    pass.text("Accept-Encoding: identity\r\nConnection: ")?;
-    pass.text(if is_followed { "keep-alive\r\n\r\n" } else { "close\r\n\r\n" })
+    pass.text("Accept-Encoding: identity\r\n")?;
+    // Staying open is HTTP/1.1's default, and each byte of a request costs a kilobyte of download.
+    pass.text(if is_followed { "\r\n" } else { "Connection: close\r\n\r\n" })
 }
 
 struct Writer<'a> {
@@ -309,7 +310,7 @@ impl Template {
         self.check_group(group)?;
         let first = &self.requests[group[0]];
         let marker = marker(&first.url.authority());
-        // At most one reading fits, since the last request says `close` in one and `keep-alive` in the other.
+        // At most one reading fits, since the last request says `Connection: close` in only one.
         let plain = self.locate_exactly(group, (bytes, hidden), None);
         match plain {
             Err(_) if bytes.ends_with(marker.as_bytes()) => {

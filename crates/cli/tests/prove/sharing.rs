@@ -64,6 +64,13 @@ fn a_dependent_request_shares_the_session_in_every_mode_and_ending() {
 }
 
 #[test]
+fn a_slow_lookup_runs_beside_the_one_set_up() {
+    let stage = Stage::new(1, &[]);
+    stage.write_changed_template(|template| add_query(template, 0, "delay_ms=1500"));
+    assert_eq!((stage.prove_name(), stage.metric("admitted")), ((1, 1), 1.0));
+}
+
+#[test]
 fn a_server_that_will_not_pipeline_costs_no_session() {
     let mut stage = Stage::new(1, &[]);
     for flags in ["--pipelined drop", "--pipelined close", "--pipelined drop --ignore-close"] {

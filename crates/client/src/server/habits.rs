@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// What a request grows by when another follows it: `keep-alive` in place of `close`.
-pub const KEEP_ALIVE: usize = 5;
+const KEEP_ALIVE: usize = 5;
 /// The most that a rehearsal may take, from the dial.
 const REHEARSAL: Duration = Duration::from_secs(5);
 /// How long the server may think before its first answer. A slower marker would cost more than it saves.

@@ -20,6 +20,11 @@ use crate::{
 /// How long a connection waits for the login's end. Like a ready session's, that is half of what a bank allows.
 const HOLD: Duration = Duration::from_secs(15);
 
+/// Room enough for nearly any id that a response gives.
+const USUAL_ID: usize = 128;
+/// Room enough for most tokens that a response gives.
+const USUAL_TOKEN: usize = 512;
+
 /// A connection for each of some requests, by its index.
 pub type Connections<'a, P> = BTreeMap<usize, Direct<'a, P>>;
 
@@ -76,6 +81,17 @@ pub async fn look_up<'a, P: Platform>(
         foreseen.sources.extend(unknown.into_iter().map(|name| (name.to_owned(), index)));
     }
     Ok(foreseen)
+}
+
+/// The length that a request will likely have, once the holes that `values` lacks have been filled.
+pub fn likely_len(template: &Template, index: usize, values: &Values) -> usize {
+    let mut likely = values.clone();
+    for hole in template.holes().iter().filter(|hole| values.get(&hole.name).is_none()) {
+        let usual =
+            if template.requests()[index].may_log_in_with(&hole.name) { USUAL_TOKEN } else { USUAL_ID };
+        likely.set(&hole.name, &"0".repeat(usual.clamp(*hole.length.start(), *hole.length.end())));
+    }
+    template.fill(index, &likely).map_or_else(|_| template.request_len(index), |request| request.len())
 }
 
 /// The whole response to a request, unless its connection fails.

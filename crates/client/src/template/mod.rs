@@ -4,31 +4,32 @@ mod draft;
 mod lookup;
 mod run;
 mod sending;
+mod sessions;
 mod sharing;
 mod trial;
 mod values;
 
-use std::pin::pin;
+use std::{pin::pin, time::Duration};
 
 use blindnotary_proof::{Choices, Template, TemplateCapture, Values, template::Request};
 use blindnotary_tls::ServerName;
 use blindnotary_trust::Trust;
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt,
     channel::oneshot,
-    future::{join, join_all, maybe_done},
-    stream::FuturesUnordered,
+    future::{join_all, maybe_done},
 };
 
 pub use self::{
     draft::{DraftOptions, Drafted, draft_template, fill_undecided},
-    run::Share,
     sending::check_sending,
+    sessions::Share,
     trial::{Needs, TriedRequest, try_template},
 };
 use self::{
     lookup::Connections,
-    run::{Cue, Run, Uncued},
+    run::Run,
+    sessions::{Cue, Ended, Sessions},
     sharing::Sharing,
 };
 use crate::{
@@ -43,11 +44,14 @@ use crate::{
     },
     fleet::Fleet,
     options::Proved,
-    platform::{Platform, meanwhile, output, race},
+    platform::{Platform, along_with, output, race, within},
     progress::{Progress, Stats},
-    server::{Target, habits::KEEP_ALIVE},
+    server::Target,
     session::{Fetched, Served},
 };
+
+/// How long a cold start waits for its lookups before it sets sessions up beside them.
+const QUICK_LOOKUP: Duration = Duration::from_millis(200);
 
 /// What the borrower's login gave.
 #[derive(Clone, Default)]
@@ -82,15 +86,6 @@ pub struct Fleets<F> {
     pub trust: Vec<Trust>,
 }
 
-/// All that is left of one share's sessions.
-struct Ended {
-    share: Share,
-    stats: Stats,
-    attempts: Attempts,
-    /// There are no pages if it was called off, or if its requests must go apart.
-    outcome: Result<Option<Box<Fetched>>, Error>,
-}
-
 pub async fn prove<P: Platform>(
     context: &Context<P>,
     Fleets { for_share, trust }: Fleets<impl Fn(&Share) -> Fleet>,
@@ -99,20 +94,9 @@ pub async fn prove<P: Platform>(
     options: &TemplateOptions,
 ) -> Result<Proved<TemplateCapture>, Error> {
     let awaited = &AwaitedLogin::new(&options.signal);
-    let mut sessions = FuturesUnordered::new();
-    let open = |share: Share| {
-        let (cue, cued) = oneshot::channel();
-        let session = fetch_on_cue(context, for_share(&share), template, share.clone(), awaited, cued);
-        (Uncued { share, cue, inherited: None }, session)
-    };
-    let open_all = |groups: Vec<Vec<usize>>| -> (Vec<_>, Vec<_>) {
-        let fetches = |group: Vec<usize>| {
-            (0..template.fetches()).map(move |fetch| Share { group: group.clone(), fetch })
-        };
-        groups.into_iter().flat_map(fetches).map(&open).unzip()
-    };
-
-    // While the login is pending, sessions are prepared for the groups that it will most likely allow.
+    let mut sessions = Sessions::new(template, |share: Share, capacity, cued| {
+        fetch_on_cue(context, for_share(&share), template, (share, capacity), awaited, cued)
+    });
     let mut login = pin!(maybe_done(async {
         let login = login.await?;
         let started = context.platform.now();
@@ -120,79 +104,45 @@ pub async fn prove<P: Platform>(
         awaited.arrives(attempts.budget()).await;
         Ok::<_, Error>((values, attempts, started))
     }));
+
+    // While the login is pending, sessions are prepared for the groups that it will most likely allow.
     let from_login = template.missing(&Values::default());
     let likely = Sharing::new(template, |name| from_login.contains(&name));
-    let mut uncued = Vec::new();
     let mut held = Connections::new();
-    if let Some(pipelines) =
-        race(login.as_mut().map(|()| None), rehearse(context, template, &likely).map(Some)).await
-    {
-        let opened =
-            open_all(likely.groups(template, &pipelines, |index| template.request_len(index) + KEEP_ALIVE));
-        uncued = opened.0;
-        sessions.extend(opened.1);
-        let sources = if pipelines.contains(&true) { &likely.sources[..] } else { &[] };
-        let ahead = lookup::connect_ahead(context, (template, sources), awaited, &mut held);
-        beside(&mut sessions, race(login.as_mut(), ahead)).await?;
+    let rehearsal = rehearse(context, template, &likely).map(Some);
+    let mut pipelines = race(login.as_mut().map(|()| None), rehearsal).await;
+    if let Some(pipelines) = &pipelines {
+        sessions.open_all(&likely, pipelines, |index| template.request_len(index));
+        let ahead = lookup::connect_ahead(context, (template, &likely.sources), awaited, &mut held);
+        sessions.beside(race(login.as_mut(), ahead)).await?;
     }
     let (values, attempts, started) = output(login).await?;
 
-    // With the login at hand from the start, the sessions are opened only now, at their exact lengths.
     let sharing = Sharing::new(template, |name| values.get(name).is_some());
-    let may_share = uncued.is_empty() || uncued.iter().any(|it| it.share.group.len() > 1);
-    let sources = if may_share { &sharing.sources[..] } else { &[] };
-    let looking = Box::pin(lookup::look_up(context, (template, sources), &values, held));
-    let (foreseen, pipelines) = match uncued.is_empty() {
-        true => join(looking, rehearse(context, template, &sharing).map(Some)).await,
-        false => (beside(&mut sessions, looking).await?, None),
-    };
-    let (foreseen, mut failure) = match foreseen {
+    let looking = lookup::look_up(context, (template, &sharing.sources), &values, held);
+    let mut looking = Box::pin(maybe_done(looking));
+    if pipelines.is_none() {
+        // A session pays for each byte of its capacity, so a quick lookup is waited for, to know the lengths.
+        let pipelines =
+            pipelines.insert(along_with(rehearse(context, template, &sharing), looking.as_mut()).await);
+        within(&*context.platform, QUICK_LOOKUP, looking.as_mut()).await;
+        let found = looking.as_mut().output_mut().and_then(|found| found.as_ref().ok());
+        let known = found.map_or(&values, |found| &found.values);
+        sessions.open_all(&sharing, pipelines, |index| lookup::likely_len(template, index, known));
+    }
+    let (foreseen, failure) = match sessions.beside(output(looking.as_mut())).await? {
         Ok(foreseen) => (foreseen, None),
         Err(error) => (Default::default(), Some(error)),
     };
-    if let Some(pipelines) = pipelines.filter(|_| failure.is_none()) {
-        let len =
-            |index| template.fill(index, &foreseen.values).map_or(usize::MAX, |it| it.len() + KEEP_ALIVE);
-        let opened = open_all(sharing.groups(template, &pipelines, len));
-        uncued = opened.0;
-        sessions.extend(opened.1);
-    }
+    drop(looking);
 
     let mut run = Run::new((template, options), values, foreseen, attempts);
-    run.uncued = uncued;
-    let mut stats = Stats::default();
-    loop {
-        if failure.is_none() {
-            failure = run.advance(sessions.len()).err();
-        }
-        // After a failure those under way are seen through. Dropped, each would cost the login a session.
-        run.uncued.retain(|_| failure.is_none());
-        let Some(Ended { share, stats: mut cost, attempts, outcome }) = sessions.next().await else { break };
-        match outcome.and_then(|fetched| fetched.map_or(Ok(false), |fetched| run.note(&share, fetched))) {
-            Ok(false) if failure.is_none() => {
-                cost.setbacks.clear();
-                let mut history = Some(run.attempts.fork().having(attempts));
-                for &index in &share.group {
-                    let (uncued, session) = open(Share { group: vec![index], fetch: share.fetch });
-                    run.uncued.push(Uncued { inherited: history.take(), ..uncued });
-                    sessions.push(session);
-                }
-            }
-            noted => {
-                run.attempts.absorb(attempts);
-                if let Err(error) = noted {
-                    failure = Some(Attempts::graver(failure.take(), error));
-                }
-            }
-        }
-        stats.add(cost);
-    }
-    let proved = match failure {
-        Some(error) => Err(error),
-        None => disclose(context, trust, template, options, run.fetched).await,
+    let proved = async {
+        let stats = sessions.finish(&mut run, failure).await?;
+        let proved = disclose(context, trust, template, options, std::mem::take(&mut run.fetched)).await?;
+        Ok(Proved { stats: Stats { elapsed: context.platform.now() - started, ..stats }, ..proved })
     };
-    let proved = proved.map_err(|error| run.attempts.conclude(error))?;
-    Ok(Proved { stats: Stats { elapsed: context.platform.now() - started, ..stats }, ..proved })
+    proved.await.map_err(|error| run.attempts.conclude(error))
 }
 
 /// Checks the login's values, and finds its budget.
@@ -223,26 +173,12 @@ async fn rehearse<P: Platform>(context: &Context<P>, template: &Template, sharin
     join_all(rehearsals).await
 }
 
-/// Runs `work` while sessions wait for their cues. One that ends before its cue has failed for good.
-async fn beside<W: Future>(
-    sessions: &mut FuturesUnordered<impl Future<Output = Ended>>,
-    work: W,
-) -> Result<W::Output, Error> {
-    let failure = async {
-        match sessions.next().await {
-            Some(Ended { attempts, outcome: Err(error), .. }) => Err(attempts.conclude(error)),
-            _ => meanwhile(async {}).await,
-        }
-    };
-    race(work.map(Ok), failure).await
-}
-
 /// Keeps a session for a share, and fetches it once it is cued.
 async fn fetch_on_cue<P: Platform>(
     context: &Context<P>,
     fleet: Fleet,
     template: &Template,
-    share: Share,
+    (share, capacity): (Share, usize),
     login: &AwaitedLogin<'_>,
     cued: oneshot::Receiver<Cue<'_>>,
 ) -> Ended {
@@ -252,7 +188,7 @@ async fn fetch_on_cue<P: Platform>(
         let name = request.host().parse()?;
         let expected = Expected {
             target: target_of(context, &name, request),
-            capacity: template.group_len(&share.group, false),
+            capacity,
             repeatable: request.repeatable(),
         };
         let Ok(Cue { order, attempts }) = fetch.stand_by(expected, login, cued).await? else {

@@ -1,47 +1,21 @@
-//! A template's sessions: which there are, when each gets its requests, and what their answers lead to.
+//! What a template's login and responses have given so far, and the requests that can be made of that.
 
 use blindnotary_proof::{Binding, Template, Values};
-use futures::channel::oneshot;
 
-use super::{TemplateOptions, explain, lookup::Foreseen};
+use super::{Share, TemplateOptions, explain, lookup::Foreseen};
 use crate::{
     error::Error,
     fetch::{Drafting, Order, has_short_secret, retry::Attempts},
     session::Fetched,
 };
 
-/// The part of a proof that one session is to fetch.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Share {
-    /// The indexes of its requests, in their order in the record.
-    pub group: Vec<usize>,
-    /// Which of the template's fetches of them it is.
-    pub fetch: usize,
-}
-
-/// A session's requests, and its part of the login's budget.
-pub struct Cue<'a> {
-    pub order: Order<'a>,
-    pub attempts: Attempts,
-}
-
-/// A session that has yet to be given its requests. Dropping it calls the session off.
-pub struct Uncued<'a> {
-    pub share: Share,
-    pub cue: oneshot::Sender<Cue<'a>>,
-    /// The history of the shared session whose place it takes, so that the sessions which cost the login nothing
-    /// stay as few as if no request had shared one.
-    pub inherited: Option<Attempts>,
-}
-
-/// A template's sessions, from the login on.
+/// A template's proof, from the login on.
 pub struct Run<'a> {
     template: &'a Template,
     options: &'a TemplateOptions,
     /// What the login and attested responses gave. Each fetch has its own, since a value may be good for one use.
     values: Vec<Values>,
     foreseen: Foreseen,
-    pub uncued: Vec<Uncued<'a>>,
     pub fetched: Vec<(Share, Box<Fetched>)>,
     /// Those of all sessions that have ended.
     pub attempts: Attempts,
@@ -55,51 +29,25 @@ impl<'a> Run<'a> {
         attempts: Attempts,
     ) -> Self {
         let values = vec![values; template.fetches()];
-        Self { template, options, values, foreseen, uncued: Vec::new(), fetched: Vec::new(), attempts }
+        Self { template, options, values, foreseen, fetched: Vec::new(), attempts }
     }
 
-    /// Gives each session its requests, if their values are known. A shared one is called off if they don't fit
-    /// a record, or if it waits for a value that none of the `sessions` still open will give.
-    pub fn advance(&mut self, sessions: usize) -> Result<(), Error> {
-        for Uncued { share, cue, inherited } in std::mem::take(&mut self.uncued) {
-            let Some(values) = self.values_for(&share) else {
-                self.uncued.push(Uncued { share, cue, inherited });
-                continue;
-            };
-            match self.order(&share.group, &values) {
-                Ok(order) => {
-                    // A session that has failed already takes no cue.
-                    drop(
-                        cue.send(Cue { order, attempts: inherited.unwrap_or_else(|| self.attempts.fork()) }),
-                    );
-                }
-                Err(_) if share.group.len() > 1 => {}
-                Err(error) => return Err(error),
-            }
-        }
-        if sessions > 0 && self.uncued.len() == sessions {
-            self.uncued.retain(|it| it.share.group.len() == 1);
-            // A request that waits for an optional field which turned out absent would wait for ever.
-            if self.uncued.len() == sessions {
-                return Err(Error::usage("no response gave the value that a later request needs"));
-            }
-        }
-        Ok(())
-    }
-
-    /// The values for a session's requests, if all are known. One that was only looked up will do for a shared
+    /// The values for a session's requests, if all are known. One that was only looked up will do for a
     /// session that can check it, by fetching its source again. The link has one value wherever it is found.
     fn values_for(&self, Share { group, fetch }: &Share) -> Option<Values> {
         let mut values = self.values[*fetch].clone();
-        for (name, source) in self.foreseen.sources.iter().filter(|_| group.len() > 1) {
-            if values.get(name).is_none() && (group.contains(source) || self.template.link() == Some(name)) {
+        for (name, source) in &self.foreseen.sources {
+            let is_checked = group.len() > 1 && group.contains(source);
+            if values.get(name).is_none() && (is_checked || self.template.link() == Some(name)) {
                 values.set(name, self.foreseen.values.get(name)?);
             }
         }
         group.iter().all(|&index| self.template.is_ready(index, &values)).then_some(values)
     }
 
-    fn order(&self, group: &[usize], values: &Values) -> Result<Order<'a>, Error> {
+    /// A session's requests. There are none yet if a value is missing.
+    pub fn order(&self, share: &Share) -> Result<Option<Order<'a>>, Error> {
+        let (Some(values), group) = (&self.values_for(share), &share.group) else { return Ok(None) };
         let Self { template, options, .. } = *self;
         let first = &template.requests()[group[0]];
         let is_only_session = group.len() == template.requests().len() && template.fetches() == 1;
@@ -107,7 +55,7 @@ impl<'a> Run<'a> {
             || Drafting::Template(template.clone().into(), group.to_vec(), options.choices.clone());
         let each_alone: Vec<_> =
             group.iter().map(|&index| template.fill(index, values)).collect::<Result<_, _>>()?;
-        Ok(Order {
+        Ok(Some(Order {
             name: first.host().parse()?,
             port: first.port(),
             only_tls13: first.requires_tls13(),
@@ -119,7 +67,7 @@ impl<'a> Run<'a> {
             binding: Box::new(|| Binding::for_template(&options.bind, template)),
             drafting: is_only_session.then(drafting),
             follow_redirects: false,
-        })
+        }))
     }
 
     /// Takes in a session's answers. Returns false if sharing may be what spoiled them, so that each request needs a

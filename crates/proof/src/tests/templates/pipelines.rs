@@ -10,7 +10,7 @@ const MARKERS_ANSWER: &str = "HTTP/1.1 404 Not Found\r\nSet-Cookie: «visit=1»\
 const CANNOT_SHARE: &str = "can't share a session";
 
 fn kept_alive((request, response): Exchange) -> Exchange {
-    (request.replace("Connection: close", "Connection: keep-alive"), response)
+    (request.replace("Connection: close\r\n", ""), response)
 }
 
 /// The exchanges as one session has them.
@@ -216,7 +216,8 @@ fn a_hole_cannot_hold_a_request() {
     for request in [
         request.replace("GET /money", &format!("{extra}GET /money")),
         request.replace("GET /money", &format!("«{extra}»GET /money")),
-        request.replace("keep-alive", "close"),
+        request.replace("identity\r\n\r\n", "identity\r\nConnection: close\r\n\r\n"),
+        request.replace("Connection: close\r\n", ""),
         request.replace("Connection: close", "Connection: keep-alive"),
         request.clone() + &marker("harbor.test"),
         with_marker(ann()).0.replace("HEAD /", "HEAD /friend"),

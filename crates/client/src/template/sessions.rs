@@ -1,0 +1,149 @@
+//! A template's open sessions: those that wait for their requests, and those that are under way.
+
+use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
+
+use blindnotary_proof::Template;
+
+use super::{run::Run, sharing::Sharing};
+use crate::{
+    error::Error,
+    fetch::{Order, retry::Attempts},
+    platform::race,
+    progress::Stats,
+    request::MAX_REQUEST,
+    session::Fetched,
+};
+
+/// The part of a proof that one session is to fetch.
+#[derive(Clone)]
+pub struct Share {
+    /// The indexes of its requests, in their order in the record.
+    pub group: Vec<usize>,
+    /// Which of the template's fetches of them it is.
+    pub fetch: usize,
+}
+
+/// A session's requests, and its part of the login's budget.
+pub struct Cue<'a> {
+    pub order: Order<'a>,
+    pub attempts: Attempts,
+}
+
+/// A session that has yet to be given its requests. Dropping it calls the session off.
+struct Uncued<'a> {
+    share: Share,
+    cue: oneshot::Sender<Cue<'a>>,
+    /// The history of the shared session whose place it takes, so that the sessions which cost the login nothing
+    /// stay as few as if no request had shared one.
+    inherited: Option<Attempts>,
+}
+
+/// All that is left of one share's sessions.
+pub struct Ended {
+    pub share: Share,
+    pub stats: Stats,
+    pub attempts: Attempts,
+    /// There are no pages if it was called off, or if its requests must go apart.
+    pub outcome: Result<Option<Box<Fetched>>, Error>,
+}
+
+pub struct Sessions<'a, Start, Session> {
+    template: &'a Template,
+    /// Starts a session for a share, with a capacity, that waits for its cue.
+    start: Start,
+    open: FuturesUnordered<Session>,
+    uncued: Vec<Uncued<'a>>,
+}
+
+impl<'a, Start, Session> Sessions<'a, Start, Session>
+where
+    Start: Fn(Share, usize, oneshot::Receiver<Cue<'a>>) -> Session,
+    Session: Future<Output = Ended>,
+{
+    pub fn new(template: &'a Template, start: Start) -> Self {
+        Self { template, start, open: FuturesUnordered::new(), uncued: Vec::new() }
+    }
+
+    /// Opens a session for each fetch of each group. `len` gives the length that a request will likely have.
+    pub fn open_all(&mut self, sharing: &Sharing, pipelines: &[bool], len: impl Fn(usize) -> usize) {
+        for group in sharing.groups(self.template, pipelines, &len) {
+            let capacity = group.iter().map(|&index| len(index)).sum();
+            for fetch in 0..self.template.fetches() {
+                self.open(Share { group: group.clone(), fetch }, capacity, None);
+            }
+        }
+    }
+
+    fn open(&mut self, share: Share, capacity: usize, inherited: Option<Attempts>) {
+        let (cue, cued) = oneshot::channel();
+        self.open.push((self.start)(share.clone(), capacity.min(MAX_REQUEST), cued));
+        self.uncued.push(Uncued { share, cue, inherited });
+    }
+
+    /// Runs `work` while the sessions wait for their cues. One that ends before its cue has failed for good.
+    pub async fn beside<W: Future>(&mut self, work: W) -> Result<W::Output, Error> {
+        let failure = async {
+            match self.open.next().await {
+                Some(Ended { attempts, outcome: Err(error), .. }) => Err(attempts.conclude(error)),
+                _ => unreachable!("only a failure comes before its cue"),
+            }
+        };
+        race(async { Ok(work.await) }, failure).await
+    }
+
+    /// Runs every session to its end, and returns what they cost. After a `failure` those under way are seen
+    /// through. Dropped, each would cost the login a session.
+    pub async fn finish(mut self, run: &mut Run<'a>, mut failure: Option<Error>) -> Result<Stats, Error> {
+        let mut total = Stats::default();
+        loop {
+            failure = failure.or_else(|| self.cue_those_ready(run).err());
+            self.uncued.retain(|_| failure.is_none());
+            let Some(Ended { share, mut stats, attempts, outcome }) = self.open.next().await else {
+                return failure.map_or(Ok(total), Err);
+            };
+            match outcome.and_then(|fetched| fetched.map_or(Ok(false), |fetched| run.note(&share, fetched))) {
+                Ok(false) if failure.is_none() => {
+                    // Its heir reports them.
+                    stats.setbacks.clear();
+                    let mut history = Some(run.attempts.fork().having(attempts));
+                    for index in share.group {
+                        let alone = Share { group: vec![index], fetch: share.fetch };
+                        self.open(alone, self.template.request_len(index), history.take());
+                    }
+                }
+                noted => {
+                    run.attempts.absorb(attempts);
+                    if let Err(error) = noted {
+                        failure = Some(Attempts::graver(failure.take(), error));
+                    }
+                }
+            }
+            total.add(stats);
+        }
+    }
+
+    /// Gives each session its requests, if their values are known. A shared one is called off if they don't fit a
+    /// record, or if it waits for a value that no other session will give first.
+    fn cue_those_ready(&mut self, run: &Run<'a>) -> Result<(), Error> {
+        for Uncued { share, cue, inherited } in std::mem::take(&mut self.uncued) {
+            match run.order(&share) {
+                Ok(None) => self.uncued.push(Uncued { share, cue, inherited }),
+                Ok(Some(order)) => {
+                    let attempts = inherited.unwrap_or_else(|| run.attempts.fork());
+                    // A session that has failed already takes no cue.
+                    drop(cue.send(Cue { order, attempts }));
+                }
+                Err(_) if share.group.len() > 1 => {}
+                Err(error) => return Err(error),
+            }
+        }
+        if !self.open.is_empty() && self.uncued.len() == self.open.len() {
+            self.uncued.retain(|it| it.share.group.len() == 1);
+            // A request that waits for an optional field which turned out absent would wait for ever.
+            if self.uncued.len() == self.open.len() {
+                return Err(Error::usage("no response gave the value that a later request needs"));
+            }
+        }
+        Ok(())
+    }
+}
