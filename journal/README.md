@@ -50,7 +50,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Amounts as the bank spells them](amounts.md) | Current |
 | [What `verify` requires unasked, and what `prove` keeps back](lender-defaults.md) | Current |
 | [Templates, and tying pages to one person](templates.md) | Current |
-| [Running a template's sessions](template-sessions.md) | Current |
+| [Running a template's sessions](template-sessions.md) | Current, for requests that can't share a session |
+| [One session for a template's requests](shared-sessions.md) | Current |
 | [Reading several responses from one session](pipelined-responses.md) | Current |
 | [The lender's proof in a browser](proving-speed.md) | Current |
 

@@ -1,5 +1,7 @@
 # Running a template's sessions
 
+Requests to one host now [share a session](shared-sessions.md) where they can. The figures below are for a session each, which remains the fallback.
+
 ## The problem
 
 A template has up to 8 requests, each fetched up to four times. Some need a value from another's answer. In a browser the sessions should be ready when the login ends, which may be minutes later, and a notary may end an idle one at any time.
