@@ -84,6 +84,7 @@ export function consent({ market, bank }: Names, request: Request, onAgree: () =
   const fields = template.requests.flatMap(({ fields }) => fields).filter(({ equalsHole }) => equalsHole === undefined);
   const shown = [
     ...fields.map((field): [Child, Child] => [foreign(field.label), promise(field)]),
+    ...template.inputs.map(({ label, value }): [Child, Child] => [foreign(label), `${value}, set by ${market}`]),
     ...template.shownHoles.map((name): [Child, Child] => [foreign(name), "As your bank's page sends it"]),
   ];
   const access = `read what ${list.format(sites)} ${sites.length > 1 ? "send" : "sends"} you`;

@@ -201,6 +201,9 @@ impl<P: Platform> Client<P> {
         login: impl Future<Output = Result<Login, Error>>,
         options: &TemplateOptions,
     ) -> Result<Proved<TemplateCapture>, Error> {
+        template
+            .check_usable_at(self.context.platform.wall_clock().as_millis() as u64)
+            .map_err(Error::usage)?;
         let wanted = template.fleets();
         if self.fleets.len() < wanted {
             return Err(Error::usage(format!(

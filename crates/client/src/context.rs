@@ -36,7 +36,7 @@ impl<P: Platform> Context<P> {
 
 impl<P> Context<P> {
     pub fn target<'a>(&'a self, name: &'a ServerName, port: u16) -> Target<'a> {
-        Target { name, port, roots: &self.roots, only_tls13: false }
+        Target { name, port, roots: &self.roots, intermediates: &[], only_tls13: false }
     }
 
     pub fn report(&self, progress: Progress<'_>) {

@@ -109,6 +109,7 @@ impl Hop {
         Ok(Order {
             name: self.request.host().parse()?,
             port: self.request.port(),
+            intermediates: Vec::new(),
             only_tls13: self.request.is_only_tls13(),
             methods: vec![self.request.method_name().to_owned()],
             marked: with_marker(&request).ok(),

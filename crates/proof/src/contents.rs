@@ -54,6 +54,9 @@ impl Contents {
 
     /// Checks that each session's handshake was with the host that its request names.
     pub(crate) fn check_handshakes(&mut self, transcripts: &[&Transcript], roots: &Roots) -> Result<()> {
+        let requests = self.template().map_or(&[][..], Template::requests);
+        let roots =
+            &roots.with_intermediates(requests.iter().flat_map(|it| it.certificate().intermediates()));
         let mut peers = HashMap::new();
         for view in &mut self.views {
             let peer = match peers.entry((view.fetch.session, view.server())) {

@@ -172,6 +172,10 @@ impl fmt::Display for Findings {
         for (name, place) in self.template.chosen() {
             write!(f, "\nChosen    {}, by the borrower: {}", escape(&name), escape(&place))?;
         }
+        for input in self.template.inputs() {
+            let value = input.value.as_deref().unwrap_or("(none)");
+            write!(f, "\nInput     {} = {value}, from the lender", escape(&input.label))?;
+        }
         for (name, value) in self.shown_holes() {
             write!(f, "\nValue     {name} = {}", in_quotes(value))?;
         }

@@ -4,15 +4,22 @@ use std::collections::BTreeSet;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use blindnotary_page::error::{Kind, Result};
+use blindnotary_tls::Intermediate;
 
 /// What the leaf certificate must be. The default accepts any that is valid for the host.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Pins {
     names: BTreeSet<String>,
     keys: BTreeSet<[u8; 32]>,
+    pub(crate) intermediates: Vec<Intermediate>,
 }
 
 impl Pins {
+    /// The certificates that may complete the server's chain.
+    pub fn intermediates(&self) -> &[Intermediate] {
+        &self.intermediates
+    }
+
     /// Adds one of the names that the leaf must have. It may then have no others.
     pub fn add_name(&mut self, name: &str) -> Result<()> {
         let valid = name.strip_prefix("*.").unwrap_or(name).parse::<blindnotary_tls::ServerName>().is_ok();

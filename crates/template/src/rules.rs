@@ -28,6 +28,8 @@ impl Template {
     pub fn has_new_keys(&self) -> bool {
         let is_new = |it: &Request| it.content_type.is_some() || it.attachment || it.allow_no_alpn;
         self.link_by_login
+            || self.expires.is_some()
+            || !self.inputs.is_empty()
             || self.requests.iter().any(is_new)
             || self
                 .fields()

@@ -3,12 +3,15 @@
 use blindnotary_page::error::{Kind, Result};
 use blindnotary_trust::{PublicKey, SecretKey};
 
-use crate::template::Template;
+use crate::template::{Template, hash_of};
 
 impl Template {
     /// The same template with `key`'s signature, in place of any other.
     pub fn signed(&self, key: &SecretKey) -> Self {
-        Self { signature: Some((key.public(), key.sign_template(&self.hash()))), ..self.clone() }
+        Self {
+            signature: Some((key.public(), key.sign_template(&hash_of(self.signed_members())))),
+            ..self.clone()
+        }
     }
 
     /// Fails if the template would show a hole that stands where a login would. Provers refuse such a value
@@ -30,14 +33,14 @@ impl Template {
         self.signature.map(|(key, _)| key)
     }
 
-    /// Fails unless one of `trusted` signed this very template.
+    /// Fails unless one of `trusted` signed this very template, whatever values its inputs have.
     pub fn check_signature(&self, trusted: &[PublicKey]) -> Result<()> {
         let refused = |problem: &str| Kind::Policy.error(problem).because("signature");
         let (key, signature) = self.signature.ok_or_else(|| refused("the template isn't signed"))?;
         if !trusted.contains(&key) {
             return Err(refused(&format!("the template is signed by {key}, which isn't a trusted key")));
         }
-        key.verify_template(&self.hash(), &signature)
+        key.verify_template(&hash_of(self.signed_members()), &signature)
             .map_err(|_| refused("the template has changed since it was signed"))
     }
 }

@@ -6,7 +6,14 @@ use blindnotary_trust::{PublicKey, Signature};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    MAX_TEMPLATE, age::MaxAge, field::Field, hole::Hole, json::Json, request::Request, values::Values,
+    MAX_TEMPLATE,
+    age::MaxAge,
+    field::Field,
+    hole::Hole,
+    inputs::{Date, Input},
+    json::Json,
+    request::Request,
+    values::Values,
 };
 
 /// All that a lender needs proved. Only [`Template::parse`] makes one. See also [`Template::check_rules`].
@@ -22,6 +29,9 @@ pub struct Template {
     pub(crate) link_by_login: bool,
     pub(crate) notaries: usize,
     pub(crate) fleets: usize,
+    /// The last day on which a session may run it.
+    pub(crate) expires: Option<Date>,
+    pub(crate) inputs: Vec<Input>,
     pub(crate) holes: Vec<Hole>,
     /// See [`Template::with_inner_equals`].
     pub(crate) inner_equals: bool,
@@ -87,11 +97,15 @@ impl Template {
         self.holes.iter().find(|hole| hole.name == name).expect("every hole in use is listed")
     }
 
-    /// What sessions are bound to, and what is signed. White space, escapes, the order of keys and the
-    /// signature don't change it.
+    /// What sessions are bound to. White space, escapes, the order of keys and the signature
+    /// don't change it.
     pub fn hash(&self) -> [u8; 32] {
-        let canonical = Json::Object(self.members.clone()).sorted().compact();
-        Sha256::new().chain_update("blindnotary template v1\n").chain_update(canonical).finalize().into()
+        hash_of(self.members.clone())
+    }
+
+    /// The members that a signature covers: all but the lender's values.
+    pub(crate) fn signed_members(&self) -> Vec<(String, Json)> {
+        self.members.iter().filter(|(key, _)| key != "values").cloned().collect()
     }
 
     /// The template as a file, with its signature.
@@ -128,4 +142,9 @@ impl Template {
         }
         missing
     }
+}
+
+pub(crate) fn hash_of(members: Vec<(String, Json)>) -> [u8; 32] {
+    let canonical = Json::Object(members).sorted().compact();
+    Sha256::new().chain_update("blindnotary template v1\n").chain_update(canonical).finalize().into()
 }

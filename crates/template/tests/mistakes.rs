@@ -309,7 +309,7 @@ fn addresses_pins_and_cookies_are_plain() {
         mistaken("/login", json!(login), None, "has no holes");
     }
     mistaken("/requests/1/body", json!(r#"{"a":"\u007b{day}}"}"#), None, "with escapes");
-    mistaken("/requests/1/certificate", json!({}), None, "names, keys or both");
+    mistaken("/requests/1/certificate", json!({}), None, "names, keys or intermediates");
     let first = |key| format!("requests[1].{key}[0]");
     mistaken("/requests/1/certificate/names", json!(["a b"]), Some(&first("certificate.names")), "no name");
     mistaken(

@@ -122,6 +122,26 @@ mod tests {
     }
 
     #[test]
+    fn a_supplied_intermediate_completes_a_chain_and_is_no_root() {
+        let key = || KeyPair::generate().unwrap();
+        let [root, stranger] =
+            [(); 2].map(|()| Authority::self_signed(params("root", 1, true), key()).unwrap());
+        let [issuer, impostor] = [&root, &stranger]
+            .map(|above| Authority::signed_by(params("issuer", ISSUER, true), key(), above).unwrap());
+        let judge = |signer: &Authority, supplied: &[&Authority], revoked: &[u64]| {
+            let leaf = params("bank.test", LEAF, false).signed_by(&key(), signer).unwrap();
+            let supplied = Vec::from_iter(supplied.iter().map(|it| it.pem().parse().unwrap()));
+            let mut roots = Roots::from_pem(root.pem().as_bytes()).unwrap().with_intermediates(&supplied);
+            let lists = list(&issuer, 2030, &[]) + &list(&root, 2030, revoked);
+            roots.add_revocation_lists(lists.as_bytes()).unwrap();
+            roots.check(&[leaf.der().clone()], &"bank.test".parse().unwrap(), NOW_MS).is_ok()
+        };
+        assert!(judge(&issuer, &[&impostor, &issuer], &[]) && !judge(&issuer, &[], &[]));
+        assert!(!judge(&issuer, &[&issuer], &[ISSUER]));
+        assert!(!judge(&impostor, &[&impostor, &stranger], &[]) && !judge(&stranger, &[&stranger], &[]));
+    }
+
+    #[test]
     fn a_chain_needs_a_current_list_of_its_issuers_and_must_be_on_none() {
         let key = || KeyPair::generate().unwrap();
         let root = Authority::self_signed(params("root", 1, true), key()).unwrap();

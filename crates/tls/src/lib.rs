@@ -38,7 +38,7 @@ pub use hello::Terms;
 pub use inquiry::Inquiry;
 pub use keys::{Iv, Keys, WriteKey};
 pub use mode::{Group, Mode, Suite, Version};
-pub use pki::{Peer, Roots, ServerName};
+pub use pki::{Intermediate, Peer, Roots, ServerName};
 pub use point::{Point, Scalar};
 pub use stream::MAX_HANDSHAKE;
 pub use survey::Survey;

@@ -64,8 +64,24 @@ pub struct Roots {
     pub(crate) former: Vec<Former>,
     /// The user's own certificates, any of which a server may present as its own.
     pinned: Vec<CertificateDer<'static>>,
+    intermediates: Vec<Intermediate>,
     revocation_lists: Vec<Arc<CertRevocationList<'static>>>,
     checks_key_usage: bool,
+}
+
+/// A certificate that a server fails to send, and that may complete its chain. It is never trusted by itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Intermediate(CertificateDer<'static>);
+
+impl FromStr for Intermediate {
+    type Err = &'static str;
+
+    fn from_str(pem: &str) -> Result<Self, Self::Err> {
+        match &Vec::from_iter(CertificateDer::pem_slice_iter(pem.as_bytes()))[..] {
+            [Ok(only)] if EndEntityCert::try_from(only).is_ok() => Ok(Self(only.clone())),
+            _ => Err("expected one certificate in PEM"),
+        }
+    }
 }
 
 impl Default for Roots {
@@ -74,6 +90,7 @@ impl Default for Roots {
             anchors: webpki_roots::TLS_SERVER_ROOTS.into(),
             former: FORMER.clone(),
             pinned: Vec::new(),
+            intermediates: Vec::new(),
             revocation_lists: Vec::new(),
             checks_key_usage: true,
         }
@@ -109,6 +126,11 @@ impl Roots {
         Ok(())
     }
 
+    /// These roots, reading each chain as if the server had also sent `intermediates`.
+    pub fn with_intermediates<'a>(&self, intermediates: impl IntoIterator<Item = &'a Intermediate>) -> Self {
+        Self { intermediates: intermediates.into_iter().cloned().collect(), ..self.clone() }
+    }
+
     /// These roots, judging a chain as releases before 0.3.0 did, so that an auditor can open their proofs.
     pub fn ignoring_key_usage(&self) -> Self {
         Self { checks_key_usage: false, ..self.clone() }
@@ -125,6 +147,7 @@ impl Roots {
             return Err(Error::Violation("the server sent more than 64 certificates"));
         }
         let (own, others) = chain.split_first().ok_or(Error::Violation("the server sent no certificate"))?;
+        let others = &Vec::from_iter(others.iter().chain(self.intermediates.iter().map(|it| &it.0)).cloned());
         let refused = |error| Error::Certificate(describe(error, name));
         let leaf = EndEntityCert::try_from(own).map_err(refused)?;
         let time = UnixTime::since_unix_epoch(Duration::from_millis(time_ms));

@@ -56,7 +56,9 @@ struct Unsigned {
 #[wasm_bindgen]
 pub fn sign_ask(settings: &str) -> Result<String, Failure> {
     let unsigned: Unsigned = parse(settings)?;
-    if templates::parse(&unsigned.template)?.signer().is_none() {
+    let template = templates::parse(&unsigned.template)?;
+    template.check_usable_at(now_ms()).map_err(usage)?;
+    if template.signer().is_none() {
         return Err(usage("an extension runs only signed templates; see `blindnotary template sign`"));
     }
     sign(unsigned).map_err(usage)
@@ -112,6 +114,7 @@ pub fn read_ask(signed: &str, settings: &str) -> Result<String, Failure> {
     })?;
     let template = templates::parse(&ask.template)?;
     template.check_signature(&reader.template_keys).map_err(|error| refused("ask", error))?;
+    template.check_usable_at(now_ms()).map_err(|error| refused("ask", error))?;
 
     let first = OtherFleet { root: own.root(), notaries: ask.notaries };
     let tickets = [signed.ticket].into_iter().chain(signed.other_tickets);

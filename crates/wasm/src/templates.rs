@@ -30,12 +30,15 @@ pub fn parse(text: &str) -> Result<Template, Failure> {
 pub fn read_template(text: &str) -> Result<String, Failure> {
     let template = parse(text)?;
     let shown = template.holes().iter().filter(|hole| hole.shown).map(|hole| &hole.name);
+    let inputs =
+        template.inputs().iter().map(|it| json!({ "name": it.name, "label": it.label, "value": it.value }));
     let described = json!({
         "hash": hex::encode(template.hash()),
         "title": template.title(),
         "login": template.login(),
         "link": template.link(),
         "sessions": template.requests().len() * template.fetches(),
+        "inputs": Vec::from_iter(inputs),
         "shownHoles": Vec::from_iter(shown),
         "requests": Vec::from_iter(template.requests().iter().map(describe_request)),
     });

@@ -166,6 +166,8 @@ pub enum Chain {
     Large,
     /// One self-signed authority's certificate, which is also the CA file.
     SelfSigned,
+    /// Invalid by itself: only its own is sent, without the intermediate.
+    Incomplete,
     /// Invalid: self-signed, and expired yesterday.
     SelfSignedExpired,
     /// Invalid: expired yesterday.

@@ -49,7 +49,9 @@ fn build(
         }
     });
 
-    let cert = CertificateDer::pem_slice_iter(identity.chain_pem.as_bytes()).collect::<Result<_, _>>()?;
+    let sent = if options.chain == crate::Chain::Incomplete { 1 } else { usize::MAX };
+    let cert =
+        CertificateDer::pem_slice_iter(identity.chain_pem.as_bytes()).take(sent).collect::<Result<_, _>>()?;
     let mut key =
         ring::sign::any_supported_type(&PrivateKeyDer::from_pem_slice(identity.key_pem.as_bytes())?)?;
     if let Some(signature) = options.signature.filter(|_| key.algorithm() == SignatureAlgorithm::RSA) {

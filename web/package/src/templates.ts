@@ -50,6 +50,8 @@ export interface Template {
   link: string | null;
   /** How many sessions its proof has. */
   sessions: number;
+  /** What the lender supplies for each application, under the template's key `values`. */
+  inputs: { name: string; label: string; value: string | null }[];
   shownHoles: string[];
   requests: TemplateRequest[];
 }

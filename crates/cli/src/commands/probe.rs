@@ -32,8 +32,13 @@ struct Report {
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let request = Request::new(&args.url).map_err(Error::from)?;
     let name: ServerName = request.host().parse().map_err(Error::from)?;
-    let target =
-        Target { name: &name, port: request.port(), roots: &args.server.roots()?, only_tls13: false };
+    let target = Target {
+        name: &name,
+        port: request.port(),
+        roots: &args.server.roots()?,
+        intermediates: &[],
+        only_tls13: false,
+    };
     let now_ms = crate::now().as_millis() as u64;
     let started = Instant::now();
     let details = crate::block_on(async {

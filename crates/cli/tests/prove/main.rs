@@ -1,5 +1,6 @@
 //! `prove` and `demo` through the real binary, against a real cluster and bank.
 
+mod applications;
 mod bound;
 mod cheater;
 mod choice;

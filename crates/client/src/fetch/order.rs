@@ -1,7 +1,7 @@
 //! What one fetch is for.
 
 use blindnotary_proof::{Binding, Choices, Credentials, Disclosure, Draft, HeadStart, Recording, Template};
-use blindnotary_tls::ServerName;
+use blindnotary_tls::{Intermediate, ServerName};
 use zeroize::Zeroizing;
 
 use crate::{context::Context, request::MAX_REQUEST, server::Target};
@@ -34,6 +34,8 @@ impl Drafting {
 pub struct Order<'a> {
     pub name: ServerName,
     pub port: u16,
+    /// Certificates that the server may fail to send.
+    pub intermediates: Vec<Intermediate>,
     /// Whether the lender requires TLS 1.3.
     pub only_tls13: bool,
     /// The method of each request.
@@ -75,6 +77,10 @@ impl Order<'_> {
 
     /// The server that the requests go to.
     pub fn target<'a, P>(&'a self, context: &'a Context<P>) -> Target<'a> {
-        Target { only_tls13: self.only_tls13, ..context.target(&self.name, self.port) }
+        Target {
+            intermediates: &self.intermediates,
+            only_tls13: self.only_tls13,
+            ..context.target(&self.name, self.port)
+        }
     }
 }

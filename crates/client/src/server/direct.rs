@@ -58,7 +58,8 @@ impl Target<'_> {
         terms: Terms,
         time_ms: u64,
     ) -> Result<Said<Direct<'p, P>>, Error> {
-        let mut alone = Alone::new(self.name, terms, self.roots, time_ms, random(), random());
+        let roots = self.chain_roots();
+        let mut alone = Alone::new(self.name, terms, &roots, time_ms, random(), random());
         let route = self.locate(platform).await?;
         let mut server = self.in_time(platform, self.dial(platform, route)).await?;
         let mut outcome = None;

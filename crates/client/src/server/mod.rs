@@ -30,6 +30,8 @@ pub struct Target<'a> {
     pub port: u16,
     /// The authorities that may vouch for it.
     pub roots: &'a Roots,
+    /// Certificates that it may fail to send.
+    pub intermediates: &'a [tls::Intermediate],
     /// Whether to use TLS 1.3 even if it has the cheaper TLS 1.2.
     pub only_tls13: bool,
 }
@@ -63,6 +65,11 @@ pub struct ClientHello {
 }
 
 impl Target<'_> {
+    /// What judges its chain.
+    fn chain_roots(&self) -> Roots {
+        self.roots.with_intermediates(self.intermediates)
+    }
+
     /// The server as a Host header names it.
     pub(crate) fn authority(&self) -> String {
         let name = self.name.to_string();
@@ -94,7 +101,8 @@ impl Target<'_> {
                         if bytes.is_empty() { Err(hello.closed()) } else { hello.read(bytes) }
                     };
                     let said = server.converse(bytes, read).await?;
-                    said.and_then(|()| hello.verify(self.roots, time_ms)).map(|it| Greeting::Tls12(it.into()))
+                    said.and_then(|()| hello.verify(&self.chain_roots(), time_ms))
+                        .map(|it| Greeting::Tls12(it.into()))
                 }
                 Some(share) => {
                     let (mut hello, bytes) = v13::Hello::new(self.name, terms, random, share);
@@ -127,7 +135,7 @@ impl Target<'_> {
             }
             said => said.map(drop),
         };
-        let said = said.and_then(|()| flight.verify(self.roots, time_ms));
+        let said = said.and_then(|()| flight.verify(&self.chain_roots(), time_ms));
         server.object_to(&said).await?;
         Ok(said)
     }

@@ -205,8 +205,12 @@ async fn fetch_on_cue<P: Platform>(
     Ended { share, stats: fetch.stats(), attempts: fetch.attempts, outcome }
 }
 
-fn target_of<'a, P>(context: &'a Context<P>, name: &'a ServerName, request: &Request) -> Target<'a> {
-    Target { only_tls13: request.requires_tls13(), ..context.target(name, request.port()) }
+fn target_of<'a, P>(context: &'a Context<P>, name: &'a ServerName, request: &'a Request) -> Target<'a> {
+    Target {
+        intermediates: request.certificate().intermediates(),
+        only_tls13: request.requires_tls13(),
+        ..context.target(name, request.port())
+    }
 }
 
 /// Says why the `answer` to a request isn't the page that the template expects.

@@ -58,6 +58,7 @@ impl<'a> Run<'a> {
         Ok(Some(Order {
             name: first.host().parse()?,
             port: first.port(),
+            intermediates: first.certificate().intermediates().to_vec(),
             only_tls13: first.requires_tls13(),
             methods: group.iter().map(|&index| template.requests()[index].method().to_owned()).collect(),
             record: template.fill_group(group, values, false)?,

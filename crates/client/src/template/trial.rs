@@ -48,6 +48,7 @@ pub async fn try_template<P: Platform>(
     mut values: Values,
     choices: &Choices,
 ) -> Result<Vec<(usize, TriedRequest)>, Error> {
+    template.check_usable_at(platform.wall_clock().as_millis() as u64).map_err(Error::usage)?;
     values::check(template, &values, choices)?;
     let mut waiting = Vec::from_iter(0..template.requests().len());
     let mut tried = Vec::new();
@@ -59,6 +60,7 @@ pub async fn try_template<P: Platform>(
             name: &request.host().parse()?,
             port: request.port(),
             roots,
+            intermediates: request.certificate().intermediates(),
             only_tls13: request.requires_tls13(),
         };
         let bytes = template.fill(index, &values)?;

@@ -35,6 +35,7 @@ fn check_response_kind(request: &Request, view: &View) -> Result<()> {
 
 /// The checks that need the handshakes and the attestations. `proof` was made from `template`.
 pub(crate) fn check_sessions(template: &Template, proof: &Verified, rules: HandshakeRules) -> Result<()> {
+    proof.views().iter().try_for_each(|view| template.check_usable_at(view.session().time_ms()))?;
     let fetches = template.fetches();
     for (request, views) in template.requests().iter().zip(proof.views().chunks(fetches)) {
         let is_tied_by_credential =

@@ -89,7 +89,7 @@ fn hole(
     let hole = Hole {
         name: name.to_owned(),
         alphabet: (object.parsed("alphabet", mistakes)).unwrap_or(default),
-        length: object.range("length", MAX_LENGTH, mistakes).unwrap_or(1..=MAX_LENGTH),
+        length: object.range("length", 1..=MAX_LENGTH, mistakes).unwrap_or(1..=MAX_LENGTH),
         padded,
         shown: object.flag("shown", mistakes).unwrap_or(false),
         fresh: object.flag("fresh", mistakes).unwrap_or(false),

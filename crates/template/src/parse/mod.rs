@@ -2,6 +2,8 @@
 
 mod fields;
 mod holes;
+mod inputs;
+mod link;
 mod object;
 mod places;
 mod request;
@@ -11,8 +13,8 @@ use std::collections::HashSet;
 use object::Object;
 
 use crate::{
-    MAX_FETCHES, MAX_FIELDS, MAX_REQUESTS, MAX_TEMPLATE, json::Json, logins::may_cover_login,
-    mistakes::Mistakes, template::Template, url::Url,
+    MAX_FETCHES, MAX_FIELDS, MAX_REQUESTS, MAX_TEMPLATE, json::Json, mistakes::Mistakes, template::Template,
+    url::Url,
 };
 
 const KEYS: &[&str] = &[
@@ -25,6 +27,9 @@ const KEYS: &[&str] = &[
     "link_by_login",
     "notaries",
     "fleets",
+    "expires",
+    "inputs",
+    "values",
     "holes",
     "requests",
     "signature",
@@ -74,8 +79,17 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
         return None;
     }
     let mistakes_before = mistakes.0.len();
-    let requests: Vec<_> =
-        listed.into_iter().filter_map(|(at, json)| request::read(json, at, mistakes)).collect();
+    let inputs = inputs::read(&top, mistakes);
+    let mut used = HashSet::new();
+    let filled = listed.into_iter().map(|(at, json)| (at, inputs::fill(json, &inputs, &mut used)));
+    let requests: Vec<_> = filled.filter_map(|(at, json)| request::read(&json, at, mistakes)).collect();
+    for name in inputs.iter().map(|input| input.name.as_str()) {
+        // Anywhere else it would be a hole, which the borrower fills.
+        let is_hole = requests.iter().flat_map(|request| request.holes()).any(|(hole, _)| hole == name);
+        let problem =
+            "an input must stand in a URL after its host, a body, a bound or equals, and nowhere else";
+        mistakes.unless(used.contains(name) && !is_hole, &format!("inputs.{name}"), problem);
+    }
     // Where a request couldn't be read, what is said of its holes would only mislead.
     let requests_are_whole = mistakes.0.len() == mistakes_before;
     let template = Template {
@@ -94,10 +108,12 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
         fleets: top.number("fleets", 1..=MAX_FETCHES, mistakes).unwrap_or(1),
         holes: holes::read(&top, &requests, requests_are_whole, false, mistakes),
         inner_equals: false,
+        expires: top.parsed("expires", mistakes),
+        inputs,
         requests,
     };
     if requests_are_whole {
-        check_link(&template, mistakes);
+        link::check(&template, mistakes);
         check_requests(&template, mistakes);
     }
     Some(template)
@@ -130,42 +146,5 @@ fn check_requests(template: &Template, mistakes: &mut Mistakes) {
             &format!("requests[{index}].repeatable"),
             "with several notaries or fleets, each request is sent several times, so it must be repeatable",
         );
-    }
-}
-
-/// Without this, a borrower could send one person's token and another's cookie to both requests, and have
-/// each answered for the one that suits.
-fn check_link(template: &Template, mistakes: &mut Mistakes) {
-    let Some(link) = template.link() else {
-        let problem = "with several requests, name the hole that ties them to one person";
-        return mistakes.unless(template.requests.len() < 2, "link", problem);
-    };
-    let Some(hole) = template.holes.iter().find(|hole| hole.name == link) else {
-        return mistakes.add("link", format_args!("no request or field has the hole {{{{{link}}}}}"));
-    };
-    mistakes.unless(!hole.fresh, "link", "a fresh hole differs in each session, so it links nothing");
-    if template.requests.len() < 2 {
-        return;
-    }
-    for (index, request) in template.requests.iter().enumerate() {
-        let is_only_hole = request.holes().next().is_some() && request.holes().all(|(name, _)| name == link);
-        mistakes.unless(
-            request.answers(link) || is_only_hole,
-            &format!("requests[{index}]"),
-            format_args!(
-                "the link doesn't tie this request to one person. Give it a required field with \
-                 \"equals\": \"{hole}\", or make {hole} its only hole"
-            ),
-        );
-        let logins = request.optional_cookies.iter().filter(|entry| may_cover_login(entry));
-        for entry in logins.filter(|_| is_only_hole && !request.answers(link)) {
-            mistakes.add(
-                &format!("requests[{index}].optional_cookies"),
-                format_args!(
-                    "{entry} could be another person's login. Leave it out, or give the request a required \
-                     field with \"equals\": \"{hole}\""
-                ),
-            );
-        }
     }
 }

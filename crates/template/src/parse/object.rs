@@ -83,13 +83,19 @@ impl<'j> Object<'j> {
     }
 
     /// One number, or a list of the least and the most.
-    pub fn range(&self, key: &str, most: usize, mistakes: &mut Mistakes) -> Option<RangeInclusive<usize>> {
-        self.typed(key, format_args!("a number or [LEAST, MOST], from 1 to {most}"), mistakes, |json| {
+    pub fn range(
+        &self,
+        key: &str,
+        within: RangeInclusive<usize>,
+        mistakes: &mut Mistakes,
+    ) -> Option<RangeInclusive<usize>> {
+        let (least, most) = within.into_inner();
+        self.typed(key, format_args!("a number or [LEAST, MOST], from {least} to {most}"), mistakes, |json| {
             let range = match json {
                 Json::Array(ends) if ends.len() == 2 => number(&ends[0])?..=number(&ends[1])?,
                 other => number(other)?..=number(other)?,
             };
-            (!range.is_empty() && *range.start() >= 1 && *range.end() <= most).then_some(range)
+            (!range.is_empty() && *range.start() >= least && *range.end() <= most).then_some(range)
         })
     }
 

@@ -18,6 +18,7 @@ use crate::{
     wire,
 };
 
+const MAX_INTERMEDIATES: usize = 4;
 const KEYS: &[&str] = &[
     "method",
     "url",
@@ -147,10 +148,10 @@ fn certificate(request: &Object, mistakes: &mut Mistakes) -> Option<Pins> {
     let object = Object::with_keys(
         request.get("certificate")?,
         request.at("certificate"),
-        &["names", "keys"],
+        &["names", "keys", "intermediates"],
         mistakes,
     )?;
-    mistakes.unless(!object.members.is_empty(), &object.at, "expected names, keys or both");
+    mistakes.unless(!object.members.is_empty(), &object.at, "expected names, keys or intermediates");
     let mut pins = Pins::default();
     for (at, name) in object.texts("names", mistakes) {
         mistakes.note(&at, pins.add_name(name));
@@ -158,5 +159,10 @@ fn certificate(request: &Object, mistakes: &mut Mistakes) -> Option<Pins> {
     for (at, key) in object.texts("keys", mistakes) {
         mistakes.note(&at, pins.add_key(key));
     }
+    for (at, pem) in object.texts("intermediates", mistakes) {
+        pins.intermediates.extend(mistakes.note(&at, pem.parse()));
+    }
+    let problem = format_args!("the limit is {MAX_INTERMEDIATES}");
+    mistakes.unless(pins.intermediates.len() <= MAX_INTERMEDIATES, &object.at("intermediates"), problem);
     Some(pins)
 }

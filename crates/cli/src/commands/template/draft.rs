@@ -107,7 +107,13 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
 /// What the server's handshake shows. No request is sent.
 fn handshake(request: &Request, server: &ServerArgs) -> Result<Details, Failure> {
     let name = request.host().parse().map_err(Error::from)?;
-    let target = Target { name: &name, port: request.port(), roots: &server.roots()?, only_tls13: false };
+    let target = Target {
+        name: &name,
+        port: request.port(),
+        roots: &server.roots()?,
+        intermediates: &[],
+        only_tls13: false,
+    };
     let now_ms = crate::now().as_millis() as u64;
     crate::block_on(async {
         target.probe(&server.platform(), now_ms).await.map_err(|error| {

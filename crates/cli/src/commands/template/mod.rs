@@ -54,6 +54,17 @@ enum Command {
         #[arg(short = 'o', long = "output", value_name = "FILE")]
         signed: Option<PathBuf>,
     },
+    /// Give a template's inputs their values for one application. Its signature still holds
+    Fill {
+        /// The template
+        file: PathBuf,
+        /// An input's value, such as since=2027-01-31
+        #[arg(long = "value", value_name = "NAME=VALUE", value_parser = name_and_value)]
+        values: Vec<(String, String)>,
+        /// Where to write the template that this application's borrower and lender both use
+        #[arg(short = 'o', long = "output", value_name = "FILE")]
+        filled: PathBuf,
+    },
     /// Print the JSON Schema of templates
     Schema,
 }
@@ -81,8 +92,22 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             files::write(signed, template.to_json().as_bytes())?;
             describe(&template, &format!("Wrote {}.", signed.display()), output)
         }
+        Command::Fill { file, values, filled } => {
+            files::check_outputs([&file], [&filled])?;
+            let template = read_checked(&file)?.with_values(&values).map_err(|it| mistaken(&file, &it))?;
+            let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+            template
+                .check_usable_at(now.as_millis() as u64)
+                .map_err(|error| Failure::local("template", error))?;
+            files::write(&filled, template.to_json().as_bytes())?;
+            describe(&template, &format!("Wrote {}.", filled.display()), output)
+        }
         Command::Schema => output.line(SCHEMA.trim_end()),
     }
+}
+
+fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(name, value)| (name.to_owned(), value.to_owned())).ok_or("expected NAME=VALUE")
 }
 
 /// Reads a template. A failure lists its mistakes, one a line.
@@ -120,6 +145,10 @@ fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), 
     lines.extend(
         template.chosen().iter().map(|(name, place)| format!("The borrower chooses {name}: {place}")),
     );
+    lines.extend(template.inputs().iter().map(|input| {
+        let value = input.value.as_deref().unwrap_or("no value yet; the lines above have a stand-in");
+        format!("The lender supplies {}: {value}", input.name)
+    }));
     lines.extend(signer.map(|key| format!("Signed by {key}")));
     let report = json!({
         "valid": true,

@@ -4,6 +4,8 @@ mod caches;
 mod fields;
 mod guards;
 mod holes;
+mod inputs;
+mod issued;
 mod links;
 mod lists;
 mod picks;

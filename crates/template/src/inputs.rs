@@ -1,0 +1,99 @@
+//! What may change from one application to the next under one signature: the lender's values, and the date.
+
+use std::{
+    ops::RangeInclusive,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use blindnotary_page::error::{Kind, Result};
+
+use crate::{json::Json, mistakes::Mistakes, template::Template};
+
+const DAY_MS: u64 = 86_400_000;
+
+/// A value that the lender supplies for each application, within limits that the template's author signs.
+#[derive(Clone, Debug)]
+pub struct Input {
+    /// What stands between its braces.
+    pub name: String,
+    /// What people read.
+    pub label: String,
+    /// The lender's value. A template that lacks one can be checked and signed, but not run.
+    pub value: Option<String>,
+    pub(crate) limits: Limits,
+}
+
+/// The type of an input, and its range. No value of either type can leave its place in a request.
+#[derive(Clone, Debug)]
+pub(crate) enum Limits {
+    Integer(RangeInclusive<usize>),
+    /// A date that is so many days before the session's.
+    DaysAgo(RangeInclusive<usize>),
+}
+
+/// A date in UTC, spelled `2027-01-31`.
+#[derive(Clone, Debug)]
+pub(crate) struct Date {
+    text: String,
+    /// Counted from 1970.
+    day: u64,
+}
+
+impl std::str::FromStr for Date {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Self::Err> {
+        let midnight = format!("{text}T00:00:00Z");
+        let time = humantime::parse_rfc3339(&midnight).ok();
+        let time = time.filter(|&time| humantime::format_rfc3339(time).to_string() == midnight);
+        let since = time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let day = |since: Duration| Self { text: text.to_owned(), day: since.as_millis() as u64 / DAY_MS };
+        since.map(day).ok_or("expected a date such as 2027-01-31")
+    }
+}
+
+impl Template {
+    /// The values that the lender supplies for each application.
+    pub fn inputs(&self) -> &[Input] {
+        &self.inputs
+    }
+
+    /// This template for one application, with these names and values for its inputs. Its signature still holds,
+    /// and its hash is another.
+    pub fn with_values(&self, values: &[(String, String)]) -> std::result::Result<Self, Mistakes> {
+        let values = values.iter().map(|(name, value)| (name.clone(), Json::String(value.clone())));
+        let mut members = self.signed_members();
+        members.push(("values".to_owned(), Json::Object(values.collect())));
+        Self::parse(&Self { members, ..self.clone() }.to_json())
+    }
+
+    /// Fails unless a session may run the template at `time_ms`, in milliseconds since 1970: it hasn't expired,
+    /// and each input has a value that is within its range on that day.
+    pub fn check_usable_at(&self, time_ms: u64) -> Result<()> {
+        let today = time_ms / DAY_MS;
+        let refuse = |reason, problem: String| Err(Kind::Policy.error(problem).because(reason));
+        if let Some(last) = self.expires.as_ref().filter(|last| last.day < today) {
+            return refuse("template_expired", format!("the template expired at the end of {}", last.text));
+        }
+        for Input { name, value, limits, .. } in &self.inputs {
+            let Some(value) = value else {
+                return refuse(
+                    "template",
+                    format!(
+                        "the lender must give {{{{{name}}}}} a value first, as with `blindnotary template fill`"
+                    ),
+                );
+            };
+            let Limits::DaysAgo(range) = limits else { continue };
+            let days_ago = value.parse().ok().and_then(|date: Date| today.checked_sub(date.day));
+            if !days_ago.is_some_and(|days| range.contains(&(days as usize))) {
+                let (least, most) = (range.start(), range.end());
+                let problem = format!(
+                    "{{{{{name}}}}} is {value}, which isn't {least} to {most} days before the session"
+                );
+                return refuse("template", problem);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! Reading a template's inputs, and putting the lender's values in their places.
+
+use std::collections::HashSet;
+
+use super::object::Object;
+use crate::{
+    inputs::{Date, Input, Limits},
+    json::Json,
+    mistakes::Mistakes,
+    url::hole_name,
+};
+
+const MAX_INPUTS: usize = 16;
+
+pub(super) fn read(top: &Object, mistakes: &mut Mistakes) -> Vec<Input> {
+    let inputs = top.get("inputs").and_then(|json| Object::open(json, top.at("inputs"), mistakes));
+    let members = inputs.map_or(&[][..], |inputs| inputs.members);
+    if members.len() > MAX_INPUTS {
+        mistakes.add("inputs", format_args!("there are {}, and the limit is {MAX_INPUTS}", members.len()));
+        return Vec::new();
+    }
+    let names = Vec::from_iter(members.iter().map(|(name, _)| name.as_str()));
+    let values =
+        top.get("values").and_then(|json| Object::with_keys(json, top.at("values"), &names, mistakes));
+    let values = values.unwrap_or(Object { at: top.at("values"), members: &[] });
+    members.iter().filter_map(|(name, json)| input(name, json, &values, mistakes)).collect()
+}
+
+fn input(name: &str, json: &Json, values: &Object, mistakes: &mut Mistakes) -> Option<Input> {
+    let at = format!("inputs.{name}");
+    let is_name = hole_name(&format!("{{{{{name}}}}}")) == Some(name);
+    mistakes.unless(is_name, &at, "an input is named as a hole is");
+    let is_date = Object::open(json, at.clone(), mistakes)?
+        .text("type", mistakes)
+        .and_then(|kind| ["integer", "date"].contains(&kind).then_some(kind == "date"));
+    let is_date = mistakes.note(&format!("{at}.type"), is_date.ok_or("expected date or integer"))?;
+    let key = if is_date { "days_ago" } else { "range" };
+    let object = Object::with_keys(json, at, &["type", "label", key], mistakes)?;
+    object.require(key, mistakes);
+    let range = object.range(key, 0..=u32::MAX as usize, mistakes)?;
+    let value = values.scalar(name, mistakes);
+    if is_date {
+        values.parsed::<Date>(name, mistakes);
+    } else if let Some(text) = &value {
+        let fits =
+            text.parse().is_ok_and(|number: usize| range.contains(&number) && number.to_string() == *text);
+        let problem = format_args!("expected a whole number from {} to {}", range.start(), range.end());
+        mistakes.unless(fits, &values.at(name), problem);
+    }
+    Some(Input {
+        name: name.to_owned(),
+        label: object.text("label", mistakes).unwrap_or(name).to_owned(),
+        value,
+        limits: if is_date { Limits::DaysAgo(range) } else { Limits::Integer(range) },
+    })
+}
+
+/// `request` with each input's value in its places. An input without a value gets a stand-in, so that the rest can
+/// be checked. The names of those that have a place join `used`.
+pub(super) fn fill<'i>(request: &Json, inputs: &'i [Input], used: &mut HashSet<&'i str>) -> Json {
+    let mut request = request.clone();
+    let mut fill = |key: &str, json: &mut Json| {
+        let Json::String(text) = json else { return };
+        // The lender has no say in the host.
+        let start = match key {
+            "url" => text.match_indices('/').nth(2).map_or(text.len(), |(at, _)| at),
+            _ => 0,
+        };
+        for input in inputs {
+            let place = format!("{{{{{}}}}}", input.name);
+            let value = input.value.clone().unwrap_or_else(|| match &input.limits {
+                Limits::Integer(range) if key == "at_most" => range.end().to_string(),
+                Limits::Integer(range) => range.start().to_string(),
+                Limits::DaysAgo(_) => "1970-01-01".to_owned(),
+            });
+            used.extend(text[start..].contains(&place).then_some(input.name.as_str()));
+            text.replace_range(start.., &text[start..].replace(&place, &value));
+        }
+    };
+    for (key, json) in members(&mut request) {
+        match key.as_str() {
+            "url" | "body" => fill(key, json),
+            "fields" => members(json)
+                .flat_map(|(_, field)| members(field))
+                .filter(|(key, _)| ["at_least", "at_most", "equals"].contains(&key.as_str()))
+                .for_each(|(key, json)| fill(key, json)),
+            _ => {}
+        }
+    }
+    request
+}
+
+fn members(json: &mut Json) -> impl Iterator<Item = &mut (String, Json)> {
+    if let Json::Object(members) = json { members.iter_mut() } else { Default::default() }
+}
