@@ -197,7 +197,7 @@ impl Engine {
             let prover = Prover::new(self.draw_own(link, MASK).await?, Gf128::ZERO);
             Side::Notary { prover, pads: 0, parcels: Vec::new() }
         } else {
-            let verifier = Verifier::new(&self.stock.theirs.draw(MASK), *self.party.delta, Gf128::ZERO);
+            let verifier = Verifier::new(&self.supply.theirs.draw(MASK), *self.party.delta, Gf128::ZERO);
             Side::Borrower { verifier, pads: 0, parcels: Vec::new() }
         };
         self.list.checks = Some(Box::new((side, Kept::new(self, link).await?)));
@@ -220,7 +220,7 @@ impl Engine {
         let hasher = self.party.hasher("equality");
         let (side, kept) = *self.list.checks.expect("the list has been challenged");
         let mut party = self.party;
-        drop(self.stock);
+        drop(self.supply);
         match side {
             Side::Notary { prover, pads, parcels } => {
                 let [a0, a1] = prover.answer();

@@ -37,16 +37,16 @@ impl Connecting {
     /// Makes the committed bits, which takes the borrower two round trips.
     pub async fn finish(self, link: &mut impl Link) -> Result<Engine, Error> {
         let Self { mut party, starting, demand } = self;
-        let (extension, stock, hash) = starting.finish(&mut party.channel, link, demand).await?;
+        let (extension, supply, hash) = starting.finish(&mut party.channel, link, demand).await?;
         let history = blake3::Hasher::new_keyed(&hash).into();
-        Ok(Engine { party, extension: Some(extension.into()), stock, history, list: List::default() })
+        Ok(Engine { party, extension: Some(extension.into()), supply, history, list: List::default() })
     }
 }
 
 impl Engine {
     /// For the notary: the two pads of each of `count` random OTs.
     pub fn offer_random(&mut self, count: usize) -> Secret<[Gf128; 2]> {
-        let keys = self.stock.theirs.draw(count / 8);
+        let keys = self.supply.theirs.draw(count / 8);
         let mut pads = Secret::new(Vec::with_capacity(count));
         self.party.transfer("random").offer(&keys, *self.party.delta, |_, pair| pads.push(pair));
         pads
@@ -65,19 +65,19 @@ impl Engine {
     }
 
     /// Frees the means to make more committed bits, which only a fold needs.
-    pub fn close_stock(&mut self) {
+    pub fn close_supply(&mut self) {
         self.extension = None;
     }
 
     /// For a long wait before the handshake. The notary frees all that it can make again, and the
     /// borrower makes all that it will need. Neither can make more committed bits.
     pub fn rest(&mut self) {
-        self.close_stock();
+        self.close_supply();
         if self.party.role == crate::Role::Notary {
-            self.stock.own.shelf.clear();
-            self.stock.theirs.shelf.clear();
+            self.supply.own.shelf.clear();
+            self.supply.theirs.shelf.clear();
         } else {
-            self.stock.fill();
+            self.supply.fill();
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Makes stocks of committed bits: base OTs, an OT extension each way, and silent OT on top of each.
+//! Makes supplies of committed bits: base OTs, an OT extension each way, and silent OT on top of each.
 
 use blindnotary_crypto::Gf128;
 use blindnotary_mpc::ot::{self, Batch, Direction, Holder, HolderSetup, Keeper, KeeperSetup, silent};
@@ -6,7 +6,7 @@ use blindnotary_mpc::{Error, Link};
 
 use crate::channel::Channel;
 use crate::role::Role;
-use crate::supply::{Base, Demand, OwnBits, Shelf, Stock, TheirBits, Unanswered};
+use crate::supply::{Base, Demand, OwnBits, Shelf, Supply, TheirBits, Unanswered};
 
 /// The most batches whose MACs a borrower in WebAssembly keeps from the check's pass over their trees.
 /// That spares a second pass. With AES instructions, the memory is worth more.
@@ -68,62 +68,62 @@ impl Starting {
         }
     }
 
-    /// Makes the first stock, for the same demand. Also returns a hash of all that fixes the borrower's bits.
+    /// Makes the first supply, for the same demand. Also returns a hash of all that fixes the borrower's bits.
     pub async fn finish(
         self,
         channel: &mut Channel,
         link: &mut impl Link,
         demand: Demand,
-    ) -> Result<(Extension, Stock, [u8; 32]), Error> {
+    ) -> Result<(Extension, Supply, [u8; 32]), Error> {
         let (mut extension, base) = match self {
             Self::Borrower { holder, keeper, base } => {
                 let keeper = keeper.finish(&channel.recv(link, Direction::Reversed.trees_len()).await?)?;
-                (Extension { role: Role::Borrower, holder: *holder, keeper, stocks: 0 }, Some(base))
+                (Extension { role: Role::Borrower, holder: *holder, keeper, supplies: 0 }, Some(base))
             }
             Self::Notary(keeper) => {
                 let keeper = keeper.finish(&channel.recv(link, Direction::Forward.trees_len()).await?)?;
                 let (holder, trees) = keeper.reverse(&channel.recv(link, ot::REVERSE_LEN).await?)?;
                 channel.send(&trees);
-                (Extension { role: Role::Notary, holder, keeper, stocks: 0 }, None)
+                (Extension { role: Role::Notary, holder, keeper, supplies: 0 }, None)
             }
         };
-        let (stock, hash) = extension.stretch(channel, link, demand, base).await?;
-        Ok((extension, stock, hash))
+        let (supply, hash) = extension.stretch(channel, link, demand, base).await?;
+        Ok((extension, supply, hash))
     }
 }
 
-/// The extensions, from which each stock takes its base OTs.
+/// The extensions, from which each supply takes its base OTs.
 pub(super) struct Extension {
     role: Role,
     holder: Holder,
     keeper: Keeper,
-    /// How many stocks have been made, and so the number of the next batch of base OTs each way.
-    stocks: u64,
+    /// How many supplies have been made, and so the number of the next batch of base OTs each way.
+    supplies: u64,
 }
 
 impl Extension {
-    /// Makes another stock, in two round trips.
-    pub async fn stock(
+    /// Makes another supply, in two round trips.
+    pub async fn supply(
         &mut self,
         channel: &mut Channel,
         link: &mut impl Link,
         demand: Demand,
-    ) -> Result<Stock, Error> {
+    ) -> Result<Supply, Error> {
         Ok(self.stretch(channel, link, demand, None).await?.0)
     }
 
     /// The borrower ends with its bits checked. The notary goes on once it has sent its trees, and must
-    /// [answer](Stock::answer).
+    /// [answer](Supply::answer).
     async fn stretch(
         &mut self,
         channel: &mut Channel,
         link: &mut impl Link,
         demand: Demand,
         sent: Option<Base>,
-    ) -> Result<(Stock, [u8; 32]), Error> {
+    ) -> Result<(Supply, [u8; 32]), Error> {
         let role = self.role;
-        let number = self.stocks;
-        self.stocks += 1;
+        let number = self.supplies;
+        self.supplies += 1;
         let [own_batches, their_batches] = [role, role.other()].map(|owner| demand.batches(owner));
         let base = sent.unwrap_or_else(|| send_base(&self.holder, channel, number, own_batches));
         let count = silent::base_count(their_batches);
@@ -146,7 +146,7 @@ impl Extension {
             );
             let theirs = TheirBits::new(Shelf::new(their_len, Vec::new()), keeper);
             let unanswered = Unanswered { base, responder, parcel: channel.reserve() };
-            return Ok((Stock { own, theirs, unanswered: Some(unanswered.into()) }, their_hash));
+            return Ok((Supply { own, theirs, unanswered: Some(unanswered.into()) }, their_hash));
         }
 
         let trees = channel.recv(link, silent::trees_len(own_batches)).await?;
@@ -164,6 +164,6 @@ impl Extension {
         channel.send_parcel(link, response, &keeper.respond(responder, challenge)).await?;
         let own = OwnBits::checked(Shelf::new(own_len, macs), bits, holder);
         let theirs = TheirBits::new(Shelf::new(their_len, Vec::new()), keeper);
-        Ok((Stock { own, theirs, unanswered: None }, base.hash))
+        Ok((Supply { own, theirs, unanswered: None }, base.hash))
     }
 }

@@ -55,7 +55,7 @@ pub use self::powers::{Element, PendingPowers, Powers};
 pub use self::release::{Frozen, Opened, Revealed, Sealed};
 pub use self::role::Role;
 pub use self::supply::Demand;
-use self::supply::Stock;
+use self::supply::Supply;
 use self::wires::{Held, shift_keys};
 pub use self::wires::{Owned, Secret, Wires, xor_bytes};
 
@@ -64,7 +64,7 @@ pub struct Engine {
     /// What outlives the computation.
     pub party: Party,
     extension: Option<Box<Extension>>,
-    stock: Stock,
+    supply: Supply,
     /// A hash of all that fixes the bits that the borrower has committed so far: its base OTs and its
     /// announcements. A hashed challenge must cover both. An announcement alone binds nothing, because a
     /// cheater could choose the "random" bits under it afterwards.
@@ -147,7 +147,7 @@ impl Engine {
     /// The keys of the bits that the other party [announces](Self::announce).
     async fn hear(&mut self, link: &mut impl Link, len: usize) -> Result<Secret<Gf128>, Error> {
         self.answer(link).await?;
-        let mut keys = self.stock.theirs.draw(len);
+        let mut keys = self.supply.theirs.draw(len);
         let masked = self.party.channel.recv(link, len).await?;
         shift_keys(&mut keys, &masked, *self.party.delta);
         if self.party.role == Role::Notary {
@@ -158,11 +158,11 @@ impl Engine {
 
     async fn draw_own(&mut self, link: &mut impl Link, len: usize) -> Result<Held, Error> {
         self.answer(link).await?;
-        self.stock.own.draw(&mut self.party.channel, link, len).await
+        self.supply.own.draw(&mut self.party.channel, link, len).await
     }
 
     async fn answer(&mut self, link: &mut impl Link) -> Result<(), Error> {
-        self.stock.answer(&mut self.party.channel, link).await
+        self.supply.answer(&mut self.party.channel, link).await
     }
 
     /// Wires from this party's shares and the keys of the other's.

@@ -46,7 +46,7 @@ impl Engine {
             Ok(Owned { owner, wires: self.alone(&value, macs), value: value.into() })
         } else {
             let results = self.hear(link, circuit.results() / 8).await?;
-            let mask = self.stock.theirs.draw(MASK);
+            let mask = self.supply.theirs.draw(MASK);
             let challenge = self.hashed_challenge(public);
             let mut verifier = Verifier::new(&mask, *self.party.delta, challenge);
             let keys = fold_keys(circuit, [&inputs.keys, &results], &mut verifier);

@@ -132,7 +132,7 @@ impl Engine {
         } else {
             let own = self.announce(link, &shares).await?;
             let parcel = self.party.channel.expect(inverses.len() + shares.len());
-            let [factor, keys] = [inverses.len(), shares.len()].map(|len| self.stock.theirs.draw(len));
+            let [factor, keys] = [inverses.len(), shares.len()].map(|len| self.supply.theirs.draw(len));
             (own, keys, Last::Borrower(parcel, factor))
         };
         Ok(PendingPowers { highest, borrower, own, keys, last })

@@ -67,7 +67,7 @@ impl Engine {
         let mut shares = Secret::new(vec![Gf128::ZERO; factors.len()]);
         let terms = &KARATSUBA[..];
         if self.party.role == Role::Notary {
-            let keys = self.stock.theirs.draw(len);
+            let keys = self.supply.theirs.draw(len);
             for ((share, keys), &factor) in shares.iter_mut().zip(keys.chunks(BITS)).zip(factors) {
                 let mut offer = [0; OFFER_LEN];
                 transfer.offer(&sums(keys), *self.party.delta, |i, [zero, one]| {

@@ -38,7 +38,7 @@ impl Kept {
     pub async fn new(engine: &mut Engine, link: &mut impl Link) -> Result<Self, Error> {
         let side = if engine.party.role == Role::Notary {
             let seed = Zeroizing::new(random());
-            let mask = engine.stock.theirs.draw(MASK);
+            let mask = engine.supply.theirs.draw(MASK);
             Side::Notary {
                 verifier: Verifier::new(&mask, *engine.party.delta, Gf128::from_bytes(*seed)).into(),
                 seed,

@@ -1,4 +1,4 @@
-//! The stock of random committed bits. Their MACs and keys are made a batch at a time, when they are drawn.
+//! The supply of random committed bits. Their MACs and keys are made a batch at a time, when they are drawn.
 
 use std::iter::Sum;
 use std::ops::{Add, Range};
@@ -218,7 +218,7 @@ impl Remainder {
 pub(super) struct OwnBits {
     pub shelf: Shelf,
     bits: Secret<u8>,
-    /// A notary has none until it has [answered](Stock::answer).
+    /// A notary has none until it has [answered](Supply::answer).
     holder: Option<silent::Holder>,
     /// The other party's response in the check of its trees. No MAC is handed out until it has passed.
     unchecked: Option<Incoming>,
@@ -324,13 +324,13 @@ impl TheirBits {
 }
 
 /// Both parties' bits.
-pub(super) struct Stock {
+pub(super) struct Supply {
     pub own: OwnBits,
     pub theirs: TheirBits,
     pub unanswered: Option<Box<Unanswered>>,
 }
 
-/// A party's base OTs for one stock.
+/// A party's base OTs for one supply.
 pub(super) struct Base {
     pub bits: Secret<u8>,
     pub macs: Secret<Gf128>,
@@ -344,7 +344,7 @@ pub(super) struct Unanswered {
     pub parcel: Outgoing,
 }
 
-impl Stock {
+impl Supply {
     /// For the borrower: makes every MAC and key that is still to be read, which spares later steps the time.
     pub fn fill(&mut self) {
         let holder = self.own.holder.as_ref().expect("a borrower has its holder");

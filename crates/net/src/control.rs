@@ -44,7 +44,7 @@ pub enum Command {
 /// What a node answers.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Answer {
+pub enum ControlReply {
     /// It signs with this key.
     Rotated(KeyId),
     /// Its port is free.
@@ -110,7 +110,7 @@ impl Console {
     /// Returns the new key's name, once the notary signs with it and has retired the old one.
     pub async fn rotate(self) -> Result<KeyId, ControlError> {
         match self.ask(Command::Rotate).await? {
-            Answer::Rotated(key) => Ok(key),
+            ControlReply::Rotated(key) => Ok(key),
             _ => Err(io::Error::from(io::ErrorKind::InvalidData).into()),
         }
     }
@@ -118,16 +118,16 @@ impl Console {
     /// Returns once the node's sessions have ended and its port is free. It then exits.
     pub async fn drain(self) -> Result<(), ControlError> {
         match self.ask(Command::Drain).await? {
-            Answer::Drained => Ok(()),
+            ControlReply::Drained => Ok(()),
             _ => Err(io::Error::from(io::ErrorKind::InvalidData).into()),
         }
     }
 
-    async fn ask(mut self, command: Command) -> Result<Answer, ControlError> {
+    async fn ask(mut self, command: Command) -> Result<ControlReply, ControlError> {
         write(&mut self.stream, &command).await?;
         match read(&mut self.stream).await? {
-            Answer::Denied => Err(ControlError::Denied),
-            Answer::Failed(why) => Err(ControlError::Failed(why)),
+            ControlReply::Denied => Err(ControlError::Denied),
+            ControlReply::Failed(why) => Err(ControlError::Failed(why)),
             answer => Ok(answer),
         }
     }
@@ -158,7 +158,7 @@ pub async fn read_call(
     let call = Call { stream, command };
     if caller.role() != Role::Operator || is_revoked(&caller) {
         tracing::warn!(?command, caller = caller.name(), "denied a command");
-        call.answer(&Answer::Denied).await;
+        call.answer(&ControlReply::Denied).await;
         return None;
     }
     tracing::info!(?command, operator = caller.name(), "received a command");
@@ -167,7 +167,7 @@ pub async fn read_call(
 
 impl Call {
     /// Answers, if the operator is still there.
-    pub async fn answer(mut self, answer: &Answer) {
+    pub async fn answer(mut self, answer: &ControlReply) {
         let _ = timeout(ANSWER_TIME, write(&mut self.stream, answer)).await;
     }
 }
@@ -184,5 +184,5 @@ async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -
 /// Lets a fuzzer reach the reading of a command and of an answer. Tells whether `bytes` start with each.
 #[cfg(feature = "fuzzing")]
 pub async fn decode(bytes: &[u8]) -> (bool, bool) {
-    (read::<Command>(&mut &*bytes).await.is_ok(), read::<Answer>(&mut &*bytes).await.is_ok())
+    (read::<Command>(&mut &*bytes).await.is_ok(), read::<ControlReply>(&mut &*bytes).await.is_ok())
 }

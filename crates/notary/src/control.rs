@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blindnotary_net::control::{Answer, Call, Command};
+use blindnotary_net::control::{Call, Command, ControlReply};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -30,16 +30,16 @@ impl Controls {
         });
     }
 
-    async fn answer(&self, command: Command) -> Answer {
+    async fn answer(&self, command: Command) -> ControlReply {
         match command {
             Command::Rotate => match self.keys.rotate().await {
-                Ok(key) => Answer::Rotated(key),
-                Err(error) => Answer::Failed(error.to_string()),
+                Ok(key) => ControlReply::Rotated(key),
+                Err(error) => ControlReply::Failed(error.to_string()),
             },
             Command::Drain => {
                 self.draining.cancel();
                 self.drained.cancelled().await;
-                Answer::Drained
+                ControlReply::Drained
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use blindnotary_log::{Load, LogClient, REPORT_INTERVAL};
-use blindnotary_net::control::{self, Answer, Command};
+use blindnotary_net::control::{self, Command, ControlReply};
 use blindnotary_net::web::Front;
 use blindnotary_net::{Credentials, Endpoint, FileError, ListenError, http, listen};
 use blindnotary_trust::{Certificate, Role};
@@ -62,7 +62,7 @@ pub async fn run(config: RelayConfig, stop: impl Future<Output = ()>) -> Result<
                 tunnels.draining.cancel();
                 waiting.push(call);
             } else {
-                call.answer(&Answer::Failed("a relay can only drain".into())).await;
+                call.answer(&ControlReply::Failed("a relay can only drain".into())).await;
             }
         }
     };
@@ -80,7 +80,7 @@ pub async fn run(config: RelayConfig, stop: impl Future<Output = ()>) -> Result<
     }
     // The port is free before anyone is told, so that a successor can take it at once.
     tasks.shutdown().await;
-    futures::future::join_all(waiting.into_iter().map(|call| call.answer(&Answer::Drained))).await;
+    futures::future::join_all(waiting.into_iter().map(|call| call.answer(&ControlReply::Drained))).await;
     tracing::info!("stopped");
     Ok(())
 }

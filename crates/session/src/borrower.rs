@@ -140,14 +140,14 @@ impl Prepared {
         random: ClientRandom,
         server_point: &Point,
         hello_hash: [u8; 32],
-    ) -> Result<(HandshakeSecrets, Reading), Failure> {
+    ) -> Result<(HandshakeSecrets, AwaitingFlight), Failure> {
         assert_eq!(Mode { suite: Suite::Tls13Aes128, group: server_point.group }, self.plan().mode());
         let greeting = Greeting::Tls13 { server_point: server_point.clone(), hello_hash };
         let Greeted::Tls13(reading) = self.greet(link, random, greeting).await? else {
             unreachable!("the greeting was of TLS 1.3")
         };
         let secret = |index: usize| Zeroizing::new(reading.secrets.value().as_chunks().0[index]);
-        Ok((HandshakeSecrets { client: secret(0), server: secret(1) }, Reading(reading)))
+        Ok((HandshakeSecrets { client: secret(0), server: secret(1) }, AwaitingFlight(reading)))
     }
 
     async fn greet(
@@ -164,9 +164,9 @@ impl Prepared {
 }
 
 /// A session of TLS 1.3 that waits for the borrower to check the server's flight.
-pub struct Reading(Box<joint::Reading>);
+pub struct AwaitingFlight(Box<joint::AwaitingFlight>);
 
-impl Reading {
+impl AwaitingFlight {
     /// Derives the application's keys with the notary, from the hash of a flight that passed. Returns what
     /// [`Collector::of_tls13`](blindnotary_tls::Collector::of_tls13) needs to tell tickets from the response.
     pub async fn handshake(

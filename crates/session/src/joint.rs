@@ -91,7 +91,7 @@ impl Preparing {
         let Self { connecting, session, context, plan, schedule } = self;
         let mut engine = Box::new(connecting.finish(link).await?);
         if !plan.folds() {
-            engine.close_stock();
+            engine.close_supply();
         }
         let key_share = KeyShare::new(&mut engine, link, &context, plan.mode().group).await?;
         let records = Records::prepare(&mut engine, link, plan).await?;
@@ -153,7 +153,7 @@ impl SetUp {
                 let (secrets, schedule) = schedule.start(&mut engine, link, shares, &hello_hash).await?;
                 let keying = Keying { engine, session, plan, random_salt, half, records };
                 Ok(Greeted::Tls13(
-                    Reading { keying, plan, schedule, server_point, hello_hash, secrets }.into(),
+                    AwaitingFlight { keying, plan, schedule, server_point, hello_hash, secrets }.into(),
                 ))
             }
             _ => unreachable!("a greeting is of the plan's version"),
@@ -164,11 +164,11 @@ impl SetUp {
 /// How far the server's hello takes a session.
 pub(crate) enum Greeted {
     Tls12(Box<Unchecked>),
-    Tls13(Box<Reading>),
+    Tls13(Box<AwaitingFlight>),
 }
 
 /// A session of TLS 1.3 whose borrower is reading the server's flight.
-pub(crate) struct Reading {
+pub(crate) struct AwaitingFlight {
     keying: Keying,
     pub plan: Plan,
     schedule: v13::Salted,
@@ -178,7 +178,7 @@ pub(crate) struct Reading {
     pub secrets: Owned,
 }
 
-impl Reading {
+impl AwaitingFlight {
     pub fn channel(&mut self) -> &mut Channel {
         &mut self.keying.engine.party.channel
     }

@@ -3,7 +3,6 @@
 
 mod facts;
 mod hashes;
-mod layout_v1;
 mod statement;
 pub mod v1;
 

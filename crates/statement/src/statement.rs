@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::facts::Facts;
 use crate::hashes::{client_random, hash};
-use crate::layout_v1;
+use crate::v1;
 
 /// What a notary attests. The log holds only its salted digest.
 ///
@@ -16,7 +16,7 @@ use crate::layout_v1;
 pub enum Statement {
     /// TLS 1.2 with P-256 and AES-128, and a client random of the borrower's choice.
     /// Stored proofs have it, and no notary attests it any more.
-    V1(#[serde(with = "layout_v1::facts")] Facts),
+    V1(#[serde(with = "v1::facts")] Facts),
     /// Any mode, and a client random that hashes the session's id. Stored proofs have it.
     V2(Timed),
     /// Version 2's layout under stricter rules: the hello asks for no session ticket, and a template's hidden
@@ -42,7 +42,7 @@ impl Statement {
     /// The digest that is logged and signed. The salt keeps the log's readers from testing guesses.
     pub fn digest(&self, salt: &[u8; 32]) -> Digest {
         match self {
-            Self::V1(facts) => hash("blindnotary statement v1", &[salt, &layout_v1::encode(facts)]),
+            Self::V1(facts) => hash("blindnotary statement v1", &[salt, &v1::encode(facts)]),
             Self::V2(_) => hash("blindnotary statement v2", &[salt, &canonical::encode(self)]),
             Self::V3(_) => hash("blindnotary statement v3", &[salt, &canonical::encode(self)]),
         }

@@ -81,7 +81,7 @@ impl Failure {
     }
 }
 
-async fn settle(promise: Promise) -> Result<(), Failure> {
+async fn await_promise(promise: Promise) -> Result<(), Failure> {
     JsFuture::from(promise).await.map(drop).map_err(JsCast::unchecked_into)
 }
 
@@ -100,7 +100,7 @@ impl Stream {
     }
 
     async fn connected(self) -> io::Result<Self> {
-        settle(self.socket.connect()).await?;
+        await_promise(self.socket.connect()).await?;
         Ok(self)
     }
 }
@@ -171,7 +171,7 @@ impl JavaScript {
 
     async fn locate(&self, host: &str, port: u16, relay: Option<&str>) -> Result<Stream, Failure> {
         let route = Stream::new(self.transport.server(host, port, relay)?);
-        settle(route.socket.located()).await?;
+        await_promise(route.socket.located()).await?;
         Ok(route)
     }
 }
@@ -193,7 +193,7 @@ impl Platform for JavaScript {
             match chunk.map(Zeroizing::new) {
                 Some(piece) if accept(&piece) => {}
                 Some(_) => return,
-                None => _ = settle(helper.socket.readable()).await,
+                None => _ = await_promise(helper.socket.readable()).await,
             }
         }
     }

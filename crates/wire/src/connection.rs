@@ -302,9 +302,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
 }
 
 /// Clears `waiting` when a reader's future is dropped.
-struct Reading<'a, S>(&'a Mutex<State<S>>);
+struct WaitingReader<'a, S>(&'a Mutex<State<S>>);
 
-impl<S> Drop for Reading<'_, S> {
+impl<S> Drop for WaitingReader<'_, S> {
     fn drop(&mut self) {
         lock(self.0).traffic.waiting = false;
     }
@@ -353,7 +353,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     /// Reads on while the session waits for something else, such as the server, and returns when the
     /// connection fails. What arrives is kept for the session, up to [`MAX_READ_AHEAD`].
     pub async fn watch(&self) -> Fault {
-        let reading = Reading(&self.state);
+        let reading = WaitingReader(&self.state);
         loop {
             if let Err(fault) = poll_fn(|cx| lock(reading.0).poll_fill(cx, true)).await {
                 return fault;
@@ -429,7 +429,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     }
 
     async fn receive(&self) -> Result<Frame, Fault> {
-        let reading = Reading(&self.state);
+        let reading = WaitingReader(&self.state);
         poll_fn(|cx| lock(reading.0).poll_receive(cx)).await
     }
 

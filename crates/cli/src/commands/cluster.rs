@@ -7,7 +7,7 @@ use std::time::Duration;
 use blindnotary_trust::MAX_REPLICAS;
 
 use crate::deploy::AllowArgs;
-use crate::deploy::local::{LocalCluster, Plan};
+use crate::deploy::local::{ClusterShape, LocalCluster};
 use crate::{failure::Failure, output::Output, service};
 
 /// Run a whole fleet on this machine
@@ -46,7 +46,7 @@ enum Command {
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let Command::Up { dir, notaries, replicas, relays, regions, servers, notary_settings } = args.command;
-    let plan = Plan {
+    let plan = ClusterShape {
         notaries: notaries.map(usize::from),
         replicas: replicas.map(usize::from),
         relays: relays.map(usize::from),

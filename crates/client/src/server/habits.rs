@@ -101,7 +101,7 @@ impl<P: Platform> Context<P> {
         }
         let response = &mut answering.response;
         let marker_answer = response.collector.last_data_len();
-        Ok(match response.settle().await? {
+        Ok(match response.await_close().await? {
             End::Closed => Habits::Closes,
             End::Quiet if last_head_len(&answers.data) == Some(marker_answer) => {
                 Habits::StaysOpen { marker_answer }

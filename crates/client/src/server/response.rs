@@ -101,7 +101,7 @@ impl<'a, P: Platform> Response<'a, P> {
     }
 
     /// Tells whether the server closes now that its response is known to be whole.
-    pub async fn settle(&mut self) -> Result<End, Error> {
+    pub async fn await_close(&mut self) -> Result<End, Error> {
         self.seen = 0;
         self.read(Expectation::EAGER, |_| {}).await
     }

@@ -7,14 +7,14 @@ use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::lift::{CHUNK, Column, LiftTags, LiftValues, Sources, Tags, WeighBits};
 use super::linear::{Linear, UNAFFINE_CONSTANT, rows, unaffine, unmix_column};
-use super::plan::{Byte, Bytes, Plan, Use};
+use super::wiring::{Byte, Bytes, Use, Wiring};
 use crate::check::{Constraints, Shortcut, Tested};
 use crate::quicksilver::{Prover, Verifier};
 use crate::wires::{View, viewed_len};
 use crate::{Secret, Wires};
 
 pub(super) struct SharedBlocks {
-    pub plan: Plan,
+    pub wiring: Wiring,
     /// In the order of [`Bytes`].
     pub wires: [Wires; 3],
 }
@@ -87,22 +87,22 @@ impl Lifted {
 }
 
 /// The constants to add to an S-box's x and y.
-fn addends(plan: &Plan, source: usize, constant: u8) -> [u8; 2] {
-    [plan.sboxes[source].1, unaffine(constant) ^ UNAFFINE_CONSTANT]
+fn addends(wiring: &Wiring, source: usize, constant: u8) -> [u8; 2] {
+    [wiring.sboxes[source].1, unaffine(constant) ^ UNAFFINE_CONSTANT]
 }
 
 /// Passes on the x and y of each S-box that these uses constrain, with or without their constants.
 #[inline(always)]
 pub(super) fn operands(
-    plan: &Plan,
+    wiring: &Wiring,
     uses: &[Use],
     bytes: &Bytes<&[u8]>,
     constants: bool,
     mut each: impl FnMut([u8; 2]),
 ) {
     let mut push = |source: usize, output: u8, constant: u8| {
-        let addends = if constants { addends(plan, source, constant) } else { [0; 2] };
-        each([bytes[plan.sboxes[source].0] ^ addends[0], unaffine(output) ^ addends[1]]);
+        let addends = if constants { addends(wiring, source, constant) } else { [0; 2] };
+        each([bytes[wiring.sboxes[source].0] ^ addends[0], unaffine(output) ^ addends[1]]);
     };
     for used in uses {
         match *used {
@@ -119,10 +119,10 @@ pub(super) fn operands(
 }
 
 /// Lifts the [`POWERS`] of a chunk's values.
-fn lift_values(plan: &Plan, uses: &[Use], bytes: &Bytes<&[u8]>, lifted: &mut Lifted) {
+fn lift_values(wiring: &Wiring, uses: &[Use], bytes: &Bytes<&[u8]>, lifted: &mut Lifted) {
     let mut sides = Zeroizing::new([[0; 4 * CHUNK]; 2]);
     lifted.len = 0;
-    operands(plan, uses, bytes, true, |[x, y]| {
+    operands(wiring, uses, bytes, true, |[x, y]| {
         sides[0][lifted.len] = x;
         sides[1][lifted.len] = y;
         lifted.len += 1;
@@ -134,7 +134,7 @@ fn lift_values(plan: &Plan, uses: &[Use], bytes: &Bytes<&[u8]>, lifted: &mut Lif
 
 /// Lifts a chunk's MACs or keys.
 pub(super) fn lift_tags(
-    plan: &Plan,
+    wiring: &Wiring,
     uses: &[Use],
     bytes: &Bytes<&[Tags]>,
     lifting: &Lifting,
@@ -158,8 +158,8 @@ pub(super) fn lift_tags(
             }
         };
         for (place, &source) in (place..).zip(sources) {
-            tags.inputs.push((place, &bytes[plan.sboxes[source].0]));
-            constants[place] = addends(plan, source, constant);
+            tags.inputs.push((place, &bytes[wiring.sboxes[source].0]));
+            constants[place] = addends(wiring, source, constant);
         }
     }
     lifted.len = tags.inputs.len();
@@ -180,7 +180,7 @@ fn tags(wires: [&Wires; 3], tags: fn(&Wires) -> &[Gf128]) -> Bytes<&[Tags]> {
 /// Moves weights on each S-box's x and y to the committed bytes: the transpose of [`operands`].
 #[inline(always)]
 fn pull_back(
-    plan: &Plan,
+    wiring: &Wiring,
     uses: &[Use],
     on_x: &[[u64; 8]],
     on_y: &[[u64; 8]],
@@ -194,14 +194,14 @@ fn pull_back(
                 // The transpose of a circulant matrix is that matrix with both indices reversed.
                 let unmixed = unmix_column(rows(|row| unaffine(on_y[position + 3 - row])));
                 for (row, source) in sources.into_iter().enumerate() {
-                    add(plan.sboxes[source].0, on_x[position + row]);
+                    add(wiring.sboxes[source].0, on_x[position + row]);
                     add(Byte::Input(next + row), unmixed[3 - row]);
                     add(Byte::RoundKey(key + row), unmixed[3 - row]);
                 }
                 position += 4;
             }
             Use::Single { source, key, result, .. } => {
-                add(plan.sboxes[source].0, on_x[position]);
+                add(wiring.sboxes[source].0, on_x[position]);
                 add(result, unaffine(on_y[position]));
                 add(Byte::RoundKey(key), unaffine(on_y[position]));
                 position += 1;
@@ -210,36 +210,36 @@ fn pull_back(
     }
 }
 
-fn fold_keys(plan: &Plan, uses: &[Use], wires: [&Wires; 3], verifier: &mut Verifier) {
+fn fold_keys(wiring: &Wiring, uses: &[Use], wires: [&Wires; 3], verifier: &mut Verifier) {
     let keys = tags(wires, |wires| &wires.keys);
     let lifting = Lifting::new(&POWERS, verifier.delta());
     let mut lifted = Lifted::new();
     for uses in uses.chunks(CHUNK) {
-        lift_tags(plan, uses, &keys, &lifting, &mut lifted);
+        lift_tags(wiring, uses, &keys, &lifting, &mut lifted);
         lifted.constraints().into_iter().for_each(|keys| verifier.fold(keys));
     }
 }
 
-/// Adds to `weights`, which has an entry for each wire of the whole plan or is empty so far.
+/// Adds to `weights`, which has an entry for each wire of the whole wiring or is empty so far.
 fn fold_macs(
-    plan: &Plan,
+    wiring: &Wiring,
     uses: &[Use],
     wires: [&Wires; 3],
     values: Bytes<&[u8]>,
     prover: &mut Prover,
     weights: &mut Vec<u64>,
 ) {
-    weights.resize(8 * plan.sizes().iter().sum::<usize>(), 0);
+    weights.resize(8 * wiring.sizes().iter().sum::<usize>(), 0);
     let mut rest = weights.as_chunks_mut().0;
-    let mut totals = plan.sizes().map(|len| rest.split_off_mut(..len).expect("sized above")).into();
+    let mut totals = wiring.sizes().map(|len| rest.split_off_mut(..len).expect("sized above")).into();
     let macs = tags(wires, |wires| &wires.macs);
     let lifting = Lifting::new(&POWERS, Gf128::ZERO);
     let [mut lifted_macs, mut lifted_values] = [(); 2].map(|()| Lifted::new());
     let mut on_powers = Zeroizing::new([[[Gf128::ZERO; 4 * CHUNK]; 2]; 2]);
     let [mut on_x, mut on_y] = [[[0; 8]; 4 * CHUNK]; 2];
     for uses in uses.chunks(CHUNK) {
-        lift_tags(plan, uses, &macs, &lifting, &mut lifted_macs);
-        lift_values(plan, uses, &values, &mut lifted_values);
+        lift_tags(wiring, uses, &macs, &lifting, &mut lifted_macs);
+        lift_values(wiring, uses, &values, &mut lifted_values);
         let constraints = lifted_macs.constraints().into_iter().zip(lifted_values.constraints());
         // The first constraint has x² and y, and the second x and y².
         for (i, (macs, [a, b, _])) in constraints.enumerate() {
@@ -253,7 +253,7 @@ fn fold_macs(
         }
         widened(
             #[inline(always)]
-            || pull_back(plan, uses, &on_x, &on_y, &mut totals),
+            || pull_back(wiring, uses, &on_x, &on_y, &mut totals),
         );
     }
 }
@@ -264,13 +264,13 @@ impl Constraints for SharedBlocks {
     }
 
     fn fold_keys(&self, verifier: &mut Verifier) {
-        fold_keys(&self.plan, &self.plan.uses, self.wires.each_ref(), verifier);
+        fold_keys(&self.wiring, &self.wiring.uses, self.wires.each_ref(), verifier);
     }
 
     fn fold_macs(&self, prover: &mut Prover, values: &[&[u8]]) -> Secret<u64> {
         let values = [values[0], values[1], values[2]].into();
         let mut weights = Secret::default();
-        fold_macs(&self.plan, &self.plan.uses, self.wires.each_ref(), values, prover, &mut weights);
+        fold_macs(&self.wiring, &self.wiring.uses, self.wires.each_ref(), values, prover, &mut weights);
         weights
     }
 }
@@ -290,28 +290,28 @@ pub(super) struct Stages {
 impl Stages {
     /// The next round, whose wires must all exist.
     pub fn next<'a>(&'a mut self, blocks: &'a SharedBlocks) -> Stage<'a> {
-        self.until(self.done + 1, &blocks.plan, blocks.wires.each_ref())
+        self.until(self.done + 1, &blocks.wiring, blocks.wires.each_ref())
     }
 
     /// All that is left.
-    pub fn rest(self, plan: Plan) -> impl Shortcut {
-        LastStage(self, plan)
+    pub fn rest(self, wiring: Wiring) -> impl Shortcut {
+        LastStage(self, wiring)
     }
 
-    fn until<'a>(&'a mut self, end: usize, plan: &'a Plan, wires: [&'a Wires; 3]) -> Stage<'a> {
-        let first = &plan.rounds[std::mem::replace(&mut self.done, end)];
-        let last = &plan.rounds[end - 1];
-        let uses = &plan.uses[first.key_uses.start..last.state_uses.end];
+    fn until<'a>(&'a mut self, end: usize, wiring: &'a Wiring, wires: [&'a Wires; 3]) -> Stage<'a> {
+        let first = &wiring.rounds[std::mem::replace(&mut self.done, end)];
+        let last = &wiring.rounds[end - 1];
+        let uses = &wiring.uses[first.key_uses.start..last.state_uses.end];
         let mut choices = vec![wires[0].view_of(first.sboxes.start..last.sboxes.end)];
-        if end == plan.rounds.len() {
+        if end == wiring.rounds.len() {
             choices.extend([wires[1].view(), wires[2].view()]);
         }
-        Stage { plan, uses, wires, first: first.sboxes.start, choices, weights: &mut self.weights }
+        Stage { wiring, uses, wires, first: first.sboxes.start, choices, weights: &mut self.weights }
     }
 }
 
 pub(super) struct Stage<'a> {
-    plan: &'a Plan,
+    wiring: &'a Wiring,
     uses: &'a [Use],
     wires: [&'a Wires; 3],
     /// The bytes whose weights this stage completes, which start with this S-box's input.
@@ -326,21 +326,21 @@ impl Tested for Stage<'_> {
     }
 
     fn fold_keys(&self, verifier: &mut Verifier) {
-        fold_keys(self.plan, self.uses, self.wires, verifier);
+        fold_keys(self.wiring, self.uses, self.wires, verifier);
     }
 
     fn weigh(&mut self, prover: &mut Prover) -> Secret<u64> {
         let shares = self.wires.map(|wires| &wires.shares[..]).into();
-        fold_macs(self.plan, self.uses, self.wires, shares, prover, self.weights);
+        fold_macs(self.wiring, self.uses, self.wires, shares, prover, self.weights);
         self.weights[8 * self.first..][..8 * viewed_len(&self.choices)].to_vec().into()
     }
 }
 
-struct LastStage(Stages, Plan);
+struct LastStage(Stages, Wiring);
 
 impl Shortcut for LastStage {
     fn tested<'a>(&'a mut self, variables: &[&'a Wires], _: Gf128, _: &[u8]) -> Box<dyn Tested + 'a> {
-        let Self(stages, plan) = self;
-        Box::new(stages.until(plan.rounds.len(), plan, [variables[0], variables[1], variables[2]]))
+        let Self(stages, wiring) = self;
+        Box::new(stages.until(wiring.rounds.len(), wiring, [variables[0], variables[1], variables[2]]))
     }
 }

@@ -21,7 +21,7 @@ use zeroize::Zeroizing;
 use self::polynomial::{POINTS, Point, SUBFIELD, extend};
 use super::constraints::{Forms, Lifted, Lifting, apply_form, lift_tags, operands};
 use super::lift::CHUNK;
-use super::plan::{Bytes, Plan};
+use super::wiring::{Bytes, Wiring};
 use crate::check::{Shortcut, Tested};
 use crate::quicksilver::{Prover, Verifier, truncate};
 use crate::role::Role;
@@ -50,15 +50,15 @@ impl Fold {
     pub async fn new(
         engine: &mut Engine,
         link: &mut impl Link,
-        plan: &Plan,
+        wiring: &Wiring,
         inputs: &[u8],
     ) -> Result<Self, Error> {
-        let [_, round_keys, outputs] = plan.sizes();
+        let [_, round_keys, outputs] = wiring.sizes();
         let mut masks = Secret::new(vec![0; round_keys + outputs]);
         Prg::from_os().fill_bytes(&mut masks);
         let bytes = Bytes::from([inputs, &masks[..round_keys], &masks[round_keys..]]);
-        let mut shares = Secret::new(Vec::with_capacity(4 * plan.uses.len() + POINTS));
-        operands(plan, &plan.uses, &bytes, false, |pair| shares.push(pair));
+        let mut shares = Secret::new(Vec::with_capacity(4 * wiring.uses.len() + POINTS));
+        operands(wiring, &wiring.uses, &bytes, false, |pair| shares.push(pair));
         let groups = shares.len().div_ceil(POINTS);
         shares.resize(groups * POINTS, [0; 2]);
 
@@ -66,14 +66,14 @@ impl Fold {
         let Engine { party, extension, .. } = engine;
         let demand = products::demand(shares.len()) + Demand::of(Role::Borrower, 8 * CHOICES * groups);
         let extension = extension.as_mut().expect("the engine hasn't rested");
-        let mut stock = extension.stock(&mut party.channel, link, demand).await?;
+        let mut supply = extension.supply(&mut party.channel, link, demand).await?;
         let factors = Secret::new(shares.iter().map(|&pair| factors(pair)).collect());
-        let products = products::commit(party, link, &mut stock, &extend(&factors)).await?;
+        let products = products::commit(party, link, &mut supply, &extend(&factors)).await?;
         let (choices, tags) = if party.role == Role::Borrower {
-            let mut held = stock.own.draw(&mut party.channel, link, CHOICES * groups).await?;
+            let mut held = supply.own.draw(&mut party.channel, link, CHOICES * groups).await?;
             (take(&mut held.bits).into(), take(&mut held.macs).into())
         } else {
-            (Secret::default(), stock.theirs.draw(CHOICES * groups))
+            (Secret::default(), supply.theirs.draw(CHOICES * groups))
         };
         Ok(Self { role: party.role, masks, operands: shares, products, choices, tags })
     }
@@ -86,17 +86,17 @@ impl Fold {
     }
 
     /// Takes every byte's public difference from its mask: the inputs', then the round keys' and the outputs'.
-    pub fn with_offsets(self, plan: Plan, offsets: &[u8], delta: Gf128) -> Folded {
-        let [inputs, round_keys, _] = plan.sizes();
+    pub fn with_offsets(self, wiring: Wiring, offsets: &[u8], delta: Gf128) -> Folded {
+        let [inputs, round_keys, _] = wiring.sizes();
         let bytes = Bytes::from([
             &offsets[..inputs],
             &offsets[inputs..][..round_keys],
             &offsets[inputs + round_keys..],
         ]);
         let mut offsets = Vec::with_capacity(self.operands.len());
-        operands(&plan, &plan.uses, &bytes, true, |pair| offsets.push(pair));
+        operands(&wiring, &wiring.uses, &bytes, true, |pair| offsets.push(pair));
         offsets.resize(self.operands.len(), [0; 2]);
-        Folded { fold: self, plan, offsets, delta: delta.into() }
+        Folded { fold: self, wiring, offsets, delta: delta.into() }
     }
 }
 
@@ -109,7 +109,7 @@ fn factors([x, y]: [u8; 2]) -> [u8; 3] {
 /// A fold whose S-boxes have been computed.
 pub(super) struct Folded {
     fold: Fold,
-    plan: Plan,
+    wiring: Wiring,
     /// The differences of each x and y from their masks.
     offsets: Vec<[u8; 2]>,
     delta: Zeroizing<Gf128>,
@@ -166,7 +166,7 @@ impl Folded {
         let mut groups =
             self.offsets.as_chunks::<POINTS>().0.iter().zip(self.fold.products.as_chunks::<POINTS>().0);
         let mut add_group = |[a, b, c]: [&[Gf128]; 3]| {
-            let (offsets, products) = groups.next().expect("the fold was made for this plan");
+            let (offsets, products) = groups.next().expect("the fold was made for this wiring");
             let [e, f] = from_fn(|side| offsets.map(|pair| values[side][usize::from(pair[side])]));
             let [r, s] = [(0, a), (1, b)].map(|(side, tags)| {
                 let mut mask = Zeroizing::new(offsets.map(|pair| lifting.constant(side, pair[side])[0]));
@@ -190,8 +190,8 @@ impl Folded {
 
         let mut lifted = Lifted::new();
         let mut waiting = [(); 3].map(|()| Secret::new(Vec::with_capacity(POINTS + 4 * CHUNK)));
-        for uses in self.plan.uses.chunks(CHUNK) {
-            lift_tags(&self.plan, uses, &tags, &lifting, &mut lifted);
+        for uses in self.wiring.uses.chunks(CHUNK) {
+            lift_tags(&self.wiring, uses, &tags, &lifting, &mut lifted);
             let [[a, x], [b, y]] = lifted.columns();
             waiting[0].extend_from_slice(a);
             waiting[1].extend_from_slice(b);

@@ -93,16 +93,16 @@ impl Masks {
         }
     }
 
-    fn offer(Engine { party, stock, .. }: &mut Engine, count: usize) -> Self {
-        let notarys = stock.own.shelf.take_last(count);
-        let own_bits = stock.own.bits(&notarys);
-        let lot = stock.theirs.shelf.take(count);
+    fn offer(Engine { party, supply, .. }: &mut Engine, count: usize) -> Self {
+        let notarys = supply.own.shelf.take_last(count);
+        let own_bits = supply.own.bits(&notarys);
+        let lot = supply.theirs.shelf.take(count);
         let voucher = Some(lot.voucher());
-        let borrowers = stock.theirs.keys(lot);
+        let borrowers = supply.theirs.keys(lot);
         let mut random = [(); 2].map(|()| Secret::new(Vec::with_capacity(CHOICES * count)));
         let [mut on_bits, mut on_random] = transfers(party);
-        let lot = stock.theirs.shelf.take(CHOICES * count / 8);
-        stock.theirs.read(lot, |keys| {
+        let lot = supply.theirs.shelf.take(CHOICES * count / 8);
+        supply.theirs.read(lot, |keys| {
             on_random.offer_runs(keys, *party.delta, |_, runs| {
                 random
                     .iter_mut()
@@ -160,22 +160,22 @@ impl Masks {
     }
 
     async fn choose(
-        Engine { party, stock, .. }: &mut Engine,
+        Engine { party, supply, .. }: &mut Engine,
         link: &mut impl Link,
         count: usize,
     ) -> Result<Self, Error> {
-        let notarys = stock.theirs.shelf.take_last(count);
-        let mut held = stock.own.draw(&mut party.channel, link, count).await?;
+        let notarys = supply.theirs.shelf.take_last(count);
+        let mut held = supply.own.draw(&mut party.channel, link, count).await?;
         let own_bits = Secret::new(std::mem::take(&mut held.bits));
         let borrowers = Secret::new(std::mem::take(&mut held.macs));
         let mut random = Secret::new(Vec::with_capacity(CHOICES * count));
         let [mut on_bits, mut on_random] = transfers(party);
-        let lot = stock.own.shelf.take(CHOICES * count / 8);
-        let choices = stock.own.bits(&lot);
+        let lot = supply.own.shelf.take(CHOICES * count / 8);
+        let choices = supply.own.bits(&lot);
         let hash = |macs: &[Gf128]| {
             on_random.choose_runs(macs, |_, pads| random.extend(pads.iter().map(|pad| pad.0 as u16)))
         };
-        stock.own.read(&mut party.channel, link, lot, hash).await?;
+        supply.own.read(&mut party.channel, link, lot, hash).await?;
         let choices = Secret::new(choices.as_chunks().0.iter().flat_map(unpack_products).collect::<Vec<_>>());
 
         let shifts = party.channel.recv(link, count / GROUP * SHIFTS_LEN).await?;
@@ -275,14 +275,14 @@ impl Masks {
     ) -> Result<[Secret<Gf128>; 2], Error> {
         let notarys = self.notarys.take().expect("the tags are still here");
         let borrowers = match self.voucher.take() {
-            Some(voucher) if self.borrowers.is_empty() => engine.stock.theirs.redeem(voucher),
+            Some(voucher) if self.borrowers.is_empty() => engine.supply.theirs.redeem(voucher),
             _ => std::mem::take(&mut self.borrowers),
         };
         if engine.party.role == Role::Borrower {
-            return Ok([borrowers, engine.stock.theirs.keys(notarys)]);
+            return Ok([borrowers, engine.supply.theirs.keys(notarys)]);
         }
         engine.answer(link).await?;
-        let mut held = engine.stock.own.hold(&mut engine.party.channel, link, notarys).await?;
+        let mut held = engine.supply.own.hold(&mut engine.party.channel, link, notarys).await?;
         Ok([std::mem::take(&mut held.macs).into(), borrowers])
     }
 }

@@ -5,18 +5,18 @@ mod fold;
 mod lift;
 mod linear;
 mod masks;
-mod plan;
 mod rounds;
 #[cfg(test)]
 mod tests;
+mod wiring;
 
 use blindnotary_mpc::{Error, Link};
 
 use self::fold::Fold;
 use self::masks::Masks;
-use self::plan::Plan;
-pub use self::plan::{KeySize, Stream};
 use self::rounds::Rounds;
+use self::wiring::Wiring;
+pub use self::wiring::{KeySize, Stream};
 use crate::{Demand, Engine, Wires};
 
 /// A fold is for all the blocks that were prepared, and costs as much as a plain test of this part of them.
@@ -34,10 +34,10 @@ pub struct Cipher {
 impl Cipher {
     /// What encrypting these streams needs.
     pub fn demand(size: KeySize, streams: &[Stream]) -> Demand {
-        let plan = Plan::new(size, streams);
-        Masks::demand(plan.sboxes.len())
-            + Demand::each(8 * (size.first_columns() + 16 * plan.blocks))
-            + Demand::tested(8 * plan.sizes().iter().sum::<usize>())
+        let wiring = Wiring::new(size, streams);
+        Masks::demand(wiring.sboxes.len())
+            + Demand::each(8 * (size.first_columns() + 16 * wiring.blocks))
+            + Demand::tested(8 * wiring.sizes().iter().sum::<usize>())
     }
 
     /// Starts for streams of at most these lengths, whose prefixes don't matter yet. The borrower waits
@@ -48,7 +48,7 @@ impl Cipher {
         size: KeySize,
         streams: &[Stream],
     ) -> Result<Self, Error> {
-        let masks = Masks::start(engine, link, Plan::new(size, streams).sboxes.len()).await?;
+        let masks = Masks::start(engine, link, Wiring::new(size, streams).sboxes.len()).await?;
         Ok(Self { size, capacity: streams.to_vec(), masks, fold: None })
     }
 
@@ -61,8 +61,8 @@ impl Cipher {
     /// Spends three round trips and 50 bytes for each S-box now, to spare 35 of the 42 bytes that the
     /// borrower's check would download after the last round. Call it before [`Engine::rest`].
     pub async fn fold(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
-        let plan = Plan::new(self.size, &self.capacity);
-        self.fold = Some(Fold::new(engine, link, &plan, &self.masks.own_bits).await?.into());
+        let wiring = Wiring::new(self.size, &self.capacity);
+        self.fold = Some(Fold::new(engine, link, &wiring, &self.masks.own_bits).await?.into());
         Ok(())
     }
 
@@ -83,8 +83,8 @@ impl Cipher {
         let blocks = |streams: &[Stream]| streams.iter().map(|stream| stream.counters.len()).sum::<usize>();
         let Some(fold) = self.fold.take().filter(|_| FOLD_SAVES * blocks(streams) > blocks(&self.capacity))
         else {
-            let plan = Plan::new(self.size, streams);
-            return Rounds::new(self.size, self.masks, plan, keys).run(engine, link, None).await;
+            let wiring = Wiring::new(self.size, streams);
+            return Rounds::new(self.size, self.masks, wiring, keys).run(engine, link, None).await;
         };
         assert_eq!(streams.len(), self.capacity.len(), "these are the streams that were prepared");
         let longest = streams.iter().zip(&self.capacity).map(|(stream, most)| {
@@ -92,8 +92,8 @@ impl Cipher {
             Stream { counters: most.counters.clone(), ..stream.clone() }
         });
         let longest: Vec<Stream> = longest.collect();
-        let plan = Plan::new(self.size, &longest);
-        let outputs = Rounds::new(self.size, self.masks, plan, keys).run(engine, link, Some(*fold)).await?;
+        let wiring = Wiring::new(self.size, &longest);
+        let outputs = Rounds::new(self.size, self.masks, wiring, keys).run(engine, link, Some(*fold)).await?;
         let wanted = streams.iter().enumerate().map(|(i, stream)| {
             let start = 16 * blocks(&longest[..i]);
             outputs.slice(start..start + 16 * stream.counters.len())

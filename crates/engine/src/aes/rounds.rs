@@ -11,7 +11,7 @@ use super::constraints::{SharedBlocks, Stages};
 use super::fold::Fold;
 use super::linear::mix_column;
 use super::masks::Masks;
-use super::plan::{Bytes, KEYS, KeySize, Plan, ROUND_KEYS, Sbox, Use};
+use super::wiring::{Bytes, KEYS, KeySize, ROUND_KEYS, Sbox, Use, Wiring};
 use crate::Engine;
 use crate::role::Role;
 use crate::wires::{Held, Secret, Wires, shift_keys, xor_bytes};
@@ -33,20 +33,20 @@ pub(super) struct Rounds {
 }
 
 impl Rounds {
-    pub fn new(size: KeySize, masks: Masks, plan: Plan, keys: &Wires) -> Self {
+    pub fn new(size: KeySize, masks: Masks, wiring: Wiring, keys: &Wires) -> Self {
         let starts =
             (0..size.span()).flat_map(|round| (0..KEYS).map(move |key| 16 * (key * size.span() + round)));
         let given: Vec<Wires> = starts.map(|start| keys.slice(start..start + 16)).collect();
         let given = Wires::concat(&given.iter().collect::<Vec<_>>());
-        let mut shares = plan.sizes().map(|len| Secret::new(vec![0; len]));
+        let mut shares = wiring.sizes().map(|len| Secret::new(vec![0; len]));
         shares[1][..given.len()].copy_from_slice(&given.shares);
         Self {
             size,
             masks,
             shares,
-            results: Secret::new(Vec::with_capacity(plan.sboxes.len())),
-            announced: Vec::with_capacity(plan.sboxes.len()),
-            blocks: SharedBlocks { plan, wires: [Wires::default(), given, Wires::default()] },
+            results: Secret::new(Vec::with_capacity(wiring.sboxes.len())),
+            announced: Vec::with_capacity(wiring.sboxes.len()),
+            blocks: SharedBlocks { wiring, wires: [Wires::default(), given, Wires::default()] },
             joined: 0,
         }
     }
@@ -101,22 +101,22 @@ impl Rounds {
             self.announced.extend(engine.party.channel.recv(link, masked.len()).await?);
             offsets.extend(masked);
             xor_bytes(&mut offsets, &self.announced);
-            let folded = fold.with_offsets(self.blocks.plan.clone(), &offsets, *engine.party.delta);
+            let folded = fold.with_offsets(self.blocks.wiring.clone(), &offsets, *engine.party.delta);
             engine.list.push_with(self.blocks, folded);
         } else {
-            let plan = self.blocks.plan.clone();
-            engine.list.push_with(self.blocks, stages.rest(plan));
+            let wiring = self.blocks.wiring.clone();
+            engine.list.push_with(self.blocks, stages.rest(wiring));
         }
         Ok(outputs)
     }
 
     /// This party's shares of a round's S-boxes' inputs, under their masks.
     fn offsets(&mut self, role: Role, round: usize) -> Vec<u8> {
-        let plan = &self.blocks.plan;
-        let sboxes = plan.rounds[round].sboxes.clone();
+        let wiring = &self.blocks.wiring;
+        let sboxes = wiring.rounds[round].sboxes.clone();
         let shares: Bytes<&mut [u8]> = self.shares.each_mut().map(|shares| &mut shares[..]).into();
         for sbox in sboxes.clone() {
-            let Sbox(input, constant) = plan.sboxes[sbox];
+            let Sbox(input, constant) = wiring.sboxes[sbox];
             shares.inputs[sbox] = shares[input] ^ constant & constants(role);
         }
         deviate!(role, Announcement, &mut shares.inputs[sboxes.clone()]);
@@ -127,7 +127,7 @@ impl Rounds {
 
     /// From a round's public offsets to this party's shares of the next round key and state.
     fn substitute(&mut self, role: Role, round: usize, offsets: &[u8]) {
-        let Plan { uses, rounds, .. } = &self.blocks.plan;
+        let Wiring { uses, rounds, .. } = &self.blocks.wiring;
         let sboxes = rounds[round].sboxes.clone().zip(offsets);
         self.results.extend(sboxes.map(|(sbox, &offset)| self.masks.substitute(sbox, offset)));
         let mut shares = self.shares.each_mut().map(|shares| &mut shares[..]).into();

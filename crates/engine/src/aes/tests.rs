@@ -6,14 +6,14 @@ use blindnotary_crypto::{Gf128, Prg, gf8};
 use super::constraints::SharedBlocks;
 use super::lift::CHUNK;
 use super::linear::mix_column;
-use super::plan::{Bytes, ROUND_KEYS, Sbox, Use};
+use super::wiring::{Bytes, ROUND_KEYS, Sbox, Use};
 use super::*;
 use crate::check::Constraints;
 use crate::quicksilver::Verifier;
 use crate::wires::shift_keys;
 
 /// The x and y of each S-box that a use constrains.
-fn operands(plan: &Plan, used: &Use, bytes: &Bytes<&[u8]>) -> Vec<[Gf128; 2]> {
+fn operands(wiring: &Wiring, used: &Use, bytes: &Bytes<&[u8]>) -> Vec<[Gf128; 2]> {
     let outputs: Vec<(usize, u8)> = match *used {
         Use::Column { sources, key, next } => {
             let mixed = std::array::from_fn(|row| bytes.inputs[next + row] ^ bytes.round_keys[key + row]);
@@ -24,7 +24,7 @@ fn operands(plan: &Plan, used: &Use, bytes: &Bytes<&[u8]>) -> Vec<[Gf128; 2]> {
         }
     };
     let pair = |(source, output): (usize, u8)| {
-        let Sbox(input, constant) = plan.sboxes[source];
+        let Sbox(input, constant) = wiring.sboxes[source];
         [bytes[input] ^ constant, (0..=u8::MAX).find(|&y| gf8::affine(y) == output).unwrap()].map(gf8::embed)
     };
     outputs.into_iter().map(pair).collect()
@@ -39,8 +39,8 @@ fn the_fold_has_both_constraints_of_every_use_under_coefficients_of_their_own() 
         let seed = prg.block();
         let stream = |key, counters| Stream { key, prefix: *b"twelve bytes", counters };
         let size = if blocks % 2 == 0 { KeySize::Aes128 } else { KeySize::Aes256 };
-        let plan = Plan::new(size, &[stream(1, 0..1), stream(0, 1..1 + blocks)]);
-        let wires = [plan.sboxes.len(), ROUND_KEYS * (size.rounds() + 1), 16 * plan.blocks].map(|len| {
+        let wiring = Wiring::new(size, &[stream(1, 0..1), stream(0, 1..1 + blocks)]);
+        let wires = [wiring.sboxes.len(), ROUND_KEYS * (size.rounds() + 1), 16 * wiring.blocks].map(|len| {
             let mut shares = vec![0; len];
             let mut keys = vec![Gf128::ZERO; 8 * len];
             prg.fill_bytes(&mut shares);
@@ -51,14 +51,14 @@ fn the_fold_has_both_constraints_of_every_use_under_coefficients_of_their_own() 
         let bytes = wires.each_ref().map(|wires| &wires.shares[..]).into();
         let mut chi = Prg::new(seed);
         let mut error = Gf128::ZERO;
-        for uses in plan.uses.chunks(CHUNK) {
-            let pairs: Vec<_> = uses.iter().flat_map(|used| operands(&plan, used, &bytes)).collect();
+        for uses in wiring.uses.chunks(CHUNK) {
+            let pairs: Vec<_> = uses.iter().flat_map(|used| operands(&wiring, used, &bytes)).collect();
             pairs.iter().for_each(|&[x, y]| error ^= chi.block() * ((x * x * y) ^ x));
             pairs.iter().for_each(|&[x, y]| error ^= chi.block() * ((x * y * y) ^ y));
         }
 
         let mut verifier = Verifier::new(&[Gf128::ZERO; 128], delta, seed);
-        SharedBlocks { plan, wires }.fold_keys(&mut verifier);
+        SharedBlocks { wiring, wires }.fold_keys(&mut verifier);
         assert_eq!(verifier.finish().linear_term(Gf128::ZERO), error * delta, "{blocks} blocks");
     }
 }

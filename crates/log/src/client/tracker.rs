@@ -202,7 +202,7 @@ impl Tracker {
                 }
                 Err(_) => self.sightings.lock().remove(address),
             };
-            match self.settle(&route, status, prompt) {
+            match self.note_status(&route, status, prompt) {
                 Ok(()) => self.troubles.lock().remove(address),
                 Err(why) => self.troubles.lock().insert(address.into(), why),
             };
@@ -220,7 +220,7 @@ impl Tracker {
             let forwards = self.sightings.lock().get(address).is_some_and(|seen| seen.forwards);
             if self.leads(&route) || forwards && !*self.settled.borrow() {
                 let (status, prompt) = self.ask(&route).await;
-                self.settle(&route, status, prompt).ok();
+                self.note_status(&route, status, prompt).ok();
             }
         }
     }
@@ -246,7 +246,12 @@ impl Tracker {
     }
 
     /// Takes `route` if it leads to the leader, and doubts it if it was thought to and doesn't.
-    fn settle(&self, route: &Arc<Route>, status: io::Result<Status>, prompt: bool) -> Result<(), String> {
+    fn note_status(
+        &self,
+        route: &Arc<Route>,
+        status: io::Result<Status>,
+        prompt: bool,
+    ) -> Result<(), String> {
         let outcome = status.map_err(|error| error.to_string());
         let outcome = outcome.and_then(|status| Ok(self.consider(route, status, prompt)?));
         if outcome.is_err() && self.leads(route) {

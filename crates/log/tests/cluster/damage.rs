@@ -58,7 +58,7 @@ async fn lose_each(chosen: fn(&Path) -> bool) {
         testbed::copy_folder(&sound, &folder).unwrap();
         remove(&folder.join(&part));
         cluster.boot(seat);
-        cluster.settle().await;
+        cluster.await_leader().await;
         probe_verdicts(&notary, &old[0]).await;
         let size = notary.issue(1).await[0].receipt.checkpoint.size;
         let reader = cluster.reader(seat);
@@ -141,7 +141,7 @@ async fn a_flipped_bit_that_nothing_reads_is_found_and_repaired_once_the_replica
     let [_, seat, other] = cluster.seats().await[..] else { unreachable!() };
     cluster.crash(seat);
     cluster.boot(seat);
-    cluster.settle().await;
+    cluster.await_leader().await;
     cluster.crash(other);
 
     let folder = cluster.nodes[seat].config.data_dir.clone();

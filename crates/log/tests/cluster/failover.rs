@@ -47,7 +47,7 @@ async fn a_leader_that_crashes_or_stops_is_replaced() {
     let notary = cluster.notary().await;
     let traffic = Traffic::start(&notary);
     for graceful in [false, true, false] {
-        let leader = cluster.settle().await;
+        let leader = cluster.await_leader().await;
         match graceful {
             true => cluster.nodes[leader].process.take().unwrap().exit(true).await.unwrap(),
             false => cluster.crash(leader),
@@ -125,7 +125,7 @@ async fn random_faults_lose_nothing() {
     }
     let traffic = Traffic::start(&cluster.notary().await);
     for _ in 0..8 {
-        let leader = cluster.settle().await;
+        let leader = cluster.await_leader().await;
         let victim = if random.random() { leader } else { random.random_range(0..5) };
         let bystander = (victim + random.random_range(1..5)) % 5;
         match random.random_range(0..4) {

@@ -23,7 +23,7 @@ async fn a_far_follower_keeps_up() {
     let notary = cluster.notary().await;
     let far = cluster.seats().await[2];
     cluster.move_away(far, 2 * FAR);
-    cluster.settle().await;
+    cluster.await_leader().await;
     let issued = join_all((0..3).map(|_| notary.issue(1500))).await.concat();
     let size = cluster.reader(far).status().await.unwrap().size;
     assert!(size > issued.len() as u64, "it has {size} of {} entries", 2 * issued.len());
@@ -132,7 +132,7 @@ async fn a_leader_that_knows_no_other_clock_takes_no_session_from_before_an_outa
 async fn a_leader_that_is_far_from_the_notaries_hands_over() {
     let cluster = Cluster::start(3).await;
     let notary = cluster.notary().await;
-    let far = cluster.settle().await;
+    let far = cluster.await_leader().await;
     cluster.route(CLIENTS, far).reroute(FAR).unwrap();
     let mut reporting = JoinSet::new();
     let log = notary.log.clone();
@@ -142,7 +142,7 @@ async fn a_leader_that_is_far_from_the_notaries_hands_over() {
         }
     });
     let traffic = Traffic::start(&notary);
-    until("another leads", async || (cluster.settle().await != far).then_some(())).await;
+    until("another leads", async || (cluster.await_leader().await != far).then_some(())).await;
     assert!(cluster.metric(far, "handovers_total{reason=\"Distance\"}") > 0.0);
     cluster.verify(&traffic.finish().await).await;
 }
@@ -257,7 +257,7 @@ async fn the_log_tells_of_keys_twins_and_relays() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_near_follower_gives_no_receipt_to_a_notary_whose_revocation_came_first() {
     let cluster = Cluster::start(3).await;
-    let leader = cluster.settle().await;
+    let leader = cluster.await_leader().await;
     cluster.move_away(leader, FAR);
     let [revoked, honest] = [cluster.notary().await, cluster.notary().await];
     let issued = [revoked.issue(2).await, honest.issue(2).await].concat();

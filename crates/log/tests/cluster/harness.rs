@@ -133,7 +133,7 @@ impl Cluster {
             blindnotary_log::create(&cluster.nodes[seat].config).unwrap();
             cluster.boot(seat);
         }
-        cluster.settle().await;
+        cluster.await_leader().await;
         cluster
     }
 
@@ -306,7 +306,7 @@ impl Cluster {
     }
 
     /// Waits until one running replica leads and all the others follow it with a vote, and returns the leader.
-    pub async fn settle(&self) -> usize {
+    pub async fn await_leader(&self) -> usize {
         until("all replicas serve", async || {
             let mut leaders = Vec::new();
             for seat in self.running() {
@@ -323,7 +323,7 @@ impl Cluster {
 
     /// The leader's seat, followed by the other running ones.
     pub async fn seats(&self) -> Vec<usize> {
-        let leader = self.settle().await;
+        let leader = self.await_leader().await;
         [leader].into_iter().chain(self.running().into_iter().filter(|&seat| seat != leader)).collect()
     }
 
@@ -345,7 +345,7 @@ impl Cluster {
 
     /// Checks that every running replica holds each of `issued` at its index, and that the audit passes.
     pub async fn verify(&self, issued: &[Attestation]) {
-        self.settle().await;
+        self.await_leader().await;
         let size = issued.iter().map(|attestation| attestation.receipt.index + 1).max().unwrap_or(0);
         let mut addresses = Vec::new();
         for reader in self.running().into_iter().map(|seat| self.reader(seat)) {

@@ -37,7 +37,7 @@ async fn every_disk_in_turn_is_emptied_and_rejoins() {
     for seat in cluster.seats().await {
         cluster.wipe(seat);
         cluster.boot(seat);
-        cluster.settle().await;
+        cluster.await_leader().await;
     }
     cluster.verify(&traffic.finish().await).await;
 }
@@ -162,7 +162,7 @@ async fn one_good_disk_outweighs_two_old_ones() {
     for seat in 0..2 {
         cluster.back_up(seat);
         cluster.boot(seat);
-        cluster.settle().await;
+        cluster.await_leader().await;
     }
     let issued = notary.issue(3).await;
     cluster.verify(&issued).await;
@@ -212,7 +212,7 @@ async fn old_and_empty_disks_catch_up_after_rafts_log_is_compacted() {
     issued.extend(notary.issue(2600).await);
     let traffic = Traffic::start(&notary);
     seats[1..3].iter().for_each(|&seat| cluster.boot(seat));
-    cluster.settle().await;
+    cluster.await_leader().await;
     issued.extend(traffic.finish().await);
     // The empty one copied at least a chunk of entries by itself. The other was sent a snapshot.
     assert!((0..5).any(|seat| cluster.bytes_fetched(seat, seats[2]) > 4096 * 64));
@@ -220,7 +220,7 @@ async fn old_and_empty_disks_catch_up_after_rafts_log_is_compacted() {
     // Now they are needed for the quorum, and all restart from their snapshots.
     seats.iter().for_each(|&seat| cluster.crash(seat));
     seats[1..].iter().for_each(|&seat| cluster.boot(seat));
-    cluster.settle().await;
+    cluster.await_leader().await;
     cluster.crash(seats[4]);
     let oldest = notary.log.attestation(issued[0].session, deadline()).await.unwrap().unwrap();
     oldest.verify(&Trust::new(cluster.root.key())).unwrap();
@@ -251,7 +251,7 @@ async fn revoked_replicas_stop_and_new_keys_at_new_addresses_take_their_seats() 
         replicas[seat] = listen.to_string();
         cluster.nodes[seat] = cluster.new_replica(&format!("new-{round}"), seat, listen, replicas);
         cluster.boot(seat);
-        cluster.settle().await;
+        cluster.await_leader().await;
         issued.extend(notary.issue(1).await);
     }
     for attestation in &issued {

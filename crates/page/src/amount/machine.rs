@@ -38,7 +38,7 @@ pub(super) struct Machine<'a> {
 
 /// One way to read the text so far.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Reading<'m> {
+struct Parse<'m> {
     /// Which of the spelling's forms.
     form: usize,
     place: Place,
@@ -111,44 +111,39 @@ impl<'a> Machine<'a> {
         Automaton::explore(self.start(), step, |readings| self.is_finished(readings))
     }
 
-    fn start(&self) -> Vec<Reading<'_>> {
+    fn start(&self) -> Vec<Parse<'_>> {
         let place = Place::Prefix(0);
-        let reading = |form| Reading {
-            form,
-            place,
-            number: Magnitude::ZERO,
-            after_space: self.collapses,
-            pending: &[],
-        };
+        let reading =
+            |form| Parse { form, place, number: Magnitude::ZERO, after_space: self.collapses, pending: &[] };
         (0..self.spelling.forms.len()).map(reading).collect()
     }
 
-    fn is_finished(&self, readings: &[Reading]) -> bool {
+    fn is_finished(&self, readings: &[Parse]) -> bool {
         readings.iter().any(|reading| reading.pending.is_empty() && self.is_past_suffix(reading))
     }
 
-    fn is_past_suffix(&self, reading: &Reading) -> bool {
+    fn is_past_suffix(&self, reading: &Parse) -> bool {
         reading.place == Place::Suffix(self.spelling.forms[reading.form].suffix.len())
     }
 
-    fn step<'m>(&'m self, readings: &[Reading<'m>], byte: u8) -> Option<Vec<Reading<'m>>> {
+    fn step<'m>(&'m self, readings: &[Parse<'m>], byte: u8) -> Option<Vec<Parse<'m>>> {
         let mut next = Vec::new();
         for reading in readings.iter().filter(|reading| reading.pending.first() == Some(&byte)) {
-            next.push(Reading { pending: &reading.pending[1..], ..*reading });
+            next.push(Parse { pending: &reading.pending[1..], ..*reading });
         }
         for (symbol, way) in self.ways.iter().filter(|(_, way)| way[0] == byte) {
             let between = readings.iter().filter(|reading| reading.pending.is_empty());
             for reading in between.filter_map(|&reading| self.read(reading, *symbol)) {
-                let reading = Reading { pending: &way[1..], ..reading };
+                let reading = Parse { pending: &way[1..], ..reading };
                 next.push(reading);
                 next.extend(self.end_number(reading));
             }
-            let skips = |reading: &&Reading| {
+            let skips = |reading: &&Parse| {
                 let is_outside = matches!(reading.place, Place::Prefix(_) | Place::Suffix(_));
                 is_outside && reading.pending.is_empty() && self.marks.contains(symbol)
             };
             next.extend(
-                readings.iter().filter(skips).map(|&reading| Reading { pending: &way[1..], ..reading }),
+                readings.iter().filter(skips).map(|&reading| Parse { pending: &way[1..], ..reading }),
             );
         }
         next.sort_unstable();
@@ -157,7 +152,7 @@ impl<'a> Machine<'a> {
     }
 
     /// After one more character.
-    fn read<'m>(&self, reading: Reading<'m>, symbol: char) -> Option<Reading<'m>> {
+    fn read<'m>(&self, reading: Parse<'m>, symbol: char) -> Option<Parse<'m>> {
         let after_space = self.collapses && symbol == ' ';
         if after_space && (reading.after_space || self.is_past_suffix(&reading)) {
             return Some(reading);
@@ -216,11 +211,11 @@ impl<'a> Machine<'a> {
             (Place::Fraction(_), Some(digit)) => self.bound.read(reading.number, digit, false),
             _ => reading.number,
         };
-        Some(Reading { place, number, after_space, ..reading })
+        Some(Parse { place, number, after_space, ..reading })
     }
 
     /// The reading in which the number ends here, if it may and it meets the demand.
-    fn end_number<'m>(&self, reading: Reading<'m>) -> Option<Reading<'m>> {
+    fn end_number<'m>(&self, reading: Parse<'m>) -> Option<Parse<'m>> {
         let exponent = match (reading.place, self.spelling.digits.decimals) {
             (place, Decimals::Any | Decimals::Implied(_)) if ends_whole(place) => 0,
             (Place::Fraction(1), Decimals::Any) => 0,
@@ -239,7 +234,7 @@ impl<'a> Machine<'a> {
             Demand::AtLeast(_) => order.is_ge(),
             Demand::AtMost(_) => order.is_le() && (not_negative || self.spelling.allows_negatives()),
         };
-        met.then_some(Reading { place: Place::Suffix(0), number: Magnitude::ZERO, ..reading })
+        met.then_some(Parse { place: Place::Suffix(0), number: Magnitude::ZERO, ..reading })
     }
 }
 

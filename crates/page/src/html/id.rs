@@ -36,7 +36,7 @@ impl Document {
                 asked += 1;
             }
             let first = matches.first().and_then(|&tag| self.tree().tags[tag].element);
-            if first.is_some_and(|first| self.is_settled(first)) || !self.advance(tape)? {
+            if first.is_some_and(|first| self.is_final(first)) || !self.advance(tape)? {
                 break;
             }
         }
@@ -80,7 +80,7 @@ impl Document {
     }
 
     /// Whether no later markup can add to `element`, or put another before it.
-    fn is_settled(&self, element: NodeId) -> bool {
+    fn is_final(&self, element: NodeId) -> bool {
         let open = self.open_elements();
         let tree = self.tree();
         // What is misplaced in a table goes before it.

@@ -1,7 +1,7 @@
 //! The proof's parameters, and where each committed byte lies.
 
 use super::rounds::message_lens;
-use super::scan::{Plan, Pool};
+use super::scan::{Pool, Pools};
 use super::transcript::NONCE_LEN;
 use super::{Relation, Version};
 use crate::vole;
@@ -23,7 +23,7 @@ pub const SEGMENT_BLOCKS: usize = 512;
 /// bytes, the hint bits of the runs that aren't scanned and then of the pools, zeros up to a multiple of 16
 /// bytes, the scan's messages, the AES sumcheck's, and the QuickSilver masks.
 pub struct Layout {
-    pub plan: Plan,
+    pub plan: Pools,
     /// The runs that are proved on committed bytes.
     pub direct_runs: Vec<usize>,
     /// The positions of the committed output bytes, ascending.
@@ -50,7 +50,7 @@ pub struct Layout {
 impl Layout {
     pub fn of(relation: &Relation) -> Self {
         let scans = relation.version == Version::Two;
-        let plan = if scans { Plan::of(relation) } else { Plan::default() };
+        let plan = if scans { Pools::of(relation) } else { Pools::default() };
         let direct_runs = plan.other_runs(relation);
         let direct = || direct_runs.iter().map(|&run| &relation.runs[run]);
         let mut committed: Vec<u32> = if scans {

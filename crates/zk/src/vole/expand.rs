@@ -1,8 +1,8 @@
 //! From seeds to rows.
 //!
 //! Let r(x) be the keystream of leaf x. The holder of a tree computes u, the sum of all r(x), and for each j
-//! the row v(j), the sum over the x with bit j set. Its peer has r(x) at position `x ^ hole`, so the same sums
-//! give it `v(j) ^ u * (bit j of hole)`, in which the missing keystream has no part. Corrections then turn
+//! the row v(j), the sum over the x with bit j set. Its peer has r(x) at position `x ^ puncture`, so the same sums
+//! give it `v(j) ^ u * (bit j of puncture)`, in which the missing keystream has no part. Corrections then turn
 //! every tree's u into the first one's.
 
 use std::collections::BTreeMap;
@@ -137,8 +137,8 @@ impl Seeds {
     }
 }
 
-/// Copies all but the last of `sums` to `rows`, adding that last to those whose bit of `hole` is set.
-fn place(sums: &[Run], hole: u128, rows: &mut [Gf128]) {
+/// Copies all but the last of `sums` to `rows`, adding that last to those whose bit of `puncture` is set.
+fn place(sums: &[Run], puncture: u128, rows: &mut [Gf128]) {
     let (correction, sums) = sums.split_last().expect("there is a row for the total");
     let len = 2 * rows.len() / sums.len();
     widened(
@@ -147,7 +147,7 @@ fn place(sums: &[Run], hole: u128, rows: &mut [Gf128]) {
             for (j, (row, sum)) in cast_slice_mut::<_, u64>(rows).chunks_exact_mut(len).zip(sums).enumerate()
             {
                 // Opaque, so that the optimiser can't skip the addition when the secret bit is zero.
-                let mask = std::hint::black_box(((hole >> j) as u64 & 1).wrapping_neg());
+                let mask = std::hint::black_box(((puncture >> j) as u64 & 1).wrapping_neg());
                 let terms = cast_slice::<_, u64>(&sum.0).iter().zip(cast_slice::<_, u64>(&correction.0));
                 for (word, (sum, correction)) in row.iter_mut().zip(terms) {
                     *word = sum ^ correction & mask;

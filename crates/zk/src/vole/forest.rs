@@ -27,7 +27,7 @@ struct Plot {
 }
 
 impl Plot {
-    fn hole(self, delta: Gf128) -> usize {
+    fn puncture(self, delta: Gf128) -> usize {
         (delta.0 >> self.offset) as usize & ((1 << self.depth) - 1)
     }
 
@@ -151,9 +151,9 @@ impl Forest {
     pub fn open(&self, delta: Gf128) -> Vec<u8> {
         let mut opening = Vec::new();
         for Tree { plot, nodes, commitments } in &self.trees {
-            let hole = plot.hole(delta);
-            opening.extend((0..plot.depth).map(|j| nodes[(((1 << plot.depth) + hole) >> j) ^ 1]));
-            opening.extend(commitments[hole]);
+            let puncture = plot.puncture(delta);
+            opening.extend((0..plot.depth).map(|j| nodes[(((1 << plot.depth) + puncture) >> j) ^ 1]));
+            opening.extend(commitments[puncture]);
         }
         bytemuck::cast_slice(&opening).to_vec()
     }
@@ -264,12 +264,12 @@ impl Punctured {
         let mut hasher = leaf_hasher(salt);
         let streams = (shape.plots(salt).enumerate())
             .map(|(t, plot)| {
-                let hole = plot.hole(delta);
+                let puncture = plot.puncture(delta);
                 let leaves =
-                    tree::regrow(plot.depth, plot.salt, hole, |j, others| sibling(t, plot, j, others));
-                let (seeds, mut commitments) = tree::split(&leaves, plot.salt, hole);
+                    tree::regrow(plot.depth, plot.salt, puncture, |j, others| sibling(t, plot, j, others));
+                let (seeds, mut commitments) = tree::split(&leaves, plot.salt, puncture);
                 commitments[0] = missing(t, plot, &commitments[1..]);
-                tree::restore_order(&mut commitments, hole);
+                tree::restore_order(&mut commitments, puncture);
                 hasher.update(bytemuck::cast_slice(&commitments));
                 plot.streams(&seeds)
             })

@@ -33,23 +33,23 @@ pub(super) fn alternate_sum(nodes: &[Gf128]) -> Gf128 {
     nodes.iter().step_by(2).fold(Gf128::ZERO, |sum, &node| sum ^ node)
 }
 
-/// Every leaf but `hole`, with leaf x at position `x ^ hole`. In that order the unknown node of each level
-/// comes first and its sibling second, so no memory access depends on `hole`.
+/// Every leaf but `puncture`, with leaf x at position `x ^ puncture`. In that order the unknown node of each level
+/// comes first and its sibling second, so no memory access depends on `puncture`.
 ///
 /// `sibling(j, others)` gives the sibling at the level that decides bit j of a leaf's index. The other nodes on
 /// its side are every second one of `others`.
 pub(super) fn regrow(
     depth: usize,
     salt: Gf128,
-    hole: usize,
+    puncture: usize,
     sibling: impl Fn(usize, &[Gf128]) -> Gf128,
 ) -> Secrets {
     let mut nodes = Zeroizing::new(vec![Gf128::ZERO; 1 << depth]);
     for j in (0..depth).rev() {
         let parents = 1 << (depth - 1 - j);
         for p in (1..parents).rev() {
-            let [mut left, mut right] = derive(nodes[p], parents + (p ^ (hole >> (j + 1))), salt);
-            swap_if((hole >> j) & 1 == 1, &mut left, &mut right);
+            let [mut left, mut right] = derive(nodes[p], parents + (p ^ (puncture >> (j + 1))), salt);
+            swap_if((puncture >> j) & 1 == 1, &mut left, &mut right);
             (nodes[2 * p], nodes[2 * p + 1]) = (left, right);
         }
         nodes[1] = sibling(j, nodes.get(3..2 * parents).unwrap_or_default());
@@ -58,23 +58,23 @@ pub(super) fn regrow(
 }
 
 /// Turns each leaf, ordered as by [`regrow`], into a keystream seed and a 256-bit commitment.
-pub(super) fn split(leaves: &[Gf128], salt: Gf128, hole: usize) -> (Secrets, Vec<[Gf128; 2]>) {
+pub(super) fn split(leaves: &[Gf128], salt: Gf128, puncture: usize) -> (Secrets, Vec<[Gf128; 2]>) {
     let (seeds, commitments) = (leaves.iter().enumerate())
         .map(|(p, &leaf)| {
-            let [seed, low, high] = derive(leaf, leaves.len() + (p ^ hole), salt);
+            let [seed, low, high] = derive(leaf, leaves.len() + (p ^ puncture), salt);
             (seed, [low, high])
         })
         .unzip();
     (Zeroizing::new(seeds), commitments)
 }
 
-/// Moves the commitment at position p to `p ^ hole`, in constant time.
-pub(super) fn restore_order(commitments: &mut [[Gf128; 2]], hole: usize) {
+/// Moves the commitment at position p to `p ^ puncture`, in constant time.
+pub(super) fn restore_order(commitments: &mut [[Gf128; 2]], puncture: usize) {
     for j in 0..commitments.len().ilog2() {
         for pair in commitments.chunks_exact_mut(2 << j) {
             let (left, right) = pair.as_flattened_mut().split_at_mut(2 << j);
             for (left, right) in left.iter_mut().zip(right) {
-                swap_if((hole >> j) & 1 == 1, left, right);
+                swap_if((puncture >> j) & 1 == 1, left, right);
             }
         }
     }

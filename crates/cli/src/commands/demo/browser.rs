@@ -16,7 +16,7 @@ use super::{failed, start_bank};
 use crate::{
     deploy::{
         AllowArgs,
-        local::{LocalCluster, Plan},
+        local::{ClusterShape, LocalCluster},
     },
     failure::Failure,
     files,
@@ -36,7 +36,7 @@ pub async fn serve(dir: &Path, output: &Output) -> Result<(), Failure> {
     let stopped = service::terminated();
     let checkout = find_checkout()?;
     let bank = start_bank(dir)?;
-    let plan = Plan { relays: Some(2), servers: servers(&bank)?, ..Plan::default() };
+    let plan = ClusterShape { relays: Some(2), servers: servers(&bank)?, ..ClusterShape::default() };
     let mut cluster = LocalCluster::start(dir, &plan).await?;
     let fleet = files::parse(&dir.join("client.toml"), "demo", Config::from_toml)?;
 

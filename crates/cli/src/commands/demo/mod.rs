@@ -11,7 +11,7 @@ use harbor::{Bank, Login};
 use serde_json::json;
 
 use crate::{
-    deploy::local::{LocalCluster, Plan},
+    deploy::local::{ClusterShape, LocalCluster},
     failure::Failure,
     files,
     output::Output,
@@ -90,7 +90,7 @@ async fn start(dir: &Path) -> Result<(LocalCluster, Bank), Failure> {
     // The bank's RSA keys take a moment to find.
     let folder = dir.to_owned();
     let bank = tokio::task::spawn_blocking(move || start_bank(&folder));
-    let cluster = LocalCluster::start(dir, &Plan::default()).await?;
+    let cluster = LocalCluster::start(dir, &ClusterShape::default()).await?;
     Ok((cluster, bank.await.map_err(|error| failed("start the bank", error))??))
 }
 

@@ -24,7 +24,7 @@ const DEFAULT_REPLICAS: usize = 3;
 
 /// What to start. An absent number means as before, or the default in a new folder.
 #[derive(Default)]
-pub struct Plan {
+pub struct ClusterShape {
     pub notaries: Option<usize>,
     pub replicas: Option<usize>,
     /// By default as before, and at least one if a server is allowed.
@@ -37,14 +37,14 @@ pub struct Plan {
     pub notary_settings: toml::Table,
 }
 
-impl Plan {
+impl ClusterShape {
     fn region(&self, index: usize) -> Option<String> {
         self.regions.iter().cycle().nth(index).cloned()
     }
 }
 
 /// Makes whatever keys and files are missing. Returns the fleet, with only the nodes to start, and its ports.
-pub fn prepare(dir: &Path, plan: &Plan) -> Result<(FleetDir, Ports), Failure> {
+pub fn prepare(dir: &Path, plan: &ClusterShape) -> Result<(FleetDir, Ports), Failure> {
     let location = Location { dir: dir.to_owned(), root_key: None };
     let founding = dir.join(FOUNDING_FILE);
     let (mut authority, mut ports) = if dir.join(FleetDir::FILE).exists() {
@@ -109,7 +109,11 @@ pub fn prepare(dir: &Path, plan: &Plan) -> Result<(FleetDir, Ports), Failure> {
 }
 
 /// Returns how many to start.
-fn prepare_relays(authority: &mut Authority, plan: &Plan, ports: &mut Ports) -> Result<usize, Failure> {
+fn prepare_relays(
+    authority: &mut Authority,
+    plan: &ClusterShape,
+    ports: &mut Ports,
+) -> Result<usize, Failure> {
     let enrolled = authority.fleet.relays.len();
     let allows = !plan.servers.pinned()?.is_empty();
     let relays = plan.relays.unwrap_or(enrolled.max(allows.into()));

@@ -16,7 +16,7 @@ use blindnotary_trust::Role;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-pub use self::folder::Plan;
+pub use self::folder::ClusterShape;
 use self::folder::{addresses, config_path, node_name, prepare};
 use self::ports::Ports;
 use crate::failure::{Failure, Party};
@@ -60,7 +60,7 @@ impl LocalCluster {
     }
 
     /// Starts the nodes, waits until all serve, and writes `client.toml` and then `nodes.json`.
-    pub async fn start(dir: &Path, plan: &Plan) -> Result<Self, Failure> {
+    pub async fn start(dir: &Path, plan: &ClusterShape) -> Result<Self, Failure> {
         let dir = fs::create_dir_all(dir).and_then(|()| dir.canonicalize()).map_err(FileError::at(dir))?;
         let _lock = super::lock_file(&dir.join(".running"))?;
         if _lock.try_lock().is_err() {

@@ -7,7 +7,7 @@ use blindnotary_mpc::{Error, Link};
 use crate::aes::constraints::apply_form;
 use crate::party::Party;
 use crate::role::Role;
-use crate::supply::{Demand, Stock};
+use crate::supply::{Demand, Supply};
 use crate::wires::{Secret, xor_bytes};
 
 pub(super) fn demand(points: usize) -> Demand {
@@ -39,7 +39,7 @@ fn total(strings: Strings) -> [u8; 2] {
 pub(super) async fn commit(
     party: &mut Party,
     link: &mut impl Link,
-    stock: &mut Stock,
+    supply: &mut Supply,
     factors: &[[u8; 3]],
 ) -> Result<Secret<[Gf128; 2]>, Error> {
     let mut tags = Secret::new(Vec::with_capacity(factors.len()));
@@ -49,20 +49,20 @@ pub(super) async fn commit(
     };
     if party.role == Role::Notary {
         #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
-        let mut shares = offer(party, link, stock, factors).await?;
+        let mut shares = offer(party, link, supply, factors).await?;
         deviate!(Role::Notary, Products, shares.as_flattened_mut());
-        let lot = stock.own.shelf.take(2 * factors.len());
-        let mut masked = stock.own.bits(&lot).to_vec();
+        let lot = supply.own.shelf.take(2 * factors.len());
+        let mut masked = supply.own.bits(&lot).to_vec();
         xor_bytes(&mut masked, shares.as_flattened());
-        stock.own.read(&mut party.channel, link, lot, &mut lift).await?;
+        supply.own.read(&mut party.channel, link, lot, &mut lift).await?;
         party.channel.send(&masked);
         return Ok(tags);
     }
-    let shares = choose(party, link, stock, factors).await?;
+    let shares = choose(party, link, supply, factors).await?;
     let mut values = Secret::new(party.channel.recv(link, 2 * factors.len()).await?);
     xor_bytes(&mut values, shares.as_flattened());
-    let lot = stock.theirs.shelf.take(values.len());
-    stock.theirs.read(lot, &mut lift);
+    let lot = supply.theirs.shelf.take(values.len());
+    supply.theirs.read(lot, &mut lift);
     let ones = Secret::new(gf8::BASIS.map(|element| element * *party.delta).to_vec());
     let ones = ones.first_chunk().expect("a byte has eight bits");
     for (key, &value) in tags.as_flattened_mut().iter_mut().zip(values.iter()) {
@@ -74,13 +74,13 @@ pub(super) async fn commit(
 async fn offer(
     party: &mut Party,
     link: &mut impl Link,
-    stock: &mut Stock,
+    supply: &mut Supply,
     factors: &[[u8; 3]],
 ) -> Result<Secret<[u8; 2]>, Error> {
     let mut transfer = party.transfer("fold");
     let mut pads = [(); 2].map(|()| Secret::new(Vec::with_capacity(24 * factors.len())));
-    let lot = stock.theirs.shelf.take(3 * factors.len());
-    stock.theirs.read(lot, |keys| {
+    let lot = supply.theirs.shelf.take(3 * factors.len());
+    supply.theirs.read(lot, |keys| {
         transfer.offer_runs(keys, *party.delta, |_, runs| {
             pads.iter_mut().zip(runs).for_each(|(pads, run)| pads.extend(run.iter().map(|pad| pad.0 as u16)));
         });
@@ -98,7 +98,7 @@ async fn offer(
     deviate!(Role::Notary, Products, &mut message);
     party.channel.send(&message);
     drop(message);
-    stock.answer(&mut party.channel, link).await?;
+    supply.answer(&mut party.channel, link).await?;
 
     let differences = party.channel.recv(link, 3 * factors.len()).await?;
     for ((shares, own), sent) in shares.iter_mut().zip(factors).zip(differences.as_chunks::<3>().0) {
@@ -112,12 +112,12 @@ async fn offer(
 async fn choose(
     party: &mut Party,
     link: &mut impl Link,
-    stock: &mut Stock,
+    supply: &mut Supply,
     factors: &[[u8; 3]],
 ) -> Result<Secret<[u8; 2]>, Error> {
     let mut transfer = party.transfer("fold");
-    let lot = stock.own.shelf.take(3 * factors.len());
-    let choices = stock.own.bits(&lot);
+    let lot = supply.own.shelf.take(3 * factors.len());
+    let choices = supply.own.bits(&lot);
     let mut differences = choices.to_vec();
     xor_bytes(&mut differences, factors.as_flattened());
     deviate!(Role::Borrower, Products, &mut differences);
@@ -127,7 +127,7 @@ async fn choose(
     let mut pads = Secret::new(Vec::with_capacity(24 * factors.len()));
     let hash =
         |macs: &[Gf128]| transfer.choose_runs(macs, |_, run| pads.extend(run.iter().map(|pad| pad.0 as u16)));
-    stock.own.read(&mut party.channel, link, lot, hash).await?;
+    supply.own.read(&mut party.channel, link, lot, hash).await?;
     let message = party.channel.recv(link, size_of::<Strings>() * factors.len()).await?;
     let points = pads.as_chunks().0.iter().zip(bytemuck::cast_slice::<_, Strings>(&message));
     let shares = points.zip(choices.as_chunks::<3>().0).zip(factors).map(|(((pads, sent), choices), own)| {

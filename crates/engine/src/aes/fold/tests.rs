@@ -1,5 +1,5 @@
 use super::*;
-use crate::aes::plan::{KeySize, Stream};
+use crate::aes::wiring::{KeySize, Stream};
 
 fn evaluate(coefficients: &[u8], point: Gf128) -> Gf128 {
     coefficients.iter().fold(Gf128::ZERO, |sum, &term| (sum * point) ^ gf8::embed(term))
@@ -69,9 +69,9 @@ fn a_groups_error_has_both_constraints_of_every_use() {
         let mut prg = Prg::new(Gf128(blocks.into()));
         let [delta, seed] = [(); 2].map(|()| prg.block());
         let stream = |key, counters| Stream { key, prefix: *b"twelve bytes", counters };
-        let plan = Plan::new(size, &[stream(1, 0..1), stream(0, 1..1 + blocks)]);
+        let wiring = Wiring::new(size, &[stream(1, 0..1), stream(0, 1..1 + blocks)]);
         let [values, masks] = [(); 2].map(|()| {
-            plan.sizes().map(|len| {
+            wiring.sizes().map(|len| {
                 let mut bytes = vec![0; len];
                 prg.fill_bytes(&mut bytes);
                 bytes
@@ -80,8 +80,8 @@ fn a_groups_error_has_both_constraints_of_every_use() {
         let pairs = |bytes: &[Vec<u8>; 3], constants| {
             let mut pairs = Vec::new();
             operands(
-                &plan,
-                &plan.uses,
+                &wiring,
+                &wiring.uses,
                 &bytes.each_ref().map(|bytes| &bytes[..]).into(),
                 constants,
                 |pair| pairs.push(pair),
@@ -107,7 +107,7 @@ fn a_groups_error_has_both_constraints_of_every_use() {
             Wires { shares: bytes.clone(), macs: Vec::new(), keys }
         });
         let point = Point::new(seed);
-        let mut folded = fold.with_offsets(plan.clone(), &offsets, delta);
+        let mut folded = fold.with_offsets(wiring.clone(), &offsets, delta);
         // The choices spell this party's shares at the seed's own point.
         let message = folded.message(seed);
         assert_eq!(message, *folded.choices(&point));

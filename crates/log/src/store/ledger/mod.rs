@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use self::{
     snapshot::{Snapshot, SnapshotFiles},
-    tip::{Answer, Tip, within_segment},
+    tip::{Found, Tip, within_segment},
 };
 use super::{
     archive::{Archive, GROUP, Stretch},
@@ -261,7 +261,7 @@ impl Ledger {
 impl History for Ledger {
     type Error = io::Error;
 
-    fn find(&self, subject: Subject) -> io::Result<Answer> {
+    fn find(&self, subject: Subject) -> io::Result<Found> {
         let term = subject.into();
         let archived = {
             let tip = self.tip.read();
@@ -292,7 +292,7 @@ struct Applying<'a>(&'a Ledger);
 impl History for Applying<'_> {
     type Error = io::Error;
 
-    fn find(&self, subject: Subject) -> io::Result<Answer> {
+    fn find(&self, subject: Subject) -> io::Result<Found> {
         let answer = self.0.find(subject)?;
         if subject.session_key().is_none() && !self.0.tip.read().key_answers.contains_key(&subject) {
             self.0.tip.write().remember(subject, || answer.clone());

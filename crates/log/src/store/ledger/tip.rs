@@ -24,7 +24,7 @@ use crate::{
 const KEY_ANSWERS: usize = 1 << 14;
 
 /// The entry about a subject with its index, or that the log has none.
-pub(super) type Answer = Option<(u64, Entry)>;
+pub(super) type Found = Option<(u64, Entry)>;
 
 pub(super) struct Tip {
     /// The tree above the full segments.
@@ -40,7 +40,7 @@ pub(super) struct Tip {
     /// The same revocations, by the key that they withdraw.
     revoked: BTreeMap<PublicKey, Vec<Revocation>>,
     pub active: ActiveKeys,
-    pub key_answers: HashMap<Subject, Answer>,
+    pub key_answers: HashMap<Subject, Found>,
 }
 
 impl Tip {
@@ -103,7 +103,7 @@ impl Tip {
     }
 
     /// Keeps an answer, which must still be true, unless it is about a session.
-    pub fn remember(&mut self, subject: Subject, answer: impl FnOnce() -> Answer) {
+    pub fn remember(&mut self, subject: Subject, answer: impl FnOnce() -> Found) {
         if subject.session_key().is_none() {
             if self.key_answers.len() == KEY_ANSWERS {
                 self.key_answers.clear();
@@ -127,7 +127,7 @@ impl Tip {
     }
 
     /// The entry under `term`, if it is in memory.
-    pub fn find(&self, term: &Term) -> io::Result<Answer> {
+    pub fn find(&self, term: &Term) -> io::Result<Found> {
         let found = self.segments().find_map(|segment| Some((segment, segment.find(term)?)));
         found.map(|(segment, index)| Ok((index, segment.leaves.entry(index - segment.start())?))).transpose()
     }

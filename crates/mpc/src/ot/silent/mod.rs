@@ -17,7 +17,7 @@ use zeroize::Zeroizing;
 
 use self::aligned::Aligned;
 use self::code::{Block, Encoder};
-use self::tree::{Corrections, Grove, Holes, Row, weight_of, weights};
+use self::tree::{Corrections, Grove, Punctures, Row, weight_of, weights};
 use crate::Error;
 
 /// The OTs that are made together.
@@ -146,8 +146,8 @@ impl Keeper {
 
     /// Answers [`Holder::challenge`].
     pub fn respond(&self, responder: Responder, challenge: &[u8; CHALLENGE_LEN]) -> [u8; RESPONSE_LEN] {
-        let [seed, holes]: [Gf128; 2] = bytemuck::pod_read_unaligned(challenge);
-        self.public.response(combine(&self.keys, &responder.sums, seed) ^ (holes * *self.delta)).into()
+        let [seed, punctures]: [Gf128; 2] = bytemuck::pod_read_unaligned(challenge);
+        self.public.response(combine(&self.keys, &responder.sums, seed) ^ (punctures * *self.delta)).into()
     }
 
     fn grow(&self, group: usize, leaves: &mut [Gf128]) -> Corrections {
@@ -160,7 +160,7 @@ impl Keeper {
 pub struct Holder {
     public: Public,
     macs: Secret<Gf128>,
-    holes: Secret<Holes>,
+    punctures: Secret<Punctures>,
     corrections: Vec<Corrections>,
     challenge: [u8; CHALLENGE_LEN],
 }
@@ -169,7 +169,7 @@ pub struct Holder {
 pub struct Expected(blake3::Hash);
 
 impl Expected {
-    /// A failure must end the session, since a cheating keeper passes by guessing holes.
+    /// A failure must end the session, since a cheating keeper passes by guessing punctures.
     pub fn check(self, response: &[u8]) -> Result<(), Error> {
         if self.0 == *response { Ok(()) } else { Err(Error::CheckFailed("silent OT")) }
     }
@@ -185,16 +185,17 @@ impl Holder {
         let public = Public::new(base_hash, salt);
         let corrections: Vec<Corrections> = pod_collect_to_vec(corrections);
         let mask = bits.first_chunk().expect("the mask comes first");
-        let holes = holes(bits);
+        let punctures = punctures(bits);
 
         let seed = Gf128::from_bytes(random());
         let mut coefficients = Prg::new(seed);
         let mut masked = Gf128::from_bytes(*mask);
-        for (group, (holes, corrections)) in holes.iter().zip(&corrections).enumerate() {
+        for (group, (punctures, corrections)) in punctures.iter().zip(&corrections).enumerate() {
             let point = public.point(group, corrections);
-            masked ^= dot(&holes.map(|hole| weight_of(hole, &point)), &coefficients.blocks(GROUP));
+            masked ^=
+                dot(&punctures.map(|puncture| weight_of(puncture, &point)), &coefficients.blocks(GROUP));
         }
-        Ok(Self { public, macs, holes, corrections, challenge: bytemuck::cast([seed, masked]) })
+        Ok(Self { public, macs, punctures, corrections, challenge: bytemuck::cast([seed, masked]) })
     }
 
     /// The message for [`Keeper::respond`].
@@ -205,7 +206,7 @@ impl Holder {
     /// Grows every tree, to see what the keeper must answer. If there is somewhere to keep them, the
     /// batches' MACs are made in the same pass.
     pub fn expect(&self, kept: Option<&mut Vec<Secret<Gf128>>>) -> Expected {
-        let mut sums = Secret::new(Vec::with_capacity(GROUP * self.holes.len()));
+        let mut sums = Secret::new(Vec::with_capacity(GROUP * self.punctures.len()));
         let mut check = |group: usize, leaves: &mut [Gf128]| {
             self.regrow(group, leaves);
             sums.extend(Grove(leaves).weigh(&weights(&self.public.point(group, &self.corrections[group]))));
@@ -232,22 +233,22 @@ impl Holder {
     fn regrow(&self, group: usize, leaves: &mut [Gf128]) {
         let (hash, offsets) = self.public.planting(group);
         let macs = base_rows(&self.macs, group);
-        Grove(leaves).regrow(&hash, &offsets, macs, &self.holes[group], &self.corrections[group]);
+        Grove(leaves).regrow(&hash, &offsets, macs, &self.punctures[group], &self.corrections[group]);
     }
 }
 
 /// The holder's bits of every batch, from its base bits. Both are packed.
 pub fn bits(base_bits: &[u8]) -> Secret<u8> {
-    let holes = holes(base_bits);
-    let mut bits = Secret::new(vec![0; holes.len() / GROUPS * BATCH / 8]);
+    let punctures = punctures(base_bits);
+    let mut bits = Secret::new(vec![0; punctures.len() / GROUPS * BATCH / 8]);
     // Each of eight batches has one bit of every byte.
-    for (holes, bits) in holes.chunks(8 * GROUPS).zip(bits.chunks_mut(BATCH)) {
+    for (punctures, bits) in punctures.chunks(8 * GROUPS).zip(bits.chunks_mut(BATCH)) {
         let mut encoder = Encoder::<u8>::new();
         for group in 0..GROUPS {
             encoder.absorb(|noise| {
                 noise.fill(Gf128::ZERO);
-                for (plane, holes) in holes[group..].iter().step_by(GROUPS).enumerate() {
-                    mark(noise, holes, 1 << plane);
+                for (plane, punctures) in punctures[group..].iter().step_by(GROUPS).enumerate() {
+                    mark(noise, punctures, 1 << plane);
                 }
             });
         }
@@ -266,20 +267,23 @@ pub fn bits(base_bits: &[u8]) -> Secret<u8> {
     bits
 }
 
-/// Each group's holes. Its base bits come a level at a time, with one for each tree.
-fn holes(base_bits: &[u8]) -> Secret<Holes> {
+/// Each group's punctures. Its base bits come a level at a time, with one for each tree.
+fn punctures(base_bits: &[u8]) -> Secret<Punctures> {
     let of_group = |bits: &[u8; DEPTH * GROUP / 8]| {
         let levels = bits.as_chunks().0.iter().map(|&level| u16::from_le_bytes(level));
-        std::array::from_fn(|tree| levels.clone().rev().fold(0, |hole, level| hole << 1 | level >> tree & 1))
+        std::array::from_fn(|tree| {
+            levels.clone().rev().fold(0, |puncture, level| puncture << 1 | level >> tree & 1)
+        })
     };
     Secret::new(base_bits[MASK / 8..].as_chunks().0.iter().map(of_group).collect())
 }
 
-/// Sets `flag` at each tree's hole, and writes to every other leaf too.
-fn mark(noise: &mut [Gf128], holes: &Holes, flag: u8) {
+/// Sets `flag` at each tree's puncture, and writes to every other leaf too.
+fn mark(noise: &mut [Gf128], punctures: &Punctures, flag: u8) {
     // The optimiser must not see that the arithmetic below makes a choice, or it may branch.
     let one = std::hint::black_box(u128::MAX / 0xff);
-    let [lows, highs] = [0, 5].map(|shift| u128::from_le_bytes(holes.map(|hole| (hole >> shift) as u8 % 32)));
+    let [lows, highs] =
+        [0, 5].map(|shift| u128::from_le_bytes(punctures.map(|puncture| (puncture >> shift) as u8 % 32)));
     // A byte has the flag if its five bits are the number's.
     let flags = |fives: u128, number: u128| {
         (((fives ^ (number * one)) + 31 * one) >> 5 & one ^ one) * u128::from(flag)

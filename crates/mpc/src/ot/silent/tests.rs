@@ -86,13 +86,13 @@ fn a_false_correction_at_any_level_is_caught() {
 
 /// The one thing that a cheater can do. Its last correction moves two leaves, and it guesses which.
 #[test]
-fn a_cheating_keeper_passes_only_by_guessing_the_hole_and_then_knows_the_keys() {
+fn a_cheating_keeper_passes_only_by_guessing_the_puncture_and_then_knows_the_keys() {
     let base = Base::new(3, 1);
     for miss in [0, 1, 256] {
         let (keeper, mut responder, mut trees) = base.keeper();
         trees[SALT_LEN + (DEPTH - 2) * size_of::<Row>()] ^= 1;
         let holder = base.holder(&trees).unwrap();
-        let guess = usize::from(holder.holes[0][0] ^ miss) % (LEAVES / 2);
+        let guess = usize::from(holder.punctures[0][0] ^ miss) % (LEAVES / 2);
         let mut leaves = Aligned::new(LEAVES * GROUP);
         keeper.grow(0, &mut leaves);
         let weights = weights(&keeper.public.point(0, &holder.corrections[0]));
@@ -119,19 +119,19 @@ fn the_point_depends_on_every_correction_and_the_coefficients_are_fresh() {
 }
 
 #[test]
-fn the_challenge_hides_the_holes_under_the_mask() {
+fn the_challenge_hides_the_punctures_under_the_mask() {
     let base = Base::new(5, 1);
     let holder = base.holder(&base.keeper().2).unwrap();
     let [seed, masked]: [Gf128; 2] = bytemuck::pod_read_unaligned(&holder.challenge());
-    let at_holes = (0..TREES).map(|tree| {
+    let at_punctures = (0..TREES).map(|tree| {
         let point = holder.public.point(tree / GROUP, &holder.corrections[tree / GROUP]);
-        weights(&point)[usize::from(holder.holes[tree / GROUP][tree % GROUP])]
+        weights(&point)[usize::from(holder.punctures[tree / GROUP][tree % GROUP])]
     });
-    let sum = dot(&at_holes.collect::<Vec<_>>(), &Prg::new(seed).blocks(TREES));
+    let sum = dot(&at_punctures.collect::<Vec<_>>(), &Prg::new(seed).blocks(TREES));
     assert_eq!((masked ^ sum).to_bytes(), base.bits[..16]);
 }
 
-/// Two trees with one node on their paths, and holes on either side of it, would give away `delta`.
+/// Two trees with one node on their paths, and punctures on either side of it, would give away `delta`.
 #[test]
 fn a_holder_that_chooses_equal_macs_still_gets_unrelated_trees() {
     let mut base = Base::new(6, 2);

@@ -1,7 +1,7 @@
 //! Correlated GGM trees ("half trees"), a group at a time and a tree to each column.
 //!
 //! A node's right child is its hash, and its left child is the rest, so every level has the same sum:
-//! Δ for the keeper, and zero for the holder. Their nodes differ, by Δ, only on the path to the hole.
+//! Δ for the keeper, and zero for the holder. Their nodes differ, by Δ, only on the path to the puncture.
 
 use blindnotary_crypto::{Ccr, Gf128, Lanes, Vectorized, dots_with_public, scale, vectorized, xor_into};
 
@@ -13,8 +13,8 @@ pub(super) type Row = [Gf128; GROUP];
 /// The blocks that a keeper sends for a group: a row for each level but the first.
 pub(super) type Corrections = [Row; DEPTH - 1];
 
-/// Each tree's hole. Bit i is the holder's base bit for level i.
-pub(super) type Holes = [u16; GROUP];
+/// Each tree's puncture. Bit i is the holder's base bit for level i.
+pub(super) type Punctures = [u16; GROUP];
 
 /// Room for a group's nodes, which end as its leaves.
 pub(super) struct Grove<'a>(pub &'a mut [Gf128]);
@@ -35,14 +35,21 @@ impl Grove<'_> {
         })
     }
 
-    /// Grows the holder's trees from its base MACs. No address depends on a hole.
-    pub fn regrow(&mut self, hash: &Ccr, offsets: &Row, macs: &[Row], holes: &Holes, sent: &Corrections) {
+    /// Grows the holder's trees from its base MACs. No address depends on a puncture.
+    pub fn regrow(
+        &mut self,
+        hash: &Ccr,
+        offsets: &Row,
+        macs: &[Row],
+        punctures: &Punctures,
+        sent: &Corrections,
+    ) {
         self.plant(offsets, &macs[0]);
         for level in 1..DEPTH {
             let mut repair = self.branch(hash, level);
             xor_into(&mut repair, &macs[level]);
             xor_into(&mut repair, &sent[level - 1]);
-            self.repair(level, holes, &repair);
+            self.repair(level, punctures, &repair);
         }
     }
 
@@ -65,9 +72,9 @@ impl Grove<'_> {
     }
 
     /// Adds `repair` to both children of each tree's node on the path.
-    fn repair(&mut self, level: usize, holes: &Holes, repair: &Row) {
+    fn repair(&mut self, level: usize, punctures: &Punctures, repair: &Row) {
         let (lefts, rights) = self.rows()[..2 << level].split_at_mut(1 << level);
-        let paths = holes.map(|hole| Gf128((u128::from(hole) % (1 << level)) * BOTH_HALVES));
+        let paths = punctures.map(|puncture| Gf128((u128::from(puncture) % (1 << level)) * BOTH_HALVES));
         vectorized(Repair { lefts, rights, paths: &paths, repair });
     }
 }
@@ -168,7 +175,7 @@ pub(super) fn weights(point: &[Gf128]) -> Vec<Gf128> {
 }
 
 /// The weight of one leaf, in constant time.
-pub(super) fn weight_of(hole: u16, point: &[Gf128]) -> Gf128 {
-    let factor = |level: usize| Gf128::ONE ^ (Gf128::ONE ^ point[level]).mask(hole >> level & 1 == 1);
+pub(super) fn weight_of(puncture: u16, point: &[Gf128]) -> Gf128 {
+    let factor = |level: usize| Gf128::ONE ^ (Gf128::ONE ^ point[level]).mask(puncture >> level & 1 == 1);
     (0..DEPTH).fold(Gf128::ONE, |weight, level| weight * factor(level))
 }

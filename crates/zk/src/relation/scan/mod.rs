@@ -20,7 +20,7 @@ use std::array::from_fn;
 use blindnotary_crypto::Gf128;
 
 pub use self::checker::Checker;
-pub use self::plan::{Layer, Plan, Pool};
+pub use self::plan::{Layer, Pool, Pools};
 pub use self::prover::Prover;
 use super::algebra::{Algebra, sum, weigh};
 use super::circuit::{Circuit, ROW_LEN, state_code};
@@ -246,7 +246,7 @@ fn outputs<P: Party>(
     claim = claim ^ P::Value::constant(weigh(&from_fn::<_, 8, _>(with_bit), &of_bit));
     let term =
         Term { source: Source::Outputs(&of_bit), weights: gathered.outputs, circuit: Circuit::identity() };
-    let reduced = party.sumcheck(Plan::output_layer(relation), vec![term], claim);
+    let reduced = party.sumcheck(Pools::output_layer(relation), vec![term], claim);
     let (place, block) = reduced.point.split_at(PLACE_VARIABLES);
     (Claim::about_bits(block.to_vec(), place, of_bit), reduced.values[0][0])
 }

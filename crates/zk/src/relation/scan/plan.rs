@@ -81,13 +81,13 @@ impl Layer {
 
 /// The pools that are scanned.
 #[derive(Default)]
-pub struct Plan {
+pub struct Pools {
     /// Those whose shape needs more than an alphabet.
     pub stateful: Vec<Pool>,
     pub alphabets: Vec<Pool>,
 }
 
-impl Plan {
+impl Pools {
     /// Scans whatever takes fewer bits so than if its bytes were committed.
     pub fn of(relation: &Relation) -> Self {
         let mut pools: Vec<Pool> = Vec::new();

@@ -1,5 +1,5 @@
 //! Which S-boxes some counter blocks need, and how they connect. Only the streams' lengths shape
-//! the plan; their prefixes appear as constants.
+//! the wiring; their prefixes appear as constants.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -87,7 +87,7 @@ pub(super) struct Round {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct Plan {
+pub(super) struct Wiring {
     pub sboxes: Vec<Sbox>,
     pub uses: Vec<Use>,
     pub rounds: Vec<Round>,
@@ -97,35 +97,35 @@ pub(super) struct Plan {
 /// The S-box at each position of a block, with the block's key.
 type State = (usize, [usize; 16]);
 
-impl Plan {
+impl Wiring {
     pub fn new(size: KeySize, streams: &[Stream]) -> Self {
         let rounds = size.rounds();
-        let mut plan = Self::default();
-        let mut states = plan.first_round(streams);
-        plan.blocks = states.len();
-        plan.sboxes.reserve(rounds * (16 * plan.blocks + 4 * KEYS));
-        plan.uses.reserve(rounds * (4 * plan.blocks + 4 * KEYS) + 12 * plan.blocks);
+        let mut wiring = Self::default();
+        let mut states = wiring.first_round(streams);
+        wiring.blocks = states.len();
+        wiring.sboxes.reserve(rounds * (16 * wiring.blocks + 4 * KEYS));
+        wiring.uses.reserve(rounds * (4 * wiring.blocks + 4 * KEYS) + 12 * wiring.blocks);
         let mut first_sbox = 0;
         for round in 1..=rounds {
-            let first_use = plan.uses.len();
+            let first_use = wiring.uses.len();
             if round >= size.span() {
-                plan.key_schedule(size.span(), round);
+                wiring.key_schedule(size.span(), round);
             }
-            let sboxes = first_sbox..plan.sboxes.len();
-            let middle = plan.uses.len();
+            let sboxes = first_sbox..wiring.sboxes.len();
+            let middle = wiring.uses.len();
             first_sbox = sboxes.end;
             if round < rounds {
-                plan.columns(round, &mut states);
+                wiring.columns(round, &mut states);
             } else {
-                plan.last_round(round, &states);
+                wiring.last_round(round, &states);
             }
-            plan.rounds.push(Round {
+            wiring.rounds.push(Round {
                 sboxes,
                 key_uses: first_use..middle,
-                state_uses: middle..plan.uses.len(),
+                state_uses: middle..wiring.uses.len(),
             });
         }
-        plan
+        wiring
     }
 
     /// The lengths of its [`Bytes`].
