@@ -1,5 +1,7 @@
 # Fuzzing a replica's data folder
 
+**Replaced in part.** The store no longer [uses fjall](sealed-segments.md), so the fuzzer now opens folders in its own process.
+
 **Problem.** A replica reads its folder at every start, and disks rot. Nothing had tried damaged files. The rule to
 check: a replica may stop, or may have lost its newest entries as an old disk has, but must never give other entries.
 

@@ -1,5 +1,7 @@
 # A log of any length, in constant memory
 
+**Replaced in part.** The database described here has been replaced by [sealed segments](sealed-segments.md).
+
 ## The problem
 
 The rules need to know about earlier entries: a session's digest, a key's standing. The log never shrinks, a restart must stay quick, and an empty replica must catch up while the others carry on.

@@ -1,5 +1,7 @@
 # Knowing that a store is whole
 
+**Replaced in part.** The checks of fjall's files went with fjall: see [sealed segments](sealed-segments.md). The mark, the comparison of trees and the rebuilding remain.
+
 ## The problem
 
 Deleting `ledger/keyspaces/3/current` from a stopped follower forked it. fjall deletes a keyspace without its marker, we
