@@ -117,6 +117,8 @@ Cold waits for 2 KB and a 32 KB page on 20/100/40, from `bench` in release build
 | POST, and the server closes | | 1.38 s | 6.41 MB |
 | POST, and the server ignores `Connection: close` | 11.56 s | **1.68 s** | 6.44 MB |
 
+In a mix of 60 proofs, with half POSTs and a fifth of the banks ignoring the header, the median was 1.45 s and the slowest 1.85 s.
+
 A POST's session is set up with room for the marker before the rehearsal has ended, which is the 0.08 MB that a closing server costs.
 
 | Choice | Why |

@@ -19,6 +19,8 @@ Requests of 600 bytes, the later ones dependent on the first, on 20/100/40 with 
 
 Six requests first took 8.01 MB. Each followed request said `Connection: keep-alive`, which is HTTP/1.1's default anyway, and leaving it out saved 0.14 MB. A session that is prepared before the login doesn't know its values' lengths, so it downloads 7.25 MB for the two.
 
+With one session, a lost notary costs what it does for a page. We killed one of two notaries under six such borrowers, and in another run froze it. Each time two sessions were hit, and the slower took 2.15 s and 3.17 s in all.
+
 ## Does this server pipeline?
 
 | Option | Verdict |
