@@ -48,6 +48,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Proving where a field is, while its surroundings stay hidden](disclosure.md) | Current |
 | [Selectors that search, on pages that stay hidden](selectors.md) | Current |
 | [Amounts as the bank spells them](amounts.md) | Current |
+| [Totals, long lists, and values that change by application](totals.md) | Current |
 | [What `verify` requires unasked, and what `prove` keeps back](lender-defaults.md) | Current |
 | [Templates, and tying pages to one person](templates.md) | Current |
 | [Running a template's sessions](template-sessions.md) | Current, for requests that can't share a session |

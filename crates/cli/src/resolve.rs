@@ -7,7 +7,7 @@ use std::{
 };
 
 use blindnotary_client::Tokio;
-use blindnotary_tls::Roots;
+use blindnotary_tls::{Intermediate, MAX_INTERMEDIATES, Roots};
 
 use crate::{failure::Failure, files};
 
@@ -17,6 +17,9 @@ pub struct ServerArgs {
     /// Trust only the certificate authorities in this PEM file [default: Mozilla's list]
     #[arg(long, value_name = "FILE")]
     pub cacert: Option<PathBuf>,
+    /// A certificate in PEM that the server fails to send. A proof carries it, and it is never trusted by itself
+    #[arg(long, value_name = "FILE")]
+    pub intermediate: Vec<PathBuf>,
     /// Dial HOST:PORT at this address
     #[arg(long, value_name = "HOST:PORT:ADDR")]
     resolve: Vec<Resolve>,
@@ -30,7 +33,12 @@ impl ServerArgs {
     }
 
     pub fn roots(&self) -> Result<Roots, Failure> {
-        roots(self.cacert.as_deref())
+        if self.intermediate.len() > MAX_INTERMEDIATES {
+            return Err(Failure::usage(format!("give --intermediate at most {MAX_INTERMEDIATES} times")));
+        }
+        let read = |path: &PathBuf| files::parse(path, "certificate", str::parse::<Intermediate>);
+        let intermediates = self.intermediate.iter().map(read).collect::<Result<Vec<_>, _>>()?;
+        Ok(roots(self.cacert.as_deref())?.with_intermediates(&intermediates))
     }
 }
 

@@ -15,6 +15,7 @@ use webpki::{CertRevocationList, EndEntityCert, KeyUsage, RevocationOptions, Ver
 use crate::authorities::{FORMER, Former};
 use crate::error::{CertificateError, Error, Lack};
 use crate::hello::{Extensions, extension};
+use crate::intermediate::Intermediate;
 use crate::issuers::{check_revocation, may_sign_certificates, revocation_lists};
 use crate::mode::{Signer, Version};
 
@@ -69,21 +70,6 @@ pub struct Roots {
     checks_key_usage: bool,
 }
 
-/// A certificate that a server fails to send, and that may complete its chain. It is never trusted by itself.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Intermediate(CertificateDer<'static>);
-
-impl FromStr for Intermediate {
-    type Err = &'static str;
-
-    fn from_str(pem: &str) -> Result<Self, Self::Err> {
-        match &Vec::from_iter(CertificateDer::pem_slice_iter(pem.as_bytes()))[..] {
-            [Ok(only)] if EndEntityCert::try_from(only).is_ok() => Ok(Self(only.clone())),
-            _ => Err("expected one certificate in PEM"),
-        }
-    }
-}
-
 impl Default for Roots {
     fn default() -> Self {
         Self {
@@ -128,7 +114,15 @@ impl Roots {
 
     /// These roots, reading each chain as if the server had also sent `intermediates`.
     pub fn with_intermediates<'a>(&self, intermediates: impl IntoIterator<Item = &'a Intermediate>) -> Self {
-        Self { intermediates: intermediates.into_iter().cloned().collect(), ..self.clone() }
+        let mut roots = self.clone();
+        roots.intermediates.extend(intermediates.into_iter().cloned());
+        roots
+    }
+
+    /// A handshake's `transcript` as a proof records it: after the intermediates that were added to these roots,
+    /// so that a verifier has them too.
+    pub fn record(&self, transcript: &[u8]) -> Vec<u8> {
+        self.intermediates.iter().flat_map(Intermediate::encode).chain(transcript.iter().copied()).collect()
     }
 
     /// These roots, judging a chain as releases before 0.3.0 did, so that an auditor can open their proofs.

@@ -2,6 +2,7 @@
 
 use crate::error::Error;
 use crate::exchange::KeyExchange;
+use crate::intermediate::Intermediate;
 use crate::mode::Version;
 use crate::pki::{Peer, Roots, ServerName};
 use crate::stream::MAX_HANDSHAKE;
@@ -21,7 +22,7 @@ pub struct Handshake {
     pub peer: Peer,
 }
 
-/// Checks handshake messages, as [`crate::Collector::transcript`] gives them, for the server `name` at
+/// Checks handshake messages, as [`crate::Collector::transcript`] or [`Roots::record`] gives them, for the server `name` at
 /// `time_ms` (milliseconds since 1970).
 pub fn verify_transcript(
     version: Version,
@@ -30,6 +31,8 @@ pub fn verify_transcript(
     roots: &Roots,
     time_ms: u64,
 ) -> Result<Handshake, Error> {
+    let (supplied, transcript) = Intermediate::split(transcript)?;
+    let roots = &roots.with_intermediates(&supplied);
     if transcript.len() > MAX_HANDSHAKE + MAX_CLIENT_MESSAGES {
         return Err(Error::TooLarge { what: "handshake", limit: MAX_HANDSHAKE });
     }

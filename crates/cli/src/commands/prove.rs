@@ -178,7 +178,13 @@ impl Args {
         work: impl AsyncFnOnce(&Client<Tokio>) -> Result<T, Error>,
     ) -> Result<T, Failure> {
         // A request that can't be repeated must not be spent before a bad path is noticed.
-        let named = self.config.iter().chain(&self.template).chain(&self.server.cacert).map(PathBuf::as_path);
+        let named = self
+            .config
+            .iter()
+            .chain(&self.template)
+            .chain(&self.server.cacert)
+            .chain(&self.server.intermediate)
+            .map(PathBuf::as_path);
         files::check_outputs(sources.paths().chain(named), [&self.proof].into_iter().chain(&self.keep))?;
         let spinner = if self.silent { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
         let reached = Arc::new(Reached::default());

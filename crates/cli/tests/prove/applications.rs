@@ -44,7 +44,7 @@ fn a_lender_fills_in_the_bound_on_a_total() {
 }
 
 #[test]
-fn a_template_supplies_the_certificate_that_a_bank_leaves_out() {
+fn a_borrower_or_a_template_supplies_the_certificate_that_a_bank_leaves_out() {
     let mut stage = Stage::new(1, &[]);
     for version in ["", "--only tls13"] {
         stage.change_bank(&format!("--key p256 --chain incomplete {version}"));
@@ -54,6 +54,13 @@ fn a_template_supplies_the_certificate_that_a_bank_leaves_out() {
 
         let chain = &stage.bank.identity().chain_pem;
         let issuer = &chain[chain.rfind("-----BEGIN").unwrap()..];
+        stage.write("issuer.pem", issuer);
+        stage.prove_template(&["--var", &stage.token_flag(), "--intermediate", "issuer.pem"]).ok();
+        stage.verify_template(&[]).ok();
+        let without_root = ["verify", "page.proof", "--trust", "trust.json", "--template", "template.json"];
+        let without_root = || stage.run(&[&without_root[..], &["--bind", "loan 7"]].concat());
+        without_root().refused(1, "trusted root");
+
         write(&stage, "template.json", |template| {
             for request in template["requests"].as_array_mut().unwrap() {
                 request["certificate"] = json!({"intermediates": [issuer]});
@@ -61,7 +68,6 @@ fn a_template_supplies_the_certificate_that_a_bank_leaves_out() {
         });
         prove().ok();
         stage.verify_template(&[]).ok();
-        let without_root = ["verify", "page.proof", "--trust", "trust.json", "--template", "template.json"];
-        stage.run(&[&without_root[..], &["--bind", "loan 7"]].concat()).refused(1, "trusted root");
+        without_root().refused(1, "trusted root");
     }
 }

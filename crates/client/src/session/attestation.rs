@@ -33,13 +33,14 @@ pub fn recording(
     binding: Binding,
     sent: SentRecords,
     collector: Collector,
+    roots: &blindnotary_tls::Roots,
 ) -> Recording {
     Recording {
         statement: released.statement.clone(),
         statement_salt: released.statement_salt,
         received_salt: released.received_salt,
         binding,
-        handshake: collector.transcript().to_vec(),
+        handshake: roots.record(collector.transcript()),
         finished_record: sent.finished,
         request_record: sent.request,
         keys: WriteKeys::from(&released.keys),

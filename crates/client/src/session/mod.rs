@@ -153,7 +153,7 @@ impl<'a, P: Platform> Session<'a, P> {
             Contents::Pages(answers) => {
                 let Response { collector, server, .. } = response;
                 drop(server);
-                let recording = recording(&released, binding, records, collector);
+                let recording = recording(&released, binding, records, collector, &self.context.roots);
                 Served::Pages(self.attest(released, recording, answers).await?.into())
             }
         };

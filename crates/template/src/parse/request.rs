@@ -4,6 +4,8 @@ use std::collections::HashSet;
 
 use blindnotary_page::{http, tape::Tape};
 
+use blindnotary_tls::MAX_INTERMEDIATES;
+
 use super::{fields, object::Object, places};
 use crate::{
     alphabet::Alphabet,
@@ -18,7 +20,6 @@ use crate::{
     wire,
 };
 
-const MAX_INTERMEDIATES: usize = 4;
 const KEYS: &[&str] = &[
     "method",
     "url",
