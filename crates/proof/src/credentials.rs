@@ -3,7 +3,7 @@
 use std::{borrow::Cow, fmt};
 
 use aho_corasick::{AhoCorasick, AhoCorasickKind};
-use blindnotary_template::has_secrets_name;
+use blindnotary_template::{Field, has_secrets_name};
 use percent_encoding::percent_decode;
 use serde_json::Value;
 use zeroize::Zeroizing;
@@ -189,15 +189,18 @@ impl Credentials {
 
     /// Adds whatever looks like a token in a text that a template shows, since the borrower didn't choose it.
     ///
-    /// A body, a range (`is_bulk`), an object or a script may hold anything, so it is judged most strictly. A text of
-    /// several words isn't judged, since a payment's memo often has a reference that looks random.
-    pub(crate) fn add_field(&mut self, field: &str, text: &str, is_bulk: bool) {
-        let is_bulk = is_bulk || text.contains('{') || text.trim_start().starts_with('[');
+    /// A body, a range, an object or a script may hold anything, so it is judged most strictly. A row of a list
+    /// isn't judged if it has several words, since a payment's memo often has a reference that looks random.
+    pub(crate) fn add_field(&mut self, field: &Field, text: &str) {
+        let is_bulk = matches!(field.selector.part, Part::Body | Part::Bytes(_))
+            || text.contains('{')
+            || text.trim_start().starts_with('[');
         let cut = if is_bulk { self.cut.clone() } else { Vec::new() };
-        let judged = (is_bulk || !text.trim().contains(char::is_whitespace)).then_some(text.as_bytes());
+        let is_memo = (field.all || field.any) && text.trim().contains(char::is_whitespace);
+        let judged = (is_bulk || !is_memo).then_some(text.as_bytes());
         for text in cut.iter().map(|text| &text[..]).chain(judged) {
             for word in tokens::encoded_words(text).chain(tokens::random_words(text).filter(|_| is_bulk)) {
-                self.add("token in the field", field, word);
+                self.add("token in the field", &field.name, word);
             }
         }
     }

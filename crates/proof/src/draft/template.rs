@@ -17,7 +17,6 @@ use crate::{
     evidence::{Evidence, Texts},
     groups::{self, Fetch},
     http::{Header, Response, Responses},
-    selector::Part,
     tape::Tape,
 };
 
@@ -105,9 +104,8 @@ impl Draft {
         let (claim, mut credentials) = plan(template, recordings, groups, choices)?;
         let reading = claim.read()?;
         for field in template.fields() {
-            let is_bulk = matches!(field.selector.part, Part::Body | Part::Bytes(_));
             for text in reading.contents.findings.iter().flat_map(|findings| findings.shown_by(field)) {
-                credentials.add_field(&field.name, text, is_bulk);
+                credentials.add_field(field, text);
             }
         }
         credentials.check(&reading.contents, &choices.show_credentials)?;

@@ -66,6 +66,15 @@ fn a_hidden_cookie_holds_no_second_cookie() {
 }
 
 #[test]
+fn a_payments_memo_may_have_a_random_reference() {
+    let request = json!({"url": "https://harbor.test/", "fields": {"a": {"select": "$[*]", "all": true}}});
+    let mut loan = Loan::new(json!({"version": 1, "requests": [request]}));
+    let mut prove = |text: &str| loan.fetch(get("/", "", &json!([text]).to_string())).prove();
+    assert!(prove("Payout 3MtwB7LkdI4Hu7ix28a3tqPa").is_ok());
+    refused(prove("3MtwB7LkdI4Hu7ix28a3tqPa"), Kind::Credential, "--show-credential a");
+}
+
+#[test]
 fn a_shown_hole_takes_no_token_from_the_page() {
     let request =
         json!({"url": "https://harbor.test/", "fields": {"a": {"select": "/a", "equals": "{{h}}"}}});
@@ -97,6 +106,7 @@ fn a_token_that_the_page_hands_out_is_not_shown() {
         (&["/u"], r#"{"u":"q7Xk2LmZp9Rt4VwYb8Nc3"}"#),
         (&["/u"], r#"{"u":"/sso?t=q7Xk2LmZp9Rt4VwYb8Nc3"}"#),
         (&["/u"], r#"{"u":"var s = {a: 'q7Xk2LmZp9Rt4VwYb8Nc3'}"}"#),
+        (&["/u"], r#"{"u":"Bearer q7Xk2LmZp9Rt4VwYb8Nc3"}"#),
         (&["body"], r#"<input name="token" value="0000-1111-2222-3333">"#),
         (&["bytes:0-16", "bytes:17-28"], r#"{"t":"ann-token-0123456789"}"#),
         (&["bytes:6-15", "bytes:16-26"], r#"{"t":"9f86d081884c7d659a2f"}"#),
@@ -113,7 +123,6 @@ fn a_token_that_the_page_hands_out_is_not_shown() {
         "123e4567-e89b-12d3-a456-426614174000",
         "2027-01-05T13:26:33.000Z",
         "/v2/accounts/1/statements/2026/12",
-        "Payout 3MtwB7LkdI4Hu7ix28a3tqPa",
     ] {
         assert!(prove(&["/u"], &json!({"u": text}).to_string()).is_ok(), "{text}");
     }
