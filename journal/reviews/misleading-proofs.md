@@ -1,0 +1,74 @@
+# Review: valid proofs that mislead
+
+Model-reviewed, by a model that wrote none of the checks. The question was whether cousins of the known cases still give a valid proof that misleads a lender, let a login out, or refuse an honest page.
+
+I ran the real commands against a loopback fleet and a small TLS server. The first pass had 102 pages, 12 templates of two requests, and 15 drafts. After the fixes came a second pass of 42 pages, which led to one more fix, and a third of 16. **The later passes still found open spellings**, which are under "Left open". I read the lender's page and `drop_spent_tokens`, but didn't run them.
+
+## Mended
+
+| Found | Now |
+|---|---|
+| A draft made holes of the cookies `token=USDC` and `sid=2024`, by their names | A login's cookie has 16 characters or more. A shorter one is undecided |
+| Beside a short login, `sortkey=currency-JPY-descending` became the hole, since its name has "key" | That guess is deleted |
+| With `--hole acct`, `limit=1000` became the same hole because the account's number was 1000 | Only long values are matched by their text |
+| `account(id:47110815)` in a GraphQL query stayed in the draft | Undecided |
+| A failed handshake gave a draft without a pin, and a warning | No draft, unless `--offline` |
+| A request whose only field was an optional header proved it absent on an error page | The template is refused |
+| Of 10 spellings of a month-old `Age` or `Date` that aren't HTTP's or are rare, 8 passed as fresh | All 10 count |
+| In a shown object, tokens in upper-case hex, Base32 and Base64url passed. So did any token as a field by itself, in a script, a link, a header or a shown hole | Refused, unless the borrower names the field with `--show-credential` |
+
+### Telling a token from an identifier
+
+No form separates them, so every rule errs both ways.
+
+| Rule | Why not, or why |
+|---|---|
+| Apply the old test for objects (lower case, and a quarter of digits or capitals) to every field | It misses upper-case hex, and takes `JPMorganChaseBankNA` for a token |
+| Count the changes between letters and digits, or to capitals, and refuse from seven | Kept. The five IBANs, two national numbers and one LEI that I tried pass |
+| Judge only texts without white space, to spare payments' memos | Built first. The second pass got `Bearer …`, an element's text and a script past it. Now only a list's rows are spared |
+
+The price is that a random identifier, or a random address such as `a1b2c3d4e5f6g7h8@…`, can no longer be shown without the borrower's flag, and the extension has no such flag. UUIDs pass, because banks name accounts and payments by them.
+
+## Left open
+
+Each is stated in docs/security.md, docs/selectors.md or docs/templates.md. The first two fall short of the rule that the product refuses where it can't know.
+
+- **A bank's own paging.** `has_more`, `paging.next`, `data.links.next`, a list of links and `links.prev` all give "each of 1". So does an error that comes with an empty list. The sound fix is a required key by which the author says that the list is whole. It would refuse every stored template with `all`, so it needs a new version of templates.
+- **Signs in words or symbols.** `DR` or `△` before the element, a picture beside it, `overdrawn` in a span of its own, `[…]`, digits or a `k` outside the element, and anything beside an attribute. Refusing all text on the amount's line would close these, but also refuses `Balance: <b>$6</b>`, for which a proof without a template has no remedy. Selecting the whole line does close them, and the guide now says so.
+- **A renamed class or key, or a label newly wrapped in a link,** proves an absence. Selecting cells by position caught the renamed class.
+- **A footnote's mark joins the text.** "Ann1" misleads nobody. `<sup>5</sup> 300,00 €` meets 5,000 where spaces separate thousands.
+- **Tokens** that are UUIDs, only letters, only digits, broken by `/` or `.` into pieces under 16 characters, or among other words in a list's row.
+- **Dates** such as `05-Dec-2026` and Java's default, and ages with commas or in hex, are misread as fresh. Refusing them would leave an honest bank's lender only `"max_age": "any"`, which is worse. A bank may send no `Date` at all, and the borrower doesn't choose its spelling.
+- **A masked link** such as `****` ties any two people.
+- **An upload served inline** with the page's own type passes for a page.
+- **A draft keeps** a user's name in the path, a path's word of under 16 letters, values of up to three characters, and whatever is in Accept. If the login's cookie is taken for an analytics cookie, the one other long cookie becomes the hole, though that draft can't log in. Every `Bearer` header becomes a hole.
+- **A typed token goes to a one-host template's host.** Asking for `--allow` each time would make the flag a habit, and so protect nobody.
+- **A borrower's own template is met,** on the lender's page as with `verify`. The page takes a template only in its own box. Building the lender's templates into the page would close it there.
+
+## What held
+
+Links by `null`, an empty text, an optional field, a fresh hole or an innocently named header; five ways to put a mutation in a GraphQL POST; `Link` and `rel` in other cases and orders; a repeated key spelled with an escape; labels and names that imitate a verdict; minus signs as references, or behind a comment or a direction mark. An ETag shows only when the whole body does.
+
+`drop_spent_tokens` runs after the rules on sending, renews only hidden values, and keeps them to the giver's host and port and to requests that only read. I found no way through it.
+
+The templates of the guides, the demo and the example each test the currency, name a content type and send `no-cache`, and those with two requests link by a field. None pins a certificate, which a copy for a real bank should add.
+
+Honest pages that are refused: `<b>6 000,00</b> kr` and `<b>$6</b> today.` (both read with `sign_inside`), and a list beside a top-level `next` that is a date. A bound on each of 300 rows exceeds the limit on effort, as it did in 0.2.0; 150 pass.
+
+## Tests that the fixes had changed
+
+| Tests | Verdict |
+|---|---|
+| The prices of searches, and what `#id` hides | **Weaker:** they had moved to the second edition. The third is now pinned too |
+| The draft's day and currency, replaced by three tests | Stricter |
+| A draft holds no secret | As strict about secrets. It allows `sec-fetch`, which is now kept on purpose |
+| Padding outside a hole's range; templates that gained `link_by_login` | As strict |
+| The oracles for JSONPath, ids and `:own-text-is`; Chromium's comparison | As strict or stricter. `:text-is` itself now has only examples |
+| Inputs changed for `<sup>`, second ids and texts, `<?marker`, quoting, an empty reference and a last bracket; the deleted `survey` | They follow the new behaviour |
+| Three probes of `session_ticket`, now of `alpn` | They say nothing of tickets, but still prove against those servers. `tls/tests/harbor.rs` asserts that none is asked for |
+| The note on 0.1.0, now among the cautions | As strict |
+| The browser's hostile, failure and lender tests (read, not run) | As strict. The deleted authors' extension took its tests along |
+
+## Files as people save them
+
+I tried 44 rewritings of a template, 25 of a client.toml and 24 of a trust.json. None crashed or was misread. Those refused break JSON, TOML or a type, and the message names the cause. A title with other characters gives another hash, as it should.
