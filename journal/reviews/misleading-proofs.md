@@ -2,7 +2,7 @@
 
 Model-reviewed, by a model that wrote none of the checks. The question was whether cousins of the known cases still give a valid proof that misleads a lender, let a login out, or refuse an honest page.
 
-I ran the real commands against a loopback fleet and a small TLS server. The first pass had 102 pages, 12 templates of two requests, and 15 drafts. After the fixes came a second pass of 42 pages, which led to one more fix, and a third of 16. **The later passes still found open spellings**, which are under "Left open". I read the lender's page and `drop_spent_tokens`, but didn't run them.
+I ran the real commands against a loopback fleet and a small TLS server. The first pass had 102 pages, 12 templates of two requests, and 14 drafts. After the fixes came a second pass of 39 pages, which led to one more fix, and a third of 29. **The later passes still found open spellings**, which are under "Left open". I read the lender's page and `drop_spent_tokens`, but didn't run them.
 
 ## Mended
 
@@ -14,7 +14,8 @@ I ran the real commands against a loopback fleet and a small TLS server. The fir
 | `account(id:47110815)` in a GraphQL query stayed in the draft | Undecided |
 | A failed handshake gave a draft without a pin, and a warning | No draft, unless `--offline` |
 | A request whose only field was an optional header proved it absent on an error page | The template is refused |
-| Of 10 spellings of a month-old `Age` or `Date` that aren't HTTP's or are rare, 8 passed as fresh | All 10 count |
+| Of 11 odd spellings of a month-old `Age` or `Date`, 8 passed as fresh | All 11 count |
+| An em dash or a small hyphen before an amount, or `débiteur` after it, proved funds | Refused. `zł` and `Checking — ` are still read. The check is part of proof format 3, which wasn't released yet, so its two stored samples were made anew |
 | In a shown object, tokens in upper-case hex, Base32 and Base64url passed. So did any token as a field by itself, in a script, a link, a header or a shown hole | Refused, unless the borrower names the field with `--show-credential` |
 
 ### Telling a token from an identifier
@@ -24,7 +25,7 @@ No form separates them, so every rule errs both ways.
 | Rule | Why not, or why |
 |---|---|
 | Apply the old test for objects (lower case, and a quarter of digits or capitals) to every field | It misses upper-case hex, and takes `JPMorganChaseBankNA` for a token |
-| Count the changes between letters and digits, or to capitals, and refuse from seven | Kept. The five IBANs, two national numbers and one LEI that I tried pass |
+| Count the changes between letters and digits, or to capitals, and refuse from seven | Kept. The six IBANs, two national numbers and one LEI that I tried pass |
 | Judge only texts without white space, to spare payments' memos | Built first. The second pass got `Bearer …`, an element's text and a script past it. Now only a list's rows are spared |
 
 The price is that a random identifier, or a random address such as `a1b2c3d4e5f6g7h8@…`, can no longer be shown without the borrower's flag, and the extension has no such flag. UUIDs pass, because banks name accounts and payments by them.
@@ -34,7 +35,7 @@ The price is that a random identifier, or a random address such as `a1b2c3d4e5f6
 Each is stated in docs/security.md, docs/selectors.md or docs/templates.md. The first two fall short of the rule that the product refuses where it can't know.
 
 - **A bank's own paging.** `has_more`, `paging.next`, `data.links.next`, a list of links and `links.prev` all give "each of 1". So does an error that comes with an empty list. The sound fix is a required key by which the author says that the list is whole. It would refuse every stored template with `all`, so it needs a new version of templates.
-- **Signs in words or symbols.** `DR` or `△` before the element, a picture beside it, `overdrawn` in a span of its own, `[…]`, digits or a `k` outside the element, and anything beside an attribute. Refusing all text on the amount's line would close these, but also refuses `Balance: <b>$6</b>`, for which a proof without a template has no remedy. Selecting the whole line does close them, and the guide now says so.
+- **Signs in words or symbols.** `DR` or `△` before the element, a picture beside it, `overdrawn` in a span of its own, a word in another script or with an entity (`долг`, `d&eacute;biteur`), `[…]`, digits or a `k` outside the element, and anything beside an attribute. Refusing all text on the amount's line would close these, but also refuses `Balance: <b>$6</b>`, for which a proof without a template has no remedy. Selecting the whole line does close them, and the guide now says so.
 - **A renamed class or key, or a label newly wrapped in a link,** proves an absence. Selecting cells by position caught the renamed class.
 - **A footnote's mark joins the text.** "Ann1" misleads nobody. `<sup>5</sup> 300,00 €` meets 5,000 where spaces separate thousands.
 - **Tokens** that are UUIDs, only letters, only digits, broken by `/` or `.` into pieces under 16 characters, or among other words in a list's row.

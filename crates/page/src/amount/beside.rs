@@ -55,6 +55,8 @@ enum State {
     Dash,
     /// After the amount: in its first word. Both counts stop at 4.
     Word { letters: u8, capitals: u8 },
+    /// After the amount: in its first word, at a letter beyond ASCII. A currency such as `zł` ends with one.
+    Accent,
     /// After the amount: past a word that is a mark if no other follows.
     PastWord,
     /// After the amount: in text that isn't its sign.
@@ -94,7 +96,9 @@ impl Side {
             (Word { letters, capitals }, Letter { is_capital }) => {
                 Word { letters: 4.min(letters + 1), capitals: 4.min(capitals + u8::from(is_capital)) }
             }
-            (Word { .. }, BeyondAscii) => Prose,
+            (Word { .. } | Accent, BeyondAscii) => Accent,
+            (Accent, Letter { .. }) => Word { letters: 4, capitals: 0 },
+            (Accent, _) => Prose,
             (Word { letters: 1, capitals: 1 } | Word { letters: 2, capitals: 2 }, _) => return None,
             (Word { letters: 3, capitals: 3 }, _) => self.step(Start { has_space: false }, symbol)?,
             (Word { .. }, _) if self.may_end(state) => Prose,
@@ -133,11 +137,14 @@ const IN_OTHER_REFERENCE: usize = 1;
 /// For each place in a character's spelling and each byte: the symbols that it ends, and the next place.
 fn decoder(encoding: &'static Encoding) -> Vec<[([Option<Symbol>; 2], usize); 256]> {
     let medium = Medium { markup: Markup::Html, encoding };
-    let mut spellings =
-        HashMap::from([(b"&ndash;".to_vec(), Symbol::Dash), (b"&lpar;".to_vec(), Symbol::OpeningBracket)]);
+    let mut spellings = HashMap::from([
+        (b"&ndash;".to_vec(), Symbol::Dash),
+        (b"&mdash;".to_vec(), Symbol::Dash),
+        (b"&lpar;".to_vec(), Symbol::OpeningBracket),
+    ]);
     for (characters, symbol) in [
         (" ", Symbol::Space),
-        ("-\u{2010}\u{2011}\u{2012}\u{2013}\u{ff0d}", Symbol::Dash),
+        ("-\u{2010}\u{2011}\u{2012}\u{2013}\u{2014}\u{2015}\u{fe63}\u{ff0d}", Symbol::Dash),
         ("(\u{ff08}", Symbol::OpeningBracket),
     ] {
         spellings.extend(characters.chars().flat_map(|it| medium.ways(it)).map(|way| (way, symbol)));

@@ -134,15 +134,25 @@ fn a_sign_beside_an_amount_or_in_a_picture_is_refused() {
         "&minus;@",
         "\u{2212}&nbsp;@",
         "&#8211;@",
+        "&mdash;@",
+        "\u{fe63}@",
         "Now -USD @",
         "<i class=s>-</i><u>@</u>",
     ] {
         let plan = read(&mut Tape::planning(page(line).as_bytes()));
         assert!(plan.is_err_and(|error| error.to_string().contains("stands before")), "{line}");
     }
-    for line in
-        ["@-", "@ -", "@ DR", "@&nbsp;CR today", "@ <i class=s>Dr</i>", "@ USD OD", "@ overdrawn", "@ (D)"]
-    {
+    for line in [
+        "@-",
+        "@ -",
+        "@ DR",
+        "@&nbsp;CR today",
+        "@ <i class=s>Dr</i>",
+        "@ USD OD",
+        "@ overdrawn",
+        "@ débiteur",
+        "@ (D)",
+    ] {
         let plan = read(&mut Tape::planning(page(line).as_bytes()));
         assert!(plan.is_err_and(|error| error.to_string().contains("follows")), "{line}");
     }
@@ -157,6 +167,9 @@ fn a_sign_beside_an_amount_or_in_a_picture_is_refused() {
     for line in [
         "Balance: @",
         "Checking - @",
+        "Checking — @",
+        "@ zł",
+        "@ prévu ce soir",
         "Checking (1234) @.",
         "Up-to-date balance @ USD",
         "-<br>@<br>DR",
