@@ -83,8 +83,8 @@ pub fn run(binary: &Path, plan: &Plan, workload: &Workload, out: &Path) -> Resul
     {
         fleet::check_faketime()?;
     }
-    // Any one notary has room for four seconds of arrivals.
-    let seats = 4 * usize::from(workload.rate).max(2);
+    // Any one notary has room for four seconds of arrivals. A mixed load adds as many borrowers, who hold seats twice as long.
+    let seats = 4 * usize::from(workload.rate).max(2) * if workload.mixed { 3 } else { 1 };
     let regions = plan.distances.clone().unwrap_or_default();
     let banks = start_banks(None)?;
     let mut flags = regions.flags();
