@@ -138,6 +138,18 @@ pub struct Args {
     /// generator that really is there. Implies `--borrower library` [default: each region of --distances]
     #[arg(long, value_name = "REGION[@WEIGHT]", conflicts_with = "borrower", help_heading = "Regions")]
     pub from: Vec<Weighted<String>>,
+    /// Freeze every node of this region for good, in the cluster that is started. Its borrowers keep coming
+    #[arg(
+        long,
+        value_name = "REGION",
+        requires = "distances",
+        conflicts_with = "configs",
+        help_heading = "Regions"
+    )]
+    pub lose: Option<String>,
+    /// How long after the first arrival that happens
+    #[arg(long, value_parser = parse_duration, default_value = "15s", requires = "lose", help_heading = "Regions")]
+    pub lose_after: Duration,
 
     /// Print the report as one line of JSON before the summary
     #[arg(long, help_heading = "Output")]

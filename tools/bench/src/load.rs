@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use rand::distr::{Distribution, weighted::WeightedIndex};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -47,6 +47,23 @@ pub async fn run(stage: &Arc<Stage>) -> Result<Vec<Sample>> {
     if let Some(time) = args.start_at {
         sleep(Duration::from_secs(time).saturating_sub(Duration::from_secs_f64(now_ms() / 1e3))).await;
     }
+    tokio::select! {
+        Err(error) = lose_region(stage) => Err(error),
+        samples = arrive(stage) => samples,
+    }
+}
+
+/// Freezes the nodes of the region that is to be lost, when its time has come.
+async fn lose_region(stage: &Stage) -> Result<()> {
+    let (Some(lost), Some(cluster)) = (&stage.args.lose, &stage.cluster) else { return Ok(()) };
+    ensure!(stage.regions.names().contains(lost), "--distances has no region {lost:?} to lose");
+    sleep(stage.args.lose_after).await;
+    let mut nodes = cluster.nodes().filter(|node| stage.regions.of_node(&node.name) == Some(lost));
+    Ok(nodes.try_for_each(|node| cluster.pause(&node.name))?)
+}
+
+async fn arrive(stage: &Arc<Stage>) -> Result<Vec<Sample>> {
+    let args = &stage.args;
     let count = args.proofs.unwrap_or(if args.duration.is_some() { usize::MAX } else { DEFAULT_PROOFS });
     let tenants = WeightedIndex::new(stage.tenants.iter().map(|tenant| tenant.weight))?;
     let mut rng = StdRng::seed_from_u64(args.seed);

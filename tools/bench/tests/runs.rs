@@ -90,3 +90,17 @@ fn templates_and_a_bank_that_ignores_close_are_verified() {
         assert!(report["verified"] == 1 && report["bytes_down"].as_f64().unwrap() < 9e6, "{report}");
     }
 }
+
+#[test]
+fn a_lost_regions_borrowers_get_their_proofs_elsewhere() {
+    let dir = tempfile::tempdir().unwrap();
+    let small = "--warmup 0 --proofs 2 --request 512 --page 4096 --link none";
+    let report = bench(
+        dir.path(),
+        &format!("{small} --distances a:b=20,b:c=20,a:c=20 --from b --lose b --lose-after 0s"),
+    );
+    assert_eq!(
+        [&report["verified"], &report["by_region"]["b"]["near_percent"]].map(Value::as_f64),
+        [2.0, 0.0].map(Some)
+    );
+}

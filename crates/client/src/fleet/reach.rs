@@ -107,7 +107,7 @@ mod tests {
         let named = "wss://m.fleet.example fleet.example:1 other.example:1 m.other.example:1 router:1";
         assert_eq!(allowed("wss://n.fleet.example", named), ["wss://m.fleet.example", "fleet.example:1"]);
         assert_eq!(allowed("192.0.2.1:1", named), [""; 0]);
-        assert_eq!(allowed("node0:1", named), ["router:1"]);
+        assert_eq!(allowed("gateway:1", named), ["router:1"]);
     }
 
     #[test]
