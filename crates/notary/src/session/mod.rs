@@ -247,9 +247,9 @@ impl Session {
             match self.phase {
                 Phase::Setup | Phase::Handshake => self.report_progress(true),
                 // It may be completing its set-up, or only waiting.
-                Phase::Prepared => {
-                    self.report_progress(traffic.queued > 0 || progress(traffic, true).is_backed_up())
-                }
+                Phase::Prepared => self.report_progress(
+                    !behind && (traffic.queued > 0 || progress(traffic, true).is_backed_up()),
+                ),
                 _ => {}
             }
             match self.phase {
