@@ -59,7 +59,7 @@ fn full_links_stay_full_in_a_burst_spare_small_tenants_and_recover() {
     );
     // The links can carry 44 proofs a second, and the burst lasts from 15 to 30 s.
     assert!(report.goodput(20..35) > 0.9 * 44.4, "{report}");
-    assert!(report.of(|visit| visit.came_in(50..70)).p99 < 2.2, "{report}");
+    assert!(report.of(|visit| visit.came_in(45..70)).p99 < 2.2, "{report}");
     assert!(report.of(|visit| visit.tenant == 0).failed > 5.0, "{report}");
     assert_eq!(report.of(|visit| visit.tenant > 0).failed, 0.0, "{report}");
 }

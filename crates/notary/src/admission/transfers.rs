@@ -22,6 +22,9 @@ const DOUBTED_RATE: f64 = 50e6;
 const HEADROOM: f64 = 2.0;
 /// The part of a closed window up to which there is room to spare. The window lies above what fills the link.
 const SPARE: f64 = 0.6;
+/// How many times over the bytes of held sessions count. Those inside the window are already a queue of seconds, and
+/// after a burst every admitted session must drain through the little room that the usual load leaves.
+const HELD_WEIGHT: f64 = 4.0;
 /// The seconds in which the best rate fades by a factor of e.
 const FADE: f64 = 600.0;
 
@@ -137,10 +140,10 @@ impl Transfers {
         self.reorder(orders);
     }
 
-    /// The seconds that the link needs for the sessions that are held back.
+    /// The seconds that the link needs for the sessions that are held back, times [`HELD_WEIGHT`].
     pub fn backlog(&self) -> f64 {
         let held = self.line.values().rev().take(self.held);
-        held.map(|transfer| transfer.owed as f64).sum::<f64>() / self.rate.max(ACK_STEP as f64)
+        HELD_WEIGHT * held.map(|transfer| transfer.owed as f64).sum::<f64>() / self.rate.max(ACK_STEP as f64)
     }
 
     /// The bytes a second at which to admit, at most. It bounds what a burst can bring in before the window closes.
