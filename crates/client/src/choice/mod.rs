@@ -52,6 +52,8 @@ const LIGHT: Load = Load(300);
 /// How much later room is expected, for each refusal from about as far away. It outweighs any distance, so the refused
 /// try the regions in turn, and an overload falls on all of them alike.
 const WAIT_PER_REFUSAL: Duration = Duration::from_secs(8);
+/// What stands in for that after a first refusal. A region that is only busy will soon have room, and is far quicker.
+const WAIT_AFTER_ONE_REFUSAL: Duration = Duration::from_millis(400);
 /// A borrower who can dial no node within about this time, at a round trip of 90 ms, is away from every region.
 const AWAY: Duration = Duration::from_millis(230);
 /// How many times as much a load beyond [`LIGHT`] weighs for that borrower.
@@ -348,8 +350,8 @@ impl Chooser {
         }
         let dial_time = dial_time.max(nearest);
         let is_as_far = |other: &&Duration| nearest.max(**other).abs_diff(dial_time) <= dial_time / 4;
-        dial_time * DIALS_IN_A_SESSION
-            + WAIT_PER_REFUSAL * self.refusals.iter().filter(is_as_far).count() as u32
+        let wait = if self.refusals.len() == 1 { WAIT_AFTER_ONE_REFUSAL } else { WAIT_PER_REFUSAL };
+        dial_time * DIALS_IN_A_SESSION + wait * self.refusals.iter().filter(is_as_far).count() as u32
     }
 
     /// The nodes worth waiting for. A notary gets a second session only if no other seems to be in service.

@@ -205,17 +205,19 @@ fn only_an_open_list_grows_and_leads_to_a_lighter_notary() {
 }
 
 #[test]
-fn the_refused_try_the_regions_in_turn_but_a_closed_notary_sends_nobody_far() {
-    let nodes = fleet(3, &[80, 300]);
+fn the_twice_refused_try_the_regions_in_turn_but_a_closed_notary_sends_nobody_far() {
+    let nodes = fleet(6, &[80, 300]);
     for seed in 0..20 {
-        for (reason, region) in [(Reason::Busy, "r1"), (Reason::Draining, "r0")] {
+        for (reason, expected) in
+            [(Reason::Busy, ["r0", "r0", "r1", "r1", "r0"]), (Reason::Draining, ["r0"; 5])]
+        {
             let mut borrower = Borrower::cold(&nodes, true, seed);
-            let first = borrower.find(Session, &nodes).unwrap();
-            borrower.refuse(first, reason, 1000);
-            let second = borrower.find(Session, &nodes).unwrap();
-            assert_eq!([&*first.region, &*second.region], ["r0", region], "{seed}");
-            borrower.refuse(second, reason, 1000);
-            assert_eq!(borrower.find(Session, &nodes).unwrap().region, "r0", "{seed}");
+            let regions = expected.map(|_| {
+                let node = borrower.find(Session, &nodes).unwrap();
+                borrower.refuse(node, reason, 1000);
+                &*node.region
+            });
+            assert_eq!(regions, expected, "{seed}");
         }
     }
 }
