@@ -24,9 +24,9 @@ const COST_OF_WAITING: u32 = 4;
 /// Refusals after which the whole fleet counts as busy, and rounds keep a pace.
 const QUICK_REFUSALS: u32 = 3;
 /// Hellos after which only spare room is asked for. It is a count, since a time would give far borrowers fewer.
-const FULL_PRIORITY_TRIES: u32 = 6;
+const FULL_PRIORITY_TRIES: u32 = 4;
 /// How many more a borrower gets who is [`AWAY`]. Its hellos follow older greetings, so each is likelier to be refused.
-const EXTRA_TRIES: u32 = 2;
+const EXTRA_TRIES: u32 = 3;
 /// The least time from one such round's start to the next. A round takes about this long from the far side of the
 /// world, so a near borrower gets no more tries than a far one.
 const LEAST_PACE: Duration = Duration::from_millis(750);
