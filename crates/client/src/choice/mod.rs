@@ -49,11 +49,12 @@ const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const DIALS_IN_A_SESSION: u32 = 13;
 /// The load that a node is taken to have until it says, and up to which no lighter one is looked for.
 const LIGHT: Load = Load(300);
-/// How much later room is expected, for each refusal from about as far away. It outweighs any distance, so the refused
-/// try the regions in turn, and an overload falls on all of them alike.
-const WAIT_PER_REFUSAL: Duration = Duration::from_secs(8);
-/// What stands in for that after a first refusal. A region that is only busy will soon have room, and is far quicker.
-const WAIT_AFTER_ONE_REFUSAL: Duration = Duration::from_millis(400);
+/// How much later room is expected for each refusal from about as far away, as a multiple of its hint. A notary that
+/// is barely full hints at a quarter of a second, and its region is then worth another try. Under a crowd the hint
+/// outweighs any distance, so the refused try the regions in turn, and an overload falls on all of them alike.
+const HINTS_PER_REFUSAL: u32 = 4;
+/// The most that one refusal counts for.
+const MAX_WAIT_PER_REFUSAL: Duration = Duration::from_secs(8);
 /// A borrower who can dial no node within about this time, at a round trip of 90 ms, is away from every region.
 const AWAY: Duration = Duration::from_millis(230);
 /// How many times as much a load beyond [`LIGHT`] weighs for that borrower.
@@ -105,8 +106,8 @@ pub struct Chooser {
     banned: Vec<String>,
     /// The notary of each hello that was neither admitted nor refused.
     failed_hellos: Vec<String>,
-    /// How long the dial took, for each refusal.
-    refusals: Vec<Duration>,
+    /// For each refusal, how long the dial took, and how much later it suggests that there will be room.
+    refusals: Vec<(Duration, Duration)>,
 }
 
 #[derive(Default)]
@@ -233,7 +234,8 @@ impl Chooser {
         self.learn(&refusal.others, now);
         // One that is closed says nothing about its neighbours' room.
         let distance = self.node(address).and_then(|node| node.distance).filter(|_| !closed);
-        self.refusals.extend(distance.map(Distance::dial_time));
+        let wait = (hint * HINTS_PER_REFUSAL).min(MAX_WAIT_PER_REFUSAL);
+        self.refusals.extend(distance.map(|distance| (distance.dial_time(), wait)));
         // Behind every drawn place, so that refusals go round the notaries.
         let last = (!self.fixed).then_some(u64::from(u32::MAX) + self.refusals.len() as u64);
         self.update(address, |node| {
@@ -349,9 +351,9 @@ impl Chooser {
             return Duration::ZERO;
         }
         let dial_time = dial_time.max(nearest);
-        let is_as_far = |other: &&Duration| nearest.max(**other).abs_diff(dial_time) <= dial_time / 4;
-        let wait = if self.refusals.len() == 1 { WAIT_AFTER_ONE_REFUSAL } else { WAIT_PER_REFUSAL };
-        dial_time * DIALS_IN_A_SESSION + wait * self.refusals.iter().filter(is_as_far).count() as u32
+        let is_as_far = |other: Duration| nearest.max(other).abs_diff(dial_time) <= dial_time / 4;
+        let waits = self.refusals.iter().filter(|(other, _)| is_as_far(*other)).map(|(_, wait)| *wait);
+        dial_time * DIALS_IN_A_SESSION + waits.sum::<Duration>()
     }
 
     /// The nodes worth waiting for. A notary gets a second session only if no other seems to be in service.

@@ -205,16 +205,18 @@ fn only_an_open_list_grows_and_leads_to_a_lighter_notary() {
 }
 
 #[test]
-fn the_twice_refused_try_the_regions_in_turn_but_a_closed_notary_sends_nobody_far() {
+fn a_crowded_region_is_left_but_not_one_that_is_barely_full_or_has_a_closed_notary() {
     let nodes = fleet(6, &[80, 300]);
     for seed in 0..20 {
-        for (reason, expected) in
-            [(Reason::Busy, ["r0", "r0", "r1", "r1", "r0"]), (Reason::Draining, ["r0"; 5])]
-        {
+        for (reason, hint_ms, expected) in [
+            (Reason::Busy, 2500, ["r0", "r1", "r0"]),
+            (Reason::Busy, 250, ["r0"; 3]),
+            (Reason::Draining, 2500, ["r0"; 3]),
+        ] {
             let mut borrower = Borrower::cold(&nodes, true, seed);
             let regions = expected.map(|_| {
                 let node = borrower.find(Session, &nodes).unwrap();
-                borrower.refuse(node, reason, 1000);
+                borrower.refuse(node, reason, hint_ms);
                 &*node.region
             });
             assert_eq!(regions, expected, "{seed}");
