@@ -4,7 +4,7 @@ mod rig;
 
 use std::time::Duration;
 
-use blindnotary_log::LogClient;
+use blindnotary_log::{LogClient, Reader};
 use blindnotary_net::{Credentials, FleetDir, disk};
 use blindnotary_trust::{Entry, NodeId, Receipt, Role, Root, SessionId};
 use rig::{BINARY, Ran, blindnotary, until};
@@ -134,6 +134,12 @@ async fn a_leader_whose_ledger_hangs_hands_over_and_is_not_ready() {
     let readiness =
         String::from_utf8(testbed::http_get(victim.http, "/readyz", rig::PATIENCE).unwrap()).unwrap();
     assert!(&readiness[9..12] == "503" && readiness.contains("its disk has hung"), "{readiness}");
+    // Later it takes no work that could queue up, and still says how it is.
+    let reader = Reader::new(&victim.addr.to_string(), FleetDir::load(cluster.dir()).unwrap().root);
+    let patience = Duration::from_secs(1);
+    until("it turns requests away", async || tokio::time::timeout(patience, reader.heads()).await.is_err())
+        .await;
+    assert!(!reader.status().await.unwrap().state.serves());
 
     cluster.kill(&victim.name).unwrap();
     let audit = self::log(&cluster, &["audit"]).ok();
