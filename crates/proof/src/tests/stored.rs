@@ -40,6 +40,20 @@ fn proofs_of_formats_2_and_3_still_meet_their_templates() {
     }
 }
 
+/// This sample has totals, an input, a direction mark, groups of two and a supplied intermediate.
+#[test]
+fn a_stored_proof_of_totals_still_meets_its_template() {
+    let text = |name: &str| String::from_utf8(sample(&format!("v3-totals/{name}"))).unwrap();
+    let trust = Trust::from_json(&text("trust.json")).unwrap();
+    let policy = Policy::template(trust, Template::parse(&text("template.json")).unwrap(), "l");
+    let policy = Policy { roots: Roots::from_pem(text("ca.pem").as_bytes()).unwrap(), ..policy };
+    let findings = verify(&sample("v3-totals/page.proof"), &policy, 0).unwrap().report().unwrap().findings;
+    assert_eq!(
+        Vec::from_iter(findings.iter().map(|it| &it.text)),
+        ["savings is at least 5000 (the total of 3)", "debt is at most 200000 (the total of 2)"]
+    );
+}
+
 /// The notary learns this block's encryption. That of zero or of a counter block would let it forge or read.
 #[test]
 fn the_fingerprints_block_is_none_that_gcm_encrypts() {
