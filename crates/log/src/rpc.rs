@@ -15,7 +15,7 @@ use std::{
 
 use blindnotary_net::{Connector, read_frame, tls};
 use blindnotary_trust::{Certificate, Role, RootKey, canonical};
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
@@ -142,9 +142,18 @@ pub(crate) struct Remote {
     addresses: Vec<String>,
     turn: AtomicUsize,
     accepts: Filter,
-    dialling: tokio::sync::Mutex<()>,
+    /// Whoever holds this drives the attempt. One who gives up leaves it to the next in line: a long line of callers
+    /// who each began anew, with little of their patience left, would never get through a handshake.
+    dialling: tokio::sync::Mutex<Option<Attempt>>,
     connection: Mutex<Option<Arc<Connection>>>,
     round_trip: Mutex<RoundTrip>,
+}
+
+/// A connection that is being opened.
+struct Attempt {
+    turn: usize,
+    begun: Instant,
+    outcome: BoxFuture<'static, io::Result<Connection>>,
 }
 
 struct Connection {
@@ -225,27 +234,41 @@ impl Remote {
         self.connection.lock().clone().filter(|connection| connection.calls.waiting.lock().is_some())
     }
 
-    async fn connect(&self) -> io::Result<Arc<Connection>> {
-        if let Some(connection) = self.current() {
-            return Ok(connection);
-        }
-        let dial = async {
-            let _one_at_a_time = self.dialling.lock().await;
-            if let Some(connection) = self.current() {
-                return Ok(connection);
-            }
-            // The turn is spent first, so that an attempt which fails or is cancelled leads on to the next address.
-            let turn = self.turn.fetch_add(1, Relaxed);
-            let address = self.addresses.get(turn % self.addresses.len().max(1)).ok_or_else(closed)?;
-            let (stream, certificate) = self.connector.secure(platform::dial(address).await?).await?;
-            if !(self.accepts)(&certificate) {
+    /// The turn is spent first, so that an attempt which fails or takes too long leads on to the next address.
+    fn attempt(&self) -> Attempt {
+        let turn = self.turn.fetch_add(1, Relaxed);
+        let address = self.addresses.get(turn % self.addresses.len().max(1)).cloned();
+        let (connector, accepts) = (self.connector.clone(), self.accepts.clone());
+        let outcome = async move {
+            let (stream, certificate) =
+                connector.secure(platform::dial(&address.ok_or_else(closed)?).await?).await?;
+            if !accepts(&certificate) {
                 return Err(io::Error::other(format!(
                     "{} is revoked or in another seat",
                     certificate.name()
                 )));
             }
+            Ok(Connection::open(stream, certificate))
+        };
+        Attempt { turn, begun: Instant::now(), outcome: outcome.boxed() }
+    }
+
+    async fn connect(&self) -> io::Result<Arc<Connection>> {
+        if let Some(connection) = self.current() {
+            return Ok(connection);
+        }
+        let dial = async {
+            let mut dialling = self.dialling.lock().await;
+            if let Some(connection) = self.current() {
+                return Ok(connection);
+            }
+            dialling.take_if(|attempt| attempt.begun.elapsed() >= HANDSHAKE_TIME);
+            let attempt = dialling.get_or_insert_with(|| self.attempt());
+            let (turn, outcome) = (attempt.turn, attempt.outcome.as_mut().await);
+            *dialling = None;
+            let connection = Arc::new(outcome?);
             self.turn.store(turn, Relaxed);
-            Ok(self.connection.lock().insert(Arc::new(Connection::open(stream, certificate))).clone())
+            Ok(self.connection.lock().insert(connection).clone())
         };
         let late =
             |_| io::Error::new(io::ErrorKind::TimedOut, "the replica didn't accept a connection in time");
@@ -310,6 +333,34 @@ impl Calls {
             let (number, reply) = receive(&mut stream, MAX_FRAME).await?;
             *self.heard.lock() = Instant::now();
             self.take(number).map(|caller| caller.send(reply).is_ok());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindnotary_net::{Credentials, tls::Clients};
+    use blindnotary_trust::testing::Fleet;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn callers_who_each_give_up_before_a_handshake_ends_get_through_one_together() {
+        let Fleet { root, replicas, .. } = Fleet::new();
+        let acceptor = Credentials::from(replicas.into_iter().next().unwrap()).acceptor(Clients::Anyone);
+        let listener = blindnotary_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let route = testbed::Route::new(listener.local_addr().unwrap()).unwrap();
+        route.reroute(Duration::from_millis(200)).unwrap();
+        tokio::spawn(async move {
+            let mut open = Vec::new();
+            while let Ok((socket, _)) = listener.accept().await {
+                open.push(acceptor.accept(socket).await);
+            }
+        });
+        let remote = Remote::new(anonymous(root.key()), vec![route.addr().to_string()]);
+        let begun = Instant::now();
+        while !matches!(timeout(Duration::from_millis(50), remote.certificate()).await, Ok(Ok(_))) {
+            assert!(begun.elapsed() < Duration::from_secs(90), "no attempt was ever finished");
         }
     }
 }
