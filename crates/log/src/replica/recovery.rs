@@ -168,7 +168,13 @@ async fn ask_witnesses(core: &Core, start: u64, grace_over: bool) -> Option<Find
     let enough =
         |voters: &BTreeSet<RaftId>| voters.iter().filter(testified).count() >= witnesses_needed(voters.len());
     let quorums_covered = longest.roster.get_joint_config().iter().all(enough);
-    (all_seats || grace_over && quorums_covered).then_some(Finding::Witnesses(vote, longest.last))
+    // A learner can't stand, and no commit has ever counted on it. If it alone kept a leader's last entries, nobody
+    // could be elected with a log that long, so only what it knows to be committed counts.
+    let reach = |testimony: &Testimony| match core.peers.health(testimony.id) {
+        Some(health) if !testimony.roster.voter_ids().any(|id| id == testimony.id) => health.applied,
+        _ => testimony.last,
+    };
+    (all_seats || grace_over && quorums_covered).then_some(Finding::Witnesses(vote, all().map(reach).max()?))
 }
 
 /// The vote under which an entry was made.
