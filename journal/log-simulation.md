@@ -32,7 +32,13 @@ Faking the signatures would have saved that third, at the price of a build in wh
 |---|---|---|
 | 2, and about one in twelve | **A replica that took its seat at a new address never joined a log older than 4,096 batches,** which an idle log is after 14 minutes. It needs a snapshot, each attempt opened a new connection, and each new connection began with the dead, configured address. The cluster test of that case used a young log | A further connection begins with the address that works |
 | 156, with `--only forgotten-reply` | A replica that lost power while it received a snapshot stayed out for 30 s, the leader's patience on the dead connection | The leader begins anew when the receiver shows a new pass |
+| 9152 | A leader died while it seated a newcomer, and that roster was overwritten. The replicas went on showing it to each other as the newest, so the newcomer never asked again and stayed a learner | A new leader logs the true roster once more, which outranks it |
+| 1221438, and about one in 7,000 | **The log halted for good** after a power cut in which only a learner had kept the leader's last entries. Its log set the floor, no voter could reach that, and a learner can't stand | Of a learner's log only the committed part counts |
+| 13892 | **No leader for 29 s after a partition across regions.** Calls queued to dial a replica, each with 2 s of patience that included the queue. Each got its turn with less left than a handshake takes, and began anew | Callers share one attempt |
 
-Two halts were limits that the log has on purpose, and the scenario now stays clear of them. A log's very first start
+The seeds are those of the commit before each change. All five were failures to make progress, which the models never
+checked. No seed lost or moved an entry.
+
+Two other halts were limits that the log has on purpose, and the scenario now stays clear of them. A log's very first start
 needs all its founders. And a seat that moves can't be asked to bear witness until a leader has logged its address, so
 three replicas that restart at that moment wait until the operator lists it.
