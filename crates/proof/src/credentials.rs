@@ -192,6 +192,10 @@ impl Credentials {
     /// A body, a range, an object or a script may hold anything, so it is judged most strictly. A row of a list
     /// isn't judged if it has several words, since a payment's memo often has a reference that looks random.
     pub(crate) fn add_field(&mut self, field: &Field, text: &str) {
+        // A known credential has a name that tells the borrower more.
+        if self.values().any(|value| value == text.as_bytes()) {
+            return;
+        }
         let is_bulk = matches!(field.selector.part, Part::Body | Part::Bytes(_))
             || text.contains('{')
             || text.trim_start().starts_with('[');

@@ -113,6 +113,8 @@ fn a_token_that_the_page_hands_out_is_not_shown() {
     ] {
         refused(prove(selectors, body), Kind::Credential, "--show-credential");
     }
+    let signed = r#"{"token":"eyJhbGciOiJIUzI1NiJ9.eyJiIjoyfQ.c2ln"}"#;
+    refused(prove(&["/token"], signed), Kind::Credential, "the page's field token");
     let honest = r#"{"name":"Ann","token":"ann-token-0123456789","u":{"iban":"GB29NWBK60161331926819",
         "sessionExpires":"2027-01-05T13:26:33.000Z","id":"123e4567-e89b-12d3-a456-426614174000",
         "token":null,"availableBalanceAmount":5}}"#;
