@@ -25,6 +25,11 @@ const MAX_BODY = 16384;
 const JUST_MS = 60_000;
 /** Without a method a request matches none of the template's, and gives only its headers. */
 const HEADERS_ONLY = { method: "", body: undefined, isWanted: false };
+/**
+ * The paths to which banks' scripts post a password or a code. A wrong guess here costs only time, while taking
+ * every POST for a login would spend a proof's few early handshakes on analytics.
+ */
+const LOGIN_PATH = /log-?[io]n|sign-?[io]n|auth|session|token|passw|credential|challenge|verif|otp|[2m]fa/i;
 
 type Details = Omit<chrome.webRequest.WebRequestDetails, "documentLifecycle" | "frameType"> & { originUrl?: string };
 
@@ -37,6 +42,8 @@ export class Bank {
   #change = Promise.withResolvers<void>();
   /** Counts the answers after which a cookie that looks the same may have become a login. */
   steps = 0;
+  /** Is called when the bank's page seems to submit a login. */
+  onSubmit: (() => void) | undefined;
 
   constructor(readonly template: Template) {
     this.#login = new URL(template.login!);
@@ -132,7 +139,9 @@ export class Bank {
 
   #begun(details: chrome.webRequest.OnBeforeRequestDetails): void {
     const { requestId, method, url, type, requestBody } = details;
-    const { origin } = new URL(url);
+    const { origin, pathname } = new URL(url);
+    const maySubmit = method === "POST" && (type !== "xmlhttprequest" || LOGIN_PATH.test(pathname));
+    if (maySubmit && this.#isBanks(details)) this.onSubmit?.();
     const here = this.template.requests.filter((request) => originOf(request) === origin);
     this.#sightings.delete(requestId);
     if (here.length === 0 || method === "OPTIONS" || !this.#isBanks(details)) return;

@@ -3,9 +3,10 @@
 
 /** A login is remembered this long after its last loss. */
 const MEMORY_MS = 24 * 3600_000;
-const KEY = "lost-sessions";
+const OF_LOGINS = "lost-sessions";
+const UNCLAIMED = "unclaimed-sessions";
 
-/** By the hash of each credential, so that no change to the others hides it. */
+/** By the hash of each credential or site, so that no change to the others hides it. */
 type Ledger = Record<string, { lost: number; at: number }>;
 
 export interface StoredCount {
@@ -16,19 +17,29 @@ export interface StoredCount {
 
 /** Only one tab at a time may call this: the one that holds the access. */
 export async function storedCount(credentials: string[]): Promise<StoredCount> {
-  const keys = await Promise.all(credentials.map(hash));
-  const before = await load();
-  const lost = Math.max(0, ...keys.map((key) => before[key]?.lost ?? 0));
-  function store(now: number): void {
-    const raised = now > lost ? keys.map((key) => [key, { lost: now, at: Date.now() }] as const) : [];
-    void chrome.storage.local.set({ [KEY]: { ...before, ...Object.fromEntries(raised) } });
-  }
-  return { lost, store };
+  const { lost, write } = await open(OF_LOGINS, credentials);
+  return { lost, store: (now) => write(now > lost ? now : undefined) };
 }
 
-async function load(): Promise<Ledger> {
-  const ledger = (await chrome.storage.local.get<Record<string, Ledger | undefined>>(KEY))[KEY] ?? {};
-  return Object.fromEntries(Object.entries(ledger).filter(([, { at }]) => Date.now() - at < MEMORY_MS));
+/**
+ * The sessions that failed in a handshake before their login came, which the next login at one of these sites pays
+ * for. Otherwise a page could make a notary's wrong guess free, by ending this tab with another ask.
+ */
+export async function unclaimedCount(sites: string[]): Promise<StoredCount> {
+  const { lost, write } = await open(UNCLAIMED, sites);
+  return { lost, store: (now) => write(now > 0 || lost > 0 ? now : undefined) };
+}
+
+/** The highest count of these names. `write` sets them all, or with no count leaves them as they were found. */
+async function open(ledger: string, names: string[]) {
+  const keys = await Promise.all(names.map(hash));
+  const stored = (await chrome.storage.local.get<Record<string, Ledger | undefined>>(ledger))[ledger] ?? {};
+  const before = Object.fromEntries(Object.entries(stored).filter(([, { at }]) => Date.now() - at < MEMORY_MS));
+  function write(lost: number | undefined): void {
+    const changed = lost === undefined ? [] : keys.map((key) => [key, { lost, at: Date.now() }] as const);
+    void chrome.storage.local.set({ [ledger]: { ...before, ...Object.fromEntries(changed) } });
+  }
+  return { lost: Math.max(0, ...keys.map((key) => before[key]?.lost ?? 0)), write };
 }
 
 /** Cut short, so that what is on disk can't confirm a guess at a weak credential. A collision only errs on the safe side. */

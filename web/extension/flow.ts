@@ -1,10 +1,10 @@
 // The borrower's tab: the ask, consent, the login while sessions are prepared, the proof, and "Share".
 
-import type { Progress, Template, TemplateField } from "blindnotary";
+import type { Progress, Template, Verified } from "blindnotary";
 import { proxy, wrap } from "comlink";
 
 import { type Failure, type Outcome, ownFailure } from "../ui/outcome.js";
-import { storedCount } from "./budget.js";
+import { storedCount, unclaimedCount } from "./budget.js";
 import { askForAccess, builtInAccess, hasAccess, holdAccess, patternOf, sitesOf } from "./access.js";
 import { type Asker, meetAsker } from "./asker.js";
 import { Bank } from "./bank.js";
@@ -24,6 +24,8 @@ const prover = wrap<Prover>(worker);
 const names: Names = { market: "the marketplace", bank: "your bank" };
 let asker: Asker | undefined;
 let isAnswering = false;
+/** Stores the count of the login that is being proved. */
+let storeLoginCount: (count: number) => void;
 
 function failed(kind: OwnKind, message = ""): { failure: Failure } {
   return { failure: ownFailure(kind, message) };
@@ -76,16 +78,18 @@ async function getConsent(origin: string, bind: string, template: Template): Pro
 /** A proof whose sessions are being prepared, until it is given a login. */
 interface Proving {
   outcome: Promise<Outcome<Shared>>;
+  /** What the proof will show. It never resolves if the proof fails before that is known. */
+  preview: Promise<Verified>;
   onProgress?: (progress: Progress) => void;
-  onSessionsLost?: (count: number) => void;
 }
 
 function begin(): Proving {
+  const preview = Promise.withResolvers<Verified>();
   const outcome = prover.begin(
     proxy((progress: Progress) => proving.onProgress?.(progress)),
-    proxy((count: number) => proving.onSessionsLost?.(count)),
+    proxy((view: Verified) => preview.resolve(view)),
   );
-  const proving: Proving = { outcome };
+  const proving: Proving = { outcome, preview: preview.promise };
   return proving;
 }
 
@@ -95,6 +99,7 @@ async function logIn(bank: Bank, signal: AbortSignal, old?: Login): Promise<Outc
     while ((await unlessLeft(screens.loggingIn(names, old !== undefined))) === "bank") await bank.show();
     return currentLogin(bank, prover);
   };
+  bank.onSubmit = () => void (signal.aborted || prover.submitted());
   const login = await Promise.race([awaitLogin(bank, prover, signal, old), claimed()]);
   if (!login) return failed("bank_closed");
   return login.hindrance ? failed("not_logged_in", login.hindrance) : { value: login };
@@ -109,16 +114,20 @@ const CAUSES: Record<Rehearsal, OwnKind> = {
   other_page: "other_page",
 };
 
-async function prove(bank: Bank, login: Login, proving: Proving): Promise<Outcome<Shared>> {
+/** Resolves with what the borrower has agreed to share. The review is shown while the proof is still being made. */
+async function prove(bank: Bank, login: Login, proving: Proving): Promise<Outcome<Shared | "another">> {
   const { pressed, tell } = screens.proving(names);
   void unlessLeft(pressed);
   void raiseSelf();
   const { lost, store } = await storedCount(credentials(bank.template, login.taken));
   proving.onProgress = ({ message }) => tell(message);
-  proving.onSessionsLost = store;
+  storeLoginCount = store;
   void prover.logIn({ requests: [...login.requests, ...login.cookies], sessionsLost: lost });
+  const view = await Promise.race([proving.preview, proving.outcome.then((it) => (it.failure ? null : it.value.view))]);
+  const shown = view && show(bank.template, view);
   const outcome = await proving.outcome;
-  const { kind = "", advice, message } = outcome.failure ?? {};
+  if (!outcome.failure) return { value: await review(bank.template, outcome.value, shown!) };
+  const { kind, advice, message } = outcome.failure;
   if (kind !== "status" && kind !== "login_page") return outcome;
   if (advice === "give_up" || advice === "retry") return failed("bank_unavailable", message);
   if (advice !== "log_in_again") return outcome;
@@ -129,6 +138,9 @@ async function prove(bank: Bank, login: Login, proving: Proving): Promise<Outcom
 /** Resolves with what the borrower has agreed to share. */
 async function getProof(template: Template): Promise<Shared> {
   const bank = new Bank(template);
+  const unclaimed = await unclaimedCount(sitesOf(template));
+  const store = (whose: string, count: number) => (whose === "login" ? storeLoginCount : unclaimed.store)(count);
+  await prover.count(unclaimed.lost, proxy(store));
   let proving: Proving | undefined;
   let next: Next = "login";
   let used: Login | undefined;
@@ -148,9 +160,8 @@ async function getProof(template: Template): Promise<Shared> {
     if (outcome !== login) proving = undefined;
     if ("value" in login) used = login.value;
     if (!outcome.failure) {
-      const reviewed = await review(template, outcome.value);
-      if (reviewed !== "another") return reviewed;
-      next = reviewed;
+      if (outcome.value !== "another") return outcome.value;
+      next = "another";
       continue;
     }
     // Once may be maintenance or a spent token. Twice running points to the relay's address.
@@ -162,26 +173,33 @@ async function getProof(template: Template): Promise<Shared> {
   }
 }
 
+/** Puts a review on the screen. Leaving works at once, and any other button waits for the proof. */
+function show(template: Template, view: Verified, isRepeated = false) {
+  const isOpen = (name: string) => view.findings.some((finding) => finding.name === name && finding.matches > 1);
+  const open = template.requests.flatMap(({ fields }) => fields).filter(({ any, name }) => any && isOpen(name));
+  const { pressed, vouch } = screens.review(names, view, open, isRepeated);
+  return { view, open, vouch, pressed: unlessLeft<"share" | "another" | number>(pressed) };
+}
+
 /** Resolves with what the borrower shares. Another choice among several matches needs no new session. */
-async function review(template: Template, shared: Shared): Promise<Shared | "another"> {
-  const open: { field: TemplateField; candidates: string[] }[] = [];
-  for (const field of template.requests.flatMap(({ fields }) => fields).filter(({ any }) => any)) {
-    const candidates = await prover.candidates(field.name);
-    if (candidates.length > 1) open.push({ field, candidates });
-  }
-  const fields = open.map(({ field }) => field);
+async function review(template: Template, shared: Shared, shown: ReturnType<typeof show>): Promise<Shared | "another"> {
   const picks: Record<string, number> = {};
   for (;;) {
-    const choice = await unlessLeft<"share" | "another" | number>(screens.review(names, shared.view, fields));
+    // A press counts only for what was on the screen. A session that took a failed one's place may show otherwise.
+    if (!(await prover.disclosesSame(shown.view, shared.view))) shown = show(template, shared.view, true);
+    shown.vouch(shared.view);
+    const choice = await shown.pressed;
     if (choice === "share") return shared;
     if (choice === "another") return choice;
-    const { field, candidates } = open[choice]!;
+    const field = shown.open[choice]!;
+    const candidates = await prover.candidates(field.name);
     let outcome: Outcome<Shared> | undefined;
     while (!outcome || outcome.failure) {
       picks[field.name] = await screens.pick(field, candidates, outcome !== undefined);
       outcome = await prover.pick(picks);
     }
     shared = outcome.value;
+    shown = show(template, shared.view);
   }
 }
 

@@ -163,9 +163,13 @@ export function proving({ market, bank }: Names) {
   return { pressed: show(2, screen), tell: (message: string) => void fill(line, sentence(message)) };
 }
 
-/** `open` has the fields of which the bank shows several. Resolves with the button's name, or the position of one of them. */
-export async function review({ market, bank }: Names, view: Verified, open: TemplateField[]) {
+/**
+ * `open` has the fields of which the bank shows several. `pressed` resolves with the button's name, or the position of
+ * one of them. `vouch` adds the certificates and the notaries to the details of a preview.
+ */
+export function review({ market, bank }: Names, view: Verified, open: TemplateField[], isRepeated: boolean) {
   const content = [
+    isRepeated && notice("plain", "The check had to be repeated", "Please look at the details again."),
     h("p", {}, h("strong", {}, bank), ` has confirmed these details. Nothing has been shared yet.`),
     rows("shown values", provedValues(view)),
     view.also_shown.length > 0 && h("p", "also", "To find them, it also shows ", alsoShown(view.also_shown), "."),
@@ -175,11 +179,24 @@ export async function review({ market, bank }: Names, view: Verified, open: Temp
       "Your login stays hidden. “Details” has everything else that will be shared, such as the page's layout.",
     ),
   ];
-  const details = [h("p", {}, "This is all that the proof holds."), report(view)];
+  const whole = h("div", {}, report(view));
+  const details = [h("p", {}, "This is all that the proof holds."), whole];
   const changes = Object.fromEntries(open.map(({ label }, index) => [`field ${index}`, `Choose another “${label}”`]));
   const buttons = { share: "Share", leave: "Don't share", ...changes, another: "Use another login" };
-  const choice = await show<string>(3, { title: `Share this with ${market}?`, content, buttons, details });
-  return choice === "share" || choice === "leave" || choice === "another" ? choice : numberIn(choice);
+  // The proof may take a moment longer, and a second press would come too late to count.
+  const onPress = () => fill(document.querySelector(".actions")!, busy("One moment"));
+  const screen = { title: `Share this with ${market}?`, content, buttons, details };
+  const pressed = show<string>(3, screen, onPress).then((choice) =>
+    choice === "share" || choice === "leave" || choice === "another" ? choice : numberIn(choice),
+  );
+  function vouch(finished: Verified): void {
+    const wereOpen = [...whole.querySelectorAll("details")].map(({ open }) => open);
+    fill(whole, report(finished))
+      .querySelectorAll("details")
+      .forEach((section, index) => (section.open = wereOpen[index]!));
+    performance.mark("proved");
+  }
+  return { pressed, vouch };
 }
 
 /** Resolves with the position of the chosen match. */

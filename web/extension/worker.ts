@@ -18,7 +18,8 @@ let template: string;
 let cacert: string | undefined;
 let capture: Uint8Array;
 let login: PromiseWithResolvers<blindnotary.TemplateLogin>;
-const loggingIn = new EventTarget();
+let loggingIn: blindnotary.LoginSignal;
+let onSessionsLost: (count: number) => void;
 
 const prover = {
   open: ({ trust, templateKeys, testAuthority }: Marketplace, signed: SignedAsk, origin: string) =>
@@ -45,6 +46,18 @@ const prover = {
     };
   },
 
+  /**
+   * Carries on from the sessions that failed before any login. Both counts go through one listener, which keeps them
+   * in order: the login's must be stored before the other is cleared.
+   */
+  count: (unclaimed: number, store: (whose: "login" | "unclaimed", count: number) => void) => {
+    const counting = { sessionsLost: unclaimed, onSessionsLost: (count: number) => store("unclaimed", count) };
+    loggingIn = new blindnotary.LoginSignal(counting);
+    onSessionsLost = (count) => store("login", count);
+  },
+
+  submitted: () => loggingIn.submitted(),
+
   /** It is called whenever the bank has answered a request. */
   take: (requests: blindnotary.SeenRequest[]) => {
     loggingIn.dispatchEvent(new Event("activity"));
@@ -55,17 +68,19 @@ const prover = {
     blindnotary.hasFields(template, index, body, contentType),
 
   /** Prepares the sessions, and proves once `logIn` is called. */
-  begin: (onProgress: (progress: blindnotary.Progress) => void, onSessionsLost: (count: number) => void) => {
+  begin: (onProgress: (progress: blindnotary.Progress) => void, onPreview: (view: blindnotary.Verified) => void) => {
     login = Promise.withResolvers();
     const { promise } = login;
     return attempt(async (): Promise<Shared> => {
       const { config, relay, bind } = await readAsk();
-      const options = { config, relay, cacert, bind, onProgress, onSessionsLost, login: promise, loggingIn };
+      const options = { config, relay, cacert, bind, onProgress, onPreview, onSessionsLost, login: promise, loggingIn };
       const proved = await blindnotary.proveTemplate(template, options);
       capture = proved.capture;
       return { proof: proved.proof, view: proved.view };
     });
   },
+
+  disclosesSame: blindnotary.disclosesSame,
 
   candidates: (field: string) => blindnotary.candidates(capture, field),
 

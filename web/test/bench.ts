@@ -8,9 +8,9 @@ import { pathToFileURL } from "node:url";
 import { parseArgs } from "node:util";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { type Brand, Browser, choose, logIn, press, see, type } from "./browser.js";
+import { type Brand, Browser, byName, choose, delayLogin, logIn, press, see, type } from "./browser.js";
 import { begin, LOAN, Market } from "./market.js";
-import { start, startDemo, stopAll } from "./stage.js";
+import { start, startDemo, stopAll, until } from "./stage.js";
 
 const { values: flags } = parseArgs({
   options: {
@@ -20,6 +20,10 @@ const { values: flags } = parseArgs({
     browser: { type: "string", default: "chromium" },
     /** How long the borrower takes to log in. */
     "login-seconds": { type: "string", default: "8" },
+    /** How long the bank takes to check the login, which is the handshakes' lead. Only Chromium can be given one. */
+    lead: { type: "string", default: "1.5" },
+    /** Runs only the cases whose names have this. */
+    only: { type: "string", default: "" },
     /** Bytes in the account page of the third case. */
     page: { type: "string", default: "32768" },
   },
@@ -30,7 +34,7 @@ const demo = await startDemo();
 const market = await Market.start(demo);
 const extension = join(market.makeExtension("bench"), brand);
 
-// The notaries and the relay share the one link. A borrower whose first notaries have room dials no others.
+// The notaries and the relay share the one link.
 const shaper = start("examples/shape", flags.link, new URL(demo.relay).host, ...demo.notaries);
 const [relay, ...notaries] = await shaper.next<string[]>();
 
@@ -66,22 +70,27 @@ const stopwatch = (words: string) => `new MutationObserver(() => {
 
 async function run(name: string, template: string, browser: Browser): Promise<void> {
   const before = await traffic();
-  const signed = await market.ask(template, { notaries, relays: [`ws://${relay}`] });
+  const signed = await market.ask(template, { notaries: notaries.map(byName), relays: [`ws://${relay}`] });
   const { flow, bank, answer } = await begin(browser, market.origin, signed);
   await flow.evaluate(stopwatch("has confirmed these details"));
   await sleep(Number(flags["login-seconds"]) * 1000);
+  if (Number(flags.lead) > 0) await delayLogin(bank, Number(flags.lead) * 1000);
   await logIn(bank, "ann");
-  await see(flow, "Share this with");
+  const provedAt = await until("the proof", () =>
+    flow.evaluate(() => performance.timeOrigin + performance.getEntriesByName("proved")[0]!.startTime),
+  );
   const dataAt = await bank.evaluate(() => {
     const loads = [...performance.getEntriesByType("navigation"), ...performance.getEntriesByType("resource")];
     const data = (loads as PerformanceResourceTiming[]).find(({ name }) => name.includes("/account"))!;
     return performance.timeOrigin + data.responseEnd;
   });
   record(`${name}: bank's data to review, s`, (Number(await flow.evaluate("shownAt")) - dataAt) / 1000);
+  record("  to the proof, s", (provedAt - dataAt) / 1000);
   await press(flow, "Share");
   const { proof } = await answer();
   assert.ok(proof);
   const after = await traffic();
+  assert.ok(after.down - before.down > 1e6, "the session went round the shaped link");
   record("  up the link, MB", (after.up - before.up) / 1e6);
   record("  down the link, MB", (after.down - before.down) / 1e6);
   record("  proof, kB", proof.length / 1000);
@@ -101,7 +110,7 @@ async function run(name: string, template: string, browser: Browser): Promise<vo
 
 console.log("".padEnd(58), ...["best", "median", "worst"].map((title) => title.padStart(8)));
 try {
-  for (const [name, template] of Object.entries(cases)) {
+  for (const [name, template] of Object.entries(cases).filter(([name]) => name.includes(flags.only))) {
     for (let turn = 0; turn < Number(flags.runs); turn++) {
       const browser = await Browser.launch(brand, demo, extension);
       await run(name, template, browser).finally(() => browser.driver.close());

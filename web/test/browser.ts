@@ -13,6 +13,17 @@ export type Brand = "chromium" | "firefox";
 /** The browsers to test. BROWSERS=chromium leaves one out. */
 export const BRANDS = (process.env.BROWSERS ?? "chromium,firefox").split(",") as Brand[];
 
+/** A name that the tests' browsers resolve to this machine. */
+const FLEET_HOST = "notary.fleet.test";
+
+/**
+ * The address of a proxy on this machine, by a name that looks public. A borrower who is given only such addresses
+ * refuses the loopback ones that notaries name, and so can't go round the proxy.
+ */
+export function byName(address: string): string {
+  return address.replace("127.0.0.1", FLEET_HOST);
+}
+
 function which(program: string): string {
   return execFileSync("which", [program], { encoding: "utf8" }).trim();
 }
@@ -26,7 +37,9 @@ function launchChromium(demo: Demo, userDataDir: string, extension?: string): Pr
     pipe: true,
     downloadBehavior: { policy: "allow", downloadPath: join(userDataDir, "downloads") },
     args: [
-      ...demo.chromium_flags.filter((flag) => !/^--(user-data-dir|load-extension)/.test(flag)),
+      ...demo.chromium_flags
+        .filter((flag) => !/^--(user-data-dir|load-extension)/.test(flag))
+        .map((flag) => flag.replace(/^--host-resolver-rules=/, `$&MAP ${FLEET_HOST} 127.0.0.1,`)),
       ...(extension ? [`--load-extension=${extension}`] : []),
       ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
       "--disable-component-update",
@@ -44,7 +57,7 @@ async function launchFirefox(userDataDir: string, extension?: string): Promise<D
     // Without it, an extension's pages can't be driven.
     args: ["--remote-allow-system-access"],
     extraPrefsFirefox: {
-      "network.dns.localDomains": "harbor.test,www.harbor.test,api.harbor.test",
+      "network.dns.localDomains": `harbor.test,www.harbor.test,api.harbor.test,${FLEET_HOST}`,
       // Headless, it can't show its prompt. The extension still has to ask, from a click.
       "extensions.webextOptionalPermissionPrompts": false,
     },
@@ -208,4 +221,18 @@ export async function logIn(bank: Page, user: string): Promise<void> {
   await see(bank, "This bank is for testing");
   await type(bank, "[name=user]", user);
   await press(bank, "Log in");
+}
+
+/** Makes Harbor seem to take this long over each login, in Chromium. */
+export async function delayLogin(bank: Page, ms: number): Promise<void> {
+  const devtools = await bank.createCDPSession();
+  devtools.on("Fetch.requestPaused", ({ requestId, request }) => {
+    const resume = () => void devtools.send("Fetch.continueRequest", { requestId }).catch(() => {});
+    setTimeout(resume, request.method === "POST" ? ms : 0);
+  });
+  const patterns = ["*/login", "*/v2/sessions"].map((urlPattern) => ({
+    urlPattern,
+    requestStage: "Response" as const,
+  }));
+  await devtools.send("Fetch.enable", { patterns });
 }

@@ -38,7 +38,7 @@ const nodes = JSON.parse(demo.read("nodes.json")) as { role: string; addr: strin
 const notaries = nodes.filter(({ role }) => role === "notary").map(({ addr }) => addr);
 const shaper = start("examples/shape", flags.link, new URL(demo.relay).host, ...notaries);
 const [relay, ...proxies] = await shaper.next<string[]>();
-const config = notaries.reduce((text, addr, at) => text.replace(addr, proxies[at]!), demo.read("client.toml"));
+const fleet = { config: demo.read("client.toml"), notaries: proxies, relay: `ws://${relay}` };
 
 const site = await servePackage();
 
@@ -47,7 +47,7 @@ async function run(browser: Browser): Promise<Record<string, number>> {
   const session = await sessionOf(browser, demo);
   const padding = "x".repeat(Math.max(0, Number(flags.request) - UNPADDED));
   const request = { url, headers: { Cookie: `session=${session}; pad=${padding}` } };
-  const options = { config, relay: `ws://${relay}`, cacert: demo.read("ca.pem"), reveal: ["/accounts/0/balance"] };
+  const options = { ...fleet, cacert: demo.read("ca.pem"), reveal: ["/accounts/0/balance"] };
 
   const page = await browser.open(site);
   const devtools = await page.createCDPSession();

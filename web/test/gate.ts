@@ -1,6 +1,7 @@
 // A TCP proxy that a test can make fail as a network or a server would.
 
 import { connect, createServer, type Socket } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { listen } from "./stage.js";
 
@@ -8,9 +9,14 @@ import { listen } from "./stage.js";
  * - `down`: drops every connection.
  * - `hung`: takes connections, and carries nothing.
  * - `freezing`: hangs from the moment that a relay's client first sends bytes for the server.
+ * - `slow`: carries 2 Mbit/s towards the client, on each connection.
  * - `newer`: the relay behind it reads another version in the client's first message.
  */
-type Mode = "open" | "down" | "hung" | "freezing" | "newer";
+export type Mode = "open" | "down" | "hung" | "freezing" | "slow" | "newer";
+
+const SLOW_BYTES_PER_MS = 250;
+/** Only a session's set-up downloads this much. */
+const SET_UP_BYTES = 1e6;
 
 /** A masked WebSocket frame of 126 bytes or more has 8 bytes of header, and the message starts `{"version":`. */
 const VERSION_AT = 8 + 11;
@@ -24,6 +30,12 @@ export class Gate {
   connections = 0;
   /** The connections on which a relay's client has sent bytes for the server. */
   requests = 0;
+  /** The connections that have downloaded a session's set-up. */
+  setUps = 0;
+  /** Once the client has been sent this many further bytes, the gate hangs at the client's next word. */
+  allowance = Infinity;
+  /** Is called just before `requests` grows. */
+  onRequest: (() => void) | undefined;
   url = "";
   readonly #sockets = new Set<Socket>();
 
@@ -37,9 +49,16 @@ export class Gate {
 
   /** Ends what is under way, and carries on in this mode. */
   reset(mode: Mode = "open"): void {
-    for (const socket of this.#sockets) socket.destroy();
+    this.cut();
     this.mode = mode;
-    this.connections = this.requests = 0;
+    this.connections = this.requests = this.setUps = 0;
+    this.allowance = Infinity;
+    this.onRequest = undefined;
+  }
+
+  /** Ends what is under way. */
+  cut(): void {
+    for (const socket of this.#sockets) socket.destroy();
   }
 
   #carry(near: Socket, host: string, port: number): void {
@@ -47,22 +66,42 @@ export class Gate {
     if (this.mode === "down") return void near.destroy();
     const far = connect({ host, port, noDelay: true });
     let isUsed = false;
+    let downloaded = 0;
+    let trickling = Promise.resolve();
     for (const [from, to] of [
       [near, far],
       [far, near],
     ] as const) {
       this.#sockets.add(from.unref().setNoDelay());
-      from.on("error", () => {}).on("close", () => (this.#sockets.delete(from), this.mode === "hung" || to.end()));
+      const end = () => (this.#sockets.delete(from), this.mode === "hung" || to.end());
+      from.on("error", () => {}).on("close", () => void trickling.then(end));
       from.on("data", (bytes: Buffer) => {
         if (from === near && bytes[0] === BINARY_FRAME && !isUsed) {
           isUsed = true;
+          this.onRequest?.();
           this.requests++;
           Gate.lastUsed = this;
           if (this.mode === "freezing") this.mode = "hung";
         }
         if (from === near && this.mode === "newer" && bytes[0] === TEXT_FRAME) bytes[VERSION_AT]! ^= 0b11;
-        if (this.mode !== "hung") to.write(bytes);
+        if (from === far) this.allowance -= bytes.length;
+        else if (this.allowance < 0) this.mode = "hung";
+        if (from === far && downloaded < SET_UP_BYTES && (downloaded += bytes.length) >= SET_UP_BYTES) this.setUps++;
+        if (from === far && this.mode === "slow") trickling = trickle(bytes, far, near);
+        else if (this.mode !== "hung") to.write(bytes);
       });
     }
   }
+}
+
+/** Passes bytes on at the slow rate, and reads no more meanwhile. */
+async function trickle(bytes: Buffer, from: Socket, to: Socket): Promise<void> {
+  from.pause();
+  const piece = 20 * SLOW_BYTES_PER_MS;
+  for (let at = 0; at < bytes.length; at += piece) {
+    const part = bytes.subarray(at, at + piece);
+    await sleep(part.length / SLOW_BYTES_PER_MS);
+    to.write(part);
+  }
+  from.resume();
 }

@@ -10,7 +10,7 @@ import { join } from "node:path";
 import { type Answer, type AskOptions, type FailureReport, signAsk, type SignedAsk } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
-import { type Browser, logIn, press } from "./browser.js";
+import { type Browser, byName, logIn, press } from "./browser.js";
 import { Gate } from "./gate.js";
 import { type Demo, listen, start, until, web } from "./stage.js";
 
@@ -120,7 +120,7 @@ export class Market {
 
   ask(template: string, changes: Partial<AskOptions> = {}): Promise<SignedAsk> {
     const issuer = { key: this.demo.read("issuer/identity.key"), certificate: this.demo.read("issuer/identity.cert") };
-    const fleet = { notaries: this.notaries.map(({ url }) => url), relays: [this.relay.url] };
+    const fleet = { notaries: this.notaries.map(({ url }) => byName(url)), relays: [this.relay.url] };
     return signAsk({ issuer, tenant: "market", template, bind: LOAN, origin: this.origin, ...fleet, ...changes });
   }
 

@@ -90,7 +90,8 @@ impl TemplateCapture {
         self.captures.iter().map(|capture| capture.attestation.clone()).collect()
     }
 
-    pub(crate) fn recordings(&self) -> Vec<&Recording> {
+    /// Each session, without its attestation.
+    pub fn recordings(&self) -> Vec<&Recording> {
         self.captures.iter().map(|capture| &capture.recording).collect()
     }
 

@@ -1,8 +1,8 @@
 //! Templates: describing one, finding its holes' values, and proving it.
 
-use std::{cell::OnceCell, collections::BTreeMap};
+use std::{cell::OnceCell, collections::BTreeMap, sync::Arc};
 
-use blindnotary_client::{Budget, Error, Login, Party, TemplateOptions};
+use blindnotary_client::{Budget, Error, Login, LoginSignal, Party, Preview, TemplateOptions};
 use blindnotary_page::{Edition, Quantity, body::Page, tape::Tape};
 use blindnotary_proof::{Kept, TemplateCapture};
 use blindnotary_template::{Field, Observed, Place, Request, Template, Test, Values};
@@ -178,6 +178,44 @@ pub fn has_fields(template: &str, index: usize, body: &[u8], content_type: &str)
     }))
 }
 
+/// Says that a login is about to end, and counts the sessions that fail before it does.
+#[wasm_bindgen]
+pub struct Signal(LoginSignal);
+
+#[wasm_bindgen]
+impl Signal {
+    /// Carries on from a stored count.
+    #[wasm_bindgen(constructor)]
+    pub fn new(sessions_lost: u32, on_sessions_lost: Option<Function>) -> Self {
+        Self(LoginSignal::counting_in(counting(sessions_lost, on_sessions_lost)))
+    }
+
+    /// Another handle to this signal, for a proof to consume.
+    pub fn share(&self) -> Self {
+        Self(self.0.clone())
+    }
+
+    /// The borrower has submitted a password or a code.
+    pub fn submitted(&self) {
+        self.0.submitted();
+    }
+}
+
+/// A budget that tells `listener` of its changes. A listener that throws doesn't cost the session.
+fn counting(lost: u32, listener: Option<Function>) -> Budget {
+    Budget::resume(lost)
+        .on_change(move |count| drop(listener.as_ref().map(|it| it.call1(&JsValue::NULL, &count.into()))))
+}
+
+/// Gives `listener` the report as JSON. If there can be none, the finished proof says why.
+fn previewing(listener: Function) -> Preview {
+    Arc::new(move |contents| {
+        if let Ok(report) = contents.report() {
+            drop(listener.call1(&JsValue::NULL, &json!(report).to_string().into()));
+        }
+    })
+}
+
 /// Proves a template. Its sessions are prepared until `login` resolves, with the JSON of its sources.
 #[wasm_bindgen]
 pub async fn prove_template(
@@ -185,24 +223,23 @@ pub async fn prove_template(
     template: String,
     settings: String,
     login: Promise,
+    signal: Option<Signal>,
     on_sessions_lost: Option<Function>,
+    on_preview: Option<Function>,
 ) -> Result<Outcome, JsValue> {
     let template = parse(&template)?;
     let mut settings = Settings::new(&settings)?;
     let bind = settings.take("bind")?.ok_or_else(|| usage("give the loan's reference as `bind`"))?;
-    let options = TemplateOptions { bind, choices: settings.rest()?, ..TemplateOptions::default() };
+    let signal = signal.map(|signal| signal.0).unwrap_or_default();
+    let options =
+        TemplateOptions { bind, choices: settings.rest()?, signal, preview: on_preview.map(previewing) };
     let budget = OnceCell::new();
     let login = async {
         let json = JsFuture::from(login).await.ok().and_then(|json| json.as_string()).unwrap_or_default();
         let sources: Sources =
             serde_json::from_str(&json).map_err(|error| Error::usage(format_args!("bad login: {error}")))?;
-        // A listener that throws must not cost the session.
-        let tell = move |count: u32| {
-            drop(on_sessions_lost.as_ref().map(|it| it.call1(&JsValue::NULL, &count.into())))
-        };
-        let own = sources
-            .sessions_lost
-            .map(|lost| budget.get_or_init(|| Budget::resume(lost).on_change(tell)).clone());
+        let own =
+            sources.sessions_lost.map(|lost| budget.get_or_init(|| counting(lost, on_sessions_lost)).clone());
         Ok(Login { values: sources.take(&template)?.0, budget: own })
     };
     link.run(async {

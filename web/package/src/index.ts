@@ -27,6 +27,7 @@ export {
   requestProof,
   type SignedAsk,
 } from "./page.js";
+export { LoginSignal, type SignalOptions } from "./signal.js";
 export * from "./templates.js";
 export * from "./types.js";
 

@@ -2,8 +2,9 @@
 
 import { pairs, withFleet } from "./fleet.js";
 import { bytes, call, encode, rust, text, unpack } from "./module.js";
+import { type LoginSignal, shareSignal } from "./signal.js";
 import type { Server } from "./spares.js";
-import type { Choices, Counted, FleetOptions, PageRequest, Proved } from "./types.js";
+import type { Choices, Counted, FleetOptions, PageRequest, Proved, Verified } from "./types.js";
 
 export interface Hole {
   name: string;
@@ -78,10 +79,16 @@ export interface TemplateOptions extends FleetOptions, Choices {
   /** Until a promise resolves, the sessions are prepared and kept ready. If it rejects, so does the proof. */
   login: TemplateLogin | Promise<TemplateLogin>;
   /**
-   * Dispatch an `activity` event on this whenever the login may be about to end, such as when the bank answers a
-   * request. Relays are then dialled ahead, which saves three round trips if the login comes within ten seconds.
+   * Says when the login is about to end. After a `LoginSignal`'s `submitted()`, only four round trips remain for
+   * after the login. An `activity` event is a weaker hint, such as that the bank has answered a request: it only dials
+   * the relays ahead, which saves three round trips if the login comes within ten seconds.
    */
-  loggingIn?: EventTarget;
+  loggingIn?: LoginSignal | EventTarget;
+  /**
+   * Is given all that the proof will show, about a second before the proof is made. The session may yet fail, and
+   * another may show something else, so check the result with `disclosesSame` before you share it.
+   */
+  onPreview?: (view: Verified) => void;
   /**
    * For a login with `sessionsLost`: hears what that count would be if the program ended now, before each session in
    * which a notary could test a guess and again after it. Store the number, and give it with the login next time.
@@ -114,7 +121,7 @@ export function readTemplate(template: string): Promise<Template> {
 
 /** Fetches a template's requests through notaries, and returns one proof that has passed the verifier. */
 export function proveTemplate(template: string, options: TemplateOptions): Promise<Proved> {
-  const { login, loggingIn, signal, onSessionsLost, ...rest } = options;
+  const { login, loggingIn, signal, onSessionsLost, onPreview, ...rest } = options;
   const abandoned = new AbortController();
   const sources = Promise.resolve(login ?? {})
     .then(encodeLogin)
@@ -126,11 +133,28 @@ export function proveTemplate(template: string, options: TemplateOptions): Promi
     const stop = () => loggingIn?.removeEventListener("activity", renew);
     loggingIn?.addEventListener("activity", renew);
     void sources.then(stop);
-    const proving = async () => rust.prove_template(link, template, encode(others), sources, onSessionsLost);
+    // It is called in the midst of the work, so that a worker's message leaves before the slow part begins.
+    const preview = onPreview && ((json: string) => onPreview(JSON.parse(json) as Verified));
+    const proving = async () =>
+      rust.prove_template(link, template, encode(others), sources, shareSignal(loggingIn), onSessionsLost, preview);
     const outcome = await proving().finally(stop);
     const { fields, ...files } = unpack<Omit<Proved, "proof" | "capture">>(outcome);
     return { ...fields, ...files };
   });
+}
+
+/** Whether a finished proof discloses exactly what its preview did. Only what vouches for it may have been added. */
+export function disclosesSame(preview: Verified, finished: Verified): boolean {
+  const unvouched = { log_index: null, notary: null, tls: null, certificate: null };
+  const disclosed = (view: Verified) =>
+    JSON.stringify({
+      ...view,
+      ...unvouched,
+      genuine: false,
+      cautions: [],
+      sessions: view.sessions?.map((session) => ({ ...session, ...unvouched })),
+    });
+  return disclosed(preview) === disclosed(finished);
 }
 
 /** The server of each session. */

@@ -34,6 +34,7 @@ export interface Progress {
     | "connecting"
     | "preparing"
     | "prepared"
+    | "ready"
     | "handshake"
     | "waiting"
     | "receiving"

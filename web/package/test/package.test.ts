@@ -331,3 +331,32 @@ test("a template is prepared while its login is awaited, proved and verified", a
     mistakes!.some(({ at }) => at.startsWith("requests[0]")),
   );
 });
+
+test("a signal makes the session ready and hands its count to the login, and the preview is what is proved", async () => {
+  const template = templateOf(request.url.replace(/\?.*/, ""), NAME);
+  const fleet = { config: borrower.config, cacert: borrower.cacert, resolve: borrower.resolve, bind: "loan 7" };
+  const vars = { session: bank.cookie.split("=")[1]! };
+  const previews: Package.Verified[] = [];
+  /** The login comes at this step. */
+  async function prove(loggingIn: Package.LoginSignal, at: Package.Progress["step"]) {
+    let logIn!: (login: Package.TemplateLogin) => void;
+    const login = new Promise<Package.TemplateLogin>((resolve) => (logIn = resolve));
+    const onProgress = ({ step }: Package.Progress) => step === at && logIn({ vars, sessionsLost: 0 });
+    loggingIn.submitted();
+    const onPreview = (view: Package.Verified) => previews.push(view);
+    return api.proveTemplate(template, { ...fleet, login, loggingIn, onProgress, onPreview });
+  }
+  const counts: number[] = [];
+  const onSessionsLost = (count: number) => counts.push(count);
+  const ready = await prove(new api.LoginSignal({ onSessionsLost }), "ready");
+  assert.deepEqual([ready.sessionsLost, counts[0], counts.at(-1)], [0, 1, 0]);
+  const charged = await prove(new api.LoginSignal({ sessionsLost: 2, onSessionsLost }), "prepared");
+  assert.deepEqual([charged.sessionsLost, counts.at(-1)], [2, 0]);
+  assert.throws(() => new api.LoginSignal({ sessionsLost: -1 }), { kind: "usage" });
+
+  const [preview] = previews as [Package.Verified];
+  assert.deepEqual([previews.length, preview.genuine, api.disclosesSame(preview, ready.view)], [2, false, true]);
+  for (const other of [charged.view, { ...ready.view, fields: { name: "Bob" } }]) {
+    assert.ok(!api.disclosesSame(preview, other));
+  }
+});

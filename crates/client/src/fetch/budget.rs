@@ -112,7 +112,9 @@ impl Budget {
             Poll::Pending
         });
         let lost = lost.await;
+        // In this order, a program that ends between its two observers counts the sessions twice, and never not at all.
         self.change(|count| count.spend(lost));
+        other.change(|_| {});
     }
 
     /// Changes the count, and tells all who watch it.

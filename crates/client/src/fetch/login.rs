@@ -30,6 +30,13 @@ struct Submissions {
 }
 
 impl LoginSignal {
+    /// A signal that counts in `unclaimed` the sessions which fail before a login arrives. That login is charged
+    /// for them, and the count goes back to 0. If your program may end before the login does, store the count with
+    /// [`Budget::on_change`], and resume from it.
+    pub fn counting_in(unclaimed: Budget) -> Self {
+        Self { unclaimed, ..Self::default() }
+    }
+
     /// Call this when the borrower submits a password or a code, each time.
     ///
     /// If the login hasn't ended 15 s later, the sessions are thrown away and prepared again, which wastes their
@@ -134,6 +141,19 @@ mod tests {
         AwaitedLogin::new(&signal).arrives(&login).now_or_never().unwrap();
         AwaitedLogin::new(&signal).arrives(&next).now_or_never().unwrap();
         assert_eq!((login.spent(), next.spent()), (1, 0));
+    }
+
+    #[test]
+    fn a_stored_loss_is_cleared_only_after_the_login_has_stored_it() {
+        let heard = Arc::new(Mutex::new(Vec::new()));
+        let stored = |name: &'static str, spent| {
+            let log = heard.clone();
+            Budget::resume(spent).on_change(move |count| log.lock().unwrap().push((name, count)))
+        };
+        let signal = LoginSignal::counting_in(stored("unclaimed", 1));
+        let awaited = AwaitedLogin::new(&signal);
+        awaited.arrives(&stored("login", 1)).now_or_never().unwrap();
+        assert_eq!(*heard.lock().unwrap(), [("login", 2), ("unclaimed", 0)]);
     }
 
     #[test]

@@ -1,17 +1,17 @@
 //! What one fetch is for.
 
-use blindnotary_proof::{Binding, Choices, Credentials, Disclosure, Draft, HeadStart, Recording, Template};
+use blindnotary_proof::{Binding, Credentials, Disclosure, Draft, HeadStart, Recording, Template};
 use blindnotary_tls::{Intermediate, ServerName};
 use zeroize::Zeroizing;
 
-use crate::{context::Context, request::MAX_REQUEST, server::Target};
+use crate::{context::Context, request::MAX_REQUEST, server::Target, template::TemplateOptions};
 
 /// What the lender's proof of a lone session is to show.
 #[derive(Clone)]
 pub enum Drafting {
     Page(Disclosure),
     /// With the indexes of the session's requests.
-    Template(Box<Template>, Vec<usize>, Choices),
+    Template(Box<Template>, Vec<usize>, TemplateOptions),
 }
 
 impl Drafting {
@@ -23,8 +23,8 @@ impl Drafting {
     ) -> Result<Draft, blindnotary_proof::Error> {
         match self {
             Self::Page(disclosure) => recording.disclose_from(head_start, &disclosure),
-            Self::Template(template, group, choices) => {
-                Draft::of_template(head_start, &template, (&[recording], &[group]), &choices)
+            Self::Template(template, group, options) => {
+                options.draft(head_start, &template, (&[recording], &[group]))
             }
         }
     }

@@ -9,9 +9,11 @@ mod sharing;
 mod trial;
 mod values;
 
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
-use blindnotary_proof::{Choices, Template, TemplateCapture, Values, template::Request};
+use blindnotary_proof::{
+    Choices, Contents, Draft, HeadStart, Recording, Template, TemplateCapture, Values, template::Request,
+};
 use blindnotary_tls::ServerName;
 use blindnotary_trust::Trust;
 use futures::{
@@ -77,6 +79,25 @@ pub struct TemplateOptions {
     pub choices: Choices,
     /// Keep a clone, and tell it whenever the borrower submits a login.
     pub signal: LoginSignal,
+    /// Is given all that the proof will show, as soon as the pages can be read and before the proof is made.
+    /// The session may yet fail, and another may show something else. Compare the finished proof before sharing it.
+    pub preview: Option<Preview>,
+}
+
+/// A listener for [`TemplateOptions::preview`].
+pub type Preview = Arc<dyn Fn(&Contents) + Send + Sync>;
+
+impl TemplateOptions {
+    /// Makes all of the proof but its attestations, from each session and the indexes of its requests.
+    pub(crate) fn draft(
+        &self,
+        head_start: HeadStart,
+        template: &Template,
+        sessions: (&[&Recording], &[Vec<usize>]),
+    ) -> Result<Draft, blindnotary_proof::Error> {
+        let preview = |contents: &Contents| self.preview.iter().for_each(|listener| listener(contents));
+        Draft::of_template(head_start, template, sessions, &self.choices, preview)
+    }
 }
 
 /// The fleets that a template's sessions go through.
@@ -230,14 +251,16 @@ async fn disclose<P: Platform>(
     let (groups, captures) =
         fetched.into_iter().map(|(share, fetched)| (share.group, fetched.capture)).unzip();
     let capture = TemplateCapture { template: template.clone(), captures, groups };
-    let choices = options.choices.clone();
+    let options = options.clone();
     let roots = context.roots.clone();
     let head_start = checked.is_none().then(|| {
         context.report(Progress::Proving);
         context.idle_work.take()
     });
     let work = move || {
-        let check = || capture.draft(head_start.unwrap_or_default(), &choices)?.check(&roots);
+        let sessions = (&capture.recordings()[..], &capture.groups[..]);
+        let check =
+            || options.draft(head_start.unwrap_or_default(), &capture.template, sessions)?.check(&roots);
         match checked.unwrap_or_else(check).and_then(|it| it.attach(&capture.attestations(), &trust)) {
             Ok((proof, verified)) => Ok(Proved { proof, verified, capture, stats: Stats::default() }),
             Err(error) => Err(Error::from(error).with_template_capture(capture)),

@@ -51,8 +51,7 @@ impl<'a> Run<'a> {
         let Self { template, options, .. } = *self;
         let first = &template.requests()[group[0]];
         let is_only_session = group.len() == template.requests().len() && template.fetches() == 1;
-        let drafting =
-            || Drafting::Template(template.clone().into(), group.to_vec(), options.choices.clone());
+        let drafting = || Drafting::Template(template.clone().into(), group.to_vec(), options.clone());
         let each_alone: Vec<_> =
             group.iter().map(|&index| template.fill(index, values)).collect::<Result<_, _>>()?;
         Ok(Some(Order {

@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use super::Draft;
 use crate::{
-    Disclosure, HeadStart, Recording, TemplateCapture, answers,
+    Contents, Disclosure, HeadStart, Recording, TemplateCapture, answers,
     claim::{Claim, TemplateClaim, for_sessions},
     credentials::Credentials,
     disclosure::show_harmless,
@@ -89,17 +89,20 @@ impl TemplateCapture {
 
     /// Makes all of the proof but its attestations.
     pub fn draft(&self, head_start: HeadStart, choices: &Choices) -> Result<Draft> {
-        Draft::of_template(head_start, &self.template, (&self.recordings(), &self.groups), choices)
+        Draft::of_template(head_start, &self.template, (&self.recordings(), &self.groups), choices, |_| {})
     }
 }
 
 impl Draft {
     /// Like [`TemplateCapture::draft`], for sessions whose attestations don't exist yet.
+    ///
+    /// `preview` is given all that the proof will show, before the slow part of making it.
     pub fn of_template(
         head_start: HeadStart,
         template: &Template,
         (recordings, groups): (&[&Recording], &[Vec<usize>]),
         choices: &Choices,
+        preview: impl FnOnce(&Contents),
     ) -> Result<Self> {
         let (claim, mut credentials) = plan(template, recordings, groups, choices)?;
         let reading = claim.read()?;
@@ -109,6 +112,7 @@ impl Draft {
             }
         }
         credentials.check(&reading.contents, &choices.show_credentials)?;
+        preview(&reading.contents);
         Draft::new(head_start, claim, reading, recordings)
     }
 }

@@ -1,0 +1,41 @@
+// Telling a proof that waits for its login that the login is about to end.
+
+import { call, rust, usage } from "./module.js";
+
+export interface SignalOptions {
+  /** The count that `onSessionsLost` last gave, for this bank. */
+  sessionsLost?: number;
+  /**
+   * Hears how many sessions would be charged to the next login if the program ended now. A notary can test a guess in
+   * a handshake, so one that fails before the login counts against it. Store the number if your program, such as a
+   * tab, may end in between. It goes back to 0 just after the login's own `onSessionsLost` has taken it over.
+   */
+  onSessionsLost?: (count: number) => void;
+}
+
+const inModule = new WeakMap<EventTarget, () => rust.Signal>();
+
+/** Give it to `proveTemplate` as `loggingIn`. Use one for each borrower, and keep it across calls. */
+export class LoginSignal extends EventTarget {
+  constructor({ sessionsLost = 0, onSessionsLost }: SignalOptions = {}) {
+    super();
+    if (sessionsLost !== sessionsLost >>> 0) throw usage("`sessionsLost` must be a count");
+    let signal: rust.Signal | undefined;
+    inModule.set(this, () => (signal ??= new rust.Signal(sessionsLost, onSessionsLost)));
+  }
+
+  /**
+   * Call this when the borrower submits a password or a code. The sessions then do their handshakes with the server,
+   * in about a second. If the login hasn't ended 15 s later, each is thrown away with its download and prepared again.
+   * So one proof heeds at most three such calls.
+   */
+  submitted(): void {
+    // If the module can't be loaded, the proof says so.
+    call(() => inModule.get(this)!().submitted()).catch(() => {});
+  }
+}
+
+/** The module's side of a `LoginSignal`, for one proof. */
+export function shareSignal(target: EventTarget | undefined): rust.Signal | undefined {
+  return target && inModule.get(target)?.().share();
+}

@@ -1,0 +1,78 @@
+// Several requests in one session, and the marker that ends a POST, from Chromium through a relay.
+
+import assert from "node:assert/strict";
+import { after, before, beforeEach, test } from "node:test";
+
+import type * as Package from "blindnotary";
+import { verify } from "blindnotary";
+import type { Page } from "puppeteer-core";
+
+import { Browser } from "./browser.js";
+import { LOAN, Market } from "./market.js";
+import { ENTRY, servePackage } from "./package-site.js";
+import { startDemo, stopAll } from "./stage.js";
+
+const LOGIN = "0123456789abcdef0123456789";
+
+let market: Market;
+let browser: Browser;
+let page: Page;
+let fleet: Package.FleetOptions;
+let lender: { trust: string; cacert: string };
+
+before(async () => {
+  const demo = await startDemo();
+  market = await Market.start(demo);
+  browser = await Browser.launch("chromium", demo);
+  page = await browser.open(await servePackage());
+  lender = { trust: demo.read("trust.json"), cacert: demo.read("ca.pem") };
+  fleet = { config: demo.read("client.toml"), relay: market.relay.url, cacert: lender.cacert };
+  // This bank ignores `Connection: close`.
+  market.answer = (_, response) => {
+    response.setHeaders(new Headers({ "Content-Type": "application/json", Connection: "keep-alive" }));
+    response.end('{"id":"customer-7","name":"Ann","sum":7}');
+  };
+});
+
+beforeEach(() => market.reset());
+
+after(async () => {
+  await browser.driver.close();
+  await stopAll();
+});
+
+/** Calls a function of the package in the browser, and resolves with its proof. */
+async function proofOf(name: "prove" | "proveTemplate", ...given: unknown[]): Promise<Uint8Array> {
+  const call = `import("${ENTRY}").then((it) => it.${name}(...${JSON.stringify(given)}))`;
+  return Buffer.from((await page.evaluate(`${call}.then(({ proof }) => proof.toBase64())`)) as string, "base64");
+}
+
+/** The requests on each connection that carried the login. */
+function connections(): string[][] {
+  const sockets = new Set(market.visits.filter(({ headers }) => headers.cookie).map(({ socket }) => socket));
+  return [...sockets].map((one) =>
+    market.visits.filter(({ socket }) => socket === one).map(({ method, url }) => `${method} ${url}`),
+  );
+}
+
+test("a dependent request shares the session, after a lookup over an ordinary connection", async () => {
+  const [site, headers] = [`https://${market.site}`, { Cookie: "id={{id}}" }];
+  const customer = { select: "/id", equals: "{{customer}}" };
+  const requests = [
+    { url: `${site}/me`, headers, fields: { customer, name: { select: "/name" } } },
+    { url: `${site}/sums/{{customer}}`, headers, fields: { owner: customer, sum: { select: "/sum" } } },
+  ];
+  const template = market.sign({ link: "customer", requests });
+  const proof = await proofOf("proveTemplate", template, { ...fleet, bind: LOAN, login: { vars: { id: LOGIN } } });
+  const { fields, sessions } = await verify(proof, { ...lender, template, bind: LOAN });
+  assert.deepEqual(fields, { name: "Ann", sum: "7" });
+  assert.equal(sessions[0]!.session, sessions[1]!.session);
+  assert.deepEqual(connections(), [["GET /me"], ["GET /me", "GET /sums/customer-7", "HEAD /"]]);
+});
+
+test("a POST is sent once, with the marker behind it", async () => {
+  const request = { url: `https://${market.site}/pay`, headers: { Cookie: `id=${LOGIN}` }, body: "month=12" };
+  const proof = await proofOf("prove", request, { ...fleet, reveal: ["/sum"], revealRequestBody: true });
+  const { fields } = await verify(proof, { ...lender, server: "harbor.test", inspect: true });
+  assert.deepEqual([fields, connections()], [{ "/sum": "7" }, [["POST /pay", "HEAD /"]]]);
+});
