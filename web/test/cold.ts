@@ -23,6 +23,8 @@ const { values: flags } = parseArgs({
     "page-only": { type: "boolean", default: false },
     /** Tells the page that it has one core, so that it starts no worker. */
     "no-worker": { type: "boolean", default: false },
+    /** Downloads the package through the link too, as on a first visit. */
+    "first-visit": { type: "boolean", default: false },
     /** Writes a CPU profile of the last run to this file. */
     profile: { type: "string" },
   },
@@ -33,14 +35,15 @@ const UNPADDED = 225;
 const demo = await startDemo();
 const url = new URL("/api/accounts?size=32768", demo.bank).href;
 
-// The notaries and the relay share the one link.
+const served = await servePackage({ compressed: flags["first-visit"] });
+
+// The notaries, the relay and the site share the one link.
 const nodes = JSON.parse(demo.read("nodes.json")) as { role: string; addr: string }[];
 const notaries = nodes.filter(({ role }) => role === "notary").map(({ addr }) => addr);
-const shaper = start("examples/shape", flags.link, new URL(demo.relay).host, ...notaries);
-const [relay, ...proxies] = await shaper.next<string[]>();
+const shaper = start("examples/shape", flags.link, new URL(served).host, new URL(demo.relay).host, ...notaries);
+const [shapedSite, relay, ...proxies] = await shaper.next<string[]>();
+const site = flags["first-visit"] ? `http://${shapedSite}/` : served;
 const fleet = { config: demo.read("client.toml"), notaries: proxies, relay: `ws://${relay}` };
-
-const site = await servePackage();
 
 /** Seconds from the start to each step, and to the proof. */
 async function run(browser: Browser): Promise<Record<string, number>> {
@@ -77,12 +80,19 @@ async function run(browser: Browser): Promise<Record<string, number>> {
   return steps;
 }
 
+async function downloaded(): Promise<number> {
+  shaper.child.stdin.write("\n");
+  return (await shaper.next<{ down: number }>()).down;
+}
+
 try {
   for (let turn = 0; turn < Number(flags.runs); turn++) {
     const browser = await Browser.launch("chromium", demo);
+    const before = await downloaded();
     const steps = await run(browser).finally(() => browser.driver.close());
     const times = Object.entries(steps).map(([step, seconds]) => `${step} ${seconds.toFixed(2)} s`);
-    console.log(`${times.join(", ")}; load average ${loadavg()[0]!.toFixed(0)}`);
+    const megabytes = ((await downloaded()) - before) / 1e6;
+    console.log(`${times.join(", ")}; ${megabytes.toFixed(2)} MB down; load average ${loadavg()[0]!.toFixed(0)}`);
   }
 } finally {
   await stopAll();

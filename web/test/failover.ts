@@ -1,15 +1,19 @@
 // Times the reference case from cold in a new Chromium, for each fault of one notary or relay at each step.
 
+import { once } from "node:events";
 import { loadavg } from "node:os";
 import { parseArgs } from "node:util";
 
 import { Browser } from "./browser.js";
+import { startRelay } from "./market.js";
 import { type Fault, sickFleet } from "./sick.js";
-import { startDemo, stopAll } from "./stage.js";
+import { type Demo, freePort, start, startDemo, stopAll } from "./stage.js";
 
 const { values: flags } = parseArgs({
   options: {
     link: { type: "string", default: "20/100/40" },
+    /** Uses a bank that speaks only this, as `harbor --only` takes it. */
+    tls: { type: "string" },
     /** Runs only the cases whose lines match this. */
     only: { type: "string", default: "" },
   },
@@ -24,8 +28,18 @@ const faults = (["notary", "relay"] as const).flatMap((node) =>
 );
 
 const demo = await startDemo();
+
+/** The demo with another bank, and relays that allow it. */
+async function withBank(only: string): Promise<Demo> {
+  const port = await freePort();
+  const bank = start("harbor", "--dir", demo.file("bank"), "--listen", `127.0.0.1:${port}`, "--only", only);
+  await once(bank.child.stdout, "data");
+  const relays = await Promise.all(demo.relays.map(() => startRelay(demo, [`harbor.test:${port}`])));
+  return { ...demo, bank: `https://harbor.test:${port}/`, relays };
+}
+
 try {
-  const proveThrough = await sickFleet(demo, flags.link);
+  const proveThrough = await sickFleet(flags.tls ? await withBank(flags.tls) : demo, flags.link);
   for (const fault of [undefined, ...faults]) {
     const name = fault ? `${fault.node} ${fault.mode} at ${fault.at}` : "no fault";
     if (!new RegExp(flags.only).test(name)) continue;

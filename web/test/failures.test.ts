@@ -12,7 +12,7 @@ import type { Page } from "puppeteer-core";
 
 import { BRANDS, Browser, logIn, look, press, see, textOf, textsOf } from "./browser.js";
 import { BANK, begin, FLOW, LOAN, Market, request, startRelay } from "./market.js";
-import { type Demo, listen, start, startDemo, stopAll, until } from "./stage.js";
+import { type Demo, freePort, start, startDemo, stopAll, until } from "./stage.js";
 
 const REVIEW = "Share this with Ledgerlight?";
 const NAME = { name: { select: "/name" } };
@@ -255,9 +255,7 @@ for (const brand of BRANDS) {
 
     test("the bank ties a login to one address", async () => {
       // The relay reaches the bank from 127.0.0.2, and the browser from 127.0.0.1.
-      const free = createServer();
-      const port = await listen(free);
-      await once(free.close(), "close");
+      const port = await freePort();
       const bank = start("harbor", "--tie-to-address", "--dir", demo.file("bank"), "--listen", `127.0.0.1:${port}`);
       await once(bank.child.stdout, "data");
       const detour = createServer((near) => {

@@ -2,25 +2,17 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { createServer } from "node:net";
 import { after, before, test } from "node:test";
 
 import { prove, verify } from "blindnotary";
 
 import { Gate } from "./gate.js";
-import { type Demo, listen, start, startDemo, stopAll, until } from "./stage.js";
+import { type Demo, freePort, start, startDemo, stopAll, until } from "./stage.js";
 
 let demo: Demo;
 
 before(async () => (demo = await startDemo()));
 after(stopAll);
-
-async function freePort(): Promise<number> {
-  const server = createServer();
-  const port = await listen(server);
-  await once(server.close(), "close");
-  return port;
-}
 
 for (const only of ["tls13,x25519", "aes256"]) {
   test(`proves and verifies a page from a server that has only ${only}`, async () => {
