@@ -5,6 +5,8 @@ import { loadMarketplace } from "./marketplace.js";
 import { type Asked, type Message, send } from "./messages.js";
 
 const FLOW = chrome.runtime.getURL("flow.html");
+/** Loaded once, so that asks which wait for it go on in the order in which they came. */
+const marketplace = loadMarketplace();
 
 /** The ask that is on its way to a new tab. */
 interface Pending {
@@ -25,7 +27,7 @@ let newest = 0;
 async function open({ id, signed }: Message & { type: "ask" }, sender: chrome.runtime.MessageSender): Promise<void> {
   // The origin is the browser's word, never the page's. A match pattern covers every port, so it isn't enough.
   const { origin = "", frameId, tab } = sender;
-  const { origins } = await loadMarketplace();
+  const { origins } = await marketplace;
   if (frameId !== 0 || tab?.id === undefined || !origins.includes(origin)) return;
   const turn = ++newest;
   // One tab is opened at a time, so that the next can end it.

@@ -176,7 +176,7 @@ function aboutTheAccount(
       return {
         whose: "About your account",
         title: `Your account doesn't meet ${market}'s condition`,
-        text: `${field ? `“${field.label}” has to be ${boundsInWords(field.atLeast, field.atMost) || `“${field.equals}”`}, and yours isn't. ` : ""}${market} hasn't been told this, or any amount.`,
+        text: `${field ? `${field.sum ? "The total of " : ""}“${field.label}” has to be ${boundsInWords(field.atLeast, field.atMost) || `“${field.equals}”`}, and yours isn't. ` : ""}${market} hasn't been told this, or any amount.`,
         buttons: { another: "Try another account" },
       };
     case "several":

@@ -5,7 +5,7 @@ import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, describe, test } from "node:test";
 
-import { verify } from "blindnotary";
+import { fillTemplate, verify } from "blindnotary";
 import { unzipSync } from "fflate";
 
 import { BRANDS, Browser, logIn, look, press, see } from "./browser.js";
@@ -72,6 +72,31 @@ for (const brand of BRANDS) {
       const { flow, answer } = await begin(browser, market.origin, await market.ask(demo.read("harbor-classic.json")));
       await press(flow, "Don't share");
       assert.deepEqual(await answer(), { status: "not_shared" });
+    });
+
+    test("the lender's own value is shown at consent, and a total is proved against it", async () => {
+      const draft = JSON.parse(
+        demo.read("harbor-app.json").replace('"any"', '"sum"').replace('"5000"', '"{{least}}"'),
+      ) as object;
+      const inputs = { least: { type: "integer", range: [1000, 20000], label: "Least total" } };
+      const signed = market.sign({ ...draft, inputs, expires: "2999-01-01" });
+      await assert.rejects(fillTemplate(signed, { least: "999" }), { kind: "template" });
+      await assert.rejects(fillTemplate(signed.replace("2999", "2001"), { least: "9010" }), /expire/);
+      await assert.rejects(market.ask(signed), { kind: "usage" });
+      // Eve has $9,000 and $15.
+      const template = await fillTemplate(signed, { least: "9010" });
+      const { answer } = await request(browser, market.origin, await market.ask(template));
+      const flow = await browser.tab(FLOW);
+      await see(flow, /Only that the total is at least 9,010[^]*Least total\s+9010, set by Ledgerlight/);
+      await press(flow, "Agree and log in");
+      await logIn(await browser.tab(BANK), "eve");
+      await see(flow, "At least 9,010 (the total of 2)");
+      await press(flow, "Share");
+      const { proof } = await answer();
+      const lender = { trust: demo.read("trust.json"), bind: LOAN, cacert: demo.read("ca.pem") };
+      assert.deepEqual((await verify(proof!, { ...lender, template })).at_least, { balance: "9010" });
+      const other = await fillTemplate(signed, { least: "9011" });
+      await assert.rejects(verify(proof!, { ...lender, template: other }), { kind: "policy" });
     });
 
     test("of asks that come at once, the last is the one that the borrower sees", async () => {

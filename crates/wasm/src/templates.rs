@@ -5,7 +5,7 @@ use std::{cell::OnceCell, collections::BTreeMap, sync::Arc};
 use blindnotary_client::{Budget, Error, Login, LoginSignal, Party, Preview, TemplateOptions};
 use blindnotary_page::{Edition, Quantity, body::Page, tape::Tape};
 use blindnotary_proof::{Kept, TemplateCapture};
-use blindnotary_template::{Field, Observed, Place, Request, Template, Test, Values};
+use blindnotary_template::{Field, Mistakes, Observed, Place, Request, Template, Test, Values};
 use js_sys::{Function, Promise};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -15,14 +15,26 @@ use wasm_bindgen_futures::JsFuture;
 use crate::{
     link::Link,
     outcome::{Failure, Outcome, usage},
+    platform::now_ms,
     settings::{self, Settings},
 };
 
 pub fn parse(text: &str) -> Result<Template, Failure> {
-    Template::parse(text).map_err(|mistakes| {
-        let error = Error::new("template", Party::Local, format_args!("the template is invalid: {mistakes}"));
-        Failure::from(error).with("mistakes", Some(json!(mistakes)))
-    })
+    Template::parse(text).map_err(invalid)
+}
+
+fn invalid(mistakes: Mistakes) -> Failure {
+    let error = Error::new("template", Party::Local, format_args!("the template is invalid: {mistakes}"));
+    Failure::from(error).with("mistakes", Some(json!(mistakes)))
+}
+
+/// The template for one application. `values` is a JSON object of its inputs' values.
+#[wasm_bindgen]
+pub fn fill_template(text: &str, values: &str) -> Result<String, Failure> {
+    let values: BTreeMap<String, String> = settings::parse(values)?;
+    let filled = parse(text)?.with_values(&Vec::from_iter(values)).map_err(invalid)?;
+    filled.check_usable_at(now_ms()).map_err(|error| Error::new("template", Party::Local, error))?;
+    Ok(filled.to_json())
 }
 
 /// What a template asks, as JSON.

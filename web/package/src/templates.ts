@@ -119,6 +119,14 @@ export function readTemplate(template: string): Promise<Template> {
   return call(() => JSON.parse(rust.read_template(text(template, "the template"))) as Template);
 }
 
+/**
+ * The template for one application, with a value for each of its `inputs`. Its signature still holds. Give the result
+ * to `signAsk` and to `verify`. It rejects a value that is missing or out of range, and a template that has expired.
+ */
+export function fillTemplate(template: string, values: Record<string, string>): Promise<string> {
+  return call(() => rust.fill_template(text(template, "the template"), encode(values)));
+}
+
 /** Fetches a template's requests through notaries, and returns one proof that has passed the verifier. */
 export function proveTemplate(template: string, options: TemplateOptions): Promise<Proved> {
   const { login, loggingIn, signal, onSessionsLost, onPreview, ...rest } = options;
