@@ -97,7 +97,8 @@ impl Mirror {
     /// Fails if the disk has no room for a log of `size` entries.
     pub fn check_room(&self, size: u64) -> Result<(), AuditError> {
         let remedy = "An audit keeps a copy of the log; give it a folder on a larger disk with --state";
-        files::check_room(&self.path, size - self.size(), remedy).map_err(|error| failed(&self.path, error))
+        files::check_room(&self.path, size.saturating_sub(self.size()), remedy)
+            .map_err(|error| failed(&self.path, error))
     }
 
     pub async fn root_at(&self, size: u64) -> Result<Digest, AuditError> {

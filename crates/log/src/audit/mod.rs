@@ -210,7 +210,7 @@ async fn read_all(
     if sources.longest() < mirror.size() {
         return violation(format!("the log has shrunk to {} entries", sources.longest()));
     }
-    mirror.check_room(sources.longest())?;
+    mirror.check_room(cosigned.size)?;
     while let from = mirror.size()
         && from < sources.longest()
     {
