@@ -44,9 +44,12 @@ enum Command {
         /// Begin with this many borrowers at once, which should be more than the fleet has room for
         #[arg(long, value_name = "N")]
         crowd: Option<usize>,
-        /// Where the four banks listen, from this port up. The fleet's relays must allow harbor.test on each
+        /// Where the eight banks listen, from this port up. The fleet's relays must allow harbor.test on the first four
         #[arg(long, value_name = "IP:PORT")]
         banks: Option<SocketAddr>,
+        /// The region that this machine is in. Borrowers whom another region serves are then reported apart
+        #[arg(long, value_name = "REGION")]
+        from: Option<String>,
         /// A new folder for the record
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -83,12 +86,13 @@ fn main() -> Result<ExitCode> {
             }
             kept
         }
-        Command::Load { dir, workload, seconds, crowd, banks, out } => {
+        Command::Load { dir, workload, seconds, crowd, banks, from, out } => {
             let target = Target {
                 binary: testbed::binary()?,
                 dir,
                 detours: HashMap::new(),
                 regions: Default::default(),
+                home: from,
             };
             let load = Load::start(target, start_banks(banks)?, &workload, &out)?;
             crowd.into_iter().for_each(|size| load.crowd(size));

@@ -75,6 +75,9 @@ pub struct Errand {
     /// The longest that a connection kept its bank waiting, for the request or the hang-up.
     #[serde(default)]
     pub bank_kept: Ms,
+    /// Whether a session had done its handshake, and was waiting for the login.
+    #[serde(default)]
+    pub was_ready: bool,
     /// Its connections to notaries, in the order of their first messages.
     pub calls: Vec<Call>,
     /// How it ended.
@@ -100,9 +103,7 @@ pub enum Kind {
     WithholdsLastByte,
     /// It commits and gets the keys, keeps back its proof of honesty, and waits for an attestation.
     WithholdsProof,
-    /// An honest proof of a template of two requests. Every other one is prepared during the login.
-    ///
-    /// The client's progress doesn't say which session it is about, so these calls hold only what messages show.
+    /// An honest proof of a template of two requests, which share a session. Half of them begin during the login.
     Pair,
     /// An honest GET whose session is prepared during the login.
     Prepared,
@@ -110,6 +111,25 @@ pub enum Kind {
     Relayed,
     /// An honest GET on a mobile link.
     Weak,
+    /// An honest GET whose session does its handshake before the login ends.
+    Ready,
+    /// An honest POST whose bank leaves the connection open. Its proof shows the whole page.
+    OpenPost,
+}
+
+impl Kind {
+    /// Whether its request must never be sent twice.
+    pub fn is_post(self) -> bool {
+        matches!(self, Self::Post | Self::OpenPost)
+    }
+}
+
+impl Errand {
+    /// Whether the client's progress can be matched to its calls. The progress names no session, and a template may
+    /// run several at once.
+    pub fn is_followed(&self) -> bool {
+        self.kind != Kind::Pair || self.calls.iter().filter(|call| call.served()).count() == 1
+    }
 }
 
 /// The one way in which a bank can be reached.
@@ -162,7 +182,7 @@ pub enum Outcome {
 pub struct Call {
     /// The name in the notary's certificate.
     pub notary: String,
-    /// Whether the tester put that notary in another region than the borrower.
+    /// Whether that notary is in another region than the borrower.
     #[serde(default)]
     pub far: bool,
     /// The hello or the lookup.
@@ -323,6 +343,9 @@ pub struct BankRequest {
     pub errand: usize,
     /// Its method.
     pub method: String,
+    /// A hash of the body that the bank sent back.
+    #[serde(default)]
+    pub page: String,
 }
 
 /// A line of `blindnotary log dump`.
@@ -391,7 +414,7 @@ impl Record {
 
     /// Those whose commitment, release and proof of honesty the tap can tell apart.
     pub fn followed_sessions(&self) -> impl Iterator<Item = (SessionId, &Call)> {
-        let followed = self.calls().filter(|(errand, _)| errand.kind != Kind::Pair);
+        let followed = self.calls().filter(|(errand, _)| errand.is_followed());
         followed.filter_map(|(_, call)| Some((call.admitted?.1, call)))
     }
 
@@ -399,6 +422,11 @@ impl Record {
     pub fn faults(&self, effect: Effect) -> impl Iterator<Item = &Fault> {
         self.history.faults.iter().filter(move |fault| fault.effect == effect)
     }
+}
+
+/// The hash by which the record names a response's body.
+pub(crate) fn page_hash(body: &[u8]) -> String {
+    blake3::hash(body).to_string()
 }
 
 pub(crate) fn dump_path(dir: &Path, seat: usize) -> PathBuf {

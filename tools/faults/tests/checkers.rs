@@ -6,7 +6,7 @@ use std::path::Path;
 use faults::check::{self, Lender, Verdict};
 use faults::load::Workload;
 use faults::local::{self, Plan};
-use faults::record::{Answer, Call, Effect, Errand, Fault, Kind, Line, Ms, Outcome, Record, Refusal};
+use faults::record::{Answer, Call, Effect, Errand, Fault, Kind, Line, Ms, Outcome, Record, Refusal, Tls};
 
 /// Some words of the violation that must be reported, and the change that must cause it.
 type Doctoring = (&'static str, fn(&mut Record));
@@ -26,7 +26,7 @@ fn each_checker_passes_a_real_record_and_fails_a_doctored_one() {
         calm: 500,
         previous: None,
     };
-    let workload = Workload { seed: 1, rate: 1, link: testbed::link::Shape::OPEN, slow: false, mixed: false };
+    let workload = Workload { seed: 1, rate: 1, link: testbed::link::Shape::OPEN, slow: false, mixed: true };
     local::run(&testbed::binary().unwrap(), &plan, &workload, dir.path()).unwrap();
     let record = Record::load(dir.path()).unwrap();
     for verdict in check::promises(&record).unwrap() {
@@ -142,9 +142,10 @@ const ONCE: &[Doctoring] = &[
 
 const PROOFS: &[Doctoring] = &[
     ("in place of", |record| proved(record).balance.push('0')),
+    ("in place of", |record| record.history.requests.iter_mut().for_each(|request| request.page.push('0'))),
     ("no proofs of kind Relayed", |record| {
-        let failed = Errand { kind: Kind::Relayed, outcome: failure("busy", None), ..proved(record).clone() };
-        record.history.errands.push(failed);
+        let relayed = record.history.errands.iter_mut().filter(|errand| errand.kind == Kind::Relayed);
+        relayed.for_each(|errand| errand.outcome = failure("busy", None));
     }),
     ("is dated", |record| finished(record).asked += 3_600_000),
     ("an inactive key", |record| record.dumps[0].retain(|line| line.kind != "key_registered")),
@@ -275,9 +276,13 @@ fn keep_time(record: &mut Record) {
         [NOW - 1, NOW].iter().flat_map(|&at| [0, 1, 2].map(|seat| reading(at, seat))).collect();
 }
 
-/// The errand that got its proof with the fewest calls.
+/// The errand that got its proof with the fewest calls, among those to which every check applies.
 fn proved(record: &mut Record) -> &mut Errand {
-    let errands = record.history.errands.iter_mut();
+    let errands = record
+        .history
+        .errands
+        .iter_mut()
+        .filter(|errand| errand.kind != Kind::Pair && errand.tls != Tls::X25519);
     let proved = errands.filter(|errand| matches!(errand.outcome, Outcome::Proved { .. }));
     proved.min_by_key(|errand| errand.calls.len()).unwrap()
 }
@@ -289,7 +294,8 @@ fn finished(record: &mut Record) -> &mut Call {
 
 /// A session that never got its share.
 fn withheld(record: &mut Record) -> &mut Call {
-    let mut calls = record.history.errands.iter_mut().flat_map(|errand| &mut errand.calls);
+    let errands = record.history.errands.iter_mut().filter(|errand| errand.is_followed());
+    let mut calls = errands.flat_map(|errand| &mut errand.calls);
     calls.find(|call| call.admitted.is_some() && call.committed.is_none()).unwrap()
 }
 

@@ -6,7 +6,7 @@ use std::hash::Hash;
 
 use super::lookup::by_session;
 use super::verdict::Verdict;
-use crate::record::{Kind, Line, Outcome, Record, Tls};
+use crate::record::{Call, Kind, Line, Outcome, Record, Tls};
 
 /// The most sessions of one errand that may get as far as the bank. Each lets a notary test a guess.
 const MAX_HANDSHAKES: usize = 3;
@@ -40,7 +40,9 @@ pub fn once(record: &Record) -> Verdict {
     verdict.needs(shares, "public shares of notaries");
     distinct(&mut verdict, "the offer", record.calls().filter_map(|(_, call)| call.offer.as_ref()));
     // An X25519 share looks like any other bytes.
-    for (errand, call) in record.calls().filter(|(errand, _)| errand.tls != Tls::X25519) {
+    for (errand, call) in
+        record.calls().filter(|(errand, _)| errand.tls != Tls::X25519 && errand.is_followed())
+    {
         let seen = call.notary_share.is_some() || !call.requested;
         verdict.require(
             seen,
@@ -62,14 +64,16 @@ fn requests(record: &Record, verdict: &mut Verdict) {
         let id = errand.id;
         let times = received.get(&errand.id).copied().unwrap_or(0);
         verdict.require(times <= 1, format_args!("the bank got errand {id}'s POST {times} times"));
-        if let (Kind::Post, 1.., Outcome::Failed { retry_after_ms, .. }) =
-            (errand.kind, times, &errand.outcome)
+        if let (true, 1.., Outcome::Failed { retry_after_ms, .. }) =
+            (errand.kind.is_post(), times, &errand.outcome)
         {
             interrupted += 1;
             verdict
                 .require(retry_after_ms.is_none(), format_args!("errand {id} was told to repeat its POST"));
         }
-        let requested = errand.calls.iter().filter(|call| call.requested).count();
+        // A template's requests may each get a session of their own, so only its lost sessions count.
+        let counts = |call: &&Call| call.requested && (errand.kind != Kind::Pair || call.attested.is_none());
+        let requested = errand.calls.iter().filter(counts).count();
         verdict.require(requested <= MAX_HANDSHAKES, format_args!("errand {id} sent {requested} requests"));
     }
     verdict.needs(received.len(), "POSTs");

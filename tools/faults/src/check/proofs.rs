@@ -32,6 +32,8 @@ pub struct Shown {
     pub index: u64,
     /// The disclosed field.
     pub balance: String,
+    /// A hash of the page, if the proof shows all of it.
+    pub page: Option<String>,
 }
 
 /// A lender who was given `trust.json` before the first fault, and never again.
@@ -61,7 +63,8 @@ impl Lender {
             Some(_) => verified.field("balance")?.concat(),
             None => verified.get(&record::FIELD.parse()?)?,
         };
-        Ok(Shown { session: verified.session(), index: verified.log_index(), balance })
+        let page = verified.views().first().and_then(|view| view.body()).map(record::page_hash);
+        Ok(Shown { session: verified.session(), index: verified.log_index(), balance, page })
     }
 }
 
@@ -71,7 +74,11 @@ pub fn proofs(record: &Record, verify: impl Fn(&[u8]) -> Result<Shown> + Sync) -
         Verdict::new("4. Every proof verifies with the first trust.json, and no altered one does");
     let check = |errand: &Errand| {
         let Outcome::Proved { session, index } = errand.outcome else { return None };
-        let truth = Shown { session, index, balance: errand.balance.clone() };
+        let page = (errand.kind == Kind::OpenPost).then(|| {
+            let request = record.history.requests.iter().find(|request| request.errand == errand.id);
+            request.map(|request| request.page.clone()).unwrap_or_default()
+        });
+        let truth = Shown { session, index, balance: errand.balance.clone(), page };
         let outcome = check_proof(record, errand.id, &truth, &verify);
         Some(outcome.map_err(|error| format!("errand {}'s proof: {error:#}", errand.id)))
     };
@@ -81,7 +88,10 @@ pub fn proofs(record: &Record, verify: impl Fn(&[u8]) -> Result<Shown> + Sync) -
         || record.history.errands.iter().filter(|errand| matches!(errand.outcome, Outcome::Proved { .. }));
     verdict.saw(proved().filter(|errand| errand.template).count(), "of them of a template");
     verdict.saw(proved().filter(|errand| errand.tls == Tls::Tls13).count(), "of them over TLS 1.3");
-    for kind in [Kind::Pair, Kind::Prepared, Kind::Relayed, Kind::Weak] {
+    verdict.saw(proved().filter(|errand| errand.was_ready).count(), "of them ready before the login");
+    let pipelined = proved().filter(|errand| errand.kind == Kind::Pair && errand.is_followed());
+    verdict.saw(pipelined.count(), "of them with two requests in one session");
+    for kind in [Kind::Pair, Kind::Prepared, Kind::Ready, Kind::OpenPost, Kind::Relayed, Kind::Weak] {
         if record.history.errands.iter().any(|errand| errand.kind == kind) {
             verdict.needs(
                 proved().filter(|errand| errand.kind == kind).count(),

@@ -29,7 +29,7 @@ pub fn release(record: &Record) -> Verdict {
     }
 
     let mut held_up = 0;
-    for (session, call) in record.sessions() {
+    for (session, call) in record.followed_sessions() {
         let in_order = call.committed.is_some_and(|committed| call.released.is_none_or(|at| committed <= at));
         verdict.require(
             in_order || (call.released.is_none() && !call.decrypted),

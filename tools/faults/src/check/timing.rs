@@ -16,7 +16,16 @@ const STALL_MS: Ms = 250;
 /// Notaries and borrowers take this long to notice that a halted log is back.
 const AFTERMATH_MS: Ms = 2000;
 /// The borrowers whose waits and failures are judged.
-const TIMED: [Kind; 6] = [Kind::Get, Kind::Post, Kind::Pair, Kind::Prepared, Kind::Relayed, Kind::Weak];
+const TIMED: [Kind; 8] = [
+    Kind::Get,
+    Kind::Post,
+    Kind::OpenPost,
+    Kind::Pair,
+    Kind::Prepared,
+    Kind::Ready,
+    Kind::Relayed,
+    Kind::Weak,
+];
 
 /// A pause between two receipts.
 struct Stall {
@@ -90,7 +99,7 @@ pub fn timing(record: &Record) -> Verdict {
             by_notary.push(errand);
         } else if stalls.iter().any(|stall| stall.election && overlap(&stall.during, &during)) {
             by_leader.push(errand);
-        } else if errand.kind == Kind::Post {
+        } else if errand.kind.is_post() {
             // It may have sat out its notary's pause, since it can't go to another once it has left.
             posts.push(errand);
         } else {
@@ -98,6 +107,10 @@ pub fn timing(record: &Record) -> Verdict {
         }
     }
     let waits = |errands: &[&Errand]| errands.iter().map(|errand| wait(errand)).collect();
+    for kind in TIMED {
+        let unhurt = calm.iter().chain(&posts).filter(|errand| errand.kind == kind);
+        verdict.spread(&format!("of kind {kind:?}, not hit"), unhurt.map(|errand| wait(errand)).collect());
+    }
     verdict.spread("POSTs that kept their session", waits(&posts));
     verdict.spread("borrowers on weak links", waits(&weak));
     verdict.spread("borrowers served by another region", waits(&far));
@@ -190,8 +203,7 @@ fn is_far(errand: &Errand) -> bool {
 /// Whether a POST left, and its notary was lost before the attestation.
 fn is_lost_post(errand: &Errand) -> bool {
     let lost = matches!(&errand.outcome, Outcome::Failed { kind, .. } if kind == "notary_lost" || kind == "notary_silent");
-    lost && errand.kind == Kind::Post
-        && errand.calls.iter().any(|call| call.requested && call.attested.is_none())
+    lost && errand.kind.is_post() && errand.calls.iter().any(|call| call.requested && call.attested.is_none())
 }
 
 /// A failure counts as infinite.

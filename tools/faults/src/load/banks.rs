@@ -7,10 +7,10 @@ use anyhow::{Context, Result};
 
 use crate::record::Tls;
 
-/// A bank for each way of speaking TLS.
-pub type Banks = BTreeMap<Tls, harbor::Bank>;
+/// A bank for each way of speaking TLS, and for whether it stays open when it is asked to close.
+pub type Banks = BTreeMap<(Tls, bool), harbor::Bank>;
 
-/// Starts them on four ports from `first` up, or else on any free loopback ports.
+/// Starts them on eight ports from `first` up, or else on any free loopback ports.
 pub fn start_banks(first: Option<SocketAddr>) -> Result<Banks> {
     let kinds = [
         (Tls::Usual, ""),
@@ -18,12 +18,14 @@ pub fn start_banks(first: Option<SocketAddr>) -> Result<Banks> {
         (Tls::Aes256, " --only aes256"),
         (Tls::X25519, " --only x25519"),
     ];
-    let start = |(offset, (tls, only))| {
+    let start = |(offset, (stays_open, (tls, only)))| {
         let mut options: harbor::Options = format!("--key p256{only}").parse()?;
+        options.ignore_close = stays_open;
         if let Some(first) = first {
             options.listen = (first.ip(), first.port().checked_add(offset).context("no such port")?).into();
         }
-        Ok((tls, harbor::Bank::start(options)?))
+        Ok(((tls, stays_open), harbor::Bank::start(options)?))
     };
+    let kinds = [false, true].into_iter().flat_map(|stays_open| kinds.map(|kind| (stays_open, kind)));
     (0..).zip(kinds).map(start).collect()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use blindnotary_client::{
-    Client, Disclosure, Options, Party, Progress, Request, Template, TemplateOptions, Values,
+    Client, Disclosure, LoginSignal, Options, Party, Progress, Request, Template, TemplateOptions, Values,
 };
 use futures::FutureExt;
 use harbor::Login;
@@ -24,6 +24,10 @@ const SLOW_LINK: Shape = Shape::new(1.0, 1.0, 100);
 const WEAK_LINKS: [Shape; 2] = [Shape::new(5.0, 20.0, 80), Shape::new(2.0, 10.0, 100)];
 /// How long a borrower takes to log in, while its sessions are prepared.
 const LOGIN: Duration = Duration::from_secs(4);
+/// How long before a login's end the borrower submits it.
+const SUBMITTED: Duration = Duration::from_secs(2);
+/// How the banks of POSTs left open send the page. The pause is longer than the silence that ends a GET.
+const OPEN_STYLES: [&str; 3] = ["pause_ms=0", "pause_ms=400", "pause_ms=400&framing=chunked"];
 /// Brings a request to about 2 KB.
 const PADDING: usize = 1800;
 /// How long a borrower who keeps something back waits to be given what it has not earned.
@@ -57,6 +61,7 @@ pub(super) fn send(shared: &Arc<Shared>, kind: Kind, trap: Option<Trap>) -> Join
         began,
         ended: began,
         bank_kept: 0,
+        was_ready: false,
         calls: Vec::new(),
         outcome: Outcome::Hung,
     };
@@ -70,7 +75,7 @@ pub(super) fn send(shared: &Arc<Shared>, kind: Kind, trap: Option<Trap>) -> Join
     let trap = Mutex::new(trap);
     let withheld = Notify::new();
     // Borrowers start at different relays.
-    let mut relays = shared.fleet.relays.clone();
+    let mut relays = shared.fleet.listed(&shared.fleet.relays);
     let first = id % relays.len().max(1);
     relays.rotate_left(first);
     let relays = blindnotary_client::Relays::new(relays, Default::default());
@@ -86,25 +91,30 @@ pub(super) fn send(shared: &Arc<Shared>, kind: Kind, trap: Option<Trap>) -> Join
 }
 
 /// The errand behind a request that the bank got.
-pub(super) fn recognize(request: &[u8]) -> Option<BankRequest> {
-    let mut words = str::from_utf8(request).ok()?.split(' ');
+pub(super) fn recognize(exchange: &harbor::Exchange) -> Option<BankRequest> {
+    let mut words = str::from_utf8(&exchange.request).ok()?.split(' ');
     let method = words.next()?;
     let target = words.next()?;
-    Some(BankRequest { errand: target.rsplit_once("errand=")?.1.parse().ok()?, method: method.to_owned() })
+    let errand = target.rsplit_once("errand=")?.1.parse().ok()?;
+    Some(BankRequest { errand, method: method.to_owned(), page: record::page_hash(&exchange.body) })
 }
 
 impl Trip {
     async fn prove(self: &Arc<Self>, id: usize, login: &Login) -> Result<Outcome> {
         let shared = &self.shared;
-        // A crowd's bank is slow, so that its seats stay taken.
-        let delay_ms = if self.kind == Kind::Crowd { 2000 } else { 0 };
-        let url = self.bank().url(&format!("/api/accounts?size=2048&delay_ms={delay_ms}&errand={id}"));
+        let style = match self.kind {
+            // A crowd's bank is slow, so that its seats stay taken.
+            Kind::Crowd => "delay_ms=2000",
+            Kind::OpenPost => OPEN_STYLES[id % OPEN_STYLES.len()],
+            _ => "delay_ms=0",
+        };
+        let url = self.bank().url(&format!("/api/accounts?size=2048&{style}&errand={id}"));
         let mut request =
             Request::new(&url)?.header("Cookie", &login.cookie)?.header("X-Padding", "x".repeat(PADDING))?;
-        if self.kind == Kind::Post {
+        if self.kind.is_post() {
             request = request.method("POST")?.body("transfer=1");
         }
-        let reveal = vec![record::FIELD.parse()?];
+        let reveal = vec![if self.kind == Kind::OpenPost { "body" } else { record::FIELD }.parse()?];
         let disclosure = Disclosure { reveal, reveal_request_body: true, ..Disclosure::default() };
         let options = Options { disclosure, ..Options::default() };
 
@@ -115,6 +125,7 @@ impl Trip {
         if self.kind == Kind::Crowd {
             client = client.retry_for(CROWD_PATIENCE);
         }
+        let signal = LoginSignal::default();
         let outcome = if self.errand.lock().template {
             let mut values = Values::default();
             values.set("padding", &"x".repeat(PADDING));
@@ -128,21 +139,27 @@ impl Trip {
             };
             let values = async {
                 if self.kind == Kind::Pair && id.is_multiple_of(2) {
-                    self.log_in().await;
+                    self.log_in(id.is_multiple_of(4).then_some(&signal)).await;
                 }
                 Ok(values.into())
             };
-            let options = TemplateOptions { bind: format!("errand {id}"), ..TemplateOptions::default() };
+            let bind = format!("errand {id}");
+            let options = TemplateOptions { bind, signal: signal.clone(), ..TemplateOptions::default() };
             let proved = client.prove_template(&template, values, &options).await;
             proved.map(|proved| (proved.proof, proved.verified))
         } else if self.kind == Kind::Prepared {
             let prepare =
                 client.prepare_for(harbor::HOST, self.bank().addr().port(), request.to_bytes()?.len());
             let prove = async {
-                let (prepared, ()) = tokio::try_join!(prepare, self.log_in().map(Ok))?;
+                let (prepared, ()) = tokio::try_join!(prepare, self.log_in(None).map(Ok))?;
                 client.prove_prepared(prepared, &request, &options).await
             };
             prove.await.map(|proved| (proved.proof, proved.verified))
+        } else if self.kind == Kind::Ready || (self.kind == Kind::OpenPost && id.is_multiple_of(2)) {
+            let login = self.log_in(Some(&signal)).map(|()| Ok(request.clone()));
+            let size = request.to_bytes()?.len();
+            let proved = client.prove_after_login(&request, size, &signal, login, &options).await;
+            proved.map(|proved| (proved.proof, proved.verified))
         } else {
             client.prove(&request, &options).await.map(|proved| (proved.proof, proved.verified))
         };
@@ -162,9 +179,11 @@ impl Trip {
         })
     }
 
-    /// The wait counts from its end.
-    async fn log_in(&self) {
-        sleep(LOGIN).await;
+    /// Waits as long as a login takes, and gives `signal` shortly before it ends. The wait counts from that end.
+    async fn log_in(&self, signal: Option<&LoginSignal>) {
+        sleep(LOGIN - SUBMITTED).await;
+        signal.into_iter().for_each(LoginSignal::submitted);
+        sleep(SUBMITTED).await;
         self.errand.lock().began = self.shared.now();
     }
 
@@ -176,9 +195,7 @@ impl Trip {
                 call.spare = false;
             }
         }
-        if self.kind == Kind::Pair {
-            return;
-        }
+        self.errand.lock().was_ready |= matches!(progress, Progress::Ready);
         self.in_session(|call, now| match progress {
             Progress::Handshake => call.bank_dialled = Some(now),
             Progress::Waiting => (call.requested, call.requested_at) = (true, Some(now)),

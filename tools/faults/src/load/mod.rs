@@ -181,7 +181,7 @@ impl Load {
             .banks
             .values()
             .flat_map(harbor::Bank::exchanges)
-            .map(|exchange| errand::recognize(&exchange.request));
+            .map(|exchange| errand::recognize(&exchange));
         history.requests =
             requests.collect::<Option<Vec<BankRequest>>>().context("the bank got a request of no errand")?;
         Ok(fs::write(shared.out.join(record::HISTORY), serde_json::to_vec(&history)?)?)
@@ -205,7 +205,8 @@ fn mixes(shared: &Shared) -> Vec<(u64, Mix)> {
     let mut mixes = vec![(seed, usual)];
     if mixed {
         let relayed = u32::from(!shared.fleet.relays.is_empty());
-        let more = vec![(Kind::Pair, 1), (Kind::Prepared, 1), (Kind::Relayed, relayed), (Kind::Weak, 1)];
+        let kinds = [Kind::Pair, Kind::Prepared, Kind::Ready, Kind::OpenPost, Kind::Weak];
+        let more = kinds.into_iter().map(|kind| (kind, 1)).chain([(Kind::Relayed, relayed)]).collect();
         mixes.push((!seed.reverse_bits(), more));
     }
     mixes

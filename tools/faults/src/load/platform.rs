@@ -52,6 +52,7 @@ impl Platform for Tapped {
         let trip = self.0.clone();
         let errand = trip.errand.lock().id;
         let distance = trip.shared.distance(errand, address);
+        let is_far = trip.shared.is_far(errand, address);
         let address = trip.shared.route(address);
         self.open(async move {
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
@@ -59,7 +60,7 @@ impl Platform for Tapped {
             let (near, _) = listener.accept().await?;
             let connector = Connector::new(tls::client_config(trip.shared.root(), Role::Notary));
             let (far, certificate) = connector.connect(&address).await?;
-            tokio::spawn(tap::run(trip, near, far, certificate.name().to_owned(), !distance.is_zero()));
+            tokio::spawn(tap::run(trip, near, far, certificate.name().to_owned(), is_far));
             Ok(Box::new(stream) as Carrier)
         })
         .await

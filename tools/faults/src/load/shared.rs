@@ -37,8 +37,8 @@ pub struct Workload {
     /// Put one borrower in a hundred on a link of 1 Mbit/s
     #[arg(long)]
     pub slow: bool,
-    /// Add as many borrowers again: templates of two requests, prepared sessions, weak links, and relays if the
-    /// fleet has any
+    /// Add as many borrowers again: templates of two requests, prepared and ready sessions, POSTs left open, weak
+    /// links, and relays if the fleet has any
     #[arg(long)]
     pub mixed: bool,
 }
@@ -53,6 +53,8 @@ pub struct Target {
     pub detours: HashMap<String, SocketAddr>,
     /// The regions that borrowers are dealt to, and the delays to add on their way to notaries.
     pub regions: Regions,
+    /// The region that this machine is in, for a fleet whose distances are real.
+    pub home: Option<String>,
 }
 
 pub(super) struct Shared {
@@ -89,6 +91,14 @@ impl Shared {
         // In runs of three, because every third errand is a template's.
         let pair = regions.nth(errand / 3).zip(self.fleet.regions.get(address));
         pair.map_or(Duration::ZERO, |(own, its)| regions.round_trip(own, its))
+    }
+
+    /// Whether the notary at `address` is in another region than an errand's.
+    pub fn is_far(&self, errand: usize, address: &str) -> bool {
+        match &self.target.home {
+            Some(home) => self.fleet.regions.get(address) != Some(home),
+            None => !self.distance(errand, address).is_zero(),
+        }
     }
 
     pub fn route(&self, address: &str) -> String {

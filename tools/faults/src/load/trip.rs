@@ -47,6 +47,9 @@ pub(super) struct Trip {
 
 impl Trip {
     pub fn bank(&self) -> &harbor::Bank {
-        &self.shared.banks[&self.errand.lock().tls]
+        let errand = self.errand.lock();
+        let stays_open =
+            self.kind == Kind::OpenPost || (self.kind == Kind::Pair && errand.id.is_multiple_of(3));
+        &self.shared.banks[&(errand.tls, stays_open)]
     }
 }

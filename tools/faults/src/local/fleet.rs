@@ -91,6 +91,7 @@ impl Testbed {
             dir: self.cluster.dir().to_owned(),
             detours,
             regions: self.regions.clone(),
+            home: None,
         })
     }
 
