@@ -6,7 +6,7 @@
 //! | [`local`] | starts a fleet on this machine, and breaks it while that load runs |
 //! | [`check`] | holds a record against each promise |
 //!
-//! docs/promises.md lists the promises, the faults and the checks.
+//! docs/spec/promises.md lists the promises, the faults and the checks.
 
 pub mod check;
 pub mod load;
