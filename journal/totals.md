@@ -34,6 +34,8 @@ Measured with the real command on a development build, on a busy machine, so the
 
 Adding them to every amount's automaton would have enlarged all proofs, and changed the automata that stored proofs depend on. A key in the template would have needed an author who had seen a large balance. Instead the prover discloses one mark, or two commas, and the verifier then uses the larger automaton. A text has the same value in both, so the choice is harmless.
 
+Trying marks beside an amount found an older fault: `<b>6</b> DR&lrm;` was read as funds, because the mark made `DR` a longer word. The search for a sign now skips marks.
+
 ## The lender's values
 
 They could have been an option of `prove`, of `verify`, of the ask and of each package, with a field in the binding. They are instead one key of the template, which the hash covers and the signature doesn't. Every surface already carries a template, binds sessions to its hash and compares that hash, so none can forget to check a value. The cost is that a lender keeps one filled template for each application. There are only dates and whole numbers, because neither can leave its place in a URL or a body. Free text would need the holes' alphabets.

@@ -11,7 +11,7 @@ use std::{
 use blindnotary_zk::relation::{Automaton, Shape};
 use encoding_rs::Encoding;
 
-use super::Medium;
+use super::{Medium, medium::DIRECTION_MARKS};
 use crate::Markup;
 
 /// Which text beside an amount is judged.
@@ -36,6 +36,8 @@ enum Symbol {
         is_capital: bool,
     },
     BeyondAscii,
+    /// A direction mark, which nobody sees.
+    Invisible,
     Other,
 }
 
@@ -90,6 +92,7 @@ impl Side {
     fn step(self, state: State, symbol: Symbol) -> Option<State> {
         use {State::*, Symbol::*};
         Some(match (state, symbol) {
+            (_, Invisible) => state,
             (Start { .. }, Space) => Start { has_space: true },
             (Start { has_space }, Symbol::Dash) => has_space.then_some(State::Dash)?,
             (Start { .. }, Letter { is_capital }) => Word { letters: 1, capitals: is_capital.into() },
@@ -149,6 +152,8 @@ fn decoder(encoding: &'static Encoding) -> Vec<[([Option<Symbol>; 2], usize); 25
     ] {
         spellings.extend(characters.chars().flat_map(|it| medium.ways(it)).map(|way| (way, symbol)));
     }
+    let marks = DIRECTION_MARKS.into_iter().flat_map(|mark| medium.ways(mark));
+    spellings.extend(marks.map(|way| (way, Symbol::Invisible)));
     let starts: BTreeSet<&[u8]> =
         spellings.keys().flat_map(|way| (1..way.len()).map(|len| &way[..len])).collect();
     let places: Vec<&[u8]> = [&b""[..], b"&?"].into_iter().chain(starts).collect();

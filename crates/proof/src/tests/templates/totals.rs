@@ -145,6 +145,21 @@ fn marks_and_twos_are_read_only_where_they_change_nothing() {
 }
 
 #[test]
+fn a_direction_mark_does_not_part_an_amount_from_a_sign_beside_it() {
+    let beside = |line: String| {
+        let page = format!("<meta charset=utf-8><p>{line}</p>");
+        fetched(json!({"a": {"select": "#b", "at_least": "5"}}), &page).prove().is_ok()
+    };
+    for mark in ["&lrm;", "&rlm;", "&#8206;", "&#x200f;", "\u{200e}", "\u{200f}"] {
+        let signed =
+            ["-~@", "~-~@", "~~-~~~~@", "@~-", "@~-~", "(~@~)", "@~ ~DR", "@ ~DR~", "@~ ~-~", "Now: ~-~ ~@"];
+        let is_read = |line: &&str| beside(line.replace('~', mark).replace('@', "<b id=b>6</b>"));
+        assert_eq!(Vec::from_iter(signed.into_iter().filter(is_read)), [""; 0], "{mark}");
+        assert!(["Now: ~@", "~@~"].iter().all(is_read), "{mark}");
+    }
+}
+
+#[test]
 fn a_script_is_read_if_it_is_one_assignment() {
     let of = |script: &str| {
         fetched(json!({"a": {"select": "#s >> /holder"}}), &format!("<script id=s>{script}</script>"))
