@@ -37,7 +37,7 @@ Each is stated in docs/security.md, docs/selectors.md or docs/templates.md. The 
 - **A bank's own paging.** `has_more`, `paging.next`, `data.links.next`, a list of links and `links.prev` all give "each of 1". So does an error that comes with an empty list. The sound fix is a required key by which the author says that the list is whole. It would refuse every stored template with `all`, so it needs a new version of templates.
 - **Signs in words or symbols.** `DR` or `△` before the element, a picture beside it, `overdrawn` in a span of its own, a word in another script or with an entity (`долг`, `d&eacute;biteur`), `[…]`, digits or a `k` outside the element, and anything beside an attribute. Refusing all text on the amount's line would close these, but also refuses `Balance: <b>$6</b>`, for which a proof without a template has no remedy. Selecting the whole line does close them, and the guide now says so.
 - **A renamed class or key, or a label newly wrapped in a link,** proves an absence. Selecting cells by position caught the renamed class.
-- **A footnote's mark joins the text.** "Ann1" misleads nobody. `<sup>5</sup> 300,00 €` meets 5,000 where spaces separate thousands.
+- **A footnote's mark joins the text.** "Ann1" misleads nobody. `<sup>5</sup> 300,00 €` met 5,000 where spaces separate thousands; that was mended after this review.
 - **Tokens** that are UUIDs, only letters, only digits, broken by `/` or `.` into pieces under 16 characters, or among other words in a list's row.
 - **Dates** such as `05-Dec-2026` and Java's default, and ages with commas or in hex, are misread as fresh. Refusing them would leave an honest bank's lender only `"max_age": "any"`, which is worse. A bank may send no `Date` at all, and the borrower doesn't choose its spelling.
 - **A masked link** such as `****` ties any two people.

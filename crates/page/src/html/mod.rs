@@ -22,7 +22,7 @@ use std::{
 use browser::Browser;
 pub(crate) use ego_tree::NodeId;
 use encoding_rs::{Encoding, UTF_8};
-pub(crate) use shown::{SPLIT_NUMBER, Segment, text_of};
+pub(crate) use shown::{DECIMAL_MARKS, RAISED_DIGITS, SPLIT_NUMBER, Segment, text_of};
 use tokens::{Tag, Token, Tokens};
 use tree::{Content, Tree};
 use xhtml::Xhtml;

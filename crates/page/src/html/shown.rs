@@ -18,6 +18,8 @@ pub(crate) enum Segment {
     Break(char),
     /// The type may change here, as it does between dollars and cents.
     Seam,
+    /// The next text is in a `sup` or a `sub`, as cents are, and a footnote's mark too.
+    Raised,
 }
 
 /// What an element does to the text in it.
@@ -70,6 +72,13 @@ impl Document {
                             .map_or(Ok(()), |doubt| Err(unreadable("part of the element's text", &doubt)))?;
                         let is_drawn =
                             node.parent().and_then(|it| it.value().element()).is_none_or(|it| it.is_html);
+                        let mut around = node.ancestors().take_while(|it| *it != field);
+                        if self.edition >= Edition::V3
+                            && is_drawn
+                            && around.any(|it| it.value().is("sup") || it.value().is("sub"))
+                        {
+                            segments.push(Segment::Raised);
+                        }
                         segments.extend(is_drawn.then(|| Segment::Text(self.text(range.clone(), *entities))));
                         skipped = Some(node.id());
                         continue;
@@ -362,6 +371,9 @@ pub(crate) fn text_of(tape: &mut Tape, segments: &[Segment]) -> Result<String> {
     let mut text = String::new();
     let mut gap = None;
     let mut has_seam = false;
+    let mut is_raised = false;
+    let mut has_footnote = false;
+    let mut has_number = false;
     for segment in segments {
         let piece = match segment {
             Segment::Text(piece) if piece.entities.is_some() => piece.decode(tape)?,
@@ -374,7 +386,17 @@ pub(crate) fn text_of(tape: &mut Tape, segments: &[Segment]) -> Result<String> {
                 has_seam = true;
                 continue;
             }
+            Segment::Raised => {
+                is_raised = true;
+                continue;
+            }
         };
+        let has_digit = piece.contains(char::is_numeric);
+        if std::mem::take(&mut is_raised) {
+            has_footnote |= has_digit && !(text.ends_with(DECIMAL_MARKS) || piece.starts_with(DECIMAL_MARKS));
+        } else {
+            has_number |= has_digit;
+        }
         Kind::Selector.unless(!piece.contains('\0'), "the element holds a NUL byte")?;
         let words = piece.trim_ascii_start();
         if !words.is_empty() {
@@ -388,8 +410,13 @@ pub(crate) fn text_of(tape: &mut Tape, segments: &[Segment]) -> Result<String> {
         }
         text += &piece;
     }
-    Ok(text)
+    Kind::Selector.unless(!(has_footnote && has_number), RAISED_DIGITS).map(|()| text)
 }
+
+/// What raised digits must follow, to be cents.
+pub(crate) const DECIMAL_MARKS: [char; 2] = ['.', ','];
+
+pub(crate) const RAISED_DIGITS: &str = "a <sup> or <sub> has digits that follow no decimal mark, so they may be a footnote's and not the number's";
 
 pub(crate) const SPLIT_NUMBER: &str =
     "an element with a look of its own starts or ends between two digits, which may be dollars and cents";

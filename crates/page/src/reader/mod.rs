@@ -300,16 +300,20 @@ fn one_line(tape: &mut Tape, segments: &[Segment]) -> Result<Vec<Text>> {
     let mut blanks = Vec::new();
     let mut has_break = false;
     let mut has_seam = false;
+    let mut is_raised = false;
     for segment in segments {
         match *segment {
             Segment::Break(_) => has_break = true,
             Segment::Seam => has_seam = true,
+            Segment::Raised => is_raised = true,
             Segment::Text(text) => {
+                let is_raised = std::mem::take(&mut is_raised);
                 let start = text.outer().past(tape, text.start, SPACE)?;
                 if start == text.end {
                     blanks.push(text);
                     continue;
                 }
+                let before = texts.last().filter(|_| blanks.is_empty()).map(|last| last.end - 1);
                 if let Some(last) = texts.last() {
                     Kind::Selector
                         .unless(!has_break, "the element's text is on several lines or in several cells")?;
@@ -317,6 +321,9 @@ fn one_line(tape: &mut Tape, segments: &[Segment]) -> Result<Vec<Text>> {
                         check_seam(tape, last.end - 1, text.start)?;
                     }
                     texts.append(&mut blanks);
+                }
+                if is_raised {
+                    check_raised(tape, before, text)?;
                 }
                 texts.push(if texts.is_empty() { text.part(start..text.end) } else { text });
                 blanks.clear();
@@ -329,6 +336,17 @@ fn one_line(tape: &mut Tape, segments: &[Segment]) -> Result<Vec<Text>> {
         last.end = tape.trim_end(last.range(), SPACE)?;
     }
     Ok(texts)
+}
+
+/// Fails unless raised text starts at a decimal mark, or has no digit. The mark is disclosed, or else the text.
+fn check_raised(tape: &mut Tape, before: Option<usize>, text: Text) -> Result<()> {
+    let is_mark = |&at: &usize| {
+        tape.known(at..at + 1).is_some_and(|byte| html::DECIMAL_MARKS.contains(&byte[0].into()))
+    };
+    match before.into_iter().chain([text.start]).find(is_mark) {
+        Some(at) => tape.byte(at).map(drop),
+        None => Kind::Selector.unless(!text.decode(tape)?.contains(char::is_numeric), html::RAISED_DIGITS),
+    }
 }
 
 /// Fails if the bytes on both sides of a seam are digits. One that isn't is disclosed.

@@ -97,6 +97,9 @@ fn what_a_person_would_read_otherwise_is_refused() {
     for (inside, words) in [
         ("12<sub>5</sub>", "between two digits"),
         ("$1,234.56<sup>1</sup>", "between two digits"),
+        ("<sup>5</sup> 300,00 €", "footnote"),
+        ("€ <sub><b>5</b></sub> 300", "footnote"),
+        ("5 <sup>123</sup>", "footnote"),
         ("<ruby>12<rt>.5</rt></ruby>", "<rt>"),
         ("<i style='/*;*/display:none'>9</i>.1", ""),
         ("<i style='display:/**/none'>9</i>.1", "display: none"),

@@ -101,6 +101,9 @@ fn an_element_says_what_it_shows_a_person_or_is_refused() {
     {
         refused(hide(&world, GET, &page(HTML, body), &at_least("#a=1000")), Kind::Selector, "#a: ");
     }
+    for body in ["<p id=a><sup>«5»</sup>« 300»</p>", "<p id=a>«5 »<sup>«123»</sup></p>"] {
+        assert!(hide(&world, GET, &page(HTML, body), &at_least("#a=1000")).is_err(), "{body}");
+    }
 }
 
 #[test]
