@@ -33,12 +33,36 @@ Faking the signatures would have saved that third, at the price of a build in wh
 | 2, and about one in twelve | **A replica that took its seat at a new address never joined a log older than 4,096 batches,** which an idle log is after 14 minutes. It needs a snapshot, each attempt opened a new connection, and each new connection began with the dead, configured address. The cluster test of that case used a young log | A further connection begins with the address that works |
 | 156, with `--only forgotten-reply` | A replica that lost power while it received a snapshot stayed out for 30 s, the leader's patience on the dead connection | The leader begins anew when the receiver shows a new pass |
 | 9152 | A leader died while it seated a newcomer, and that roster was overwritten. The replicas went on showing it to each other as the newest, so the newcomer never asked again and stayed a learner | A new leader logs the true roster once more, which outranks it |
-| 1221438, and about one in 7,000 | **The log halted for good** after a power cut in which only a learner had kept the leader's last entries. Its log set the floor, no voter could reach that, and a learner can't stand | Of a learner's log only the committed part counts |
+| 1300223, and about one in 7,000 | **The log halted for good** after a power cut in which only a learner had kept the leader's last entries. Its log set the floor, no voter could reach that, and a learner can't stand | Of a learner's log only the committed part counts |
 | 13892 | **No leader for 29 s after a partition across regions.** Calls queued to dial a replica, each with 2 s of patience that included the queue. Each got its turn with less left than a handshake takes, and began anew | Callers share one attempt |
+| 1253978 | **Three replicas across regions halted** when the leader needed a far follower that was behind its snapshot. The leader stepped down after 1.5 s without a commit, before that follower had caught up, and each new term began again | Each fruitless term doubles the next one's time, up to 12 s. That seed now resumes, though only about 20 s after its last fault |
 
-The seeds are those of the commit before each change. All five were failures to make progress, which the models never
+The seeds are those of the commit before each change. All six were failures to make progress, which the models never
 checked. No seed lost or moved an entry.
 
 Two other halts were limits that the log has on purpose, and the scenario now stays clear of them. A log's very first start
 needs all its founders. And a seat that moves can't be asked to bear witness until a leader has logged its address, so
 three replicas that restart at that moment wait until the operator lists it.
+
+## Taking guards out
+
+`.ci/mutation/log_guards.py` ran up to 3,000 seeds for each guard. This is the first seed that failed, and how.
+
+| Without | Seed | Broke |
+|---|--:|---|
+| The floor; enough witnesses | 22; 71 | Two entries got receipts for one index |
+| The fence against leaders; against candidates; the highest vote | 11; 643; 224 | openraft's assertion that a committed entry isn't replaced |
+| A new entry as the leader's barrier | 0 | The same |
+| Staying a learner in a joint roster; stepping down | 1376; 4 | Issuance didn't resume |
+| The median of the clocks | 2 | Log time was 400 days ahead |
+| A quorum's word before a lookup finds nothing | None | An earlier mix of faults caught it at seed 288, so it is rare |
+| One digest for a session | 4 | Two got receipts |
+| A file's sync; a folder's | 2; 7 | A replica found its folder damaged |
+| Beginning with the address that works | 1 | A replica never served |
+
+Random faults alone missed both fences and the highest vote in 500 seeds. A staged fault missed them too in 400, since
+other faults spoiled its timing, and caught each within 53 seeds when it ran alone. One run in eight is now that fault
+alone. Only then did I delete the models. They explored every state of their small world, which seeds don't.
+
+No seed of 500 noticed the loss of the rule against a stale log time after an outage. It needs a leader that commits and
+hears too few clocks, and here one connection carries both. Its unit test stays.

@@ -37,7 +37,7 @@ GUARDS = {
         ".all(|set| set.contains(&self.id))",
         ".skip(usize::from(OFF)).all(|set| set.contains(&self.id))",
     ),
-    "step-down": ("replica/leadership.rs", "lasted > FRESH", "!OFF && CODE"),
+    "step-down": ("replica/leadership.rs", "lasted > patience", "!OFF && CODE"),
     "median-clock": ("replica/clock.rs", "clocks[clocks.len() / 2]", "if OFF { clocks[clocks.len() - 1] } else { CODE }"),
     "confirmed-lookup": ("replica/requests.rs", "if found.is_none()", "CODE && !OFF"),
     "one-digest": ("judge.rs", "history.find(Subject::of(entry))?", "CODE.filter(|(_, logged)| !OFF || logged == entry)"),

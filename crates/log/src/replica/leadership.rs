@@ -22,6 +22,8 @@ use crate::{
 /// The pause between two looks at the symptoms. Distance costs a walk over all notaries, and is looked at less often.
 const LOOK: Duration = Duration::from_millis(50);
 const LOOKS_AT_DISTANCE: u64 = 10;
+/// How often the time after which an unheeded leader steps down may double.
+const DOUBLINGS: usize = 3;
 /// How long the ledger may leave committed entries unapplied.
 const APPLYING: Duration = Duration::from_millis(500);
 /// How long a hand-over may take, and so the pause between two attempts.
@@ -68,6 +70,8 @@ impl Fitness {
 #[derive(Default)]
 struct Symptoms {
     leading: Wait<Vote>,
+    /// The votes under which it has been unheeded since the last commit.
+    fruitless: Vec<Vote>,
     applying: Wait<u64>,
     signing: Wait<u64>,
     beaten: Wait<()>,
@@ -78,7 +82,19 @@ impl Symptoms {
     fn unheeded(&mut self, core: &Core) -> Option<Vote> {
         let vote = core.inspect(|raft| raft.state.is_leader().then_some(raft.vote)).flatten();
         let lasted = self.leading.observe(vote);
-        vote.filter(|_| lasted > FRESH && !core.is_fresh())
+        if core.is_fresh() {
+            self.fruitless.clear();
+            return None;
+        }
+        // A far follower that is needed for the quorum may take longer than that to catch up, and each term begins the
+        // search for its position anew. So each fruitless term doubles the next one's time.
+        let earlier = self.fruitless.iter().filter(|&&earlier| Some(earlier) != vote).count();
+        let patience = FRESH * (1 << earlier);
+        let vote = vote.filter(|_| lasted > patience)?;
+        if !self.fruitless.contains(&vote) && earlier < DOUBLINGS {
+            self.fruitless.push(vote);
+        }
+        Some(vote)
     }
 
     /// What keeps it from giving receipts. A follower watches its ledger too, so that it isn't chosen as a successor.
@@ -120,7 +136,7 @@ pub(super) async fn run(core: Arc<Core>, board: Arc<Mutex<Board>>) {
             if announced.replace(vote) != Some(vote) {
                 tracing::warn!(
                     term = vote.leader_id.term,
-                    "this leader has committed nothing for {FRESH:?}; stepping down"
+                    "this leader has committed nothing lately; stepping down"
                 );
                 core.metrics.handovers.count(&Handover::Quorum);
             }
