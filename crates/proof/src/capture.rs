@@ -10,8 +10,7 @@ use crate::{
     Choices, Contents, Disclosure, HeadStart, Recording,
     claim::stored_template,
     error::{Kind, Result},
-    evidence::v1,
-    format::{Format, Versioned},
+    format::{Format, Versioned, v1},
 };
 
 const CAPTURE: Format = Format { name: "capture", magic: b"BNCAPTR", version: 3 };
@@ -105,12 +104,10 @@ impl Kept {
     /// Reads a capture's file.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let (contents, sum) = bytes.split_last_chunk().unwrap_or((bytes, &[0; 32]));
-        let decoded = CAPTURE.decode::<(v1::Recording, Attestation), Stored<Capture>>(contents)?;
+        let decoded = CAPTURE.decode::<v1::Capture, Stored<Capture>>(contents)?;
         Kind::Format.unless(checksum(contents) == *sum, "the capture is damaged")?;
         Ok(match decoded {
-            Versioned::V1((recording, attestation)) => {
-                Self::Page(Box::new(Capture { recording: recording.into(), attestation }))
-            }
+            Versioned::V1(capture) => Self::Page(Box::new(capture.into())),
             Versioned::Later(_, Stored::Page(capture)) => Self::Page(Box::new(capture)),
             Versioned::Later(_, Stored::Template(text, captures)) => {
                 let template = stored_template(&text)?;

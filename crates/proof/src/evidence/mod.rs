@@ -4,7 +4,6 @@
 mod handshake;
 mod recording;
 mod records;
-pub(crate) mod v1;
 
 use blindnotary_tls::{
     Version, WriteKey,

@@ -1,6 +1,7 @@
 //! The files: proofs and captures. The latest version of each is written, and every version is read.
 
 mod proof;
+pub(crate) mod v1;
 
 use blindnotary_tls::MAX_RESPONSE_WIRE;
 use blindnotary_trust::canonical;

@@ -3,15 +3,13 @@
 use blindnotary_page::Edition;
 use blindnotary_statement::hash;
 use blindnotary_trust::{Attestation, canonical};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_bytes::{ByteBuf, Bytes};
 
-use super::{Format, MAX_FILE, Versioned};
+use super::{Format, MAX_FILE, Versioned, v1};
 use crate::{
-    Selector,
-    claim::{Claim, Fields, few},
+    claim::Claim,
     error::{Kind, Result},
-    evidence::v1,
 };
 
 const PROOF: Format = Format { name: "proof", magic: b"BNPROOF", version: 3 };
@@ -71,35 +69,13 @@ pub(crate) struct Parsed {
 
 type Later = (Claim, ByteBuf, Vec<Attestation>);
 
-#[derive(Serialize, Deserialize)]
-struct V1 {
-    evidence: v1::Evidence,
-    #[serde(deserialize_with = "few")]
-    reveal: Vec<Selector>,
-    /// Each is `POINTER=AMOUNT`.
-    #[serde(deserialize_with = "few")]
-    at_least: Vec<String>,
-    zero_knowledge: ByteBuf,
-    attestation: Attestation,
-}
-
 impl Parsed {
     pub fn new(bytes: &[u8]) -> Result<Self> {
-        let context_before = |tail: Vec<u8>| context(&bytes[..bytes.len() - tail.len()]);
-        match PROOF.decode::<V1, Later>(bytes)? {
-            Versioned::V1(V1 { evidence, reveal, at_least, zero_knowledge, attestation }) => {
-                let at_least = at_least.iter().map(|text| text.parse()).collect::<Result<_>>()?;
-                let fields = Fields { reveal, at_least, edition: Edition::V1 };
-                Ok(Self {
-                    claim: Claim::Page { evidence: Box::new(evidence.into()), fields },
-                    context: context_before(canonical::encode(&(&zero_knowledge, &attestation))),
-                    zero_knowledge: zero_knowledge.into_vec(),
-                    attestations: vec![attestation],
-                })
-            }
+        match PROOF.decode::<v1::Proof, Later>(bytes)? {
+            Versioned::V1(proof) => proof.into_parsed(bytes),
             Versioned::Later(version, (claim, zero_knowledge, attestations)) => Ok(Self {
                 claim: claim.of_edition(if version == 2 { Edition::V2 } else { Edition::V3 }),
-                context: context_before(canonical::encode(&(&zero_knowledge, &attestations))),
+                context: context_before(bytes, &(&zero_knowledge, &attestations)),
                 zero_knowledge: zero_knowledge.into_vec(),
                 attestations,
             }),
@@ -110,4 +86,9 @@ impl Parsed {
 /// What the zero-knowledge part's first challenge hashes: every byte that comes before it.
 fn context(earlier: &[u8]) -> [u8; 32] {
     hash("blindnotary proof context v1", &[earlier])
+}
+
+/// The context of a whole proof, which ends with `tail`.
+pub(super) fn context_before(proof: &[u8], tail: &impl Serialize) -> [u8; 32] {
+    context(&proof[..proof.len() - canonical::encode(tail).len()])
 }

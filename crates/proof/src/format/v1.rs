@@ -1,11 +1,56 @@
-//! A session as files of version 1 hold it. These layouts never change.
+//! Proofs and captures of version 1, and how they become today's types. These layouts never change.
 
+use blindnotary_page::Edition;
 use blindnotary_tls::WriteKey;
+use blindnotary_trust::Attestation;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
-use crate::{Binding, Statement, excerpt::Excerpt};
+use super::{Parsed, proof::context_before};
+use crate::{
+    Binding, Selector, Statement,
+    claim::{Claim, Fields, few},
+    error::Result,
+    evidence,
+    excerpt::Excerpt,
+};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Proof {
+    evidence: Evidence,
+    #[serde(deserialize_with = "few")]
+    reveal: Vec<Selector>,
+    /// Each is `POINTER=AMOUNT`.
+    #[serde(deserialize_with = "few")]
+    at_least: Vec<String>,
+    zero_knowledge: ByteBuf,
+    attestation: Attestation,
+}
+
+impl Proof {
+    /// `bytes` is the file that it was read from.
+    pub fn into_parsed(self, bytes: &[u8]) -> Result<Parsed> {
+        let Self { evidence, reveal, at_least, zero_knowledge, attestation } = self;
+        let at_least = at_least.iter().map(|text| text.parse()).collect::<Result<_>>()?;
+        let fields = Fields { reveal, at_least, edition: Edition::V1 };
+        Ok(Parsed {
+            claim: Claim::Page { evidence: Box::new(evidence.into()), fields },
+            context: context_before(bytes, &(&zero_knowledge, &attestation)),
+            zero_knowledge: zero_knowledge.into_vec(),
+            attestations: vec![attestation],
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Capture(Recording, Attestation);
+
+impl From<Capture> for crate::Capture {
+    fn from(Capture(recording, attestation): Capture) -> Self {
+        Self { recording: recording.into(), attestation }
+    }
+}
 
 /// What proofs and captures both start with.
 #[derive(Serialize, Deserialize)]
@@ -22,7 +67,7 @@ struct Session {
     records: ByteBuf,
 }
 
-impl From<Session> for super::Transcript {
+impl From<Session> for evidence::Transcript {
     fn from(session: Session) -> Self {
         Self {
             statement: session.statement,
@@ -38,7 +83,7 @@ impl From<Session> for super::Transcript {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Evidence {
+struct Evidence {
     /// With only the ciphertexts of the client's records.
     session: Session,
     request: Excerpt,
@@ -51,12 +96,12 @@ enum Decryption {
     Part { hash_key: [u8; 16], masks: ByteBuf, text: Excerpt },
 }
 
-impl From<Evidence> for super::Evidence {
+impl From<Evidence> for evidence::Evidence {
     fn from(evidence: Evidence) -> Self {
         let response = match evidence.response {
-            Decryption::Key(key) => super::Decryption::Key(WriteKey::Aes128(key)),
+            Decryption::Key(key) => evidence::Decryption::Key(WriteKey::Aes128(key)),
             Decryption::Part { hash_key, masks, text } => {
-                super::Decryption::Part { hash_key, masks: masks.into_vec(), endings: Vec::new(), text }
+                evidence::Decryption::Part { hash_key, masks: masks.into_vec(), endings: Vec::new(), text }
             }
         };
         Self { transcript: evidence.session.into(), request: evidence.request, response }
@@ -64,7 +109,7 @@ impl From<Evidence> for super::Evidence {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Recording {
+struct Recording {
     /// With the client's records whole.
     session: Session,
     keys: WriteKeys,
@@ -76,9 +121,9 @@ struct WriteKeys {
     server: [u8; 16],
 }
 
-impl From<Recording> for super::Recording {
+impl From<Recording> for evidence::Recording {
     fn from(recording: Recording) -> Self {
-        let session = super::Transcript::from(recording.session);
+        let session = evidence::Transcript::from(recording.session);
         Self {
             statement: session.statement,
             statement_salt: session.statement_salt,
@@ -88,7 +133,7 @@ impl From<Recording> for super::Recording {
             finished_record: session.finished,
             request_record: session.request,
             records: session.records,
-            keys: super::WriteKeys {
+            keys: evidence::WriteKeys {
                 client: WriteKey::Aes128(recording.keys.client),
                 server: WriteKey::Aes128(recording.keys.server),
             },
