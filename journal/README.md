@@ -83,6 +83,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [One root, seats, and certificates of our own](trust.md) | Current |
 | [What a revocation voids](revocation.md) | Current |
 | [What limited the fleet](scale.md) | Current |
+| [Simulating the fleet, and checking that on machines](fleet-simulation.md) | Current |
 | [The runs on 200 notaries](fleet-runs.md) | Current |
 
 ## The log

@@ -1,5 +1,7 @@
 # Admitting by what the link delivers
 
+Low priority now follows four refusals in place of 2 s, and held sessions count for more: see [fleet-simulation.md](fleet-simulation.md).
+
 ## The problem
 
 A notary forecast its processors' work, and knew nothing of its link unless `bandwidth_mbit` was set. On separate machines
