@@ -24,6 +24,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The slowest borrowers' wait](slow-links.md) | Current |
 | [Removing the leak to a guessing notary](bounded-leak.md) | Rejected |
 | [Holding the bound on a notary's guesses](guess-budget.md) | Current |
+| [Doing the handshake before the login ends](ready-sessions.md) | Current |
 | [A model that a machine checks](symbolic-model.md) | Current |
 | [Checking that no secret steers a notary](constant-time.md) | Current |
 | [Kernels: one source for three register widths, and AES without AES instructions](kernels.md) | Current |
@@ -46,11 +47,14 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Shapes inside the sumcheck: automata, and states committed once in eight bytes](scan.md) | Current |
 | [What a proof binds, and what it costs](proof-format.md) | Current |
 | [Proving where a field is, while its surroundings stay hidden](disclosure.md) | Current |
-| [Selectors that search, on pages that stay hidden](selectors.md) | Current |
+| [Selectors that search, on pages that stay hidden](selectors.md) | Replaced in part, by [misleading-pages.md](misleading-pages.md) |
+| [Refusing answers that are true to the selector and false to the lender](misleading-pages.md) | Current |
 | [Amounts as the bank spells them](amounts.md) | Current |
 | [Totals, long lists, and values that change by application](totals.md) | Current |
 | [What `verify` requires unasked, and what `prove` keeps back](lender-defaults.md) | Current |
-| [Templates, and tying pages to one person](templates.md) | Current |
+| [Who the server is, and how old its page is](server-identity.md) | Current |
+| [Templates, and tying pages to one person](templates.md) | Replaced in part, by [drafts-and-logins.md](drafts-and-logins.md) |
+| [Drafts that fail closed, and templates that can't take a login](drafts-and-logins.md) | Current |
 | [Running a template's sessions](template-sessions.md) | Current, for requests that can't share a session |
 | [One session for a template's requests](shared-sessions.md) | Current |
 | [Reading several responses from one session](pipelined-responses.md) | Current |
@@ -75,7 +79,9 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 
 | Decision | State |
 |---|---|
-| [Admitting sessions by real room](notary-admission.md) | Current |
+| [Admitting sessions by real room](notary-admission.md) | Replaced in part, by [full-links.md](full-links.md) |
+| [Admitting by what the link delivers](full-links.md) | Current |
+| [Regions, and two pools of notaries on one log](regions-and-pools.md) | Current |
 | [Telling a slow borrower from one that holds a place](notary-deadlines.md) | Current |
 | [Where a notary's sessions run](notary-threads.md) | Current |
 | [The notary's processor time](notary-cpu.md) | Current |
@@ -90,15 +96,16 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 
 | Decision | State |
 |---|---|
-| [A log of any length, in constant memory](log-storage.md) | Current |
+| [A log of any length, in constant memory](log-storage.md) | Replaced, by [sealed-segments.md](sealed-segments.md) |
+| [A log that ages: sealed segments in place of a database](sealed-segments.md) | Current |
 | [Receipts in a few milliseconds, and 10,000 attestations a second](log-receipts.md) | Current |
 | [Keeping the log's tail under 50 ms](log-latency.md) | Current |
 | [A receipt across regions](log-regions.md) | Current |
 | [Replaying the log's failures from a seed](log-simulation.md) | Current |
-| [A replica that can't trust its own disk](log-recovery.md) | Current |
+| [A replica that can't trust its own disk](log-recovery.md) | Replaced in part, by [log-simulation.md](log-simulation.md) |
 | [Replicas that are alive and of no use](grey-failures.md) | Current |
-| [Knowing that a store is whole](store-integrity.md) | Current |
-| [Fuzzing a replica's data folder](damaged-folders.md) | Current |
+| [Knowing that a store is whole](store-integrity.md) | Replaced in part, by [sealed-segments.md](sealed-segments.md) |
+| [Fuzzing a replica's data folder](damaged-folders.md) | Replaced in part, by [sealed-segments.md](sealed-segments.md) |
 
 ## Testing
 
