@@ -79,7 +79,7 @@ between machines passed through tunnels that used their cores. The simulation's 
 
 † At c00395a. The others are at 2dad695. "0.2.0" was measured earlier, on machines with a capacity of 65.
 
-- **The worst region's p99 misses.** Region b refused 15 hellos and the others none, so it was full at times while the fleet
+- **The worst region's p99 misses.** Region b refused 15 hellos, 14 of them within 5 s, and the others none. So it was briefly full while the fleet
   was at 80%. We measured capacity for the fleet and not by region, and a later run showed hosts taking 14 to 20% of the notaries'
   cores. The simulation's machines keep their speed, and it predicted no miss. At 70% the regions had 2.18, 2.21 and 2.48 s †.
 - **Two rows hold with no margin:** the p99 after a loss at 60%, and the recovery. From 20 s after the burst the p99 was 2.3 s, against 1.9 s before it.
