@@ -26,6 +26,17 @@ A seed takes 0.37 s of a core in a release build and 0.48 s in a debug build, on
 90. The profile is flat: a third is elliptic curves, a fifth Tokio, and a tenth each the allocator and the kernel.
 Faking the signatures would have saved that third, at the price of a build in which they aren't checked.
 
+## The long run
+
+| Code | Seeds | Failed |
+|---|--:|--:|
+| With the first three changes below | 87,000 | 12, all for lack of progress |
+| With the next two as well | 47,500 | 1, of the last kind below |
+| With all six | 3,000, and that one again | 0 |
+
+Twelve machines of eight cores ran most of them, in a debug build, at about 11 seeds a second each. I read the logs of
+all 13 failures. Some changes alter a seed's trace, so its passing afterwards shows little: the second row is the evidence.
+
 ## What it found
 
 | Seed | Finding | Change |
@@ -33,9 +44,9 @@ Faking the signatures would have saved that third, at the price of a build in wh
 | 2, and about one in twelve | **A replica that took its seat at a new address never joined a log older than 4,096 batches,** which an idle log is after 14 minutes. It needs a snapshot, each attempt opened a new connection, and each new connection began with the dead, configured address. The cluster test of that case used a young log | A further connection begins with the address that works |
 | 156, with `--only forgotten-reply` | A replica that lost power while it received a snapshot stayed out for 30 s, the leader's patience on the dead connection | The leader begins anew when the receiver shows a new pass |
 | 9152 | A leader died while it seated a newcomer, and that roster was overwritten. The replicas went on showing it to each other as the newest, so the newcomer never asked again and stayed a learner | A new leader logs the true roster once more, which outranks it |
-| 1300223, and about one in 7,000 | **The log halted for good** after a power cut in which only a learner had kept the leader's last entries. Its log set the floor, no voter could reach that, and a learner can't stand | Of a learner's log only the committed part counts |
+| 1300223, and about one in 10,000 | **The log halted for good** after a power cut in which only a learner had kept the leader's last entries. Its log set the floor, no voter could reach that, and a learner can't stand | Of a learner's log only the committed part counts |
 | 13892 | **No leader for 29 s after a partition across regions.** Calls queued to dial a replica, each with 2 s of patience that included the queue. Each got its turn with less left than a handshake takes, and began anew | Callers share one attempt |
-| 1253978 | **Three replicas across regions halted** when the leader needed a far follower that was behind its snapshot. The leader stepped down after 1.5 s without a commit, before that follower had caught up, and each new term began again | Each fruitless term doubles the next one's time, up to 12 s. That seed now resumes, though only about 20 s after its last fault |
+| 1253978 | **Three replicas across regions halted** when the leader needed a far follower that was behind its snapshot. The leader stepped down after 1.5 s without a commit, before that follower had caught up, and each new term began again | Each fruitless term doubles the next one's time, up to 12 s. It now resumes, though only about 20 s after its last fault |
 
 The seeds are those of the commit before each change. All six were failures to make progress, which the models never
 checked. No seed lost or moved an entry.
