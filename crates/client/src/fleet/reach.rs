@@ -11,6 +11,8 @@ use std::{
 use blindnotary_net::{Endpoint, Listed, Scope};
 use url::Host;
 
+use crate::template::site_of;
+
 pub struct Reach {
     /// The kinds of address in the borrower's list, as written and as far as its names have led to notaries.
     scopes: Mutex<Vec<Scope>>,
@@ -76,10 +78,10 @@ fn place(address: &str) -> Option<Place> {
     })
 }
 
-/// A name without its first label, unless that would leave only a top-level domain.
+/// A name without its first label, unless that would leave a suffix under which anyone can have a name.
 fn domain(name: &str) -> &str {
     match name.split_once('.') {
-        Some((_, parent)) if parent.contains('.') => parent,
+        Some((_, parent)) if site_of(name) != name => parent,
         Some(_) => name,
         None => "",
     }
@@ -108,6 +110,11 @@ mod tests {
         assert_eq!(allowed("wss://n.fleet.example", named), ["wss://m.fleet.example", "fleet.example:1"]);
         assert_eq!(allowed("192.0.2.1:1", named), [""; 0]);
         assert_eq!(allowed("gateway:1", named), ["router:1"]);
+        // Anyone can have a name under a public suffix, and point it anywhere.
+        for suffix in ["co.uk", "duckdns.org"] {
+            let named = format!("n.fleet.{suffix}:1 stranger.{suffix}:1");
+            assert_eq!(allowed(&format!("fleet.{suffix}:1"), &named), [format!("n.fleet.{suffix}:1")]);
+        }
     }
 
     #[test]

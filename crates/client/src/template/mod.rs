@@ -22,6 +22,7 @@ use futures::{
     future::{join_all, maybe_done},
 };
 
+pub(crate) use self::sending::site_of;
 pub use self::{
     draft::{DraftOptions, Drafted, draft_template, fill_undecided},
     sending::check_sending,

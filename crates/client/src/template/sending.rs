@@ -80,7 +80,7 @@ pub(super) fn drop_spent_tokens(template: &Template, values: &mut Values) {
 }
 
 /// The registered domain of a host, or the host itself if it has none.
-pub(super) fn site_of(host: &str) -> &str {
+pub(crate) fn site_of(host: &str) -> &str {
     if host.parse::<std::net::IpAddr>().is_ok() {
         return host;
     }
