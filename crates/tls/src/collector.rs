@@ -142,6 +142,11 @@ impl Collector {
         Ok(())
     }
 
+    /// Takes every further record for data, with no look at its first byte. For a reader that has the keys.
+    pub fn stop_peeking(&mut self) {
+        self.peek = Default::default();
+    }
+
     fn read_clear(&mut self, bytes: &[u8]) -> Result<(), Error> {
         let Some(stream) = &mut self.clear else { return Ok(()) };
         stream.push(bytes);

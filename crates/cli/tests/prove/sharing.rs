@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use blindnotary_client::{Budget, Login, Progress, TemplateOptions, Values};
+use blindnotary_client::{Budget, Login, Progress, Template, TemplateOptions, Tokio, Values, try_template};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
-use crate::{rig::Stage, tap::Fate};
+use crate::{
+    rig::Stage,
+    tap::{Fate, rewriting_tap},
+};
 
 const POST: [&str; 3] = ["-d", "month=12", "--reveal-request-body"];
 
@@ -128,6 +131,38 @@ fn a_lookup_sends_no_login_to_a_server_that_the_template_would_refuse() {
     stage.write_template(json!({}));
     stage.prove_template(&["--var", &stage.token_flag()]).refused(1, "certificate");
     assert_eq!(stage.bank.request_bytes(), 0);
+}
+
+/// If the borrower waited on, as for a ticket, whoever is on the link could test a guess at the next record's first byte.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ordinary_connection_ends_at_a_changed_record_whatever_its_first_byte() {
+    const ENCRYPTED_RECORD: u8 = 23;
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --only tls13 --ignore-close");
+    for (change, outcome) in [(0, Ok(())), (1, Err("tag"))] {
+        let mut change = Some(change);
+        let bank = rewriting_tap(stage.bank.addr(), move |chunk, bytes| {
+            if !chunk.from_client && chunk.turn == 1 && bytes[0] == ENCRYPTED_RECORD {
+                bytes[5] ^= change.take().unwrap_or(0);
+            }
+            Fate::Pass
+        });
+        let port = bank.rsplit_once(':').unwrap().1.parse().unwrap();
+        let template = json!({ "version": 1, "requests": [{
+            "url": format!("https://api.harbor.test:{port}/v2/me"),
+            "headers": { "Authorization": "Bearer {{token}}" },
+            "repeatable": false,
+            "fields": { "name": { "select": "/name" } }
+        }] });
+        let template = Template::parse(&template.to_string()).unwrap();
+        let platform = Tokio::default().resolve("*", port, vec![stage.bank.addr().ip()]);
+        let (roots, choices) = (stage.roots(), Default::default());
+        let mut values = Values::default();
+        values.set("token", &stage.login.token);
+        let fetch = try_template(&platform, &roots, &template, values, &choices);
+        let fetched = tokio::time::timeout(Duration::from_secs(20), fetch).await.expect("it waited on");
+        assert_eq!(fetched.as_ref().map(drop).map_err(|error| error.kind()), outcome);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -97,7 +97,9 @@ impl<'a, P: Platform> Direct<'a, P> {
     }
 
     /// Sends one request, and reads until its response is whole or the server has closed.
-    pub async fn fetch(self, method: &str, request: &[u8]) -> Result<Plaintext, Error> {
+    pub async fn fetch(mut self, method: &str, request: &[u8]) -> Result<Plaintext, Error> {
+        // A look at a byte ahead of its tag lets whoever is on the link test a guess, and nothing counts those here.
+        self.collector.stop_peeking();
         self.send(request).await?.read_all(&Pipeline::single(method)).await
     }
 }
