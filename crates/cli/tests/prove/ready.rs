@@ -5,7 +5,11 @@ use std::sync::{
     atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
-use blindnotary_client::{Budget, Client, Error, LoginSignal, Proved, Request, TemplateOptions, Tokio};
+use blindnotary_client::{
+    Advice, Budget, Client, Error, LoginSignal, Proved, Request, TemplateOptions, Tokio,
+};
+use blindnotary_wire::{Message, Reason, Refusal};
+use futures::FutureExt;
 use serde_json::json;
 
 use crate::{
@@ -42,6 +46,20 @@ impl Stage {
     fn request_through(&self, tap: &str) -> Request {
         let url = format!("https://{}/api/accounts", tap.replace("127.0.0.1", self.bank.host()));
         Request::new(&url).unwrap().header("Cookie", &self.login.cookie).unwrap()
+    }
+
+    /// A notary whose first session ends in its key exchange, as after a wrong guess.
+    fn failing_first_handshake(&self, index: usize, steps: &Steps) -> String {
+        let seen = steps.clone();
+        let first_turn = AtomicUsize::new(usize::MAX);
+        // Two turns after the server's hello, the notary has heard of the key exchange.
+        tap(self.notary(index), move |chunk| {
+            if chunk.connection == 0 && count(&seen, "handshake") > 0 {
+                first_turn.fetch_min(chunk.turn, Relaxed);
+            }
+            let cuts = chunk.connection == 0 && chunk.turn >= first_turn.load(Relaxed).saturating_add(4);
+            if cuts { Fate::Cut } else { Fate::Pass }
+        })
     }
 
     fn client_of_any_port(&self, request: &Request) -> (Client<Tokio>, Steps) {
@@ -117,17 +135,7 @@ async fn a_notary_that_fails_a_handshake_before_the_login_is_counted_against_it(
     let stage = Stage::new(1, &[]);
     for (lost_before, proves) in [(0, true), (2, false)] {
         let (client, steps) = stage.watched_client();
-        let seen = steps.clone();
-        let first_turn = AtomicUsize::new(usize::MAX);
-        // Two turns after the server's hello, the notary has heard of the key exchange.
-        let notary = tap(stage.notary(0), move |chunk| {
-            if chunk.connection == 0 && count(&seen, "handshake") > 0 {
-                first_turn.fetch_min(chunk.turn, Relaxed);
-            }
-            let cuts = chunk.connection == 0 && chunk.turn >= first_turn.load(Relaxed).saturating_add(4);
-            if cuts { Fate::Cut } else { Fate::Pass }
-        });
-        let client = client.only_notaries(vec![notary]);
+        let client = client.only_notaries(vec![stage.failing_first_handshake(0, &steps)]);
         let signal = LoginSignal::default();
         let login = async {
             signal.submitted();
@@ -140,6 +148,44 @@ async fn a_notary_that_fails_a_handshake_before_the_login_is_counted_against_it(
         assert_eq!((outcome.is_ok(), budget.spent(), count(&steps, "ready")), (proves, lost_before + 1, 0));
     }
     assert_eq!(stage.bank.exchanges().len(), 1);
+}
+
+/// A caller that starts again with a new signal would otherwise never pay for the handshake.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_notary_cannot_end_the_call_between_a_failed_handshake_and_the_login() {
+    let stage = Stage::new(2, &[]);
+    let template = stage.write_template(json!({}));
+    for is_template in [false, true] {
+        let refused = Arc::new(AtomicBool::new(false));
+        let flag = refused.clone();
+        let refuse_for_good = move |link: crate::cheater::Borrower, _| {
+            let refusal = Refusal { reason: Reason::TicketInvalid, retry_after_ms: None, others: Vec::new() };
+            link.send_message(Message::Refused(refusal));
+            flag.store(true, Relaxed);
+            async move { link.watch().await }
+        };
+        let accomplice = stage.impostor(|_| Vec::new(), refuse_for_good).await;
+        let (client, steps) = stage.watched_client();
+        let client = client.only_notaries(vec![stage.failing_first_handshake(1, &steps), accomplice]);
+        let options = TemplateOptions { bind: "loan 7".into(), ..Default::default() };
+        let logged_in = AtomicBool::new(false);
+        let login = async {
+            options.signal.submitted();
+            until("the refusal", async || refused.load(Relaxed)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+            logged_in.store(true, Relaxed);
+        };
+        let lost = if is_template {
+            let login = login.map(|()| Ok(stage.values().into()));
+            client.prove_template(&template, login, &options).await.map(|it| it.stats.sessions_lost)
+        } else {
+            prove_after(&client, &stage.request(), &options.signal, login)
+                .await
+                .map(|it| it.stats.sessions_lost)
+        };
+        assert!(logged_in.load(Relaxed), "{lost:?}");
+        assert!(matches!(lost.map_err(|error| error.advice()), Ok(1) | Err(Advice::LogInAgain)));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

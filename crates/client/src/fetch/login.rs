@@ -5,7 +5,10 @@
 
 use std::{
     future::{pending, poll_fn},
-    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
+    sync::{
+        Arc, Mutex, MutexGuard, OnceLock, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::Poll,
 };
 
@@ -62,11 +65,18 @@ impl LoginSignal {
 pub struct AwaitedLogin<'a> {
     signal: &'a LoginSignal,
     budget: OnceLock<Budget>,
+    has_permitted: AtomicBool,
 }
 
 impl<'a> AwaitedLogin<'a> {
     pub fn new(signal: &'a LoginSignal) -> Self {
-        Self { signal, budget: OnceLock::new() }
+        Self { signal, budget: OnceLock::new(), has_permitted: false.into() }
+    }
+
+    /// Whether a handshake has begun for the login, or it has lost a session. The proof must then end through the
+    /// login's own count. If a notary could end it sooner, a caller that starts again would make a wrong guess free.
+    pub fn is_at_stake(&self) -> bool {
+        self.has_permitted.load(Relaxed) || self.budget.get().is_some_and(|budget| budget.spent() > 0)
     }
 
     /// Waits for a submission beyond the `heeded` ones.
@@ -100,10 +110,9 @@ impl<'a> AwaitedLogin<'a> {
             None => early,
             Some(budget) => unblemished(budget).await,
         };
-        match permit {
-            Some(permit) => permit,
-            None => pending().await,
-        }
+        let Some(permit) = permit else { return pending().await };
+        self.has_permitted.store(true, Relaxed);
+        permit
     }
 
     /// Takes in the login, once the handshakes under way have ended, and charges it for all that failed.

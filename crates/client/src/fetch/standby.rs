@@ -47,7 +47,8 @@ enum Woken {
 
 impl<'a, P: Platform> Fetch<'a, P> {
     /// Waits for `cue`, and meanwhile keeps a session for [`run`](Self::run) to start with. An error from `cue`
-    /// calls the request off. This itself fails only where waiting can't help.
+    /// calls the request off. This itself fails only where waiting can't help, and never once the login is
+    /// [at stake](AwaitedLogin::is_at_stake).
     pub async fn stand_by<T, E>(
         &mut self,
         expected: Expected<'_>,
@@ -71,7 +72,11 @@ impl<'a, P: Platform> Fetch<'a, P> {
             }
         };
         let keeping = Box::pin(self.keep_a_session(expected, login, cue.as_mut()));
-        self.unused = along_with(keeping, rehearsal).await?;
+        self.unused = match along_with(keeping, rehearsal).await {
+            // The request's own session will meet the same failure, once the login has paid.
+            Err(_) if login.is_at_stake() => None,
+            kept => kept?,
+        };
         Ok(output(cue).await)
     }
 
