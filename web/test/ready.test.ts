@@ -132,9 +132,10 @@ for (const brand of BRANDS) {
         await post(first.bank, "/login");
         await first.counts.reaches(left === 2 ? "1" : "10");
         await first.bank.close();
+        const key = new RegExp(await first.flow.evaluate(() => location.hash));
         const asking = await market.ask(template);
         await first.page.evaluate(`void requestProof(${JSON.stringify(asking)})`);
-        await until("the tab to end", () => first.flow.isClosed());
+        await until("the tab to end", async () => (await browser.tabs(key)).length === 0);
         await browser.reset();
 
         const { flow, bank, counts } = await apply();
