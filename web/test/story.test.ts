@@ -90,7 +90,7 @@ for (const brand of BRANDS) {
       await see(flow, /Only that the total is at least 9,010[^]*Least total\s+9010, set by Ledgerlight/);
       await press(flow, "Agree and log in");
       await logIn(await browser.tab(BANK), "eve");
-      await see(flow, "At least 9,010 (the total of 2)");
+      await see(flow, /At least 9,010\s+\(the total of 2\)/);
       await press(flow, "Share");
       const { proof } = await answer();
       const lender = { trust: demo.read("trust.json"), bind: LOAN, cacert: demo.read("ca.pem") };

@@ -8,7 +8,7 @@ use std::{
 
 use blindnotary_proof::HeadStart;
 use blindnotary_session::WARM_UPS;
-use futures::future::join;
+use futures::{channel::oneshot, future::join};
 
 use crate::{Platform, platform::race};
 
@@ -17,23 +17,38 @@ const UNDISTURBED: Duration = Duration::from_millis(7);
 /// No further step is begun after this long, since the session's next message waits for it.
 const TURN: Duration = Duration::from_millis(4);
 
-/// What has been done towards a client's next proof. It is empty once that proof has begun.
+/// What has been done towards a client's next proof.
 #[derive(Default)]
-pub struct IdleWork(Mutex<Option<HeadStart>>);
+pub struct IdleWork {
+    /// It is empty once that proof has begun.
+    head_start: Mutex<Option<HeadStart>>,
+    restart: Mutex<Option<oneshot::Sender<()>>>,
+}
 
 impl IdleWork {
     /// Waits for `proof`, and on a platform that [works ahead](Platform::WORKS_AHEAD) does that meanwhile.
     pub async fn along<P: Platform, T>(&self, platform: &P, proof: impl Future<Output = T> + Unpin) -> T {
         let work = async {
-            if P::WORKS_AHEAD {
+            let mut is_wanted = P::WORKS_AHEAD;
+            while is_wanted {
+                let (restart, restarted) = oneshot::channel();
+                *self.restart.lock().unwrap_or_else(PoisonError::into_inner) = Some(restart);
                 let seeds = self.head_start().get_or_insert_default().seeds();
                 let accept = |piece: &[u8]| self.head_start().as_mut().is_some_and(|it| it.accept(piece));
                 join(platform.work_elsewhere(&seeds, accept), warm_up(platform)).await;
                 self.fill_pauses(platform).await;
+                is_wanted = restarted.await.is_ok();
             }
             pending().await
         };
         race(proof, work).await
+    }
+
+    /// Begins a new head start, because the proof that took the last one was lost with its session.
+    pub fn restart(&self) {
+        if let Some(restart) = self.restart.lock().unwrap_or_else(PoisonError::into_inner).take() {
+            _ = restart.send(());
+        }
     }
 
     /// Does on this thread whatever is left.
@@ -56,7 +71,7 @@ impl IdleWork {
     }
 
     fn head_start(&self) -> MutexGuard<'_, Option<HeadStart>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.head_start.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -65,7 +65,8 @@ impl<P: Platform> Session<'_, P> {
                 wanted.map(|(head_start, drafting)| drafting.draft(head_start, &recording)?.check(&roots));
             (recording, checked)
         });
-        let (attestation, (recording, checked)) = try_join!(self.prove_honesty(released), checked.map(Ok))?;
+        let (attestation, (recording, checked)) = try_join!(self.prove_honesty(released), checked.map(Ok))
+            .inspect_err(|_| context.idle_work.restart())?;
         Ok(Fetched { capture: Capture { recording, attestation }, answers, checked })
     }
 
