@@ -73,6 +73,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [What the marketplace's screens may take on trust](marketplace-trust.md) | Current |
 | [The browser's wait](browser-speed.md) | Current |
 | [A worker, and what is left of the browser's wait](browser-worker.md) | Current |
+| [Hiding the browser's wait, and halving its module](browser-wait.md) | Current |
 | [Python and Kotlin](bindings.md) | Current |
 
 ## Notaries

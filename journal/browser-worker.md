@@ -1,5 +1,7 @@
 # A worker, and what is left of the browser's wait
 
+The wait after a login is now far shorter, for [other reasons](browser-wait.md). The worker stays, and the cold targets are still missed.
+
 ## The problem
 
 A cold proof in Chromium was to take 1.9 s on 20/100 Mbit/s and 40 ms, and 4.2 s on a processor four times slower. The marketplace's review was to come within 2 s of the bank's data. **All three are still missed**, the last only with 32 KB of JSON.
