@@ -149,7 +149,7 @@ yet to apply. That gets no receipt.
 
 ### A restore across hosts
 
-This followed [the guide](../docs/operator.md#back-up-and-restore) on the first run's fleet, at 330,379 entries. The leader was stopped for
+This followed [the guide](../docs/log.md#back-up-and-restore) on the first run's fleet, at 330,379 entries. The leader was stopped for
 4.4 s to make a backup of 79 MB. A notary then made one more proof, and was revoked. All five replicas lost power.
 
 | Step | What happened |
