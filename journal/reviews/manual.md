@@ -11,7 +11,7 @@ Yes, but slowly. The manual had 30,764 words, and the steps of each job stood am
 - A lender trusts the fleet's operator (no notary colludes), the certificate authorities, the bank's TLS, and its own template.
 - Template: the lender's file of exact requests and fields. Hole: a hidden value that the borrower fills in. Link: the hole proved equal in all requests, which ties them to one person. Ready session: set up and handshaken, waiting seconds for the login. Receipt: a majority-signed checkpoint and a path to one entry. Pool: the notaries of one protocol version during an upgrade.
 
-The specification bore this out, with one correction. The reader took the link to be always a value in the page, but the login itself can be the link, on the word of the template's author.
+The specification's pages on the protocol, proofs, keys, the notary and the log bore this out. The reader didn't read those on the cryptography. A model keeps the whole text before it, so this shows that the facts are there, and not that a person would remember them.
 
 | Gap | Mended by |
 |---|---|
@@ -24,7 +24,7 @@ The specification bore this out, with one correction. The reader took the link t
 
 All on loopback, without systemd, a browser or a second host:
 
-- a fleet of five replicas and five notaries in two regions; both kinds of revocation; a region added to a running notary; a replica replaced; all five restored from one backup; `drain` and `keys rotate`;
+- a fleet of five replicas and five notaries in two regions; both kinds of revocation; a region given to an enrolled notary; a replica replaced; all five restored from one backup; `drain` and `keys rotate`;
 - `log audit` with its state, before and after the restore; `log check`, `list` and `dump`;
 - a fleet of 0.2.0 upgraded in the guide's steps, with an old borrower's proof after each replica;
 - `probe`, `prove`, `disclose`, and the three forms of `verify`;
@@ -43,4 +43,4 @@ The specification had two false statements: that notaries attest version 2 of th
 
 ## Shortening
 
-Shorter sentences had already cost the manual its reasons once, so this time whole topics moved. Each long guide keeps its examples, steps and reasons, and has a reference page in docs/spec with its tables of flags, limits and edge cases, mostly word for word. The cost is that the documents as a whole grew a little, since a guide now sums up what its reference says in full.
+Shorter sentences would have cost the manual its reasons, so whole topics moved instead. Each long guide keeps its examples, steps and reasons, and has a reference page in docs/spec with its tables of flags, limits and edge cases, mostly word for word. The cost is that the documents as a whole grew a little, since a guide now sums up what its reference says in full.
