@@ -36,7 +36,7 @@ If a shared session's page lacks a field, the borrower may try a session for eac
 
 - **The pause.** I looked for a wrong guess that passes the check and shows itself during the pause, when dropping the session is free. A false share spoils the keys without failing the check. But in TLS 1.2 the notary never gets Finished's tag, so it can't ask the server, and in TLS 1.3 the server's flight fails while the session still counts. A record that is planted during the pause stays in the collector, and fails on its tag if the session is used.
 - **The count.** A login waits for the handshakes under way. Cancelling, and leaving a slow notary for a spare, both drop the `Exposure`, which counts. A spare meets no server. A short secret is never sent after any loss, an early one included.
-- **A session that a relay cuts off.** `excuse` clears it only after the release, and compares the whole request record and every tag. A changed first byte is always in a whole record, so its tag is checked. Its refusal of half a record is stricter than it need be.
+- **A session that a relay cuts off.** `excuse` clears it only after the release, and compares the whole request record and every tag. A changed first byte is always in a whole record, so its tag is checked; I added `a_lost_relay_counts_if_it_first_planted_a_record`. Its refusal of half a record is stricter than it need be.
 - **A shared session that is given up** is cleared only after the same release and tags. Its first request inherits the count of free sessions.
 - **A POST is sent once.** Every free ending needs a repeatable request, and only repeatable requests are shared or looked up. The stage is `Sent` before the first byte leaves.
 - **The lookup** starts after `check_sending`. Chain, name, pins and ALPN are checked before the request leaves, and each connection serves the request that it was checked for.
@@ -49,5 +49,4 @@ If a shared session's page lacks a field, the borrower may try a session for eac
 - A caller that cancels before the login and discards its signal loses that count. Python and Kotlin can't keep one. It matters only if the notary has a say in the cancelling.
 - The extension starts to store its count before a guess is possible, but doesn't wait for the write. A page would have to close the tab within that time, and the notary needs round trips to learn the outcome. I read this code and didn't run it.
 - The extension keeps early losses by site, so another template's login at that site may be the one that pays. That takes the borrower's consent each time.
-- No test has a relay change a record and then cut the session off. That rule of `excuse` is only argued.
 - I skimmed the renames in the engine and in silent OT, and didn't review the WebSocket client or the framing of wire version 2.

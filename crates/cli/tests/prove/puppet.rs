@@ -30,6 +30,8 @@ pub struct World {
     pub servers_held: bool,
     /// How many sessions' connections to the server fail after the request, as if their relay were lost.
     pub relays_to_lose: usize,
+    /// What the first of those relays passes off as the server's before it is lost.
+    pub planted_by_relay: Vec<u8>,
     /// Whether the first notary hangs up at the same moment.
     pub cuts_with_relay: bool,
     /// How far the clock moves for each byte that is read from a notary, as on a slow link.
@@ -228,6 +230,10 @@ impl AsyncRead for Stream {
         let Self { socket, puppet, line, .. } = &mut *self;
         let mut world = puppet.world();
         if line.is_none() && world.relays_to_lose > 0 && world.steps.last() == Some(&"waiting") {
+            if let planted @ [_, ..] = &std::mem::take(&mut world.planted_by_relay)[..] {
+                buffer[..planted.len()].copy_from_slice(planted);
+                return Poll::Ready(Ok(planted.len()));
+            }
             world.relays_to_lose -= 1;
             world.lines[0].cut |= world.cuts_with_relay;
             let lost = Error::new(Kind::RelayLost, Party::Relay, "the relay stopped answering").transient();

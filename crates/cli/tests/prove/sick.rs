@@ -112,6 +112,22 @@ async fn a_lost_relay_counts_if_the_notary_withholds_its_release() {
     assert_eq!(budget.spent(), 1);
 }
 
+/// In TLS 1.3 a record's first byte can hold a guess, and losing the relay must not hide its bad tag.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_relay_counts_if_it_first_planted_a_record() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --only tls13");
+    let (client, puppet) = stage.puppet(vec![stage.notary(0).to_string()], "connecting", |_| {});
+    puppet.change(|world| {
+        world.relays_to_lose = 1;
+        world.planted_by_relay = [&[23, 3, 3, 0, 20][..], &[0; 20]].concat();
+    });
+    let budget = Budget::default();
+    let request = stage.request().budget(budget.clone());
+    let proved = puppet.show(stage.prove_with(&client, request)).finish().await.unwrap();
+    assert_eq!((proved.stats.setbacks[0].kind(), budget.spent()), ("relay_lost", 1));
+}
+
 #[test]
 fn a_way_that_stalls_during_a_survey_is_not_taken_for_a_bank_that_lacks_a_mode() {
     let mut stage = Stage::new(1, &[]);
