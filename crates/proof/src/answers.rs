@@ -69,9 +69,9 @@ pub(crate) fn walk(
         outside.reveal.extend(present.then(|| field.selector.clone()));
         answers.push(Answer::Outside { present });
     }
-    let claims_whole_list = |field: &Field, count: usize| {
-        !field.partial && (field.all || count == 0) && field.selector.searches_list()
-    };
+    let claims_no_other = |field: &Field, count: usize| !field.partial && (field.all || count == 0);
+    let claims_whole_list =
+        |field: &Field, count: usize| claims_no_other(field, count) && field.selector.searches_list();
     let may_claim = |field: &Field| (field.all || field.may_be_absent()) && claims_whole_list(field, 0);
     let has_link = request.fields().iter().any(may_claim) && response.links_to_next(tape, edition)?;
     let mut counts = vec![1; answers.len()];
@@ -88,6 +88,7 @@ pub(crate) fn walk(
                 if claims_whole_list(field, matches.len()) && (has_link || reader.links_to_next()?) {
                     reader.object("next_page", NEXT_PAGE)?;
                 }
+                reader.check_uncut(&matches, claims_no_other(field, matches.len()))?;
                 pick.map_or(Ok(()), |pick| check_row(field, pick, &mut picked, reader))?;
                 answer(template, field, &matches, reader)
             };

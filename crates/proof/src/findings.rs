@@ -1,7 +1,7 @@
 //! What a template's sessions establish, by the names of its fields and holes.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fmt,
 };
 
@@ -21,8 +21,8 @@ pub(crate) struct Findings {
     pub template: Template,
     /// The matches of each field that is shown.
     fields: HashMap<String, Vec<String>>,
-    /// How many matches each field has, in the fetch that has most.
-    counts: HashMap<String, usize>,
+    /// How many matches each field has, in each fetch.
+    counts: HashMap<String, BTreeSet<usize>>,
     /// The value of each hole that is shown. A fresh one is listed for each session apart.
     holes: BTreeMap<(String, Option<usize>), String>,
 }
@@ -65,13 +65,17 @@ impl Findings {
 
     /// Notes how many matches a field has in one session.
     pub fn add_count(&mut self, field: &Field, count: usize) {
-        let most = self.counts.entry(field.name.clone()).or_default();
-        *most = count.max(*most);
+        self.counts.entry(field.name.clone()).or_default().insert(count);
+    }
+
+    /// A field that is about all its matches, and has more of them in one fetch than in another.
+    pub fn uneven_list(&self) -> Option<&Field> {
+        self.template.fields().find(|field| field.all && self.counts[&field.name].len() > 1)
     }
 
     /// What is established about `field`, and about which of its matches.
     fn about(&self, field: &Field) -> Vec<Finding> {
-        let matches = self.counts[&field.name];
+        let matches = self.counts[&field.name].last().copied().unwrap_or(0);
         let picked = field.any && matches > 0;
         let finding = |kind, value: &str, item: Option<usize>| {
             let which = match item {

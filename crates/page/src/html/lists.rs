@@ -80,6 +80,22 @@ impl Document {
         holders
     }
 
+    /// Whether the page, read to its end, stops inside an element that one of its tags opened.
+    pub fn breaks_off(&self) -> bool {
+        let tree = self.tree();
+        let is_implied = |&id: &NodeId| {
+            !self.has_start_tag && ["html", "head", "body"].iter().any(|it| tree.node(id).value().is(it))
+        };
+        !self.left_open.iter().all(is_implied) || (self.may_be_cut && self.failure.is_some())
+    }
+
+    /// Whether the page stops inside `element`, or inside its parent, where a sign might have followed.
+    pub fn breaks_off_at(&self, element: NodeId) -> bool {
+        let tree = self.tree();
+        let parent = tree.node(element).parent().filter(|parent| !parent.value().is("body"));
+        self.left_open.iter().any(|&id| id == element || parent.is_some_and(|parent| parent.id() == id))
+    }
+
     /// Whether the page has a field for a password.
     pub fn has_password(&self, tape: &mut Tape) -> Result<bool> {
         for start in &self.tree().tags {

@@ -54,6 +54,12 @@ pub(crate) struct Document {
     ended: bool,
     /// Whether the last byte might not be the page's: neither the framing nor an end tag has said so.
     may_be_cut: bool,
+    /// Whether `<html>` or `<body>` has come. A page without them is a fragment.
+    has_start_tag: bool,
+    /// Whether `</body>` or `</html>` has come.
+    has_end_tag: bool,
+    /// If neither came, the elements that were open at the page's end. Servers frame some cut pages as whole ones.
+    left_open: Vec<NodeId>,
     /// Why it can be read no further.
     failure: Option<Error>,
     /// Unknown until the headers, a byte-order mark or the markup name it.
@@ -88,6 +94,9 @@ impl Document {
             at: start,
             ended: false,
             may_be_cut: page.may_be_cut,
+            has_start_tag: false,
+            has_end_tag: false,
+            left_open: Vec::new(),
             failure: None,
             encoding,
             outline: None,
@@ -165,13 +174,21 @@ impl Document {
                 return Err(other_encoding(escape));
             }
         }
+        let is_one_of = |tag: &Tag, names: &[&str]| {
+            names.iter().any(|it| self.is_name(&tape.bytes()[tag.name.clone()], it))
+        };
         match &token {
-            Token::End(tag) if self.is_name(&tape.bytes()[tag.name.clone()], "html") => {
-                self.may_be_cut = false
+            Token::End(tag) if is_one_of(tag, &["html"]) => {
+                (self.may_be_cut, self.has_end_tag) = (false, true)
             }
+            Token::End(tag) if is_one_of(tag, &["body"]) => self.has_end_tag = true,
+            Token::Start(tag) if is_one_of(tag, &["html", "body"]) => self.has_start_tag = true,
             Token::Eof => {
                 let problem = "the page may have been cut short: it has no length, no chunks and no </html>";
                 Kind::Selector.unless(!self.may_be_cut, problem)?;
+                if !self.has_end_tag {
+                    self.left_open = self.open_elements();
+                }
                 self.ended = true;
             }
             Token::Start(tag) if self.encoding.is_none() => self.encoding = self.meta_encoding(tape, tag)?,

@@ -34,7 +34,7 @@ pub(super) struct Element {
     pub name: LocalName,
     /// Not SVG or MathML.
     pub is_html: bool,
-    /// None if it is implied, or if it is formatting and has no attributes.
+    /// None if it is implied, or if its tag has no attributes.
     pub tag: Option<usize>,
 }
 

@@ -60,6 +60,24 @@ impl Reader<'_, '_> {
         ))
     }
 
+    /// Objects if HTML stops inside one of `matches`, or with `claims_no_other` inside any element. JSON that stops
+    /// early is refused where it is read.
+    pub fn check_uncut(&mut self, matches: &[Match], claims_no_other: bool) -> Result<()> {
+        let Some(page) = &self.document else { return Ok(()) };
+        let is_cut = |found: &Match| matches!(found.place, Place::Element(id, _) if page.breaks_off_at(id));
+        let problem = if claims_no_other && page.breaks_off() {
+            "before a further match. If this bank's pages end so, give the field \"partial\": true"
+        } else if matches.iter().any(is_cut) {
+            "within this field's element or right after it"
+        } else {
+            return Ok(());
+        };
+        self.object(
+            "changed",
+            format_args!("the page has no </body> or </html>, so it may have been cut short {problem}"),
+        )
+    }
+
     /// Whether the page has a link with the relation `next`, as HTML or a standard for JSON writes one.
     pub fn links_to_next(&mut self) -> Result<bool> {
         let edition = self.edition;

@@ -2,10 +2,10 @@
 
 use std::collections::HashSet;
 
-use blindnotary_template::{Request, Template};
+use blindnotary_template::{Field, Request, Template};
 
 use super::{HandshakeRules, check_certificate, check_server, expect, time::check_window, unmet};
-use crate::{Verified, View, error::Result};
+use crate::{Verified, View, error::Result, findings::Findings};
 
 /// Fails unless `proof` is of `expected`, and meets it.
 pub(super) fn check(expected: &Template, proof: &Verified, rules: HandshakeRules) -> Result<()> {
@@ -36,10 +36,16 @@ fn check_response_kind(request: &Request, view: &View) -> Result<()> {
 /// The checks that need the handshakes and the attestations. `proof` was made from `template`.
 pub(crate) fn check_sessions(template: &Template, proof: &Verified, rules: HandshakeRules) -> Result<()> {
     proof.views().iter().try_for_each(|view| template.check_usable_at(view.session().time_ms()))?;
+    // The verdict says "each of 12", which must not be the word of one notary.
+    if let Some(Field { name, .. }) = proof.findings.as_ref().and_then(Findings::uneven_list) {
+        return Err(unmet("notaries", format_args!("two fetches disagree on how many matches {name} has")));
+    }
+    // Any session may then have handed out a credential, and with a certificate it would have had two logins.
+    let answers_link = |request: &Request| template.link().is_some_and(|link| request.answers(link));
+    let is_tied_by_credential =
+        template.requests().len() > 1 && !template.requests().iter().all(answers_link);
     let fetches = template.fetches();
     for (request, views) in template.requests().iter().zip(proof.views().chunks(fetches)) {
-        let is_tied_by_credential =
-            template.requests().len() > 1 && !template.link().is_some_and(|link| request.answers(link));
         let rules = HandshakeRules {
             allow_no_alpn: rules.allow_no_alpn || request.allows_no_alpn(),
             require_tls13: rules.require_tls13 || request.requires_tls13(),

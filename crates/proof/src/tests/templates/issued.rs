@@ -1,6 +1,6 @@
 //! A bank whose first response hands out the credentials that its second request needs.
 
-use super::*;
+use super::{links::TLS_13, *};
 
 fn single_page() -> Value {
     json!({"version": 1, "link": "session", "link_by_login": true, "requests": [{
@@ -41,6 +41,29 @@ fn each_credential_must_be_the_one_that_the_bank_gave() {
     for mixed in [["t-bob", "c-ann", "s-ann"], ["t-ann", "c-bob", "s-ann"], ["t-ann", "c-ann", "s-bob"]] {
         refused(visit(mixed).lie(), Kind::Disclosure, UNPROVED);
     }
+}
+
+/// The borrower chooses each session's version of TLS, and only TLS 1.3 hides a client's certificate.
+#[test]
+fn a_credential_is_not_tied_by_a_session_that_may_have_had_a_certificate() {
+    let mut template = single_page();
+    template["link"] = json!("customer");
+    template["requests"][0]["fields"]["id"] = json!({"select": "/id", "equals": "{{customer}}"});
+    template["requests"][1]["headers"].as_object_mut().unwrap().remove("Cookie");
+    let prove = |flags| {
+        let (first, second) = (World::in_mode(TLS_13, flags), World::new());
+        let authorities = format!("{}{}", first.bank.ca_pem(), second.bank.ca_pem());
+        let mut loan = Loan { world: first, ..Loan::new(template.clone()) };
+        let body = r#"{"name":"Ann","id":"«7»","bearer":"«t»","guard":"«c»"}"#;
+        loan.fetch(get("/boot", "Cookie: S=«s-ann»\r\n", body));
+        loan.world.bank = second.bank;
+        loan.world.mode = second.mode;
+        loan.world.roots = crate::Roots::from_pem(authorities.as_bytes()).unwrap();
+        loan.fetch(get("/money", "Authorization: Bearer «t»\r\nX-Csrf: «c»\r\n", r#"{"balance":«9000»}"#))
+            .lie()
+    };
+    assert!(prove("--only tls13").is_ok());
+    refused(prove("--only tls13 --client-certificate optional"), Kind::Policy, "asked for a certificate");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use blindnotary_trust::{Role, SigningKey, testing::Fleet};
 use super::*;
 use crate::{Statement, Timed};
 
-const TLS_13: Mode = Mode { suite: Suite::Tls13Aes128, group: Group::P256 };
+pub(super) const TLS_13: Mode = Mode { suite: Suite::Tls13Aes128, group: Group::P256 };
 
 /// Each response says whose it is.
 pub(super) fn by_field() -> Loan {
@@ -198,6 +198,25 @@ fn two_notaries_must_each_have_fetched_the_same() {
     loan.fetch(honest());
     loan.sessions.push(loan.sessions[0].clone());
     refused(loan.lie(), Kind::Statement, "one session twice");
+}
+
+#[test]
+fn one_notary_cannot_lengthen_a_list() {
+    for field in [json!({"all": true, "at_least": "3000"}), json!({"sum": true, "at_least": "3000"})] {
+        let mut template = json!({"version": 1, "notaries": 2, "requests": [
+            {"url": "https://harbor.test/", "fields": {"pay": field}}
+        ]});
+        template["requests"][0]["fields"]["pay"]["select"] = json!("$.pay[*]");
+        let mut loan = Loan::new(template);
+        let [one, three] =
+            ["«3000»", "«3000»,«3000»,«3000»"].map(|it| get("/", "", &format!(r#"{{"pay":[{it}]}}"#)));
+        let mut both = |first: &Exchange, second: &Exchange| {
+            change_notary(loan.fetch(first.clone())).fetch(second.clone()).lie()
+        };
+        refused(both(&one, &three), Kind::Policy, "how many matches pay has");
+        refused(both(&three, &one), Kind::Policy, "how many matches pay has");
+        assert_eq!(report(both(&three, &three))["findings"][0]["matches"], 3);
+    }
 }
 
 #[test]

@@ -70,7 +70,7 @@ fn a_list_with_a_next_page_is_whole_only_on_the_authors_word() {
     let rows = |rel| {
         fetched(
             json!({"a": {"select": "css:#l li", "all": true}}),
-            &format!("<ul id=l><li>1</ul><a rel={rel}>"),
+            &format!("<ul id=l><li>1</ul><a rel={rel}></a>"),
         )
     };
     refused(rows("next").prove(), Kind::Selector, "next one");

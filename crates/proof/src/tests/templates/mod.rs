@@ -1,6 +1,7 @@
 //! Borrowers who don't meet a template, or whose friend does, and who prove as much as is true.
 
 mod caches;
+mod cuts;
 mod fields;
 mod guards;
 mod holes;
