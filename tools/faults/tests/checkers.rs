@@ -196,6 +196,10 @@ const TIMING: &[Doctoring] = &[
         record.history.readings.iter_mut().for_each(|reading| reading.answer = Answer::Nothing);
         record.history.halts_declared = true;
     }),
+    ("another region, waited 11.00 s", |record| {
+        finished(record).far = true;
+        proved(record).ended += 11_001;
+    }),
     ("not hit, waited 6.00 s", |record| proved(record).ended += 6001),
     ("lost their notary, waited 6.00 s", |record| {
         finished(record).reply_lost = true;

@@ -11,6 +11,8 @@ use crate::record::{Answer, Effect, Errand, Kind, Ms, Outcome, Reading, Record};
 const STALL_LIMIT_MS: Ms = 2000;
 /// The longest wait for a proof, whether or not the record shows that a fault hit the borrower.
 const WAIT_LIMIT_MS: Ms = 5000;
+/// The longest wait of a borrower whom another region serves. A session's 26 round trips take 5 s more at 200 ms.
+const FAR_WAIT_LIMIT_MS: Ms = 10_000;
 /// A pause between receipts that is shorter than this is no stall.
 const STALL_MS: Ms = 250;
 /// Notaries and borrowers take this long to notice that a halted log is back.
@@ -89,7 +91,6 @@ pub fn timing(record: &Record) -> Verdict {
             // Its link alone takes longer than the limit, but it must not fail.
             weak.push(errand);
         } else if is_far(errand) {
-            // Likewise, the way to another region.
             far.push(errand);
         } else if errand
             .calls
@@ -113,7 +114,6 @@ pub fn timing(record: &Record) -> Verdict {
     }
     verdict.spread("POSTs that kept their session", waits(&posts));
     verdict.spread("borrowers on weak links", waits(&weak));
-    verdict.spread("borrowers served by another region", waits(&far));
     let is_untroubled = |errand: &&&Errand| cause(record, &(errand.began..errand.ended)).is_empty();
     let strayed = far.iter().filter(is_untroubled).count();
     let untroubled = strayed + calm.iter().chain(&posts).filter(is_untroubled).count();
@@ -129,13 +129,14 @@ pub fn timing(record: &Record) -> Verdict {
             );
         }
     }
-    for (what, judged) in [
-        ("borrowers not hit", calm),
-        ("borrowers who lost their notary", by_notary),
-        ("borrowers during an election", by_leader),
+    for (what, judged, limit) in [
+        ("borrowers not hit", calm, WAIT_LIMIT_MS),
+        ("borrowers who lost their notary", by_notary, WAIT_LIMIT_MS),
+        ("borrowers during an election", by_leader, WAIT_LIMIT_MS),
+        ("borrowers served by another region", far, FAR_WAIT_LIMIT_MS),
     ] {
         verdict.spread(what, waits(&judged));
-        for errand in judged.iter().filter(|errand| wait(errand) > WAIT_LIMIT_MS) {
+        for errand in judged.iter().filter(|errand| wait(errand) > limit) {
             let id = errand.id;
             let wait = spell(wait(errand));
             let cause = cause(record, &(errand.began..errand.ended));
