@@ -31,7 +31,9 @@ def broken_links(page: Path) -> list[str]:
 
 
 def missing_tests(page: Path, functions: set[str]) -> list[str]:
-    names = re.findall(r"`(?:\w+::)*(?!blindnotary_)([a-z0-9]+(?:_[a-z0-9]+){4,})`", read(page))
+    names = re.findall(
+        r"`(?:\w+::)*(?!blindnotary_)([a-z0-9]+(?:_[a-z0-9]+){4,})`", read(page)
+    )
     return [f"{page}: no test {name}" for name in names if name not in functions]
 
 

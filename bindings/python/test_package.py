@@ -50,7 +50,9 @@ class Package(unittest.TestCase):
         self.assertEqual(verdict.fields, {"holder": read("ann.name")})
         self.assertEqual(verdict.at_least, {"checking": "5000"})
         self.assertEqual(len(verdict.sessions), 2)
-        self.assertEqual((verdict.tls_versions, verdict.cautions), (["TLS 1.2"] * 2, []))
+        self.assertEqual(
+            (verdict.tls_versions, verdict.cautions), (["TLS 1.2"] * 2, [])
+        )
         self.assertIn("token", verdict.chosen)
         self.assertRegex("\n".join(verdict.findings), "is at least 5000")
         self.assertRegex("\n".join(verdict.also_shown), "CHECKING")
@@ -107,7 +109,9 @@ class Package(unittest.TestCase):
     def test_a_proof_advises_a_new_login_once_a_session_was_lost(self) -> None:
         headers = {"Authorization": f"Bearer {read('eve')}"}
         name = Disclosure(reveal=["/name"])
-        self.assertIsNone(PROVER.prove(PageRequest(url=URL, headers=headers), name).advice)
+        self.assertIsNone(
+            PROVER.prove(PageRequest(url=URL, headers=headers), name).advice
+        )
         with self.assertRaises(Failure):
             PROVER.prove(PageRequest(url=f"{URL}?cut=9", headers=headers), name)
         proof = PROVER.prove(PageRequest(url=URL, headers=headers), name)

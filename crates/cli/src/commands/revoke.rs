@@ -63,7 +63,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         trust.revocations().iter().map(|it| format!("{} is {}.\n", it.name, it.scope)).collect();
     output.result(
         &json!({ "revocations": trust.revocations(), "published": !args.offline }),
-        format_args!("{lines}{next} Give lenders the new {TRUST_FILE}."),
+        format_args!("{lines}{next} Unless the member was only retired, give lenders the new {TRUST_FILE}. Take its address out of fleet.toml, if it is there."),
     )
 }
 

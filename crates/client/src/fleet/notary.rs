@@ -115,6 +115,13 @@ impl<P: Platform> Notary<P> {
             let DialError { error, .. } = failure(Kind::Unreachable, worth_retrying, cause);
             DialError { error: error.transient(), worth_retrying }
         };
+        let other_version = |cause: &dyn std::fmt::Display| {
+            failure(
+                Kind::Version,
+                false,
+                &format_args!("{cause}; update this program, or list notaries of its release"),
+            )
+        };
         let started = platform.now();
         let greet = async {
             let stream =
@@ -142,7 +149,7 @@ impl<P: Platform> Notary<P> {
                         "it speaks version {} of the protocol, and this program {VERSION}",
                         greeting.protocol
                     );
-                    Err(failure(Kind::Version, false, &cause))
+                    Err(other_version(&cause))
                 }
                 Ok(Message::Greeting(greeting)) => {
                     let notary = Self {
@@ -160,9 +167,7 @@ impl<P: Platform> Notary<P> {
                     Ok((notary, Reply::of(certificate.name(), greeting)))
                 }
                 Ok(_) => Err(failure(Kind::NotaryMisbehaved, false, &"it sent no greeting")),
-                Err(Fault::Frame(error @ FrameError::Version { .. })) => {
-                    Err(failure(Kind::Version, false, &error))
-                }
+                Err(Fault::Frame(error @ FrameError::Version { .. })) => Err(other_version(&error)),
                 Err(fault) => Err(unreachable(&fault, true)),
             }
         };

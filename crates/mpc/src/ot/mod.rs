@@ -5,7 +5,7 @@
 //!
 //! A cheating holder can test a guess at n bits of `delta`, and passes with probability 2^-n. So a keeper must
 //! never be used after one of its checks has failed. One that guesses the first tree's part can choose every
-//! bit of a batch, so the bits are fixed only by the batch's message. docs/primitives.md is the specification.
+//! bit of a batch, so the bits are fixed only by the batch's message. docs/spec/primitives.md is the specification.
 
 mod base;
 mod reverse;

@@ -5,7 +5,7 @@
 //! for each position the first gets a random bit and a MAC, and the second a key: `mac = key ^ bit * delta`.
 //!
 //! OT extension punctures the forest by oblivious transfer, at a secret `delta`. VOLE-in-the-head opens it at
-//! a hashed one. docs/primitives.md is the specification.
+//! a hashed one. docs/spec/primitives.md is the specification.
 
 mod expand;
 mod forest;
