@@ -72,6 +72,18 @@ the effect remained. All replicas share that machine, and one follower is missin
 | A sync every megabyte | 8.9 | 16.1, 15.0 |
 | One sync, on tmpfs | 7.6 | 13.4, 12.9 |
 
+On separate 4-core machines the effect was small: from 11 to 13 ms to at most 14.3. There the rejoin itself missed its
+target under load, at 590,000 entries a second. Idle it made 1.04 million, all that the link of 110 MB a second gave. Each
+figure is one run, and I didn't find what the load takes from it.
+
+## Power cuts
+
+A lone replica with 1.9 million entries from 0.2.0 lost power seven times, on a disk that drops unsynced writes: three times
+in the middle of a segment of its conversion, once just after the new label, and three times while sealing under load. Every
+half-written file vanished. The conversion kept all entries, and after each sealing the replica had more than it had last
+been seen to sign. The
+final audit passed.
+
 ## The audit
 
 An audit must remember 15 minutes of sessions and every key, which is gigabytes at our targets, and all sessions after a
@@ -86,4 +98,5 @@ processors waited 110 s for their host, against 6 s, and its eight checking thre
 
 Every piece of disk work is a short job with a known start. A replica with a job older than 2 s isn't ready, and after 10 s
 it takes no more requests. I considered exiting instead, but a pause of shared storage would then end all replicas at once,
-and a thread that is stuck in the kernel holds up the exit anyway.
+and a thread that is stuck in the kernel holds up the exit anyway. A replica whose sealing hung for a minute, at 5,000
+attestations a second, stayed under 120 MB.
