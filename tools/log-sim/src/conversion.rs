@@ -46,11 +46,16 @@ fn an_old_folder_survives_a_power_cut_at_any_point_of_its_conversion() {
 
     for calls in 0.. {
         let mut finished = false;
-        for seed in 0..3 {
+        for seed in 0..6 {
             testbed::copy_folder(SAMPLE.as_ref(), folder).unwrap();
             let disk = Rc::new(RefCell::new(Disk::holding(folder).unwrap()));
             disk.borrow_mut().stop_after(calls);
             finished = disk::with(&disk, || open(folder)).is_ok();
+            if seed >= 3 {
+                // Only the process is killed here, and the power lasts until the next has opened the folder.
+                disk.borrow_mut().resume();
+                assert_eq!(disk::with(&disk, || open(folder)).unwrap(), whole);
+            }
             let mut rng = SmallRng::seed_from_u64(u64::from(calls) << 8 | seed);
             disk.borrow_mut().lose_power(folder, &mut rng).unwrap();
             drop(disk);

@@ -157,6 +157,8 @@ impl Folder {
             }
             write_label(path, label.root, label.id)?;
         }
+        // A killed process may not have synced the label's name, and a power cut would bring the old label back.
+        disk::sync_folder(path)?;
         OLD_PARTS.iter().try_for_each(|part| remove(&path.join(part)))?;
         Ok(folder)
     }

@@ -88,7 +88,10 @@ impl Ledger {
     pub fn install(&self, head: &Head, note: &impl Serialize) -> io::Result<()> {
         let staged = &mut *self.staged.lock();
         let tip = self.staged_tip(staged, head)?;
-        *staged = Segment::new(0, self.height);
+        // A later snapshot may already have been checked against the entries beyond this one.
+        if staged.end() <= head.checkpoint.size {
+            *staged = Segment::new(0, self.height);
+        }
         let writing = self.saved.lock();
         let _replaced = std::mem::replace(&mut *self.tip.write(), tip);
         drop(writing);

@@ -285,6 +285,23 @@ fn a_catch_up_may_be_interrupted_and_overtaken() {
     assert_eq!(follower.path(7, 300).unwrap(), leader.path(7, 300).unwrap());
 }
 
+/// A new leader's snapshot may be checked while the last leader's still waits for the disk.
+#[test]
+fn installing_one_snapshot_keeps_what_was_staged_for_a_later_one() {
+    let fleet = Fleet::new();
+    let dir = tempfile::tempdir().unwrap();
+    let [leader, follower] = ["leader", "follower"].map(|name| open(&fleet, &dir.path().join(name), 4));
+    let entries = commitments(&fleet, 40);
+    let heads = [0..35, 35..40].map(|range| {
+        apply_all(&leader, &entries[range]);
+        leader.head()
+    });
+    stage(&follower, 0, &entries);
+    heads.iter().for_each(|head| follower.check_staged(head).unwrap());
+    heads.iter().for_each(|head| follower.install(head, &()).unwrap());
+    assert_eq!(follower.entries(0..40).unwrap(), entries);
+}
+
 #[test]
 fn only_the_same_entries_mend_a_segment() {
     let fleet = Fleet::new();
