@@ -79,6 +79,11 @@ impl Source {
     }
 }
 
+/// Two addresses may lead to the same seat.
+fn seat_count<'a>(sources: impl Iterator<Item = &'a Source>) -> usize {
+    sources.map(|source| source.seat).collect::<BTreeSet<_>>().len()
+}
+
 /// Each address, with its replica or the reason why that is left out.
 struct Sources<'a> {
     addresses: &'a [String],
@@ -102,8 +107,7 @@ impl Sources<'_> {
 
     /// How many seats answer and hold at least `size` entries.
     fn seats_with(&self, size: u64) -> usize {
-        let holders = self.answering().filter(|source| source.head.size >= size);
-        holders.map(|source| source.seat).collect::<BTreeSet<_>>().len()
+        seat_count(self.answering().filter(|source| source.head.size >= size))
     }
 
     /// The latest cosigned checkpoint, and how many seats make a quorum. Fails unless that many answer.
@@ -207,8 +211,11 @@ async fn read_all(
 ) -> Result<u64, AuditError> {
     let violation = |why| Err(AuditError::Violation(why));
     let (mut cosigned, mut quorum) = sources.quorum()?;
-    if sources.longest() < mirror.size() {
-        return violation(format!("the log has shrunk to {} entries", sources.longest()));
+    // A quorum held what earlier audits saved. Any quorum includes one of those seats, so it can't merely lag.
+    let shorter = || sources.answering().filter(|source| source.head.size < mirror.size());
+    if seat_count(shorter()) >= quorum {
+        let size = shorter().map(|source| source.head.size).max().unwrap_or(0);
+        return violation(format!("the log has shrunk to {size} entries"));
     }
     mirror.check_room(cosigned.size)?;
     while let from = mirror.size()

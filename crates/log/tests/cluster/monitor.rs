@@ -123,6 +123,10 @@ async fn the_audit_finds_two_histories() {
     let log = blindnotary_log::LogClient::connect(&config.replicas, &notary.credentials);
     log.ready(deadline()).await.unwrap();
     log.append(&Entry::KeyRegistered(Box::new(notary.key.certificate().clone())), deadline()).await.unwrap();
+    // So far it looks like a quorum that was restored from a backup, beside a replica that was left running.
+    let both = [&cluster.addresses[..], &config.replicas].concat();
+    let restored = audit_from(&state, &both, root, |_, _| ()).await;
+    assert!(restored.unwrap_err().to_string().starts_with("the log has shrunk to 1 entries"));
     log.commit(notary.session(0), [0; 32], deadline()).await.unwrap();
 
     // The twin alone is a sound log, but not the one that was audited before.
