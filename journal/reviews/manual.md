@@ -43,4 +43,8 @@ The specification had two false statements: that notaries attest version 2 of th
 
 ## Shortening
 
-Shorter sentences would have cost the manual its reasons, so whole topics moved instead. Each long guide keeps its examples, steps and reasons, and has a reference page in docs/spec with its tables of flags, limits and edge cases, mostly word for word. The cost is that the documents as a whole grew a little, since a guide now sums up what its reference says in full.
+Shorter sentences would have cost the manual its reasons, so whole topics moved instead. Each long guide keeps its examples, steps and reasons, and has a reference page in docs/spec with its tables of flags, limits and edge cases, mostly word for word. The cost is that the documents as a whole grew, since a guide now sums up what its reference says in full.
+
+| Words, by `wc -w` | Before | After |
+|---|--:|--:|
+| The guides, without README.md and performance.md | 28,124 | 15,639 |
