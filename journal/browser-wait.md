@@ -50,7 +50,9 @@ It had grown from 10.2 to 12.3 MB. In an earlier build 3.6 MB was `core`, with t
 | One unit and fat LTO; optimised for size, but for the arithmetic | 5.4 | 2.3 | The lender's proof took 0.83 s against 0.73, in nine alternated runs each |
 | **The same, with `page` and `proof` optimised for speed too** | 5.9 | 2.5 | 2.71 (2.64–2.95) |
 
-The first and last rows are six alternated runs each. The build now takes about a minute longer. About 0.5 MB of the compressed module is data. Not tried: `wasm-opt`, and a smaller module that only verifies.
+The first and last rows are six alternated runs each. A second series of nine gave 2.72 s (2.46–3.28) and 2.86 (2.53–3.12). **So the small module may be 0.1 s slower**, which is within the spread, and about what its megabyte saves on a first visit at 100 Mbit/s. Optimising everything for speed, in one unit, gave 8.3 MB and 3.1 with gzip, and 2.89 s (2.34–3.36) in that series, so we didn't take it. A quiet machine should settle this.
+
+The build now takes about a minute longer. About 0.5 MB of the compressed module is data. Not tried: `wasm-opt`, and a smaller module that only verifies.
 
 ## Failover
 
