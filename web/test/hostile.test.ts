@@ -433,7 +433,7 @@ for (const brand of BRANDS) {
       const { flow, answer } = await begin(browser, market.origin, await market.ask(template), "ann");
       await see(flow, "The details couldn't be read");
       await press(flow, "Details");
-      await see(flow, /would show the value of the token in the field note/);
+      await see(flow, /would show the value of the hole token/);
       await press(flow, "Back to Ledgerlight");
       assert.deepEqual(await answer(), { status: "not_shared" });
     });
