@@ -73,3 +73,32 @@ Honest pages that are refused: `<b>6 000,00</b> kr` and `<b>$6</b> today.` (both
 ## Files as people save them
 
 I tried 44 rewritings of a template, 25 of a client.toml and 24 of a trust.json. None crashed or was misread. Those refused break JSON, TOML or a type, and the message names the cause. A title with other characters gives another hash, as it should.
+
+## A second review: the server, filters, sums and the fleet's page
+
+Model-reviewed, by another model that wrote none of the fixes, for the kinds that the first review had left. I ran the commands, built shortly before the release was numbered 0.3.0, against a loopback fleet and my own servers. Most refusals came from `prove`. I didn't alter a prover, so they don't show that `verify` would refuse too. The checks of TLS and of inputs did reach `verify`.
+
+### Found
+
+| Input | Result |
+|---|---|
+| `<span style="vertical-align:super">5</span> 300,00 €`, or the same with `<small>` or a class | **Meets 5,000.** The fix for footnotes knows only `sup` and `sub`. Stated in selector-rules.md |
+| An issuer's key with two certificates. The server sends the revoked one, and the borrower supplies the other | Passes `--crl`, since that path is valid. Stated in verify.md |
+| A server's own certificate whose key usage doesn't allow signing | Passes, as tls.md already says |
+| A wrong extended key usage, a broken name constraint, a forged revocation list | Refused, but in the library's words, such as `RequiredEkuNotFoundContext(…)` |
+
+### What held
+
+- **ALPN.** In TLS 1.2 and 1.3: no answer, four answers that weren't offered, and in 1.2 an answer only after renegotiating. `--require-tls13` holds with a template, a URL and `--inspect`.
+- **Tickets.** No hello that I recorded asks for one. A proof made by 0.2.0 gets the caution, and `--refuse-tls-tickets` refuses it.
+- **Intermediates.** Nine issuers, seven of them bad, each sent by the server, by a template and by `--intermediate`. None became a root for the lender, even where the borrower trusted it. Stale, forged, delta and wrong-shard revocation lists don't cover a certificate that names its shard.
+- **Filters.** 59 pages of JSON and HTML with marked text, most with `sum` and some in a shared session. I searched the proof's bytes and `--inspect`. Whatever marked text the lender could read was in the borrower's preview too. From rows that weren't selected, that was a number with an exponent (`77123E0`), an escape and the text before it, and an entity. Names of tags and attributes show, and so does a `style` on or around a field, as pages.md says. Two three-letter marks occurred in the bytes of proofs of about 200 KB but not in `--inspect`, which I put down to chance.
+- **Sums.** 44 pages: signs outside a row's element, nested matches, renamed keys, nulls, negative debts, a next page, and amounts of 2^64 and 2^128. None misled.
+- **Inputs.** 22 tries. A value out of range or oddly spelled is refused, `--var` and a pasted URL can't change one, and a proof with other values doesn't meet the lender's template.
+- **The fleet's page.** It turns red and names the cause for a relay and a notary that were enrolled after it began and then killed, for frozen notaries, and for one, two and three dead replicas.
+
+### The known cases
+
+I ran all 50 again. Two still give the proof that they gave before, because only a template's author can know better: a debit flag in another field, and pesos under a template that tests no currency. The guides now test both. A server that renegotiates is still refused, and `probe` admits that it can't see that. A missing intermediate needs `--intermediate` or the template's key. The rest are refused, or say or hide what they should.
+
+For the case of GraphQL's stored queries I used a stand-in for Apollo: the hash stays undecided, and can't be made a hole. Four cases now stop at an undecided value or at the link, before the rule that they were written for. I rewrote them to get further, and the `=` in a cookie, the upload, and the token and the hidden field sent to the lender's host are each refused by their own rule.
