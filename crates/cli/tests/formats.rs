@@ -167,3 +167,36 @@ fn the_settings_of_version_2_load() {
     let signer = "42feee1750d07b4934f58e8dbc8af1c3d81c024f2a484ab41192f5f31811ef9b";
     assert!(succeed(&dir, "template check template.json").to_string().contains(signer));
 }
+
+/// The template's two requests share a session, through each of two notaries. The POST has the marker behind it.
+/// All are on P-384.
+#[test]
+fn the_proofs_of_version_3_verify_and_their_captures_give_new_ones() {
+    let dir = copy("v3");
+    let lender = "--trust trust.json --cacert ca.pem --bind loan-1042";
+    succeed(&dir, "disclose template.capture -o new.proof");
+    for proof in ["template.proof", "new.proof"] {
+        let report =
+            succeed(&dir, &format!("verify {proof} {lender} --template template.json --max-age any"));
+        assert_eq!([&report["valid"], &report["fields"]["holder"]], [&json!(true), &json!("Ann Archer")]);
+        assert_eq!(report["at_least"], json!({"checking": "5000"}));
+        let sessions = report["sessions"].as_array().unwrap();
+        assert_eq!(Vec::from_iter(sessions.iter().map(|it| &it["position"])), [0, 0, 1, 1]);
+    }
+    succeed(&dir, "disclose marker.capture --reveal /name --reveal-request-body -o new.proof");
+    for proof in ["marker.proof", "new.proof"] {
+        let report = succeed(&dir, &format!("verify {proof} {lender} --server harbor.test --inspect"));
+        assert_eq!([&report["request"]["method"], &report["fields"]["/name"]], ["POST", "Bennett Lindqvist"]);
+    }
+}
+
+#[test]
+fn settings_with_regions_load() {
+    let dir = copy("v3");
+    let notary = NotaryConfig::load(&dir.path().join("notary.toml")).unwrap();
+    let borrower = Config::from_toml(&read(&dir, "client.toml")).unwrap();
+    assert_eq!(borrower.notaries[0], format!("eu={}", notary.advertise));
+    let fleet = FleetDir::load(dir.path()).unwrap();
+    assert_eq!(fleet.listed(&fleet.notaries), borrower.notaries);
+    Client::new(&borrower).unwrap();
+}

@@ -187,6 +187,11 @@ fn describe(error: webpki::Error, name: &ServerName) -> CertificateError {
         UnsupportedSignatureAlgorithmContext(_) | UnsupportedSignatureAlgorithmForPublicKeyContext(_) => {
             CertificateError::Other("its chain uses an unsupported signature algorithm".into())
         }
+        RequiredEkuNotFoundContext(_) => CertificateError::Other("it is not meant for a server".into()),
+        NameConstraintViolation => CertificateError::Other("its issuer may not certify that name".into()),
+        InvalidCrlSignatureForPublicKey => {
+            CertificateError::Other("a revocation list's signature is wrong".into())
+        }
         other => CertificateError::Other(other.to_string()),
     }
 }
