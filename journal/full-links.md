@@ -99,3 +99,7 @@ the protocol states the bulk that it sends, beside its demand for committed bits
 download in all six modes, and a test keeps it within about 3%. Processor time is those bytes times a rate that the notary
 learns. Memory is still an estimate, though one formula for all modes: 14.0, 24.1 and 23.0 MB for 2 KB, where the heap
 had shown 13.9, 22.6 and 20.9.
+
+## A cut link is not a full one
+
+The check under faults cut one region off for 8 s. After the cut had healed, its notaries stayed nearly shut for 18 s, with hints of 12 to 18 s, and 180 borrowers failed. While nothing was delivered, fewer sessions had always got "the same total", so the window had closed to its least, and the dead sessions held its places. None of our simulated links had ever fallen to zero. A second in which nothing at all is acknowledged now lifts the window, and doesn't count towards the verdict of a sick link.

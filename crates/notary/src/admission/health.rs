@@ -42,7 +42,8 @@ impl Health {
     pub fn observe(&mut self, now: Duration, rate: f64) -> bool {
         // Acknowledgements come in large steps, so one sample alone can look fast.
         let is_clear = f64::midpoint(std::mem::replace(&mut self.last_rate, rate), rate) >= HEALTHY;
-        self.slow_samples += u32::from(self.witnesses > 0);
+        // A link that delivers nothing is cut. Borrowers see that themselves, and a verdict would outlast the cut.
+        self.slow_samples += u32::from(self.witnesses > 0 && rate > 0.0);
         let is_decided = is_clear || self.witnesses >= WITNESSES && self.slow_samples >= SAMPLES;
         if is_decided {
             self.sick_until = if is_clear { now } else { now + VERDICT };

@@ -140,6 +140,17 @@ fn a_link_that_degrades_and_recovers_is_followed() {
 }
 
 #[test]
+fn a_link_that_was_cut_is_not_taken_for_a_full_one() {
+    let history = simulate(50, |second| match second {
+        20..28 => World { link_mbit: 0.0, ..CALM },
+        _ => World { link_mbit: 2000.0, arrivals: 12.0, ..CALM },
+    });
+    assert!(
+        history[28..].iter().all(|second| second.refused == 0.0 && second.most_held == 0 && !second.sick)
+    );
+}
+
+#[test]
 fn borrowers_who_are_slow_by_themselves_cost_the_others_little() {
     // With half of them poor, they take half of the bytes, and only experiments show that the link isn't full.
     for (poor, tolerated) in [(0.0, 0.0), (0.02, 0.0), (0.1, 0.0), (0.5, 0.05)] {

@@ -95,6 +95,11 @@ impl Window {
 
     pub fn observe(&mut self, sample: Sample) {
         tracing::trace!(?sample, limit = self.limit, "the link");
+        // A full link delivers something. One that delivers nothing is cut, and holding sessions back won't mend it.
+        if sample.rate == 0.0 && sample.running >= 1.0 {
+            *self = Self { suspicious: self.suspicious, ..Self::default() };
+            return;
+        }
         let on_link = sample.running - sample.queued;
         let pace = sample.pace * sample.running / on_link.max(1.0);
         let is_binding = sample.held >= 1.0;
