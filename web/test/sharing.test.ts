@@ -37,8 +37,12 @@ before(async () => {
 beforeEach(() => market.reset());
 
 after(async () => {
-  await browser.driver.close();
-  await stopAll();
+  // A fleet that outlived a failed start would keep this process from ending.
+  try {
+    await browser.driver.close();
+  } finally {
+    await stopAll();
+  }
 });
 
 /** Calls a function of the package in the browser, and resolves with its proof. */

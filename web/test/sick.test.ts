@@ -17,8 +17,12 @@ before(async () => {
 });
 
 after(async () => {
-  await browser.driver.close();
-  await stopAll();
+  // A fleet that outlived a failed start would keep this process from ending.
+  try {
+    await browser.driver.close();
+  } finally {
+    await stopAll();
+  }
 });
 
 for (const [node, at] of [
