@@ -218,7 +218,12 @@ impl Desk {
             Entry::Commitment { session, .. } | Entry::Attestation { session, .. } => owns(caller, session),
             Entry::KeyRegistered(key) => key.node() == caller,
             &Entry::KeyRetired { key_id } => {
-                let key = core.read(move |ledger| ledger.key(key_id)).await?.ok_or(Refusal::KeyNotActive)?;
+                let find = move |ledger: &Ledger| ledger.key(key_id);
+                if core.read(find).await?.is_none() {
+                    // Only a leader that can still commit can say that there is no such key.
+                    self.issuer.submit(None).await?;
+                }
+                let key = core.read(find).await?.ok_or(Refusal::KeyNotActive)?;
                 key.node() == caller || caller.role() == Role::Operator
             }
             // The root's signature is the authority, and the judge checks it.
