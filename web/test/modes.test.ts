@@ -14,7 +14,7 @@ let demo: Demo;
 before(async () => (demo = await startDemo()));
 after(stopAll);
 
-for (const only of ["tls13,x25519", "aes256"]) {
+for (const only of ["tls13,x25519", "aes256", "p384"]) {
   test(`proves and verifies a page from a server that has only ${only}`, async () => {
     const port = await freePort();
     const server = `harbor.test:${port}`;
