@@ -37,6 +37,23 @@ Faking the signatures would have saved that third, at the price of a build in wh
 Twelve machines of eight cores ran most of them, in a debug build, at about 11 seeds a second each. I read the logs of
 all 13 failures. Some changes alter a seed's trace, so its passing afterwards shows little: the second row is the evidence.
 
+### A second run, on the finished log
+
+After [a review](reviews/sealed-log.md) had mended three more faults, 116,500 fresh seeds ran in a debug build, and two failed.
+Neither lost or moved an entry. The two commits differ only in how an audit treats its saved state.
+
+| Commit | Seeds | Where | Failed |
+|---|--:|---|--:|
+| 0ac7ebb | 85,500, in six ranges from 24,400,000 to 25,011,999 | Six machines of eight cores, about 18 core-hours | 2 |
+| 3d609f0 | 31,000, from 10,000,000 | Eight cores of a busy machine, about 4 core-hours | 0 |
+
+| Seed | Why it fails | State |
+|---|---|---|
+| 24404786 | **A deposed leader refused to retire a key.** It thawed, applied its own last entries, and so took itself for the leader. Its successor had registered the key, and it answered "not active" from its own ledger. A notary takes that as final, so the key, whose secret it has erased, stays active in the log until that notary restarts. The same code is in 0.2.0 | Open. Committing an empty batch before that refusal mends it: with those five lines the seed passes, as do 1,500 others and the cluster tests |
+| 24702725 | **The scenario broke its own limit.** A status that was on its way when a replica was wiped and restarted in the same instant was taken for the new process's. That replica thus seemed to serve, a second of three disks was wiped, and the log halted, as it must | Open, in the simulation: `look` should drop the answer of an earlier process |
+
+Seeds 1253978 and 2320747, which had come near the limit of 30 s, pass on 3d609f0.
+
 ## What it found
 
 | Seed | Finding | Change |

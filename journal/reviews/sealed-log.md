@@ -17,6 +17,9 @@ empty disk catches up before it votes or answers. It is no outside audit.
 After 2 or 3 the replica would have set its folder aside and copied the log again, which uses up the one old disk that the
 log bears. A log of one or two replicas would have refused to start.
 
+The reading missed a fourth, which [a long run of seeds](../log-simulation.md#a-second-run-on-the-finished-log) then found:
+a deposed leader may refuse to retire a key.
+
 ## The floor, and a learner's log
 
 A recovering replica votes for no log shorter than its witnesses'. Since [the simulation](../log-simulation.md) found a halt
