@@ -49,7 +49,7 @@ Neither lost or moved an entry. The two commits differ only in how an audit trea
 
 | Seed | Why it fails | State |
 |---|---|---|
-| 24404786 | **A deposed leader refused to retire a key.** It thawed, applied its own last entries, and so took itself for the leader. Its successor had registered the key, and it answered "not active" from its own ledger. A notary takes that as final, so the key, whose secret it has erased, stays active in the log until that notary restarts. The same code is in 0.2.0 | Open. Committing an empty batch before that refusal mends it: with those five lines the seed passes, as do 1,500 others and the cluster tests |
+| 24404786 | **A deposed leader refused to retire a key.** It thawed, applied its own last entries, and so took itself for the leader. Its successor had registered the key, and it answered "not active" from its own ledger. A notary takes that as final, so the key, whose secret it has erased, stays active in the log until that notary restarts. The same code is in 0.2.0 | Mended after this run, in 357471f: a leader commits an empty batch before that refusal. With it the seed passes, as do 1,500 others and the cluster tests |
 | 24702725 | **The scenario broke its own limit.** A status that was on its way when a replica was wiped and restarted in the same instant was taken for the new process's. That replica thus seemed to serve, a second of three disks was wiped, and the log halted, as it must | Open, in the simulation: `look` should drop the answer of an earlier process |
 
 Seeds 1253978 and 2320747, which had come near the limit of 30 s, pass on 3d609f0.

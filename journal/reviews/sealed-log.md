@@ -18,7 +18,7 @@ After 2 or 3 the replica would have set its folder aside and copied the log agai
 log bears. A log of one or two replicas would have refused to start.
 
 The reading missed a fourth, which [a long run of seeds](../log-simulation.md#a-second-run-on-the-finished-log) then found:
-a deposed leader may refuse to retire a key.
+a deposed leader could refuse to retire a key. That is mended too.
 
 ## The floor, and a learner's log
 
