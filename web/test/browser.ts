@@ -3,6 +3,7 @@
 import { execFileSync } from "node:child_process";
 import { mkdirSync, mkdtempSync } from "node:fs";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import puppeteer, { type Browser as Driver, type ElementHandle, type Page } from "puppeteer-core";
 
@@ -102,7 +103,18 @@ export class Browser {
 
   /** Closes every tab but the first, and logs out everywhere. */
   async reset(): Promise<void> {
-    for (const page of (await this.driver.pages()).slice(1)) await page.close().catch(() => {});
+    for (const page of (await this.driver.pages()).slice(1)) {
+      // Chromium can drop the request to close a tab that is navigating, and the driver would then wait for ever.
+      const close = () =>
+        Promise.race([
+          page
+            .close()
+            .catch(() => {})
+            .then(() => true),
+          sleep(1000, false),
+        ]);
+      await until("a tab to close", close);
+    }
     const cookies = await this.driver.cookies();
     if (cookies.length > 0) await this.driver.deleteCookie(...cookies);
   }
