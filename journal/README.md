@@ -25,6 +25,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Removing the leak to a guessing notary](bounded-leak.md) | Rejected |
 | [Holding the bound on a notary's guesses](guess-budget.md) | Current |
 | [Doing the handshake before the login ends](ready-sessions.md) | Current |
+| [The speed targets of 0.3.0, and which were missed](speed-targets.md) | Current |
 | [A model that a machine checks](symbolic-model.md) | Current |
 | [Checking that no secret steers a notary](constant-time.md) | Current |
 | [Kernels: one source for three register widths, and AES without AES instructions](kernels.md) | Current |
