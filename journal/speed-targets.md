@@ -1,6 +1,6 @@
 # The speed targets of 0.3.0
 
-No circuit that we know halves one cold request. So 0.3.0 avoids the cost instead: it [does the handshake during the login](ready-sessions.md), [puts a template in one session](shared-sessions.md), and [ends a POST by a second request](end-of-response.md#the-marker). The targets for the first two were met. The third holds for only one kind of server, and the targets that had no design were all missed.
+No circuit that we know halves one cold request. So 0.3.0 avoids the cost instead: it [does the handshake during the login](ready-sessions.md), [puts a template in one session](shared-sessions.md), and [ends a POST by a second request](end-of-response.md#the-marker). The musts for the first two were met. The third holds for only one kind of server, and the targets that had no design were all missed.
 
 The figures are of 2e820b1, alternated three times with 0.2.0 (ee14c68) on an idle 32-core AMD EPYC (Zen 3) virtual machine. One small fix to the log, 357471f, came after. [performance.md](../docs/performance.md) has the commands. Ranges are of the three runs' medians.
 
