@@ -93,6 +93,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [What limited the fleet](scale.md) | Current |
 | [Simulating the fleet, and checking that on machines](fleet-simulation.md) | Current |
 | [The runs on 200 notaries](fleet-runs.md) | Current |
+| [The promises checked again, for release 0.3.0](promises-checked.md) | Current |
 
 ## The log
 
