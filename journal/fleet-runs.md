@@ -4,6 +4,38 @@ What a fleet did on separate machines. Each run was made once, and every proof w
 
 Unless a row says otherwise, the work is the reference case: a 2 KB request and a 32 KB page, over 20/100 Mbit/s and 40 ms.
 
+## Release 0.3.0
+
+A model that wrote none of the fleet ran these at `2e820b1`. One fix to the log's handling of retired keys, `357471f`, came later.
+
+**The target of 500 proofs a second on 200 notaries was not measured.** Only 75 notaries could be had, so the rate was
+scaled to 187, which is the same 2.5 for each. The log therefore had three eighths of the target's load. There were five
+replicas of two cores and 16 generators of eight, with no distance between them. Each generator ran its own bank.
+
+The faults were those of 0.2.0, each undone after 15 s: four notaries killed, three frozen, three others frozen, and the
+log's leader killed twice. `keys rotate` ran twice. The ready runs used `--prepared --hold 2s --ready 2s`, and count from the login's end.
+
+| Run | Proofs | p50 | p99 | Target | Longest |
+|---|--:|--:|--:|--:|--:|
+| Cold, 180 s | 33,607 | 1.29 s | 1.53 s | 1.7 s | 3.44 s |
+| Ready, 180 s | 33,607 | 0.21 s | 0.41 s | 0.6 s | 2.32 s |
+| Cold, the same faults in 90 s | 16,744 | 1.29 s | **1.80 s** | 1.7 s | 3.40 s |
+| Ready, likewise | 16,744 | 0.21 s | **0.91 s** | 0.6 s | 2.29 s |
+
+The short runs came first, to leave time for a larger fleet that then couldn't be had. The long ones were started before
+the short ones' results had been read. **So the p99 meets its targets with two elections in three minutes, and misses them with two in 90 s:**
+it depends on whether those whom a fault delays are more than one in a hundred.
+
+| In the runs of 180 s | Cold: borrowers | p50 | Longest | Ready: borrowers | p50 | Longest |
+|---|--:|--:|--:|--:|--:|--:|
+| Lost a session | 31 | 2.44 s | 3.44 s | 55 | 1.30 s | 2.32 s |
+| Under way in the second after a leader's death | 884 | 1.37 s | 2.52 s | 437 | 0.58 s | 1.13 s |
+| All others, whose p99 was 1.42 s and 0.26 s | 32,692 | 1.29 s | 2.51 s | 33,115 | 0.21 s | 1.66 s |
+
+Nobody failed or was refused. At the end `log audit` found five identical histories of 202,705 entries, with one attestation
+for each of the 100,702 proofs and no other. No login was abandoned or mistyped, so the ready runs show no wasted download.
+The fault tester didn't run beside them; [it ran on three regions](promises-checked.md). Sessions held at once were not measured again.
+
 ## Release 0.2.0
 
 A model that wrote none of the fleet ran these at `540e630`, with the commands and the faults [of 0.1.0](#load-on-200-notaries).
