@@ -6,8 +6,8 @@ The figures are of 2e820b1, alternated three times with 0.2.0 (ee14c68) on an id
 
 | | 0.2.0 | Must | Aim | Measured | Met |
 |---|--:|--:|--:|--:|---|
-| Cold p99 of mixed methods and endings, s | 11.3–11.4 | 2.2 | 1.8 | 11.3–11.4 | **Neither** |
-| The same, if the bank always ignores `Connection: close` | | 2.2 | 1.8 | 1.61–1.65 | Both, but a different measure |
+| Cold p99 of mixed methods and endings, s | 11.3 | 2.2 | 1.8 | 11.4 | **Neither** |
+| The same, if the bank always ignores `Connection: close` | | 2.2 | 1.8 | 1.68–1.70 | Both, but a different measure |
 | Two dependent requests, cold: MB down | 10.40 | 5.6 | 5.5 | 5.44 | Both |
 | Their wait, s | 2.42–2.45 | 1.7 | 1.35 | 1.37–1.40 | Must |
 | Six: MB down | 32.58 | 8 | 7.5 | 7.87 | Must |
@@ -29,7 +29,7 @@ Chromium's row is from [a busy machine](browser-wait.md), and wasn't alternated.
 
 ## Why each was missed
 
-**The mixed p99.** The client learns whether a server stays open by rehearsing `HEAD /`. The test bank's `end=open` closes after that and stays open only after the page, so its POSTs still wait 10 s. Sending the marker always would cover that route, but would lose the proof wherever a route closes without saying so. We kept the measure as it was, and added `--end ignore` beside it. The seed gave 4 such POSTs in 60 proofs, a little under the tenth intended. Since the p99 of 60 is the longest wait, their number hardly matters.
+**The mixed p99.** The client learns whether a server stays open by rehearsing `HEAD /`. The test bank's `end=open` closes after that and stays open only after the page, so its POSTs still wait 10 s. Sending the marker always would cover that route, but would lose the proof wherever a route closes without saying so. We kept the measure as it was, and added `--end ignore` beside it. A first mix of 60 proofs drew only 4 such POSTs, and gave 1.61 to 1.65 s with `ignore`. The table has a mix of 200, which drew 25. Its median was 1.40 s against 0.2.0's 1.33, but only the new commit shared its machine with the second mix.
 
 **The cold wait.** The medians were 1.33 s against 1.31. An earlier set of three at 01dd605 gave 1.34 against 1.29, and the new commit was slower in four of the six pairs, level in one and faster in one. So we take the loss as real. We didn't find its cause, nor that of the borrower's 2 MiB. The aim needed fewer round trips.
 
