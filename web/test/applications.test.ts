@@ -2,13 +2,11 @@
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { after, afterEach, before, describe, test } from "node:test";
+import { after, before, describe, test } from "node:test";
 
 import { BRANDS, Browser, look, press, see, textsOf } from "./browser.js";
-import { begin, FLOW, Market, request } from "./market.js";
+import { begin, FLOW, Market, request, REVIEW, useBrowser } from "./market.js";
 import { type Demo, startDemo, stopAll } from "./stage.js";
-
-const REVIEW = "Share this with Ledgerlight?";
 
 let demo: Demo;
 let market: Market;
@@ -51,12 +49,10 @@ function serveSinglePageBank(): void {
 for (const brand of BRANDS) {
   describe(brand, () => {
     let browser: Browser;
-    before(async () => (browser = await Browser.launch(brand, demo, join(extension, brand))));
-    afterEach(async () => {
-      await browser.reset();
-      market.reset();
-    });
-    after(() => browser.driver.close());
+    useBrowser(
+      async () => (browser = await Browser.launch(brand, demo, join(extension, brand))),
+      () => market,
+    );
 
     test("consent shows the lender's value, and two accounts meet it only together", async () => {
       await request(browser, market.origin, await market.ask(totalOfAtLeast("9010")));

@@ -5,16 +5,15 @@ import { once } from "node:events";
 import type { ServerResponse } from "node:http";
 import { connect, createServer } from "node:net";
 import { join } from "node:path";
-import { after, afterEach, before, describe, test } from "node:test";
+import { after, before, describe, test } from "node:test";
 
 import { type AskOptions, readTemplate, verify } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
 import { BRANDS, Browser, logIn, look, press, see, textOf, textsOf } from "./browser.js";
-import { BANK, begin, FLOW, LOAN, Market, request, startRelay } from "./market.js";
+import { BANK, begin, FLOW, LOAN, Market, request, REVIEW, startRelay, useBrowser } from "./market.js";
 import { type Demo, freePort, start, startDemo, stopAll, until } from "./stage.js";
 
-const REVIEW = "Share this with Ledgerlight?";
 const NAME = { name: { select: "/name" } };
 const JSON_TYPE = { "Content-Type": "application/json" };
 const THEIRS = "On Ledgerlight's side";
@@ -36,15 +35,10 @@ after(stopAll);
 for (const brand of BRANDS) {
   describe(brand, () => {
     let browser: Browser;
-    before(async () => (browser = await Browser.launch(brand, demo, join(extension, brand))));
-    afterEach(async () => {
-      await browser.reset();
-      market.reset();
-    });
-    after(async () => {
-      await browser.driver.close();
-      assert.deepEqual(browser.errors, []);
-    });
+    useBrowser(
+      async () => (browser = await Browser.launch(brand, demo, join(extension, brand))),
+      () => market,
+    );
 
     async function apply(user?: string, changes: Partial<AskOptions> = {}, template = demo.read("harbor-app.json")) {
       return begin(browser, market.origin, await market.ask(template, changes), user);

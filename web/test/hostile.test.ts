@@ -8,10 +8,9 @@ import type { SignedAsk } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
 import { BRANDS, Browser, control, look, press, see } from "./browser.js";
-import { begin, FLOW, Market, request, servePage } from "./market.js";
+import { begin, FLOW, Market, request, REVIEW, servePage } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 
-const REVIEW = "Share this with Ledgerlight?";
 const NAME = { name: { select: "/name" } };
 /** A field for the link `person`. */
 const PERSON = { select: "/name", equals: "{{person}}" };

@@ -1,11 +1,13 @@
 // A marketplace of the tests' own, whose page may be hostile, with a second bank site that logs all it gets.
 
+import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { createPrivateKey, createPublicKey, sign } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { createServer, type IncomingMessage, type RequestListener } from "node:http";
 import { createServer as createTlsServer } from "node:https";
 import { join } from "node:path";
+import { after, afterEach, before } from "node:test";
 
 import { type Answer, type AskOptions, type FailureReport, signAsk, type SignedAsk } from "blindnotary";
 import type { Page } from "puppeteer-core";
@@ -15,6 +17,7 @@ import { Gate } from "./gate.js";
 import { type Demo, listen, start, until, web } from "./stage.js";
 
 export const LOAN = "loan-1042";
+export const REVIEW = "Share this with Ledgerlight?";
 export const FLOW = /flow\.html/;
 export const BANK = /^https:.*harbor\.test/;
 
@@ -172,4 +175,18 @@ export async function begin(browser: Browser, origin: string, signed: SignedAsk,
   const bank = await browser.tab(BANK);
   if (user) await logIn(bank, user);
   return { ...asking, flow, bank };
+}
+
+/** Gives the enclosing suite one browser. It and the market are reset after each test, and no page may have an error. */
+export function useBrowser(launch: () => Promise<Browser>, market: () => Market): void {
+  let browser: Browser;
+  before(async () => (browser = await launch()));
+  afterEach(async () => {
+    await browser.reset();
+    market().reset();
+  });
+  after(async () => {
+    await browser.driver.close();
+    assert.deepEqual(browser.errors, []);
+  });
 }

@@ -3,16 +3,15 @@
 import assert from "node:assert/strict";
 import type { ServerResponse } from "node:http";
 import { join } from "node:path";
-import { after, afterEach, before, describe, test } from "node:test";
+import { after, before, describe, test } from "node:test";
 
 import { verify } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
 import { BRANDS, Browser, press, see, textsOf } from "./browser.js";
-import { begin, LOAN, Market } from "./market.js";
+import { begin, LOAN, Market, REVIEW, useBrowser } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 
-const REVIEW = "Share this with Ledgerlight?";
 /** More than a notary's heartbeats, and less than its release. */
 const RELEASE_BYTES = 10_000;
 
@@ -69,15 +68,10 @@ async function watchHandshakes(flow: Page) {
 for (const brand of BRANDS) {
   describe(brand, () => {
     let browser: Browser;
-    before(async () => (browser = await Browser.launch(brand, demo, join(extension, brand))));
-    afterEach(async () => {
-      await browser.reset();
-      market.reset();
-    });
-    after(async () => {
-      await browser.driver.close();
-      assert.deepEqual(browser.errors, []);
-    });
+    useBrowser(
+      async () => (browser = await Browser.launch(brand, demo, join(extension, brand))),
+      () => market,
+    );
 
     /** Resolves once a session is being prepared. */
     async function apply() {
