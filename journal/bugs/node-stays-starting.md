@@ -1,14 +1,21 @@
-# A notary or a relay stayed `starting` beside a healthy log (open)
+# A notary or a relay stayed `starting` beside a healthy log
 
-**Found by** us, in both of two runs of `faults run --short --mixed`, with a release build on an idle machine.
+**Found by** us, in two of three runs of `faults run --short --mixed` with a release build. Both of those had an idle machine.
 
-**How it shows.** Promise 2 is reported as broken, since a node isn't ready within 60 s. It was a relay after `kill-notary-at-commit` in one run, and a notary after
-`cut-notary-inward` in the other. Five replicas had a leader. The notary went on rotating its keys, so it could still append to the log. No entry was reported
-lost, and the limits on waits and pauses held.
+**How it showed.** A node wasn't ready within 60 s of a fault's end: once a relay, once a notary. Five replicas had a leader. The notary went on
+rotating its keys, so it could still append to the log.
 
-**Also in those runs.** During the opening `crowd`, the tester's own process ran out of its 20,000 files. Its proxies couldn't accept connections, and
-its borrowers couldn't reach the bank, so promise 5 is reported as broken too. Two of them were told that the bank refused their hello, and advised `give_up`.
+**Cause.** A node polls every address that a replica names, and drops those that the next leader doesn't. It aborted such an address's task, and
+then doubted its leader. But an abort takes effect only at the task's next wait. A task that had the leader's answer in hand went on, took its
+own route for the leader's, and ended the doubt. That very answer is what makes the address be dropped, so the two often ran together. Appends
+then worked on a route that nobody polled, and the log counted as unreachable until the next election.
 
-**Cause.** Unknown. A proxy of the tester may have been left broken, or the node's view of the log may not recover. We haven't run the same on 0.3.0.
+We found this by reading, from the odd pair of symptoms, and never caught a real node in that state. The test forces it, and shows the same symptom.
 
-**Test.** None yet. The shorter run in `.ci/faults` passes.
+**Wrong guess.** That the tester's proxies were left broken when it [ran out of files](fault-tester-runs-out-of-files.md).
+
+**Fix.** The doubt comes after the task has ended. No other abort in the product is followed by a step that depends on it.
+
+**Cost.** None.
+
+**Test.** `a_leader_that_answers_at_an_address_which_is_just_being_dropped_is_sought_anew` in `crates/log/src/client/tracker.rs`, seen to fail before the fix.

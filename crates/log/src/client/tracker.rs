@@ -187,6 +187,10 @@ impl Tracker {
             let wanted = [&configured[..], &named.borrow_and_update()].concat();
             for (address, task) in polled.extract_if(|address, _| !wanted.contains(address)) {
                 task.abort();
+                // Until it has ended it may still take its route for the leader's, which nobody would poll again.
+                while !task.is_finished() {
+                    tasks.join_next().await;
+                }
                 // It may have been the leader's.
                 self.suspect();
                 self.troubles.lock().remove(&address);
@@ -410,8 +414,7 @@ mod tests {
         }
     }
 
-    async fn follow(listener: TcpListener, credentials: Credentials, names: String, dials: Arc<AtomicU32>) {
-        let status = following(names);
+    async fn answer(listener: TcpListener, credentials: Credentials, status: Status, dials: Arc<AtomicU32>) {
         while let Ok((socket, _)) = listener.accept().await {
             dials.fetch_add(1, Relaxed);
             let acceptor = credentials.acceptor(Clients::Anyone);
@@ -430,7 +433,8 @@ mod tests {
         let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap().to_string());
         let dials = Arc::new(AtomicU32::new(0));
         for ((listener, replica), names) in listeners.into_iter().zip(replicas).zip([1, 2, 1]) {
-            tokio::spawn(follow(listener, replica.into(), addresses[names].clone(), dials.clone()));
+            let status = following(addresses[names].clone());
+            tokio::spawn(answer(listener, replica.into(), status, dials.clone()));
         }
         let begun = Instant::now();
         tokio::spawn(
@@ -445,6 +449,44 @@ mod tests {
         let dials = dials.load(Relaxed);
         let allowed = 3.0 + begun.elapsed().div_duration_f64(POLL);
         assert!(f64::from(dials) <= allowed, "{dials} dials in {:?}", begun.elapsed());
+    }
+
+    #[test]
+    fn a_leader_that_answers_at_an_address_which_is_just_being_dropped_is_sought_anew() {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let _context = runtime.enter();
+        let Fleet { root, replicas, .. } = Fleet::new();
+        let leader = Credentials::from(replicas.into_iter().next().unwrap());
+        let [old, new] = [(); 2].map(|()| blindnotary_net::listen(([127, 0, 0, 1], 0).into()).unwrap());
+        let [old_address, new_address] = [&old, &new].map(|at| at.local_addr().unwrap().to_string());
+        let status = Status { state: State::Leader, ..following(new_address.clone()) };
+        let begun = Instant::now();
+        let until = |what: &str, done: &dyn Fn() -> bool| {
+            while !done() {
+                assert!(begun.elapsed() < Duration::from_secs(90), "never seen: {what}");
+                std::thread::sleep(SEARCH);
+            }
+        };
+        let tracker = Arc::new(Tracker::new(root.key()));
+        tracker.named.send_replace(vec![old_address.clone()]);
+        // The poll of the old address stops here with the leader's answer in hand, as a busy thread might.
+        let held = tracker.contact.lock();
+        tokio::spawn(answer(old, leader.clone(), status.clone(), Arc::default()));
+        tokio::spawn(tracker.clone().run(rpc::anonymous(root.key()), Vec::new()));
+        until("an answer", &|| tracker.sightings.lock().contains_key(&old_address));
+        // The empty tasks wake the other worker, in case the one that is held up was the last to watch the timers.
+        for _ in 0..4 {
+            tracker.named.send_replace(vec![new_address.clone()]);
+            tokio::spawn(async {});
+            std::thread::sleep(POLL);
+        }
+        drop(held);
+        until("a leader", &|| tracker.leader.borrow().is_some());
+        let first = tracker.contact.lock().as_ref().unwrap().at;
+
+        tokio::spawn(answer(new, leader, status, Arc::default()));
+        until("its next word", &|| tracker.contact.lock().as_ref().is_some_and(|contact| contact.at > first));
     }
 
     #[tokio::test(start_paused = true)]
