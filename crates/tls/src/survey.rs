@@ -91,11 +91,39 @@ impl Survey {
             }
         }
         let reason = self.refusals.iter().find(|error| !matches!(error, Error::Refused(..)));
+        // An overloaded server may have dropped the very hello that it takes.
+        let unanswered = self.refusals.iter().find(|error| matches!(error, Error::Refused(_, None)));
         self.round = match (&self.round, reason) {
             (Round::First, reason) if reason != Some(&Error::NotTls) => Round::Others,
             (_, None) if !is_beyond => Round::Beyond,
-            _ => return reason.or(self.refusals.first()).cloned().map(Err),
+            _ => return reason.or(unanswered).or(self.refusals.first()).cloned().map(Err),
         };
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a survey makes of a server that answers each hello with `handshake_failure`, unless it `closes` on it.
+    fn refusal(closes: impl Fn(Terms) -> bool) -> Error {
+        let mut survey = Survey::new(&"bank.test".parse().unwrap());
+        loop {
+            let mut inquiries = survey.inquiries(|| [7; 32]);
+            for inquiry in inquiries.iter_mut().filter(|inquiry| !closes(inquiry.asked)) {
+                assert!(inquiry.read(&[21, 3, 3, 0, 2, 2, 40]));
+            }
+            if let Some(outcome) = survey.conclude(&inquiries) {
+                return outcome.unwrap_err();
+            }
+        }
+    }
+
+    #[test]
+    fn a_server_has_not_refused_for_good_while_one_hello_is_unanswered() {
+        let is_tls13 = |terms: Terms| terms.mode.suite.version() == Version::Tls13;
+        assert!(matches!(refusal(is_tls13), Error::Refused(_, None)));
+        assert!(matches!(refusal(|_| false), Error::Refused(_, Some(_))));
     }
 }

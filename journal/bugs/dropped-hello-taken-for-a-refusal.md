@@ -1,0 +1,14 @@
+# One dropped hello made a bank count as unsupported
+
+**Found by** the fault tester, when its own links [ran out of files](fault-tester-runs-out-of-files.md) in a crowd.
+
+**How it showed.** Borrowers were told that their bank had refused their hello, with the advice `give_up`. That bank has only TLS 1.3.
+
+**Cause.** The survey sends a hello for each suite. The bank refused those of TLS 1.2 with an alert, and the connection with the right one closed
+unanswered. The survey reported its first refusal. [The earlier fix](bank-restart-gives-up.md) covered only a server that drops every hello.
+
+**Fix.** Unless the server has shown what it lacks, an unanswered hello is what the survey reports. Its advice is `retry`.
+
+**Cost.** A server that refuses some of our hellos with an alert and always closes on others gets `retry`, though it will never work.
+
+**Test.** `a_server_has_not_refused_for_good_while_one_hello_is_unanswered` in `crates/tls/src/survey.rs`, seen to fail before the fix.
