@@ -15,14 +15,22 @@ mod platform {
     use tokio::io::Interest;
     use tokio::io::unix::AsyncFd;
 
-    pub struct Alarm(AsyncFd<OwnedFd>);
+    /// It takes a file only once it has to wait, since a crowd has thousands that never do.
+    #[derive(Default)]
+    pub struct Alarm(Option<AsyncFd<OwnedFd>>);
 
     impl Alarm {
         #[allow(deprecated, reason = "sound for an OwnedFd, whose number never changes")]
-        pub fn new() -> io::Result<Self> {
-            let timer =
-                timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
-            AsyncFd::with_interest(timer, Interest::READABLE).map(Self)
+        fn timer(&mut self) -> io::Result<&AsyncFd<OwnedFd>> {
+            let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+            let timer = match self.0.take() {
+                Some(timer) => timer,
+                None => AsyncFd::with_interest(
+                    timerfd_create(TimerfdClockId::Monotonic, flags)?,
+                    Interest::READABLE,
+                )?,
+            };
+            Ok(self.0.insert(timer))
         }
 
         pub async fn sleep_until(&mut self, deadline: Instant) -> io::Result<()> {
@@ -32,11 +40,22 @@ mod platform {
                 let it_value = wait.try_into().map_err(io::Error::other)?;
                 // Setting the timer also clears its last expiry.
                 let once = Itimerspec { it_interval: Timespec::default(), it_value };
-                timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &once)?;
-                self.0.readable().await?.clear_ready();
+                let timer = self.timer()?;
+                timerfd_settime(timer, TimerfdTimerFlags::empty(), &once)?;
+                timer.readable().await?.clear_ready();
             }
             Ok(())
         }
+    }
+
+    #[tokio::test]
+    async fn an_alarm_takes_a_file_only_when_it_waits() {
+        let mut alarm = Alarm::default();
+        alarm.sleep_until(Instant::now()).await.unwrap();
+        assert!(alarm.0.is_none());
+        let deadline = Instant::now() + std::time::Duration::from_millis(20);
+        alarm.sleep_until(deadline).await.unwrap();
+        assert!(Instant::now() >= deadline);
     }
 }
 
@@ -45,13 +64,10 @@ mod platform {
     use std::io;
     use std::time::Instant;
 
-    pub struct Alarm;
+    #[derive(Default)]
+    pub struct Alarm(());
 
     impl Alarm {
-        pub fn new() -> io::Result<Self> {
-            Ok(Self)
-        }
-
         pub async fn sleep_until(&mut self, deadline: Instant) -> io::Result<()> {
             if deadline > Instant::now() {
                 tokio::time::sleep_until(deadline.into()).await;

@@ -88,7 +88,7 @@ impl Lane {
         let window = 8 * (depth + round_trip).div_duration_f64(PIECE) as usize;
         let (sender, mut in_flight) = mpsc::channel(window);
         let send = async move {
-            let mut alarm = Alarm::new()?;
+            let mut alarm = Alarm::default();
             let mut buffer = vec![0; self.piece()];
             loop {
                 buffer.resize(self.piece(), 0);
@@ -106,7 +106,7 @@ impl Lane {
             }
         };
         let deliver = async move {
-            let mut alarm = Alarm::new()?;
+            let mut alarm = Alarm::default();
             while let Some((arrival, bytes)) = in_flight.recv().await {
                 self.wait_for(arrival, &mut alarm).await?;
                 to.write_all(&bytes).await?;

@@ -175,7 +175,7 @@ impl Link {
 
     /// SYN and its answer each cross the link, behind whatever is queued.
     async fn dial(&self, target: SocketAddr) -> io::Result<TcpStream> {
-        let mut alarm = Alarm::new()?;
+        let mut alarm = Alarm::default();
         let mut now = Instant::now();
         for lane in &*self.lanes {
             now = lane.departure(now, 0) + self.round_trip / 2;
