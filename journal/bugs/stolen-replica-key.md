@@ -3,6 +3,7 @@
 **Found by** models that reviewed the log and the keys.
 
 **What was fixed.** The leader verifies a forwarded certificate, a greeting must come from the seat that was dialled, and a revoked key is no longer heard.
+[The keys of replaced replicas](retired-keys-sign-any-date.md) no longer add up to a quorum.
 
 ## A replica's key can fail any session, until it is revoked
 
@@ -15,18 +16,6 @@ fail only by stopping, and a client can't tell a leader that lies from one that 
 
 **Tests,** expected to fail: `known_issue_a_replicas_key_logs_a_commitment_for_any_notary` in `crates/log/tests/cluster/limits.rs`, and
 `known_issue_a_stolen_replica_key_that_claims_to_lead_refuses_a_notarys_requests` in `crates/cli/tests/revoke.rs`.
-
-## The keys of replaced replicas add up to a quorum
-
-A retired key goes on vouching for the receipts that it signed, and its retirement doesn't say when that ended. With a quorum of such keys and a notary's, a
-thief can sign a session of any date.
-
-A time in the retirement would leave the thief only old dates. It was not built. The root may sign offline, and the log may hold a replica's retirement back
-for days, so a time from the signing would void honest proofs. It takes a second signature once the log has the retirement, and a form of `trust.json` that
-lenders on 0.3.0 can't read. An operator gets the same effect today: two hours after retiring a replica, revoke it again with `--compromised-since` and the present time.
-
-**Test,** expected to fail: `known_issue_keys_of_replaced_replicas_add_up_to_a_quorum` in `crates/cli/tests/revoke.rs`. It retires the keys with the real command,
-so a dated retirement would make it pass. Its first form wrote the revocations itself.
 
 ## A thief who signs while the notary is down raises no alarm
 

@@ -13,7 +13,7 @@ use std::{
 use blindnotary_log::WallClock;
 use blindnotary_net::{Credentials, disk, read_frame, tls::Clients, write_frame};
 use blindnotary_trust::{
-    Attestation, Checkpoint, Receipt, Role, Root, Scope, SessionId, SigningKey, Trust, canonical,
+    Attestation, Checkpoint, Error, Receipt, Role, Root, Scope, SessionId, SigningKey, Trust, canonical,
 };
 use rig::{NOTARY, Ran, Stage, blindnotary, until};
 use tokio::task::JoinSet;
@@ -313,39 +313,89 @@ async fn known_issue_a_stolen_replica_key_that_claims_to_lead_refuses_a_notarys_
     }
 }
 
-/// Retired keys go on vouching for what they signed before, and a retirement doesn't say when that ended.
-#[tokio::test]
-#[should_panic(expected = "only a quorum of the log makes a receipt")]
-async fn known_issue_keys_of_replaced_replicas_add_up_to_a_quorum() {
-    let mut stage = Stage::new(1, &[]);
-    stage.until_ready(NOTARY).await;
-    let load = |stage: &Stage, name: &str, role| {
-        Credentials::load(&stage.cluster.path(&format!("nodes/{name}")), role).unwrap()
-    };
-    let mut replaced = Vec::new();
-    for seat in 0..2 {
-        let name = format!("replica-{seat}");
-        replaced.push(load(&stage, &name, Role::Replica));
-        stage.cluster.kill(&name).unwrap();
-        let heir = root(&stage).enroll(&format!("heir-{seat}"), Role::Replica, Some(seat)).unwrap();
-        let folder = stage.cluster.path(&format!("nodes/{name}"));
-        fs::remove_file(folder.join("identity.key")).unwrap();
-        Credentials::from(heir).save(&folder).unwrap();
-        stage.cluster.restart(&name).unwrap();
-        stage.until_ready(&name).await;
-        until("it is retired", async || revoke(&stage, &format!("--name {name} --retired")).code == 0).await;
-    }
+fn load(stage: &Stage, name: &str, role: Role) -> Credentials {
+    Credentials::load(&stage.cluster.path(&format!("nodes/{name}")), role).unwrap()
+}
 
-    // With a notary's key, the two sign for a session that begins a year later, and that the log never sees.
-    let notary = load(&stage, NOTARY, Role::Notary);
+/// Runs a seat's data folder under a new key, and returns the old one.
+async fn swap_key(stage: &mut Stage, seat: u8) -> Credentials {
+    let name = format!("replica-{seat}");
+    let replaced = load(stage, &name, Role::Replica);
+    stage.cluster.kill(&name).unwrap();
+    let heir = root(stage).enroll(&format!("heir-{seat}"), Role::Replica, Some(seat)).unwrap();
+    let folder = stage.cluster.path(&format!("nodes/{name}"));
+    fs::remove_file(folder.join("identity.key")).unwrap();
+    Credentials::from(heir).save(&folder).unwrap();
+    stage.cluster.restart(&name).unwrap();
+    stage.until_ready(&name).await;
+    replaced
+}
+
+/// What the notary's key and these replicas' sign for a session that begins a year later, and that the log never sees.
+fn forge(stage: &Stage, replicas: &[Credentials]) -> Attestation {
+    let notary = load(stage, NOTARY, Role::Notary);
     let key = SigningKey::generate(notary.identity());
     let later_ms = WallClock::default().now_ms() + 365 * 86_400_000;
     let entry = key.attest(SessionId::mint(later_ms, notary.certificate().node_id()), [1; 32]);
     let checkpoint = Checkpoint { size: 1, root: entry.leaf_hash() };
-    let signatures = replaced.iter().map(|replica| checkpoint.sign(replica.identity())).collect();
+    let signatures = replicas.iter().map(|replica| checkpoint.sign(replica.identity())).collect();
     let receipt = Receipt::new(0, Vec::new(), checkpoint, signatures).unwrap();
-    let forged = Attestation::new(&entry, key.certificate().clone(), receipt).unwrap();
-    assert!(forged.verify(&trust(&stage)).is_err(), "only a quorum of the log makes a receipt");
+    Attestation::new(&entry, key.certificate().clone(), receipt).unwrap()
+}
+
+/// A thief chooses a receipt's index, so a revocation by index needs a date as much as a retirement does.
+#[tokio::test]
+async fn keys_of_replaced_replicas_sign_for_no_later_session() {
+    for second in ["--retired", "--from-index 1"] {
+        let mut stage = Stage::new(1, &[]);
+        stage.until_ready(NOTARY).await;
+        let mut replaced = Vec::new();
+        for (seat, why) in [(0, "--retired"), (1, second)] {
+            assert!(trust(&stage).to_json().contains(r#""version": 2"#));
+            replaced.push(swap_key(&mut stage, seat).await);
+            let flags = format!("--name replica-{seat} {why}");
+            until("it is revoked", async || revoke(&stage, &flags).code == 0).await;
+        }
+        let dated = || {
+            serde_json::from_str::<serde_json::Value>(&trust(&stage).to_json()).unwrap()["shut_out"].take()
+        };
+        let first = dated();
+        assert_eq!(forge(&stage, &replaced).verify(&trust(&stage)), Err(Error::FormerReplicas));
+        revoke(&stage, "--publish").ok();
+        assert_eq!(dated(), first);
+    }
+}
+
+/// The restored hosts have the old keys too, so only those can sign, and one of them stays in use.
+#[tokio::test]
+async fn retired_keys_that_a_restore_brings_back_lose_their_dates() {
+    let mut stage = Stage::new(1, &[]);
+    stage.until_ready(NOTARY).await;
+    let replicas: Vec<_> = stage.cluster.nodes().filter(|node| node.role == "replica").cloned().collect();
+    let restart = |stage: &mut Stage, from: &str, to: &str| {
+        replicas.iter().for_each(|node| stage.cluster.kill(&node.name).unwrap());
+        for node in &replicas {
+            for folder in [&stage.cluster.path(&format!("nodes/{}", node.name)), &node.data_dir] {
+                let [from, to] = [from, to].map(|extension| folder.with_extension(extension));
+                testbed::copy_folder(&from, &to).unwrap();
+            }
+            stage.cluster.restart(&node.name).unwrap();
+        }
+    };
+    restart(&mut stage, "", "old");
+    fs::write(stage.cluster.path("page.proof"), stage.proved().await.proof).unwrap();
+    let mut replaced = Vec::new();
+    for seat in 0..2 {
+        replaced.push(swap_key(&mut stage, seat).await);
+        let flags = format!("--name replica-{seat} --retired");
+        until("it is retired", async || revoke(&stage, &flags).code == 0).await;
+    }
+    assert!(forge(&stage, &replaced).verify(&trust(&stage)).is_err());
+    stage.verify(&[]).ok();
+
+    restart(&mut stage, "old", "");
+    until("it is held back", async || revoke(&stage, "--publish").stdout.contains("not_safe")).await;
+    assert!(forge(&stage, &replaced).verify(&trust(&stage)).is_ok());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

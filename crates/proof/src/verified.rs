@@ -52,7 +52,10 @@ impl Witness {
         transcript.check_subject(attestation)?;
         let fails = |error: blindnotary_trust::Error| {
             let refusal = Kind::Attestation.error(format!("the attestation fails: {error}"));
-            if matches!(error, blindnotary_trust::Error::Revoked { .. }) {
+            if matches!(
+                error,
+                blindnotary_trust::Error::Revoked { .. } | blindnotary_trust::Error::FormerReplicas
+            ) {
                 refusal.because("revoked")
             } else {
                 refusal

@@ -64,6 +64,7 @@ impl Attestation {
         for cosignature in &self.receipt.cosignatures {
             trust.check_signer(&cosignature.replica, self.session, log_index)?;
         }
+        trust.check_seats(&self.receipt, self.session)?;
         Ok(Attested {
             session: self.session,
             digest: self.digest,

@@ -56,6 +56,9 @@ pub enum Error {
         /// Which of its proofs are void.
         scope: Scope,
     },
+    /// The receipt was signed only by keys that the log had shut out before the session.
+    #[error("every replica that signed the receipt had been revoked before the session began")]
+    FormerReplicas,
     /// The ticket's `exp` has passed.
     #[error("the ticket has expired")]
     TicketExpired,

@@ -1,14 +1,18 @@
 //! What a lender pins: `trust.json`.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::time::Rfc3339;
-use crate::{Certificate, Error, Revocation, RootKey, SessionId};
+use crate::{Certificate, Error, PublicKey, Receipt, Revocation, RootKey, SessionId};
 
-/// Version 1 has no `issued`, and revokes only by index.
-const VERSION: u64 = 2;
+/// Version 1 has no `issued`, and revokes only by index. Version 2 has no `shut_out`.
+const VERSION: u64 = 3;
+/// A file without `shut_out` is written as this version, so that release 0.3.0 can read it.
+const UNDATED_VERSION: u64 = 2;
+/// How far the replicas' clocks may once have been ahead of the one that dated their shutting out.
+const CLOCK_LEAD_MS: u64 = 3_600_000;
 
 /// A fleet's root key, and any revocations that the holder has chosen to load.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,6 +20,8 @@ pub struct Trust {
     root: RootKey,
     issued_ms: Option<u64>,
     revocations: Vec<Revocation>,
+    /// For revoked replicas, a time by which the log had stopped taking their signatures.
+    shut_out: BTreeMap<PublicKey, Rfc3339>,
 }
 
 /// Unknown fields are refused: a misspelt `revocations` must not be ignored.
@@ -28,6 +34,8 @@ struct File {
     issued: Option<Rfc3339>,
     #[serde(default)]
     revocations: Vec<Revocation>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    shut_out: BTreeMap<PublicKey, Rfc3339>,
 }
 
 #[derive(Deserialize)]
@@ -41,7 +49,7 @@ impl Trust {
 
     /// Trusts everything that `root` certified.
     pub fn new(root: RootKey) -> Self {
-        Self { root, issued_ms: None, revocations: Vec::new() }
+        Self { root, issued_ms: None, revocations: Vec::new(), shut_out: BTreeMap::new() }
     }
 
     /// Says that the revocations are complete as of this time.
@@ -66,13 +74,18 @@ impl Trust {
         let file: File = serde_json::from_str(text).map_err(|error| Error::TrustFile(error.to_string()))?;
         let mut trust = Self { issued_ms: file.issued.map(|time| time.0), ..Self::new(file.root) };
         trust.add_revocations(file.revocations)?;
-        Ok(trust)
+        let revoked: HashSet<_> = trust.revocations.iter().map(|revocation| revocation.key).collect();
+        if !file.shut_out.keys().all(|key| revoked.contains(key)) {
+            return Err(Error::TrustFile("shut_out has a key that isn't revoked".to_owned()));
+        }
+        Ok(Self { shut_out: file.shut_out, ..trust })
     }
 
     /// Writes `trust.json`.
     pub fn to_json(&self) -> String {
-        let issued = self.issued_ms.map(Rfc3339);
-        let file = File { version: VERSION, root: self.root, issued, revocations: self.revocations.clone() };
+        let Self { root, issued_ms, revocations, shut_out } = self.clone();
+        let version = if shut_out.is_empty() { UNDATED_VERSION } else { VERSION };
+        let file = File { version, root, issued: issued_ms.map(Rfc3339), revocations, shut_out };
         serde_json::to_string_pretty(&file).expect("the file has only string keys") + "\n"
     }
 
@@ -107,6 +120,32 @@ impl Trust {
             self.revocations.push(revocation);
         }
         Ok(())
+    }
+
+    /// Notes that the log had shut these revoked replicas out by `time_ms`. One that has a date keeps it.
+    pub fn date_shut_out(&mut self, replicas: &HashSet<PublicKey>, time_ms: u64) {
+        for revocation in self.revocations.iter().filter(|revocation| replicas.contains(&revocation.key)) {
+            self.shut_out.entry(revocation.key).or_insert(Rfc3339(time_ms));
+        }
+    }
+
+    /// Forgets the dates of all replicas but these. A log that was restored from a backup lets the others sign again.
+    pub fn retain_shut_out(&mut self, replicas: &HashSet<PublicKey>) {
+        self.shut_out.retain(|key, _| replicas.contains(key));
+    }
+
+    /// Checks that some signer of `receipt` may still have held its seat when `session` began.
+    ///
+    /// It can't be asked of every signer: after a restore, a retired replica may sign beside the others until the log
+    /// has its retirement again.
+    pub(crate) fn check_seats(&self, receipt: &Receipt, session: SessionId) -> Result<(), Error> {
+        let had_left = |key| {
+            self.shut_out
+                .get(&key)
+                .is_some_and(|time| session.time_ms() > time.0.saturating_add(CLOCK_LEAD_MS))
+        };
+        let all_had_left = receipt.cosignatures.iter().all(|signer| had_left(signer.replica.key()));
+        if all_had_left { Err(Error::FormerReplicas) } else { Ok(()) }
     }
 
     /// Checks that `member` isn't revoked in any way.

@@ -169,6 +169,45 @@ fn retiring_voids_no_proof_and_a_theft_voids_all_that_the_thief_could_date() {
     assert_eq!(fleet.trust().add_revocation(softened), Err(Error::Signature("revocation")));
 }
 
+/// A trust file in which the first replicas are retired, and were shut out at these times.
+fn shut_out(fleet: &Fleet, times_ms: &[u64]) -> Trust {
+    let mut trust = fleet.trust();
+    for (replica, &time_ms) in fleet.replicas.iter().zip(times_ms) {
+        trust.add_revocation(fleet.root.revoke(replica.certificate(), Scope::Retired)).unwrap();
+        trust.date_shut_out(&[replica.certificate().key()].into(), time_ms);
+    }
+    Trust::from_json(&trust.to_json()).unwrap()
+}
+
+#[test]
+fn a_receipt_needs_a_signer_that_still_held_its_seat() {
+    let (fleet, attestation) = attested();
+    let verdict = |times_ms: &[u64]| attestation.verify(&shut_out(&fleet, times_ms)).map(drop);
+    let hour_before = attestation.session.time_ms() - 3_600_000;
+    assert_eq!(verdict(&[0, hour_before - 1]), Err(Error::FormerReplicas));
+    assert_eq!(verdict(&[hour_before, hour_before]), Ok(()));
+    assert_eq!(verdict(&[0, hour_before]), Ok(()));
+    // A retired replica that a restored log let in again has signed beside one in good standing.
+    assert_eq!(verdict(&[0]), Ok(()));
+}
+
+#[test]
+fn only_a_revoked_key_has_a_date() {
+    let fleet = Fleet::new();
+    let mut file: serde_json::Value = serde_json::from_str(&shut_out(&fleet, &[0]).to_json()).unwrap();
+    assert_eq!(file["version"], 3);
+    file["revocations"] = serde_json::json!([]);
+    assert!(matches!(Trust::from_json(&file.to_string()), Err(Error::TrustFile(_))));
+}
+
+/// An honest receipt can have these very signers after a restore.
+#[test]
+#[should_panic(expected = "one key in use makes no receipt")]
+fn known_issue_retired_keys_and_one_in_use_add_up_to_a_quorum() {
+    let (fleet, attestation) = attested();
+    assert!(attestation.verify(&shut_out(&fleet, &[0])).is_err(), "one key in use makes no receipt");
+}
+
 #[test]
 fn a_revocation_by_index_keeps_the_bytes_that_logs_hold() {
     let fleet = Fleet::new();
@@ -197,7 +236,7 @@ fn a_trust_file_is_read_strictly() {
         assert!(cause.contains(words) && cause.contains("line 4"), "{cause}");
     }
     assert_eq!(cause("123456789abcdef"), "expected a JSON object whose version is a whole number");
-    assert!(matches!(Trust::from_json(r#"{"version": 3}"#), Err(Error::Version { version: 3, .. })));
+    assert!(matches!(Trust::from_json(r#"{"version": 4}"#), Err(Error::Version { version: 4, .. })));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, LogError, Reader, Seat};
+use blindnotary_log::{LogClient, LogError, Reader, Seat, Status};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{Certificate, Entry, PublicKey, Revocation, Scope, Trust};
 use clap::ArgGroup;
@@ -76,7 +76,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         trust.revocations().iter().map(|it| format!("{} is {}.\n", it.name, it.scope)).collect();
     output.result(
         &json!({ "revocations": trust.revocations(), "published": !args.offline }),
-        format_args!("{lines}{next} Unless the member was only retired, give lenders the new {TRUST_FILE}. Take its address out of fleet.toml, if it is there."),
+        format_args!("{lines}{next} Give lenders the new {TRUST_FILE}, at once if a key may be stolen. Take the member's address out of fleet.toml, if it is there."),
     )
 }
 
@@ -184,7 +184,8 @@ async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
             trust.revocations().iter().filter(|it| it.scope != Scope::Retired).cloned(),
         ));
     }
-    let logged = log.status(deadline()).await.map_err(unpublished)?.revocations;
+    let Status { revocations: logged, size, .. } = log.status(deadline()).await.map_err(unpublished)?;
+    trust.retain_shut_out(&barred(&logged, size));
     let retired = |revocations: &[Revocation]| -> HashSet<_> {
         revocations.iter().filter(|it| it.scope == Scope::Retired).map(|it| it.key).collect()
     };
@@ -195,12 +196,15 @@ async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
     let mut due = trust.revocations().to_vec();
     due.retain(|it| it.scope != Scope::Retired || needed.iter().all(|replica| replica.key() != it.key));
     append_all(&log, &due).await.map_err(unpublished)?;
+    let Status { size, time_ms, .. } = log.status(deadline()).await.map_err(unpublished)?;
+    // A session's time follows the log's, but that is one replica's word.
+    let now_ms = time_ms.max(crate::now().as_millis() as u64);
+    trust.date_shut_out(&former_quorum(fleet, due, size), now_ms);
+    write_trust(fleet, trust.clone())?;
     let outcome = "so the log hasn't retired it, though it holds every other revocation";
     needed.first().map_or(Ok(()), |replica| Err(not_safe(replica, outcome)))?;
 
-    let size = log.status(deadline()).await.map_err(unpublished)?.size;
-    let in_force = trust.revocations().iter().filter(|it| it.bars(it.key, size));
-    let barred: HashSet<_> = in_force.map(|it| it.key).collect();
+    let barred = barred(trust.revocations(), size);
     // Its index was signed unchecked, or the log was restored from a shorter copy.
     if let Some(Revocation { name, scope, .. }) =
         trust.revocations().iter().find(|it| !barred.contains(&it.key))
@@ -212,6 +216,23 @@ async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
         return Err(Failure::local("revocation_ahead", message));
     }
     check_names(fleet, &log, trust.revocations(), &barred).await
+}
+
+/// The keys that a log of `size` entries refuses, if it holds these revocations.
+fn barred(revocations: &[Revocation], size: u64) -> HashSet<PublicKey> {
+    revocations.iter().filter(|it| it.bars(it.key, size)).map(|it| it.key).collect()
+}
+
+/// The replicas that the `logged` revocations shut out without naming a time, if there are enough to sign a receipt.
+/// Fewer need no dates, and `trust.json` then stays in the version that release 0.3.0 reads.
+fn former_quorum(fleet: &FleetDir, mut logged: Vec<Revocation>, size: u64) -> HashSet<PublicKey> {
+    logged.retain(|it| !matches!(it.scope, Scope::CompromisedSince(_)));
+    let mut former = barred(&logged, size);
+    // A key that the folder doesn't know may be a replica's.
+    for other in fleet.certificates(|member| member.seat().is_none()) {
+        former.remove(&other.key());
+    }
+    if former.len() > fleet.replicas.len() / 2 { former } else { HashSet::new() }
 }
 
 /// Sends every one, since only a receipt shows that the log has it. The newest, which are the urgent ones, go first.
