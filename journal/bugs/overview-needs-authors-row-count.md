@@ -10,4 +10,4 @@
 
 **Test.** `the_rows_of_one_list_are_free_in_the_pattern_of_another`. The tester's script showed it before the fix. `elements_that_each_hold_json_are_rows` was seen to fail.
 
-**Still open.** If the other field's rows hold JSON, or an amount shares their parent, the draft still fixes their number, and the author must write `{markup}`. We had no time for it. `known_issue_a_draft_fixes_the_number_of_another_fields_rows_of_json` shows it.
+**Rows of JSON** in the other field's list had no element by which the draft could find them. They are now found as that field's own are. `the_rows_of_json_in_one_list_are_free_in_the_pattern_of_another` was seen to fail. If an amount shares the rows' parent, no mark can stand for the rows alone, so the author lists them under the amount's `rows`.

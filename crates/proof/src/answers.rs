@@ -104,9 +104,6 @@ pub(crate) fn walk(
                     }
                 }
                 reader.check_uncut(&matches, claims_no_other(field, matches.len()))?;
-                if is_strict && claims_no_other(field, matches.len()) {
-                    reader.check_rows_are_seen()?;
-                }
                 let is_held = claims_no_other(field, matches.len()) || !field.selector.ends_in_html();
                 if is_held && !field.list.is_empty() {
                     reader.check_list(&matches, &field.list, &field.rows)?;
@@ -256,6 +253,9 @@ pub(crate) fn select(field: &Field, pick: usize, reader: &mut Reader) -> Result<
 /// The matches of `field` that `quantity` means.
 pub(crate) fn matches(field: &Field, quantity: Quantity, reader: &mut Reader) -> Result<Vec<Match>> {
     let mut matches = reader.select(&field.selector, quantity)?;
+    if reader.is_strict() && (field.says_no_other() || is_whole(field, true)) {
+        reader.record_scripts(&field.selector)?;
+    }
     for found in &mut matches {
         (found.sign_inside, found.surroundings) = (field.sign_inside, field.surroundings.clone());
         found.rows = field.rows.clone();

@@ -85,11 +85,16 @@ impl Field {
     /// Whether it may say that HTML, or JSON in it, has no other match, or is an amount in such JSON, so that a strict
     /// template must record the page around it.
     pub fn needs_list(&self) -> bool {
+        // The markup around JSON may hold the sign of an amount in it.
+        self.selector.is_html()
+            && (self.says_no_other() || (self.is_amount() && !self.selector.ends_in_html()))
+    }
+
+    /// Whether it may say that the page has no other match.
+    pub fn says_no_other(&self) -> bool {
         // An element's only match has the page in its surroundings.
         let is_only = self.speaks_of_only_match() && !self.selector.ends_in_html();
-        let says_no_other = (self.all || self.may_be_absent() || is_only) && !self.partial;
-        // The markup around JSON may hold the sign of an amount in it.
-        self.selector.is_html() && (says_no_other || (self.is_amount() && !self.selector.ends_in_html()))
+        (self.all || self.may_be_absent() || is_only) && !self.partial
     }
 
     /// Whether a lender would take its one match in a list for all that there is. Further rows can't undo a lower

@@ -125,16 +125,26 @@ impl Document {
             }
             if css.is_holder(index) {
                 let own = elements(&chosen);
-                let tables = own.iter().filter(|&&id| !ROWS.contains(&&*self.name_of(id)));
-                if quantity == Quantity::All && compound.id().is_some() && tables.count() > 1 {
-                    let cause = "its id is there more than once, so the same rows may count twice. If they are \
-                                 different rows, write [id=…] in place of #…";
-                    notes.mistaken.get_or_insert(cause.to_owned());
-                }
+                self.note_repeated_id((compound, &own), quantity, notes);
                 holders.push(own);
             }
         }
         Ok((elements(&chosen), holders))
+    }
+
+    /// Notes a doubt if `compound` names what holds a whole list by its id, and has several `elements` that aren't rows.
+    pub(super) fn note_repeated_id(
+        &self,
+        (compound, elements): (&Compound, &[NodeId]),
+        quantity: Quantity,
+        notes: &mut Notes,
+    ) {
+        let tables = elements.iter().filter(|&&id| !ROWS.contains(&&*self.name_of(id)));
+        if quantity == Quantity::All && compound.id().is_some() && tables.count() > 1 {
+            let cause = "its id is there more than once, so the same rows may count twice. If they are different rows, \
+                         write [id=…] in place of #…";
+            notes.mistaken.get_or_insert(cause.to_owned());
+        }
     }
 
     /// Notes a doubt if further siblings may have followed one of `elements`, which were counted from the end.

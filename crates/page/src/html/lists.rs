@@ -47,6 +47,9 @@ impl Document {
             containers = own.last().unwrap_or(&scope).clone();
             holders.extend(own.into_iter().chain([scope]).flatten());
         }
+        if let Some(compound) = query.last_compound().filter(|_| !query.paths.is_empty()) {
+            self.note_repeated_id((compound, &elements), quantity, &mut notes);
+        }
         notes.has_container = !containers.is_empty();
         let is_one_of =
             |id: NodeId, names: &[&str]| names.iter().any(|it| self.tree().node(id).value().is(it));

@@ -20,6 +20,7 @@ mod xml;
 
 use std::{
     cell::{Ref, RefCell},
+    collections::HashSet,
     ops::Range,
     rc::Rc,
 };
@@ -86,6 +87,8 @@ pub(crate) struct Document {
     encoding: Option<&'static Encoding>,
     /// Made once the whole page is read.
     outline: Option<css::Outline>,
+    /// The scripts that the patterns of the field being read must record, and their ancestors. Patterns skip all others.
+    recorded: HashSet<NodeId>,
 }
 
 enum Builder {
@@ -123,6 +126,7 @@ impl Document {
             failure: None,
             encoding,
             outline: None,
+            recorded: HashSet::new(),
         })
     }
 
@@ -173,10 +177,6 @@ impl Document {
     /// The name in lower case, which is empty for what is no element.
     fn name_of(&self, id: NodeId) -> String {
         self.tree().node(id).value().element().map_or(String::new(), |it| str::to_ascii_lowercase(&it.name))
-    }
-
-    pub fn is_script(&self, element: NodeId) -> bool {
-        self.name_of(element) == "script"
     }
 
     fn is_small(&self, element: NodeId) -> bool {

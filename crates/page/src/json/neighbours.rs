@@ -37,9 +37,13 @@ pub(crate) fn survey(
 ) -> Result<Survey> {
     let objects: BTreeMap<_, _> = trail.visits.iter().map(|visit| (visit.container.start, visit)).collect();
     let whole = trail.lists.iter().filter(|list| list.is_whole);
+    let mut lengths = HashMap::<_, BTreeMap<_, _>>::new();
+    for list in &trail.lists {
+        lengths.entry(list.place.as_str()).or_default().insert(list.text.start, (list.text.end, list.len));
+    }
     let mut check = Check {
         decisions,
-        lengths: trail.lists.iter().map(|list| (list.place.as_str(), list.len)).collect(),
+        lengths,
         whole_lists: whole.clone().map(|list| list.place.as_str()).collect(),
         visited: objects.keys().copied().collect(),
         searched: (trail
@@ -101,8 +105,9 @@ pub(crate) fn survey(
 
 struct Check<'c> {
     decisions: &'c Neighbours,
-    /// Of each list that a selector searched, by its place.
-    lengths: HashMap<&'c str, usize>,
+    /// Of each list that a selector searched, by its place and by the start of its JSON text: where that ends, and the
+    /// list's length. Rows that each hold JSON have a list each at one place.
+    lengths: HashMap<&'c str, BTreeMap<usize, (usize, usize)>>,
     whole_lists: BTreeSet<&'c str>,
     /// Where the trail's objects start.
     visited: HashSet<usize>,
@@ -497,6 +502,15 @@ impl Check<'_> {
         self.lengths.contains_key(place)
     }
 
+    /// The length of the list at `place` that a count which starts `at` is about: the one in its own JSON text, or the
+    /// only one.
+    fn length_for(&self, place: &str, at: usize) -> std::result::Result<usize, &'static str> {
+        let lists = self.lengths.get(place).ok_or("no field searches")?;
+        let own = lists.range(..=at).next_back().filter(|(_, (end, _))| at < *end);
+        let only = lists.first_key_value().filter(|_| lists.len() == 1);
+        own.or(only).map(|(_, &(_, len))| len).ok_or("is there more than once")
+    }
+
     fn decided(&mut self, tape: &mut Tape, node: Node, place: &str, decision: &Decision) -> Result<()> {
         match decision {
             Decision::Any => {}
@@ -505,12 +519,12 @@ impl Check<'_> {
                 "{place} is none of {}, which is all that \"neighbours\" allows there",
                 Value::from(&values[..])
             )),
-            Decision::Count(list) => match self.lengths.get(list.as_str()).copied() {
-                Some(len) if self.is_among(tape, node, &[len.into(), len.to_string().into()])? => {}
-                Some(len) => self.depart(format!(
+            Decision::Count(list) => match self.length_for(list, node.spelled.start) {
+                Ok(len) if self.is_among(tape, node, &[len.into(), len.to_string().into()])? => {}
+                Ok(len) => self.depart(format!(
                     "{place} isn't {len}, the number of items in {list}, so this may not be the whole list"
                 )),
-                None => self.depart(format!("{place} counts {list}, which no field searches in this page")),
+                Err(cause) => self.depart(format!("{place} counts {list}, which {cause} in this page")),
             },
         }
         Ok(())

@@ -220,9 +220,10 @@ impl<'s, 't, 'a> Search<'s, 't, 'a> {
             more = self.json.comma_or(b']')?;
         }
         if !self.in_list && !(0..place).contains(&index) {
+            let text = self.json.source.range();
             self.note(|trail| {
                 let array = trail.visits[visit].place.clone();
-                trail.lists.push(List { place: array, len: place as usize, ..List::default() })
+                trail.lists.push(List { place: array, text, len: place as usize, ..List::default() })
             });
         }
         if let Some(&start) = usize::try_from(place + index).ok().and_then(|place| starts.get(place)) {
@@ -274,6 +275,7 @@ impl<'s, 't, 'a> Search<'s, 't, 'a> {
         self.in_list = was_in_list;
         let count = meant.len() + others.len();
         let container = Some(self.json.source.part(start..self.json.source.end));
+        let text = self.json.source.range();
         self.found.notes.has_array |= closer == b']';
         self.note(|trail| {
             trail.tested.extend(passed.iter().map(|key: &Key| Compared {
@@ -286,6 +288,7 @@ impl<'s, 't, 'a> Search<'s, 't, 'a> {
             trail.lists.push(List {
                 place,
                 container,
+                text,
                 len: count,
                 is_object,
                 is_selective,

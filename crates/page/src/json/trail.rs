@@ -1,5 +1,7 @@
 //! Where searches went, so that what they passed by can be checked afterwards.
 
+use std::ops::Range;
+
 use super::{Ends, Json, Node};
 use crate::{
     Edition,
@@ -70,6 +72,8 @@ pub(super) struct List {
     pub place: String,
     /// From the bracket of what a wildcard or a filter searched to the end of the JSON text that it is in.
     pub container: Option<Text>,
+    /// Where the JSON text lies that it is in.
+    pub text: Range<usize>,
     pub len: usize,
     pub is_object: bool,
     pub is_whole: bool,

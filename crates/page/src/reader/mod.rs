@@ -21,7 +21,10 @@ use crate::{
     edition::Edition,
     error::{Error, Kind, Result},
     found::{Pick, Quantity},
-    html::{self, Document, NodeId, Segment, pattern::Selected},
+    html::{
+        self, Document, NodeId, Segment,
+        pattern::{Matched, Selected},
+    },
     json::{self, Ends, Json, Node, Stop, Trail},
     raw::{Markup, Raw},
     selector::Selector,
@@ -80,12 +83,14 @@ pub struct Reader<'r, 'a> {
     weak_absence: Option<(Selector, &'static str)>,
     has_absence: bool,
     shows_skipped: bool,
-    /// Whether the last selector's rows are scripts, or have their JSON in scripts.
-    has_rows_in_scripts: bool,
+    /// The elements or attributes whose JSON the last selector searched.
+    last_sources: Vec<Matched>,
     /// The elements that would hold the last selector's matches.
     containers: Vec<NodeId>,
     /// The elements and attributes whose JSON a selector has searched.
     sources: Selected,
+    /// For describing patterns, the parents of rows that each hold some JSON of a whole list.
+    lists_of_json: Vec<NodeId>,
     /// Where patterns have disclosed a digit, and where the amounts with a bound lie.
     shown_digits: BTreeSet<usize>,
     bounded: Vec<Range<usize>>,
@@ -118,9 +123,10 @@ impl<'r, 'a> Reader<'r, 'a> {
             weak_absence: None,
             has_absence: false,
             shows_skipped: false,
-            has_rows_in_scripts: false,
+            last_sources: Vec::new(),
             containers: Vec::new(),
             sources: Selected::new(),
+            lists_of_json: Vec::new(),
             shown_digits: BTreeSet::new(),
             bounded: Vec::new(),
         }

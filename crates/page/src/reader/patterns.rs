@@ -1,13 +1,13 @@
 //! Holding a field of HTML to the patterns that its template records, and writing them for its author.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use super::{Match, Place, Reader};
 use crate::{
     Edition, Patterns,
     error::{Kind, Result},
-    html::pattern::{Description, Matched, Varying},
-    selector::Selector,
+    html::pattern::{Description, Matched, Subject, Varying},
+    selector::{Query, Selector},
 };
 
 impl Match {
@@ -46,12 +46,34 @@ impl Reader<'_, '_> {
         )
     }
 
+    /// Notes that `selector`, which has just been followed, means all of its list. Until the next selector, patterns
+    /// record each script that may hold further rows.
+    pub fn record_scripts(&mut self, selector: &Selector) -> Result<()> {
+        let query = selector.query().filter(|query| query.attribute.is_some() || !query.paths.is_empty());
+        let Some((page, query)) = self.document.as_mut().zip(query) else { return Ok(()) };
+        page.record_possible_rows(self.tape, query)
+    }
+
+    /// What the pattern of a list is about, if the last selector gave `matches`.
+    fn subject(&self, matches: &[Match]) -> Subject {
+        let start =
+            |found: &Match| if let Place::Json(node) = found.place { Some(node.spelled.start) } else { None };
+        let starts = BTreeSet::from_iter(matches.iter().filter_map(start));
+        let has_match = |&(id, value): &Matched| {
+            let text = value.or_else(|| self.document.as_ref()?.source(id).ok());
+            text.is_some_and(|text| starts.range(text.range()).next().is_some())
+        };
+        let mut matches = in_html(matches);
+        matches.extend(self.last_sources.iter().copied().filter(has_match));
+        Subject { matches, sources: self.last_sources.clone(), containers: self.containers.clone() }
+    }
+
     /// Objects unless the list of `matches`, which the last selector gave, fits one of `patterns`, and each row in it
     /// fits one of `rows`.
     pub fn check_list(&mut self, matches: &[Match], patterns: &Patterns, rows: &Patterns) -> Result<()> {
-        let containers = self.containers.clone();
+        let subject = self.subject(matches);
         let (page, tape) = self.document()?;
-        if let Some(digits) = page.has_list(tape, (&in_html(matches), &containers), (patterns, rows))? {
+        if let Some(digits) = page.has_list(tape, &subject, (patterns, rows))? {
             self.shown_digits.extend(digits);
             return Ok(());
         }
@@ -73,7 +95,7 @@ impl Reader<'_, '_> {
     /// Objects if `selector`, which has just given `matches`, names a table's column and misses it in some row. This
     /// is for a list that has no pattern.
     pub fn check_column(&mut self, selector: &Selector, matches: &[Match]) -> Result<()> {
-        let compound = selector.query().and_then(|query| query.css.last()?.compounds.last());
+        let compound = selector.query().and_then(Query::last_compound);
         let Some((page, compound)) = self.document.as_ref().zip(compound) else { return Ok(()) };
         let is_asked = self.edition >= Edition::V4 && selector.ends_in_html();
         let elements = Vec::from_iter(in_html(matches).iter().map(|found| found.0));
@@ -99,19 +121,16 @@ impl Reader<'_, '_> {
         Some(self.document.as_ref()?.describe_surroundings(self.tape, subject, &self.places_of(selected)))
     }
 
-    /// The patterns of the list of `matches`, which `selector` has just given.
-    pub fn describe_list(
-        &self,
-        selector: &Selector,
-        matches: &[Match],
-        selected: &[Match],
-    ) -> Option<Description> {
-        let (page, selected) = (self.document.as_ref()?, &self.places_of(selected));
-        if !selector.ends_in_html() {
-            let sources = self.sources.iter().map(|source| source.0);
-            return page.describe_around_json(self.tape, (sources, &self.containers), selected);
-        }
-        page.describe_list(self.tape, (&in_html(matches), &self.containers), selected)
+    /// The patterns of the list of `matches`, which the last selector gave.
+    pub fn describe_list(&self, matches: &[Match], selected: &[Match]) -> Option<Description> {
+        self.document.as_ref()?.describe_list(self.tape, &self.subject(matches), &self.places_of(selected))
+    }
+
+    /// Notes that the last selector's JSON is a whole list with patterns of its own, so that the patterns which are
+    /// described for other fields leave its rows free.
+    pub fn leave_rows_free(&mut self) {
+        let list = self.document.as_ref().and_then(|page| page.list_of_json(self.tape, &self.subject(&[])));
+        self.lists_of_json.extend(list);
     }
 
     /// The places of `matches`, and of all JSON that selectors have searched.
@@ -122,6 +141,7 @@ impl Reader<'_, '_> {
         let lists = self.document.iter().flat_map(|page| {
             listed.iter().map(|&element| page.list_around(self.tape, element, (&listed, &[])))
         });
+        let lists = lists.chain(self.lists_of_json.iter().copied());
         Varying { texts: places.chain(self.sources.iter().copied()).collect(), lists: lists.collect() }
     }
 }

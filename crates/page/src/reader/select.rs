@@ -25,13 +25,14 @@ impl Reader<'_, '_> {
         let problem = "a page is either JSON or HTML, so selectors of both can't be mixed";
         let is_mixed = if query.is_html() { self.json.is_some() } else { self.document.is_some() };
         Kind::Selector.unless(!is_mixed, problem)?;
-        self.has_rows_in_scripts = false;
+        self.last_sources.clear();
         if !query.is_html() {
             let found = self.search_body(&query.paths[0])?;
             let found = in_strings(self.tape, found, &query.paths[1..], self.edition)?;
             return self.choose(selector, found, quantity, |_, node| Ok(Place::Json(node)));
         }
         let (document, tape) = self.document()?;
+        document.record_only([].into_iter());
         let elements = document.search(tape, query, quantity)?;
         if query.attribute.is_none() && query.paths.is_empty() {
             return self.choose(selector, elements, quantity, |reader, element| {
@@ -48,22 +49,25 @@ impl Reader<'_, '_> {
                 Ok(Place::Element(element, segments))
             });
         }
-        let has_id = query.css.last().and_then(|css| css.compounds.last()).is_none_or(|it| it.id().is_some());
-        self.has_rows_in_scripts = !has_id && elements.matches.iter().any(|&(id, _)| document.is_script(id));
+        let is_empty_list = self.is_strict && quantity == Quantity::All && elements.matches.is_empty();
         let sources = self.sources(query, elements, quantity)?;
         if query.paths.is_empty() {
             return self.choose(selector, sources, quantity, |_, (element, value)| {
                 Ok(Place::Attribute(element, value))
             });
         }
-        let places =
-            sources.matches.iter().map(|((id, text), _)| (*id, query.attribute.as_ref().map(|_| text.start)));
-        self.sources.extend(places);
+        let own = sources.matches.iter().map(|&((id, text), _)| (id, query.attribute.as_ref().map(|_| text)));
+        self.sources.extend(own.clone().map(|(id, value)| (id, value.map(|it| it.start))));
+        self.last_sources = own.collect();
+        self.document()?.0.record_only(sources.matches.iter().map(|((id, _), _)| *id));
         let texts = sources.matches.into_iter().map(|((_, text), ancestry)| (text, ancestry));
         let mut sources = Found { matches: texts.collect(), notes: sources.notes };
-        sources.notes.weak_container = None;
+        // A list without rows has no JSON, and its pattern shows that it is empty.
+        let is_empty_list = is_empty_list && sources.notes.has_container;
+        sources.notes.weak_container = sources.notes.weak_container.filter(|_| is_empty_list);
         sources.notes.trail = self.trail.as_ref().map(|_| Trail::at(selector.html_part().to_owned()));
-        let found = search_nested(self.tape, sources, &query.paths, self.edition)?;
+        let mut found = search_nested(self.tape, sources, &query.paths, self.edition)?;
+        found.notes.has_container |= is_empty_list;
         // Read as JSON, an element's own number would escape the search for its sign.
         for (node, _) in found.matches.iter().filter(|_| query.paths.iter().all(|path| path.steps.is_empty()))
         {
@@ -97,18 +101,6 @@ impl Reader<'_, '_> {
             "{cause}, so this may be a login page or an error, which proves nothing absent. Add a field that \
              only the real page has, such as the holder's name"
         ))
-    }
-
-    /// Objects if the last selector's rows are in scripts. Patterns skip those, so none would notice a missed one.
-    pub fn check_rows_are_seen(&mut self) -> Result<()> {
-        if !self.has_rows_in_scripts {
-            return Ok(());
-        }
-        self.object(
-            "changed",
-            "its rows are in scripts, which no pattern records, so a renamed one would be missed. Select the rows' \
-             own text or one script by its id, or give the field \"partial\": true",
-        )
     }
 
     /// Objects if HTML stops inside one of `matches`, or with `claims_no_other` inside any element. JSON that stops
@@ -191,6 +183,9 @@ impl Reader<'_, '_> {
         elements: Found<NodeId>,
         quantity: Quantity,
     ) -> Result<Found<(NodeId, Text)>> {
+        // One row is a row too. Version 1 also takes a lone element outside any container for the page's own JSON.
+        let names_rows = query.last_compound().is_some_and(|compound| compound.id().is_none())
+            && (self.is_strict || elements.notes.has_container);
         let edition = self.edition;
         let (document, tape) = self.document()?;
         let mut sources = Found::new(elements.notes);
@@ -198,7 +193,7 @@ impl Reader<'_, '_> {
         if sources.notes.containers.is_empty() {
             sources.notes.containers.extend(elements.matches.iter().map(|(element, _)| element));
         }
-        sources.notes.in_list = elements.matches.len() > 1;
+        sources.notes.in_list = elements.matches.len() > 1 || (quantity == Quantity::All && names_rows);
         for (element, ancestry) in elements.matches {
             let Some(name) = &query.attribute else {
                 let source = document.source(element)?;

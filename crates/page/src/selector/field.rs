@@ -32,6 +32,11 @@ impl Query {
             || self.css[..count].iter().flat_map(|css| &css.compounds).any(Compound::is_particular)
     }
 
+    /// The part of its CSS that names the elements which it ends at.
+    pub(crate) fn last_compound(&self) -> Option<&Compound> {
+        self.css.last()?.compounds.last()
+    }
+
     pub(crate) fn names_container(&self) -> bool {
         match (self.css.split_last(), &self.paths[..]) {
             (_, [path]) if !self.is_html() => path.names_container(),

@@ -144,7 +144,7 @@ fn described(page: &str, selector: &str) -> (String, Vec<String>) {
     let holder = reader.select(&"css:h1".parse().unwrap(), Quantity::Candidates).unwrap();
     let selector = selector.parse().unwrap();
     let matches = reader.select(&selector, Quantity::All).unwrap();
-    let (list, rows) = reader.describe_list(&selector, &matches, &holder).unwrap();
+    let (list, rows) = reader.describe_list(&matches, &holder).unwrap();
     (with_all_marks(&list), rows.iter().map(|row| with_all_marks(row)).collect())
 }
 

@@ -27,6 +27,9 @@ pub(super) fn propose(request: &Request, reader: &mut Reader) -> Vec<ProposedPat
     let mut all = |field| {
         let mut matches = answers::matches(field, Quantity::Candidates, reader).unwrap_or_default();
         matches.iter_mut().for_each(|found| found.in_recorded_list = field.is_whole_list());
+        if field.is_whole_list() {
+            reader.leave_rows_free();
+        }
         matches
     };
     let selected =
@@ -56,7 +59,7 @@ pub(super) fn propose(request: &Request, reader: &mut Reader) -> Vec<ProposedPat
             rows.into_iter().for_each(|row| add("rows", row));
         }
         let is_open = field.needs_list() && reader.check_list(&matches, &field.list, &field.rows).is_err();
-        let described = is_open.then(|| reader.describe_list(&field.selector, &matches, &selected));
+        let described = is_open.then(|| reader.describe_list(&matches, &selected));
         let Some((list, rows)) = described.flatten() else { continue };
         if reader.check_list(&matches, &field.list, &seen(&rows)).is_err() {
             add("list", list);

@@ -65,7 +65,12 @@ pub(crate) fn check(
         let allowed = match decision {
             Decision::Any => continue,
             Decision::OneOf(values) => values.clone(),
-            Decision::Count(list) => lists.iter().filter(|it| it.0 == *list).map(|it| it.1.into()).collect(),
+            Decision::Count(list) => {
+                let lengths = Vec::from_iter(lists.iter().filter(|it| it.0 == *list).map(|it| it.1));
+                // Rows that each hold JSON have a list each at one place, and a header can't tell which it counts.
+                let only = lengths.first().filter(|first| lengths.iter().all(|len| len == *first));
+                only.map(|&len| len.into()).into_iter().collect()
+            }
         };
         let found = match header.member {
             Some(_) => values.remove(place).unwrap_or(vec![Value::Null]),

@@ -92,14 +92,16 @@ fn safe_decision((place, spelled): (&str, &str), neighbour: &Unrecorded, survey:
     }
     // A page's number or an offset is often 0 or 1 as well, and a header's number may be a time or a quota.
     let shared = |list: &str| list.split('/').zip(place.split('/')).take_while(|(a, b)| a == b).count();
-    let lists = survey.whole_lists.iter().filter(|(list, _)| !is_header && !list.contains('*'));
+    let lists = survey.whole_lists.iter().filter(|_| !is_header);
     let nearest = lists.clone().map(|(list, _)| shared(list)).max()?;
     let counts = |(list, len): &&(String, usize)| {
         shared(list) == nearest && *len > 1 && spelled.trim_matches('"') == len.to_string()
     };
     // Where it may be the length of either of two lists, the author is asked.
     let counted = BTreeSet::from_iter(lists.filter(counts).map(|(list, _)| list));
-    let list = counted.first().filter(|_| counted.len() == 1 && neighbour.is_beside_list)?;
+    let list = counted
+        .first()
+        .filter(|list| counted.len() == 1 && neighbour.is_beside_list && !list.contains('*'))?;
     Some(json!({ "count": list }))
 }
 

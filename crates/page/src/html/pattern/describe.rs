@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 use ego_tree::NodeId;
 
 use super::{
-    MAX_LEN, Matched,
+    MAX_LEN, Matched, Subject,
     dates::{self, is_in_date},
     fit::Item,
     is_line_or_row,
@@ -70,6 +70,8 @@ struct Writer<'w, 'a> {
     own: Option<NodeId>,
     /// Around a list, the number of its rows.
     count: Option<usize>,
+    /// What stands for a match's text.
+    value: &'static str,
     brevity: Brevity,
 }
 
@@ -135,17 +137,21 @@ impl Document {
         (writer.page(found.0, MAX_LEN / 4), kinds)
     }
 
-    /// The page around the list that has `matches`, or else around an empty one in `containers`.
-    pub fn describe_list(
-        &self,
-        tape: &Tape,
-        (matches, containers): (&[Matched], &[NodeId]),
-        selected: &Varying,
-    ) -> Option<Description> {
+    /// The page around a list, or around JSON that is no list of rows.
+    pub fn describe_list(&self, tape: &Tape, subject: &Subject, selected: &Varying) -> Option<Description> {
+        let Subject { matches, sources, containers } = subject;
+        if let Some(&(first, _)) = sources.first().filter(|_| self.list_of_json(tape, subject).is_none()) {
+            let elements = Vec::from_iter(sources.iter().map(|source| source.0));
+            let mut holders = self.holders_of(&elements);
+            holders.extend(elements);
+            let writer = Writer { holders, ..Writer::new(self, tape, sources, selected) };
+            return Some((writer.page(first, MAX_LEN / 2), Vec::new()));
+        }
+        let matches = if sources.is_empty() { matches } else { sources };
         let elements = Vec::from_iter(matches.iter().map(|found| found.0));
         let mut parents =
             Vec::from_iter(elements.iter().map(|&id| self.list_around(tape, id, (&elements, containers))));
-        if let ([], Some(&container)) = (matches, self.common_lineage(containers).first()) {
+        if let ([], Some(&container)) = (&matches[..], self.common_lineage(containers).first()) {
             let body = self.elements_in(container).rfind(|&id| self.is_one_of(id, &["tbody"]));
             parents.push(body.unwrap_or(container));
         }
@@ -172,30 +178,20 @@ impl Document {
         let are_alike = HashSet::<_>::from_iter(matching.map(form)).len() <= 1;
         let unasked = writer.holders.iter().copied().filter(|id| are_alike || is_group(id));
         let kinds = writer.kinds(&rows, &unasked.collect());
+        // JSON needs this mark wherever it stands. Other matches have it only in their rows.
+        writer.value = if sources.is_empty() { "{text}" } else { "{value}" };
         writer.count = Some(rows.iter().filter(|id| !is_group(id)).count());
         Some((writer.page(outermost, MAX_LEN / 2), kinds))
     }
 
-    /// The page around JSON that was found in `containers`. Several `sources` of JSON that stand side by side there are
-    /// rows.
-    pub fn describe_around_json(
-        &self,
-        tape: &Tape,
-        (sources, containers): (impl Iterator<Item = NodeId>, &[NodeId]),
-        selected: &Varying,
-    ) -> Option<Description> {
-        let is_own = |&id: &NodeId| self.lineage(id).iter().any(|it| containers.contains(it));
-        let own = Vec::from_iter(BTreeSet::from_iter(sources.filter(is_own)));
-        let parents =
-            BTreeSet::from_iter(own.iter().map(|&id| self.list_around(tape, id, (&own, containers))));
-        if let ([_, _, ..], &[parent]) = (&own[..], &Vec::from_iter(parents)[..])
-            && !self.is_one_of(parent, &["body", "head", "html"])
-        {
-            return self.describe_list(tape, (&[], &[parent]), selected);
-        }
-        let (element, holders) = (*containers.first()?, self.holders_of(&containers[..1]));
-        let writer = Writer { holders, ..Writer::new(self, tape, &[], selected) };
-        Some((writer.page(element, MAX_LEN / 2), Vec::new()))
+    /// The parent of the rows, if several sources of JSON stand side by side.
+    pub fn list_of_json(&self, tape: &Tape, subject: &Subject) -> Option<NodeId> {
+        let own = Vec::from_iter(subject.sources.iter().map(|source| source.0));
+        let parents = BTreeSet::from_iter(
+            own.iter().map(|&id| self.list_around(tape, id, (&own, &subject.containers))),
+        );
+        let ([_, _, ..], &[parent]) = (&own[..], &Vec::from_iter(parents)[..]) else { return None };
+        Some(parent).filter(|&id| !self.is_one_of(id, &["body", "head", "html"]))
     }
 
     /// The parent of the row that `element`, one of `matches`, is in.
@@ -244,7 +240,19 @@ impl<'w, 'a> Writer<'w, 'a> {
     fn new(page: &'w Document, tape: &'w Tape<'a>, matches: &'w [Matched], selected: &'w Varying) -> Self {
         let [holders, lists, others] = Default::default();
         let brevity = Brevity::LargeLists;
-        Self { page, tape, selected, matches, holders, lists, others, own: None, count: None, brevity }
+        Self {
+            page,
+            tape,
+            selected,
+            matches,
+            holders,
+            lists,
+            others,
+            own: None,
+            count: None,
+            value: "{value}",
+            brevity,
+        }
     }
 
     /// All of the page that has `element`, in `len` bytes if it can be.
@@ -275,8 +283,7 @@ impl<'w, 'a> Writer<'w, 'a> {
 
     fn element(&self, id: NodeId, within: Within) -> String {
         let name = self.page.name_of(id);
-        // Only `surroundings` and `rows` have this mark.
-        let value = if self.count.is_some() { "{text}" } else { "{value}" };
+        let value = self.value;
         let own_mark = |start: Option<usize>| {
             let is_match = self.holders.contains(&id)
                 && self.matches.iter().any(|it| (it.0, it.1.map(|it| it.start)) == (id, start));
@@ -314,7 +321,7 @@ impl<'w, 'a> Writer<'w, 'a> {
         };
         let is_large = || !self.page.is_small(id);
         let is_left_out = match &*name {
-            _ if mark == Some("{value}") || self.holders.contains(&id) => false,
+            _ if mark == Some("{value}") || self.must_keep(id) => false,
             _ if self.selected.lists.contains(&id) => true,
             "style" | "textarea" => true,
             "head" => false,
@@ -323,8 +330,20 @@ impl<'w, 'a> Writer<'w, 'a> {
             "table" | "ul" | "ol" | "select" | "svg" => is_large(),
             _ => self.brevity > Brevity::LargeLists && is_large(),
         };
-        let inner = if is_left_out { self.ask_about_markup(&[id]) } else { self.children(id, within) };
+        let inner = match () {
+            _ if is_left_out => self.ask_about_markup(&[id]),
+            _ if name == "script" => own_mark(None).map_or_else(
+                || ask_by_words("text", "a script", &words(self.tape, &self.page.all_texts(id))),
+                str::to_owned,
+            ),
+            _ => self.children(id, within),
+        };
         format!("{pattern}>{inner}</{name}>")
+    }
+
+    /// Whether no `{markup}` can stand for `id`.
+    fn must_keep(&self, id: NodeId) -> bool {
+        self.holders.contains(&id) || self.page.recorded.contains(&id)
     }
 
     fn texts_read_of(&self, id: NodeId) -> Option<Vec<usize>> {
@@ -369,7 +388,7 @@ impl<'w, 'a> Writer<'w, 'a> {
             return [self.items(&items[..start], within), self.items(&items[end..], within)].join("{rows}");
         }
         let is_brief = self.page.is_one_of(id, &["head"])
-            || (self.brevity == Brevity::AllButHeadings && self.holders.contains(&id) && !within.is_row);
+            || (self.brevity == Brevity::AllButHeadings && self.must_keep(id) && !within.is_row);
         let mut pattern = String::new();
         let near = if is_brief { self.near_holders(id, within) } else { HashSet::new() };
         let mut left_out = Vec::new();
@@ -397,7 +416,7 @@ impl<'w, 'a> Writer<'w, 'a> {
                 add("{rows}", &mut left_out);
             }
             let is_kept = !is_brief
-                || self.holders.contains(&id)
+                || self.must_keep(id)
                 || near.contains(&id)
                 || self.page.is_one_of(id, &HEADINGS)
                 || self.page.is_one_of(id, &["head"]);
@@ -472,12 +491,16 @@ impl<'w, 'a> Writer<'w, 'a> {
     }
 }
 
-/// The question about a `token`, which may be a login. So it quotes only the plain words in it.
 fn ask_about_token(mark: &str, token: &str) -> String {
+    ask_by_words(mark, "a token", token)
+}
+
+/// The question about a `text` of some `kind`, which may be or hold a login. So it quotes only the plain words in it.
+fn ask_by_words(mark: &str, kind: &str, text: &str) -> String {
     let is_plain = |it: &&str| is_word(it) && it[1..].bytes().all(|it| it.is_ascii_lowercase());
-    let words = token.split(|it: char| !it.is_ascii_alphanumeric()).filter(is_plain);
+    let words = text.split(|it: char| !it.is_ascii_alphanumeric()).filter(is_plain);
     let words = Vec::from_iter(words.map(|word| format!("with {word}")));
-    question(mark, ["a token"].into_iter().chain(words.iter().map(String::as_str)))
+    question(mark, [kind].into_iter().chain(words.iter().map(String::as_str)))
 }
 
 /// Whether `piece` has four letters or more, and nothing else, and is no number in hexadecimal.

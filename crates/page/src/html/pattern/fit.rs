@@ -6,7 +6,7 @@ use blindnotary_zk::relation::{ByteSet, Shape};
 use ego_tree::NodeId;
 use encoding_rs::UTF_8;
 
-use super::{Child, Element, Matched, Part, Patterns, word};
+use super::{Child, Element, Matched, Part, Patterns, Subject, word};
 use crate::{
     error::{Kind, Result},
     html::{Document, tree::Content},
@@ -46,12 +46,20 @@ enum Need {
     Item(NodeId),
 }
 
+/// An element, and where its attribute starts if it is one that is meant.
+type Place = (NodeId, Option<usize>);
+
+fn places(matches: &[Matched]) -> HashSet<Place> {
+    matches.iter().map(|(element, value)| (*element, value.map(|it| it.start))).collect()
+}
+
 struct Fit<'f, 'a> {
     page: &'f Document,
     tape: &'f mut Tape<'a>,
-    /// Each match's element, and where its attribute starts if it is one.
-    matches: HashSet<(NodeId, Option<usize>)>,
-    /// Those elements and their ancestors.
+    matches: HashSet<Place>,
+    /// Where the field's JSON is. `{value}` fits each of these, and is all that fits one with a match.
+    sources: HashSet<Place>,
+    /// The matches' elements and their ancestors.
     holders: HashSet<NodeId>,
     rows: &'f [Element],
     /// Whether each match must be in a row whose pattern has `{item}`.
@@ -74,21 +82,25 @@ impl Document {
         Fit { rows: &rows.0, ..Fit::new(self, tape, &[found]) }.any(patterns, &self.lineage(found.0))
     }
 
-    /// Whether one of `patterns` fits an element around all `matches`, or if there are none, around or in all
-    /// `containers`.
+    /// Whether one of `patterns` fits an element around all matches, or if there are none, around or in all
+    /// containers. That element must hold every recorded script.
     pub fn has_list(
         &self,
         tape: &mut Tape,
-        (matches, containers): (&[Matched], &[NodeId]),
+        Subject { matches, sources, containers }: &Subject,
         (patterns, rows): (&Patterns, &Patterns),
     ) -> Result<Fitted> {
         let elements = Vec::from_iter(matches.iter().map(|found| found.0));
         let mut roots = self.common_lineage(if matches.is_empty() { containers } else { &elements });
-        if let ([], [container]) = (matches, containers) {
+        if let ([], [container]) = (&matches[..], &containers[..]) {
             roots.extend(self.tree().node(*container).descendants().skip(1).map(|node| node.id()));
         }
-        let takes_only_items = rows.has_item();
-        Fit { rows: &rows.0, takes_only_items, ..Fit::new(self, tape, matches) }.any(patterns, &roots)
+        if let Some(around) = self.around_recorded().map(|id| self.lineage(id)) {
+            roots.retain(|root| around.contains(root));
+        }
+        let (takes_only_items, sources) = (rows.has_item(), places(sources));
+        Fit { rows: &rows.0, takes_only_items, sources, ..Fit::new(self, tape, matches) }
+            .any(patterns, &roots)
     }
 
     /// The elements that each are or hold all of `elements`, innermost first. Those are in the page's order.
@@ -109,14 +121,16 @@ impl Document {
         all.filter(|(name, _)| seen.insert(name.clone())).collect()
     }
 
-    /// The children of `element`, without the scripts that proxies and analytics add, unless one `is_match`.
+    /// The children of `element`, without the scripts that proxies and analytics add, unless one is recorded or
+    /// `is_match`.
     pub(super) fn items(&self, element: NodeId, is_match: impl Fn(&NodeId) -> bool) -> Vec<Item> {
         let mut items = Vec::new();
+        let is_kept = |id: NodeId| is_match(&id) || self.recorded.contains(&id);
         for child in self
             .tree()
             .node(element)
             .children()
-            .filter(|child| !child.value().is("script") || is_match(&child.id()))
+            .filter(|child| !child.value().is("script") || is_kept(child.id()))
         {
             match (child.value(), items.last_mut()) {
                 (Content::Text(range, entities), Some(Item::Text(texts))) => {
@@ -137,11 +151,11 @@ impl<'f, 'a> Fit<'f, 'a> {
         let elements = Vec::from_iter(matches.iter().map(|found| found.0));
         let mut holders = page.holders_of(&elements);
         holders.extend(elements);
-        let matches = matches.iter().map(|(element, value)| (*element, value.map(|it| it.start))).collect();
         Self {
             page,
             tape,
-            matches,
+            matches: places(matches),
+            sources: HashSet::new(),
             holders,
             rows: &[],
             takes_only_items: false,
@@ -243,14 +257,29 @@ impl<'f, 'a> Fit<'f, 'a> {
         }
         self.tape.spend(4 * attributes.len() * attributes.len())?;
         for (name, value) in attributes {
-            let is_match = self.matches.contains(&(id, Some(value.start)));
+            let place = (id, Some(value.start));
             match pattern.attributes.iter().find(|(other, _)| *other == name) {
-                Some((_, parts)) if self.text(parts, &[value], is_match)? => {}
+                Some((_, parts)) if self.needs_value(place) && !parts.contains(&Part::Value) => {
+                    return Ok(false);
+                }
+                Some((_, parts)) if self.text(parts, &[value], self.takes_value(place))? => {}
                 _ => return Ok(false),
             }
         }
-        let in_match = in_match || self.matches.contains(&(id, None));
-        self.children(&pattern.children, &items, in_match)
+        let has_value = matches!(&pattern.children[..], [Child::Text(parts)] if parts.contains(&Part::Value));
+        if self.needs_value((id, None)) && !has_value {
+            return Ok(false);
+        }
+        self.children(&pattern.children, &items, in_match || self.takes_value((id, None)))
+    }
+
+    fn takes_value(&self, place: Place) -> bool {
+        self.matches.contains(&place) || self.sources.contains(&place)
+    }
+
+    /// Otherwise a borrower could pick the JSON of a row that the author only lets stand in the page, such as a loan's.
+    fn needs_value(&self, place: Place) -> bool {
+        self.matches.contains(&place) && self.sources.contains(&place)
     }
 
     fn children(&mut self, mut patterns: &[Child], mut items: &[Item], in_match: bool) -> Result<bool> {
@@ -283,7 +312,8 @@ impl<'f, 'a> Fit<'f, 'a> {
         while !self.attempt(|fit| fit.children(rest, items, in_match))? {
             match (run, items.split_off_first()) {
                 (Child::Markup, Some(Item::Text(_))) => {}
-                (Child::Markup, Some(Item::Element(id))) if !self.holders.contains(id) => {}
+                (Child::Markup, Some(Item::Element(id)))
+                    if !self.holders.contains(id) && !self.page.recorded.contains(id) => {}
                 (Child::Rows, Some(item)) if self.row(item)? => {}
                 _ => return Ok(false),
             }

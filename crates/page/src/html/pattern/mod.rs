@@ -8,6 +8,7 @@ mod describe;
 mod fit;
 mod merge;
 mod questions;
+mod scripts;
 mod sections;
 mod word;
 
@@ -41,6 +42,16 @@ const MAX_DEPTH: usize = 64;
 /// A match in HTML: an element, and the attribute's value if it is one.
 pub(crate) type Matched = (NodeId, Option<Text>);
 
+/// What a list's pattern is about.
+pub(crate) struct Subject {
+    /// The matches, or for JSON the elements and attributes that hold them.
+    pub matches: Vec<Matched>,
+    /// Every element or attribute whose JSON the selector searched.
+    pub sources: Vec<Matched>,
+    /// The elements that would hold the matches.
+    pub containers: Vec<NodeId>,
+}
+
 /// What a pattern describes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PatternKind {
@@ -70,7 +81,7 @@ struct Element {
 enum Child {
     Element(Element),
     Text(Vec<Part>),
-    /// Any elements and texts that hold no match.
+    /// Any elements and texts that hold no match and no recorded script.
     Markup,
     /// Any number of rows, each of which fits a pattern of its own.
     Rows,
@@ -90,7 +101,7 @@ enum Part {
     Token,
     /// Digits, points and commas, which stay hidden.
     Digits,
-    /// Any text of the match itself.
+    /// Any text of the match itself, or the JSON that holds it.
     Value,
     /// The number of rows.
     Count,
@@ -197,7 +208,8 @@ fn parse(kind: PatternKind, spelling: &str) -> Result<Element> {
                        such as a <p>, a <div> or a <tr>";
         check(is_line_or_row(&root.name), problem)?;
     }
-    let is_one_row = parser.values > 0 && (kind == PatternKind::Surroundings || !root.is_group());
+    let is_one_row = parser.values > 0
+        && (kind == PatternKind::Surroundings || (kind == PatternKind::Row && !root.is_group()));
     check(is_one_row || !parser.has_item, "only the pattern of one row with {value} has {item}")?;
     Ok(Element { is_item: parser.has_item, ..root })
 }
@@ -244,7 +256,7 @@ impl Parser<'_> {
                 ("word", _) => Part::Word,
                 ("token", _) => Part::Token,
                 ("digits", _) => Part::Digits,
-                ("value", PatternKind::Surroundings | PatternKind::Row) => Part::Value,
+                ("value", _) => Part::Value,
                 ("count", PatternKind::List) => Part::Count,
                 // Only the author's word that the row is no heading.
                 ("anywhere", PatternKind::Row) => continue,
@@ -284,8 +296,8 @@ impl Parser<'_> {
                 }
                 _ => {
                     return Err(Kind::Selector.error(format!(
-                        "{{{name}}} has no meaning here. Any pattern has {{text}}, {{word}}, {{token}}, {{digits}}, \
-                         {{markup}} and {{rows}}, surroundings and rows also {{value}} and {{item}}, and a list {{count}}. \
+                        "{{{name}}} has no meaning here. Any pattern has {{value}}, {{text}}, {{word}}, {{token}}, \
+                         {{digits}}, {{markup}} and {{rows}}, surroundings and rows also {{item}}, and a list {{count}}. \
                          Write a brace as &#123;"
                     )));
                 }

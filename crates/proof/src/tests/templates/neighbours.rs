@@ -620,3 +620,52 @@ fn a_members_own_place_leaves_the_decisions_under_a_wildcard_in_force() {
     let negative = Template::parse(&json!({"version": 2, "requests": [request]}).to_string());
     assert!(negative.unwrap_err().to_string().contains("from the end"));
 }
+
+#[test]
+fn a_count_is_of_the_list_in_its_own_json() {
+    let (one, two, cut) = (r#"{"n":1,"l":[5]}"#, r#"{"n":2,"l":[5,6]}"#, r#"{"n":2,"l":[5]}"#);
+    let of = |rows: [&str; 2]| json!({"rows": rows}).to_string();
+    let fields = json!({"a": {"select": "$.rows[*] >> $.l[*]", "sum": true, "at_most": "99"}});
+    judge(
+        fields.clone(),
+        json!({"/rows/* >> /n": {"count": "/rows/* >> /l"}}),
+        &[&of([two, two]), &of([one, two]), &of([two, one])],
+        &[(&of([cut, two]), "isn't 1"), (&of([two, cut]), "isn't 1")],
+    );
+    let total = |rows: &[&str]| json!({"n": 2, "rows": rows}).to_string();
+    judge(
+        fields,
+        json!({"/n": {"count": "/rows/* >> /l"}, "/rows/* >> /n": "any"}),
+        &[&total(&[two])],
+        &[(&total(&[one, two]), "more than once")],
+    );
+}
+
+#[test]
+fn a_header_counts_no_list_that_has_several_lengths() {
+    let fields = json!({"a": {"select": "$.rows[*] >> $[*]", "sum": true, "at_most": "99"}});
+    let neighbours = json!({"header:x-total": {"count": "/rows/* >> "}});
+    let request = json!({"url": "https://harbor.test/", "fields": fields, "neighbours": neighbours});
+    let mut loan = Loan::new(json!({"version": 2, "requests": [request]}));
+    let mut prove = |rows: &[&str]| {
+        let (request, response) = get("/", "", &json!({"rows": rows}).to_string());
+        loan.fetch((request, response.replacen("\r\n", "\r\nX-Total: 2\r\n", 1))).prove()
+    };
+    prove(&["[5,6]"]).unwrap();
+    refused(prove(&["[5]", "[5,6]"]), Kind::Selector, "header:x-total");
+}
+
+#[test]
+fn a_draft_takes_no_count_in_a_row_for_that_of_the_outer_list() {
+    let fields = json!({"a": {"select": "$.cards[*].items[*]", "sum": true, "at_most": "99"}});
+    let request = json!({"url": "https://harbor.test/", "fields": fields});
+    let template = Template::parse(&json!({"version": 2, "requests": [request]}).to_string()).unwrap();
+    let decisions = |count: usize| {
+        let cards = vec![json!({"total": count, "items": [5, 6]}); count];
+        let response = json_page(&json!({"total": count, "cards": cards}).to_string());
+        let tried = crate::TriedPage::new(&template, 0, response.as_bytes(), true, &mut Default::default());
+        Value::from_iter(tried.undecided.into_iter().map(|it| (it.place, it.decision)))
+    };
+    assert_eq!(decisions(2)["/cards/*/total"], "?");
+    assert_eq!(decisions(3), json!({"/total": {"count": "/cards"}, "/cards/*/total": "?"}));
+}

@@ -626,50 +626,177 @@ fn elements_that_each_hold_json_are_rows() {
 }
 
 #[test]
-fn rows_that_are_in_scripts_make_no_whole_list() {
+fn rows_that_are_in_scripts_are_held_to_patterns() {
     let of = |rows: &str| format!("<html><h1 id=who>Ann</h1><ul id=all>{rows}</ul></html>");
-    let rows = of(&r#"<li>Loan<script class=loan>{"owed":100,"all":[1]}</script>"#.repeat(2));
-    let one = of(r#"<li>Loans<script id=state>{"all":[100]}</script>"#);
-    let sum =
-        |select: &str, partial| json!({"select": select, "sum": true, "at_most": "900", "partial": partial});
-    let draft = drafted(&sum("css:script.loan >> /owed", false), &[&rows]);
-    for body in [&rows, &rows.replacen("class=loan", "class=late", 1)] {
-        refused(loan(&draft, body).prove(), Kind::Selector, "its rows are in scripts");
-        refused(loan(&draft, body).lie(), Kind::Selector, "its rows are in scripts");
+    let sum = |select: &str| json!({"select": select, "sum": true, "at_most": "900"});
+    for (row, select) in [
+        (r#"<li>Loan<script class=loan>{"owed":100}</script></li>"#, "css:script.loan >> /owed"),
+        (r#"<script class=loan>{"all":[100]}</script>"#, "css:#all script.loan >> $.all[*]"),
+        ("<script class=loan data-owed=100></script>", "css:#all script.loan >> @data-owed"),
+    ] {
+        let draft = drafted(&sum(select), &[&of(&row.repeat(2))]);
+        let late = row.replace("class=loan", "class=late");
+        let [first, last] = [format!("<ul id=all>{late}"), format!("{late}</ul>")];
+        judge(
+            &draft,
+            &[&of(&row.repeat(2)), &of(row), &of(&row.replace("100", "7").repeat(4))],
+            &[("<ul id=all>", &first), ("</ul>", &last), ("class=loan", "class=late")],
+        );
+        let only = json!({"select": select, "at_most": "900"});
+        if !select.contains('@') {
+            judge(&drafted(&only, &[&of(row)]), &[&of(row)], &[("</ul>", &last)]);
+        }
     }
-    let left =
-        of("").replace("<ul", r#"<script class=loan>{"all":[1]}</script><script class=late>{}</script><ul"#);
-    let draft = drafted(&sum("css:script.loan >> $.all[*]", false), &[&left]);
-    refused(loan(&draft, &left).prove(), Kind::Selector, "its rows are in scripts");
-    refused(loan(&draft, &left).lie(), Kind::Selector, "its rows are in scripts");
-    judge(&drafted(&sum("#state >> $.all[*]", false), &[&one]), &[&one], &[]);
     let each = json!({"select": "css:script.loan >> /all/0", "all": true, "partial": true});
     let one = of(r#"<li>Loan<script class=loan>{"all":["a"]}</script>"#);
     judge(&drafted(&each, &[&one]), &[&one], &[]);
 }
 
 #[test]
-#[should_panic(expected = "a further script was missed")]
-fn known_issue_a_list_in_a_script_with_an_id_misses_a_further_script() {
-    let of = |more: &str| {
-        format!(r#"<html><h1 id=who>Ann</h1><script id=state>{{"all":[100]}}</script>{more}</html>"#)
+fn an_amount_in_json_is_tied_to_its_place_in_the_page() {
+    let account = |sum: u32| format!("<li class=account data-p=[{sum}]>Account</li>");
+    let script = |sum: u32| format!("<script class=account>[{sum}]</script>");
+    let any = |select: &str| json!({"select": select, "any": true, "at_least": "5000"});
+    let (in_rows, in_scripts) = (any("css:.account >> @data-p >> /0"), any("css:script.account >> /0"));
+    let judge_pages = |draft: &str, honest: [String; 2], misleading: String| {
+        judge(draft, &honest.each_ref().map(String::as_str), &[]);
+        assert!(loan(draft, &misleading).prove().is_err(), "{misleading}\n{draft}");
     };
-    let draft = drafted(&json!({"select": "#state >> $.all[*]", "sum": true, "at_most": "900"}), &[&of("")]);
-    loan(&draft, &of("")).prove().unwrap();
-    let late = of(r#"<script id=late>{"all":[50000]}</script>"#);
-    assert!(loan(&draft, &late).prove().is_err(), "a further script was missed");
+    let of = |funds: &str, debts: &str| {
+        format!(
+            "<html><h1 id=who>Ann</h1><ul><li><h2>Funds</h2></li>{funds}<li><h2>Debts</h2></li>{debts}</ul></html>"
+        )
+    };
+
+    let mut by_hand = in_rows.clone();
+    by_hand["list"] = json!("<ul><li><h2>Funds</h2></li>{rows}<li><h2>Debts</h2></li>{markup}</ul>");
+    by_hand["rows"] = json!([
+        "<li class='account' data-p='{value}'>Account</li>",
+        "<li class='account' data-p='{text}'>Overdrawn</li>"
+    ]);
+    let draft = drafted(&by_hand, &[]);
+    let overdrawn = account(9000).replace(">Account", ">Overdrawn");
+    let honest = || [of(&account(6000), &account(9)), of(&(account(6000) + &overdrawn), "")];
+    judge_pages(&draft, honest(), of(&account(10), &account(9000)));
+    judge_pages(&draft, honest(), of(&(account(10) + &overdrawn), ""));
+    refused(loan(&draft, &of("", &account(9000))).lie(), Kind::Selector, "isn't as the template");
+
+    let draft = drafted(&in_scripts, &[&of(&script(6000), "")]);
+    judge_pages(&draft, [6000, 70000].map(|sum| of(&script(sum), "")), of("", &script(9000)));
+    refused(loan(&draft, &of("", &script(9000))).lie(), Kind::Selector, "isn't as the template");
+
+    // The author's own page has a debt, and the author takes away its `{value}`.
+    let apart = |fund, debt| {
+        format!(
+            "<html><h1 id=who>Ann</h1><ol>{}</ol><h2>Debts</h2><ul>{}</ul></html>",
+            account(fund),
+            account(debt)
+        )
+    };
+    let draft = drafted(&in_rows, &[&apart(6000, 5)]);
+    let draft = changed(
+        &draft,
+        &[("<ul><li class='account' data-p='{value}'", "<ul><li class='account' data-p='{text}'")],
+    );
+    judge_pages(&draft, [apart(6000, 5), apart(7000, 9000)], apart(10, 9000));
 }
 
 #[test]
-#[should_panic(expected = "another number of rows is refused")]
-fn known_issue_a_draft_fixes_the_number_of_another_fields_rows_of_json() {
+fn a_lone_row_of_json_needs_its_amount_and_no_row_is_a_total_of_nothing() {
+    let of = |rows: &[&str]| {
+        let rows = rows.iter().map(|json| format!("<li class=loan data-p='{json}'>Loan</li>"));
+        format!("<html><h1 id=who>Ann</h1><ul id=all>{}</ul></html>", String::from_iter(rows))
+    };
+    let (row, select) = (r#"{"id":1,"owed":5}"#, "css:#all li.loan >> @data-p");
+    let draft = drafted(
+        &json!({"select": format!("{select} >> /owed"), "sum": true, "at_most": "900"}),
+        &[&of(&[row; 2])],
+    );
+    let mut draft: Value = serde_json::from_str(&draft).unwrap();
+    draft["requests"][0]["neighbours"] = json!({format!("{select} >> /id"): "any"});
+    let draft = draft.to_string();
+    let changes =
+        [(r#","owed":5"#, ""), ("data-p", "data-q"), ("class=loan", "class=late"), ("id=all", "id=error")];
+    judge(&draft, &[&of(&[row]), &of(&[row; 3])], &changes);
+    judge(&draft, &[&of(&[])], &[("id=all", "id=error"), ("</ul>", "<li>Try later</ul>")]);
+}
+
+#[test]
+fn json_whose_id_is_there_twice_is_not_counted_twice() {
+    let holder = "<script id=state>[3000]</script>";
+    let mut loan =
+        of_fields(json!({"a": {"select": "css:script#state >> $[*]", "sum": true, "at_least": "3000"}}));
+    let mut prove = |count| {
+        let body = format!("<html>{}</html>", holder.repeat(count));
+        loan.fetch((get("/", "", "").0, page("text/html", &body))).prove()
+    };
+    prove(1).unwrap();
+    refused(prove(2), Kind::Selector, "more than once");
+}
+
+#[test]
+fn a_list_in_json_misses_no_further_script() {
+    let menu = "<li><a href=/offers>Offers</a>".repeat(40);
+    for (holder, select) in [
+        (r#"<script id=state>{"all":[100]}</script>"#, "#state >> $.all[*]"),
+        (r#"<script id=state>window.STATE = {"all":[100]};</script>"#, "#state >> $.all[*]"),
+        (r#"<script id=state src=/a.js data-p='{"all":[100]}'></script>"#, "#state >> @data-p >> $.all[*]"),
+        (r#"<div id=state data-p='{"all":[100]}'></div>"#, "#state >> @data-p >> $.all[*]"),
+        ("<div><p class=a data-p=[1]></p><p class=a data-p=[100]></p></div>", "css:.a >> @data-p >> /0"),
+    ] {
+        let body = format!(
+            "<html><head><meta charset=utf-8><script>track('visit 1')</script></head><body><h1 id=who>Ann</h1>\
+             <ul>{menu}</ul>{holder}<footer><script src=/app.js></script></footer></body></html>"
+        );
+        let draft = drafted(&json!({"select": select, "sum": true, "at_most": "900"}), &[&body]);
+        assert!(draft.contains("<script>{text? a script | with track | with visit}</script>"), "{draft}");
+        let files = ("<script src=/app.js>", "<script src=/b.js></script><script src=/c.js>");
+        let other = changed(&body, &[("100", "200"), ("visit 1", "visit 2"), files]);
+        judge(&draft, &[&body, &other], &[]);
+        let mut further =
+            vec![r#"<script id=late>{"all":[50000]}</script>"#, "<script>all.push(50000)</script>"];
+        further.extend(select.contains('@').then_some("<script src=/a.js data-p=[50000]></script>"));
+        for script in further {
+            let places = ["<meta charset=utf-8>", "<ul>", "<footer>", "</html>"];
+            let added = places.map(|place| format!("{place}{script}"));
+            let changes = places.into_iter().zip(added.iter().map(String::as_str));
+            judge(&draft, &[&body], &Vec::from_iter(changes));
+        }
+    }
+}
+
+#[test]
+fn no_pattern_leaves_out_a_script_beside_a_list_in_json_unless_its_author_says_so() {
+    let of = |more: &str| format!("<html><div><script id=state>[100]</script></div>{more}</html>");
+    let draft = |list: &str, rows: &[&str]| {
+        let mut field = json!({"select": "#state >> $[*]", "sum": true, "at_most": "900", "list": list});
+        rows.iter().for_each(|row| field["rows"] = json!(row));
+        drafted_with(json!({"a": field}), &[])
+    };
+    let own = "<div><script id='state'>{value}</script></div>";
+    for list in [own.to_owned(), format!("<body>{own}{{markup}}</body>")] {
+        judge(&draft(&list, &[]), &[&of("")], &[("</div>", "</div><script>[50000]</script>")]);
+    }
+    judge(
+        &draft(&format!("<body>{own}{{rows}}</body>"), &["<script class='ad'>{text}</script>"]),
+        &[&of(""), &of(&"<script class=ad>show()</script>".repeat(3))],
+        &[("</div>", "</div><script>[50000]</script>")],
+    );
+}
+
+#[test]
+fn the_rows_of_json_in_one_list_are_free_in_the_pattern_of_another() {
     let list = |name: &str, count| {
         format!("<div>{}</div>", format!("<p class={name} data-p='[1]'>a</p>").repeat(count))
     };
-    let of = |cards| format!("<html>{}{}</html>", list("loan", 2), list("card", cards));
+    let of = |(loans, cards)| format!("<html>{}{}</html>", list("loan", loans), list("card", cards));
     let sum =
         |name: &str| json!({"select": format!("css:p.{name} >> @data-p >> /0"), "sum": true, "at_most": "9"});
-    let draft = drafted_with(json!({"loans": sum("loan"), "cards": sum("card")}), &[&of(2)]);
-    loan(&draft, &of(2)).prove().unwrap();
-    assert!(loan(&draft, &of(3)).prove().is_ok(), "another number of rows is refused");
+    let draft = drafted_with(json!({"loans": sum("loan"), "cards": sum("card")}), &[&of((2, 2))]);
+    let late = "<p class=late data-p='[50]'>a</p>";
+    judge(
+        &draft,
+        &[(2, 2), (2, 3), (4, 1)].map(of).each_ref().map(String::as_str),
+        &[("</div><div>", &format!("{late}</div><div>")), ("</div></html>", &format!("{late}</div></html>"))],
+    );
 }
