@@ -306,6 +306,17 @@ fn every_part_of_a_request_is_judged_alike_and_by_its_values() {
 }
 
 #[test]
+fn allowing_reads_names_no_host() {
+    for requests in
+        [json!([with_token("reads/")]), json!([with_token("bank.example/"), with_token("READS/")])]
+    {
+        let template = template(requests, json!({}));
+        assert!(!is_sent(&template, &typed(), BANK) && !is_sent(&template, &typed(), &["Reads"]));
+    }
+    assert!(is_sent(&template(json!([with_token("reads/")]), json!({})), &typed(), &["https://reads"]));
+}
+
+#[test]
 fn a_get_is_sent_only_if_the_borrower_made_it_or_allows_it() {
     let url = "bank.example/transfer?to=lender&amount=100";
     let get = template(json!([with_token(url)]), json!({}));

@@ -74,6 +74,7 @@ const REQUEST_IDS: [&str; 3] = ["request-id", "x-correlation-id", "x-request-id"
 pub fn check_sending(template: &Template, values: &Values, choices: &Choices) -> Result<(), Error> {
     let rules = Rules { template, values, seen: values.seen().collect() };
     let is_allowed = |what: &str| choices.allow.iter().any(|allowed| allowed.eq_ignore_ascii_case(what));
+    let is_named = |host: &str| allowed_hosts(choices).any(|allowed| allowed.eq_ignore_ascii_case(host));
     let refuse = |problem: String| Err(Error::new("credential", Party::Local, problem));
     for hole in template.holes().iter().filter(|hole| hole.shown) {
         if !choices.show_credentials.contains(&hole.name)
@@ -89,7 +90,7 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
     let (mut spent, mut unspent) = (Vec::new(), Vec::from_iter(&choices.allow));
     for (index, request) in template.requests().iter().enumerate() {
         let host = request.host();
-        if let Some(value) = rules.stray_value(index, choices).filter(|_| !is_allowed(host)) {
+        if let Some(value) = rules.stray_value(index, choices).filter(|_| !is_named(host)) {
             return refuse(format!(
                 "the template would send {value} to {host}, and nothing shows that it belongs there. If {host} \
                  is your bank's own, add --allow {host}"
@@ -146,6 +147,12 @@ pub(super) fn drop_spent_tokens(template: &Template, values: &mut Values) {
             *values = without;
         }
     }
+}
+
+/// What the borrower has allowed, without the requests and [`ALLOW_READS`].
+fn allowed_hosts(choices: &Choices) -> impl Iterator<Item = &str> {
+    let allowed = choices.allow.iter().map(String::as_str);
+    allowed.filter(|allowed| !allowed.contains(' ') && !allowed.eq_ignore_ascii_case(ALLOW_READS))
 }
 
 /// The registered domain of a host, or the host itself if it has none.
@@ -250,7 +257,7 @@ impl Rules<'_> {
         evidence: impl Fn(&&Observed<'_>) -> bool,
     ) -> bool {
         let site = site_of(request.host());
-        let allowed = choices.allow.iter().map(String::as_str).filter(|allowed| !allowed.contains(' '));
+        let allowed = allowed_hosts(choices);
         let seen = self.seen.iter().filter(&evidence).map(|seen| seen.url);
         let is_named = seen.chain(allowed).flat_map(str::parse::<Url>).any(|url| site_of(url.host()) == site);
         (is_named && self.template.requests().iter().all(|request| site_of(request.host()) == site))
