@@ -37,14 +37,8 @@ impl Standing {
 
     /// That of a value by its name alone.
     pub fn of_name(name: &str) -> Self {
-        let words = name.as_bytes().chunk_by(|a, b| {
-            a.is_ascii_alphabetic()
-                && b.is_ascii_alphabetic()
-                && !(a.is_ascii_lowercase() && b.is_ascii_uppercase())
-        });
-        let mut words = words.map(|word| String::from_utf8_lossy(word).to_ascii_lowercase());
         match () {
-            _ if words.any(|word| LOGIN_WORDS.contains(&&*word)) => Self::Secret,
+            _ if words(name).any(|word| LOGIN_WORDS.contains(&&*word)) => Self::Secret,
             _ if names_secret(name) => Self::Hinted,
             _ => Self::Plain,
         }
@@ -80,16 +74,65 @@ const LOGIN_WORDS: &[&str] = &[
 const LOGIN_COOKIES: &[&str] = &[
     ".aspnetcore.cookies",
     ".aspxauth",
+    "_session_id",
     "access_token",
     "asp.net_sessionid",
     "auth",
     "connect.sid",
     "jsessionid",
+    "laravel_session",
     "phpsessid",
     "session",
+    "sessionid",
     "sid",
     "token",
 ];
+
+/// The words that say of a few digits that they are a secret. `fa` is what `2FA` leaves.
+const PIN_WORDS: &[&str] = &[
+    "answer",
+    "challenge",
+    "cvc",
+    "cvv",
+    "fa",
+    "mfa",
+    "security",
+    "sms",
+    "ssn",
+    "tan",
+    "totp",
+    "verification",
+];
+/// The words that say of a few digits that they are something else.
+const NUMBER_WORDS: &[&str] = &[
+    "account", "acct", "amount", "branch", "customer", "limit", "month", "offset", "page", "size", "version",
+    "year",
+];
+/// The words that change nothing beside those.
+const FILLER_WORDS: &[&str] = &["end", "from", "id", "no", "number", "start", "to", "x"];
+
+/// The words of a name in any style, in lower case.
+fn words(name: &str) -> impl Iterator<Item = String> {
+    let words = name.as_bytes().chunk_by(|a, b| {
+        a.is_ascii_alphabetic()
+            && b.is_ascii_alphabetic()
+            && !(a.is_ascii_lowercase() && b.is_ascii_uppercase())
+    });
+    let words = words.filter(|word| word[0].is_ascii_alphabetic());
+    words.map(|word| String::from_utf8_lossy(word).to_ascii_lowercase())
+}
+
+/// Whether a few digits under this name are likely a PIN or a one-time code, unlike a `sort_code`.
+pub fn names_pin(name: &str) -> bool {
+    words(name).any(|word| PIN_WORDS.contains(&&*word))
+        || words(name).filter(|word| word != "x").eq(["code".to_owned()])
+}
+
+/// Whether a name says that a few digits are no PIN, and says nothing else.
+pub fn names_number(name: &str) -> bool {
+    let telling = Vec::from_iter(words(name).filter(|word| !FILLER_WORDS.contains(&&**word)));
+    !telling.is_empty() && telling.iter().all(|word| NUMBER_WORDS.contains(&&**word))
+}
 
 /// Whether a cookie, a header or a value with this name is likely a secret.
 pub fn has_secrets_name(name: &str) -> bool {

@@ -4,7 +4,7 @@ use blindnotary_client::{Budget, Client, Kind, Login, Request, Template, Tokio, 
 use futures::future::ok;
 use serde_json::json;
 
-use crate::{library::balance, rig::Stage};
+use crate::{library::balance, rig::Stage, sharing::add_query};
 
 /// A long value that differs for each `owner`.
 fn secret(owner: &str) -> String {
@@ -125,6 +125,8 @@ async fn a_pin_under_an_innocent_name_may_lose_only_one_session_if_the_borrower_
         (r#"{"reply":{"value":"00123456"}}"#, false, 0),
         ("year=2026", true, 2),
         ("page=12&from=2026-01-31", false, 2),
+        (r#"{"accountNumber":"12345678","year":2026}"#, false, 2),
+        ("account=12345678&account_check=1234", false, 0),
     ] {
         let request = stage.losing_request("", &[("Cookie", stage.login.cookie.clone())]).body(body);
         let (client, mut options) = (stage.client(), balance());
@@ -162,10 +164,56 @@ async fn a_pin_in_a_hidden_hole_outside_the_url_may_lose_only_one_session() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_one_time_code_in_the_query_or_a_header_may_lose_only_one_session() {
+    let stage = Stage::new(1, &[]);
+    for (query, header, left) in [
+        ("&answer=1234", "X-Branch", 0),
+        ("&code=123456", "X-Branch", 0),
+        ("&smsCode=123456", "X-Branch", 0),
+        ("", "X-TAN", 0),
+        ("", "X-2FA", 0),
+        ("&year=2026&sort_code=123456&code=EUR&standing=1234", "X-Branch", 2),
+    ] {
+        let headers = [("Cookie", stage.login.cookie.clone()), (header, "4711".into())];
+        let (client, request) = (stage.client(), stage.losing_request(query, &headers));
+        lose_session(&client, &request).await;
+        assert_eq!(client.budget(&request).left(), left, "{query} {header}");
+    }
+}
+
+/// Proves a template of two POSTs that each take over half of their minute, and hide eight digits in this header.
+async fn prove_two_slow_posts(header: &str) -> Result<(), blindnotary_client::Error> {
+    let stage = Stage::new(1, &[]);
+    let template = stage.write_changed_template(|template| {
+        for index in 0..2 {
+            add_query(template, index, "delay_ms=31000");
+            let request = &mut template["requests"][index];
+            (request["repeatable"], request["no_uploads"]) = (false.into(), true.into());
+            request["headers"][header] = "{{digits}}".into();
+        }
+    });
+    let mut values = stage.values();
+    values.set("digits", "12345678");
+    let options = crate::template::options();
+    stage.client().prove_template(&template, ok(values.into()), &options).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_slow_posts_with_an_accounts_number_run_side_by_side() {
+    prove_two_slow_posts("X-Account-Number").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "apart, and the limit is")]
+async fn known_issue_two_slow_posts_with_a_pin_lie_within_their_minute() {
+    prove_two_slow_posts("X-Pin").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a PIN may lose only one session")]
 async fn known_issue_a_pin_under_an_innocent_name_in_the_query_may_lose_only_one_session() {
     let stage = Stage::new(1, &[]);
-    let request = stage.losing_request("&answer=1234", &[("Cookie", stage.login.cookie.clone())]);
+    let request = stage.losing_request("&q=1234", &[("Cookie", stage.login.cookie.clone())]);
     let client = stage.client();
     lose_session(&client, &request).await;
     assert_eq!(client.budget(&request).left(), 0, "a PIN may lose only one session");

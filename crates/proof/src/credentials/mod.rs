@@ -6,7 +6,7 @@ mod sent;
 
 use std::fmt;
 
-use blindnotary_template::{LOGIN_LEN, Template, Values, is_login_cookie, names_secret};
+use blindnotary_template::{LOGIN_LEN, Template, Values, is_login_cookie, names_pin, names_secret};
 use percent_encoding::percent_decode;
 pub(crate) use search::unescape_script;
 use search::{Search, decodings};
@@ -90,6 +90,7 @@ impl Credentials {
         let has_long_login = self.found.iter().any(|credential| names_secret(&credential.name));
         let short = self.short.iter().filter(move |credential| match credential.what {
             "cookie" if has_long_login => false,
+            _ if names_pin(&credential.name) && sent::may_be_pin(&credential.value) => true,
             "cookie" | "header" => self.found.is_empty() || names_secret(&credential.name),
             "query value" => names_secret(&credential.name),
             _ => true,

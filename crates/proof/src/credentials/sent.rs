@@ -3,7 +3,9 @@
 //! A long value always may. A short one may if its name says so, or if nothing in the request is a likelier login.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use blindnotary_template::{LOGIN_DIGITS, LOGIN_LEN, Place, Standing, Template, Values, has_secrets_name};
+use blindnotary_template::{
+    LOGIN_DIGITS, LOGIN_LEN, Place, Standing, Template, Values, has_secrets_name, names_number,
+};
 use percent_encoding::percent_decode;
 use serde_json::Value;
 use zeroize::Zeroizing;
@@ -57,17 +59,22 @@ impl Credentials {
     /// a URL or a cookie, such a number is far more often an account's.
     pub fn has_pin_in_hole(template: &Template, index: usize, values: &Values) -> bool {
         template.requests()[index].holes().any(|(name, place)| {
-            !(matches!(place, Place::Cookie(_) | Place::Path | Place::Query(_)) || template.hole(name).shown)
+            let is_number = match place {
+                Place::Cookie(_) | Place::Path | Place::Query(_) => true,
+                Place::Header(key) | Place::Form(key) => names_number(key),
+                _ => names_number(name),
+            };
+            !(is_number || template.hole(name).shown)
                 && template.fields().all(|field| field.hole() != Some(name))
                 && values.get(name).is_some_and(|value| may_be_pin(value.as_bytes()))
         })
     }
 
-    /// Whether any field of a request's body may be a PIN, whatever its name.
+    /// Whether any field of a request's body may be a PIN, under any name that doesn't say what else it is.
     pub fn has_pin_in_body(body: &[u8]) -> bool {
         let mut sent = Vec::new();
         add_body(&mut sent, body);
-        sent.iter().any(|it| may_be_pin(&it.credential.value))
+        sent.iter().any(|it| may_be_pin(&it.credential.value) && !names_number(&it.credential.name))
     }
 
     /// Adds the values of a template's hidden holes.
@@ -230,7 +237,7 @@ fn between_end_tags(text: &str) -> impl Iterator<Item = &str> {
     parts.map(|(index, part)| part.split_once('>').filter(|_| index > 0).map_or(part, |(_, rest)| rest))
 }
 
-fn may_be_pin(value: &[u8]) -> bool {
+pub(super) fn may_be_pin(value: &[u8]) -> bool {
     (4..=8).contains(&value.len()) && value.iter().all(u8::is_ascii_digit)
 }
 

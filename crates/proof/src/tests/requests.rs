@@ -311,6 +311,15 @@ fn no_cookie_but_the_login_and_no_language_goes_along_unless_the_lender_allows_i
 }
 
 #[test]
+fn the_logins_of_django_laravel_and_rails_need_no_flag() {
+    let world = World::new();
+    for name in ["sessionid", "laravel_session", "_session_id"] {
+        let request = HONEST.replace("sid=", &format!("{name}="));
+        assert!(judged(&world, &request, &balance(), &options(&world)).unwrap().is_valid(), "{name}");
+    }
+}
+
+#[test]
 fn a_second_cookie_cannot_hide_in_the_logins_value() {
     let world = World::new();
     for value in ["«b; mode=demo»", "«b,mode=demo»", "«b mode=demo»", "«b.mode=demo»"] {
