@@ -7,10 +7,11 @@
 **Fix.** A silent relay now gets a spare session as a notary does, and either is left after three heartbeats. [The
 timings](../sick-notaries.md) fell to about 4.5 s, but with a quicker joint computation than this release has.
 
-**Still open.** We haven't timed it again on a quiet machine. The two sessions alone take about 4 s, so expect the limit
-to be missed now and then.
+**Why the rest has no fix in the client.** A session's 15 MB are good for that session and that notary alone, and nothing shows
+beforehand that the notary will freeze at its end. So the borrower's link must carry 30 MB, which at 40 Mbit/s is 6 s even if the
+fault is noticed at once. Fetching a spare beside every session carries the same bytes, and makes each borrower wait those 6 s.
+On a faster link the two sessions take about 4 s, and we haven't timed that again on a quiet machine.
 
 **Test.** `a_silent_relay_gets_a_spare_and_a_slow_bank_behind_a_live_one_does_not` in `crates/cli/tests/prove/spare.rs`.
 When a relay's silence starts no spare, it fails. `known_issue_a_notary_that_freezes_at_the_end_costs_at_most_five_seconds_in_tls13` there is expected to fail. Its clock
-counts only bytes, on a link of 40 Mbit/s, so a busy machine doesn't change it. A fix needs a cheaper session, or a
-second download for every borrower in case the first fails.
+counts only bytes, on a link of 40 Mbit/s, so a busy machine doesn't change it. A fix needs a session of under 11 MB.

@@ -6,9 +6,16 @@
 
 **Fix.** A proof's unrepeatable requests share 40 s, and none gets under the 10 s of before.
 
-**Cost.** A pause that outlasts its request's share still loses the page: 20 s with two, and 10 s with four or more. The
-borrower can't tell it from the end of a page at a server that stays open, and waiting longer there misses the minute.
-`known_issue_one_of_three_unrepeatable_requests_outwaits_a_long_pause` is expected to fail.
+**A second fix.** A pause that outlasted its request's share lost the page, though the others had used none of theirs. A
+response that ends sooner now leaves its share to the rest, up to 40 s after the proof began. So one slow page among quick
+ones may pause for almost 40 s. A route that stays open beside one that closes waits that much longer.
+`a_page_that_pauses_gets_the_silence_that_the_other_posts_did_not_need` was seen to fail before it.
+
+**What has no fix.** A page is still lost if it pauses beyond its share while other POSTs have yet to be answered. Up to that
+moment its bytes are those of a finished page on a route that stays open. If each of three such routes were given more than a
+third of the time, the last would miss the minute. So no rule passes both
+`known_issue_one_of_three_unrepeatable_requests_outwaits_a_long_pause` and the test below. Running all three at once would
+only move the limit to four, and lets one crash spend the login.
 
 **Test.** `one_of_three_unrepeatable_requests_takes_only_its_share_of_the_silence` in
 `crates/cli/tests/prove/waiting.rs`. With the fix taken out it still passed, after two minutes, because the test bank

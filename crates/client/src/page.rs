@@ -112,6 +112,7 @@ impl Hop {
             only_tls13: self.request.is_only_tls13(),
             methods: vec![self.request.method_name().to_owned()],
             marked: with_marker(&request).ok(),
+            shared_silence: None,
             template: None,
             has_short_secret: has_short_secret(&request)
                 || (!disclosure.reveal_request_body

@@ -227,8 +227,11 @@ impl Platform for JavaScript {
     }
 
     fn relay_messages(&self, server: &Stream) -> Option<u64> {
-        self.relays.as_ref().filter(|relays| relays.are_several())?;
         server.socket.relay_messages().map(u64::from)
+    }
+
+    fn has_other_relay(&self) -> bool {
+        self.relays.as_ref().is_some_and(|relays| relays.are_several())
     }
 
     fn leave_relay(&self, server: &Stream) {

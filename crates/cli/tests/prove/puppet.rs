@@ -40,6 +40,10 @@ pub struct World {
     pub losing_step: Option<&'static str>,
     /// How many messages the relay has sent, if servers are reached through one.
     pub relay_messages: Option<u64>,
+    /// Whether there is no other relay to go to.
+    pub is_relay_alone: bool,
+    /// Whether the client has said that it can't do without a connection to a server.
+    pub is_irreplaceable: bool,
     /// What the first of those relays passes off as the server's before it is lost.
     pub planted_by_relay: Vec<u8>,
     /// Whether it has done so. Its record may pass for the page's start, which moves the client on a step.
@@ -209,8 +213,16 @@ impl Platform for Puppet {
         })
     }
 
+    fn becomes_irreplaceable(&self, _: &Stream) {
+        self.world().is_irreplaceable = true;
+    }
+
     fn relay_messages(&self, _: &Stream) -> Option<u64> {
         self.world().relay_messages
+    }
+
+    fn has_other_relay(&self) -> bool {
+        !self.world().is_relay_alone
     }
 
     fn leave_relay(&self, _: &Stream) {
@@ -286,7 +298,8 @@ impl AsyncRead for Stream {
             world.relays_to_lose -= 1;
             world.has_planted = false;
             world.lines[0].cut |= world.cuts_with_relay;
-            let lost = Error::new(Kind::RelayLost, Party::Relay, "the relay stopped answering").transient();
+            let kind = if world.is_relay_alone { Kind::Unreachable } else { Kind::RelayLost };
+            let lost = Error::new(kind, Party::Relay, "the relay stopped answering").transient();
             return Poll::Ready(Err(io::Error::other(lost)));
         }
         match line.map(|line| &world.lines[line]) {

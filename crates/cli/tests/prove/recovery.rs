@@ -22,7 +22,7 @@ use crate::{
 
 impl Stage {
     /// The demo's template with its second request twice, after `change` to each.
-    pub fn write_three_requests(&self, change: impl Fn(&mut Value)) -> Template {
+    pub fn write_three_requests(&self, change: impl FnMut(&mut Value)) -> Template {
         self.write_changed_template(|template| {
             let third = template["requests"][1]
                 .to_string()

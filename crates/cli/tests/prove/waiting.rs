@@ -8,7 +8,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use blindnotary_client::{Advice, Budget, Kind, LoginSignal, Party, Request};
+use blindnotary_client::{Advice, Budget, Kind, LoginSignal, Party, Proved, Request};
 use futures::{FutureExt, channel::oneshot, future::ok};
 use serde_json::json;
 
@@ -23,11 +23,11 @@ fn skip(seconds: u64) -> impl FnOnce(&mut World) {
     move |world| world.now += Duration::from_secs(seconds)
 }
 
-/// A budget, and whether a session has begun its key exchange under it.
-fn watched_budget() -> (Budget, Arc<AtomicBool>) {
+/// The budget, and whether a session has begun its key exchange under it.
+fn watch(budget: Budget) -> (Budget, Arc<AtomicBool>) {
     let is_exposed = Arc::new(AtomicBool::new(false));
     let flag = is_exposed.clone();
-    (Budget::default().on_change(move |_| flag.store(true, Relaxed)), is_exposed)
+    (budget.on_change(move |_| flag.store(true, Relaxed)), is_exposed)
 }
 
 fn hold_notary(world: &mut World) {
@@ -84,7 +84,7 @@ async fn a_notary_that_stalls_the_handshake_is_left_before_the_banks_thirty_seco
     let stage = Stage::new(1, &[]);
     let (client, puppet) = stage.puppet(stage.only_notary(), "handshake", hold_notary);
     let prepared = client.prepare(1024).await.unwrap();
-    let (budget, is_exposed) = watched_budget();
+    let (budget, is_exposed) = watch(Budget::default());
     let request = stage.request().budget(budget);
     let options = balance();
     let mut show = puppet.show(client.prove_prepared(prepared, &request, &options));
@@ -238,6 +238,35 @@ async fn one_of_three_unrepeatable_requests_takes_only_its_share_of_the_silence(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_page_that_pauses_gets_the_silence_that_the_other_posts_did_not_need() {
+    let stage = Stage::without_pipelining(1);
+    let mut queries = ["?pause_ms=200000", "", ""].into_iter();
+    let template = stage.write_three_requests(|request| {
+        request["repeatable"] = false.into();
+        request["url"] = format!("{}{}", request["url"].as_str().unwrap(), queries.next().unwrap()).into();
+    });
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+    let options = crate::template::options();
+    let commitments = |world: &World| world.steps.iter().filter(|&&step| step == "attesting").count();
+    let mut show = puppet.show(client.prove_template(&template, ok(stage.values().into()), &options));
+    show.until("the other pages", |world| world.lines.iter().filter(|line| line.dropped).count() == 2).await;
+    show.until("the third request", |_| stage.bank.exchanges().len() == 3).await;
+    // The notary's heartbeats keep real time, so the clock waits for each.
+    let mut outwait = async |seconds| {
+        let heard = |world: &World| world.lines.iter().map(|line| line.bytes_read).sum::<usize>();
+        for _ in 0..2 {
+            let before = heard(&puppet.world());
+            show.until("a heartbeat", |world| heard(world) > before).await;
+        }
+        puppet.change(skip(seconds));
+        show.advance_until(100, |world| commitments(world) == 3).await;
+        commitments(&puppet.world()) == 2
+    };
+    assert!(outwait(35).await, "a pause was taken for the page's end");
+    assert!(!outwait(14).await, "it waits for longer than the proof's minute allows");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_expired_template_gets_no_session_from_a_borrower_whose_date_is_behind() {
     let stage = Stage::new(1, &[]);
     let now = SystemTime::now();
@@ -252,14 +281,13 @@ async fn an_expired_template_gets_no_session_from_a_borrower_whose_date_is_behin
     assert_eq!(stage.bank.exchanges().len(), 0, "{error}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_post_is_not_sent_into_a_relay_that_has_missed_its_heartbeats() {
-    let stage = Stage::new(1, &[]);
+/// Proves a POST whose first relay freezes during the key exchange, and checks that it isn't sent into that one.
+async fn post_past_a_frozen_relay(stage: &Stage, body: &str, budget: Budget) -> Proved {
     let (client, puppet) = stage.puppet(stage.only_notary(), "handshake", hold_notary);
     puppet.change(|world| world.relay_messages = Some(1));
     let prepared = client.prepare(1024).await.unwrap();
-    let (budget, is_exposed) = watched_budget();
-    let (request, options) = (stage.request().body("a=1").budget(budget), balance());
+    let (budget, is_exposed) = watch(budget);
+    let (request, options) = (stage.request().body(body).budget(budget), balance());
     let mut show = puppet.show(client.prove_prepared(prepared, &request, &options));
     show.until("the key exchange", |_| is_exposed.load(Relaxed)).await;
     puppet.change(skip(5));
@@ -272,8 +300,49 @@ async fn a_post_is_not_sent_into_a_relay_that_has_missed_its_heartbeats() {
         never = creep(&puppet, |_| {}) => never,
     }
     assert!(!puppet.world().has("waiting"), "a POST isn't sent into a silent relay");
-    let proved = show.finish().await.unwrap();
+    show.finish().await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_is_not_sent_into_a_relay_that_has_missed_its_heartbeats() {
+    let stage = Stage::new(1, &[]);
+    let proved = post_past_a_frozen_relay(&stage, "a=1", Budget::default()).await;
     assert_eq!((proved.stats.setbacks[0].cause(), stage.bank.exchanges().len()), (Kind::RelayLost, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_with_a_pin_or_in_a_logins_last_session_goes_past_a_frozen_relay() {
+    for (body, spent) in [("pin=1234", 0), ("a=1", 2)] {
+        let stage = Stage::new(1, &[]);
+        let proved = post_past_a_frozen_relay(&stage, body, Budget::resume(spent)).await;
+        assert_eq!((proved.stats.sessions_lost, stage.bank.exchanges().len()), (spent, 1), "{body}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_sits_out_a_pause_of_its_only_relay_and_is_not_sent_if_that_stays_frozen() {
+    for thaws in [true, false] {
+        let stage = Stage::new(1, &[]);
+        let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+        puppet.change(|world| (world.relay_messages, world.is_relay_alone) = (Some(1), true));
+        let mut show = puppet.show(stage.prove_with(&client, stage.request().body("pin=1234")));
+        tokio::select! {
+            () = show.until("its request", |world| world.is_irreplaceable || world.has("waiting")) => {}
+            never = creep(&puppet, |_| {}) => never,
+        }
+        show.advance(8000).await;
+        assert!(!puppet.world().has("waiting"), "a POST isn't sent into a silent relay");
+        puppet.change(|world| {
+            world.relay_messages = Some(1 + u64::from(thaws));
+            world.losing_step = world.steps.last().copied();
+        });
+        let outcome = tokio::select! {
+            outcome = show.finish() => outcome,
+            never = creep(&puppet, |_| {}) => never,
+        };
+        assert_eq!(outcome.err().map(|error| error.advice()), (!thaws).then_some(Advice::LogInAgain));
+        assert_eq!(stage.bank.exchanges().len(), usize::from(thaws));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

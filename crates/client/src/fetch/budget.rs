@@ -167,9 +167,11 @@ pub enum Stage {
     SetUp,
     /// The notary has had the key exchange's first message, and could have tested a guess with it.
     Exposed,
+    /// The notary passed every check, and the request never left.
+    Withheld,
     /// The server may have acted on the request.
     Sent,
-    /// The notary passed every check.
+    /// The notary passed every check, after the request had left.
     Cleared,
 }
 
@@ -177,6 +179,11 @@ impl Stage {
     /// Whether a session that ends here is one of its login's few.
     pub fn is_costly(self) -> bool {
         matches!(self, Self::Exposed | Self::Sent)
+    }
+
+    /// Whether a notary could test a guess in a session that ends here, and any that it tested was right.
+    pub fn is_excused(self) -> bool {
+        matches!(self, Self::Withheld | Self::Cleared)
     }
 }
 
@@ -233,7 +240,8 @@ impl Exposure {
 
     /// Ends the session at no cost to the login.
     pub fn clear(mut self, _: Passed) {
-        self.0.reach(Stage::Cleared);
+        let has_left = self.0.stage.get() == Stage::Sent;
+        self.0.reach(if has_left { Stage::Cleared } else { Stage::Withheld });
     }
 }
 

@@ -147,8 +147,8 @@ impl<'a, P: Platform> Fetch<'a, P> {
             let mut rehearsal = Box::pin(maybe_done(rehearsal));
             let next = Box::pin(self.next_session(order, survey.clone()));
             let (admitted, start) = along_with(next, rehearsal.as_mut()).await?;
-            let may_repeat = order.repeatable && self.attempts.may_repeat_for_free();
-            let expectation = match (order.repeatable, may_repeat) {
+            let may_be_excused = self.attempts.may_repeat_for_free();
+            let expectation = match (order.repeatable, may_be_excused) {
                 (false, _) => order.only_chance(),
                 (true, false) => self.expectation.last_resort(),
                 (true, true) => self.expectation,
@@ -162,7 +162,7 @@ impl<'a, P: Platform> Fetch<'a, P> {
                 order,
                 expectation,
                 is_last,
-                may_repeat,
+                may_be_excused,
             };
             let cover = Cover { context, fleet, notary: &admitted.notary, relay, plan: start.plan() };
             let set_up = |spare, proposal, doubt| spare::set_up(context, fleet, spare, proposal, doubt);

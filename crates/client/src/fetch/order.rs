@@ -1,5 +1,7 @@
 //! What one fetch is for.
 
+use std::sync::Arc;
+
 use blindnotary_proof::{Binding, Credentials, Disclosure, Draft, HeadStart, Recording, Template};
 use blindnotary_tls::{Intermediate, ServerName};
 use zeroize::Zeroizing;
@@ -7,7 +9,7 @@ use zeroize::Zeroizing;
 use crate::{
     context::Context,
     request::MAX_REQUEST,
-    server::{Target, response::Expectation},
+    server::{Target, response::Expectation, silence::SharedSilence},
     template::TemplateOptions,
 };
 
@@ -56,6 +58,8 @@ pub struct Order<'a> {
     pub marked: Option<Zeroizing<Vec<u8>>>,
     /// Whether sending them twice is harmless.
     pub repeatable: bool,
+    /// The silence that it shares with a proof's other sessions, if there are any and it isn't repeatable.
+    pub shared_silence: Option<Arc<SharedSilence>>,
     /// The template that they are from, if any.
     pub template: Option<&'a Template>,
     /// See [`has_short_secret`].
@@ -80,13 +84,7 @@ impl Order<'_> {
 
     /// How the response ends if the request is sent only once.
     pub fn only_chance(&self) -> Expectation {
-        match self.template.filter(|_| self.drafting.is_none()) {
-            Some(template) => {
-                let unrepeatable = template.requests().iter().filter(|it| !it.repeatable()).count();
-                Expectation::once_among(unrepeatable * template.fetches())
-            }
-            None => Expectation::ONCE,
-        }
+        self.shared_silence.as_deref().map_or(Expectation::ONCE, Expectation::once_among)
     }
 
     /// The record with the marker, if that could help and do no harm. A lone repeatable request needs none, since

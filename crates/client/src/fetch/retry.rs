@@ -86,7 +86,7 @@ impl Attempts {
 
     /// Whether another session could follow the next one, should that end early with its notary cleared.
     pub fn may_repeat_for_free(&self) -> bool {
-        let free = self.setbacks.iter().filter(|setback| setback.stage == Stage::Cleared).count();
+        let free = self.setbacks.iter().filter(|setback| setback.stage.is_excused()).count();
         free < MAX_FREE && self.setbacks.len() + 1 < MAX_FAILED
     }
 
@@ -155,7 +155,7 @@ impl Attempts {
     /// What the call has done so far.
     pub fn effects(&self) -> Effects {
         // A relay that failed in call after call would otherwise give a notary any number of sessions.
-        let was_cut_off = |it: &Setback| it.stage == Stage::Cleared && it.error.cause() == Kind::RelayLost;
+        let was_cut_off = |it: &Setback| it.stage.is_excused() && it.error.cause() == Kind::RelayLost;
         let lost_some = self.budget.spent() > 0 || self.setbacks.iter().any(was_cut_off);
         Effects {
             delivered: self.delivered.clone(),

@@ -63,9 +63,14 @@ pub trait Platform: 'static {
     fn becomes_irreplaceable(&self, _server: &Self::Stream) {}
 
     /// How many messages have come from the relay under this connection, heartbeats included. There is no count
-    /// without a relay that sends heartbeats, or without another relay to go to.
+    /// without a relay that sends heartbeats.
     fn relay_messages(&self, _server: &Self::Stream) -> Option<u64> {
         None
+    }
+
+    /// Whether a relay that falls silent could be replaced.
+    fn has_other_relay(&self) -> bool {
+        true
     }
 
     /// Gives up the silent relay under this connection, whose reads then fail as [`Relays::lost`](crate::Relays::lost) says.

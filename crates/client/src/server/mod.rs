@@ -5,6 +5,7 @@ pub mod habits;
 mod probe;
 pub mod relay;
 pub mod response;
+pub mod silence;
 pub mod survey;
 
 use std::{io, sync::Arc, time::Duration};
@@ -25,6 +26,8 @@ const GREETING: Duration = Duration::from_secs(15);
 const WRITE: Duration = Duration::from_secs(15);
 /// For a relay's heartbeat, of which there are four a second, before a request that can't be repeated.
 const RELAY_SILENCE: Duration = Duration::from_millis(1250);
+/// For that heartbeat, if no other relay or no other session could follow.
+const LAST_RELAY_SILENCE: Duration = Duration::from_secs(9);
 
 /// A server, and what is needed to judge its certificate.
 #[derive(Clone, Copy)]
@@ -211,19 +214,29 @@ impl<'a, P: Platform> Server<'a, P> {
         }
     }
 
-    /// Lets `watch` hear of the relay from now on, if there is one.
+    /// Lets `watch` hear of the relay from now on, if there is one that another could replace.
     pub(crate) fn watch_relay(&mut self, watch: &Arc<RelayWatch>) {
+        if !self.platform.has_other_relay() {
+            return;
+        }
         if let Some((earlier, now)) = self.counted.zip(self.count()) {
             watch.begin(earlier, now);
         }
         self.relay = Some(watch.clone());
     }
 
-    /// Waits for the relay's next heartbeat, if there is a relay that another could replace. Fails if none comes.
-    pub(crate) async fn hear_relay(&mut self) -> Result<(), Error> {
+    /// Waits for the relay's next heartbeat, if there is a relay, and fails if none comes. `may_retry` says whether
+    /// another session could follow this one.
+    pub(crate) async fn hear_relay(&mut self, may_retry: bool) -> Result<(), Error> {
         let Some(before) = self.platform.relay_messages(&self.stream) else { return Ok(()) };
+        let patience = if may_retry && self.platform.has_other_relay() {
+            RELAY_SILENCE
+        } else {
+            self.becomes_irreplaceable();
+            LAST_RELAY_SILENCE
+        };
         // Glances are counted, so that time in which this thread was busy isn't held against the relay.
-        for _ in 0..RELAY_SILENCE.div_duration_f64(GLANCE) as u32 {
+        for _ in 0..patience.div_duration_f64(GLANCE) as u32 {
             self.platform.sleep(GLANCE).await;
             if self.platform.relay_messages(&self.stream) != Some(before) {
                 return Ok(());

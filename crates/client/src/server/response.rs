@@ -5,11 +5,17 @@
 //! the rest of that response looked like tells the next session how long to wait. Where there can be no next
 //! session, the marker's answer takes the guess's place: see [`habits`](super::habits).
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use blindnotary_tls::{self as tls, Collector};
 
-use crate::{Error, Kind, Party, Platform, platform::within, server::Server};
+use futures::FutureExt;
+
+use crate::{
+    Error, Kind, Party, Platform,
+    platform::{race, within},
+    server::{Server, silence::SharedSilence},
+};
 
 /// How long a server may be silent where its response can't have ended.
 pub const STALL: Duration = Duration::from_secs(60);
@@ -18,9 +24,7 @@ const BRIEF: Duration = Duration::from_millis(250);
 /// The same on the slowest link.
 const BRIEF_AT_MOST: Duration = Duration::from_secs(2);
 /// The silence that ends the last attempt at a response.
-const LONG: Duration = Duration::from_secs(10);
-/// The silence that a proof's unrepeatable requests may take in all. Its sessions must lie within 60 s.
-const AMONG_OTHERS: Duration = Duration::from_secs(40);
+pub const LONG: Duration = Duration::from_secs(10);
 /// How long a whole response may take. A notary allows 240 s, and would be blamed if it gave up first.
 const WHOLE: Duration = Duration::from_secs(230);
 
@@ -62,9 +66,9 @@ impl Expectation {
         Self { length, patience, marker_answer: None }
     }
 
-    /// Like [`ONCE`](Self::ONCE), in a proof of several sessions. So many of those may wait like this in turn.
-    pub fn once_among(sessions: usize) -> Self {
-        Self::brief_from(usize::MAX, (AMONG_OTHERS / sessions.max(1) as u32).max(LONG))
+    /// Like [`ONCE`](Self::ONCE), in a proof of several sessions.
+    pub fn once_among(others: &SharedSilence) -> Self {
+        Self::brief_from(usize::MAX, others.share)
     }
 
     /// For a record of requests that ends with the marker, if there is an `answer`'s length to look for.
@@ -100,6 +104,8 @@ pub struct Response<'a, P: Platform> {
     seen: usize,
     /// The longest pause after the response began.
     pub longest_pause: Duration,
+    /// What may stretch a long silence, if the request shares that with others.
+    pub shared_silence: Option<Arc<SharedSilence>>,
 }
 
 impl<'a, P: Platform> Response<'a, P> {
@@ -108,7 +114,20 @@ impl<'a, P: Platform> Response<'a, P> {
     pub fn new(mut server: Server<'a, P>, collector: Collector, round_trip_at_most: Duration) -> Self {
         server.round_trip = server.round_trip.min(round_trip_at_most);
         let began = server.platform.now();
-        Self { began, last_heard: began, server, collector, seen: 0, longest_pause: Duration::ZERO }
+        Self {
+            began,
+            last_heard: began,
+            server,
+            collector,
+            seen: 0,
+            longest_pause: Duration::ZERO,
+            shared_silence: None,
+        }
+    }
+
+    /// How long ago the server was last heard.
+    pub fn silence(&self) -> Duration {
+        self.server.platform.now() - self.last_heard
     }
 
     /// Tells whether the server closes now that its response is known to be whole.
@@ -142,6 +161,7 @@ impl<'a, P: Platform> Response<'a, P> {
             let may_end = length > self.seen && self.collector.at_record_boundary();
             let last = self.collector.last_data_len();
             let is_marked = expectation.marker_answer == Some(last) && length > last;
+            let mut shared = None;
             let limit = match may_end {
                 false => STALL,
                 // A server may keep its socket after close_notify. A binary page's part could look the same, so this
@@ -149,7 +169,10 @@ impl<'a, P: Platform> Response<'a, P> {
                 true if self.collector.seems_closed() && length < expectation.length => {
                     BRIEF_AT_MOST.min(expectation.patience)
                 }
-                true if length < expectation.length && !is_marked => expectation.patience,
+                true if length < expectation.length && !is_marked => {
+                    shared = self.shared_silence.as_deref();
+                    expectation.patience
+                }
                 // Slow start and lost packets pause a stream for a round trip or two.
                 true => (self.server.round_trip * 5 / 2).clamp(BRIEF, BRIEF_AT_MOST),
             };
@@ -157,7 +180,13 @@ impl<'a, P: Platform> Response<'a, P> {
                 self.seen = length;
                 return Ok(End::Quiet);
             }
-            let Some(bytes) = within(platform, limit, self.server.receive()).await else {
+            let silence = async {
+                platform.sleep(limit).await;
+                while let Some(more) = shared.and_then(|shared| shared.to_spare(platform.now())) {
+                    platform.sleep(more).await;
+                }
+            };
+            let Some(bytes) = race(self.server.receive().map(Some), silence.map(|()| None)).await else {
                 let message = format!(
                     "the server sent nothing for {} s, with its response unfinished",
                     STALL.as_secs()

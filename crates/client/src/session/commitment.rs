@@ -35,8 +35,11 @@ impl<P: Platform> Session<'_, P> {
         response: &mut Response<'_, P>,
         expectation: Expectation,
     ) -> Result<End, Error> {
+        response.shared_silence = self.order.shared_silence.clone();
         let reading = response.read(expectation, |bytes| self.context.report(Progress::Receiving { bytes }));
-        self.admitted.notary.beside(Phase::RESPONSE, reading).await
+        let end = self.admitted.notary.beside(Phase::RESPONSE, reading).await;
+        self.order.shared_silence.as_deref().inspect(|shared| shared.answered(response.silence()));
+        end
     }
 
     /// Commits to the records, and gets the keys once the log has that.
@@ -64,7 +67,7 @@ impl<P: Platform> Session<'_, P> {
         let plaintext = collector.open(&released.keys)?;
         let mut judged = match judge(&plaintext, pipeline) {
             Ok(judged) if judged.len() == pipeline.methods.len() => judged,
-            judged if self.order.is_shared() && self.may_repeat => {
+            judged if self.order.is_shared() && self.may_repeat() => {
                 let why = judged
                     .err()
                     .unwrap_or_else(|| truncated("the server didn't answer every request in time"));
@@ -81,7 +84,7 @@ impl<P: Platform> Session<'_, P> {
         let answers = answers.collect();
         let contents = match judged.remove(0) {
             Completeness::Incomplete { missing } if end == End::Closed => return Err(cut_short(missing)),
-            Completeness::Incomplete { .. } if self.may_repeat => Contents::Unfinished,
+            Completeness::Incomplete { .. } if self.may_repeat() => Contents::Unfinished,
             Completeness::Incomplete { .. } => {
                 return Err(truncated(
                     "the server paused for so long that its response was taken to have ended",

@@ -117,14 +117,13 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
 }
 
 impl<'a, P: Platform> Session<'a, P> {
-    /// Lets the request leave, once the notary has passed its check.
-    pub(super) async fn send_request(
+    /// Checks the notary, and encrypts the request with it.
+    pub(super) async fn seal(
         &self,
-        Keyed { mut server, collector, finished_record, held_back }: Keyed<'a, P>,
+        keyed: &mut Keyed<'a, P>,
         sealer: Sealer,
         record: &[u8],
-        exposure: &mut Exposure,
-    ) -> Result<(Response<'a, P>, borrower::Sent, SentRecords), Error> {
+    ) -> Result<(borrower::Sent, SentRecords), Error> {
         let notary = &self.admitted.notary;
         let link = &mut notary.link.clone();
         let seal = async {
@@ -133,25 +132,39 @@ impl<'a, P: Platform> Session<'a, P> {
                 Sealer::Checked(ready) => ready.seal(link, record).await,
             }
         };
-        let (request, sent) = notary
-            .while_server_waits(server.connected, Box::pin(notary.step(Phase::HANDSHAKE, seal)))
-            .await?;
-        // Sent into a frozen relay, a request that can't be repeated would be lost for good.
-        if !self.order.repeatable && !self.is_last {
-            server.hear_relay().await?;
+        let (connected, finished) = (keyed.server.connected, keyed.finished_record.clone());
+        let (request, sent) =
+            notary.while_server_waits(connected, Box::pin(notary.step(Phase::HANDSHAKE, seal))).await?;
+        Ok((sent, SentRecords { finished, request }))
+    }
+
+    /// Fails if the request can't be repeated and its relay has frozen. Sent into that, it would be lost for good.
+    pub(super) async fn check_relay(&self, server: &mut Server<'a, P>) -> Result<(), Error> {
+        if self.order.repeatable {
+            return Ok(());
         }
+        server.hear_relay(self.may_be_excused || !self.is_last).await
+    }
+
+    /// Lets the request leave.
+    pub(super) async fn send_request(
+        &self,
+        Keyed { mut server, collector, held_back, .. }: Keyed<'a, P>,
+        records: &SentRecords,
+        exposure: &mut Exposure,
+    ) -> Result<Response<'a, P>, Error> {
+        let notary = &self.admitted.notary;
         exposure.request_leaves();
         self.context.report_in(self.admitted.id, Progress::Waiting);
         if self.is_last || !self.order.repeatable {
             notary.becomes_irreplaceable();
         }
-        if self.may_repeat {
+        if self.may_repeat() {
             server.watch_relay(self.relay);
         } else if notary.is_irreplaceable() {
             server.becomes_irreplaceable();
         }
-        server.send(&[&held_back[..], &request].concat()).await?;
-        let response = Response::new(server, collector, notary.dial_time);
-        Ok((response, sent, SentRecords { finished: finished_record, request }))
+        server.send(&[&held_back[..], &records.request].concat()).await?;
+        Ok(Response::new(server, collector, notary.dial_time))
     }
 }

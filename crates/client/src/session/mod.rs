@@ -47,8 +47,8 @@ pub struct Session<'a, P: Platform> {
     pub expectation: Expectation,
     /// Whether no other session may follow, should this one fail once a guess was possible.
     pub is_last: bool,
-    /// Whether the request may be sent again, should this session end early with its notary cleared.
-    pub may_repeat: bool,
+    /// Whether another session may follow at no cost to the login, should this one end early with its notary cleared.
+    pub may_be_excused: bool,
 }
 
 /// The record that a session sends, and how its responses will end.
@@ -109,7 +109,7 @@ impl<'a, P: Platform> Session<'a, P> {
         let was_ready = matches!(start, Start::Ready(_));
         // Once there is an exposure, any way out but `clear` counts against the login.
         let capacity = start.plan().request_capacity();
-        let (sending, (keyed, sealer), mut exposure) = match start {
+        let (sending, (mut keyed, sealer), mut exposure) = match start {
             Start::Ready(ready) => {
                 let sending = self.choose(capacity).await;
                 admitted.check_standing(context)?;
@@ -130,8 +130,14 @@ impl<'a, P: Platform> Session<'a, P> {
                 (sending, (keyed, Sealer::Unchecked(checking)), exposure)
             }
         };
-        let (mut response, sent, records) =
-            self.send_request(keyed, sealer, sending.record, &mut exposure).await?;
+        let (sent, records) = self.seal(&mut keyed, sealer, sending.record).await?;
+        if let Err(error) = self.check_relay(&mut keyed.server).await {
+            if error.cause() == Kind::RelayLost && self.may_be_excused {
+                exposure.clear(self.excuse(sent, (&sending, &records), &keyed.collector, &error).await?);
+            }
+            return Err(error);
+        }
+        let mut response = self.send_request(keyed, &records, &mut exposure).await?;
         let mut lost_relay = None;
         let end = match self.receive(&mut response, sending.expectation).await {
             Err(error) if error.party() == Party::Server && response.collector.data_len() == 0 => {
@@ -139,7 +145,7 @@ impl<'a, P: Platform> Session<'a, P> {
                 let hung_up = was_ready && matches!(error.cause(), Kind::KeysRefused | Kind::Truncated);
                 return Err(if hung_up { ready::hung_up() } else { error });
             }
-            Err(error) if error.cause() == Kind::RelayLost && self.may_repeat => {
+            Err(error) if error.cause() == Kind::RelayLost && self.may_repeat() => {
                 exposure.clear(self.excuse(sent, (&sending, &records), &response.collector, &error).await?);
                 return Err(error);
             }
@@ -183,6 +189,11 @@ impl<'a, P: Platform> Session<'a, P> {
         };
         exposure.clear(passed);
         Ok(Outcome::Served(served))
+    }
+
+    /// Whether the request may be sent again, should this session end early with its notary cleared.
+    fn may_repeat(&self) -> bool {
+        self.order.repeatable && self.may_be_excused
     }
 
     /// Adds the marker if the server's habits call for it, and a session of this `capacity` has room for it.

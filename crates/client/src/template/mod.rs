@@ -170,7 +170,7 @@ pub async fn prove<P: Platform>(
     };
     drop(looking);
 
-    let mut run = Run::new((template, options), values, foreseen, attempts);
+    let mut run = Run::new((template, options), values, foreseen, attempts, context.platform.now());
     let proved = async {
         let stats = sessions.finish(&mut run, failure).await?;
         let proved = disclose(context, trust, template, options, std::mem::take(&mut run.fetched)).await?;

@@ -1,11 +1,14 @@
 //! What a template's login and responses have given so far, and the requests that can be made of that.
 
+use std::{sync::Arc, time::Duration};
+
 use blindnotary_proof::{Binding, Credentials, Template, Values, WINDOW_MS};
 
 use super::{Share, TemplateOptions, explain, lookup::Foreseen};
 use crate::{
     error::Error,
     fetch::{Drafting, Order, has_short_secret, retry::Attempts},
+    server::silence::SharedSilence,
     session::Fetched,
 };
 
@@ -16,6 +19,7 @@ pub struct Run<'a> {
     /// What the login and attested responses gave. Each fetch has its own, since a value may be good for one use.
     values: Vec<Values>,
     foreseen: Foreseen,
+    silence: Arc<SharedSilence>,
     pub fetched: Vec<(Share, Box<Fetched>)>,
     /// Those of all sessions that have ended.
     pub attempts: Attempts,
@@ -27,9 +31,12 @@ impl<'a> Run<'a> {
         values: Values,
         foreseen: Foreseen,
         attempts: Attempts,
+        now: Duration,
     ) -> Self {
+        let unrepeatable = template.requests().iter().filter(|it| !it.repeatable()).count();
+        let silence = SharedSilence::among((unrepeatable * template.fetches()) as u32, now).into();
         let values = vec![values; template.fetches()];
-        Self { template, options, values, foreseen, fetched: Vec::new(), attempts }
+        Self { template, options, values, foreseen, silence, fetched: Vec::new(), attempts }
     }
 
     /// The values for a session's requests, if all are known. One that was only looked up will do for a
@@ -63,6 +70,7 @@ impl<'a> Run<'a> {
             record: template.fill_group(group, values, false)?,
             marked: template.fill_group(group, values, true).ok(),
             repeatable: first.repeatable(),
+            shared_silence: (!first.repeatable() && !is_only_session).then(|| self.silence.clone()),
             template: Some(template),
             has_short_secret: each_alone.iter().any(|request| has_short_secret(request))
                 || group.iter().any(|&index| {

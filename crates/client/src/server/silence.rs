@@ -1,0 +1,41 @@
+//! The silence that a proof's unrepeatable requests may wait out between them.
+//!
+//! A proof's sessions must lie within 60 s. A request that is sent only once can't tell a pause in its page from a
+//! server that stays open, so it waits as long as the others can spare.
+
+use std::{
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
+
+use super::response::LONG;
+
+/// The silence that those requests may take in all.
+const IN_ALL: Duration = Duration::from_secs(40);
+
+/// One proof's account of that silence.
+pub struct SharedSilence {
+    /// What each request gets, even if all of them wait in turn.
+    pub share: Duration,
+    ends: Duration,
+    /// The requests that have used their share, or may yet.
+    claims: AtomicU32,
+}
+
+impl SharedSilence {
+    /// For so many `requests`, of which none leaves before `now`.
+    pub fn among(requests: u32, now: Duration) -> Self {
+        Self { share: (IN_ALL / requests.max(1)).max(LONG), ends: now + IN_ALL, claims: requests.into() }
+    }
+
+    /// How much longer a request that has had its share can wait, and still leave theirs to the others.
+    pub fn to_spare(&self, now: Duration) -> Option<Duration> {
+        let others = self.claims.load(Relaxed).saturating_sub(1);
+        self.ends.checked_sub(now + self.share * others).filter(|left| !left.is_zero())
+    }
+
+    /// Notes that one request's response has ended after this much `silence`.
+    pub fn answered(&self, silence: Duration) {
+        self.claims.fetch_sub((silence < self.share).into(), Relaxed);
+    }
+}
