@@ -277,13 +277,19 @@ fn floods(world: World) -> impl Iterator<Item = (f64, Vec<Second>)> {
     [20.0, 40.0, 60.0, 100.0, 250.0].into_iter().map(move |link_mbit| (link_mbit, flood(link_mbit)))
 }
 
-/// On a real notary the handshake's deadline ends these sessions, and their borrowers must start again.
+/// On a real notary the handshake's deadline would end later ones, and their borrowers would have to start again.
 #[test]
-#[should_panic(expected = "admitted more than it can serve in time")]
-fn known_issue_a_floods_first_sessions_overfill_a_narrow_link() {
+fn a_floods_first_sessions_do_not_overfill_a_narrow_link() {
     for (link_mbit, history) in floods(CALM) {
         let longest = longest_wait(&history);
         assert!(longest < 25.0, "admitted more than it can serve in time: {longest} s at {link_mbit}");
+    }
+}
+
+#[test]
+fn a_flood_does_not_stall_an_unsteady_link_of_40_mbit() {
+    for (link_mbit, history) in floods(World { jitter: 0.35, unsent: UNSENT, ..CALM }).skip(1) {
+        assert!(goodput(&history) > 0.8 * link_mbit, "{} of {link_mbit}", goodput(&history));
     }
 }
 

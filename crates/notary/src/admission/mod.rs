@@ -22,6 +22,7 @@
 //! | After any of these | [`take_orders`](Admission::take_orders), and obey them |
 
 mod health;
+mod line;
 #[cfg(test)]
 mod link_tests;
 mod shares;

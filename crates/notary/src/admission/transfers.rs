@@ -7,7 +7,7 @@ use std::time::Duration;
 use blindnotary_wire::{ACK_STEP, HEARTBEAT};
 
 use super::health::Health;
-use super::window::{Sample, Window};
+use super::window::{Sample, TOLERABLE, Window};
 use super::{Order, Slot};
 
 /// How long a sample is. It spans a whole fast session, and several round trips of a far one.
@@ -23,6 +23,10 @@ const HEADROOM: f64 = 2.0;
 /// For how long a notary counts as lately full, so that its best rate is taken for its limit. A burst's leftovers are
 /// gone by then.
 const FULL_FOR: Duration = Duration::from_secs(90);
+/// How many sessions may transfer before the link has shown anything, and how many may always join in one sample.
+const RAMP: (f64, f64) = (16.0, 12.0);
+/// The bytes a second of a weak link, 1 Mbit/s.
+const WEAK: f64 = 125e3;
 /// How long sessions may be held back only to see whether their number matters.
 const EXPERIMENT: Duration = Duration::from_secs(3);
 /// The bytes that even a slow session may have acknowledged at once, after a lost packet or as it starts.
@@ -80,6 +84,8 @@ pub(super) struct Transfers {
     /// How many of those would be left if the link went at its [plausible rate](Self::plausible_rate).
     promised: f64,
     window: Window,
+    /// How many sessions were let onto the link when the present sample began.
+    first_running: usize,
     health: Health,
     /// The bytes a second in the last sample, in the last few, and the most lately.
     rate: f64,
@@ -116,6 +122,7 @@ impl Transfers {
                 self.line.values_mut().for_each(|transfer| transfer.has_witnessed = false);
             }
             self.line.values_mut().for_each(|transfer| transfer.sampled = 0);
+            self.first_running = self.line.len() - self.held;
             self.rate = rate;
             self.mean_rate = rate + (self.mean_rate - rate) * (-seconds / MEAN_OVER).exp();
             self.best_rate = rate.max(self.best_rate * (-seconds / FADE).exp());
@@ -244,9 +251,18 @@ impl Transfers {
         self.health.is_sick(self.now)
     }
 
+    /// The most sessions that may transfer in this sample. A sudden crowd is let onto the link over a few seconds, so
+    /// that its growth shows a narrow link before most of it has met its servers.
+    fn ramp(&self) -> usize {
+        let running = self.first_running as f64;
+        let fed = running.min(self.rate / WEAK);
+        let joining = RAMP.1.max(fed / 2.0).max(self.best_rate / TOLERABLE);
+        RAMP.0.max(running + joining) as usize
+    }
+
     /// Lets the oldest sessions send, as many as the window allows, and holds back the rest.
     fn reorder(&mut self, orders: &mut Vec<(Slot, Order)>) {
-        let limit = self.window.limit();
+        let limit = self.window.limit().min(self.ramp());
         if self.held == 0 && self.line.len() <= limit {
             return;
         }

@@ -12,8 +12,12 @@
 
 use std::collections::VecDeque;
 
+use super::line::Line;
+
 /// The bytes a second, for each session, below which sessions are suspiciously slow. A home link gets twice this.
 const SUSPICIOUS: f64 = 2.5e6;
+/// The bytes a second for each session that a full link's window makes for in one step.
+pub(super) const TOLERABLE: f64 = SUSPICIOUS / 2.0;
 /// The fewest sessions whose slowness starts an experiment.
 const CROWD: f64 = 8.0;
 /// The factor by which the window moves.
@@ -22,7 +26,9 @@ const STEP: f64 = 1.25;
 const LEAST: f64 = 3.0;
 /// Sessions matter if the total follows their number by this much, where 1 is in proportion.
 const MATTERS: f64 = 0.2;
-/// Over how many samples that is judged. A busy machine's total varies by a tenth from one to the next.
+/// A link isn't full if the total follows their number by this much, over all the samples that are remembered.
+const PROPORTIONAL: f64 = 0.6;
+/// Over how many samples the first is judged. A busy machine's total varies by a tenth from one to the next.
 const JUDGED: usize = 6;
 /// How many samples are searched for one that got the same total from far fewer sessions, which settles the matter.
 const REMEMBERED: usize = 30;
@@ -157,11 +163,15 @@ impl Window {
         }
         let limit = self.limit.unwrap_or(f64::INFINITY);
         if is_slow && !self.sessions_matter && sample.running > LEAST {
-            self.limit = Some((limit.min(sample.running) / STEP).max(LEAST));
+            // On a link that is known to be full, each step that is too small lets more sessions meet their banks.
+            let step = if self.is_full() { (TOLERABLE / pace).max(STEP) } else { STEP };
+            self.limit = Some((limit.min(sample.running) / step).max(LEAST));
             self.unneeded = 0;
         } else if is_binding || self.unneeded < UNNEEDED {
-            // An experiment that has shown nothing is undone faster, since it delays newcomers.
-            let wanted = sample.running + if self.is_full() { 0.0 } else { sample.held / 2.0 };
+            // An experiment that has shown nothing is undone faster, since it delays newcomers. A full link's window
+            // grows from its own size, since held sessions count as running while their sockets empty.
+            let wanted =
+                if self.is_full() { limit.min(sample.running) } else { sample.running + sample.held / 2.0 };
             self.limit = self.limit.map(|limit| limit.max(wanted * STEP));
             self.unneeded = if is_binding { 0 } else { self.unneeded + 1 };
         } else {
@@ -171,25 +181,31 @@ impl Window {
         }
     }
 
-    /// Fits a line through the logarithms of the last trials, unless they all had about as many sessions.
     fn learn(&mut self, sample: Sample) {
         self.trials.truncate(REMEMBERED - 1);
         self.trials.push_front(sample);
-        let points =
-            self.trials.iter().take(JUDGED).map(|it| (it.running.max(1.0).ln(), it.rate.max(1.0).ln()));
-        let mean = |of: &dyn Fn(f64, f64) -> f64| {
-            points.clone().map(|(x, y)| of(x, y)).sum::<f64>() / points.len() as f64
-        };
-        let centre = mean(&|x, _| x);
-        let variance = mean(&|x, _| (x - centre).powi(2));
-        if variance.sqrt() > STEP.ln() / 4.0 {
-            self.sessions_matter = mean(&|x, y| (x - centre) * y) / variance > MATTERS;
+        // A crowd's first total is too low, since much of it isn't acknowledged yet, so it is soon left out.
+        let judged = (self.trials.len() - 1).clamp(2, JUDGED);
+        let logarithms =
+            self.trials.iter().take(judged).map(|it| (it.running.max(1.0).ln(), it.rate.max(1.0).ln()));
+        let recent = Line::through(logarithms);
+        if recent.spread > STEP.ln() / 4.0 {
+            self.sessions_matter = recent.slope > MATTERS;
         }
         // Over a narrow range the line can be fooled by noise, and with no range it is never corrected.
         self.sessions_matter &= !self.trials.iter().any(|earlier| earlier.outdoes(sample));
         let is_evidence =
             self.trials.iter().any(|&earlier| earlier.outdoes(sample) || sample.outdoes(earlier));
+        let was_full = self.is_full();
         self.evidence += if is_evidence { sample.running } else { 0.0 };
+        // A small crowd's total is so noisy that some pair of samples is soon evidence, so all of them must agree.
+        let all = Line::through(self.trials.iter().map(|it| (it.running, it.rate)));
+        let proportional = PROPORTIONAL * all.centre.1 / all.centre.0;
+        if all.slope - all.error > proportional {
+            self.evidence = 0.0;
+        } else if !was_full && all.slope + all.error > proportional {
+            self.evidence = self.evidence.min(CONVINCING - 1.0);
+        }
     }
 }
 
@@ -199,6 +215,22 @@ mod tests {
 
     fn slow(running: f64, rate: f64) -> Sample {
         Sample { rate, pace: 1e6, running, ..Sample::default() }
+    }
+
+    /// Whether the link ever counts as full while a crowd swells and shrinks, with a total that is a third off.
+    fn is_ever_full(total: impl Fn(f64) -> f64) -> bool {
+        let mut window = Window::default();
+        let crowds = [8.0, 10.0, 12.0, 15.0, 18.0, 15.0, 12.0, 10.0].into_iter().cycle();
+        crowds.zip([0.7, 1.0, 1.3].into_iter().cycle()).take(60).any(|(running, luck)| {
+            window.observe(Sample { held: 2.0, ..slow(running, luck * total(running)) });
+            window.is_full()
+        })
+    }
+
+    #[test]
+    fn a_noisy_total_shows_a_full_link_only_if_it_does_not_follow_the_crowd() {
+        assert!(!is_ever_full(|running| running * 125e3));
+        assert!(is_ever_full(|_| 5e6));
     }
 
     /// Memory caps the sessions, so that their number no longer varies.
