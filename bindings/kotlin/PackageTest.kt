@@ -30,6 +30,14 @@ fun main() {
         check(verdict.atLeast == mapOf("checking" to "5000")) { verdict }
         check(thrown { verify(proof, expected.copy(bind = "loan 2")) }.reason() == "bind")
         check(thrown { verify(proof.copyOf(proof.size - 1), expected) }.kind() != "policy")
+        val none = listOf<String>()
+        for (emptied in with(expected) {
+            listOf(copy(crl = none), copy(certificateKeys = none), copy(certificateNames = none), copy(templateKeys = none))
+        }) {
+            check("is empty" in thrown { verify(proof, emptied) }.message)
+        }
+        check(thrown { verify(proof, expected.copy(crl = expected.crl + ca)) }.message.contains("of its own"))
+        check(thrown { verify(proof, expected.copy(certificateNames = listOf("other.test"))) }.kind() == "policy")
 
         prover.startTemplate(template, "loan 1", allow = allow).use { pending ->
             pending.loginSubmitted()

@@ -7,6 +7,7 @@ import time
 import unittest
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from blindnotary import (
     Disclosure,
@@ -78,20 +79,27 @@ class Package(unittest.TestCase):
         with self.assertRaises(Failure) as caught:
             verify(proof, expected)
         self.assertIn("signed", str(caught.exception))
-        expected.template_keys = []
-        expected.bind = "loan 2"
+        expected = Expected(trust=TRUST, cacert=CA, template=TEMPLATE, bind="loan 2")
         self.assertEqual(self.refusal(proof, expected), ("policy", "bind"))
 
-    def test_known_issue_an_empty_list_switches_no_check_off(self) -> None:
+    def test_a_list_that_is_empty_or_none_switches_no_check_off(self) -> None:
         proof = PROVER.prove_template(
             TEMPLATE, {"token": read("ann")}, "loan 7", allow=ALLOW
         ).file
-        expected = Expected(
-            trust=TRUST, cacert=CA, template=TEMPLATE, bind="loan 7", crl=[]
-        )
-        # Expected to fail, and only in this way.
-        with self.assertRaisesRegex(AssertionError, "Failure not raised"):
-            self.assertEqual(self.refusal(proof, expected)[0], "usage")
+
+        def expecting(**lists: Any) -> Expected:
+            return Expected(
+                trust=TRUST, cacert=CA, template=TEMPLATE, bind="loan 7", **lists
+            )
+
+        self.assertTrue(verify(proof, expecting()).valid)
+        for name in ("crl", "certificate_keys", "certificate_names", "template_keys"):
+            with self.assertRaisesRegex(Failure, f"`{name}` is empty"):
+                verify(proof, expecting(**{name: []}))
+            with self.assertRaises(TypeError):
+                verify(proof, expecting(**{name: None}))
+        other = expecting(certificate_names=["other.test"])
+        self.assertEqual(self.refusal(proof, other)[0], "policy")
 
     def test_an_absence_of_version_1_is_valid_only_if_that_is_allowed(self) -> None:
         headers = {"Authorization": "Bearer {{token}}"}

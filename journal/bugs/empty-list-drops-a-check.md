@@ -9,10 +9,14 @@ whose folder of lists had been emptied wouldn't notice.
 
 **Fix.** In npm all four are a usage error when empty. The lender's page leaves `crl` out when it has none.
 
-**Still open in Python and Kotlin,** where the empty list is the documented default, so the library can't tell that it was given.
-UniFFI has no other default for a list than an empty one or null. With null, a `None` passed by mistake would drop the check instead, and
-`expected.crl.append(...)` would break. We didn't try that change; a wrapper in each language could tell all three apart.
+In Python and Kotlin the empty list was the default, so the library couldn't tell that it had been given. Each package now
+puts a marker in as the default, and the library refuses an empty list. If a package fails to do so, every call is refused.
 
-**Cost.** An npm caller who passed an empty list on purpose must leave the option out.
+**Rejected.** UniFFI's only other default for a list is null. A `None` that was passed by mistake would then drop the check,
+where today it is a `TypeError`.
 
-**Tests.** The empty lists in `web/package/test/package.test.ts`, and `test_known_issue_an_empty_list_switches_no_check_off` in Python.
+**Cost.** A caller who passed an empty list on purpose must leave the option out. In Python and Kotlin, one who added to the default,
+as in `expected.crl.append(...)`, must pass a whole list: that loop would check nothing on the day when it adds nothing.
+
+**Tests.** The empty lists in `web/package/test/package.test.ts` and `bindings/kotlin/PackageTest.kt`, and
+`test_a_list_that_is_empty_or_none_switches_no_check_off` in Python.

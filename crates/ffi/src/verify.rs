@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::time::UNIX_EPOCH;
 
+use blindnotary_client::Error;
 use blindnotary_proof::{Policy, Verified, VerifyOptions};
 use serde_json::Value;
 
@@ -12,6 +13,10 @@ use crate::stack::on_own_stack;
 /// The default of [`Expected::bind`]. A null isn't taken, or a loan's reference that is missing by mistake
 /// would accept a proof that was made for no loan.
 const UNBOUND: &str = "<unbound>";
+
+/// The default of each list that switches a check on, as its only entry. UniFFI has only two defaults for a list, empty and
+/// null, and a lender can pass either by mistake. So each package puts this one in: see `__init__.py` and Kotlin's `build`.
+const UNCHECKED: &str = "<unchecked>";
 
 /// The flags of `blindnotary verify`, with each file's text in place of its name. Give `template`, `url`,
 /// or `server` with `inspect`.
@@ -64,13 +69,13 @@ pub struct Expected {
     /// The only authorities that may vouch for the server, in PEM. By default Mozilla's.
     #[uniffi(default = None)]
     pub cacert: Option<String>,
-    /// All the names that the server's certificate must have.
+    /// All the names that the server's certificate must have. Leave it out rather than empty.
     #[uniffi(default = [])]
     pub certificate_names: Vec<String>,
-    /// The keys of which the server's certificate must have one.
+    /// The keys of which the server's certificate must have one. Leave it out rather than empty.
     #[uniffi(default = [])]
     pub certificate_keys: Vec<String>,
-    /// Certificate revocation lists, each text in PEM. One must be of the server's issuer.
+    /// Certificate revocation lists, each text in PEM. One must be of the server's issuer. Leave it out rather than empty.
     #[uniffi(default = [])]
     pub crl: Vec<String>,
     /// Whether to accept a server that didn't agree to HTTP/1.1 by ALPN.
@@ -88,7 +93,7 @@ pub struct Expected {
     /// Whether to accept a page whose `Age` or `Date` can't be read.
     #[uniffi(default = false)]
     pub allow_unreadable_date: bool,
-    /// If there are any, the public keys of which one must have signed `template`.
+    /// The public keys of which one must have signed `template`. Leave it out rather than empty.
     #[uniffi(default = [])]
     pub template_keys: Vec<String>,
     /// Whether to accept a bound, a list, an absence or a link under a template of version 1, or a bound with `url`.
@@ -165,6 +170,21 @@ impl Verdict {
     }
 }
 
+/// The entries of a list that switches a check on, or none if it was left out.
+fn demanded(name: &str, list: Vec<String>) -> Result<Vec<String>, Error> {
+    if list.is_empty() {
+        return Err(Error::usage(format!("`{name}` is empty; give it an entry, or leave it out")));
+    }
+    if list == [UNCHECKED] {
+        return Ok(Vec::new());
+    }
+    // Adding to the default would check nothing on the day when there is nothing to add.
+    if list.iter().any(|entry| entry == UNCHECKED) {
+        return Err(Error::usage(format!("give `{name}` a list of its own, and don't add to its default")));
+    }
+    Ok(list)
+}
+
 /// Checks a proof offline, and throws unless it is what is expected.
 #[uniffi::export]
 pub fn verify(proof: Vec<u8>, expected: Expected) -> Result<Verdict, Failure> {
@@ -185,15 +205,15 @@ pub fn verify(proof: Vec<u8>, expected: Expected) -> Result<Verdict, Failure> {
         allow_hidden_request_body: expected.allow_hidden_request_body,
         allow_headers: expected.allow_headers,
         cacert: expected.cacert,
-        certificate_names: expected.certificate_names,
-        certificate_keys: expected.certificate_keys,
-        crl: expected.crl,
+        certificate_names: demanded("certificate_names", expected.certificate_names)?,
+        certificate_keys: demanded("certificate_keys", expected.certificate_keys)?,
+        crl: demanded("crl", expected.crl)?,
         allow_no_alpn: expected.allow_no_alpn,
         allow_v1_sessions: expected.allow_v1_sessions,
         refuse_tls_tickets: expected.refuse_tls_tickets,
         require_tls13: expected.require_tls13,
         allow_unreadable_date: expected.allow_unreadable_date,
-        template_keys: expected.template_keys,
+        template_keys: demanded("template_keys", expected.template_keys)?,
         allow_v1_template: expected.allow_v1_template,
         ..VerifyOptions::default()
     })?;
