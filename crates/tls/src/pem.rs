@@ -32,8 +32,9 @@ pub(crate) fn revocation_lists(pem: &[u8]) -> Result<Vec<CertificateRevocationLi
             line(at)
         ));
     }
-    let check =
-        |at, remark| check_remark(remark).map_err(|cause| format!("{cause}, from line {} on", line(at)));
+    let check = |at, remark: &str| {
+        check_remark(remark).map_err(|cause| format!("{cause}, from line {} on", line(at)))
+    };
     let mut lists = Vec::new();
     let mut read = 0;
     for (at, _) in text.match_indices(BEGIN) {
@@ -45,7 +46,7 @@ pub(crate) fn revocation_lists(pem: &[u8]) -> Result<Vec<CertificateRevocationLi
         let (body, rest) =
             rest.split_once(&format!("-----END {label}-----")).ok_or_else(|| bad("has no END line"))?;
         let der = decode(body).map_err(|_| bad("is not in Base64"))?;
-        check(read, without_description(&text[read..at], &der))?;
+        check(read, &without_description(&text[read..at], &der))?;
         read = text.len() - rest.len();
         if label == LIST {
             lists.push(der.to_vec().into());
@@ -66,11 +67,43 @@ fn decode(body: &str) -> Result<CertificateDer<'static>, Error> {
 }
 
 /// The text before an item, less OpenSSL's description of that very item, which ends with its signature.
-fn without_description<'a>(text: &'a str, der: &[u8]) -> &'a str {
-    let Some(start) = text.rfind(LIST_HEADING).max(text.rfind(CERTIFICATE_HEADING)) else { return text };
-    let digits = text[start..].replace(|c: char| c == ':' || c.is_whitespace(), "");
-    let is_its_own = der.last_chunk::<32>().is_some_and(|end| digits.ends_with(&hex::encode(end)));
-    if is_its_own { &text[..start] } else { text }
+fn without_description(text: &str, der: &[u8]) -> String {
+    let remarks = || {
+        let start = text.rfind(LIST_HEADING).max(text.rfind(CERTIFICATE_HEADING))?;
+        let mut digits = text[start..].match_indices(|c: char| c != ':' && !c.is_whitespace());
+        let signature = hex::encode(der.last_chunk::<32>()?);
+        let joined = String::from_iter(digits.clone().map(|(_, digit)| digit));
+        let before = joined[..joined.find(&signature)?].chars().count();
+        let end = start + digits.nth(before + signature.len() - 1)?.0 + 1;
+        (!holds_list(&text[start..end])).then(|| [&text[..start], &text[end..]].concat())
+    };
+    remarks().unwrap_or_else(|| text.to_owned())
+}
+
+/// Whether a list begins anywhere in `text`, in Base64 or hexadecimal. A description has too much encoded text of its
+/// own to be judged by the amount.
+fn holds_list(text: &str) -> bool {
+    let base64 = text.replace(|c: char| !c.is_ascii_alphanumeric() && !"+/".contains(c), "");
+    let hex = text.replace(|c: char| !c.is_ascii_hexdigit(), "");
+    // The first byte of a list decides the first letter.
+    let in_base64 =
+        base64.match_indices('M').filter_map(|(at, _)| Some(decode(base64.get(at..at + 20)?).ok()?.to_vec()));
+    let in_hex = hex.match_indices('3').filter_map(|(at, _)| hex::decode(hex.get(at..at + 30)?).ok());
+    in_base64.chain(in_hex).any(|start| starts_list(&start))
+}
+
+/// Whether `der` starts with two nested sequences, and then a list's version or, if it has none, its algorithm.
+fn starts_list(der: &[u8]) -> bool {
+    fn enter(der: &[u8]) -> Option<&[u8]> {
+        match der {
+            [0x30, ..=0x7f, inside @ ..] => Some(inside),
+            [0x30, length @ 0x81..=0x83, rest @ ..] => rest.get(usize::from(length & 3)..),
+            _ => None,
+        }
+    }
+    // No list is short enough for a length of one byte.
+    let signed = der.get(1).filter(|length| **length > 0x80).and(enter(der)).and_then(enter);
+    matches!(signed, Some([2, 1, 1, 0x30, ..] | [0x30, _, 6, _, 0x2a | 0x2b, ..]))
 }
 
 /// Fails if the text between two items could be a list, or what is left of one.
@@ -157,11 +190,34 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a list was skipped")]
-    fn known_issue_a_list_that_is_pasted_inside_a_description_is_skipped() {
-        let base64 = String::from_iter(split(SHOWN_LIST).1.lines().filter(|line| !line.starts_with('-')));
-        let bundle = SHOWN_LIST.replace(super::LIST_HEADING, &format!("{}\n{base64}", super::LIST_HEADING));
-        assert_ne!(count(&bundle), Some(1), "a list was skipped");
+    fn a_list_that_is_pasted_inside_a_description_is_an_error() {
+        let small = super::revocation_lists(SHOWN_LIST.as_bytes()).unwrap().remove(0);
+        let base64 = Vec::from_iter(split(SHOWN_LIST).1.lines().filter(|line| !line.starts_with('-')));
+        let pairs = Vec::from_iter(small.iter().map(|byte| format!("{byte:02X}")));
+        // How lists of version 2 begin, with a length of two bytes and of three.
+        let larger =
+            ["MIIBzjCBtwIBATANBgkqhkiG9w0BAQsF", "MIMBAAAwgwEAAAIBATANBgkqhkiG9w0B"].map(String::from);
+        let forms = [base64.concat(), base64.join("\n  # "), hex::encode(&small), pairs.join(":")];
+        for form in forms.iter().chain(&larger) {
+            for shown in [SHOWN_LIST, SHOWN_ROOT] {
+                for at in 0..split(shown).0.len() {
+                    let bundle = [LIST, &shown[..at], form, &shown[at..]].concat();
+                    // Outside the description, a mere beginning is a remark.
+                    if forms.contains(form) || (40..split(shown).0.len() - 1).contains(&at) {
+                        assert_eq!(count(&bundle), None, "{bundle}");
+                    }
+                }
+            }
+        }
+    }
+
+    /// OpenSSL prints these between a certificate's description and its PEM.
+    #[test]
+    fn a_description_may_be_followed_by_a_remark() {
+        let (description, pem) = split(SHOWN_ROOT);
+        let remark =
+            format!("sha256 Fingerprint={}\nsubject=CN = Société\nissuer=CN = r\n", ["5A"; 32].join(":"));
+        assert_eq!(count(&[description, &remark, pem, SHOWN_LIST].concat()), Some(1));
     }
 
     #[test]
