@@ -10,9 +10,23 @@ Failed tries also raised that allowance, which could hide a thief's keys.
 
 **Fix.** The same registration is sent until it has a receipt, so no outcome stays unknown, and the allowance is gone.
 
-**What remains.** If the notary is killed during the cut, and its registration lands after its successor has counted, the successor reports
-it. The log can't tell that key from a thief's, since both come from another process with the same identity.
-
-**Cost.** None.
-
 **Test.** `a_registration_without_an_answer_is_sent_again_and_never_taken_for_a_thiefs`.
+
+## If the notary was killed during the cut
+
+**How it showed.** In a network namespace, a notary's packets were dropped just before a rotation, and it was killed and started again.
+Its old socket stayed in `FIN-WAIT-1` with 791 bytes unsent. The kernel delivered them once the cut had ended, and `status` called the key stolen.
+
+**Fix.** Connections to replicas have a linger time of zero, so the kernel drops what is unsent when the process closes them or dies.
+
+**Cost.** A replica sees such a connection end with a reset.
+
+**Test.** `what_a_caller_left_unsent_never_arrives` in `crates/log/src/rpc.rs`.
+
+## Through a proxy (open)
+
+A proxy, or a frozen replica that passes requests on, may hold the registration and deliver it later. The log then sees what it sees of a
+thief: another process with the same identity. Overlooking a key that signs nothing would weaken the alarm. A registration that names the
+count of keys before it could be refused when it is late. That needs a new request, which a leader of 0.3.0 doesn't know, and it wasn't built.
+
+**Test,** expected to fail: `known_issue_a_registration_that_a_proxy_delivers_after_a_restart_passes_for_a_thiefs` in `crates/cli/tests/notary/keys.rs`.

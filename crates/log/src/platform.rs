@@ -61,7 +61,13 @@ pub(crate) fn gossip_stalls() -> bool {
 pub(crate) async fn dial(address: &str) -> io::Result<Socket> {
     match SIMULATOR.get() {
         Some(simulator) => simulator.dial(address).await,
-        None => without_delay(TcpStream::connect(address).await.inspect(prefer_cubic)?),
+        None => {
+            let socket = TcpStream::connect(address).await.inspect(prefer_cubic)?;
+            // Otherwise the kernel goes on sending after the caller has gone, and a dead notary's key may be registered
+            // minutes later, which its successor takes for a thief's.
+            socket.set_zero_linger()?;
+            without_delay(socket)
+        }
     }
 }
 

@@ -403,6 +403,24 @@ mod tests {
 
     use super::*;
 
+    /// The listener reads nothing at first, so the last bytes wait in the sender's kernel, as they do during a cut.
+    #[tokio::test]
+    async fn what_a_caller_left_unsent_never_arrives() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+        let listener = blindnotary_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut caller = platform::dial(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        let (mut replica, _) = listener.accept().await.unwrap();
+        let mut written = 0;
+        while let Ok(count) = timeout(Duration::from_millis(200), caller.write(&[0; 1 << 16])).await {
+            written += count.unwrap();
+        }
+        drop(caller);
+        let mut arrived = Vec::new();
+        replica.read_to_end(&mut arrived).await.ok();
+        assert!(arrived.len() < written);
+    }
+
     #[tokio::test]
     async fn callers_who_each_give_up_before_a_handshake_ends_get_through_one_together() {
         let Fleet { root, replicas, .. } = Fleet::new();

@@ -3,7 +3,7 @@
 use blindnotary_log::LogClient;
 use blindnotary_net::Credentials;
 use blindnotary_net::control::Operator;
-use blindnotary_trust::{Entry, KeyId, Role};
+use blindnotary_trust::{Entry, KeyId, Role, SigningKey};
 use tokio::time::Instant;
 
 use crate::borrower::Borrower;
@@ -74,4 +74,24 @@ async fn a_registration_without_an_answer_is_sent_again_and_never_taken_for_a_th
     stage.cluster.terminate(NOTARY).unwrap();
     stage.cluster.wait_for_exit(NOTARY).unwrap();
     assert_eq!(active_keys(&log).await, []);
+}
+
+/// The test sends the first process's last registration as a proxy would that had held it up.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a notary's own key isn't called stolen")]
+async fn known_issue_a_registration_that_a_proxy_delivers_after_a_restart_passes_for_a_thiefs() {
+    let mut stage = Stage::new(1, &[]);
+    let own = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
+    let held = Entry::KeyRegistered(Box::new(SigningKey::generate(own.identity()).certificate().clone()));
+    stage.cluster.kill(NOTARY).unwrap();
+    stage.cluster.restart(NOTARY).unwrap();
+    // It counts its identity's keys before it replaces one that is lost.
+    stage.until_ready(NOTARY).await;
+    let log = as_notary(&stage);
+    until("one key", async || active_keys(&log).await.len() == 1).await;
+    retire_its_key(&log).await;
+    until("a new key", async || active_keys(&log).await.len() == 1).await;
+    log.append(&held, Instant::now() + PATIENCE).await.unwrap();
+    until("the alarm", async || stage.metric("foreign_keys_total") > 0.0).await;
+    assert_eq!(stage.metric("foreign_keys_total"), 0.0, "a notary's own key isn't called stolen");
 }
