@@ -12,5 +12,7 @@ compared as it is.
 **Test.** `a_body_is_the_templates_only_if_each_of_its_parts_is` in `crates/template/tests/requests.rs`. Its respelled form
 was seen to fail before the fix.
 
-**Still open.** A browser's parser loses some details, as in `flag&a=1`, `a=1&` or Latin-1, and such a form is still refused.
-This has no test.
+**Still open.** A browser's parser loses some details, and such a form is still refused: `a=1&` in both browsers, Latin-1 in Chromium, and
+`flag&a=1` or `a=1&&b=2` in Firefox. The extension is given the same names and values as for another body, which a server may read differently.
+Accepting the form would send a POST that the bank's page may never have made, so nothing was changed.
+"known_issue: the bank's own form a=1& is known as the template's" in `web/test/failures.test.ts` shows it, beside a twin that passes.

@@ -11,6 +11,9 @@ export type Files = Record<Slot, File[]> & {
   unused: File[];
 };
 
+/** The verifier's own limit on a proof, MAX_FILE in crates/proof. A larger file isn't even read. */
+export const MAX_FILE = 192 << 20;
+
 const NONE: Files = { proof: [], trust: [], template: [], crl: [], unused: [] };
 
 /** Calls `changed` whenever the files change. Returns what changes them. */
@@ -31,9 +34,21 @@ export function watchFiles(changed: (files: Files) => void): (change: Partial<Fi
   const clear = byId("button", "no-crl");
   clear.onclick = () => take({ crl: [] });
 
-  /** Lists add up, since any of them may revoke something that the others don't. */
+  /** Each list as it was when it was added. Chromium can't read a file once it has changed on disk. */
+  const copies = new WeakMap<File, File>();
+
+  /** Lists add up, since any of them may revoke something that the others don't, even one of the same name. */
   function put(slot: Slot, chosen: File[]): void {
-    take({ [slot]: slot === "crl" ? [...files.crl, ...chosen] : chosen });
+    if (slot !== "crl") return take({ [slot]: chosen });
+    for (const file of chosen.filter(({ size }) => size <= MAX_FILE)) {
+      // A file that can't be read is reported by the verification.
+      file.arrayBuffer().then(
+        (bytes) => copies.set(file, new File([bytes], file.name)),
+        () => {},
+      );
+    }
+    const isAddedAgain = (old: File) => chosen.some(({ name }) => name === old.name);
+    take({ crl: [...files.crl.map((old) => (isAddedAgain(old) && copies.get(old)) || old), ...chosen] });
   }
 
   function take(change: Partial<Files> | "none"): void {

@@ -5,11 +5,8 @@ import { expose } from "comlink";
 
 import { attempt } from "../ui/outcome.js";
 import type { Demands } from "./demands.js";
-import type { Files } from "./files.js";
+import { type Files, MAX_FILE } from "./files.js";
 import type { BuiltIn, Fleet } from "./fleets.js";
-
-/** The verifier's own limit on a proof, MAX_FILE in crates/proof. A larger file isn't even read. */
-const MAX_FILE = 192 << 20;
 
 let loaded: Promise<void> | undefined;
 /** Every trust file that was ever added, by its text and under its file's name. No revocation is forgotten. */
@@ -25,7 +22,7 @@ async function load(packed: string): Promise<void> {
 
 async function add(file: File, fleets: Fleet[]): Promise<void> {
   checkSize(file);
-  const trust = await file.text();
+  const trust = await textOf(file);
   await loaded;
   const read = await readTrust(trust);
   if (fleets.some(({ root }) => root === read.root)) return void added.set(trust, { ...read, name: file.name, trust });
@@ -35,10 +32,16 @@ async function add(file: File, fleets: Fleet[]): Promise<void> {
 
 /** The options for a template. Whoever writes one can make any proof pass, so it must be built in or signed. */
 async function ownTemplate(file: File, { templates, templateKeys }: BuiltIn) {
-  const template = await file.text();
+  const template = await textOf(file);
   if (templates.includes((await readTemplate(template)).hash)) return { template };
   if (templateKeys.length > 0) return { template, templateKeys };
   throw new Error(`the template isn't known to be yours: this page wasn't built with ${file.name}`);
+}
+
+function textOf(file: File): Promise<string> {
+  return file.text().catch(() => {
+    throw new Error(`the file ${file.name} has changed or gone since it was added, so add it again`);
+  });
 }
 
 function checkSize(file: File): void {
@@ -53,7 +56,7 @@ async function read(builtIn: BuiltIn, files: Files, demands: Demands) {
   const proof = new Uint8Array(await files.proof[0]!.arrayBuffer());
   // The verifier heeds every file's revocations, so an added one can't undo any.
   const trust = [...builtIn.fleets.map((fleet) => fleet.trust), ...added.keys()];
-  const crl = files.crl.length > 0 ? await Promise.all(files.crl.map((file) => file.text())) : undefined;
+  const crl = files.crl.length > 0 ? await Promise.all(files.crl.map(textOf)) : undefined;
   const template = files.template[0] && (await ownTemplate(files.template[0], builtIn));
   const server = demands.inspect ? (demands.server ?? (await namedServer(proof, trust))) : undefined;
   const all = Object.entries({ ...demands, ...template, server, crl, cacert: builtIn.testAuthority });

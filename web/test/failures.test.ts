@@ -438,6 +438,29 @@ for (const brand of BRANDS) {
       await assert.rejects(isProved, /the POST has a fresh token/);
     });
 
+    for (const [body, isKnown] of [
+      ["a=1", true],
+      ["a=1&", false],
+    ] as const) {
+      test(`${isKnown ? "" : "known_issue: "}the bank's own form ${body} is known as the template's`, async () => {
+        const headers = { "Content-Type": "application/x-www-form-urlencoded", Authorization: "Bearer {{token}}" };
+        const post = JSON.stringify({ method: "POST", headers, body }).replace("{{token}}", crypto.randomUUID());
+        const page = `<p><script>fetch("/me", ${post}).then(() => document.body.append("Sent"))</script>`;
+        market.answer = ({ url }, response) => {
+          if (url === "/me") response.writeHead(200, JSON_TYPE).end('{"name":"Ann"}');
+          else response.writeHead(200, { "Content-Type": "text/html" }).end(page);
+        };
+        const login = `https://${market.site}/`;
+        const requests = [{ url: `${login}me`, method: "POST", repeatable: true, headers, body, fields: NAME }];
+        const { flow, bank } = await apply(undefined, {}, market.sign({ login, requests }));
+        if (isKnown) return void (await see(flow, REVIEW));
+        await see(bank, "Sent");
+        await press(flow, "I've logged in");
+        // Expected to fail, and only in this way.
+        await fails(flow, "At your bank", "Your accounts haven't appeared yet");
+      });
+    }
+
     test("a login in a pop-up window is noticed", async () => {
       const pages: Record<string, string> = {
         "/": `<button onclick="open('/window', 'login', 'popup,width=500,height=500')">Log in</button>`,

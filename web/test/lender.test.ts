@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { generateKeyPairSync } from "node:crypto";
-import { copyFileSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { copyFileSync, mkdirSync, readFileSync, utimesSync, writeFileSync } from "node:fs";
 import { basename, join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { pathToFileURL } from "node:url";
@@ -19,6 +19,15 @@ const LOAN = "loan-1042";
 const OPEN = "your template doesn't say what the page must look like";
 /** What release 0.1.0 made. */
 const SAMPLES = join(web, "../crates/cli/tests/fixtures/v1");
+
+/** A revocation list of another authority than the bank's. Once the page has read it, it refuses the bank for want of its own. */
+const OTHER_LIST = `-----BEGIN X509 CRL-----
+MIGWMEoCAQEwBQYDK2VwMBAxDjAMBgNVBAMMBW90aGVyFw0yNzAxMDcxMDM5MDJa
+Fw0zNzAxMDQxMDM5MDJaoA4wDDAKBgNVHRQEAwIBATAFBgMrZXADQQA8chKKTX5r
+lsOfUjGJLK0GUfCHOUYBrRtuMb5PvnE95AgaHX1M9r3JS1zT8oI6goAeypsXBuQF
+uxNmfyni8TcM
+-----END X509 CRL-----
+`;
 
 /** Gives the page `moveClock`, which its worker obeys too. */
 const MOVABLE_CLOCK = `{
@@ -366,6 +375,24 @@ for (const brand of BRANDS) {
       await press(page, "Start again");
       await see(page, /^Add the proof/m);
       await see(page, /Revoked certificates\s+ca\.pem/);
+    });
+
+    test("a list that has changed on disk can be added again, and both versions count", async () => {
+      for (const [first, outcome] of [
+        [OTHER_LIST, /^Not genuine$/m],
+        ["# Fetching failed\n", /is not in PEM/],
+      ] as const) {
+        const page = await openAccount();
+        await pressByKeyboard(page, "More settings");
+        writeFileSync(demo.file("daily.crl"), first);
+        await choose(page, "#crl", demo.file("daily.crl"));
+        await see(page, outcome);
+        writeFileSync(demo.file("daily.crl"), `# Fetched again\n${OTHER_LIST}`);
+        utimesSync(demo.file("daily.crl"), 0, 0);
+        await choose(page, "#crl", demo.file("daily.crl"));
+        await see(page, /daily\.crl, daily\.crl/);
+        await see(page, outcome);
+      }
     });
 
     test("no later file undoes a revocation that was added, nor does starting again", async () => {
