@@ -357,6 +357,24 @@ fn a_flood_of_sessions_that_end_before_their_backlog_has_drained_leaves_the_rese
 }
 
 #[test]
+#[should_panic(expected = "the small tenant was refused")]
+fn known_issue_a_flood_that_has_waited_long_crowds_out_a_small_tenant_at_its_address() {
+    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(6_250_000), ..ROOMY });
+    for step in 0..3000 {
+        ledger.advance(step * Duration::from_millis(20), 0);
+        let mut visit = |tenant, waited_ms| {
+            let slot = ledger.admit(owner(tenant, 1), cost(2048), Priority { waited_ms, ..USUAL }).ok()?;
+            deliver(&mut ledger, slot);
+            ledger.shrink(slot, Duration::from_millis(40));
+            ledger.leave(slot, None);
+            Some(())
+        };
+        visit("big", 30_000);
+        assert!(step % 490 != 489 || visit("small", 0).is_some(), "the small tenant was refused");
+    }
+}
+
+#[test]
 fn borrowers_who_wait_for_a_login_evict_none_of_each_other_and_give_way_to_an_active_one() {
     const AHEAD: Priority = Priority { is_low: true, ..USUAL };
     let mut ledger = Admission::new(Capacity { threads: 8, sessions: 10, ..ROOMY });
