@@ -11,3 +11,5 @@
 **Cost.** A path in another language needs `--constant` for each word, or a second login after `--next`.
 
 **Test.** `a_draft_leaves_undecided_what_may_be_a_secret_or_choose_the_answer` and `a_pattern_has_neither_the_authors_login_nor_a_token_of_letters`.
+
+**A remnant.** A later model showed that pieces of a Base64 login stayed in a pattern, and all of it in a JSON key. The search ran after a part had become a question or a sample had been cut, and didn't undo `~1`. Each text is now masked before it is described. `a_trial_keeps_no_piece_of_the_authors_login` was seen to fail.

@@ -1,7 +1,9 @@
 //! Where a template may send a borrower's values, and what it may do in the borrower's name.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use blindnotary_client::{ALLOW_READS, Choices, Request, Template, Values, check_sending};
+use blindnotary_client::{
+    ALLOW_READS, Choices, DraftOptions, Request, Template, Values, check_sending, draft_template,
+};
 use blindnotary_proof::template::Observed;
 use serde_json::{Value, json};
 
@@ -415,4 +417,26 @@ fn a_shell_reads_the_advised_flag_as_it_was_meant() {
             "{word}"
         );
     }
+}
+
+#[test]
+fn a_drafted_post_is_the_very_request_with_its_id() {
+    let made = |id: &str| {
+        let request = Request::new("bank.example/accounts").unwrap().body(r#"{"limit":5}"#);
+        request.header("Content-Type", "application/json").unwrap().header("X-Request-Id", id).unwrap()
+    };
+    let draft = |request: Request| {
+        let mut options = DraftOptions::default();
+        options.fields.reveal.push("/name".into());
+        let request = request.header("Authorization", format!("Bearer {TOKEN}")).unwrap();
+        draft_template(&request, &options).unwrap().text
+    };
+    let text = draft(made("123e4567-e89b-12d3-a456-426614174000"));
+    assert!(!text.contains("123e4567"), "{text}");
+    let template = Template::parse(&text).unwrap();
+    let values = pasted(&template, made("0b7f3c1e-5d2a-4c68-9e41-7a90c3d2f615"));
+    assert!(is_sent_with_only(&template, &values, &[]), "{text}");
+
+    let get = Request::new("bank.example/accounts").unwrap().header("X-Request-Id", "7").unwrap();
+    assert!(!draft(get).contains("X-Request-Id"));
 }

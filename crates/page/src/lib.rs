@@ -26,7 +26,7 @@ pub use coding::inflate;
 pub use edition::Edition;
 pub use found::{Pick, Quantity};
 pub use html::pattern::{
-    Description, PatternKind, Patterns, merge_numbers, merge_patterns, open_questions, with_all_marks,
+    Description, Mask, PatternKind, Patterns, merge_numbers, merge_patterns, open_questions, with_all_marks,
 };
 pub use raw::{Markup, Raw};
 pub use reader::{Match, Reader, Value};

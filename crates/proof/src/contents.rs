@@ -85,10 +85,11 @@ impl Contents {
         {
             also.extend(self.views.iter().flat_map(|view| view.header_starts(name)));
         }
-        // The way to a field discloses keys, names of attributes and styles, and an author can choose that way.
+        // The way to a field discloses headers, keys, names of attributes and styles, and an author can choose that way.
         let texts = Vec::from_iter(findings.all_texts().chain(&also).map(|text| codes::unescaped(text)));
-        let on_the_way = self.views.iter().flat_map(View::shown_of_body).flat_map(|it| codes::in_source(&it));
-        let on_the_way = BTreeSet::from_iter(on_the_way);
+        let on_the_way =
+            self.views.iter().flat_map(|view| [view.shown_of_head(), view.shown_of_body()]).flatten();
+        let on_the_way = BTreeSet::from_iter(on_the_way.flat_map(|it| codes::in_source(&it)));
         let in_fields = BTreeSet::from_iter(texts.iter().flat_map(|text| codes::in_source(text)));
         let is_new = |code: &&String| !texts.iter().any(|text| text.contains(*code));
         also.extend(on_the_way.difference(&in_fields).filter(is_new).cloned());

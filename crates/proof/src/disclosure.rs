@@ -10,7 +10,7 @@ use crate::{
     claim::Fields,
     credentials::Credentials,
     error::{Error, Kind, Result},
-    headers::{HARMLESS_IN_RESPONSE, show_harmless_in_request, show_listed},
+    headers::{show_harmless_in_request, show_harmless_in_response, show_listed},
     http::{Pipeline, Request, Response},
     tape::Tape,
 };
@@ -180,7 +180,7 @@ fn is_called((spelled, value): &(String, Range<usize>), request: &[u8], name: &s
 /// Discloses those headers of a walked response that tell nothing of the customer.
 pub(crate) fn show_harmless(response: &Response, tape: &mut Tape) -> Result<()> {
     for head in response.interim.iter().chain([&response.head]) {
-        show_listed(&head.headers, HARMLESS_IN_RESPONSE, tape)?;
+        show_harmless_in_response(&head.headers, tape)?;
     }
     // An ETag may be a hash of the body, against which a lender could test guesses.
     if response.body.iter().all(|piece| tape.is_shown(piece.clone())) {

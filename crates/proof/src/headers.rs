@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use blindnotary_template::{Alphabet, is_login_cookie};
 use blindnotary_zk::relation::{Automaton, Shape};
 
-use crate::{error::Result, http::Header, tape::Tape};
+use crate::{codes, error::Result, http::Header, tape::Tape};
 
 /// Request headers that browsers send of their own accord, besides those that start with `Sec-`.
 const ORDINARY: &[&str] = &[
@@ -61,6 +61,9 @@ pub(crate) const HARMLESS_IN_RESPONSE: &[&str] = &[
     "x-powered-by",
     "x-xss-protection",
 ];
+
+/// Those of them that tell a page's age, so that a lender refuses a page which hides them.
+const ABOUT_AGE: &[&str] = &["age", "date", "warning"];
 
 /// Whether browsers send a header with this name of their own accord.
 pub(crate) fn is_ordinary(name: &str) -> bool {
@@ -145,6 +148,16 @@ pub(crate) fn show_harmless_in_request(headers: &[Header], tape: &mut Tape) -> R
         }
     }
     show_listed(headers, HARMLESS_IN_REQUEST, tape)
+}
+
+/// Discloses those headers of a response that tell nothing of the customer. A code in one may, and stays hidden if it can.
+pub(crate) fn show_harmless_in_response(headers: &[Header], tape: &mut Tape) -> Result<()> {
+    for header in headers.iter().filter(|header| HARMLESS_IN_RESPONSE.iter().any(|name| header.is(name))) {
+        if codes::in_source(&String::from_utf8_lossy(&tape.bytes()[header.value.clone()])).is_empty() {
+            tape.show(header.value.clone())?;
+        }
+    }
+    show_listed(headers, ABOUT_AGE, tape)
 }
 
 /// Discloses the value of each header that has one of these `names`.

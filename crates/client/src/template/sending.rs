@@ -67,7 +67,7 @@ const ADDED_HEADERS: &[&str] = &[
 /// Whole families of those.
 const ADDED_PREFIXES: [&str; 3] = ["x-b3-", "x-datadog-", "x-instana-"];
 /// Headers that a tracing library adds too, but by which some banks know a payment that they have already made.
-const REQUEST_IDS: [&str; 3] = ["request-id", "x-correlation-id", "x-request-id"];
+pub(super) const REQUEST_IDS: [&str; 3] = ["request-id", "x-correlation-id", "x-request-id"];
 
 /// Fails if running `template` with `values` could show the login, send a value of the borrower's to a stranger,
 /// or act in the borrower's name. [`Client::prove_template`](crate::Client::prove_template) makes this check.

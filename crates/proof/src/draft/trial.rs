@@ -1,5 +1,7 @@
 //! Reading a response by a template without making a proof, to show its author what each field is.
 
+use std::sync::Arc;
+
 use blindnotary_page::{Edition, Match, Quantity, Reader};
 use blindnotary_template::{Field, MaxAge, Request, Template, Values, is_inside};
 use serde::{Serialize, de::IgnoredAny};
@@ -101,24 +103,28 @@ impl TriedPage {
             }
             Ok(())
         });
-        let _ = read_openly(request, (&layout, response), &mut |reader| {
-            page.patterns = patterns::propose(request, reader);
-            page.undecided = undecided(request, (&layout, response), reader)?;
-            Ok(())
-        });
         let picks = picks(template, index, (&layout, response), &Choices::default(), values);
         page.is_found = picks.is_ok();
         let mut credentials = Credentials::default();
         credentials.add_holes(template, values);
         credentials.add_response(&layout, response, request.fields().iter().map(|it| &it.selector));
+        let is_credential = match credentials.finder() {
+            Ok(finder) => Arc::new(finder),
+            Err(error) => return Self { problems: vec![error.to_string()], ..Self::default() },
+        };
+        let _ = read_openly(request, (&layout, response), &mut |reader| {
+            let is_credential = is_credential.clone();
+            reader.set_mask(Arc::new(move |text| secrets::masked(text, &*is_credential)));
+            page.patterns = patterns::propose(request, reader);
+            page.undecided = undecided(request, (&layout, response), reader)?;
+            Ok(())
+        });
         for field in request.fields() {
             let tried = page.texts(field, &layout, response);
             let proposed = |pattern| ProposedPattern { field: field.name.clone(), key: "members", pattern };
             page.patterns.extend(members::unlisted(field, &tried).into_iter().map(proposed));
         }
-        if let Err(error) = credentials.finder().map(|is_credential| page.keep_out(&is_credential)) {
-            return Self { problems: vec![error.to_string()], ..Self::default() };
-        }
+        page.keep_out(&*is_credential);
         page.set_aside_other_shapes(request);
         match picks.and_then(|picks| judge(template, index, response, closed, &picks)) {
             Ok(findings) => {
@@ -134,8 +140,10 @@ impl TriedPage {
     /// Takes the author's own secrets out of all that is proposed.
     fn keep_out(&mut self, is_credential: IsCredential) {
         for ProposedPattern { key, pattern, .. } in &mut self.patterns {
-            let without = if *key == "members" { secrets::out_of_place } else { secrets::out_of_pattern };
-            *pattern = without(pattern, is_credential);
+            *pattern = match *key {
+                "members" => secrets::out_of_place(pattern, is_credential),
+                _ => secrets::out_of_pattern(pattern),
+            };
         }
         for Proposal { place, .. } in &mut self.undecided {
             *place = secrets::out_of_place(place, is_credential);

@@ -23,6 +23,16 @@ impl View {
         texts
     }
 
+    /// What is disclosed of the response around its body, but for the ETag.
+    pub(crate) fn shown_of_head(&self) -> Vec<String> {
+        let mut texts = Vec::new();
+        for mut response in self.response.interim.iter().chain([&self.response]).cloned() {
+            response.headers.retain(|header| !header.name.eq_ignore_ascii_case("etag"));
+            add_head(&mut texts, &response);
+        }
+        texts
+    }
+
     /// Each stretch of disclosed text. The body comes both as bytes and decoded.
     pub(crate) fn shown_texts(&self, part: Shown) -> impl Iterator<Item = Vec<u8>> {
         let mut texts = vec![self.request.target.clone()];

@@ -16,7 +16,11 @@ use super::{
     slots::{Part, Slot},
     words::{is_known, names_count},
 };
-use crate::{error::Error, fetch::identity::is_tracking_cookie, template::sending::claims_of};
+use crate::{
+    error::Error,
+    fetch::identity::is_tracking_cookie,
+    template::sending::{REQUEST_IDS, claims_of},
+};
 
 /// Headers that never change the page, or that differ in each request. A `-` at the end stands for any rest.
 const NEEDLESS_HEADERS: &[&str] = &[
@@ -134,6 +138,18 @@ pub fn decide(
         return Err(Error::usage("the two requests must be from different customers' logins"));
     }
     Ok(decisions)
+}
+
+/// Makes a hole of each request's id that was left out unasked. A request that may act is the borrower's own only with it.
+pub fn keep_request_ids(slots: &[Slot], decisions: &mut [Decision], options: &DraftOptions) {
+    for (slot, decision) in slots.iter().zip(decisions) {
+        if *decision == Decision::LeftOut
+            && is_header_in(slot, &REQUEST_IDS)
+            && !is_named(slot, &options.omitted)
+        {
+            *decision = Decision::Hole(slot.name.clone());
+        }
+    }
 }
 
 fn by_itself(slot: &Slot, others: Option<&[Slot]>, options: &DraftOptions) -> Decision {

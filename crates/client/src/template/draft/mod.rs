@@ -14,7 +14,7 @@ use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
 use self::{
-    decide::{Decision, decide},
+    decide::{Decision, decide, keep_request_ids},
     slots::{Rewritten, Slot, rewrite, slots, unused_name},
 };
 use crate::{error::Error, request::Request};
@@ -94,14 +94,18 @@ pub fn draft_template(request: &Request, options: &DraftOptions) -> Result<Draft
     let disclosure = options.fields.disclosure().map_err(Error::usage)?;
     let own = slots(request)?;
     let others = options.other_login.as_ref().map(slots).transpose()?;
-    let decisions = decide(&own, others.as_deref(), options)?;
+    let mut decisions = decide(&own, others.as_deref(), options)?;
     let mut selectors = disclosure.reveal.iter().chain(disclosure.at_least.iter().map(|it| &it.selector));
     let in_body = selectors.find(|selector| selector.is_in_body()).map(Selector::is_html);
     let content_type = in_body.map(|is_html| if is_html { "text/html" } else { "application/json" });
     let host = request.host();
     let names = options.server.as_ref().map(|server| &server.names).filter(|names| !names.is_empty());
 
-    let write = |undecided: fn(&Slot) -> String, holes: &BTreeMap<String, Value>, repeatable, is_check| {
+    let write = |decisions: &[Decision],
+                 undecided: fn(&Slot) -> String,
+                 holes: &BTreeMap<String, Value>,
+                 repeatable,
+                 is_check| {
         let mut decisions = decisions.iter();
         let Rewritten { url, mut headers, body } = rewrite(request, &mut |slot| match decisions.next()? {
             Decision::Constant | Decision::Shared => Some(slot.text),
@@ -134,18 +138,22 @@ pub fn draft_template(request: &Request, options: &DraftOptions) -> Result<Draft
         Ok::<_, Error>(serde_json::to_string_pretty(&file).expect("every key is a string") + "\n")
     };
     // With a stand-in for each undecided value and for the author's word on uploads, the rest can be checked at once.
-    let check = |holes: &BTreeMap<String, Value>| {
-        let parsed = Template::parse(&write(|_| "0".to_owned(), holes, false, true)?);
+    let check = |decisions: &[Decision], holes: &BTreeMap<String, Value>| {
+        let parsed = Template::parse(&write(decisions, |_| "0".to_owned(), holes, false, true)?);
         let checked = parsed.and_then(|template| template.check_rules().map(|()| template));
         checked.map_err(|mistakes| Error::usage(format!("no template can say this: {mistakes}")))
     };
-    let holes = wider_alphabets(&check(&BTreeMap::new())?, &own, &decisions);
-    let repeatable = check(&holes)?.requests()[0].is_graphql_query();
+    let repeatable = check(&decisions, &BTreeMap::new())?.requests()[0].is_graphql_query();
+    if !repeatable && !["GET", "HEAD"].contains(&request.method_name()) {
+        keep_request_ids(&own, &mut decisions, options);
+    }
+    let holes = wider_alphabets(&check(&decisions, &BTreeMap::new())?, &own, &decisions);
+    check(&decisions, &holes)?;
 
     let with =
         |wanted: Decision| own.iter().zip(&decisions).filter(move |(_, it)| **it == wanted).map(|it| it.0);
     Ok(Drafted {
-        text: write(marker, &holes, repeatable, false)?,
+        text: write(&decisions, marker, &holes, repeatable, false)?,
         undecided: with(Decision::Undecided).map(|slot| (slot.name.clone(), slot.place())).collect(),
         shared: with(Decision::Shared).map(Slot::place).collect(),
         left_out: with(Decision::LeftOut)

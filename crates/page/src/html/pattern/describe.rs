@@ -2,7 +2,10 @@
 //!
 //! A pattern is of the whole page. Only the fields' own texts are left free: any other mark is a question.
 
-use std::collections::{BTreeSet, HashSet};
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+};
 
 use ego_tree::NodeId;
 
@@ -43,7 +46,11 @@ pub(crate) struct Varying {
     pub texts: Selected,
     /// The parents of the rows of each field that has a `list` of its own.
     pub lists: HashSet<NodeId>,
+    pub mask: Option<Mask>,
 }
+
+/// Takes an author's secrets out of a text of the page, before any of it is cut or replaced for a pattern.
+pub type Mask = Arc<dyn Fn(&str) -> String + Send + Sync>;
 
 /// A page's pattern, and one for each kind of its `{rows}`.
 pub type Description = (String, Vec<String>);
@@ -292,7 +299,7 @@ impl<'w, 'a> Writer<'w, 'a> {
         let is_drawn = self.page.tree().node(id).value().element().is_some_and(|it| !it.is_html);
         let mut pattern = format!("<{name}");
         for (key, text) in self.page.attributes(self.tape, id) {
-            let words = words(self.tape, &[text]);
+            let words = self.words(&[text]);
             let written = match &*key {
                 _ if let Some(mark) = own_mark(Some(text.start)) => mark.to_owned(),
                 // These are the design's, and a colour or a picture is the sign on some pages.
@@ -333,12 +340,17 @@ impl<'w, 'a> Writer<'w, 'a> {
         let inner = match () {
             _ if is_left_out => self.ask_about_markup(&[id]),
             _ if name == "script" => own_mark(None).map_or_else(
-                || ask_by_words("text", "a script", &words(self.tape, &self.page.all_texts(id))),
+                || ask_by_words("text", "a script", &self.words(&self.page.all_texts(id))),
                 str::to_owned,
             ),
             _ => self.children(id, within),
         };
         format!("{pattern}>{inner}</{name}>")
+    }
+
+    fn words(&self, texts: &[Text]) -> String {
+        let text = words(self.tape, texts);
+        self.selected.mask.as_ref().map(|mask| mask(&text)).unwrap_or(text)
     }
 
     /// Whether no `{markup}` can stand for `id`.
@@ -358,7 +370,7 @@ impl<'w, 'a> Writer<'w, 'a> {
     /// The question about a run of `elements`. Its answer frees them all, so it has a sample of each.
     fn ask_about_markup(&self, elements: &[NodeId]) -> String {
         let sample = |&id: &NodeId| {
-            let text = words(self.tape, &self.page.all_texts(id));
+            let text = self.words(&self.page.all_texts(id));
             let is_code = text.is_empty() || self.page.is_one_of(id, &["style", "textarea"]);
             if is_code { self.page.name_of(id) } else { text }
         };
@@ -436,7 +448,7 @@ impl<'w, 'a> Writer<'w, 'a> {
     fn items(&self, items: &[Item], within: Within) -> String {
         let written = items.iter().map(|item| match item {
             Item::Element(id) => self.element(*id, within),
-            Item::Text(texts) => match words(self.tape, texts) {
+            Item::Text(texts) => match self.words(texts) {
                 text if text.is_empty() => text,
                 text => within
                     .mark

@@ -19,7 +19,7 @@ use encoding_rs::UTF_8;
 
 pub(crate) use self::describe::{Selected, Varying};
 pub use self::{
-    describe::Description,
+    describe::{Description, Mask},
     merge::{merge_numbers, merge_patterns},
     questions::{open_questions, with_all_marks},
 };

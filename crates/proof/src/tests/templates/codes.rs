@@ -380,3 +380,54 @@ fn a_login_is_found_whatever_its_hole_is_called_and_in_pieces() {
         assert!(prove("otter", ["Ann Potter", "Oslo"]).is_ok());
     }
 }
+
+/// Proves a page that also has this line among its headers.
+fn with_header(line: &str, choices: &Choices) -> Result<String> {
+    let (request, response) = get("/", "", r#"{"name":"Ann"}"#);
+    let response = response.replacen("\r\n", &format!("\r\n{line}\r\n"), 1);
+    let mut loan = of_fields(json!({"a": {"select": "/name"}}));
+    let proof = loan.fetch((request, response)).honest_proof(choices)?;
+    Ok(report(verify(&proof, &loan.policy(), loan.world.now_ms)).to_string())
+}
+
+#[test]
+fn a_code_in_a_header_is_hidden_or_needs_consent() {
+    let unasked = Choices::default();
+    assert!(with_header("Server: nginx/1.25.3", &unasked).unwrap().contains("nginx/1.25.3"));
+    assert!(with_header("Warning: 199 - \"note 7\"", &unasked).unwrap().contains("note 7"));
+    for name in ["Server", "Alt-Svc", "X-Powered-By"] {
+        assert!(!with_header(&format!("{name}: edge {TOKEN}"), &unasked).unwrap().contains(TOKEN));
+    }
+    let consenting = Choices { show_credentials: vec!["also_shown".into()], ..Choices::default() };
+    for line in [format!("Warning: 199 - \"{TOKEN}\""), format!("X-{TOKEN}: 1")] {
+        refused(with_header(&line, &unasked), Kind::Credential, "--show-credential also_shown");
+        assert!(with_header(&line, &consenting).unwrap().contains(TOKEN));
+    }
+}
+
+/// An account's number or a payment's reference is the very same bytes.
+#[test]
+#[should_panic(expected = "a token was shown unasked")]
+fn known_issue_a_short_token_is_shown() {
+    assert!(show("/", &["/id"], r#"{"id":"q7Hx2LmZ9v"}"#).is_err(), "a token was shown unasked");
+}
+
+#[test]
+#[should_panic(expected = "a token was shown unasked")]
+fn known_issue_a_token_in_small_pieces_is_shown() {
+    let page = json!({"a": &TOKEN[..6], "b": &TOKEN[6..12], "c": &TOKEN[12..18], "d": &TOKEN[18..]});
+    assert!(show("/", &["/a", "/b", "/c", "/d"], &page.to_string()).is_err(), "a token was shown unasked");
+}
+
+/// A filter for the kind of an account is the very same question.
+#[test]
+#[should_panic(expected = "the lender learned whether its guess was right")]
+fn known_issue_a_field_tests_a_guess_about_a_hidden_value() {
+    let learned = ["0042", "7310"].map(|number| {
+        let field = json!({"select": "$.cards[?@.number=='0042'].kind", "optional": true});
+        let page = json!({"cards": [{"number": number, "kind": "debit"}]}).to_string();
+        let verified = of_fields(json!({"a": field})).fetch(get("/", "", &page)).prove();
+        verified.ok().map(|it| it.field("a").unwrap().len())
+    });
+    assert_eq!(learned[0], learned[1], "the lender learned whether its guess was right");
+}

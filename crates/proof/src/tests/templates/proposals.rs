@@ -800,3 +800,31 @@ fn the_rows_of_json_in_one_list_are_free_in_the_pattern_of_another() {
         &[("</div><div>", &format!("{late}</div><div>")), ("</div></html>", &format!("{late}</div></html>"))],
     );
 }
+
+#[test]
+fn a_trial_keeps_no_piece_of_the_authors_login() {
+    let tried = |login: &str, select: &str, response: String| {
+        let fields = json!({"a": {"select": select, "at_least": "5"}});
+        let request =
+            json!({"url": "https://harbor.test/", "headers": {"Cookie": "sid={{s}}"}, "fields": fields});
+        let draft = json!({"version": 2, "requests": [request]}).to_string();
+        let mut values = Values::default();
+        values.set("s", login);
+        TriedPage::new(&Template::parse(&draft).unwrap(), 0, response.as_bytes(), true, &mut values)
+    };
+    let body = r#"<html><p>Funds <b id=n>6</b></p><p>Key @ here</p><div data-p='{"s":"@"}'></div>
+                  <table><tr><td>This is your secret key: @</table></html>"#;
+    for login in ["o4u7Gim/HfBLMXyq/AHbYw==", "o4u7Gim+HfBLMXyq.AHbYw", "o4u7GimxHfBLMXyqxAHbYw"] {
+        let pattern =
+            tried(login, "#n", page("text/html", &body.replace('@', login))).patterns.remove(0).pattern;
+        let in_key = tried(login, "/n", json_page(&json!({"n": 6, login: true}).to_string()))
+            .undecided
+            .remove(0)
+            .place;
+        assert_eq!(in_key, "/*");
+        assert!(!["o4u", "Gim", "HfB", "AHb"].iter().any(|piece| pattern.contains(piece)), "{pattern}");
+        let field = json!({"select": "#n", "at_least": "5", "surroundings": pattern});
+        let other = body.replace('@', &login.replace("o4u7", "Zq9k").replace("HfB", "x2y"));
+        judge(&drafted_with(json!({"a": field}), &[]), &[&other], &[("Funds", "Debts")]);
+    }
+}
