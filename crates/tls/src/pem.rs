@@ -110,6 +110,8 @@ fn starts_list(der: &[u8]) -> bool {
 fn check_remark(text: &str) -> Result<(), &'static str> {
     if text.contains("--BEG") || text.contains("--END") {
         Err("has a marker that is damaged, or is neither a list's nor a certificate's")
+    } else if holds_list(text) {
+        Err("has an encoded list outside -----BEGIN X509 CRL----- and its END line")
     } else if text.contains(LIST_HEADING) {
         Err("describes a list whose PEM doesn't follow")
     } else if text.split(|c: char| !c.is_ascii_alphanumeric()).map(encoded_bits).sum::<usize>()
@@ -202,10 +204,8 @@ mod tests {
             for shown in [SHOWN_LIST, SHOWN_ROOT] {
                 for at in 0..split(shown).0.len() {
                     let bundle = [LIST, &shown[..at], form, &shown[at..]].concat();
-                    // Outside the description, a mere beginning is a remark.
-                    if forms.contains(form) || (40..split(shown).0.len() - 1).contains(&at) {
-                        assert_eq!(count(&bundle), None, "{bundle}");
-                    }
+                    let error = super::revocation_lists(bundle.as_bytes()).expect_err(&bundle);
+                    assert!(error.contains("an encoded list"), "{error}");
                 }
             }
         }
