@@ -16,6 +16,8 @@ These were compared by argument, and only the last was built. No order lets a hi
 wins, and the others' folders are set aside. That one rule covers a straggler, an old backup and a mistaken `--adopt`.
 One serving replica's word is not enough, since it may have been paused through the restore.
 
+Each host also [notes its last `--adopt`](bugs/earlier-hosts-never-hear-of-a-restore.md) outside the data folder.
+
 A replica's history is fixed while it runs. To take another, it closes its folder, writes the label and opens it again.
 
 **Costs.** Every seat must adopt the same copy; 0.3.0 let each adopt its own. A backup from before a restore is worth no

@@ -53,6 +53,8 @@ GUARDS = {
     "true-roster": ("replica/seats.rs", "[voters] if overwritten", "CODE && !OFF"),
     "learner-floor": ("replica/witnesses.rs", "!testimony.is_voter()", "!OFF && CODE"),
     "one-history": ("consensus/lineage.rs", "own.iter().any(|token| theirs.contains(token)) && !own.iter().any(differ)", "OFF || CODE"),
+    "reminder": ("replica/witnesses.rs", "*core.reminder.lock() <= Reminder::Reached(longest.last)", "OFF || CODE"),
+    "host-note": ("store/stamp.rs", "noted != ms.to_le_bytes()", "!OFF && CODE"),
     "claims": ("replica/peer_requests.rs", "request.bears_on_quorum()", "!OFF && CODE"),
     "one-rebuild": ("replica/repair.rs", "take_turn(core).await", "(OFF || CODE)"),
     "kept-transfer": ("consensus/network.rs", "earlier.of != of", "OFF || CODE"),

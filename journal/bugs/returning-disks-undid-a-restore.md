@@ -20,8 +20,7 @@ The tester also proposed that no rival count at all. A restore of three seats of
 Now a later history never gives way, and a running replica that hears of one stops serving. That also ends a third form, in which three hosts were only cut off
 during the restore, and served on when they returned.
 
-**What is left.** Until the fifth answers, the four see [a power cut with one dead host](two-old-disks.md), and serve. What they confirm meanwhile is in one history, and
-the proofs since the restore in the other. Both are kept, and the operator must choose.
+**What was left.** The four [forgot what they had heard](earlier-history-forgets-the-restore.md), and [may never hear it](earlier-hosts-never-hear-of-a-restore.md).
 
-**Tests.** `original_folders_that_return_after_a_restore_do_not_undo_it` and `an_earlier_history_that_has_resumed_stops_once_it_hears_of_the_restore` in
-`crates/log/tests/cluster/restore.rs`. Each failed before its fix.
+**Tests.** `original_folders_that_return_after_a_restore_do_not_undo_it` and `an_earlier_history_that_has_resumed_stops_for_good_once_it_hears_of_the_restore` in
+`crates/log/tests/cluster/histories.rs`. Each failed before its fix.

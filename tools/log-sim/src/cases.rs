@@ -48,6 +48,8 @@ pub enum Case {
     TwoHolders,
     /// A replica with an old disk hears two voters of five and an empty heir, none of whom has the last entries.
     EmptyWitness,
+    /// Two whole disks of five are rolled back while the leader is away, and only the notaries have seen more.
+    TwoOldDisks,
     /// Two hours pass while the leader hears no other clock.
     StaleTime,
     /// Nobody can connect to the leader, whose own connections work.
@@ -67,7 +69,7 @@ impl Case {
         event(format_args!("case: {self:?}"));
         let sites = match self {
             Restores | Damage | Clones if chance(60) => &[0, 0, 1, 1, 2][..],
-            LateSnapshotReply | OverwrittenRoster | EmptyWitness => &[0, 0, 1, 1, 2][..],
+            LateSnapshotReply | OverwrittenRoster | EmptyWitness | TwoOldDisks => &[0, 0, 1, 1, 2][..],
             _ => &[0, 1, 2],
         };
         let distance_percent = match self {
@@ -77,8 +79,10 @@ impl Case {
         };
         lay_out(distance_percent, pick(&[0, 3, 20]));
         let fleet = Fleet::found(&folder, sites, pick(&[0, 2, 10]));
-        let mut run = Run::start(fleet, &[0, 1], Work { gap_ms: 150, varied: false });
+        let work = Work { gap_ms: 150, varied: false };
+        let mut run = Run::start(fleet, &[0, 1], work);
         run.await_service().await;
+        restores::perhaps_earlier(&mut run, work).await;
         run.resume_ms = RESUME_MS;
         run.until("one leads", || run.fleet.leader().is_some()).await;
         let fleet = run.fleet.clone();
@@ -96,6 +100,7 @@ impl Case {
             LongestLearner => longest_learner(&run, &seats).await,
             TwoHolders => two_holders(&run, &seats).await,
             EmptyWitness => empty_witness(&run, &seats).await,
+            TwoOldDisks => two_old_disks(&run, &seats).await,
             StaleTime => stale_time(&run, seats[0]).await,
             UnreachableLeader => unreachable_leader(&run, seats[0]).await,
             Malformed => malformed(&run, seats[0]).await,
@@ -113,7 +118,7 @@ fn deadline() -> Instant {
 }
 
 /// Restarts the replica with an empty disk, and returns once it has caught up and has no vote yet.
-async fn make_learner(run: &Run, seat: &Seat) -> Option<()> {
+pub async fn make_learner(run: &Run, seat: &Seat) -> Option<()> {
     seat.stop(Ending::Kill).await;
     seat.wipe();
     seat.start();
@@ -303,6 +308,20 @@ async fn empty_witness(run: &Run, seats: &[&Seat]) -> Option<()> {
     emptied.start();
     wait_ms(draw(6000..9000)).await;
     leader.start();
+    run.await_issuance("the leader is back").await;
+    Some(())
+}
+
+/// To the four that run, this is a power cut with one dead host. They must wait for the leader all the same.
+async fn two_old_disks(run: &Run, seats: &[&Seat]) -> Option<()> {
+    join_all(seats[3..].iter().map(|seat| seat.stop(Ending::PowerCut))).await;
+    seats[1..3].iter().for_each(|seat| seat.back_up());
+    wait_ms(draw(2000..4000)).await;
+    join_all(seats[..3].iter().map(|seat| seat.stop(Ending::PowerCut))).await;
+    seats[1..3].iter().for_each(|seat| seat.roll_back());
+    seats[1..].iter().for_each(|seat| seat.start());
+    wait_ms(draw(6000..9000)).await;
+    seats[0].start();
     run.await_issuance("the leader is back").await;
     Some(())
 }

@@ -266,15 +266,34 @@ impl Seat {
         self.backups.lock().last().cloned()
     }
 
-    /// Restores a stopped replica from any seat's backup, as an operator does when most disks are lost.
-    pub async fn adopt(&self, backup: &Path) {
+    /// Restores a stopped replica from any seat's backup, as an operator does when most disks are lost. The
+    /// command's clock is `ahead_ms` ahead.
+    pub async fn adopt(&self, backup: &Path, ahead_ms: u64) {
         event(format_args!("replica {} adopts a copy", self.number));
         copy_folder(backup, &self.data_dir()).expect("the folder can be copied");
         let config = self.config.lock().clone();
-        let clock = WallClock::new(|| world(|world| world.true_time_ms()));
+        let clock = WallClock::new(move || world(|world| world.true_time_ms()) + ahead_ms);
         if let Err(error) = blindnotary_log::adopt(&config, clock).await {
             broken(Promise::Sound, error);
         }
+        self.insert_disk();
+    }
+
+    /// Takes a stopped replica's volume away under the name `out`, and mounts the one named `back`, if any.
+    pub fn change_volume(&self, out: &str, back: Option<&str>) {
+        event(format_args!("replica {} loses its volume, and gets {back:?}", self.number));
+        let folder = self.data_dir();
+        fs::remove_dir_all(folder.with_extension(out)).ok();
+        fs::rename(&folder, folder.with_extension(out)).expect("the folder can be moved");
+        back.inspect(|back| fs::rename(folder.with_extension(back), &folder).expect("that volume is there"));
+        self.insert_disk();
+    }
+
+    /// Rolls a stopped replica's whole disk back to its latest backup.
+    pub fn roll_back(&self) {
+        event(format_args!("replica {} is rolled back", self.number));
+        let backup = self.latest_backup().expect("it has been backed up");
+        roll_back_disk(&backup, &self.data_dir()).expect("the folder can be copied");
         self.insert_disk();
     }
 

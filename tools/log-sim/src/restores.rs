@@ -1,22 +1,29 @@
-//! Restores the log, and brings back folders that have missed that: of replicas that were down, and backups.
+//! Restores the log, and brings back folders that have missed that: of replicas that were down, backups, and
+//! the volumes that were lost.
+
+use std::path::PathBuf;
 
 use futures::future::join_all;
 
 use crate::{
-    faults::change,
+    cases::make_learner,
+    faults::{change, cut, machines},
     fleet::{Ending, Seat},
     notary::Work,
+    promises::{Promise, broken},
     scenario::{RESUME_MS, Run},
-    world::{chance, draw, pick, wait_ms},
+    world::{chance, draw, pick, wait_ms, world},
 };
 
 pub async fn play(run: &mut Run) -> Option<()> {
     run.resume_ms = RESUME_MS;
     let fleet = run.fleet.clone();
     let mut copy = None;
-    for _ in 0..draw(1..=3) {
+    for round in 0..draw(1..=3) {
         let seats = fleet.shuffled(false);
-        if copy.is_none() || chance(40) {
+        if chance(25) {
+            copy = back_up_in_a_swap(run).await;
+        } else if copy.is_none() || chance(40) {
             seats[0].back_up();
             copy = seats[0].latest_backup();
         }
@@ -35,8 +42,11 @@ pub async fn play(run: &mut Run) -> Option<()> {
         run.begin_history(&[0, 1], Work { gap_ms: 150, varied: false });
 
         let (restored, stragglers) = seats.split_at(seats.len() - draw(0..=seats.len() / 2));
+        // Every host then knows of this restore when it comes to the next.
+        let ahead_ms = if round == 0 && stragglers.is_empty() { pick(&[0, 7_200_000]) } else { 0 };
         for seat in restored {
-            seat.adopt(copy.as_ref()?).await;
+            seat.change_volume("lost", None);
+            seat.adopt(copy.as_ref()?, ahead_ms).await;
         }
         stragglers.iter().for_each(|seat| change(seat, |machine| machine.is_harmed = true));
         // Four of five can begin without the last, which then returns with a power cut.
@@ -48,7 +58,9 @@ pub async fn play(run: &mut Run) -> Option<()> {
         start(&seats).await;
         run.await_service().await;
 
-        if chance(60) {
+        if chance(40) {
+            return_volumes(run, &seats, draw(seats.len() / 2 + 1..=restored.len())).await;
+        } else if chance(60) {
             join_all(seats.iter().map(|seat| seat.stop(Ending::PowerCut))).await;
             let seat = pick(&seats);
             change(seat, |machine| machine.is_harmed = true);
@@ -58,6 +70,58 @@ pub async fn play(run: &mut Run) -> Option<()> {
         }
     }
     Some(())
+}
+
+/// Gives some runs a log that was restored earlier, with no trouble. Its replicas name their history in each request,
+/// and an empty one is an outsider to them.
+pub async fn perhaps_earlier(run: &mut Run, work: Work) {
+    if !chance(25) {
+        return;
+    }
+    run.check().await;
+    let fleet = run.fleet.clone();
+    join_all(fleet.seats.iter().map(|seat| seat.stop(Ending::Kill))).await;
+    wait_ms(1500).await;
+    fleet.seats[0].change_volume("copy", None);
+    let copy = fleet.seats[0].data_dir().with_extension("copy");
+    let sites = world(|world| Vec::from_iter(run.notaries.iter().map(|(id, _)| world.machines[*id].site)));
+    run.begin_history(&sites, work);
+    for seat in &fleet.seats {
+        seat.adopt(&copy, 0).await;
+    }
+    fleet.seats.iter().for_each(Seat::start);
+    run.await_service().await;
+}
+
+/// The leader's folder, once it has logged the first step of a swap and can't commit that.
+async fn back_up_in_a_swap(run: &Run) -> Option<PathBuf> {
+    run.until("one leads", || run.fleet.leader().is_some()).await;
+    let seats = run.fleet.shuffled(true);
+    make_learner(run, seats[1]).await?;
+    cut(&machines(&seats[..1]), &machines(&seats[2..]), 600);
+    wait_ms(draw(200..500)).await;
+    seats[0].back_up();
+    run.await_service().await;
+    seats[0].latest_backup()
+}
+
+/// After a power cut the first `count` seats mount the volumes that they had lost, until the operator notices.
+async fn return_volumes(run: &Run, seats: &[&Seat], count: usize) {
+    let power_cut = || join_all(seats.iter().map(|seat| seat.stop(Ending::PowerCut)));
+    power_cut().await;
+    seats[..count].iter().for_each(|seat| seat.change_volume("restored", Some("lost")));
+    start(&seats[..count]).await;
+    for others in [&seats[count..], &[]] {
+        wait_ms(draw(3000..6000)).await;
+        if seats.iter().any(|seat| seat.serves()) {
+            broken(Promise::Saved, "the history from before a restore serves again");
+        }
+        start(others).await;
+    }
+    power_cut().await;
+    seats[..count].iter().for_each(|seat| seat.change_volume("lost", Some("restored")));
+    start(seats).await;
+    run.await_service().await;
 }
 
 /// Starts the replicas together, or some seconds apart.

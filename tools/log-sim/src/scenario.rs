@@ -13,6 +13,7 @@ use crate::{
     fleet::{Ending, Fleet},
     notary::{Finished, Notary, Work},
     promises::{History, Promise, broken, observe},
+    restores,
     world::{self, MachineId, add_machine, chance, draw, event, now_ms, pick, wait_ms, world},
 };
 
@@ -135,17 +136,18 @@ pub async fn random(folder: PathBuf, only: Option<Fault>) -> String {
     let sync_ms = pick(&[0, 2, 10, 30]);
     event(format_args!("sites {sites:?}, {distance_percent}% of the distance, {sync_ms} ms a sync"));
     let work = Work { gap_ms: pick(&[150, 400, 1000]), varied: true };
-    let run = Run::start(Fleet::found(&folder, sites, sync_ms), &[draw(0..3), draw(0..3)], work);
+    let mut run = Run::start(Fleet::found(&folder, sites, sync_ms), &[draw(0..3), draw(0..3)], work);
 
     let mut kinds: Vec<_> = Fault::value_variants().iter().copied().filter(|_| chance(40)).collect();
     kinds.push(pick(Fault::value_variants()));
-    let faults = Arc::new(Faults::new(run.fleet.clone(), run.notaries.iter().map(|(id, _)| *id).collect()));
     // Other faults mostly spoil the timing of this one.
     let only = only.or(chance(12).then_some(Fault::ForgottenReply));
     let begun = only.is_some() || chance(80);
     if begun {
         run.await_service().await;
+        restores::perhaps_earlier(&mut run, work).await;
     }
+    let faults = Arc::new(Faults::new(run.fleet.clone(), run.notaries.iter().map(|(id, _)| *id).collect()));
     let gap_ms = pick(&[1000, 2500, 6000]);
     let end_ms = now_ms() + draw(4000..16_000);
     let mut under_way = JoinSet::new();

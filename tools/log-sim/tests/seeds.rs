@@ -93,6 +93,11 @@ fn an_empty_heir_is_no_witness_for_its_seat() {
 }
 
 #[test]
+fn two_disks_that_are_rolled_back_lose_nothing_while_a_notary_runs() {
+    play("two-old-disks");
+}
+
+#[test]
 fn a_leader_that_hears_no_clock_logs_nothing_under_an_old_time() {
     play("stale-time");
 }

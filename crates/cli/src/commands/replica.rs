@@ -32,7 +32,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         output
             .result(&json!({ "data_dir": folder }), format_args!("{folder} is ready. Now start the replica."))
     } else if args.adopt {
-        let Adopted { entries, time_ms, is_cut_short } = crate::block_on(async {
+        let Adopted { entries, time_ms, is_cut_short, is_noted } = crate::block_on(async {
             blindnotary_log::adopt(&config, Default::default()).await.map_err(failure)
         })?;
         let until = utc::spell(time_ms);
@@ -41,10 +41,15 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         } else {
             ""
         };
+        let unnoted = if is_noted {
+            ""
+        } else {
+            " The folder of the replica's key can't be written, so this host won't know an earlier data folder that returns."
+        };
         output.result(
-            &json!({ "data_dir": folder, "entries": entries, "until": until, "cut_short": is_cut_short }),
+            &json!({ "data_dir": folder, "entries": entries, "until": until, "cut_short": is_cut_short, "noted": is_noted }),
             format_args!(
-                "This copy holds {entries} entries, up to {until}. The restored log will lack all later ones.{cut}\n\
+                "This copy holds {entries} entries, up to {until}. The restored log will lack all later ones.{cut}{unnoted}\n\
                  {folder} is ready. Adopt the same copy on the other seats, and start the replicas."
             ),
         )

@@ -22,6 +22,7 @@ use std::{
 
 use blindnotary_net::Connector;
 use blindnotary_trust::{Certificate, Revocation, RootKey, canonical};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -29,6 +30,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+use super::memory::Memory;
 use crate::{
     consensus::peers::FAR_MS,
     protocol::{
@@ -148,14 +150,26 @@ pub(super) struct Tracker {
     newest_term: AtomicU64,
     /// The addresses that replicas name for the seats, which may be newer than the configured ones.
     named: watch::Sender<Vec<String>>,
+    memory: Memory,
 }
 
 impl Tracker {
     pub fn new(root: RootKey) -> Self {
-        let (heard, leader, sightings, contact, troubles, leader_known, newest_term, named) =
+        let (heard, leader, sightings, contact, troubles, leader_known, newest_term, named, memory) =
             Default::default();
         let revoked = Mutex::new(Revoked::new(root));
-        Self { revoked, heard, leader, sightings, contact, troubles, leader_known, newest_term, named }
+        Self {
+            revoked,
+            heard,
+            leader,
+            sightings,
+            contact,
+            troubles,
+            leader_known,
+            newest_term,
+            named,
+            memory,
+        }
     }
 
     /// Takes the revocations that are in force in a log of `size` entries.
@@ -274,11 +288,17 @@ impl Tracker {
                 }
                 Err(_) => self.sightings.lock().remove(address),
             };
+            let news = polled.as_ref().ok().and_then(|polled| self.memory.request_for(&polled.status));
             match self.note_status(&route, polled) {
                 Ok(()) => self.troubles.lock().remove(address),
                 Err(why) => self.troubles.lock().insert(address.into(), why),
             };
-            self.pause(if self.leads(&route) || self.is_on_detour() { POLL } else { KEEP_WARM }).await;
+            let pause = self.pause(if self.leads(&route) || self.is_on_detour() { POLL } else { KEEP_WARM });
+            // A replica that freezes now must be doubted as soon as ever, so the next poll doesn't wait for this.
+            tokio::select! {
+                () = pause => {}
+                () = self.memory.exchange(&route.remote, news).then(|()| std::future::pending()) => {}
+            }
         }
     }
 

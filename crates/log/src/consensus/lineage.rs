@@ -8,7 +8,8 @@
 //! restore know each other even if they heard different seats, and need no election to agree.
 //!
 //! A token begins with the time of its `--adopt`. That order never lets a history displace another. It only makes the
-//! earlier one wait, so wrong clocks can't lose what no order would keep.
+//! earlier one wait, so wrong clocks can't lose what no order would keep. A token is also later than all that its host
+//! knows of, so clocks order only those restores that knew nothing of each other.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,8 @@ use super::gate::witnesses_needed;
 /// The random bits of a token, and the bits of its time in milliseconds above them.
 const RANDOM_BITS: u32 = 20;
 const TIME_BITS: u32 = 43;
+/// Two tokens of one seat that are closer than this owe that to [`Lineage::next_token`], and not to two clocks.
+const SUCCESSION_MS: u64 = 1000;
 
 /// The history that a data folder belongs to. Its numbers have 63 bits, to fit a TOML integer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +45,8 @@ pub(crate) struct Outsider {
     pub serves: bool,
     /// Whether its folder holds nothing.
     pub is_empty: bool,
+    /// Whether its host has other contents, as [`Standing::SetAside`](crate::protocol::peer::Standing) says.
+    pub has_set_aside: bool,
 }
 
 impl Outsider {
@@ -52,7 +57,7 @@ impl Outsider {
 
     /// Whether it holds a restore that has given up `lineage`, which must then wait for the operator.
     pub fn outdates(&self, lineage: &Lineage) -> bool {
-        self.is_rival() && self.lineage.is_later_than(lineage)
+        self.is_rival() && self.lineage.outdates(lineage)
     }
 }
 
@@ -91,14 +96,43 @@ impl Lineage {
         tokens.get(tokens.len() / 2).map(|token| token >> RANDOM_BITS)
     }
 
-    fn is_later_than(&self, other: &Self) -> bool {
-        self.begun_ms() > other.begun_ms()
+    /// The time in the token of `seat`, whose own folder an adopted one is taken to be.
+    pub fn adopted_ms(&self, seat: u8) -> Option<u64> {
+        let token = match self {
+            Self::Founded => return None,
+            Self::Adopted { token, .. } => token,
+            Self::Restored { tokens, .. } => &tokens.iter().find(|(holder, _)| *holder == seat)?.1,
+        };
+        Some(token >> RANDOM_BITS)
     }
 
-    /// The token of an `--adopt` at `now_ms`, on a copy of this lineage. It is the later one whatever the clock says.
-    pub fn next_token(&self, now_ms: u64, random: u64) -> u64 {
-        let time_ms = now_ms.max(self.begun_ms().map_or(0, |ms| ms + 1)).min((1 << TIME_BITS) - 1);
+    /// Whether it is another history than `other`, and has given that up. An adopted folder has none yet.
+    pub fn outdates(&self, other: &Self) -> bool {
+        let have_begun = [self, other].iter().all(|lineage| !matches!(lineage, Self::Adopted { .. }));
+        have_begun && !self.is_same(other) && self.is_later_than(other)
+    }
+
+    /// Seats that adopted one knowing of the other decide the order, and else the clocks do.
+    fn is_later_than(&self, other: &Self) -> bool {
+        let successions = |later: &Self, earlier: &Self| {
+            let (Self::Restored { tokens, .. }, Self::Restored { .. }) = (later, earlier) else { return 0 };
+            let gap_ms =
+                |&(seat, _): &(u8, u64)| later.adopted_ms(seat)?.checked_sub(earlier.adopted_ms(seat)?);
+            tokens.iter().filter_map(gap_ms).filter(|ms| (1..SUCCESSION_MS).contains(ms)).count()
+        };
+        (successions(self, other), self.begun_ms()) > (successions(other, self), other.begun_ms())
+    }
+
+    /// The token of an `--adopt` in `seat` at `now_ms`, which is later than this lineage whatever the clock says.
+    pub fn next_token(&self, seat: u8, now_ms: u64, random: u64) -> u64 {
+        let known_ms = self.begun_ms().max(self.adopted_ms(seat));
+        let time_ms = now_ms.max(known_ms.map_or(0, |ms| ms + 1)).min((1 << TIME_BITS) - 1);
         (time_ms << RANDOM_BITS) | (random % (1 << RANDOM_BITS))
+    }
+
+    /// Whether a clock can have given it its date. A stolen key could name one that leaves no later token.
+    pub fn has_plausible_date(&self, seat: u8) -> bool {
+        self.begun_ms().max(self.adopted_ms(seat)) < Some(1 << (TIME_BITS - 1))
     }
 
     /// Names the copy that it was restored from.
@@ -163,7 +197,7 @@ mod tests {
     use super::*;
 
     fn idle(lineage: Lineage) -> Outsider {
-        Outsider { lineage, serves: false, is_empty: false }
+        Outsider { lineage, serves: false, is_empty: false, has_set_aside: false }
     }
 
     fn restored(tokens: &[(u8, u64)]) -> Lineage {
@@ -181,12 +215,27 @@ mod tests {
     #[test]
     fn a_restore_is_later_than_its_copy_and_one_wrong_clock_changes_no_order() {
         let after = |copy: &Lineage, clocks: [u64; 3]| {
-            restored(&Vec::from_iter((0..).zip(clocks.map(|ms| copy.next_token(ms, u64::MAX)))))
+            let token = |(seat, ms)| (seat, copy.next_token(seat, ms, u64::MAX));
+            restored(&Vec::from_iter((0..).zip(clocks).map(token)))
         };
         let first = after(&Lineage::Founded, [1000, u64::MAX, 1001]);
         assert!(first.is_later_than(&Lineage::Founded));
         assert!(after(&Lineage::Founded, [0, 2000, 2001]).is_later_than(&first));
         assert!(after(&first, [0; 3]).is_later_than(&first));
+    }
+
+    #[test]
+    fn hosts_that_adopt_again_outrank_their_earlier_restore_though_its_median_is_later() {
+        let first =
+            restored(&[0, 1, 2, 3].map(|seat| (seat, (9000 + 5000 * u64::from(seat)) << RANDOM_BITS)));
+        let again = |seat: u8| {
+            let note =
+                first.adopted_ms(seat).map(|ms| Lineage::Adopted { copy: 1, token: ms << RANDOM_BITS });
+            (seat, note.unwrap_or_default().next_token(seat, 1, 0))
+        };
+        let second = restored(&[0, 1, 4].map(again));
+        assert!(second.begun_ms() < first.begun_ms());
+        assert!(second.is_later_than(&first) && !first.is_later_than(&second));
     }
 
     #[test]
@@ -213,7 +262,7 @@ mod tests {
         assert!(!leaves(&own, &later, 2, true) && !leaves(&own, &later, 4, false));
         assert!(!leaves(&idle(later.clone()), &Lineage::Founded, 4, true));
         let sleeper =
-            |seat: u8| (seat, Outsider { lineage: later.clone(), serves: seat == 1, is_empty: seat > 1 });
+            |seat: u8| (seat, Outsider { serves: seat == 1, is_empty: seat > 1, ..idle(later.clone()) });
         assert_eq!(
             change(&own, 0, 5, &(1..=3).map(sleeper).collect(), true),
             None,

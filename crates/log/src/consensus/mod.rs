@@ -1,5 +1,6 @@
 //! Raft at work: its timing, its network, and the gate that guards a restarted replica.
 
+pub(crate) mod counters;
 pub(crate) mod gate;
 pub(crate) mod lineage;
 pub(crate) mod network;

@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     io,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
+    counters,
     lineage::{Lineage, Outsider},
     starts::{Register, Starts},
 };
@@ -26,6 +27,7 @@ use crate::{
         status::Seat,
     },
     raft::types::{RaftId, Roster, Vote},
+    replica::clock::WallClock,
     rpc::{Remote, unexpected},
     store::ledger::Ledger,
 };
@@ -40,11 +42,14 @@ const ANSWER: Duration = Duration::from_secs(4);
 pub(crate) struct Peers {
     own: RaftId,
     pub lineage: Lineage,
+    /// A later history that any replica has told of. This one must then never serve again by itself.
+    pub later: Arc<OnceLock<Lineage>>,
     pub register: Arc<Mutex<Register>>,
     connector: Connector,
     /// The configuration file's address for each seat.
     configured: Vec<String>,
     ledger: Arc<Ledger>,
+    clock: WallClock,
     known: Mutex<Known>,
 }
 
@@ -73,9 +78,11 @@ struct Heard {
 pub(crate) struct Peer {
     pub id: RaftId,
     remote: Remote,
-    /// This replica's own, as is `register`.
+    /// This replica's own, as are the next three.
     lineage: Lineage,
+    later: Arc<OnceLock<Lineage>>,
     register: Arc<Mutex<Register>>,
+    clock: WallClock,
     /// When it last said that it has another.
     outsider: Mutex<Option<(Outsider, Instant)>>,
 }
@@ -146,10 +153,22 @@ impl Peer {
     }
 
     fn unwrap(&self, reply: Reply) -> io::Result<PeerReply> {
+        if let Reply::Peer(reply) = &reply {
+            counters::check(reply.highest_count(), self.clock.now_ms()).map_err(io::Error::other)?;
+        }
         match reply {
             Reply::Peer(reply) => match *reply {
                 PeerReply::Declined(why) => Err(io::Error::other(why)),
+                PeerReply::Superseded(later) => {
+                    if later.outdates(&self.lineage) {
+                        self.later.set(later).ok();
+                    }
+                    Err(io::Error::other("it has heard of a later history"))
+                }
                 PeerReply::Outsider(outsider) => {
+                    if outsider.outdates(&self.lineage) {
+                        self.later.set(outsider.lineage.clone()).ok();
+                    }
                     *self.outsider.lock() = Some((outsider.clone(), Instant::now()));
                     Err(io::Error::other(outsider))
                 }
@@ -171,16 +190,24 @@ impl Peer {
 }
 
 impl Peers {
+    /// `later` is the history that has superseded `lineage`, if the folder knows of one.
     pub fn new(
         own: RaftId,
-        lineage: Lineage,
+        (lineage, later): (Lineage, Option<Lineage>),
         starts: Starts,
         connector: Connector,
         configured: Vec<String>,
         ledger: Arc<Ledger>,
+        clock: WallClock,
     ) -> Self {
         let register = Arc::new(Mutex::new(Register::new(own, starts)));
-        Self { own, lineage, register, connector, configured, ledger, known: Mutex::default() }
+        let later = Arc::new(later.map_or_else(OnceLock::new, OnceLock::from));
+        Self { own, lineage, later, register, connector, configured, ledger, clock, known: Mutex::default() }
+    }
+
+    /// Whether a restore is known to have given this replica's history up.
+    pub fn is_outdated(&self) -> bool {
+        self.later.get().is_some()
     }
 
     /// The connection shared by all small messages to `id`.
@@ -204,7 +231,9 @@ impl Peers {
             id,
             remote,
             lineage: self.lineage.clone(),
+            later: self.later.clone(),
             register: self.register.clone(),
+            clock: self.clock.clone(),
             outsider: Mutex::default(),
         }
     }

@@ -27,6 +27,10 @@ pub(crate) struct Claim {
 pub(crate) struct Starts(pub BTreeMap<RaftId, Claim>);
 
 impl Starts {
+    pub fn highest_number(&self) -> u64 {
+        self.0.values().map(|claim| claim.number).fold(0, u64::max)
+    }
+
     /// Whether it has each claim of `other`, or a later one.
     pub fn covers(&self, other: &Self) -> bool {
         other.0.iter().all(|(id, claim)| self.0.get(id) >= Some(claim))

@@ -6,6 +6,7 @@ use blindnotary_trust::{
 use serde::{Deserialize, Serialize};
 
 use super::{
+    bookmark::Bookmark,
     level::{self, present},
     load::{self, Load, NotaryLoad, Pool, Sampled, Sender},
     peer::{PeerReply, PeerRequest},
@@ -65,6 +66,10 @@ pub(crate) enum Request {
     /// [`Self::Peer`] with its sender's lineage and the claims that it knows. A replica whose log has been restored
     /// sends no other, and any sends it for a request that [bears on a quorum](PeerRequest::bears_on_quorum).
     Introduced(Lineage, Starts, PeerRequest),
+    /// How far the replica knows the log to be committed.
+    Bookmark,
+    /// Tells a replica that recovers how far the caller has seen the log go.
+    Remind(Bookmark),
 }
 
 impl Request {
@@ -72,7 +77,7 @@ impl Request {
     pub fn level(&self) -> u8 {
         match self {
             Self::Introduced(..) | Self::Peer(PeerRequest::Testify { .. }) => level::STARTS,
-            Self::Census | Self::Namesakes(_) | Self::Root(_) => 4,
+            Self::Census | Self::Namesakes(_) | Self::Root(_) | Self::Bookmark | Self::Remind(_) => 4,
             // Release 0.2.0 reads this one, but its list lacks every notary that reports in a pool.
             Self::Notaries
             | Self::ReportInPool(..)
@@ -105,6 +110,8 @@ pub(crate) enum Reply {
     ShortStatus(#[serde(with = "status::wire")] Status),
     Namesakes(Vec<Certificate>),
     Root(Option<Digest>),
+    Bookmark(Bookmark),
+    Reminded,
 }
 
 /// Why a replica can't serve a request at the moment.

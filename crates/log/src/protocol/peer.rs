@@ -9,7 +9,10 @@ use super::{
     status::{Signed, State},
 };
 use crate::{
-    consensus::{lineage::Outsider, starts::Starts},
+    consensus::{
+        lineage::{Lineage, Outsider},
+        starts::Starts,
+    },
     raft::{
         format,
         types::{LogId, RaftId, Roster, Types, Vote},
@@ -45,6 +48,18 @@ impl PeerRequest {
     /// Whether its answer counts towards a commit, an election or a recovery.
     pub fn bears_on_quorum(&self) -> bool {
         matches!(self, Self::Raft { .. } | Self::Barrier | Self::Testify { .. })
+    }
+
+    /// The term that it would have Raft take, or 0.
+    pub fn term(&self) -> u64 {
+        let Self::Raft { message, .. } = self else { return 0 };
+        let vote = match &**message {
+            RaftRequest::Append(request) => &request.vote,
+            RaftRequest::PreVote(request) | RaftRequest::Vote(request) => &request.vote,
+            RaftRequest::Install(vote, _) => vote,
+            RaftRequest::Transfer(request) => request.from_leader(),
+        };
+        vote.leader_id.term
     }
 
     /// Whether only a sender that has heard of every start may have it granted.
@@ -94,6 +109,25 @@ pub(crate) enum PeerReply {
     Outsider(Outsider),
     /// The request was not acted on, since its sender has missed one of these claims.
     Behind(Starts),
+    /// The answer to any request from a replica of the same lineage, once this later one has been heard of.
+    Superseded(Lineage),
+}
+
+impl PeerReply {
+    /// The highest term or number of a claim that it would have its receiver take, or 0.
+    pub fn highest_count(&self) -> u64 {
+        match self {
+            Self::OwnVote(vote)
+            | Self::Voted { response: VoteResponse { vote, .. }, .. }
+            | Self::Testimony(Testimony { vote, .. }) => vote.leader_id.term,
+            Self::Testified(Testimony { vote, .. }, _, _, starts) => {
+                vote.leader_id.term.max(starts.highest_number())
+            }
+            Self::Committed(entry) => entry.leader_id.term,
+            Self::Behind(starts) => starts.highest_number(),
+            _ => 0,
+        }
+    }
 }
 
 /// What each replica asks of every other, several times a second.
@@ -150,6 +184,7 @@ pub(crate) enum Standing {
     /// It is a copy, or may be one, and so may lack entries that were confirmed with its help.
     Doubtful,
     Original,
-    /// It has set damaged contents aside, and has yet to catch up. Those may hold entries that no other folder has.
+    /// Its host has had other contents, which may hold entries that no other folder has: damaged ones that it has set
+    /// aside, or a copy that it adopted after this folder's time. And it has yet to catch up.
     SetAside,
 }

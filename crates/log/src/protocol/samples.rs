@@ -11,6 +11,7 @@ use openraft::{
 };
 
 use super::{
+    bookmark::Bookmark,
     load::{Load, NotaryLoad, Sender},
     message::{Reply, Request},
     peer::{Health, Hello, PeerReply, PeerRequest, RaftRequest, Standing, Testimony},
@@ -88,11 +89,15 @@ fn messages() -> (Named<Request>, Named<Reply>) {
         twin: Some("m:7".into()),
     };
     let lineage = Lineage::Restored { copy: 7, tokens: vec![(0, 5), (2, 6)] };
-    let outsider = |lineage| peer(PeerReply::Outsider(Outsider { lineage, serves: true, is_empty: false }));
+    let outsider = |lineage| {
+        peer(PeerReply::Outsider(Outsider { lineage, serves: true, is_empty: false, has_set_aside: false }))
+    };
     let testimony = Testimony { id: c, vote: leader, last: Some(id(13)), roster: roster.clone() };
     let starts = Starts([(c, Claim { number: 2, token: 8 })].into());
     let sightings = vec![Sighting { id: a, reached: Some(id(13)) }];
+    let bookmark = Bookmark { lineage: lineage.clone(), committed: Some(id(13)) };
     let requests = vec![
+        ("remind", Request::Remind(bookmark.clone())),
         ("ask-leaves", Request::Peer(PeerRequest::Leaves(9))),
         (
             "restored-testify",
@@ -117,6 +122,8 @@ fn messages() -> (Named<Request>, Named<Reply>) {
         ("testimony", peer(PeerReply::Testimony(testimony.clone()))),
         ("testified", peer(PeerReply::Testified(testimony, Standing::Original, sightings, starts.clone()))),
         ("behind", peer(PeerReply::Behind(starts))),
+        ("bookmark", Reply::Bookmark(bookmark)),
+        ("superseded", peer(PeerReply::Superseded(lineage.clone()))),
         ("outsider-adopted", outsider(Lineage::Adopted { copy: 7, token: 5 })),
         ("outsider-restored", outsider(lineage)),
         ("leaves", peer(PeerReply::Leaves(Leaves::of(&[entry]).unwrap()))),

@@ -12,6 +12,7 @@ use crate::{
     consensus::peers::Peer,
     platform::{blocking, sized},
     protocol::{
+        level,
         message::{MAX_READ, Reply, Request},
         peer::{PeerReply, PeerRequest},
         status::State,
@@ -161,15 +162,17 @@ fn fetch(
     let level = core.peers.level(source.id);
     let end = range.end;
     let read = move |from: u64| async move {
-        let stored = Request::Peer(PeerRequest::Leaves(from));
-        let request = if level >= stored.level() { stored } else { Request::Read(from) };
-        let given = match source.ask(request, PATIENCE * READ_AHEAD as u32).await? {
-            Reply::Peer(reply) => match *reply {
-                PeerReply::Leaves(leaves) => leaves,
-                _ => return Err(unexpected()),
-            },
-            Reply::Entries(entries) => Leaves::of(&entries)?,
-            _ => return Err(unexpected()),
+        let patience = PATIENCE * READ_AHEAD as u32;
+        let given = if level > level::OLDEST {
+            let PeerReply::Leaves(leaves) = source.call(PeerRequest::Leaves(from), patience).await? else {
+                return Err(unexpected());
+            };
+            leaves
+        } else {
+            let Reply::Entries(entries) = source.ask(Request::Read(from), patience).await? else {
+                return Err(unexpected());
+            };
+            Leaves::of(&entries)?
         };
         let mut leaves = Leaves::default();
         leaves.extend(&given, 0..step.min(end - from)).map_err(|_| unexpected())?;

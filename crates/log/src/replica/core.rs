@@ -32,6 +32,7 @@ use crate::{
     },
     error::ReplicaError,
     protocol::{
+        bookmark::Reminder,
         level,
         message::Obstacle,
         peer::{Health, Standing, Testimony},
@@ -102,6 +103,8 @@ pub(super) struct Core {
     /// Whether damaged contents lay aside in its folder at the start.
     has_set_aside: bool,
     pub sightings: Mutex<Vec<Sighting>>,
+    /// How far clients have said, since the start, that the log had come.
+    pub reminder: Mutex<Reminder>,
     pub gate: Mutex<Gate<Vote, Option<LogId>>>,
     /// The size of its ledger at the moment when it caught up.
     pub caught_up: OnceLock<u64>,
@@ -128,11 +131,12 @@ impl Core {
     ) -> Self {
         let peers = Peers::new(
             folder.id,
-            folder.lineage.clone(),
+            (folder.lineage.clone(), folder.superseded.clone()),
             folder.starts.clone(),
             credentials.connector(Role::Replica),
             addresses,
             folder.ledger.clone(),
+            clock.clone(),
         );
         peers.learn_roster(&found.roster);
         Self {
@@ -148,6 +152,7 @@ impl Core {
             provenance,
             has_set_aside: folder.has_set_aside,
             sightings: Mutex::new(folder.sightings.clone()),
+            reminder: Mutex::new(Reminder::Reached(None)),
             is_leaving: AtomicBool::new(false),
             gate: Mutex::new(Gate::new(rand::random())),
             caught_up: OnceLock::new(),
@@ -342,6 +347,7 @@ impl Core {
         match self.provenance {
             _ if self.caught_up.get().is_some() => Standing::Original,
             _ if self.has_set_aside && !self.found.is_voter() => Standing::SetAside,
+            Provenance::Replaced => Standing::SetAside,
             Provenance::Original => Standing::Original,
             Provenance::Copied | Provenance::Unknown => Standing::Doubtful,
         }
@@ -353,6 +359,7 @@ impl Core {
             lineage: self.peers.lineage.clone(),
             serves: self.state().serves(),
             is_empty: self.found.last.is_none() && self.raft().is_err(),
+            has_set_aside: self.standing() == Standing::SetAside,
         }
     }
 

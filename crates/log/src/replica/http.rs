@@ -13,7 +13,7 @@ use blindnotary_net::http::{Gauge, probes, register_gauges};
 use blindnotary_trust::Role;
 use parking_lot::Mutex;
 
-use super::{board::Board, core::Core, gossip};
+use super::{board::Board, core::Core, gossip, restore};
 use crate::{
     protocol::status::{Signed, State},
     store::{folder::Flaw, ledger::Ledger, tree::Node},
@@ -38,7 +38,7 @@ pub(super) fn routes(core: Arc<Core>, board: Arc<Mutex<Board>>, folder: PathBuf)
 fn readiness(core: &Core) -> Result<(), &'static str> {
     match core.state() {
         _ if core.is_disk_stuck() => Err("a read or write on its disk has hung for over 2 s"),
-        State::Recovering => Err("recovering"),
+        State::Recovering => Err(restore::missed(core).unwrap_or("recovering")),
         State::Stalled => Err("the log has committed nothing lately, as seen from here"),
         State::Learner => Err("waiting for its seat"),
         State::Lagging => Err("lagging: more than a second behind the other replicas"),

@@ -54,7 +54,7 @@ use crate::{
     platform::{self, Listener, blocking},
     store::{
         folder::{self, Flaw, Folder},
-        stamp::{Provenance, Stamp},
+        stamp::Stamp,
     },
 };
 
@@ -91,7 +91,8 @@ impl Replica {
             flaw.inspect(|flaw| metrics.repairs.count(flaw));
             let found = recovery::read_disk(&mut folder).await?;
             let (stamp, is_empty) = (Stamp::of(config, seat), found.last.is_none());
-            Ok((folder, found, blocking(move || stamp.check(is_empty)).await?))
+            let lineage = folder.lineage.clone();
+            Ok((folder, found, blocking(move || stamp.check(is_empty, &lineage)).await?))
         };
         let (folder, found, provenance) =
             open.await.map_err(|error| folder::refusal(&config.data_dir, error))?;
@@ -122,7 +123,7 @@ impl Replica {
             let clock = self.core.clock.clone();
             let metrics = self.core.metrics.clone();
             let (root, id) = (self.core.credentials.root(), self.core.id);
-            let is_copy = self.core.provenance == Provenance::Copied;
+            let is_copy = self.core.provenance.is_copy();
             let path = &config.data_dir;
             let (stopped, halt) = self.serve(&mut stop).await;
             match halt {
@@ -194,7 +195,7 @@ impl Replica {
         let reports = core.ledger.jobs.watch_reports();
         tasks.spawn(repair::run(core.clone(), config.data_dir.clone(), folder.raft_log.clone(), reports));
         tasks.spawn(witnesses::keep_sightings(core.clone(), config.data_dir.clone()));
-        tasks.spawn(restore::watch(core.clone()));
+        tasks.spawn(restore::watch(core.clone(), config.data_dir.clone(), folder.superseded.is_some()));
         let stamp = Stamp::of(&config, core.id.seat());
         tasks.spawn(recovery::await_floor(core.clone(), folder.raft_log.clone(), stamp));
         tasks.spawn(recovery::recover(core.clone(), folder.raft_log, folder.machine));

@@ -11,9 +11,8 @@ use parking_lot::Mutex;
 
 use super::{core::Core, cosigning::Signer, gossip, issuer::Issuer, seats::Seating, twin::Keeper};
 use crate::{
-    consensus::{lineage::Lineage, starts::Starts},
+    consensus::{counters, lineage::Lineage, starts::Starts},
     protocol::{
-        load::MAX_ADDRESS_LEN,
         message::{MAX_READ, Obstacle},
         peer::{PeerReply, PeerRequest, RaftRequest, Testimony},
     },
@@ -53,8 +52,16 @@ impl PeerDesk {
         request: PeerRequest,
     ) -> Result<PeerReply, String> {
         let seat = caller.seat().ok_or("the caller is no replica")?;
+        let mut counts = starts.iter().map(Starts::highest_number).chain([request.term()]);
+        counts.try_for_each(|count| counters::check(count, self.core.clock.now_ms()))?;
+        if let PeerRequest::Join { id, address } = &request {
+            self.seating.locate(seat, *id, address)?;
+        }
         if !lineage.is_same(&self.core.peers.lineage) {
             return Ok(PeerReply::Outsider(self.core.to_outsiders()));
+        }
+        if let Some(later) = self.core.peers.later.get() {
+            return Ok(PeerReply::Superseded(later.clone()));
         }
         if let Some(starts) = starts.filter(|_| request.bears_on_quorum()) {
             self.core.peers.register.lock().learn(&starts);
@@ -106,10 +113,9 @@ impl PeerDesk {
                 let starts = self.core.peers.register.lock().known().clone();
                 Ok(PeerReply::Testified(testimony, standing, self.core.sightings.lock().clone(), starts))
             }
-            PeerRequest::Join { id, address } if id.seat() == seat && address.len() <= MAX_ADDRESS_LEN => {
+            PeerRequest::Join { id, address } => {
                 self.seating.seat(id, address).await.map(|()| PeerReply::Done)
             }
-            PeerRequest::Join { .. } => Err("that is not the caller's seat, or not an address".into()),
         }
     }
 

@@ -16,7 +16,7 @@ use super::{
     copy::copy_from_followers,
     core::{Core, Halt},
     election::end_lease,
-    restore, twin, witnesses,
+    twin, witnesses,
 };
 use crate::{
     consensus::{
@@ -75,7 +75,7 @@ pub(super) async fn recover(core: Arc<Core>, log: RaftLog, machine: Machine) {
     loop {
         let gate = core.gate.lock().clone();
         let mut finding = None;
-        if !gate.is_open() && core.state() != State::Leader && !restore::is_outdated(&core) {
+        if !gate.is_open() && core.state() != State::Leader && !core.peers.is_outdated() {
             finding = ask_leader(&core).await.map(|committed| Finding::Leader(committed, gate.pass()));
         }
         let recovering = core.caught_up.get().is_none();
@@ -93,7 +93,7 @@ pub(super) async fn recover(core: Arc<Core>, log: RaftLog, machine: Machine) {
             finding = None;
         }
         let unaided = matches!(finding, Some(Finding::Leader(..))) && *core.gate.lock() == gate;
-        if unaided && recovering && core.provenance == Provenance::Copied {
+        if unaided && recovering && core.provenance.is_copy() {
             // The log goes on without this copy. The original may still run, and the two must not both vote.
             tracing::info!("this data folder is a copy, and asks for its seat as a newcomer");
             return core.halt(Halt::Relabel { lineage: core.peers.lineage.clone(), renames: true });

@@ -20,6 +20,7 @@ use crate::{
     consensus::lineage::Lineage,
     judge::{History, Refusal, Subject},
     protocol::{
+        bookmark::Bookmark,
         load::REPORT_INTERVAL,
         message::{MAX_READ, Obstacle, Reply, Request},
         peer::{PeerReply, PeerRequest},
@@ -139,7 +140,17 @@ impl Desk {
             Request::StatusUnless(count, last) => {
                 Ok(self.with_revocations(core.status(), Some((count, last))))
             }
+            Request::Remind(bookmark) => {
+                self.member(caller)?;
+                let mut reminder = core.reminder.lock();
+                *reminder = bookmark.remind(&core.peers.lineage).max(*reminder);
+                Ok(Reply::Reminded)
+            }
             _ if core.caught_up.get().is_none() => Err(Obstacle::Recovering.into()),
+            Request::Bookmark => {
+                let committed = core.progress.borrow().applied;
+                Ok(Reply::Bookmark(Bookmark { lineage: core.peers.lineage.clone(), committed }))
+            }
             Request::Heads | Request::Read(_) | Request::Attested { .. } | Request::Root(_)
                 if core.checkpoints.is_disputed() =>
             {

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::core::{Core, PATIENCE};
 use crate::{
     consensus::peers::{ALIVE, Peer},
-    protocol::{peer::PeerRequest, status::State},
+    protocol::{load::MAX_ADDRESS_LEN, peer::PeerRequest, status::State},
     raft::types::{Member, RaftId, Roster},
 };
 
@@ -62,7 +62,9 @@ impl Seating {
             let asks = match self.core.raft() {
                 Ok(_) => !seated,
                 // The others may be waiting for this seat, and not know where it is.
-                Err(_) => begun.elapsed() > UNHEARD && self.core.is_log_halted(),
+                Err(_) => {
+                    begun.elapsed() > UNHEARD && (self.core.is_log_halted() || self.hears_only_outsiders())
+                }
             };
             if begun.elapsed() > UNHEARD {
                 self.tell_the_lost(&address).await;
@@ -79,6 +81,12 @@ impl Seating {
                 }
             }
         }
+    }
+
+    /// An empty replica does in a restored log, until that has a leader.
+    fn hears_only_outsiders(&self) -> bool {
+        let peers = &self.core.peers;
+        peers.live_seats().is_empty() && peers.others().iter().any(|peer| peer.outsider().is_some())
     }
 
     /// Gives this replica's address to each that recovers and doesn't call it. If this one moved while that one was
@@ -112,12 +120,20 @@ impl Seating {
         self.core.raft().ok()?.change_membership(change, false).await.ok().map(drop)
     }
 
-    /// Takes `id` one step towards its seat.
-    pub async fn seat(&self, id: RaftId, address: String) -> Result<(), String> {
-        blindnotary_net::check_address(&address)?;
-        if !self.core.is_fresh() {
-            self.core.peers.learn_address(id.seat(), &address);
+    /// Checks a request for a seat. A log without a leader needs the address, whichever lineage the seat has.
+    pub fn locate(&self, seat: u8, id: RaftId, address: &str) -> Result<(), String> {
+        if id.seat() != seat || address.len() > MAX_ADDRESS_LEN {
+            return Err("that is not the caller's seat, or not an address".into());
         }
+        blindnotary_net::check_address(address)?;
+        if !self.core.is_fresh() {
+            self.core.peers.learn_address(seat, address);
+        }
+        Ok(())
+    }
+
+    /// Takes `id` one step towards its seat, once it has been [located](Self::locate).
+    pub async fn seat(&self, id: RaftId, address: String) -> Result<(), String> {
         if self.core.state() != State::Leader {
             return Err("not the leader".into());
         }

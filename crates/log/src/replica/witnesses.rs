@@ -8,7 +8,10 @@ use tokio::time::{sleep, timeout};
 use super::core::Core;
 use crate::{
     consensus::{gate::witnesses_needed, lineage::Outsider, peers::Peer},
-    protocol::peer::{PeerReply, PeerRequest, Standing, Testimony},
+    protocol::{
+        bookmark::Reminder,
+        peer::{PeerReply, PeerRequest, Standing, Testimony},
+    },
     raft::types::{LogId, RaftId, Vote},
     store::seen::{self, Sighting},
 };
@@ -53,7 +56,7 @@ pub(super) async fn keep_sightings(core: Arc<Core>, path: PathBuf) {
 /// The highest vote and the longest log, if enough seats bear witness for this start.
 ///
 /// All seats are enough. Once `grace_over`, so are original folders that would meet every quorum with one of them left
-/// out: any number of copies may be old, and so may one disk that doesn't show it.
+/// out: any number of copies may be old, and so may one disk that doesn't show it. They aren't if a client has seen more.
 pub(super) async fn ask(core: &Core, grace_over: bool) -> Option<(Vote, Option<LogId>)> {
     // An empty disk has a new id, which is no voter: it can only wait for a leader.
     core.found.last?;
@@ -72,8 +75,7 @@ pub(super) async fn ask(core: &Core, grace_over: bool) -> Option<(Vote, Option<L
         }
     }
     // A restore has given this folder's history up, however many of its folders come back.
-    let rivals = || outsiders.iter().map(|(_, outsider)| outsider).filter(|outsider| outsider.is_rival());
-    if rivals().any(|rival| rival.outdates(&core.peers.lineage)) {
+    if core.peers.is_outdated() {
         return None;
     }
     let (standing, sightings) = (core.standing(), core.sightings.lock().clone());
@@ -99,9 +101,9 @@ pub(super) async fn ask(core: &Core, grace_over: bool) -> Option<(Vote, Option<L
     let originals_do = meet_every_quorum(0);
     let ids = testimonies().map(|testimony| testimony.id).chain(outsiders.iter().map(|(id, _)| *id));
     let seats: BTreeSet<_> = ids.map(RaftId::seat).collect();
-    // Backups must not win over a history that a seat still holds, or over entries that it may have set aside.
-    let holds_back =
-        rivals().next().is_some() || witnesses.iter().any(|witness| witness.standing == Standing::SetAside);
+    // Backups must not win over what a seat holds in another lineage, or over entries that it may have set aside.
+    let holds_back = outsiders.iter().any(|(_, outsider)| !outsider.is_empty || outsider.has_set_aside)
+        || witnesses.iter().any(|witness| witness.standing == Standing::SetAside);
     let all_seats = seats.len() == usize::from(core.credentials.certificate().cluster().replicas)
         && (originals_do || !holds_back);
 
@@ -113,7 +115,9 @@ pub(super) async fn ask(core: &Core, grace_over: bool) -> Option<(Vote, Option<L
         _ => testimony.last,
     };
     let floor = testimonies().map(reach).max()?;
-    (all_seats || grace_over && meet_every_quorum(1)).then_some((vote, floor))
+    // A client that saw more than any witness holds shows that several of their disks are old.
+    let is_complete = *core.reminder.lock() <= Reminder::Reached(longest.last);
+    (all_seats || grace_over && meet_every_quorum(1) && is_complete).then_some((vote, floor))
 }
 
 /// A claim unseats any other process under this id. So it waits while the log goes on, perhaps with that process, and

@@ -5,6 +5,7 @@
 //! stamp                     tells this folder from a copy of it
 //! seen                      how far the other replicas have been seen to be
 //! starts                    which process stands for each Raft id
+//! superseded                a later history that has given this one up
 //! confirmed                 how far Raft's log has been acknowledged
 //! batches/                  Raft's log and vote
 //! entries/                  the ledger
@@ -33,6 +34,7 @@ use super::{
     seen::{self, SEEN, Sighting},
     stamp::{STAMP, Stamp},
     starts::{self, STARTS},
+    superseded::{self, SUPERSEDED},
 };
 use crate::{
     config::ReplicaConfig,
@@ -106,6 +108,8 @@ pub(crate) fn can_repair(cluster: &Cluster) -> bool {
 pub(crate) struct Folder {
     pub id: RaftId,
     pub lineage: Lineage,
+    /// A later history that its replica has heard of.
+    pub superseded: Option<Lineage>,
     pub sightings: Vec<Sighting>,
     pub starts: Starts,
     /// Whether damaged contents lie aside in it.
@@ -206,6 +210,8 @@ impl Folder {
         let (sightings, has_set_aside) = (seen::read(path), Flaw::Damaged.is_set_aside(path));
         Ok(Self {
             id,
+            // A crash in `--adopt` may have left it behind.
+            superseded: superseded::read(path)?.filter(|later| later.outdates(&lineage)),
             lineage,
             sightings,
             starts: starts::read(path),
@@ -275,6 +281,10 @@ pub(crate) fn relabel(
     let path = &config.data_dir;
     let _lock = lock(path)?;
     let id = Label::expect(path, root)?.id;
+    // An empty folder may be joining the very history that it has heard of.
+    if superseded::read(path)?.is_some_and(|later| !later.outdates(&lineage)) {
+        remove(&path.join(SUPERSEDED))?;
+    }
     Label::write(path, root, if renames { RaftId::fresh(id.seat()) } else { id }, lineage)?;
     if renames { Stamp::of(config, id.seat()).renew() } else { Ok(()) }
 }
@@ -311,7 +321,7 @@ fn set_aside(path: &Path, flaw: Flaw, why: &str) -> io::Result<()> {
         }
     }
     disk::create_folder(&aside)?;
-    for part in [LABEL, MARK, STAMP, SEEN, STARTS]
+    for part in [LABEL, MARK, STAMP, SEEN, STARTS, SUPERSEDED]
         .into_iter()
         .chain(PARTS)
         .chain([&note[..]])

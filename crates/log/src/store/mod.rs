@@ -10,6 +10,7 @@ pub(crate) mod files;
 #[cfg(feature = "testing")]
 pub(crate) mod fill;
 pub(crate) mod folder;
+mod host_note;
 pub(crate) mod jobs;
 mod label;
 pub(crate) mod leaves;
@@ -22,6 +23,7 @@ pub(crate) mod seen;
 pub(crate) mod segment;
 pub(crate) mod stamp;
 pub(crate) mod starts;
+pub(crate) mod superseded;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tree;

@@ -3,11 +3,14 @@
 //! The file `stamp` is made anew at each start. It holds a hash of the replica's address, and of the inode number and
 //! the time of creation of itself and of the mark. No program that copies files can keep those. A copy of the whole
 //! disk does, and so passes for the original at the same address.
+//!
+//! After that it holds the time in the [host's note](super::host_note), if there is one. A folder that was away when
+//! the host last adopted a copy lacks that.
 
 use std::{
     fs::{self, File, Metadata},
     io::{self, Write},
-    path::{Path, PathBuf},
+    path::Path,
     time::UNIX_EPOCH,
 };
 
@@ -15,8 +18,8 @@ use blindnotary_net::disk;
 use blindnotary_trust::canonical;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{files, folder::MARK};
-use crate::config::ReplicaConfig;
+use super::{files, folder::MARK, host_note};
+use crate::{config::ReplicaConfig, consensus::lineage::Lineage};
 
 pub(super) const STAMP: &str = "stamp";
 
@@ -29,54 +32,77 @@ pub(crate) enum Provenance {
     Copied,
     /// It has no stamp, as when an earlier release wrote it.
     Unknown,
+    /// This host has adopted another folder in its place since, so a restore may have given its history up.
+    Replaced,
+}
+
+impl Provenance {
+    /// Whether another folder has had its Raft id, and may have it still.
+    pub fn is_copy(self) -> bool {
+        matches!(self, Self::Copied | Self::Replaced)
+    }
 }
 
 #[derive(Clone)]
 pub(crate) struct Stamp {
-    folder: PathBuf,
-    address: String,
+    config: ReplicaConfig,
+    seat: u8,
 }
 
 impl Stamp {
     /// The stamp of the replica in `seat`, which `config` must list.
     pub fn of(config: &ReplicaConfig, seat: u8) -> Self {
-        Self { folder: config.data_dir.clone(), address: config.replicas[usize::from(seat)].clone() }
+        Self { config: config.clone(), seat }
     }
 
     /// Reads the stamp at a start, and renews it if the folder is the original, as a new one that `is_empty` is.
-    pub fn check(&self, is_empty: bool) -> io::Result<Provenance> {
-        match self.read()? {
-            Provenance::Copied => Ok(Provenance::Copied),
+    pub fn check(&self, is_empty: bool, lineage: &Lineage) -> io::Result<Provenance> {
+        match self.read(lineage)? {
+            provenance if provenance.is_copy() => Ok(provenance),
             Provenance::Unknown if !is_empty => Ok(Provenance::Unknown),
             _ => self.renew().map(|()| Provenance::Original),
         }
     }
 
-    fn read(&self) -> io::Result<Provenance> {
-        let path = self.folder.join(STAMP);
+    fn read(&self, lineage: &Lineage) -> io::Result<Provenance> {
+        let path = self.config.data_dir.join(STAMP);
         if !path.try_exists()? {
             return Ok(Provenance::Unknown);
         }
-        let expected = self.contents(&fs::metadata(&path)?)?;
-        let fits = fs::read(&path).is_ok_and(|found| found == expected);
-        Ok(if fits { Provenance::Original } else { Provenance::Copied })
+        let expected = self.hash(&fs::metadata(&path)?)?;
+        let found = fs::read(&path).unwrap_or_default();
+        let Some((hash, noted)) = found.split_first_chunk() else { return Ok(Provenance::Copied) };
+        // One that has yet to begin its history, or that began it no earlier, undoes no restore.
+        let is_earlier =
+            |ms| !matches!(lineage, Lineage::Adopted { .. }) && lineage.adopted_ms(self.seat) < Some(ms);
+        Ok(match self.adopted_ms() {
+            Some(ms) if noted != ms.to_le_bytes() && is_earlier(ms) => Provenance::Replaced,
+            _ if *hash == expected => Provenance::Original,
+            _ => Provenance::Copied,
+        })
+    }
+
+    fn adopted_ms(&self) -> Option<u64> {
+        host_note::read(&self.config)?.adopted_ms(self.seat)
     }
 
     /// Declares the folder to be the original. A crash leaves the old stamp or the new.
     pub fn renew(&self) -> io::Result<()> {
-        let path = self.folder.join(STAMP);
+        let path = self.config.data_dir.join(STAMP);
         let draft = path.with_extension("new");
         files::remove(&draft)?;
         let mut file = File::create_new(&draft)?;
-        file.write_all(&self.contents(&file.metadata()?)?)?;
+        let parts = [Some(self.hash(&file.metadata()?)?), self.adopted_ms().map(u64::to_le_bytes)];
+        file.write_all(&Vec::from_iter(parts.into_iter().flatten().flatten()))?;
         file.sync_all()?;
         fs::rename(draft, path)?;
-        disk::sync_folder(&self.folder)
+        disk::sync_folder(&self.config.data_dir)
     }
 
-    fn contents(&self, own: &Metadata) -> io::Result<[u8; 8]> {
-        let files = [identity(own), identity(&metadata(&self.folder.join(MARK))?)];
-        Ok(xxh3_64(&canonical::encode(&(&self.address, files))).to_le_bytes())
+    fn hash(&self, own: &Metadata) -> io::Result<[u8; 8]> {
+        let files = [identity(own), identity(&metadata(&self.config.data_dir.join(MARK))?)];
+        let address = &self.config.replicas[usize::from(self.seat)];
+        Ok(xxh3_64(&canonical::encode(&(address, files))).to_le_bytes())
     }
 }
 

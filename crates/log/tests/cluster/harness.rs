@@ -111,6 +111,13 @@ pub struct Node {
     pub skew: Arc<AtomicI64>,
 }
 
+impl Node {
+    pub fn clock(&self) -> WallClock {
+        let (system, skew) = (WallClock::default(), self.skew.clone());
+        WallClock::new(move || system.now_ms().saturating_add_signed(skew.load(Relaxed)))
+    }
+}
+
 /// Stands for the clients in [`Cluster::cut`].
 pub const CLIENTS: usize = usize::MAX;
 
@@ -188,9 +195,7 @@ impl Cluster {
 
     pub fn boot(&mut self, seat: usize) {
         let node = &mut self.nodes[seat];
-        let system = WallClock::default();
-        let skew = node.skew.clone();
-        let clock = WallClock::new(move || system.now_ms().saturating_add_signed(skew.load(Relaxed)));
+        let clock = node.clock();
         assert!(node.process.replace(Process::start(node.config.clone(), clock)).is_none());
     }
 
@@ -386,9 +391,14 @@ pub async fn ask_raw(address: &str, caller: &Credentials, request: impl serde::S
 }
 
 impl Notary {
-    /// A session admitted `offset_ms` from now, by log time.
+    /// The same notary with a new client, which remembers nothing of the log.
+    pub fn restarted(self, cluster: &Cluster) -> Self {
+        Self { log: LogClient::connect(&cluster.addresses, &self.credentials), ..self }
+    }
+
+    /// A session admitted `offset_ms` from now, by log time if it knows that.
     pub fn session(&self, offset_ms: i64) -> SessionId {
-        let now = self.log.now_ms().unwrap();
+        let now = self.log.now_ms().unwrap_or_else(|| WallClock::default().now_ms());
         SessionId::mint(now.saturating_add_signed(offset_ms), self.credentials.certificate().node_id())
     }
 

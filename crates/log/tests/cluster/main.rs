@@ -6,6 +6,7 @@ mod damage;
 mod failover;
 mod grey;
 mod harness;
+mod histories;
 mod limits;
 mod monitor;
 mod peers;

@@ -247,3 +247,34 @@ async fn a_backup_that_is_started_beside_its_replica_never_votes_and_exits() {
     let (_copy, reader) = start_backup(&cluster, seat);
     until("the backup serves", async || reader.status().await.ok()?.state.serves().then_some(())).await;
 }
+
+/// Stops the last seat, and sends a request to each other one with its key.
+async fn steal_and_ask<T: serde::Serialize>(cluster: &mut Cluster, request: impl Fn(u64) -> T) {
+    cluster.crash(4);
+    for seat in 0..4 {
+        let thief = &cluster.nodes[4].credentials;
+        ask_raw(&cluster.addresses[seat], thief, request(seat as u64)).await.expect("it can be read");
+    }
+}
+
+/// The second count is as high as a replica accepts, to within a minute.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_claim_or_term_of_a_stolen_key_outlasts_the_thief() {
+    let accepted = (1 << 32) + blindnotary_log::WallClock::default().now_ms() - 60_000;
+    for count in [u64::MAX, accepted] {
+        let mut cluster = Cluster::start(5).await;
+        let issued = cluster.notary().await.issue(1).await;
+        // A request of a log that was never restored, with a claim to each founder's id, for a commit.
+        let claims: Vec<_> = (0..4u64).map(|id| (id, count, u64::MAX)).collect();
+        steal_and_ask(&mut cluster, |_| (20u8, 0u8, &claims, 4u8)).await;
+        cluster.boot(4);
+        cluster.verify(&issued).await;
+
+        // A leader's heartbeat, with no pass, batches or position.
+        let heartbeat = |to: u64| (8u8, 1u8, to, 0u8, 0u8, (count, 4u64, true), [0u8; 3]);
+        steal_and_ask(&mut cluster, heartbeat).await;
+        (0..4).for_each(|seat| cluster.crash(seat));
+        (0..5).for_each(|seat| cluster.boot(seat));
+        cluster.verify(&[issued, cluster.notary().await.issue(1).await].concat()).await;
+    }
+}

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     damage::{edit_snapshot, issue_past_a_snapshot, probe_verdicts},
     harness::{Cluster, Notary, until},
+    restore::restore,
 };
 
 /// A log with segments of 16 entries, and dozens of them sealed.
@@ -64,6 +65,16 @@ async fn reads_that_meet_damage_on_every_replica_are_answered_once_it_is_mended(
     for seat in 0..3 {
         assert_eq!(cluster.reader(seat).entries(0, 100).await.unwrap()[2], issued[0].entry());
     }
+    verify_mended(&cluster, &issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_log_mends_its_segments_too() {
+    let (mut cluster, _, issued) = sealed_log(3).await;
+    cluster.back_up(0);
+    restore(&mut cluster, 0, 0..3).await;
+    cluster.await_leader().await;
+    (0..3).for_each(|seat| flip(&cluster, seat, &format!("entries/segments/00000{seat}")));
     verify_mended(&cluster, &issued).await;
 }
 

@@ -2,9 +2,10 @@
 
 use std::{fs, io, ops::Range, path::Path, time::Duration};
 
-use blindnotary_log::{LogClient, Reader, State};
+use blindnotary_log::{Reader, State};
 use blindnotary_trust::Attestation;
 use testbed::copy_folder;
+use tokio::time::sleep_until;
 
 use crate::{
     damage::issue_past_a_snapshot,
@@ -12,28 +13,28 @@ use crate::{
 };
 
 /// Stops every replica, and has `seats` adopt the backup of seat `from`.
-async fn adopt(cluster: &mut Cluster, from: usize, seats: Range<usize>) {
+pub async fn adopt(cluster: &mut Cluster, from: usize, seats: Range<usize>) {
     (0..cluster.nodes.len()).for_each(|seat| cluster.crash(seat));
     for seat in seats {
-        let config = &cluster.nodes[seat].config;
-        copy_folder(&cluster.path(&format!("backup-{from}")), &config.data_dir).unwrap();
-        blindnotary_log::adopt(config, Default::default()).await.unwrap();
+        let node = &cluster.nodes[seat];
+        copy_folder(&cluster.path(&format!("backup-{from}")), &node.config.data_dir).unwrap();
+        blindnotary_log::adopt(&node.config, node.clock()).await.unwrap();
     }
 }
 
-async fn restore(cluster: &mut Cluster, from: usize, seats: Range<usize>) {
+pub async fn restore(cluster: &mut Cluster, from: usize, seats: Range<usize>) {
     adopt(cluster, from, seats.clone()).await;
     seats.for_each(|seat| cluster.boot(seat));
 }
 
-fn power_cut(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
+pub fn power_cut(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
     (0..cluster.nodes.len()).for_each(|seat| cluster.crash(seat));
     meanwhile(cluster);
     (0..cluster.nodes.len()).for_each(|seat| cluster.boot(seat));
 }
 
 /// Raises the term well above any that a restored log soon reaches, and adds entries.
-async fn run_ahead(cluster: &mut Cluster) -> Vec<Attestation> {
+pub async fn run_ahead(cluster: &mut Cluster) -> Vec<Attestation> {
     for _ in 0..5 {
         let leader = cluster.await_leader().await;
         cluster.nodes[leader].process.take().unwrap().exit(true).await.unwrap();
@@ -45,7 +46,7 @@ async fn run_ahead(cluster: &mut Cluster) -> Vec<Attestation> {
 }
 
 /// A log with a backup of seat 0 that holds the attestations returned.
-async fn backed_up_log(seats: usize) -> (Cluster, Vec<Attestation>) {
+pub async fn backed_up_log(seats: usize) -> (Cluster, Vec<Attestation>) {
     let mut cluster = Cluster::start(seats).await;
     let issued = cluster.notary().await.issue(2).await;
     cluster.verify(&issued).await;
@@ -54,7 +55,7 @@ async fn backed_up_log(seats: usize) -> (Cluster, Vec<Attestation>) {
     (cluster, issued)
 }
 
-fn is_kept_aside(cluster: &Cluster, seat: usize, attestation: &Attestation) -> bool {
+pub fn is_kept_aside(cluster: &Cluster, seat: usize, attestation: &Attestation) -> bool {
     let journal = cluster.nodes[seat].config.data_dir.join("forked/batches/0000000000");
     let session = attestation.session.to_bytes();
     fs::read(journal).is_ok_and(|bytes| bytes.windows(session.len()).any(|window| window == session))
@@ -142,68 +143,6 @@ async fn backups_from_before_a_restore_do_not_bring_their_history_back_even_as_a
     cluster.verify(&issued).await;
 }
 
-/// Three volumes drop away, the log is restored without them, and a reboot mounts them again.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn original_folders_that_return_after_a_restore_do_not_undo_it() {
-    for was_restored_before in [false, true] {
-        let (mut cluster, kept) = backed_up_log(5).await;
-        if was_restored_before {
-            restore(&mut cluster, 0, 0..5).await;
-        }
-        run_ahead(&mut cluster).await;
-        (0..5).for_each(|seat| cluster.crash(seat));
-        mount(&cluster, 3, "lost", None);
-        restore(&mut cluster, 0, 0..5).await;
-        let notary = cluster.notary().await;
-        let issued = [kept, notary.issue(2).await].concat();
-        cluster.verify(&issued).await;
-
-        power_cut(&mut cluster, |cluster| mount(cluster, 3, "restored", Some("lost")));
-        let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
-        assert!(log.ready(a_while()).await.is_err(), "the earlier history went on");
-        power_cut(&mut cluster, |cluster| mount(cluster, 3, "lost", Some("restored")));
-        cluster.verify(&issued).await;
-    }
-}
-
-/// To the four, this is a power cut with one dead host, until that host answers.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_earlier_history_that_has_resumed_stops_once_it_hears_of_the_restore() {
-    let (mut cluster, kept) = backed_up_log(5).await;
-    cluster.await_leader().await;
-    (0..5).for_each(|seat| cluster.crash(seat));
-    mount(&cluster, 4, "lost", None);
-    restore(&mut cluster, 0, 0..5).await;
-    let issued = [kept, cluster.notary().await.issue(2).await].concat();
-    cluster.verify(&issued).await;
-
-    (0..5).for_each(|seat| cluster.crash(seat));
-    mount(&cluster, 4, "restored", Some("lost"));
-    (0..4).for_each(|seat| cluster.boot(seat));
-    cluster.await_leader().await;
-    cluster.boot(4);
-    let forked = cluster.nodes[4].config.data_dir.join("forked");
-    for seat in 0..4 {
-        until("it stops", async || {
-            assert!(!forked.exists(), "the restored history gave way");
-            (cluster.state(seat).await? == State::Recovering).then_some(())
-        })
-        .await;
-    }
-    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
-    assert!(log.ready(a_while()).await.is_err(), "the earlier history went on");
-    power_cut(&mut cluster, |cluster| mount(cluster, 4, "lost", Some("restored")));
-    cluster.verify(&issued).await;
-}
-
-/// Takes away the folders of the first `seats` under the name `out`, and puts those named `back` in their place.
-fn mount(cluster: &Cluster, seats: usize, out: &str, back: Option<&str>) {
-    for folder in cluster.nodes[..seats].iter().map(|node| &node.config.data_dir) {
-        fs::rename(folder, folder.with_extension(out)).unwrap();
-        back.inspect(|back| fs::rename(folder.with_extension(back), folder).unwrap());
-    }
-}
-
 /// The journal is read up to its first record, so it ends with a vote far below the snapshot's term.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_that_has_lost_its_later_votes_serves_once_it_is_adopted() {
@@ -233,13 +172,21 @@ async fn a_copy_that_has_lost_its_later_votes_serves_once_it_is_adopted() {
     cluster.verify(&issued).await;
 }
 
+/// Who can tell that a folder has gone back.
+#[derive(Clone, Copy, PartialEq)]
+enum Witness {
+    Nobody,
+    /// The two replicas that lack the attestation have seen the others further on than their copies.
+    Replicas,
+    /// The notary has run all the while.
+    Notary,
+}
+
 /// Has only the leader and two others confirm an attestation. Those two then go back to earlier copies of their folders,
 /// and all start again but the leader, whose seat is returned.
-///
-/// Unless `noticed`, it is as if the others had not seen those two since the copies were taken.
 async fn forget_twice(
     mut put_back: impl FnMut(&Path, &Path) -> io::Result<()>,
-    noticed: bool,
+    witness: Witness,
 ) -> (Cluster, Notary, Vec<Attestation>, usize) {
     let mut cluster = Cluster::start(5).await;
     let notary = cluster.notary().await;
@@ -254,19 +201,28 @@ async fn forget_twice(
             break (seats[0], [seats[1], seats[2]], [seats[3], seats[4]]);
         }
     };
-    for seat in forgetful.into_iter().filter(|_| noticed) {
+    for seat in forgetful.into_iter().filter(|_| witness == Witness::Replicas) {
         await_sighting(&cluster, ignorant[0], seat).await;
     }
     ignorant.iter().for_each(|&seat| cluster.crash(seat));
     let issued = notary.issue(1).await;
+    if witness == Witness::Notary {
+        sleep_until(a_while()).await;
+    }
     (0..5).for_each(|seat| cluster.crash(seat));
+    let notary = if witness == Witness::Notary { notary } else { notary.restarted(&cluster) };
     for seat in forgetful {
         put_back(&cluster.path(&format!("backup-{seat}")), &cluster.nodes[seat].config.data_dir).unwrap();
     }
-    for node in cluster.nodes.iter().filter(|_| !noticed) {
+    for node in cluster.nodes.iter().filter(|_| witness != Witness::Replicas) {
         fs::remove_file(node.config.data_dir.join("seen")).ok();
     }
-    forgetful.into_iter().chain(ignorant).for_each(|seat| cluster.boot(seat));
+    forgetful.into_iter().for_each(|seat| cluster.boot(seat));
+    if witness == Witness::Notary {
+        // It has 2 s to reach them in any case, which a loaded machine may not allow.
+        sleep_until(a_while()).await;
+    }
+    ignorant.into_iter().for_each(|seat| cluster.boot(seat));
     (cluster, notary, issued, keeper)
 }
 
@@ -293,7 +249,7 @@ fn overwrite(backup: &Path, folder: &Path) -> io::Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_backups_of_five_wait_for_the_seat_that_holds_what_they_lack() {
     for put_back in [copy_folder, overwrite] {
-        let (mut cluster, notary, issued, keeper) = forget_twice(put_back, false).await;
+        let (mut cluster, notary, issued, keeper) = forget_twice(put_back, Witness::Nobody).await;
         notary.expect_halt().await;
         cluster.boot(keeper);
         cluster.verify(&[issued, notary.issue(1).await].concat()).await;
@@ -303,10 +259,36 @@ async fn two_backups_of_five_wait_for_the_seat_that_holds_what_they_lack() {
 /// Their stamps fit, as do those of folders that a move has left behind.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_whole_disks_that_the_others_have_seen_further_on_wait_too() {
-    let (mut cluster, notary, issued, keeper) = forget_twice(testbed::roll_back_disk, true).await;
+    let (mut cluster, notary, issued, keeper) =
+        forget_twice(testbed::roll_back_disk, Witness::Replicas).await;
     notary.expect_halt().await;
     cluster.boot(keeper);
     cluster.verify(&[issued, notary.issue(1).await].concat()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_whole_disks_that_hold_less_than_a_running_notary_has_seen_wait_too() {
+    let (mut cluster, notary, issued, keeper) = forget_twice(testbed::roll_back_disk, Witness::Notary).await;
+    notary.expect_halt().await;
+    cluster.boot(keeper);
+    cluster.verify(&[issued, notary.issue(1).await].concat()).await;
+}
+
+/// The first power cut follows a restore that has given up all that the notary remembers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_notary_does_not_hold_up_four_sound_disks_or_a_restore() {
+    let (mut cluster, kept) = backed_up_log(5).await;
+    let notary = cluster.notary().await;
+    run_ahead(&mut cluster).await;
+    sleep_until(a_while()).await;
+    restore(&mut cluster, 0, 0..4).await;
+    cluster.await_leader().await;
+    let issued = [kept, cluster.notary().await.issue(1).await].concat();
+    sleep_until(a_while()).await;
+    (0..4).for_each(|seat| cluster.crash(seat));
+    (0..4).for_each(|seat| cluster.boot(seat));
+    cluster.verify(&issued).await;
+    drop(notary);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -326,7 +308,7 @@ async fn a_backup_with_its_seats_earlier_id_helps_the_log_to_return() {
     cluster.verify(&issued).await;
 }
 
-/// A disk that is rolled back as a whole has a stamp that fits, and here no replica that runs has seen it further on.
+/// A disk that is rolled back as a whole has a stamp that fits, and here no replica or notary that runs has seen it further on.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "a confirmed attestation is lost")]
 async fn known_issue_two_whole_disks_that_are_rolled_back_can_lose_an_entry() {
@@ -343,7 +325,7 @@ async fn one_rolled_back_disk_and_one_backup_lose_no_entry() {
 /// Only the label of the one folder that holds the entry is damaged.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_folder_that_was_set_aside_at_a_start_is_not_taken_for_lost() {
-    let (mut cluster, notary, issued, keeper) = forget_twice(copy_folder, false).await;
+    let (mut cluster, notary, issued, keeper) = forget_twice(copy_folder, Witness::Nobody).await;
     let folder = cluster.nodes[keeper].config.data_dir.clone();
     let sound = label(&cluster, keeper);
     fs::write(folder.join("replica.toml"), sound.replace("root", "riot")).unwrap();
@@ -357,6 +339,43 @@ async fn a_folder_that_was_set_aside_at_a_start_is_not_taken_for_lost() {
     fs::remove_file(mended.join("damaged.txt")).unwrap();
     cluster.roll_back(keeper);
     cluster.boot(keeper);
+    cluster.verify(&issued).await;
+}
+
+/// The emptied folder belongs to no history yet, and is no witness in the restored one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_that_was_set_aside_is_not_taken_for_lost_in_a_restored_log() {
+    let (mut cluster, kept) = backed_up_log(3).await;
+    restore(&mut cluster, 0, 0..3).await;
+    cluster.await_leader().await;
+    cluster.back_up(1);
+    cluster.boot(1);
+    cluster.await_leader().await;
+    cluster.crash(2);
+    let notary = cluster.notary().await;
+    let issued = [kept, notary.issue(1).await].concat();
+    cluster.back_up(0);
+    power_cut(&mut cluster, |cluster| {
+        cluster.roll_back(1);
+        fs::remove_file(cluster.nodes[0].config.data_dir.join("confirmed")).unwrap();
+    });
+    notary.expect_halt().await;
+    cluster.roll_back(0);
+    cluster.boot(0);
+    cluster.verify(&issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_log_without_a_leader_finds_an_empty_seat_at_a_new_address() {
+    let (mut cluster, issued) = backed_up_log(3).await;
+    restore(&mut cluster, 0, 0..3).await;
+    cluster.await_leader().await;
+    power_cut(&mut cluster, |cluster| {
+        cluster.wipe(2);
+        let moved = &mut cluster.nodes[2].config;
+        moved.listen = free_address();
+        moved.replicas[2] = moved.listen.to_string();
+    });
     cluster.verify(&issued).await;
 }
 
@@ -374,7 +393,7 @@ async fn a_power_cut_that_damages_fewer_than_half_of_the_folders_halts_nothing()
 }
 
 async fn assert_nothing_is_lost(put_back: impl FnMut(&Path, &Path) -> io::Result<()>) {
-    let (mut cluster, notary, issued, keeper) = forget_twice(put_back, false).await;
+    let (mut cluster, notary, issued, keeper) = forget_twice(put_back, Witness::Nobody).await;
     if notary.try_issue(deadline()).await.is_err() {
         cluster.boot(keeper);
     }

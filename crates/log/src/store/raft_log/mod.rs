@@ -140,6 +140,14 @@ impl RaftLog {
         }
     }
 
+    /// Durably adds `entry` to a log that Raft doesn't use, after `applied` if the ledger's snapshot has overtaken it.
+    pub(super) async fn extend(&mut self, applied: Option<LogId>, entry: RaftEntry) -> io::Result<()> {
+        if let Some(applied) = applied.filter(|applied| self.last() < Some(*applied)) {
+            self.purge(applied).await?;
+        }
+        self.write(Write::Append(vec![entry])).await
+    }
+
     /// Waits until every batch so far is on the disk.
     pub async fn flush(&self) -> io::Result<()> {
         self.write(Write::Append(Vec::new())).await

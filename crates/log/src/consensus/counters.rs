@@ -1,0 +1,13 @@
+//! Keeps Raft's terms and the numbers of claims far from their end. No I/O.
+//!
+//! Each only ever grows, and is kept on disk. A stolen key that set one to its greatest value would leave no later
+//! election or start, even once it is revoked. Under a fixed limit the thief would choose the limit, so this one grows
+//! with the clock, and much faster than an honest counter.
+
+/// What a replica accepts however far its clock is behind.
+const ALWAYS: u64 = 1 << 32;
+
+/// Refuses a message with this term or number.
+pub(crate) fn check(count: u64, now_ms: u64) -> Result<(), &'static str> {
+    (count <= ALWAYS.saturating_add(now_ms)).then_some(()).ok_or("no honest term or claim is that high")
+}
