@@ -10,7 +10,9 @@ would loosen the bound for a login that lasts.
 
 **What has no fix.** Strangers who send one `Authorization` beside tokens of their own still share a count. Their
 requests are the same as those of one person whose second token has changed. A notary's guesses at the shared value also
-do add up, whoever sent it. `known_issue_strangers_who_send_one_authorization_have_counts_of_their_own` shows it.
+do add up, whoever sent it: with a count for each stranger, a notary could fail one session of each and so learn the
+application's secret bit by bit. A program that accepts this gives each login its own `Budget`, and the command's stored count
+already goes by all the random values together. `known_issue_strangers_who_send_one_authorization_have_counts_of_their_own` shows it.
 
 **Test.** `what_two_logins_have_in_common_does_not_join_their_counts` and
 `an_applications_key_in_a_template_does_not_join_its_borrowers_counts` in `crates/cli/tests/prove/logins.rs`. Seen to

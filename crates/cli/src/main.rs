@@ -7,6 +7,7 @@ mod disclosure;
 mod failure;
 mod files;
 mod heap;
+mod losses;
 mod operator;
 mod output;
 mod resolve;

@@ -20,7 +20,7 @@ use crate::{
     curl::{RequestArgs, Sources},
     disclosure,
     failure::{Failure, Party},
-    files,
+    files, losses,
     output::{Output, escape},
     resolve::{HostPort, ServerArgs},
 };
@@ -236,7 +236,7 @@ impl Args {
         if self.request.only_tls13 {
             client = client.only_tls13();
         }
-        Ok(client.roots(self.server.roots()?).retry_for(self.retry_max_time))
+        Ok(client.roots(self.server.roots()?).retry_for(self.retry_max_time).budgets(losses::budgets()))
     }
 
     fn keep(&self, capture: &Kept, output: &Output) -> Result<(), Failure> {

@@ -35,7 +35,7 @@ fn a_cookie_file_that_gives_no_cookie_is_an_error_that_says_why() {
 }
 
 impl Stage {
-    /// A server with the bank's certificate that gives these answers in turn. Returns its URL without a path.
+    /// A server with the bank's certificate that gives these answers in turn, and none to a rehearsal. Returns its URL without a path.
     #[expect(deprecated, reason = "ring lacks post-quantum key exchange, which TLS 1.2 cannot use anyway")]
     pub fn canned(&self, answers: &[&[u8]]) -> String {
         let identity = self.bank.identity();
@@ -53,7 +53,8 @@ impl Stage {
             for socket in listener.incoming() {
                 let connection = rustls::ServerConnection::new(config.clone()).unwrap();
                 let mut stream = rustls::StreamOwned::new(connection, socket.unwrap());
-                if let Ok(1..) = stream.read(&mut [0; 1 << 14]) {
+                let mut request = [0; 1 << 14];
+                if matches!(stream.read(&mut request), Ok(1..)) && !request.starts_with(b"HEAD / ") {
                     stream.write_all(&answers.pop().unwrap()).unwrap();
                     stream.conn.send_close_notify();
                     stream.flush().unwrap();
@@ -108,4 +109,24 @@ fn a_token_that_a_redirect_puts_in_the_path_is_not_shown() {
     prove("/", &format!("/s/{token}"), &["--show-credential", "path"]).ok();
     assert!(prove("/", &format!("/accounts?ticket={token}"), &[]).code == 0 && !stage.proof_holds(token));
     prove(&format!("/old/{token}"), &format!("/online-banking-accounts/{token}"), &["-b", "sid=hush"]).ok();
+}
+
+#[test]
+fn a_redirect_sends_no_request_again_unless_it_is_repeatable() {
+    let stage = Stage::new(1, &[]);
+    let prove = |status: u16, flags: &[&str]| {
+        let redirect = format!("HTTP/1.1 {status} Moved\r\nLocation: /next\r\nContent-Length: 0\r\n\r\n");
+        let page = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
+        stage.prove_url(
+            &stage.canned(&[redirect.as_bytes(), page]),
+            &[&["-L", "-d", "a=1"], flags].concat(),
+            "",
+        )
+    };
+    for (status, method) in [(307, "POST"), (308, "POST"), (302, "PUT")] {
+        let error = prove(status, &["-X", method]).refused(1, "a second time");
+        assert_eq!([&error["kind"], &error["advice"]], ["redirect", "check_outcome"]);
+    }
+    assert_eq!(prove(307, &["--repeatable"]).ok()["redirects"], 1);
+    assert_eq!(prove(302, &[]).ok()["redirects"], 1);
 }

@@ -12,6 +12,7 @@ mod failover;
 mod liar;
 mod library;
 mod logins;
+mod losses;
 mod modes;
 mod puppet;
 mod ready;

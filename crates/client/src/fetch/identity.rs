@@ -4,10 +4,12 @@
 //! whenever one changes. One that goes by a value which several people send refuses them all. Only names tell the
 //! two apart, and where they leave doubt the count is shared.
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use blindnotary_proof::{
     has_code,
     template::{has_secrets_name, is_login_cookie, names_secret},
 };
+use zeroize::Zeroizing;
 
 /// A shorter value may be a flag or a setting that many people have.
 const LONG: usize = 16;
@@ -75,6 +77,29 @@ pub fn is_tracking_cookie(name: &str) -> bool {
 /// One of the hashes that a login is known by.
 pub type Key = [u8; 32];
 
+/// What a login is known by.
+pub struct Identity {
+    /// Requests with a key in common have one login.
+    pub keys: Vec<Key>,
+    /// A hash that is safe to store, and that no fresh login has. There is none unless the login is a random value.
+    pub lasting: Option<Key>,
+}
+
+impl Identity {
+    /// That of a request with these values.
+    pub fn of(values: &[Value<'_>]) -> Self {
+        Self { keys: keys(values), lasting: lasting_key(values) }
+    }
+
+    /// That of the handshakes that fail ahead of a login, in proofs that are bound to `reference`.
+    pub fn of_reference(reference: &str) -> Self {
+        Self {
+            keys: vec![blake3::derive_key("blindnotary 1 reference", reference.as_bytes())],
+            lasting: None,
+        }
+    }
+}
+
 /// A hidden value of a request.
 #[derive(Clone, Copy)]
 pub struct Value<'a> {
@@ -119,13 +144,20 @@ impl Value<'_> {
             && !self.is_passing()
     }
 
-    /// Whether it is a cookie that looks random, and whose name doesn't say what else it is.
-    fn is_unexplained_cookie(&self) -> bool {
-        self.is_cookie
-            && self.is_long()
-            && !(self.is_passing() || is_tracking_cookie(self.name))
+    /// Whether it looks random, and its name doesn't say what else it is than a login.
+    fn is_unexplained(&self) -> bool {
+        self.is_long()
+            && !(self.is_passing() || (self.is_cookie && is_tracking_cookie(self.name)))
             && !ROUTING.iter().any(|word| self.letters().contains(word))
             && has_code(&String::from_utf8_lossy(self.bytes))
+    }
+
+    /// Whether a person may have chosen it, so that its hash could be searched for it.
+    fn may_be_password(&self) -> bool {
+        let last_word = self.bytes.rsplit(|&byte| byte == b' ').next().unwrap_or_default();
+        let decoded = BASE64_STANDARD.decode(last_word).map(Zeroizing::new).unwrap_or_default();
+        ["pass", "pwd"].iter().any(|word| self.letters().contains(word))
+            || str::from_utf8(&decoded).is_ok_and(|pair| pair.contains(':'))
     }
 
     /// Whether it is surely a login.
@@ -134,12 +166,12 @@ impl Value<'_> {
     }
 }
 
-/// The keys of a request with these values. Requests with a key in common have one login.
+/// The keys of a request with these values.
 ///
 /// Each value that is surely a login is a key by itself. The cookies together are another, if one of them may be the
 /// login. With neither, the likeliest values make a key together. If none is surely a login, each cookie that
 /// could be one is a key by itself too.
-pub fn keys(values: &[Value<'_>]) -> Vec<Key> {
+fn keys(values: &[Value<'_>]) -> Vec<Key> {
     let those = |fits: fn(&Value<'_>) -> bool| Vec::from_iter(values.iter().filter(|it| fits(it)));
     let mut keys = Vec::from_iter(those(|it| it.is_login()).into_iter().map(|login| hash(vec![login])));
     let cookies = those(|it| it.is_cookie);
@@ -152,7 +184,9 @@ pub fn keys(values: &[Value<'_>]) -> Vec<Key> {
     if cookies.iter().any(may_log_in) {
         keys.push(hash(cookies));
         if !values.iter().any(Value::is_login) {
-            keys.extend(those(|it| it.is_unexplained_cookie()).into_iter().map(|cookie| hash(vec![cookie])));
+            keys.extend(
+                those(|it| it.is_cookie && it.is_unexplained()).into_iter().map(|cookie| hash(vec![cookie])),
+            );
         }
     } else if keys.is_empty() {
         let likeliest = [personal, those(|it| !it.is_passing()), those(|_| true)];
@@ -161,9 +195,19 @@ pub fn keys(values: &[Value<'_>]) -> Vec<Key> {
     keys
 }
 
-/// The key for the handshakes that fail ahead of a login, in proofs that are bound to `reference`.
-pub fn reference_key(reference: &str) -> Key {
-    blake3::derive_key("blindnotary 1 reference", reference.as_bytes())
+/// The hash of all the random values, if the login is surely among them. A stored count would refuse a fresh login
+/// long after its program has ended, so here doubt keeps two requests apart.
+fn lasting_key(values: &[Value<'_>]) -> Option<Key> {
+    let (random, others): (Vec<&Value<'_>>, Vec<_>) =
+        values.iter().partition(|it| it.is_unexplained() && !it.may_be_password());
+    let is_personal = |it: &&Value<'_>| it.is_login() || (it.may_be_login() && !it.ends_with(&APPLICATIONS));
+    let is_sure = match random.iter().any(|it| it.is_login()) {
+        true => !others.iter().any(|it| it.is_login()),
+        false => {
+            random.iter().any(is_personal) && !others.iter().any(|it| it.is_login() || it.has_logins_name())
+        }
+    };
+    is_sure.then(|| blake3::derive_key("blindnotary 1 stored login", &hash(random)))
 }
 
 /// A hash that doesn't depend on the values' order, or on a scheme such as `Bearer`.

@@ -14,7 +14,7 @@ use crate::{
     error::{RequestError, refuse},
     fetch::{
         budget::Budget,
-        identity::{self, Key, Value},
+        identity::{Identity, Value},
     },
 };
 
@@ -154,7 +154,7 @@ impl Request {
     }
 
     /// The hashes that its login is known by. A request that can't be sent has none.
-    pub(crate) fn login_keys(&self) -> Vec<Key> {
+    pub(crate) fn identity(&self) -> Identity {
         let credentials = self.to_bytes().ok().and_then(|bytes| Credentials::of_request(&bytes).ok());
         let credentials = credentials.unwrap_or_default();
         let values = credentials.named().map(|(is_cookie, name, bytes)| Value {
@@ -166,7 +166,7 @@ impl Request {
         // A short value of another kind, such as a month in the query, changes while the login stays.
         let secrets = Vec::from_iter(credentials.values().chain(credentials.guessable()));
         let counts = |it: &Value<'_>| it.is_cookie || it.is_login() || secrets.contains(&it.bytes);
-        identity::keys(&Vec::from_iter(values.filter(counts)))
+        Identity::of(&Vec::from_iter(values.filter(counts)))
     }
 
     /// The server's name, or its IP address without brackets.
@@ -288,7 +288,8 @@ impl Request {
         self.body.as_ref().map_or(&[], |body| body)
     }
 
-    /// The request that follows a redirect. The login is never carried to another host or port.
+    /// The request that follows a redirect. The login is never carried to another host or port, and a request that
+    /// isn't repeatable is never sent again.
     pub(crate) fn redirected<'a>(
         &self,
         status: u16,
@@ -304,6 +305,12 @@ impl Request {
             next.method = None;
             next.body = None;
             next.headers.retain(|(name, _)| !name.to_ascii_lowercase().starts_with("content-"));
+        }
+        // HTTP says that the server hasn't acted on the first, but only the caller can vouch for that.
+        if !next.is_repeatable() {
+            return refuse(format!(
+                "it would send the {method} a second time; if that is harmless, add --repeatable"
+            ));
         }
         Ok(next)
     }
@@ -425,7 +432,9 @@ mod tests {
             |status, location| post.redirected(status, location, [&b"sid=7; Path=/"[..]].into_iter());
         let after_303 = text(&follow(303, "../home").unwrap());
         assert!(after_303.starts_with("GET /home ") && after_303.contains("Cookie: sid=7\r\n"));
-        assert!(text(&follow(307, "/again").unwrap()).ends_with("a=1"));
+        assert!(follow(307, "/again").is_err());
+        let again = post.clone().repeatable().redirected(307, "/again", [].into_iter());
+        assert!(text(&again.unwrap()).ends_with("a=1"));
         for location in ["//other.example/", "http://bank.example/", "https://bank.example:8443/"] {
             assert!(follow(302, location).is_err(), "{location}");
         }

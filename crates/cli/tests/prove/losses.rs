@@ -1,0 +1,127 @@
+//! A login's count of lost sessions, from one run of the command to the next.
+
+use std::{
+    fs::{self, File},
+    path::PathBuf,
+    process::{Child, Command, Stdio},
+    time::{Duration, SystemTime},
+};
+
+use blindnotary_client::Budget;
+
+use crate::{
+    rig::{BINARY, LOSSES, Stage, until},
+    sharing::add_query,
+};
+
+const CUT: &str = "/api/accounts?cut=9";
+
+impl Stage {
+    fn keeping_losses() -> Self {
+        let mut stage = Self::new(1, &[]);
+        stage.keeps_losses = true;
+        stage
+    }
+
+    fn stored_losses(&self) -> Vec<PathBuf> {
+        let entries = fs::read_dir(self.cluster.path(LOSSES)).into_iter().flatten();
+        entries.map(|entry| entry.unwrap().path()).collect()
+    }
+
+    /// Starts a command whose page takes minutes, and waits until the bank has its request.
+    async fn start_slow_proof(&self) -> Child {
+        let requests = self.bank.exchanges().len();
+        let child = Command::new(BINARY)
+            .args(["prove", &self.bank.url("/api/accounts?delay_ms=200000"), "-b", &self.login.cookie])
+            .args(["--cacert", "ca.pem", "--resolve", &self.bank.resolve()])
+            .args(["--reveal", "body", "-o", "slow.proof"])
+            .env("XDG_STATE_HOME", self.cluster.dir())
+            .current_dir(self.cluster.dir())
+            .stderr(Stdio::null())
+            .spawn();
+        until("the request", async || self.bank.exchanges().len() > requests).await;
+        child.unwrap()
+    }
+}
+
+#[test]
+fn a_login_keeps_its_count_in_the_next_process() {
+    let mut stage = Stage::keeping_losses();
+    for party in ["server", "server", "server", "local"] {
+        assert_eq!(stage.prove(CUT, &[]).failed(1, party)["advice"], "log_in_again");
+    }
+    assert_eq!(stage.bank.exchanges().len(), Budget::LIMIT as usize, "a spent login gets no session");
+
+    let spent = std::mem::replace(&mut stage.login, stage.bank.login());
+    assert!(stage.prove("/api/accounts", &[]).ok()["advice"].is_null());
+    assert_eq!(stage.stored_losses().len(), 3, "only a loss leaves a file");
+
+    let yesterday = SystemTime::now() - Duration::from_secs(25 * 60 * 60);
+    for path in stage.stored_losses() {
+        File::options().write(true).open(path).unwrap().set_modified(yesterday).unwrap();
+    }
+    stage.login = spent;
+    stage.prove("/api/accounts", &[]).ok();
+    assert!(stage.stored_losses().is_empty());
+}
+
+#[test]
+fn a_pin_beside_a_login_and_a_templates_token_keep_their_counts_too() {
+    let stage = Stage::keeping_losses();
+    let with_pin = || stage.prove(CUT, &["-H", "X-Pin: 1234"]);
+    with_pin().failed(1, "server");
+    assert_eq!(with_pin().failed(1, "local")["kind"], "login_spent");
+
+    stage.write_changed_template(|template| add_query(template, 1, "cut=9"));
+    let run = || stage.prove_template(&["--var", &stage.token_flag()]).json(1)["error"]["kind"].take();
+    assert!((0..=Budget::LIMIT).any(|_| run() == "login_spent"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_under_way_counts_only_once_its_process_is_killed() {
+    let stage = Stage::keeping_losses();
+    let mut running = Vec::new();
+    for _ in 0..Budget::LIMIT {
+        running.push(stage.start_slow_proof().await);
+    }
+    let beside = stage.prove("/api/accounts", &[]);
+    for mut child in running {
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+    assert!(beside.ok()["advice"].is_null());
+    assert_eq!(stage.prove("/api/accounts", &[]).failed(1, "local")["kind"], "login_spent");
+}
+
+#[test]
+fn no_hash_of_a_password_is_stored_nor_one_that_a_fresh_login_would_have() {
+    let stage = Stage::keeping_losses();
+    let random = "Zq81kd0Pw7Lm3Xv9Tb5Rc2";
+    for flags in [
+        ["-u", &format!("ann:{random}")],
+        ["-H", &format!("X-Password: {random}")],
+        ["-H", &format!("X-Api-Key: {random}")],
+        ["-b", &format!("device_token={random}; sid=4711")],
+        ["-b", &format!("device={random}; who=4711")],
+    ] {
+        stage.prove_url(&stage.bank.url(CUT), &flags, "").failed(1, "server");
+        assert!(stage.stored_losses().is_empty(), "{flags:?}");
+    }
+}
+
+#[test]
+fn a_borrower_with_no_folder_to_write_in_gets_a_proof() {
+    let stage = Stage::keeping_losses();
+    stage.write("blindnotary", "");
+    stage.prove("/api/accounts", &[]).ok();
+}
+
+#[test]
+#[should_panic(expected = "a spent password gets no session")]
+fn known_issue_a_password_keeps_its_count_in_the_next_process() {
+    let stage = Stage::keeping_losses();
+    for _ in 0..2 {
+        stage.prove_url(&stage.bank.url(CUT), &["-u", "ann:hunter2"], "").json(1);
+    }
+    assert_eq!(stage.bank.exchanges().len(), 1, "a spent password gets no session");
+}
