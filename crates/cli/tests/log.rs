@@ -67,6 +67,26 @@ async fn dump_and_audit_report_what_is_logged_and_who_is_missing() {
 }
 
 #[tokio::test]
+async fn a_file_from_before_most_seats_moved_still_leads_to_every_replica() {
+    let cluster = start();
+    commit(&cluster).await;
+    let file = cluster.dir().join("client.toml");
+    let mut text = std::fs::read_to_string(&file).unwrap();
+    // Ports of this test's own, on which no replica answers.
+    let abandoned = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    for (name, old) in ["replica-0", "replica-1"].into_iter().zip(&abandoned) {
+        let address = format!("\"{}\"", cluster.node(name).addr);
+        assert!(text.contains(&address));
+        text = text.replace(&address, &format!("\"{}\"", old.local_addr().unwrap()));
+    }
+    std::fs::write(&file, text).unwrap();
+    assert_eq!(log(&cluster, &["dump"]).lines()[0]["kind"], "key_registered");
+    let audit = log(&cluster, &["audit"]).ok();
+    assert!((0..3).all(|seat| audit["replicas"][seat]["entries"].is_u64()), "{audit}");
+    assert_eq!(log(&cluster, &["keys"]).ok()["keys"].as_array().unwrap().len(), 3);
+}
+
+#[tokio::test]
 async fn the_printed_keys_verify_the_served_checkpoint() {
     let mut cluster = start();
     let printed = blindnotary(cluster.dir(), "log keys --config client.toml").stdout;

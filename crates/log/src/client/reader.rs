@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, io::ErrorKind, time::Duration};
 
 use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, RootKey, SessionId};
-use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     error::LogError,
@@ -18,6 +18,8 @@ use crate::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(10);
+/// How long an address has to answer before its seat is looked for elsewhere.
+const SEARCH: Duration = Duration::from_secs(2);
 
 /// Reads what one replica knows to be committed, leader or not. It needs no credentials.
 ///
@@ -31,6 +33,25 @@ impl Reader {
     /// A reader of the replica at `address` (`HOST:PORT`) in the fleet under `root`.
     pub fn new(address: &str, root: RootKey) -> Self {
         Self { address: address.into(), remote: Remote::new(anonymous(root), vec![address.into()]) }
+    }
+
+    /// `addresses`, which are by seat, with each that doesn't answer replaced by where a replica says that seat is now.
+    pub async fn follow_moves(mut addresses: Vec<String>, root: RootKey) -> Vec<String> {
+        let ask =
+            async |address: &String| timeout(SEARCH, Self::new(address, root).status()).await.ok()?.ok();
+        let statuses = join_all(addresses.iter().map(ask)).await;
+        let Some(guide) =
+            statuses.iter().flatten().max_by_key(|status| (status.state.is_current(), status.term))
+        else {
+            return addresses;
+        };
+        for (number, (seat, status)) in (0..).zip(guide.members.iter().zip(&statuses)) {
+            let has_answered = statuses.iter().flatten().any(|status| status.seat == number);
+            if status.is_none() && !has_answered && seat.alive {
+                addresses[usize::from(number)].clone_from(&seat.address);
+            }
+        }
+        addresses
     }
 
     /// A replica among `addresses` that has every entry with a receipt, and the size of its log. A quorum signed each

@@ -114,15 +114,15 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         Command::Dump { config, replica, from } => {
             crate::block_on(async { dump(open_reader(&config, replica, output).await?, from, output).await })
         }
-        Command::Audit { config, replica, state } => {
-            let (root, replicas) = locate(&config, replica)?;
+        Command::Audit { config, replica, state } => crate::block_on(async {
+            let (root, replicas) = locate_now(&config, replica).await?;
             let state = state.map_or_else(|| usual_audit_state(root), Ok)?;
-            crate::block_on(audit(root, &replicas, &state, output))
-        }
-        Command::Keys { config, replica } => {
-            let (root, replicas) = locate(&config, replica)?;
-            crate::block_on(keys(root, &replicas, output))
-        }
+            audit(root, &replicas, &state, output).await
+        }),
+        Command::Keys { config, replica } => crate::block_on(async {
+            let (root, replicas) = locate_now(&config, replica).await?;
+            keys(root, &replicas, output).await
+        }),
         Command::Check { proof, config } => {
             let (root, replicas) = locate(&config, Vec::new())?;
             crate::block_on(check::run(&proof, root, &replicas, output))
@@ -160,13 +160,20 @@ fn locate(path: &Path, chosen: Vec<String>) -> Result<(RootKey, Vec<String>), Fa
     Ok((root, replicas))
 }
 
+/// Like [`locate`], for a command that reads each replica itself. The file may be from before a seat moved.
+async fn locate_now(path: &Path, chosen: Vec<String>) -> Result<(RootKey, Vec<String>), Failure> {
+    let is_chosen = !chosen.is_empty();
+    let (root, replicas) = locate(path, chosen)?;
+    Ok((root, if is_chosen { replicas } else { Reader::follow_moves(replicas, root).await }))
+}
+
 /// The `chosen` replica or else one that is up to date, and the size of its log.
 async fn open_reader(
     config: &Path,
     chosen: Option<String>,
     output: &Output,
 ) -> Result<(Reader, u64), Failure> {
-    let (root, replicas) = locate(config, chosen.iter().cloned().collect())?;
+    let (root, replicas) = locate_now(config, chosen.iter().cloned().collect()).await?;
     let Some(address) = chosen else {
         return Reader::up_to_date(&replicas, root).await.map_err(|error| {
             Failure::log_unavailable(format_args!(
