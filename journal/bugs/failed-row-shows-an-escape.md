@@ -11,3 +11,5 @@
 **Cost.** About six states for each character of a constant. A value that is longer than the constant is now scanned too. HTML and nested JSON [still show an escape](what-a-reader-cannot-tell.md).
 
 **Tests.** `a_row_that_fails_shows_neither_an_escape_nor_what_comes_before_it`, seen to fail before the fix. `a_filter_compares_strings_through_escapes` holds honest and lying provers to `serde_json`.
+
+**Attributes and nested JSON** came later. Their parts between escapes were compared one by one, and each that matched was shown, so `AT&amp;T Mobile` showed its start against `AT&T Wallet`. The parts are now compared together, once the escapes have matched. The cost is that a value may show a later escape which the first difference used to hide. An automaton for HTML's references would hide those too, but would put every longer attribute of every tested element through the proof. `an_attribute_or_nested_json_that_fails_shows_no_text_before_an_escape` was seen to fail, and `an_attribute_is_compared_through_references` holds honest and lying provers to `scraper`.

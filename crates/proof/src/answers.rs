@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use blindnotary_page::{Edition, Markup, Match, Pick, Quantity, Reader, Value};
-use blindnotary_template::{Alphabet, Field, Hole, Request, Template, Test, list_len};
+use blindnotary_template::{Alphabet, Field, Hole, Request, Template, Test, TextForm, list_len};
 
 use crate::{
     claim::Fields,
@@ -218,7 +218,12 @@ fn answer(template: &Template, field: &Field, matches: &[Match], reader: &mut Re
         }
         Test::EqualsHole(name) => tie(template.hole(name), &matches[0], reader),
         Test::Show => {
-            matches.iter().map(|found| reader.text(found)).collect::<Result<_>>().map(Answer::Shown)
+            let values: Vec<_> = matches.iter().map(|found| reader.value(found)).collect::<Result<_>>()?;
+            // Its text alone would pass for one, and so mark an error's page as a customer's.
+            if field.form == Some(TextForm::Name) && values.iter().any(Value::is_literal) {
+                return Err(Kind::Selector.error("it is null or a flag, and so no name").because("form"));
+            }
+            Ok(Answer::Shown(values.into_iter().map(|value| value.text).collect()))
         }
         Test::Equals(expected) => {
             let text = |value: Value| if value.equals(expected) { expected.clone() } else { value.text };

@@ -241,7 +241,7 @@ impl Document {
     pub fn links_to_next(&self, tape: &mut Tape) -> Result<bool> {
         for start in &self.tree().tags {
             if let Some(relations) = self.attribute_of(tape, &start.tag, "rel")
-                && includes(tape, &relations, "next", true)?
+                && includes(tape, &relations, ("next", true), self.edition)?
             {
                 return Ok(true);
             }
@@ -265,29 +265,26 @@ impl Document {
         tape.spend(value.range().len())?;
         tape.note_tested(value.range());
         let contains = if self.edition >= Edition::V3 { contains_between_references } else { contains };
+        let (test, edition) = ((&wanted[..], any_case), self.edition);
         match operator {
-            Operator::Equal => value.equals(tape, wanted, any_case),
-            Operator::DashMatch => Ok(value.equals(tape, wanted, any_case)?
-                || starts_with(tape, &value, &format!("{wanted}-"), any_case)?),
+            Operator::Equal => value.passes(tape, test, true, edition),
+            Operator::DashMatch => Ok(value.passes(tape, test, true, edition)?
+                || value.passes(tape, (&format!("{wanted}-"), any_case), false, edition)?),
             _ if wanted.is_empty() => Ok(false),
-            Operator::Includes => includes(tape, &value, wanted, any_case),
-            Operator::Prefix => starts_with(tape, &value, wanted, any_case),
+            Operator::Includes => includes(tape, &value, test, edition),
+            Operator::Prefix => value.passes(tape, test, false, edition),
             Operator::Suffix => contains(tape, &value, wanted, any_case, true),
             Operator::Substring => contains(tape, &value, wanted, any_case, false),
         }
     }
 }
 
-fn starts_with(tape: &mut Tape, value: &Text, wanted: &str, any_case: bool) -> Result<bool> {
-    Ok(matches!(value.strip(tape, value.start, wanted, any_case)?, Some((_, ""))))
-}
-
 /// Whether `wanted` is one of the words of `value`.
-fn includes(tape: &mut Tape, value: &Text, wanted: &str, any_case: bool) -> Result<bool> {
+fn includes(tape: &mut Tape, value: &Text, wanted: (&str, bool), edition: Edition) -> Result<bool> {
     let mut at = value.past(tape, value.start, SPACE)?;
     while at < value.end {
         let end = value.until(tape, at, SPACE)?;
-        if value.part(at..end).equals(tape, wanted, any_case)? {
+        if value.part(at..end).passes(tape, wanted, true, edition)? {
             return Ok(true);
         }
         at = value.past(tape, end, SPACE)?;

@@ -193,7 +193,7 @@ fn equals(json: &mut Json, node: &Node, constant: &Constant) -> Result<bool> {
     }
     let tape = &mut *json.tape;
     match (constant, node.string) {
-        (Constant::String(wanted), Some(string)) => string.equals(tape, wanted, false),
+        (Constant::String(wanted), Some(string)) => string.passes(tape, (wanted, false), true, json.edition),
         (Constant::String(_), None) | (_, Some(_)) => Ok(false),
         _ if node.spelled.step(tape, node.spelled.start, Set::of(b"{["))?.found.is_some() => Ok(false),
         (Constant::Word(word), None) => node.spelled.equals(tape, word, false),

@@ -59,6 +59,11 @@ impl Value {
         Some(found.and_then(|(chosen, _)| Self::of_json(chosen[0].spelled.decode(tape)?)))
     }
 
+    /// Whether it is JSON's `null`, `true` or `false`.
+    pub fn is_literal(&self) -> bool {
+        matches!(&self.source, Source::Json(spelled) if ["null", "true", "false"].contains(&&**spelled))
+    }
+
     /// Whether its text is `expected`. Around an element's text, white space counts for nothing.
     pub fn equals(&self, expected: &str) -> bool {
         self.text == expected

@@ -4,23 +4,55 @@ use encoding_rs::UTF_8;
 
 use super::{Step, Text, entities};
 use crate::{
-    charset,
+    Edition, charset,
     error::Result,
     tape::{Set, Tape},
 };
 
 impl Text {
-    /// Whether all of it is `wanted`. `any_case` is about ASCII's letters.
+    /// Whether all of it is `wanted`. `any_case` is about ASCII's letters. What matches before an escape is disclosed.
     pub fn equals(&self, tape: &mut Tape, wanted: &str, any_case: bool) -> Result<bool> {
-        let len = self.range().len();
-        // No escape is as short as the ASCII character that it stands for.
-        if wanted.is_ascii() && len != wanted.len() {
-            let head = self.start..self.start + wanted.len();
-            if len < wanted.len() || !self.has_escape(tape, head)? {
-                return Ok(false);
-            }
+        Ok(self.may_equal(tape, wanted)?
+            && self.strip(tape, self.start, wanted, any_case)? == Some((self.end, "")))
+    }
+
+    /// Whether a selector's test finds `wanted` at the start of it, or with `is_all` as all of it. From the fourth
+    /// edition on, a text that differs discloses nothing between its escapes.
+    pub fn passes(
+        &self,
+        tape: &mut Tape,
+        (wanted, any_case): (&str, bool),
+        is_all: bool,
+        edition: Edition,
+    ) -> Result<bool> {
+        if is_all && !self.may_equal(tape, wanted)? {
+            return Ok(false);
         }
-        Ok(self.strip(tape, self.start, wanted, any_case)? == Some((self.end, "")))
+        let (mut ranges, mut joined) = (Vec::new(), Vec::new());
+        let end = self.follow(tape, self.start, (wanted, any_case), |tape, at, part| {
+            if edition < Edition::V4 {
+                return tape.spells(at, part, any_case);
+            }
+            ranges.push(at..at + part.len());
+            joined.extend_from_slice(part);
+            Ok(true)
+        })?;
+        match (end, &ranges[..]) {
+            (Some((end, "")), _) if is_all && end != self.end => Ok(false),
+            (Some((_, "")), []) => Ok(true),
+            (Some((_, "")), [only]) => tape.spells(only.start, &joined, any_case),
+            (Some((_, "")), _) => tape.spell(ranges, &joined, any_case),
+            _ => Ok(false),
+        }
+    }
+
+    /// False if its length rules out `wanted`. No escape is as short as the ASCII character that it stands for.
+    fn may_equal(&self, tape: &mut Tape, wanted: &str) -> Result<bool> {
+        let len = self.range().len();
+        if !wanted.is_ascii() || len == wanted.len() {
+            return Ok(true);
+        }
+        Ok(len > wanted.len() && self.has_escape(tape, self.start..self.start + wanted.len())?)
     }
 
     /// Whether an escape starts in `range`.
@@ -39,9 +71,20 @@ impl Text {
     pub fn strip<'w>(
         &self,
         tape: &mut Tape,
-        mut at: usize,
-        mut wanted: &'w str,
+        at: usize,
+        wanted: &'w str,
         any_case: bool,
+    ) -> Result<Option<(usize, &'w str)>> {
+        self.follow(tape, at, (wanted, any_case), |tape, at, part| tape.spells(at, part, any_case))
+    }
+
+    /// Like [`Text::strip`], but `stands` says whether a part of `wanted` stands at a position between escapes.
+    fn follow<'w>(
+        &self,
+        tape: &mut Tape,
+        mut at: usize,
+        (mut wanted, any_case): (&'w str, bool),
+        mut stands: impl FnMut(&mut Tape, usize, &[u8]) -> Result<bool>,
     ) -> Result<Option<(usize, &'w str)>> {
         while let Some(character) = wanted.chars().next().filter(|_| at < self.end) {
             // As much as can be is compared at once, since what matches is disclosed.
@@ -52,7 +95,7 @@ impl Text {
             let len = if escapes == Set::default() { len } else { tape.within(at..at + len, escapes)? - at };
             let (next, rest) = if len > 0 {
                 let Some((head, rest)) = wanted.split_at_checked(len) else { return Ok(None) };
-                (tape.spells(at, head.as_bytes(), any_case)?.then_some(at + len), rest)
+                (stands(tape, at, head.as_bytes())?.then_some(at + len), rest)
             } else {
                 (self.take(tape, at, character, any_case)?, &wanted[character.len_utf8()..])
             };

@@ -46,6 +46,21 @@ fn a_row_that_fails_shows_neither_an_escape_nor_what_comes_before_it() {
 }
 
 #[test]
+fn an_attribute_or_nested_json_that_fails_shows_no_text_before_an_escape() {
+    let page = "<a t='AT&amp;T Mobile'>1</a><a t='AT&amp;T Wallet'>2</a>";
+    let expected = "<a t='..&amp;........'>.</a><a t='AT&amp;T Wallet'>2</a>";
+    for selector in ["css:[t='AT&T Wallet']", "css:[t^='AT&T Wallet']"] {
+        assert_eq!(seen(HTML, page, selector), expected);
+    }
+    assert_eq!(
+        seen(HTML, "<a t='AT&amp;B'>1</a><a t='AT&amp;T'>2</a>", "css:[t~='AT&T']").matches("AT").count(),
+        1
+    );
+    let page = r#"{"s":"[\"CH\\u0041RITY\",\"CHECKING\"]"}"#;
+    assert_eq!(seen(JSON, page, "/s >> $[?@=='CHECKING']").matches("CH").count(), 1);
+}
+
+#[test]
 #[should_panic(expected = "a row that fails shows some of its value")]
 fn known_issue_a_reference_in_an_attribute_that_fails_is_disclosed() {
     let seen = seen(HTML, "<a t='CH&#65;RITY'>1</a><a t='CHECKING'>2</a>", "css:[t=CHECKING]");
@@ -53,6 +68,13 @@ fn known_issue_a_reference_in_an_attribute_that_fails_is_disclosed() {
         seen, "<a t='...........'>.</a><a t='CHECKING'>2</a>",
         "a row that fails shows some of its value"
     );
+}
+
+#[test]
+#[should_panic(expected = "a label that fails shows its start")]
+fn known_issue_a_label_that_fails_shows_what_matches_before_a_reference() {
+    let seen = seen(HTML, "<p>Loan &amp; card</p><p>Loan due</p>", "css:p:text-is('Loan due')");
+    assert_eq!(seen.matches("Loan").count(), 1, "a label that fails shows its start");
 }
 
 proptest! {
@@ -72,6 +94,20 @@ proptest! {
         let selector = format!("$[?{}].n", filter.join(" && "));
         let ours = read_every_way(&page, &lies, reading(JSON, &[&selector], Quantity::All));
         prop_assert_eq!(ours.map(|texts| texts.len()), Some(usize::from(pairs().all(|(key, it)| row[key] == *it))));
+    }
+
+    #[test]
+    fn an_attribute_is_compared_through_references(
+        pieces in vec(select(vec!["a", "b", "é", "&amp;", "&#97;", "&#x62", "&eacute;", "&", " ", "-", "A"]), 0..5),
+        wanted in select(vec!["a", "ab", "a&b", "&", "é", "aéa", "aba", "a&"]),
+        (operator, any_case) in (select(vec!["", "^", "~", "|"]), select(vec!["", " i"])),
+        lies in lies(),
+    ) {
+        let page = format!("<ul id=l><li t='{}'></ul>", pieces.concat());
+        let css = format!("#l [t{operator}='{wanted}'{any_case}]");
+        let ours = read_every_way(&page, &lies, reading(HTML, &[&format!("css:{css}")], Quantity::All));
+        let theirs = scraper::Html::parse_document(&page).select(&scraper::Selector::parse(&css).unwrap()).count();
+        prop_assert_eq!(ours.map(|texts| texts.len()), Some(theirs));
     }
 
     #[test]

@@ -431,3 +431,15 @@ fn known_issue_a_field_tests_a_guess_about_a_hidden_value() {
     });
     assert_eq!(learned[0], learned[1], "the lender learned whether its guess was right");
 }
+
+#[test]
+fn a_null_or_a_flag_is_no_name() {
+    let request = json!({"url": "https://harbor.test/", "fields": {"a": {"select": "/a", "form": "name"}}});
+    let mut loan = Loan::new(json!({"version": 2, "requests": [request]}));
+    for word in ["null", "false"] {
+        let page = get("/", "", &format!(r#"{{"a":{word}}}"#));
+        refused(loan.fetch(page.clone()).prove(), Kind::Selector, "no name");
+        refused(loan.fetch(page).lie(), Kind::Selector, "no name");
+    }
+    loan.fetch(get("/", "", r#"{"a":"Null"}"#)).prove().unwrap();
+}
