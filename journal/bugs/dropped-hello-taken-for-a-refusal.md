@@ -12,3 +12,8 @@ unanswered. The survey reported its first refusal. [The earlier fix](bank-restar
 **Cost.** A server that refuses some of our hellos with an alert and always closes on others gets `retry`, though it will never work.
 
 **Test.** `a_server_has_not_refused_for_good_while_one_hello_is_unanswered` in `crates/tls/src/survey.rs`, seen to fail before the fix.
+
+**A second fix.** A model that tested the first showed that it rarely applied. After the drop, the last round offers more suites, OpenSSL chooses
+AES-256, and that passed for what the bank lacks. A survey that met a timeout was already run again, and now so is one with any dropped hello.
+The proof is then made. A server that will never work gets up to seven more hellos.
+`a_bank_that_drops_the_one_hello_that_it_takes_is_asked_again` in `crates/cli/tests/prove/recovery.rs` was seen to fail before it.

@@ -3,7 +3,7 @@
 //! A server follows its own preferences, and its refusal is nearly always a bare `handshake_failure`. So
 //! one wide hello would tell little, and each suite gets a hello of its own.
 
-use crate::error::{Error, OTHER_SUITES};
+use crate::error::{Alert, Error, OTHER_SUITES};
 use crate::hello::{Offer, P256, P384, Terms, X25519};
 use crate::inquiry::Inquiry;
 use crate::mode::{Group, Mode, Suite, Version};
@@ -99,6 +99,13 @@ impl Survey {
             _ => return reason.or(unanswered).or(self.refusals.first()).cloned().map(Err),
         };
         None
+    }
+
+    /// Whether a hello was dropped for no reason of its own. The server may take it yet, whatever it chose from others.
+    pub fn is_in_doubt(&self) -> bool {
+        self.refusals.iter().any(|error| {
+            matches!(error, Error::Refused(_, None | Some(Alert::CLOSE_NOTIFY | Alert::INTERNAL_ERROR)))
+        })
     }
 }
 

@@ -17,7 +17,7 @@ use crate::{
     cheater::refuse,
     library::balance,
     rig::{Stage, until},
-    tap::{Fate, tap},
+    tap::{Fate, rewriting_tap, tap},
 };
 
 impl Stage {
@@ -87,6 +87,22 @@ async fn a_bank_that_closes_every_connection_for_a_while_is_worth_waiting_for() 
     };
     let proved = client.prove_after_login(&request, 1024, &LoginSignal::default(), login, &balance()).await;
     stage.assert_shows_balance(&proved.unwrap());
+}
+
+#[test]
+fn a_bank_that_drops_the_one_hello_that_it_takes_is_asked_again() {
+    const ONLY_TLS13: &[u8] = &[0, 43, 0, 3, 2, 3, 4];
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --only tls13");
+    let dropped = Arc::new(AtomicUsize::new(0));
+    let counter = dropped.clone();
+    let balancer = rewriting_tap(stage.bank.addr(), move |chunk, bytes| {
+        let is_wanted = chunk.from_client && memchr::memmem::find(bytes, ONLY_TLS13).is_some();
+        if is_wanted && counter.fetch_add(1, Relaxed) == 0 { Fate::Cut } else { Fate::Pass }
+    });
+    let url = format!("https://{}/api/accounts", balancer.replace("127.0.0.1", stage.bank.host()));
+    stage.prove_url(&url, &["-b", &stage.login.cookie], "").ok();
+    assert!(dropped.load(Relaxed) > 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

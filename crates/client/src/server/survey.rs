@@ -145,10 +145,11 @@ impl Surveys {
 
     /// Asks the server afresh. If no terms will do, the error names what it lacks.
     async fn renew(&self, platform: &impl Platform, target: Target<'_>) -> Result<Terms, Error> {
-        let mut met_silence = false;
-        match self.survey(platform, target, &mut met_silence).await {
-            // A relay or a link that stalls looks like a server that ignores a hello, but seldom twice.
-            Err(_) if met_silence => self.survey(platform, target, &mut met_silence).await,
+        let new = || if target.only_tls13 { Survey::of_tls13(target.name) } else { Survey::new(target.name) };
+        let mut first = new();
+        match self.survey(platform, target, &mut first).await {
+            // A link that stalls or a server that is overloaded drops a hello, but seldom the same one twice.
+            Err(_) if first.is_in_doubt() => self.survey(platform, target, &mut new()).await,
             outcome => outcome,
         }
     }
@@ -157,10 +158,8 @@ impl Surveys {
         &self,
         platform: &impl Platform,
         target: Target<'_>,
-        met_silence: &mut bool,
+        survey: &mut Survey,
     ) -> Result<Terms, Error> {
-        let mut survey =
-            if target.only_tls13 { Survey::of_tls13(target.name) } else { Survey::new(target.name) };
         let mut inquiries = survey.inquiries(random);
         let began = platform.now();
         target.in_time(platform, ask(platform, target, &mut inquiries[0])).await?;
@@ -176,7 +175,6 @@ impl Surveys {
             let asked =
                 inquiries.iter_mut().map(|inquiry| within(platform, limit, ask(platform, target, inquiry)));
             let outcomes = join_all(asked).await;
-            *met_silence |= outcomes.iter().any(Option::is_none);
             mishap = mishap.or(outcomes.into_iter().flatten().find_map(Result::err));
         };
         self.note(target, Finding::Takes(terms));
