@@ -61,6 +61,23 @@ fn an_earlier_error_status_does_not_hide_a_session_that_was_lost() {
 }
 
 #[test]
+fn a_trial_that_fails_after_a_request_that_must_not_be_sent_twice_says_so() {
+    let stage = Stage::new(1, &[]);
+    let resolve = format!("*:{}:127.0.0.1", stage.bank.addr().port());
+    for (repeatable, is_advised) in [(false, true), (true, false)] {
+        stage.write_changed_template(|template| {
+            template["requests"][0]["repeatable"] = repeatable.into();
+            add_query(template, 1, "cut=9");
+        });
+        let (token, host) = (stage.token_flag(), "harbor.test");
+        let own = ["template", "try", "template.json", "--cacert", "ca.pem", "--resolve", &resolve];
+        let ran = stage.run(&[&own[..], &["--var", &token, "--allow", host, "--allow", "reads"]].concat());
+        let error = ran.json(1)["error"].take();
+        assert_eq!(error["advice"] == "check_outcome", is_advised, "{error}");
+    }
+}
+
+#[test]
 fn a_post_whose_own_answer_gives_no_proof_is_not_to_be_sent_again() {
     let stage = Stage::new(1, &[]);
     for (path, flags) in [

@@ -1,5 +1,7 @@
 //! Running a template against its author's own login, with no notary.
 
+use std::sync::OnceLock;
+
 use blindnotary_proof::{Choices, Template, TriedPage, Values};
 use blindnotary_tls::{Details, Roots};
 use serde::Serialize;
@@ -7,6 +9,7 @@ use serde::Serialize;
 use super::{lookup::objections, values};
 use crate::{
     error::Error,
+    fetch::effects::Effects,
     platform::Platform,
     server::{Target, survey::Surveys},
 };
@@ -53,6 +56,8 @@ pub async fn try_template<P: Platform>(
     let mut waiting = Vec::from_iter(0..template.requests().len());
     let mut tried = Vec::new();
     let surveys = Surveys::default();
+    let delivered = OnceLock::new();
+    let advise = |error| Effects { delivered: delivered.get().cloned(), ..Effects::default() }.advise(error);
     while let Some(next) = waiting.iter().position(|&index| template.is_ready(index, &values)) {
         let index = waiting.remove(next);
         let request = &template.requests()[index];
@@ -63,24 +68,27 @@ pub async fn try_template<P: Platform>(
             intermediates: request.certificate().intermediates(),
             only_tls13: request.requires_tls13(),
         };
-        let bytes = template.fill(index, &values)?;
+        let bytes = template.fill(index, &values).map_err(|error| advise(error.into()))?;
         let known = values.clone();
         let fetch = async |bytes: &[u8], values: &mut Values| {
             let time_ms = platform.wall_clock().as_millis() as u64;
             let direct = target.connect_directly(platform, &surveys, time_ms).await?;
             let server = direct.collector.details().clone();
+            if !request.repeatable() {
+                delivered.get_or_init(|| request.method().to_owned());
+            }
             let plaintext = direct.fetch(request.method(), bytes).await?;
             Ok::<_, Error>((
                 TriedPage::new(template, index, &plaintext.data, plaintext.close_notify(), values),
                 server,
             ))
         };
-        let (mut page, server) = fetch(&bytes, &mut values).await?;
+        let (mut page, server) = fetch(&bytes, &mut values).await.map_err(advise)?;
         page.problems.extend(objections(request, &server));
         page.problems.extend(template.check_wildcard(request, &server.names).err().map(str::to_owned));
         let again = async |bytes: &[u8]| Ok(fetch(bytes, &mut known.clone()).await?.0);
         let needs = match request.repeatable() && page.is_found() {
-            true => find_needs(&String::from_utf8_lossy(&bytes), &page, again).await?,
+            true => find_needs(&String::from_utf8_lossy(&bytes), &page, again).await.map_err(advise)?,
             false => None,
         };
         tried.push((index, TriedRequest { page, server: Some(server), needs }));

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use blindnotary_client::{Choices, TriedRequest, fill_undecided, try_template};
+use blindnotary_client::{Choices, Effects, TriedRequest, fill_undecided, try_template};
 use blindnotary_proof::{
     MAX_BODY, Proposal, Template, TriedPage, Values,
     template::{Request, with_neighbours, with_patterns, without_undecided},
@@ -124,7 +124,14 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     if !output.is_json() {
         output.line(text.trim_end())?;
     }
-    Err(Failure::local("template", problems.join("; ")).with("met", false).with("requests", requests))
+    let sent =
+        tried.iter().filter(|(_, it)| it.server.is_some()).map(|(index, _)| &template.requests()[*index]);
+    let delivered = sent.filter(|it| !it.repeatable()).map(|it| it.method().to_owned()).next();
+    let mut failure = Failure::local("template", problems.join("; "));
+    if delivered.is_some() {
+        failure = failure.after(&Effects { delivered, ..Effects::default() });
+    }
+    Err(failure.with("met", false).with("requests", requests))
 }
 
 /// Fails if the output would take the place of an input other than the template, or of an author's earlier decisions.

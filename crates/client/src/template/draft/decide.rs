@@ -276,7 +276,8 @@ fn is_harmless(slot: &Slot) -> bool {
     let is_graphql = match slot.key.as_str() {
         _ if !matches!(slot.part, Part::Query | Part::Body) => false,
         "query" => is_plain_query(&slot.text, TRIVIAL_LEN),
-        key => ["operationName", "extensions.persistedQuery.sha256Hash"].contains(&key),
+        "operationName" => !has_code(&slot.text),
+        key => key == "extensions.persistedQuery.sha256Hash",
     };
     let is_count =
         slot.text.len() <= TRIVIAL_LEN && slot.text.parse::<u16>().is_ok() && names_count(&slot.key);
