@@ -178,6 +178,18 @@ for (const brand of BRANDS) {
       await see(ledgerlight, "Your loan is approved.");
     });
 
+    test("a proof is uploaded again if the back end is away when it is shared", async () => {
+      const { ledgerlight, flow, bank } = await apply("Somebody Else");
+      await ledgerlight.evaluate(`{
+        const troubles = [() => Promise.reject(new TypeError("refused")), async () => new Response("", { status: 502 })];
+        const real = fetch;
+        window.fetch = (path, options) => ((path.endsWith("/proof") && troubles.shift()) || real)(path, options);
+      }`);
+      await logIn(bank, "ann");
+      await press(flow, "Share");
+      await see(ledgerlight, "We couldn't match the account's holder with your name.");
+    });
+
     test("a failure that the borrower reports shows in that bank's health", async () => {
       const health = async () => textOf(await openOffice(), ".health");
       assert.match(await health(), /online banking: working/);

@@ -2,6 +2,11 @@
 
 import { extensionStatus, requestProof, type SignedAsk } from "blindnotary/page";
 
+const UPLOAD_MS = 300_000;
+const PAUSE_MS = 1000;
+/** What a proxy answers while the back end is away. */
+const AWAY = [502, 503, 504];
+
 const form = document.querySelector("form")!;
 const button = form.querySelector("button")!;
 const outcomes = document.querySelector<HTMLElement>("#outcomes")!;
@@ -11,10 +16,23 @@ function show(outcome: string): void {
   form.hidden = outcome === "approved" || outcome === "referred";
 }
 
-async function call<Reply>(path: string, body?: BodyInit): Promise<Reply> {
-  const response = await fetch(path, { method: body ? "POST" : "GET", body });
+async function replyOf<Reply>(response: Response): Promise<Reply> {
   if (!response.ok) throw new Error(await response.text());
   return (await response.json()) as Reply;
+}
+
+async function call<Reply>(path: string, body?: BodyInit): Promise<Reply> {
+  return replyOf(await fetch(path, { method: body ? "POST" : "GET", body }));
+}
+
+/** This page has the only copy of the proof, so it outwaits a restart. The back end takes no proof twice. */
+async function upload(path: string, proof: BodyInit): Promise<{ outcome: string }> {
+  const signal = AbortSignal.timeout(UPLOAD_MS);
+  for (;;) {
+    const response = await fetch(path, { method: "POST", body: proof, signal }).catch(() => signal.throwIfAborted());
+    if (response && !AWAY.includes(response.status)) return replyOf(response);
+    await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
+  }
 }
 
 /** Resolves with the id of the card to show. */
@@ -25,7 +43,8 @@ async function apply(fields: FormData): Promise<string> {
   show("waiting");
   const answer = await requestProof(signed);
   if (answer.status === "shared") {
-    return (await call<{ outcome: string }>(`/applications/${reference}/proof`, answer.proof)).outcome;
+    show("sending");
+    return (await upload(`/applications/${reference}/proof`, answer.proof)).outcome;
   }
   if (answer.status !== "not_shared" || !answer.report) return answer.status;
   await call(`/applications/${reference}/report`, JSON.stringify(answer.report));

@@ -41,6 +41,7 @@ export function applyPage(banks: Bank[], decision: Decision | undefined): Html {
       </form>
       <div id="outcomes" aria-live="polite" data-decided="${decided}">
         <p class="card" id="waiting" hidden>Carry on in the tab that has just opened.</p>
+        <p class="card" id="sending" hidden>Sending your details. Please keep this page open.</p>
         <p class="card good" id="approved" hidden><b>Your loan is approved.</b> Your bank confirmed your details.</p>
         <p class="card bad" id="declined" hidden>
           <b>We can't offer you this loan.</b> We couldn't match the account's holder with your name.
