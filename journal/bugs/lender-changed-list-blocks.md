@@ -1,17 +1,16 @@
-# A revocation list that changed on disk blocked the lender's page
+# A revocation list that changed on disk blocked the lender's page, or vanished from it
 
-**Found by** a model that tested the page's fixes.
+**Found by** two models that tested the page's fixes.
 
-**How it showed.** An officer downloaded today's list over yesterday's, and added it. Chromium then gave no verdict until all lists were taken out.
+**How it showed.** An officer saved a second list over the first, and added it. Chromium then gave no verdict until all lists were taken out.
+Firefox read the second list twice, so a proof that the first had revoked turned green.
 
-**Cause.** Lists add up, and the page read each from disk for every verdict. Chromium refuses to read a file that has changed since it was chosen.
+**Cause.** Lists add up, and the page read each from disk for every verdict.
 
-**Fix.** The page copies each list when it is added. When one of the same name is added, the copy takes the old file's place. Until then
-the page names the file and asks for it again.
+**Fix.** Every file is copied when it is given, and only the copy is used.
 
-**Rejected.** Using the copy at once would give a green verdict from a list that is known to be out of date. Dropping the old file would lose
-another authority's list of the same name.
+**Wrong guess.** A first fix used the copy only once a file of the same name was added. Firefox still lost a list that was overwritten and not added again.
 
-**Cost.** Each list is kept in memory.
+**Cost.** Each file is kept in memory.
 
 **Test.** "a list that has changed on disk can be added again, and both versions count" in `web/test/lender.test.ts`.

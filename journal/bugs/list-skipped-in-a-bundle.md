@@ -17,4 +17,4 @@ was then trusted, and that a list with a damaged marker was still skipped. Roots
 
 **Tests.** `no_list_of_a_bundle_is_skipped`, `a_root_that_is_commented_out_is_not_read_and_one_behind_a_byte_order_mark_is`, and the joined lists in `a_chain_needs_a_current_list_of_its_issuers_and_must_be_on_none`.
 
-**Still open.** OpenSSL's description of a list is skipped whole, and so is Base64 that somebody pastes into it. `known_issue_a_list_that_is_pasted_inside_a_description_is_skipped` shows it.
+[A list that was pasted into a description](list-pasted-into-a-description.md) was skipped for longer.

@@ -2,6 +2,7 @@
 
 import { byId, fill } from "../ui/dom.js";
 import { foreign } from "../ui/text.js";
+import { copiesOf, haveSameBytes } from "./copies.js";
 
 const SLOTS = ["proof", "trust", "template", "crl"] as const;
 type Slot = (typeof SLOTS)[number];
@@ -11,10 +12,15 @@ export type Files = Record<Slot, File[]> & {
   unused: File[];
 };
 
-/** The verifier's own limit on a proof, MAX_FILE in crates/proof. A larger file isn't even read. */
-export const MAX_FILE = 192 << 20;
-
 const NONE: Files = { proof: [], trust: [], template: [], crl: [], unused: [] };
+
+/** The files as they were when the officer gave them. */
+export async function asGiven(files: Files): Promise<Files> {
+  const [proof = [], trust = [], template = [], crl = []] = await Promise.all(
+    SLOTS.map((slot) => copiesOf(files[slot])),
+  );
+  return { ...files, proof, trust, template, crl };
+}
 
 /** Calls `changed` whenever the files change. Returns what changes them. */
 export function watchFiles(changed: (files: Files) => void): (change: Partial<Files> | "none") => void {
@@ -34,30 +40,23 @@ export function watchFiles(changed: (files: Files) => void): (change: Partial<Fi
   const clear = byId("button", "no-crl");
   clear.onclick = () => take({ crl: [] });
 
-  /** Each list as it was when it was added. Chromium can't read a file once it has changed on disk. */
-  const copies = new WeakMap<File, File>();
-
-  /** Lists add up, since any of them may revoke something that the others don't, even one of the same name. */
+  /** Lists add up, since any of them may revoke something that the others don't. */
   function put(slot: Slot, chosen: File[]): void {
-    if (slot !== "crl") return take({ [slot]: chosen });
-    for (const file of chosen.filter(({ size }) => size <= MAX_FILE)) {
-      // A file that can't be read is reported by the verification.
-      file.arrayBuffer().then(
-        (bytes) => copies.set(file, new File([bytes], file.name)),
-        () => {},
-      );
-    }
-    const isAddedAgain = (old: File) => chosen.some(({ name }) => name === old.name);
-    take({ crl: [...files.crl.map((old) => (isAddedAgain(old) && copies.get(old)) || old), ...chosen] });
+    take({ [slot]: slot === "crl" ? [...files.crl, ...chosen] : chosen });
+  }
+
+  /** An unused file stays in the way until the lender leaves it out, or puts it in a box. A namesake won't do. */
+  async function clearIfSame(unused: File, boxed: File): Promise<void> {
+    const isSame = await haveSameBytes(unused, boxed).catch(() => false);
+    if (isSame) take({ unused: files.unused.filter((file) => file !== unused) });
   }
 
   function take(change: Partial<Files> | "none"): void {
     const boxed = SLOTS.flatMap((slot) => files[slot]);
-    files = change === "none" ? { ...NONE, crl: files.crl } : { ...files, ...change };
-    // An unused file stays in the way until the lender leaves it out, or puts one of that name in a box.
-    const chosen =
-      change === "none" ? [] : SLOTS.flatMap((slot) => change[slot] ?? []).filter((file) => !boxed.includes(file));
-    files = { ...files, unused: files.unused.filter(({ name }) => !chosen.some((it) => it.name === name)) };
+    files = change === "none" ? { ...NONE, crl: files.crl, unused: files.unused } : { ...files, ...change };
+    const chosen = SLOTS.flatMap((slot) => files[slot]).filter((file) => !boxed.includes(file));
+    void copiesOf([...chosen, ...files.unused]);
+    for (const unused of files.unused) for (const file of chosen) void clearIfSame(unused, file);
     for (const { slot, label, note, hint } of slots) {
       const names = files[slot].map(({ name }) => name).join(", ");
       fill(note, names ? foreign(names) : hint);

@@ -4,8 +4,9 @@ import { wrap } from "comlink";
 
 import { busy, byId, fill, h, notice } from "../ui/dom.js";
 import { foreign } from "../ui/text.js";
+import { copiesOf } from "./copies.js";
 import { chosenForm, type Demands, demands } from "./demands.js";
-import { type Files, watchFiles } from "./files.js";
+import { asGiven, type Files, watchFiles } from "./files.js";
 import { type BuiltIn, describeAdded, describeFleets } from "./fleets.js";
 import { refusal, verdict } from "./verdict.js";
 import type { Verifier } from "./worker.js";
@@ -79,8 +80,9 @@ async function check(pauseMs = 0): Promise<void> {
   }
   fill(result, busy("Checking the proof"));
   await pause(pauseMs);
+  const given = await asGiven(chosen === "template" ? files : { ...files, template: [] });
   if (turn !== latest) return;
-  const outcome = await verifier.verify(builtIn, chosen === "template" ? files : { ...files, template: [] }, asked);
+  const outcome = await verifier.verify(builtIn, given, asked);
   if (turn !== latest) return;
   const draw = (it: Judged) =>
     fill(h("div"), ...(it.failure ? refusal(it.failure) : verdict(it.value.view, asked, builtIn, it.value.inputs)));
@@ -113,8 +115,8 @@ function pause(ms: number): Promise<void> {
 const take = watchFiles((changed) => {
   files = changed;
   const fleets = builtIn?.fleets ?? [];
-  void verifier
-    .addTrust(fleets, files.trust)
+  void copiesOf(files.trust)
+    .then((trust) => verifier.addTrust(fleets, trust))
     .then((added) => fill(byId("div", "fleets"), ...describeFleets(fleets), ...describeAdded(added)));
   void check();
 });

@@ -4,8 +4,9 @@ import { init, namedServer, readTemplate, readTrust, verify } from "blindnotary"
 import { expose } from "comlink";
 
 import { attempt } from "../ui/outcome.js";
+import { MAX_FILE } from "./copies.js";
 import type { Demands } from "./demands.js";
-import { type Files, MAX_FILE } from "./files.js";
+import type { Files } from "./files.js";
 import type { BuiltIn, Fleet } from "./fleets.js";
 
 let loaded: Promise<void> | undefined;
@@ -22,7 +23,7 @@ async function load(packed: string): Promise<void> {
 
 async function add(file: File, fleets: Fleet[]): Promise<void> {
   checkSize(file);
-  const trust = await textOf(file);
+  const trust = await file.text();
   await loaded;
   const read = await readTrust(trust);
   if (fleets.some(({ root }) => root === read.root)) return void added.set(trust, { ...read, name: file.name, trust });
@@ -32,16 +33,10 @@ async function add(file: File, fleets: Fleet[]): Promise<void> {
 
 /** The options for a template. Whoever writes one can make any proof pass, so it must be built in or signed. */
 async function ownTemplate(file: File, { templates, templateKeys }: BuiltIn) {
-  const template = await textOf(file);
+  const template = await file.text();
   if (templates.includes((await readTemplate(template)).hash)) return { template };
   if (templateKeys.length > 0) return { template, templateKeys };
   throw new Error(`the template isn't known to be yours: this page wasn't built with ${file.name}`);
-}
-
-function textOf(file: File): Promise<string> {
-  return file.text().catch(() => {
-    throw new Error(`the file ${file.name} has changed or gone since it was added, so add it again`);
-  });
 }
 
 function checkSize(file: File): void {
@@ -56,7 +51,7 @@ async function read(builtIn: BuiltIn, files: Files, demands: Demands) {
   const proof = new Uint8Array(await files.proof[0]!.arrayBuffer());
   // The verifier heeds every file's revocations, so an added one can't undo any.
   const trust = [...builtIn.fleets.map((fleet) => fleet.trust), ...added.keys()];
-  const crl = files.crl.length > 0 ? await Promise.all(files.crl.map(textOf)) : undefined;
+  const crl = files.crl.length > 0 ? await Promise.all(files.crl.map((file) => file.text())) : undefined;
   const template = files.template[0] && (await ownTemplate(files.template[0], builtIn));
   const server = demands.inspect ? (demands.server ?? (await namedServer(proof, trust))) : undefined;
   const all = Object.entries({ ...demands, ...template, server, crl, cacert: builtIn.testAuthority });

@@ -13,7 +13,7 @@ import type { Page } from "puppeteer-core";
 
 import { BRANDS, Browser, choose, look, press, pressByKeyboard, see, textOf, textsOf, type } from "./browser.js";
 import { Harbor } from "./harbor.js";
-import { type Demo, startDemo, stopAll, web } from "./stage.js";
+import { type Demo, startDemo, stopAll, until, web } from "./stage.js";
 
 const LOAN = "loan-1042";
 const OPEN = "your template doesn't say what the page must look like";
@@ -361,6 +361,19 @@ for (const brand of BRANDS) {
       await drop(page, "h1", "ca.pem");
       await choose(page, "#crl", demo.file("client.toml"));
       await verdict(page, "Not used: ca.pem");
+    });
+
+    test("a dropped file stays in the way of a namesake in a box, and of starting again", async () => {
+      const page = await openAccount();
+      await drop(page, "h1", "trust.json");
+      await choose(page, "#trust", demo.file("old/trust.json"));
+      await see(page, "Also heeding the revocations in trust.json");
+      await verdict(page, "Not used: trust.json");
+      await press(page, "Start again");
+      await until("empty boxes", async () => (await textsOf(page, ".filled")).length === 0);
+      await verdict(page, "Not used: trust.json");
+      await choose(page, "#trust", demo.file("trust.json"));
+      await see(page, /^Add the proof/m);
     });
 
     test("a list of revoked certificates stays until the officer takes it out", async () => {

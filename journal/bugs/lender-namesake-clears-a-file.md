@@ -1,0 +1,14 @@
+# A file in a box cleared every dropped file of its name
+
+**Found by** a model that tested the fix in [lender-dropped-list-vanishes](lender-dropped-list-vanishes.md).
+
+**How it showed.** Two authorities' lists, both called `crl.pem`, were dropped on the lender's page. When one was put in its box the other vanished,
+and a proof that it revoked turned green. An old `trust.json` did the same to a new one, and "Start again" forgot a dropped one too.
+
+**Cause.** The page compared names.
+
+**Fix.** It compares bytes, and an unused file outlasts "Start again".
+
+**Cost.** One more click for an unwanted file of the last applicant's.
+
+**Test.** "a dropped file stays in the way of a namesake in a box, and of starting again" in `web/test/lender.test.ts`.
