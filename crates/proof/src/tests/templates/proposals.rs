@@ -828,3 +828,23 @@ fn a_trial_keeps_no_piece_of_the_authors_login() {
         judge(&drafted_with(json!({"a": field}), &[]), &[&other], &[("Funds", "Debts")]);
     }
 }
+
+#[test]
+#[should_panic(expected = "another number of rows is refused")]
+fn known_issue_a_draft_fixes_the_number_of_rows_that_are_links() {
+    let row = "<a href=/account><span>Checking</span><b class=sum>6000</b></a>";
+    let of = |count| format!("<html><h1 id=who>Ann</h1><div id=t>{}</div></html>", row.repeat(count));
+    let draft = drafted(&bounded("any", "5000"), &[&of(2)]);
+    loan(&draft, &of(2)).prove().unwrap();
+    assert!(loan(&draft, &of(3)).prove().is_ok(), "another number of rows is refused");
+}
+
+#[test]
+fn an_author_can_make_rows_of_links_by_hand() {
+    let row = |mark| format!("<a><span>Checking</span><b class='sum'>{mark}</b></a>");
+    let of = |count| format!("<html><h1 id=who>Ann</h1><div id=t>{}</div></html>", row("6000").repeat(count));
+    let mut field = bounded("any", "5000");
+    field["surroundings"] = json!(format!("<div id='t'>{{rows}}{}{{rows}}</div>", row("{value}")));
+    field["rows"] = json!(row("{text}"));
+    judge(&drafted(&field, &[]), &[&of(1), &of(3)], &[("Checking", "Loan")]);
+}
