@@ -7,7 +7,7 @@ use std::time::Duration;
 use blindnotary_wire::{ACK_STEP, HEARTBEAT};
 
 use super::health::Health;
-use super::window::{Sample, TOLERABLE, Window};
+use super::window::{Sample, Window};
 use super::{Order, Slot};
 
 /// How long a sample is. It spans a whole fast session, and several round trips of a far one.
@@ -25,8 +25,9 @@ const HEADROOM: f64 = 2.0;
 const FULL_FOR: Duration = Duration::from_secs(90);
 /// How many sessions may transfer before the link has shown anything, and how many may always join in one sample.
 const RAMP: (f64, f64) = (16.0, 12.0);
-/// The bytes a second of a weak link, 1 Mbit/s.
+/// The bytes a second of a weak link, 1 Mbit/s, and of a tolerable one.
 const WEAK: f64 = 125e3;
+const TOLERABLE: f64 = 10.0 * WEAK;
 /// How long sessions may be held back only to see whether their number matters.
 const EXPERIMENT: Duration = Duration::from_secs(3);
 /// The bytes that even a slow session may have acknowledged at once, after a lost packet or as it starts.

@@ -16,8 +16,6 @@ use super::line::Line;
 
 /// The bytes a second, for each session, below which sessions are suspiciously slow. A home link gets twice this.
 const SUSPICIOUS: f64 = 2.5e6;
-/// The bytes a second for each session that a full link's window makes for in one step.
-pub(super) const TOLERABLE: f64 = SUSPICIOUS / 2.0;
 /// The fewest sessions whose slowness starts an experiment.
 const CROWD: f64 = 8.0;
 /// The factor by which the window moves.
@@ -163,15 +161,11 @@ impl Window {
         }
         let limit = self.limit.unwrap_or(f64::INFINITY);
         if is_slow && !self.sessions_matter && sample.running > LEAST {
-            // On a link that is known to be full, each step that is too small lets more sessions meet their banks.
-            let step = if self.is_full() { (TOLERABLE / pace).max(STEP) } else { STEP };
-            self.limit = Some((limit.min(sample.running) / step).max(LEAST));
+            self.limit = Some((limit.min(sample.running) / STEP).max(LEAST));
             self.unneeded = 0;
         } else if is_binding || self.unneeded < UNNEEDED {
-            // An experiment that has shown nothing is undone faster, since it delays newcomers. A full link's window
-            // grows from its own size, since held sessions count as running while their sockets empty.
-            let wanted =
-                if self.is_full() { limit.min(sample.running) } else { sample.running + sample.held / 2.0 };
+            // An experiment that has shown nothing is undone faster, since it delays newcomers.
+            let wanted = sample.running + if self.is_full() { 0.0 } else { sample.held / 2.0 };
             self.limit = self.limit.map(|limit| limit.max(wanted * STEP));
             self.unneeded = if is_binding { 0 } else { self.unneeded + 1 };
         } else {
