@@ -26,33 +26,36 @@ their total is noisy. The window then fell to three, the evicted asked again, an
 60 Mbit/s, and halving the window 30 s. Counting only totals over 33 Mbit/s as evidence kept five runs on weak links clear, but so were the controls,
 and it missed a slowed link in one run of two.
 
-**Fix.** Three parts.
+**Fix.** Two parts.
 
 - A crowd is let onto the link over a few seconds: 16 sessions, and then 12 more each second unless the total shows room for more. So the link is seen
-  to be full with 30 or 40 sessions on it, and not 100.
+  to be full with 30 or 40 sessions on it, and not 100. The first sample leaves the fitted line.
 - The verdict needs a line through all remembered samples to agree, and ends when that line clearly shows a total in proportion to the crowd. Before, any one
   pair of 30 noisy samples was evidence.
-- With that, the faster window is back. Held sessions still wait 3 s before they can be evicted.
 
-We chose the constants on four seeds. These are the worst of eight others, before and after: the longest wait, and the goodput.
+We chose the constants on four seeds, and compared the last candidates on these eight. Each cell has the longest wait and the least goodput, before and after.
 
 | Mbit/s | 20 | 40 | 60 | 100 | 250 |
 |---|---|---|---|---|---|
-| Steady | 58 s, 80% → 23 s, 87% | 52, 87 → 25, 94 | 37, 91 → 17, 95 | 31, 94 → 15, 97 | 19, 98 → 12, 98 |
-| With bytes in held sockets | 99, 0 → 99, 7 | 91, 52 → 26, 92 | 63, 86 → 16, 92 | 38, 93 → 15, 95 | 22, 97 → 13, 98 |
-| Unsteady too | 97, 0 → 97, 80 | 99, 0 → 21, 87 | 99, 7 → 25, 87 | 80, 60 → 21, 92 | 27, 93 → 14, 95 |
-| Acknowledged in bunches | 94, 0 → 99, 57 | 99, 0 → 65, 87 | 98, 42 → 39, 92 | 93, 0 → 25, 93 | 92, 30 → 16, 96 |
+| Steady | 58 s, 80% → 50 s, 90% | 52, 87 → 24, 94 | 37, 91 → 25, 95 | 31, 94 → 18, 96 | 19, 98 → 14, 98 |
+| With bytes in held sockets | Stalls | 91, 52 → 27, 92 | 63, 86 → 27, 94 | 38, 93 → 19, 96 | 22, 97 → 14, 98 |
+| Unsteady too | Stalls | 99, 0 → 82, 57 | 99, 7 → 47, 88 | 80, 60 → 25, 92 | 27, 93 → 19, 94 |
+| Acknowledged in bunches | Stalls | 99, 0 → 76, 89 | 98, 42 → 45, 92 | 93, 0 → 32, 93 | 92, 30 → 17, 96 |
 
-In 64 runs of weak links that acknowledge in bunches, refusals fell from 3,424 to 716 and evictions from 1,169 to 521. With even acknowledgements there were none, before or after.
+In 64 runs of weak links that acknowledge in bunches, refusals fell from 3,424 to 721 and evictions from 1,169 to 480. With even acknowledgements there were none, before or after.
 
-**Also tried.** A ramp that begins at 8 ended every stall, but held back an ordinary growing crowd. Fitting the second line through logarithms, like the first, stalled
+**The faster window, again.** With the surer verdict we put it back, and the simulation's floods were better still. A model then tested that with real TCP. In seven heavy floods at 40
+and 60 Mbit/s, stalls fell from 4 to 2 and proofs rose from 201 to 376. At 1 and 3 Mbit/s no borrower failed. But of 653 at 0.5 Mbit/s, 51 were unfinished after 200 s, against 5. So it is out again.
+Without it, 23 of 162 such borrowers failed or were unfinished, against 34 before the fix, in four runs side by side. The real floods weren't run again.
+
+**Also tried.** A ramp that begins at 8 ended every simulated stall, but held back an ordinary growing crowd. Fitting the second line through logarithms, like the first, stalled
 at 40 Mbit/s. The ramp alone left stalls up to 60 Mbit/s.
 
-**Cost.** A burst of over 16 borrowers at a notary that has been quiet waits a second or two longer. Among weak links, a newcomer's longest wait went from 6 to 7 s,
-and to 13 s where they acknowledge in bunches.
+**Cost.** In bursts of 40 to 100 borrowers at a quiet notary, the longest wait grew by 0.2 to 1.2 s. Among weak links, a newcomer's longest wait went from 6 to 7 s in simulation.
 
-**What remains.** At 60 Mbit/s and under, a flood's first sessions can still pass the 25 s. At 20 Mbit/s the link can stall: the sockets of 16 held sessions alone take
-seconds to empty. `bandwidth_mbit` avoids both.
+**What remains.** Under 100 Mbit/s, a flood's first sessions can still pass the 25 s, and at 40 or less the link can stall. On a real link, one fast session can wipe the ramp's evidence.
+`bandwidth_mbit` avoids both.
 
-**Tests.** `a_floods_first_sessions_do_not_overfill_a_narrow_link`, `a_flood_does_not_stall_an_unsteady_link_of_40_mbit` and
-`a_noisy_total_shows_a_full_link_only_if_it_does_not_follow_the_crowd`, each seen to fail before. Expected to fail: `known_issue_a_flood_stalls_a_narrow_link_that_is_unsteady`.
+**Tests.** `a_floods_first_sessions_do_not_overfill_a_link_of_100_mbit`, `a_flood_does_not_stall_an_unsteady_link_of_60_mbit` and
+`a_noisy_total_shows_a_full_link_only_if_it_does_not_follow_the_crowd`. Expected to fail: `known_issue_a_floods_first_sessions_overfill_a_narrow_link` and
+`known_issue_a_flood_stalls_a_narrow_link_that_is_unsteady`.

@@ -10,7 +10,7 @@ then doubted its leader. But an abort takes effect only at the task's next wait.
 own route for the leader's, and ended the doubt. That very answer is what makes the address be dropped, so the two often ran together. Appends
 then worked on a route that nobody polled, and the log counted as unreachable until the next election.
 
-We found this by reading, from the odd pair of symptoms, and never caught a real node in that state. The test forces it, and shows the same symptom.
+We found this by reading, from the odd pair of symptoms, and never caught a real node in that state. The test forces it, and shows the same symptom. A model that then tested it saw no node stick in 66 changes of leader, with the fix or without.
 
 **Wrong guess.** That the tester's proxies were left broken when it [ran out of files](fault-tester-runs-out-of-files.md).
 
