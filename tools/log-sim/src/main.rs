@@ -99,6 +99,9 @@ enum Command {
         /// The share of the regions' distances, in percent
         #[arg(long, default_value_t = 100)]
         distance: u64,
+        /// The usual time of a sync on every replica, in ms
+        #[arg(long, default_value_t = 2)]
+        sync: u64,
         #[arg(long, default_value_t = 0)]
         seed: u64,
         /// What to log on the way
@@ -142,8 +145,8 @@ fn main() -> Result<()> {
                 None => scenario::random(folder, choice.only).await,
             })
         }
-        Command::Pause { loss, lasts, distance, seed, log } => {
-            simulate(seed, 2, log, move |folder| pause::measure(folder, loss, lasts, distance))
+        Command::Pause { loss, lasts, distance, sync, seed, log } => {
+            simulate(seed, 2, log, move |folder| pause::measure(folder, loss, lasts, distance, sync))
         }
         Command::LateStatus => simulate(0, 2, None, late_status::observe),
         Command::Regions { sites, seed } => simulate(seed, 1, None, |folder| {

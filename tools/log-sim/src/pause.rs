@@ -35,10 +35,16 @@ pub enum Loss {
 
 /// Gives the number of new terms, and when the first began, when a leader had committed a batch, and when the last
 /// notary had a receipt. Then comes the longest that any session waited for its two receipts.
-pub async fn measure(folder: PathBuf, loss: Loss, for_ms: u64, distance_percent: u64) -> String {
+pub async fn measure(
+    folder: PathBuf,
+    loss: Loss,
+    for_ms: u64,
+    distance_percent: u64,
+    sync_ms: u64,
+) -> String {
     lay_out(distance_percent, 2);
     let run = Run::start(
-        Fleet::found(&folder, &[0, 0, 1, 1, 2], 2),
+        Fleet::found(&folder, &[0, 0, 1, 1, 2], sync_ms),
         &[0, 1, 2],
         Work { gap_ms: 55, varied: false },
     );

@@ -133,6 +133,24 @@ fn one_election_follows_a_loss_and_every_region_soon_has_receipts() {
 }
 
 #[test]
+fn one_election_follows_a_loss_though_every_sync_is_slow() {
+    for (loss, sync) in [("kill", "150"), ("kill", "250"), ("freeze", "150"), ("freeze", "250")] {
+        for seed in ["0", "1", "2"] {
+            let line = simulate(&["pause", loss, "--distance", "0", "--sync", sync, "--seed", seed]);
+            assert!(figure(&line, "terms") == 1 && figure(&line, "leads") > 0, "{loss}, {sync} ms: {line}");
+        }
+    }
+}
+
+/// An election takes at least five syncs, one after another.
+#[test]
+#[should_panic(expected = "the log pauses for under 2 s")]
+fn known_issue_a_frozen_leader_costs_over_two_seconds_if_every_sync_is_slow() {
+    let line = simulate(&["pause", "freeze", "--distance", "0", "--sync", "250"]);
+    assert!(figure(&line, "leads") < 2000, "the log pauses for under 2 s: {line}");
+}
+
+#[test]
 fn a_short_freeze_or_cut_brings_no_election() {
     for (loss, distance) in [("freeze", "0"), ("freeze", "100"), ("cut", "0"), ("cut", "100")] {
         let line = simulate(&["pause", loss, "--lasts", "300", "--distance", distance]);

@@ -4,8 +4,11 @@
 //! and the later one may unseat the winner. So followers that have lost their leader take turns instead, in an order
 //! that each works out from the others' greetings. Nothing here bears on safety: a follower that stands first asks
 //! whether a quorum would vote for it, and the votes follow Raft's rules. The timer serves in all other cases.
+//!
+//! An election takes several syncs, and each new term adds more on every replica. So nobody stands while one that it has
+//! voted in may still succeed.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{cmp::Reverse, ops::Range, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use openraft::{Instant as _, raft::TransferLeaderRequest};
@@ -16,6 +19,7 @@ use crate::{
     consensus::settings::{LEASE, Raft},
     protocol::{peer::Health, status::State},
     raft::types::{RaftId, Vote},
+    store::raft_log::{Pace, RaftLog},
 };
 
 const LOOK: Duration = Duration::from_millis(10);
@@ -24,7 +28,7 @@ const OVERDUE: Duration = Duration::from_millis(150);
 /// The silence after which the first in line stands, on one site. Farther away it is shorter by one and a half round
 /// trips: one passes before its question is answered, and a far leader's lease lapses sooner, after which it goes quiet.
 const SILENCE: Duration = Duration::from_millis(770);
-/// The time between two turns, on top of the way to a quorum.
+/// The time between two turns, on top of the way to a quorum and the sync of a candidate's own vote.
 const TURN: Duration = Duration::from_millis(80);
 /// How often a follower asks once its turn has come. The others' leases may end a little after its own.
 const AGAIN: Duration = Duration::from_millis(50);
@@ -32,17 +36,37 @@ const AGAIN: Duration = Duration::from_millis(50);
 const PRESENT: Duration = Duration::from_millis(400);
 /// Round trips to a quorum are compared in steps of this size, so that noise doesn't change the order.
 const STEP_MS: u32 = 25;
+/// How many syncs' time an election gets after this replica's vote. It is drawn at random, so that few stand together.
+const SYNCS: Range<f32> = 4.0..8.0;
 
-pub(super) async fn run(core: Arc<Core>) {
+/// Gives each election the time that its syncs need.
+struct Patience {
+    log: RaftLog,
+    /// The vote for which a number of syncs has been drawn, and that number.
+    drawn: Option<(Instant, f32)>,
+}
+
+impl Patience {
+    /// Whether the election that this replica last voted in may still be waiting for disks.
+    fn lasts(&mut self) -> bool {
+        let pace @ Pace { voted: Some(voted), .. } = self.log.pace() else { return false };
+        self.drawn.take_if(|(of, _)| *of != voted);
+        let (_, syncs) = *self.drawn.get_or_insert_with(|| (voted, rand::random_range(SYNCS)));
+        voted.elapsed() < pace.sync().mul_f32(syncs)
+    }
+}
+
+pub(super) async fn run(core: Arc<Core>, log: RaftLog) {
+    let mut patience = Patience { log, drawn: None };
     loop {
         sleep(LOOK).await;
         let Ok(raft) = core.raft() else { continue };
         let may_stand = may_stand(&core).await && !core.fitness.lock().abstains();
         let followed = followed(&core).filter(|(_, silence)| may_stand && *silence < FRESH);
-        raft.runtime_config().elect(may_stand && followed.is_none());
+        raft.runtime_config().elect(may_stand && followed.is_none() && !patience.lasts());
         match followed {
             Some((_, silence)) if silence < OVERDUE => sleep(OVERDUE - silence).await,
-            Some((leader, _)) => succeed(&core, raft, leader).await,
+            Some((leader, _)) => succeed(&core, raft, leader, &mut patience).await,
             None => {}
         }
     }
@@ -60,7 +84,7 @@ fn followed(core: &Core) -> Option<(Vote, Duration)> {
 }
 
 /// Stands in its turn, until `leader` is heard again or replaced, or the turns have come to nothing.
-async fn succeed(core: &Core, raft: &Raft, leader: Vote) {
+async fn succeed(core: &Core, raft: &Raft, leader: Vote, patience: &mut Patience) {
     let id = leader.leader_id.node_id;
     let silence = || {
         let (vote, silence) = followed(core)?;
@@ -72,7 +96,8 @@ async fn succeed(core: &Core, raft: &Raft, leader: Vote) {
         let (ahead, round_trip) = place_in_line(core, id);
         let overdue = silence.checked_sub(SILENCE.saturating_sub(round_trip * 3 / 2).max(LEASE));
         let waited = exited.map(|at| at.elapsed()).max(overdue);
-        let stands = waited >= Some((TURN + round_trip / 2) * ahead) && may_stand(core).await;
+        let turn = TURN + round_trip / 2 + patience.log.pace().sync() * 2;
+        let stands = waited >= Some(turn * ahead) && may_stand(core).await && !patience.lasts();
         if stands {
             raft.trigger().elect(true).await.ok();
         }

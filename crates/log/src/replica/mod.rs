@@ -198,8 +198,8 @@ impl Replica {
         tasks.spawn(restore::watch(core.clone(), config.data_dir.clone(), folder.superseded.is_some()));
         let stamp = Stamp::of(&config, core.id.seat());
         tasks.spawn(recovery::await_floor(core.clone(), folder.raft_log.clone(), stamp));
+        tasks.spawn(election::run(core.clone(), folder.raft_log.clone()));
         tasks.spawn(recovery::recover(core.clone(), folder.raft_log, folder.machine));
-        tasks.spawn(election::run(core.clone()));
         tasks.spawn(issuer::run(core.clone(), submissions));
         tasks.spawn(signer.gather());
         tasks.spawn(cosigning::share(core.clone(), to_share));

@@ -4,6 +4,7 @@
 //! memory at once, so a leader sends them to its followers while its own disk is still busy.
 
 mod journal;
+mod pace;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -20,9 +21,10 @@ use openraft::{
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use self::journal::{Journal, Place, Record, State, entry_count};
+pub(crate) use self::pace::Pace;
 use super::{
     files::{self, damaged},
     jobs::Jobs,
@@ -61,6 +63,7 @@ struct Shared {
     purged_files: Mutex<VecDeque<PathBuf>>,
     disk: Mutex<Disk>,
     memory: Mutex<Memory>,
+    pace: Mutex<Pace>,
 }
 
 #[derive(Default)]
@@ -117,6 +120,7 @@ impl RaftLog {
             purged_files: Mutex::default(),
             disk,
             memory,
+            pace: Mutex::default(),
         })))
     }
 
@@ -125,6 +129,10 @@ impl RaftLog {
         let Memory { state, places, tail } = &*self.0.memory.lock();
         let unwritten = tail.values().next_back().map(|batch| batch.log_id);
         unwritten.or(places.values().next_back().map(|place| place.log_id)).or(state.purged)
+    }
+
+    pub fn pace(&self) -> Pace {
+        *self.0.pace.lock()
     }
 
     /// Checks that the log has every batch after the ledger's snapshot, which covers up to `applied`.
@@ -234,11 +242,12 @@ impl RaftLog {
 
 impl Shared {
     fn start_draining(self: Arc<Self>) {
-        self.jobs.clone().start(move || self.drain());
+        let begun = Instant::now();
+        self.jobs.clone().start(move || self.drain(begun));
     }
 
     /// Does the writes that have queued up, and leaves later ones to another job.
-    fn drain(self: Arc<Self>) {
+    fn drain(self: Arc<Self>, begun: Instant) {
         let (writes, callbacks): (Vec<_>, Vec<_>) = {
             let mut queue = self.queue.lock();
             queue.weight = 0;
@@ -251,6 +260,7 @@ impl Shared {
             }
             (disk.failure.clone(), !disk.purged_files.is_empty())
         };
+        self.pace.lock().note_write(begun.elapsed());
         for done in callbacks {
             done(failure.clone().map_or(Ok(()), |why| Err(io::Error::other(why))));
         }
@@ -365,6 +375,7 @@ impl RaftLogStorage<Types> for RaftLog {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.0.pace.lock().voted = Some(Instant::now());
         self.write(Write::Vote(*vote)).await?;
         self.0.memory.lock().state.vote = Some(*vote);
         Ok(())
