@@ -11,4 +11,8 @@ have listened.
 **Fix.** A replica that hears only outsiders tells them too, and a log without a leader takes an address from a seat of any history. An empty replica no
 longer warns that a restore has parted it from the others. It costs nothing.
 
-**Test.** `a_restored_log_without_a_leader_finds_an_empty_seat_at_a_new_address` in `crates/log/tests/cluster/restore.rs`.
+**A second form.** The simulation found it once its runs began with a restore. An empty replica whose file had an old address for another seat heard no
+quorum, and outsiders show no roster, so it never joined. One serving replica's word now gives an empty folder a later history.
+
+**Tests.** `a_restored_log_without_a_leader_finds_an_empty_seat_at_a_new_address` and
+`an_empty_replica_joins_a_restored_log_though_it_has_an_old_address_for_another_seat` in `crates/log/tests/cluster/restore.rs`.

@@ -158,7 +158,10 @@ pub(crate) fn change(
     let has_quorum = |of: &Lineage| {
         heard.values().filter(|other| !other.is_empty && other.lineage.is_same(of)).count() >= quorum
     };
-    let serving = heard.values().find(|other| other.serves && has_quorum(&other.lineage));
+    // An empty folder has nothing to lose, and no roster from which to learn where the rest of a quorum has moved.
+    let suffices =
+        |other: &Outsider| has_quorum(&other.lineage) || own.is_empty && other.outdates(&own.lineage);
+    let serving = heard.values().find(|other| other.serves && suffices(other));
     let Lineage::Adopted { copy, token } = own.lineage else {
         let serving = serving?.lineage.clone();
         // An earlier history may have resumed without hearing of this one. It stops once it does.

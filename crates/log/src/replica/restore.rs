@@ -24,7 +24,7 @@ pub(super) async fn watch(core: Arc<Core>, path: PathBuf, mut is_recorded: bool)
     let halt = loop {
         if let Some(later) = core.peers.later.get().cloned() {
             if !is_recorded {
-                tracing::warn!("another seat holds a later restore of the log, so this history has ended");
+                missed(&core).inspect(|why| tracing::warn!("{why}"));
                 let path = path.clone();
                 if let Err(error) = core.ledger.jobs.run(move || superseded::write(&path, &later)).await {
                     break Halt::storage(error);
@@ -60,7 +60,9 @@ pub(super) async fn watch(core: Arc<Core>, path: PathBuf, mut is_recorded: bool)
 
 /// Why a replica waits, if that is because of a restore which its folder has missed.
 pub(super) fn missed(core: &Core) -> Option<&'static str> {
-    if core.peers.is_outdated() {
+    if core.to_outsiders().is_empty {
+        None
+    } else if core.peers.is_outdated() {
         Some("recovering: a later restore has ended this folder's history; put the restored folders back")
     } else if core.provenance == Provenance::Replaced && core.caught_up.get().is_none() {
         Some("recovering: this folder is from before this host's last --adopt; put the restored one back")

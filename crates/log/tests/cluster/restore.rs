@@ -380,6 +380,22 @@ async fn a_restored_log_without_a_leader_finds_an_empty_seat_at_a_new_address() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_empty_replica_joins_a_restored_log_though_it_has_an_old_address_for_another_seat() {
+    let (mut cluster, issued) = backed_up_log(3).await;
+    restore(&mut cluster, 0, 0..3).await;
+    cluster.await_leader().await;
+    // Its new Raft id puts its address into the roster.
+    cluster.wipe(2);
+    cluster.boot(2);
+    cluster.await_leader().await;
+    let issued = [issued, cluster.notary().await.issue(1).await].concat();
+    cluster.wipe(1);
+    cluster.nodes[1].config.replicas[2] = free_address().to_string();
+    cluster.boot(1);
+    cluster.verify(&issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_power_cut_that_damages_fewer_than_half_of_the_folders_halts_nothing() {
     for seats in [3, 5] {
         let (mut cluster, issued) = backed_up_log(seats).await;
