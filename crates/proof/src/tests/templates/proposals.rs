@@ -848,3 +848,18 @@ fn an_author_can_make_rows_of_links_by_hand() {
     field["rows"] = json!(row("{text}"));
     judge(&drafted(&field, &[]), &[&of(1), &of(3)], &[("Checking", "Loan")]);
 }
+
+#[test]
+fn no_pattern_shows_a_hidden_amounts_digit_that_is_a_reference() {
+    let body = "<html><h1 id=who>Ann</h1><p><b id=b>$&#55;,&#51;&#57;&#x31;.&#48;&#48;</b></p></html>";
+    let prove = |inner: &str| {
+        let around = format!("<p><b id='b'>{inner}</b></p>");
+        let field =
+            json!({"select": "#b", "amount": "$1,234.56", "at_least": "5000", "surroundings": around});
+        loan(&drafted(&field, &[]), body).prove()
+    };
+    for inner in ["$7,{value}", "{value}.00"] {
+        refused(prove(inner), Kind::Disclosure, "digits of an amount");
+    }
+    prove("${value}").unwrap();
+}
