@@ -5,8 +5,8 @@ ended, so the old keys of a majority of seats could sign for [a session of any d
 
 ## Where the date is
 
-`revoke` writes it into `trust.json`, under `shut_out`, once it has the log's receipt for the revocation. It is the later
-of the log's time and the operator's clock.
+`revoke` writes it into `trust.json`, under `shut_out`, once it has the log's receipt for the revocation. It is the latest
+of the log's time, the operator's clock and [any logged proof's date](bugs/shut-out-dates-and-wrong-clocks.md).
 
 | Rejected | Why |
 |---|---|
@@ -37,8 +37,8 @@ stricter rule spares every honest receipt.
 - Old keys add up with one that is in use, or that has no date yet. `--compromised-since` ends that for a key that
   wasn't erased. `known_issue_retired_keys_and_one_in_use_add_up_to_a_quorum` in `crates/trust/tests/evidence.rs` shows it.
 - Old keys can sign for a session up to an hour after the last of them left. A lender's limit on age ends that a day
-  later. The hour allows for replicas whose clocks had been ahead; a proof that was dated further ahead, before a
-  `log reset-time`, is refused once all its signers have left.
+  later. The hour allows for clocks that had been ahead, in a proof that a restore has since lost. If the log holds a proof that
+  was dated further ahead, before a `log reset-time`, old keys can sign up to that date.
 - A fleet whose *majority* runs on old keys again is just what the thief sets up, so its new proofs are refused by lenders
   who have the dates. That takes hosts that were restored with their keys, or hosts that were retired while they were cut
   off and went on serving. `revoke --publish` drops the date of each key that the log lets in, and sets a later one when

@@ -122,10 +122,11 @@ impl Trust {
         Ok(())
     }
 
-    /// Notes that the log had shut these revoked replicas out by `time_ms`. One that has a date keeps it.
+    /// Notes that the log had shut these revoked replicas out by `time_ms`. One that has an earlier date keeps it.
     pub fn date_shut_out(&mut self, replicas: &HashSet<PublicKey>, time_ms: u64) {
         for revocation in self.revocations.iter().filter(|revocation| replicas.contains(&revocation.key)) {
-            self.shut_out.entry(revocation.key).or_insert(Rfc3339(time_ms));
+            let date = self.shut_out.entry(revocation.key).or_insert(Rfc3339(time_ms));
+            date.0 = date.0.min(time_ms);
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use blindnotary_log::{Load, LogClient, REPORT_INTERVAL, Replica, ReplicaConfig, WallClock};
 use blindnotary_net::{Credentials, disk};
-use blindnotary_trust::{Role, Root};
+use blindnotary_trust::{Entry, Role, Root, Scope, SessionId, SigningKey, Trust};
 use blindnotary_wire::Reason;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -68,6 +68,50 @@ async fn no_session_is_admitted_while_the_replicas_clocks_have_taken_log_time_ah
     until("log time is reset", async || stage.run(&["log", "reset-time", "--dir", "."]).code == 0).await;
     stage.until_ready(NOTARY).await;
     assert!(is_true(stage.proved().await.capture.attestation.session.time_ms()));
+}
+
+/// One of the two keys was first dated by a clock that was a year ahead.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn former_replicas_are_dated_by_the_latest_proof_whatever_the_clocks_once_said() {
+    let mut stage = Stage::new(1, &[]);
+    let skew_ms = Arc::default();
+    let _replicas = run_replicas(&mut stage, &clock(&skew_ms)).await;
+    let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
+    let log = LogClient::connect(&stage.config.replicas, &notary);
+    skew_ms.store(5 * HOUR_MS, Relaxed);
+    until("log time is ahead", async || log.now_ms().is_some_and(|now_ms| !is_true(now_ms))).await;
+    let (key, deadline) = (SigningKey::generate(notary.identity()), Instant::now() + PATIENCE);
+    log.append(&Entry::KeyRegistered(Box::new(key.certificate().clone())), deadline).await.unwrap();
+    let session = SessionId::mint(log.now_ms().unwrap(), notary.certificate().node_id());
+    log.commit(session, [1; 32], deadline).await.unwrap();
+    log.append(&key.attest(session, [1; 32]), deadline).await.unwrap();
+    skew_ms.store(0, Relaxed);
+    until("log time is reset", async || stage.run(&["log", "reset-time", "--dir", "."]).code == 0).await;
+
+    let root =
+        Root::new(disk::read_key(&stage.cluster.path("root.key")).unwrap(), "local-cluster", 3).unwrap();
+    let former =
+        [0, 1].map(|seat| root.enroll(&format!("former-{seat}"), Role::Replica, Some(seat)).unwrap());
+    let former = former.each_ref().map(|replica| replica.certificate());
+    let dated = |both_ms: &[u64]| {
+        let mut trust = Trust::new(root.key());
+        trust.add_revocations(former.map(|replica| root.revoke(replica, Scope::Retired))).unwrap();
+        former
+            .iter()
+            .zip(both_ms)
+            .for_each(|(it, &time_ms)| trust.date_shut_out(&[it.key()].into(), time_ms));
+        trust
+    };
+    for revocation in dated(&[]).revocations() {
+        log.append(&Entry::Revocation(Box::new(revocation.clone())), Instant::now() + PATIENCE)
+            .await
+            .unwrap();
+    }
+    stage.write("trust.json", &dated(&[session.time_ms() + 365 * 86_400_000]).to_json());
+    until("it is published", async || stage.run(&["revoke", "--dir", ".", "--publish"]).code == 0).await;
+    let published =
+        Trust::from_json(&std::fs::read_to_string(stage.cluster.path("trust.json")).unwrap()).unwrap();
+    assert_eq!(published.issued_at(0), dated(&[session.time_ms(); 2]).issued_at(0));
 }
 
 /// Here the machine's clock plays the wrong one, and all the others are three minutes ahead of it.
