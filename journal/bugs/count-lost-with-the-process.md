@@ -12,8 +12,17 @@ borrower who ended a stalled run with Ctrl-C, and got no advice at all.
 | Risk | Rule |
 |---|---|
 | A trace of each login | A run that loses nothing deletes its file. The others hold no host, and only their owner can read them |
-| A hash that gives a secret away | Only random values are hashed, and never a password, even beside them |
-| Refusing a borrower who did log in afresh | Nothing is stored unless the login is surely among those values, and all of them must match. A file is locked while its run lives, so sessions under way don't count against others |
+| A hash that gives a secret away | Only values that look random are hashed, and none that is text in Base64. A token that is itself a hash of a password can't be told |
+| Refusing a borrower who did log in afresh | Nothing is stored unless the login is surely among those values. A file is locked while its run lives, so sessions under way don't count against others |
+
+**What our first version got wrong.** A model that tested it found these, and none was released:
+
+| It | Now |
+|---|---|
+| Took any token with a secret's name for the login, so a device's token refused a new password or code for a day | The name must mean a login. Unless that is a cookie, a short secret beside it stores nothing |
+| Hashed Basic credentials in Latin-1, unpadded or escaped, and the tester recovered the password | Any Base64 of text counts as a password |
+| Stored failures that advised `give_up`, so three runs with a forgotten `--cacert` spent a token | Those are forgotten. A refusal names the folder |
+| Lost a session cookie's count when any other random cookie changed | Such a login is hashed alone |
 
 **What has no fix.** To know a password or a PIN again, a process must find something on the disk that tests it, and whoever
 reads that can search for the secret. A count for the whole bank needs no hash, but refuses the next login too. The packages
@@ -24,4 +33,4 @@ holds the bound. `known_issue_a_password_keeps_its_count_in_the_next_process` sh
 until they end.
 
 **Tests.** `crates/cli/tests/prove/losses.rs`. `a_login_keeps_its_count_in_the_next_process` was expected to fail before the
-fix, and did. Other tests of the command use one login through many faults, so their rig clears the count before each run.
+fix, and did. The tests of the first version's mistakes were seen to fail on it. Other tests of the command use one login through many faults, so their rig clears the count before each run.

@@ -20,7 +20,8 @@ use crate::{
     curl::{RequestArgs, Sources},
     disclosure,
     failure::{Failure, Party},
-    files, losses,
+    files,
+    losses::Losses,
     output::{Output, escape},
     resolve::{HostPort, ServerArgs},
 };
@@ -199,7 +200,12 @@ impl Args {
         files::check_outputs(sources.paths().chain(named), [&self.proof].into_iter().chain(&self.keep))?;
         let spinner = if self.silent { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
         let reached = Arc::new(Reached::default());
-        let client = self.client()?.on_progress(observer(spinner.clone(), self.silent, reached.clone()));
+        let losses = Losses::default();
+        let client = self.client()?.budgets(losses.budgets()).on_progress(observer(
+            spinner.clone(),
+            self.silent,
+            reached.clone(),
+        ));
 
         spinner.enable_steady_tick(Duration::from_millis(100));
         let outcome = crate::block_on(async {
@@ -210,10 +216,9 @@ impl Args {
         spinner.finish_and_clear();
         outcome?.map_err(|error| {
             let kept = error.kept().map_or(Ok(()), |kept| self.keep(kept, output));
+            let remarks = losses.conclude(&error).into_iter().chain(kept.err().map(|unkept| unkept.message));
             let mut failure = Failure::from(error);
-            if let Err(unkept) = kept {
-                failure.message += &format!("; {}", unkept.message);
-            }
+            failure.message.extend(remarks.map(|remark| format!("; {remark}")));
             failure
         })
     }
@@ -236,7 +241,7 @@ impl Args {
         if self.request.only_tls13 {
             client = client.only_tls13();
         }
-        Ok(client.roots(self.server.roots()?).retry_for(self.retry_max_time).budgets(losses::budgets()))
+        Ok(client.roots(self.server.roots()?).retry_for(self.retry_max_time))
     }
 
     fn keep(&self, capture: &Kept, output: &Output) -> Result<(), Failure> {

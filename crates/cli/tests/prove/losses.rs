@@ -103,10 +103,42 @@ fn no_hash_of_a_password_is_stored_nor_one_that_a_fresh_login_would_have() {
         ["-H", &format!("X-Api-Key: {random}")],
         ["-b", &format!("device_token={random}; sid=4711")],
         ["-b", &format!("device={random}; who=4711")],
+        ["-b", &format!("device_token={random}; CFTOKEN=4711")],
+        ["-H", &format!("X-Device-Token: {random}")],
+        // `annabel.lee:Pässwort-1987` in Latin-1, and then `annabel.lee|1234` with and without its padding.
+        ["-H", "Authorization: Basic YW5uYWJlbC5sZWU6UORzc3dvcnQtMTk4Nw=="],
+        ["-b", "auth=YW5uYWJlbC5sZWV8MTIzNA%3D%3D"],
+        ["-H", "X-Auth-Token: YW5uYWJlbC5sZWV8MTIzNA"],
     ] {
         stage.prove_url(&stage.bank.url(CUT), &flags, "").failed(1, "server");
         assert!(stage.stored_losses().is_empty(), "{flags:?}");
     }
+    let beside_a_key = ["-H", &format!("Authorization: Bearer {random}"), "-H", "X-OTP: 123456"];
+    stage.prove_url(&stage.bank.url(CUT), &beside_a_key, "").failed(1, "server");
+    assert!(stage.stored_losses().is_empty());
+}
+
+#[test]
+fn a_login_in_a_cookie_keeps_its_count_while_another_cookie_changes() {
+    let stage = Stage::keeping_losses();
+    let mut runs = (0..).map(|run| stage.prove(CUT, &["-b", &format!("__cf_bm=Zq81kd0Pw7Lm3Xv9Tb5Rc{run}")]));
+    runs.nth(2).unwrap().failed(1, "server");
+    assert_eq!(runs.next().unwrap().refused(1, LOSSES)["kind"], "login_spent");
+}
+
+/// In TLS 1.3 the certificate comes after the key exchange has begun.
+#[test]
+fn a_failure_that_asks_for_no_new_login_is_not_held_against_the_next_run() {
+    let mut stage = Stage::keeping_losses();
+    stage.write("old-ca.pem", stage.bank.ca_pem());
+    stage.change_bank("--key p256 --only tls13");
+    let (url, resolve) = (stage.bank.url("/api/accounts"), stage.bank.resolve());
+    let flags = ["prove", &url, "-b", &stage.login.cookie, "--resolve", &resolve, "--cacert", "old-ca.pem"];
+    for _ in 0..Budget::LIMIT {
+        let ran = stage.run(&[&flags[..], &["--reveal", "body", "-o", "page.proof"]].concat());
+        assert_ne!(ran.failed(1, "server")["advice"], "log_in_again");
+    }
+    assert!(stage.prove("/api/accounts", &[]).ok()["advice"].is_null());
 }
 
 #[test]

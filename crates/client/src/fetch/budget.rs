@@ -267,8 +267,8 @@ type Resume = dyn Fn(&[u8; 32]) -> Budget + Send + Sync;
 
 impl Budgets {
     /// Budgets that outlive their program. `resume` makes the budget of a login that is new to them, with
-    /// [`Budget::resume`] and [`Budget::on_change`]. It gets a hash of the request's random values, which is safe to
-    /// store. A login that is only a password, a PIN or a value with an innocent name has none, and starts afresh.
+    /// [`Budget::resume`] and [`Budget::on_change`]. It gets a hash of values that look random; keep that private. A
+    /// password has none, nor has a value whose name doesn't say that it is a login, so those start afresh.
     pub fn resumed_by(resume: impl Fn(&[u8; 32]) -> Budget + Send + Sync + 'static) -> Self {
         Self { resume: Some(Arc::new(resume)), ..Self::default() }
     }

@@ -4,11 +4,15 @@
 //! whenever one changes. One that goes by a value which several people send refuses them all. Only names tell the
 //! two apart, and where they leave doubt the count is shared.
 
-use base64::{Engine, prelude::BASE64_STANDARD};
+use base64::{
+    Engine,
+    prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD},
+};
 use blindnotary_proof::{
     has_code,
     template::{has_secrets_name, is_login_cookie, names_secret},
 };
+use percent_encoding::percent_decode;
 use zeroize::Zeroizing;
 
 /// A shorter value may be a flag or a setting that many people have.
@@ -81,7 +85,7 @@ pub type Key = [u8; 32];
 pub struct Identity {
     /// Requests with a key in common have one login.
     pub keys: Vec<Key>,
-    /// A hash that is safe to store, and that no fresh login has. There is none unless the login is a random value.
+    /// A hash to store the count under. There is none unless the login looks random, and its name says what it is.
     pub lasting: Option<Key>,
 }
 
@@ -152,12 +156,20 @@ impl Value<'_> {
             && has_code(&String::from_utf8_lossy(self.bytes))
     }
 
-    /// Whether a person may have chosen it, so that its hash could be searched for it.
+    /// Whether it may hold what a person chose, so that its hash could be searched: by its name, or as text in Base64.
     fn may_be_password(&self) -> bool {
-        let last_word = self.bytes.rsplit(|&byte| byte == b' ').next().unwrap_or_default();
-        let decoded = BASE64_STANDARD.decode(last_word).map(Zeroizing::new).unwrap_or_default();
+        let unescaped = Zeroizing::new(Vec::from_iter(percent_decode(self.bytes)));
+        let word = unescaped.rsplit(|&byte| byte == b' ').next().unwrap_or_default();
+        let word = word.split(|&byte| byte == b'=').next().unwrap_or_default();
+        let is_text = |bytes: &[u8]| {
+            let is_mostly_ascii = 4 * bytes.iter().filter(|byte| !byte.is_ascii()).count() <= bytes.len();
+            !bytes.iter().any(u8::is_ascii_control) && (is_mostly_ascii || str::from_utf8(bytes).is_ok())
+        };
+        let mut decodings = [BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD]
+            .into_iter()
+            .flat_map(|base64| base64.decode(word));
         ["pass", "pwd"].iter().any(|word| self.letters().contains(word))
-            || str::from_utf8(&decoded).is_ok_and(|pair| pair.contains(':'))
+            || decodings.any(|bytes| is_text(&Zeroizing::new(bytes)))
     }
 
     /// Whether it is surely a login.
@@ -195,19 +207,22 @@ fn keys(values: &[Value<'_>]) -> Vec<Key> {
     keys
 }
 
-/// The hash of all the random values, if the login is surely among them. A stored count would refuse a fresh login
-/// long after its program has ended, so here doubt keeps two requests apart.
+/// A hash of random values alone, if the login is surely among them. A stored count would refuse a fresh login long
+/// after its program has ended, so here doubt keeps two requests apart.
 fn lasting_key(values: &[Value<'_>]) -> Option<Key> {
-    let (random, others): (Vec<&Value<'_>>, Vec<_>) =
-        values.iter().partition(|it| it.is_unexplained() && !it.may_be_password());
-    let is_personal = |it: &&Value<'_>| it.is_login() || (it.may_be_login() && !it.ends_with(&APPLICATIONS));
-    let is_sure = match random.iter().any(|it| it.is_login()) {
-        true => !others.iter().any(|it| it.is_login()),
-        false => {
-            random.iter().any(is_personal) && !others.iter().any(|it| it.is_login() || it.has_logins_name())
-        }
-    };
-    is_sure.then(|| blake3::derive_key("blindnotary 1 stored login", &hash(random)))
+    let is_random = |it: &Value<'_>| it.is_unexplained() && !it.may_be_password();
+    let logins = Vec::from_iter(values.iter().filter(|it| it.is_login()));
+    if logins.is_empty() || !logins.iter().all(|it| is_random(it)) {
+        return None;
+    }
+    let key = |values| blake3::derive_key("blindnotary 1 stored login", &hash(values));
+    if logins.iter().any(|it| it.is_cookie) {
+        return Some(key(logins));
+    }
+    // Any other token may be an application's, and the person's own login a value beside it.
+    let may_be_own = |it: &Value<'_>| names_secret(it.name) || !(it.is_cookie || it.is_long());
+    let is_left_out = |it: &Value<'_>| may_be_own(it) && !it.is_passing() && !is_random(it);
+    (!values.iter().any(is_left_out)).then(|| key(values.iter().filter(|it| is_random(it)).collect()))
 }
 
 /// A hash that doesn't depend on the values' order, or on a scheme such as `Bearer`.
