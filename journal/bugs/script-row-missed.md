@@ -13,3 +13,7 @@
 **Cost.** On such a page, a script that the bank adds later refuses it until the author records that script. One that only loads a file is still skipped, since its name changes with each build and the page holds none of its rows.
 
 **Tests.** `a_list_in_json_misses_no_further_script`, `no_pattern_leaves_out_a_script_beside_a_list_in_json_unless_its_author_says_so` and `rows_that_are_in_scripts_are_held_to_patterns`, all seen to fail. The last replaces a test of the old refusal: it has the same renamed rows, and also wants the honest page proved.
+
+**A tester of that fix** found three more ways to miss a script: the match was the script's own text, it was the only match in an attribute, or the further script stood in a drawing. The first is refused, and the others are recorded. It also showed that one script in a large table made a draft spell out all the author's rows. They are `{markup}` again. `the_texts_of_scripts_make_no_whole_list`, `a_script_in_a_table_is_recorded_without_the_tables_rows` and the new case of `rows_that_are_in_scripts_are_held_to_patterns` were seen to fail.
+
+**Still open.** If each row of another table holds a script, a draft fixes their number, and refuses other customers until the author writes `{rows}`. Leaving them free unasked would bring the wrong answer back, and we didn't build the question. `known_issue_a_draft_fixes_the_number_of_other_rows_that_each_have_a_script` shows it.

@@ -8,10 +8,8 @@
 
 **Fix.** The prover discloses any other reference, and both sides add it to that amount's automaton. It is decoded in the clear, so a prover gains nothing by choosing.
 
-**Cost.** Those references show. One with no semicolon is [still refused](what-a-reader-cannot-tell.md).
+**Cost.** Those references show. One for a digit, or with no semicolon, is [still refused](what-a-reader-cannot-tell.md).
 
 **Tests.** `a_hidden_amount_is_read_through_unusual_references` and `a_sum_reads_its_amounts_through_unusual_references`, both seen to fail before the fix.
 
-**Digits** came later, since decoding one in the clear would disclose it. The prover discloses only the form of such a reference, and both sides add all ten digits in that form. An amount that tags split is left out: the check that no tag parts two digits looks at one byte on each side, and would take `;` for no digit. `a_hidden_amount_is_read_through_references_for_its_digits` was seen to fail.
-
-**That fix opened a leak,** which a model that tested it found: the pattern `$7,{value}` could read such a digit, since the guard against that knew a digit only as one byte. It now goes by the decoded character. `no_pattern_shows_a_hidden_amounts_digit_that_is_a_reference` was seen to fail.
+**Digits: tried and undone.** The prover disclosed only the form of such a reference, as `&#x` and `;`, and both sides added all ten digits in that form to the automaton. That gave right verdicts. But a model that tested it found two leaks, since other code takes a reference to be harmless to disclose. The pattern `$7,{value}` could read a digit. And measuring the cell beside an amount discloses its references, so two amounts in one row showed each other in full under an honest template. A refusal is better than that. A real fix must first hide such references in the reading of signs and in patterns, and a sum can't read them at all.

@@ -258,8 +258,9 @@ pub(crate) fn select(field: &Field, pick: usize, reader: &mut Reader) -> Result<
 /// The matches of `field` that `quantity` means.
 pub(crate) fn matches(field: &Field, quantity: Quantity, reader: &mut Reader) -> Result<Vec<Match>> {
     let mut matches = reader.select(&field.selector, quantity)?;
-    if reader.is_strict() && (field.says_no_other() || is_whole(field, true)) {
-        reader.record_scripts(&field.selector)?;
+    let is_only = field.speaks_of_only_match() && !field.partial;
+    if reader.is_strict() && (field.says_no_other() || is_only || is_whole(field, true)) {
+        reader.record_scripts(&field.selector, &matches)?;
     }
     for found in &mut matches {
         (found.sign_inside, found.surroundings) = (field.sign_inside, field.surroundings.clone());

@@ -89,7 +89,6 @@ impl<'a> Machine<'a> {
             Demand::Nothing | Demand::NotNegative | Demand::OneReading => Bound::ZERO,
         };
         let mut ways: Vec<_> = (b'0'..=b'9').map(|digit| (char::from(digit), vec![digit])).collect();
-        ways.extend(spelling.references.digits());
         // After a right-to-left mark, groups that a space or an apostrophe parts are displayed in reverse order.
         let marks: &[char] = match spelling.digits.group {
             _ if !variants.marks => &[],

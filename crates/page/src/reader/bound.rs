@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{Match, Place, Reader};
 use crate::{
-    Edition, Markup, Raw,
+    Edition, Raw,
     amount::{self, Bounds, Medium, References, Sum, Variants},
     error::Result,
     html::affix::Affixes,
@@ -57,11 +57,7 @@ impl Reader<'_, '_> {
         let is_number = matches!(found.place, Place::Json(Node { string: None, .. }));
         let medium = Medium { markup, encoding };
         self.tape.spend(ranges.iter().map(Range::len).sum::<usize>().saturating_mul(EFFORT_OF_BYTE))?;
-        let mut references = References::of(self.tape, &ranges, medium)?;
-        // Where tags split an amount, one byte on each side shows that they don't part its digits.
-        if let ([only], Markup::Html, Edition::V4) = (&ranges[..], markup, self.edition) {
-            references.add_digits(self.tape, only.clone())?;
-        }
+        let references = References::of(self.tape, &ranges, medium)?;
         let bounds = &bounds.clone().reading(&references);
         if !is_number && minds_locale && self.may_read_two_ways(&ranges, medium, bounds)? {
             self.object("spelling", TWO_READINGS)?;

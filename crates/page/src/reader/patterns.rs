@@ -46,12 +46,20 @@ impl Reader<'_, '_> {
         )
     }
 
-    /// Notes that `selector`, which has just been followed, means all of its list. Until the next selector, patterns
+    /// Notes that `selector`, which has just given `matches`, means all of its list. Until the next selector, patterns
     /// record each script that may hold further rows.
-    pub fn record_scripts(&mut self, selector: &Selector) -> Result<()> {
-        let query = selector.query().filter(|query| query.attribute.is_some() || !query.paths.is_empty());
-        let Some((page, query)) = self.document.as_mut().zip(query) else { return Ok(()) };
-        page.record_possible_rows(self.tape, query)
+    pub fn record_scripts(&mut self, selector: &Selector, matches: &[Match]) -> Result<()> {
+        let Some((page, query)) = self.document.as_mut().zip(selector.query()) else { return Ok(()) };
+        if query.attribute.is_some() || !query.paths.is_empty() {
+            return page.record_possible_rows(self.tape, query);
+        }
+        // If all were renamed, nothing would tell such a list from one of ordinary elements, beside a proxy's scripts.
+        if query.searches_list() && in_html(matches).iter().any(|found| page.is_script(found.0)) {
+            let problem = "its rows are the texts of scripts, which patterns skip, so a renamed one would be missed. Select \
+                           JSON or an attribute in them, or give the field \"partial\": true";
+            return self.object("changed", problem);
+        }
+        Ok(())
     }
 
     /// What the pattern of a list is about, if the last selector gave `matches`.

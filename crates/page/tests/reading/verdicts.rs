@@ -284,32 +284,12 @@ fn a_hidden_amount_is_read_through_unusual_references() {
     assert_eq!(verdicts("<p id=b>6,00&NonBreakingSpace;&#128;</p>", Some("1 234,56 €")), [true; 3]);
 }
 
-#[test]
-fn a_hidden_amount_is_read_through_references_for_its_digits() {
-    for (amount, is_met) in [
-        ("$&#54;.00", true),
-        ("$&#52;.&#57;&#57;", false),
-        ("&#36;&#x31;,&#X30;&#048;&#x0030;.00", true),
-        ("&#45;$&#54;.00", false),
-        ("$&#54;.0&#58;", false),
-        ("$<span>&#49;</span><span style='display:inline-block'>&#50;.00</span>", false),
-    ] {
-        assert_eq!(verdicts(&format!("<p id=b>{amount}</p>"), Some("$1,234.56")), [is_met; 3], "{amount}");
-    }
-    let page = "<p id=b>$&#54;&#x37;.00</p>";
-    let threshold = "#b=5".parse::<Threshold>().unwrap().spelled_like(Some("$1,234.56")).unwrap();
-    let mut plan = Tape::planning(page.as_bytes());
-    Page::new(HTML).reader(&mut plan, Edition::LATEST).threshold(&threshold, 0).unwrap();
-    for digit in ["4;", "7;"].map(|code| page.find(code).unwrap()) {
-        assert!(!plan.is_shown(digit..digit + 1) && !plan.is_shown(digit - 1..digit));
-    }
-}
-
-/// To find the end of a reference that has no semicolon would disclose a byte that may be a digit.
+/// To decode a digit's reference in the clear would disclose the digit, and so would finding the end of a reference
+/// that has no semicolon.
 #[test]
 #[should_panic(expected = "an honest amount is refused while hidden")]
-fn known_issue_a_hidden_amount_cannot_have_a_reference_without_a_semicolon() {
-    let verdicts = verdicts("<p id=b>&pound6.00</p>", Some("£1,234.56"));
+fn known_issue_a_hidden_amount_cannot_have_a_digit_that_is_a_reference() {
+    let verdicts = verdicts("<p id=b>$&#54;.00</p>", Some("$1,234.56"));
     assert_eq!(verdicts, [true; 3], "an honest amount is refused while hidden");
 }
 

@@ -91,9 +91,11 @@ struct Within<'m> {
     read: Option<&'m [usize]>,
     /// In a row every number may be the customer's own. Elsewhere a short one may count pages.
     is_row: bool,
+    /// In an element that is written only for the recorded scripts in it.
+    is_left_out: bool,
 }
 
-const IN_ROW: Within = Within { mark: None, read: None, is_row: true };
+const IN_ROW: Within = Within { mark: None, read: None, is_row: true, is_left_out: false };
 
 impl Document {
     /// The page around `found`, which is one of `candidates`. Rows like its own may come and go.
@@ -325,10 +327,11 @@ impl<'w, 'a> Writer<'w, 'a> {
             mark,
             read: read.as_deref().or(within.read),
             is_row: within.is_row || self.own == Some(id),
+            ..within
         };
         let is_large = || !self.page.is_small(id);
         let is_left_out = match &*name {
-            _ if mark == Some("{value}") || self.must_keep(id) => false,
+            _ if mark == Some("{value}") || self.holders.contains(&id) => false,
             _ if self.selected.lists.contains(&id) => true,
             "style" | "textarea" => true,
             "head" => false,
@@ -338,12 +341,12 @@ impl<'w, 'a> Writer<'w, 'a> {
             _ => self.brevity > Brevity::LargeLists && is_large(),
         };
         let inner = match () {
-            _ if is_left_out => self.ask_about_markup(&[id]),
+            _ if is_left_out && !self.must_keep(id) => self.ask_about_markup(&[id]),
             _ if name == "script" => own_mark(None).map_or_else(
                 || ask_by_words("text", "a script", &self.words(&self.page.all_texts(id))),
                 str::to_owned,
             ),
-            _ => self.children(id, within),
+            _ => self.children(id, Within { is_left_out: within.is_left_out || is_left_out, ..within }),
         };
         format!("{pattern}>{inner}</{name}>")
     }
@@ -399,7 +402,8 @@ impl<'w, 'a> Writer<'w, 'a> {
             let within = Within { mark: None, ..within };
             return [self.items(&items[..start], within), self.items(&items[end..], within)].join("{rows}");
         }
-        let is_brief = self.page.is_one_of(id, &["head"])
+        let is_brief = within.is_left_out
+            || self.page.is_one_of(id, &["head"])
             || (self.brevity == Brevity::AllButHeadings && self.must_keep(id) && !within.is_row);
         let mut pattern = String::new();
         let near = if is_brief { self.near_holders(id, within) } else { HashSet::new() };

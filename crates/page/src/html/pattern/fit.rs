@@ -33,7 +33,7 @@ pub(super) enum Item {
 
 /// What a comparison that has succeeded so far relies on.
 enum Need {
-    Shown(Character),
+    Shown(Range<usize>),
     Shaped(Range<usize>, Shape),
     /// This text was compared with constants, which the borrower is told.
     Tested(Range<usize>),
@@ -212,9 +212,9 @@ impl<'f, 'a> Fit<'f, 'a> {
         let mut digits = Vec::new();
         for need in std::mem::take(&mut self.needs) {
             match need {
-                Need::Shown(Character { known, place }) => {
-                    self.tape.show(place.clone())?;
-                    digits.extend(known.filter(char::is_ascii_digit).map(|_| place.start));
+                Need::Shown(range) => {
+                    let is_digit = matches!(self.tape.show(range.clone())?, [b'0'..=b'9']);
+                    digits.extend(is_digit.then_some(range.start));
                 }
                 Need::Shaped(range, shape) => self.tape.require(vec![range], shape)?,
                 Need::Tested(range) => self.tape.note_tested(range),
@@ -360,7 +360,7 @@ impl<'f, 'a> Fit<'f, 'a> {
     }
 
     fn show(&mut self, characters: &[Character]) {
-        self.needs.extend(characters.iter().cloned().map(Need::Shown));
+        self.needs.extend(characters.iter().map(|it| Need::Shown(it.place.clone())));
     }
 
     /// `last` is the character before `characters`.

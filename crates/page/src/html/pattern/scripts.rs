@@ -8,7 +8,7 @@ use crate::{error::Result, html::Document, selector::Query, tape::Tape};
 impl Document {
     /// Makes patterns record the scripts among `sources` of JSON, and skip all others.
     pub fn record_only(&mut self, sources: impl Iterator<Item = NodeId>) {
-        let scripts = Vec::from_iter(sources.filter(|&id| self.tree().node(id).value().is("script")));
+        let scripts = Vec::from_iter(sources.filter(|&id| self.is_script(id)));
         self.recorded = self.holders_of(&scripts);
         self.recorded.extend(scripts);
     }
@@ -32,8 +32,13 @@ impl Document {
         self.common_lineage(&scripts).first().copied()
     }
 
+    /// Whether `id` is a script, of HTML or of a drawing.
+    pub fn is_script(&self, id: NodeId) -> bool {
+        self.tree().node(id).value().element().is_some_and(|element| &*element.name == "script")
+    }
+
     fn scripts(&self) -> Vec<NodeId> {
         let tree = self.tree();
-        tree.nodes.root().descendants().filter(|node| node.value().is("script")).map(|it| it.id()).collect()
+        tree.nodes.root().descendants().map(|node| node.id()).filter(|&id| self.is_script(id)).collect()
     }
 }

@@ -643,9 +643,7 @@ fn rows_that_are_in_scripts_are_held_to_patterns() {
             &[("<ul id=all>", &first), ("</ul>", &last), ("class=loan", "class=late")],
         );
         let only = json!({"select": select, "at_most": "900"});
-        if !select.contains('@') {
-            judge(&drafted(&only, &[&of(row)]), &[&of(row)], &[("</ul>", &last)]);
-        }
+        judge(&drafted(&only, &[&of(row)]), &[&of(row)], &[("</ul>", &last)]);
     }
     let each = json!({"select": "css:script.loan >> /all/0", "all": true, "partial": true});
     let one = of(r#"<li>Loan<script class=loan>{"all":["a"]}</script>"#);
@@ -850,16 +848,46 @@ fn an_author_can_make_rows_of_links_by_hand() {
 }
 
 #[test]
-fn no_pattern_shows_a_hidden_amounts_digit_that_is_a_reference() {
-    let body = "<html><h1 id=who>Ann</h1><p><b id=b>$&#55;,&#51;&#57;&#x31;.&#48;&#48;</b></p></html>";
-    let prove = |inner: &str| {
-        let around = format!("<p><b id='b'>{inner}</b></p>");
-        let field =
-            json!({"select": "#b", "amount": "$1,234.56", "at_least": "5000", "surroundings": around});
-        loan(&drafted(&field, &[]), body).prove()
+fn the_texts_of_scripts_make_no_whole_list() {
+    let of = |tag: &str| {
+        format!(
+            "<html><h1 id=who>Ann</h1><div id=t>{}</div></html>",
+            format!("<{tag} class=sum>100</{tag}>").repeat(2)
+        )
     };
-    for inner in ["$7,{value}", "{value}.00"] {
-        refused(prove(inner), Kind::Disclosure, "digits of an amount");
-    }
-    prove("${value}").unwrap();
+    judge(&drafted(&bounded("sum", ""), &[&of("p")]), &[&of("p")], &[]);
+    let draft = drafted(&bounded("sum", ""), &[&of("script")]);
+    let late = of("script").replace("</div>", "<script class=late>50000</script></div>");
+    assert!(loan(&draft, &late).prove().is_err() && loan(&draft, &late).lie().is_err(), "{draft}");
+}
+
+/// A page with a list in JSON, and a table of so many payments, each with `in_row` and all with `at_end`.
+fn beside_payments(count: usize, in_row: &str, at_end: &str) -> String {
+    let rows = String::from_iter((0..count).map(|n| format!("<tr><td>Shop {n}<td>5.00{in_row}")));
+    format!(
+        "<html><h1 id=who>Ann</h1><table>{rows}</tbody>{at_end}</table><script id=state>[5]</script></html>"
+    )
+}
+
+fn drafted_beside(payments: &str) -> String {
+    drafted(&json!({"select": "#state >> $[*]", "sum": true, "at_most": "900"}), &[payments])
+}
+
+#[test]
+fn a_script_in_a_table_is_recorded_without_the_tables_rows() {
+    let of = |count| beside_payments(count, "", "<script>sort()</script>");
+    let draft = drafted_beside(&of(20));
+    assert!(!draft.contains("<td>Shop"), "{draft}");
+    let added =
+        ["<script>[50000]</script>", "<svg><script>[50000]</script></svg>"].map(|it| format!("Shop 3{it}"));
+    judge(&draft, &[&of(20), &of(23)], &added.each_ref().map(|it| ("Shop 3", &it[..])));
+}
+
+#[test]
+#[should_panic(expected = "another number of rows is refused")]
+fn known_issue_a_draft_fixes_the_number_of_other_rows_that_each_have_a_script() {
+    let of = |count| beside_payments(count, "<script>tip()</script>", "");
+    let draft = drafted_beside(&of(20));
+    loan(&draft, &of(20)).prove().unwrap();
+    assert!(loan(&draft, &of(21)).prove().is_ok(), "another number of rows is refused");
 }
