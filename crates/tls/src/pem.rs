@@ -75,16 +75,30 @@ fn without_description(text: &str, der: &[u8]) -> String {
         let joined = String::from_iter(digits.clone().map(|(_, digit)| digit));
         let before = joined[..joined.find(&signature)?].chars().count();
         let end = start + digits.nth(before + signature.len() - 1)?.0 + 1;
-        (!holds_list(&text[start..end])).then(|| [&text[..start], &text[end..]].concat())
+        let is_name = |line: &&str| line.starts_with("subject=") || line.starts_with("issuer=");
+        let (names, after): (String, String) = text[end..].split_inclusive('\n').partition(is_name);
+        let is_pure = |part: &str| !holds_list(part) && !has_foreign_base64(part, der);
+        (is_pure(&text[start..end]) && is_pure(&names)).then(|| text[..start].to_owned() + &after)
     };
     remarks().unwrap_or_else(|| text.to_owned())
+}
+
+/// Whether the description of `der` has a line's worth of Base64 that isn't from `der`. OpenSSL has no word that long.
+fn has_foreign_base64(description: &str, der: &[u8]) -> bool {
+    let runs = description.split(|c| !is_base64(c));
+    let mut long = runs.filter(|run| run.len() >= 60 && !run.bytes().all(|c| c.is_ascii_hexdigit()));
+    long.any(|run| !der.windows(run.len()).any(|part| part == run.as_bytes()))
+}
+
+fn is_base64(c: char) -> bool {
+    c.is_ascii_alphanumeric() || "+/".contains(c)
 }
 
 /// Whether a list begins anywhere in `text`, in Base64 or hexadecimal. A description has too much encoded text of its
 /// own to be judged by the amount.
 fn holds_list(text: &str) -> bool {
-    let base64 = text.replace(|c: char| !c.is_ascii_alphanumeric() && !"+/".contains(c), "");
-    let hex = text.replace(|c: char| !c.is_ascii_hexdigit(), "");
+    let base64 = text.replace(|c| !is_base64(c), "");
+    let hex = text.replace("0x", "").replace(|c: char| !c.is_ascii_hexdigit(), "");
     // The first byte of a list decides the first letter.
     let in_base64 =
         base64.match_indices('M').filter_map(|(at, _)| Some(decode(base64.get(at..at + 20)?).ok()?.to_vec()));
@@ -211,13 +225,30 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_list_without_its_usual_beginning_is_an_error_inside_a_description_too() {
+        let der = super::revocation_lists(SHOWN_LIST.as_bytes()).unwrap().remove(0);
+        let in_c = String::from_iter(der.iter().map(|byte| format!("{byte:#04x}, ")));
+        let headless = split(SHOWN_LIST).1.lines().skip(2).take(3).collect::<Vec<_>>().join("\n");
+        let base64_of_pem = "LS0tLS1CRUdJTiBYNTA5IENSTC0tLS0tCk1JR1ZNRWt3QlFZREsyVndNQXd4Q2pBSUJnTlZCQU1N";
+        for form in [&in_c, &headless, base64_of_pem] {
+            for (shown, place) in
+                [(SHOWN_LIST, "Issuer:"), (SHOWN_ROOT, "Issuer:"), (SHOWN_ROOT, "-----BEGIN")]
+            {
+                let bundle = shown.replace(place, &format!("subject={}\n{place}", form.replace('\n', "")));
+                assert_eq!(count(&bundle), None, "{bundle}");
+            }
+        }
+    }
+
     /// OpenSSL prints these between a certificate's description and its PEM.
     #[test]
     fn a_description_may_be_followed_by_a_remark() {
         let (description, pem) = split(SHOWN_ROOT);
         let remark =
             format!("sha256 Fingerprint={}\nsubject=CN = Société\nissuer=CN = r\n", ["5A"; 32].join(":"));
-        assert_eq!(count(&[description, &remark, pem, SHOWN_LIST].concat()), Some(1));
+        let long_name = format!("subject=O = {}\n", r"\C3\A9".repeat(100));
+        assert_eq!(count(&[description, &remark, &long_name, pem, SHOWN_LIST].concat()), Some(1));
     }
 
     #[test]
