@@ -10,10 +10,10 @@ history 2.5 s later. A proof that was confirmed then wasn't logged once the rest
 **Fix.** It records the later history in the file `superseded`, and from then on answers the replicas of its own history only with that. So one that
 has heard is enough to stop them all. `--adopt` removes the file, and dates the new history after the one in it.
 
-**Cost.** A halt for a restore that the operator gave up no longer ends when that seat stops. They must delete the file on each replica, or restore
-again. A stolen replica key can cause such a halt. The reverse, that the log resumes by itself, is what lost the entries.
+**Cost.** A halt for a restore that the operator gave up no longer ends when that seat stops. They must [restore
+again](undone-restore-halts-on-a-backup.md), from a folder of the history to keep. A stolen replica key can cause such a halt. The reverse, that the log resumes by itself, is what lost the entries.
 
 **What is left.** [Hosts that never hear of the restore](earlier-hosts-never-hear-of-a-restore.md).
 
 **Tests,** in `crates/log/tests/cluster/histories.rs`. `an_earlier_history_that_has_resumed_stops_for_good_once_it_hears_of_the_restore` fails without the fix.
-`the_operator_can_keep_a_history_that_has_heard_of_a_later_one` takes both ways out.
+`the_operator_can_keep_a_history_that_has_heard_of_a_later_one` takes the way out.

@@ -24,7 +24,7 @@ Likewise, a majority of hosts that were only cut off never stopped, and ask nobo
 build that: one that starts on their side of the cut knows nothing, and one false bookmark from a stolen replica key would shut every notary out until its
 restart. Retiring those hosts' keys, as the guide says, stops them wherever the revocation is known.
 
-**Cost.** Undoing a restore on purpose takes one more step, deleting `stamp`. That holds for a log of one replica too. A key's folder that can't be
+**Cost.** Undoing a restore on purpose takes another restore. That holds for a log of one replica too. A key's folder that can't be
 written gets no note, and `--adopt` says so.
 
 **Tests,** in `crates/log/tests/cluster/histories.rs`. `volumes_that_return_to_the_hosts_of_a_restore_wait_though_no_restored_replica_runs` and

@@ -15,7 +15,7 @@ fail only by stopping, and a client can't tell a leader that lies from one that 
 3f + 2c + 1 of them. So five that bore one liar would bear one fault in all, where today they bear two, and three could bear none.
 
 A thief can also leave a halt behind. [Claims and terms](stolen-claims-outlast-the-thief.md) no longer do that. A made-up restore does, until the operator
-[deletes `superseded`](earlier-history-forgets-the-restore.md), and so can a batch with a false roster, until the log is restored from an earlier backup. These two
+[restores the log again](earlier-history-forgets-the-restore.md), and so can a batch with a false roster, until the log is restored from an earlier backup. These two
 follow from the code, and were not tried.
 
 **Tests,** expected to fail: `known_issue_a_replicas_key_logs_a_commitment_for_any_notary` in `crates/log/tests/cluster/limits.rs`, and

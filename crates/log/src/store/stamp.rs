@@ -57,29 +57,30 @@ impl Stamp {
 
     /// Reads the stamp at a start, and renews it if the folder is the original, as a new one that `is_empty` is.
     pub fn check(&self, is_empty: bool, lineage: &Lineage) -> io::Result<Provenance> {
-        match self.read(lineage)? {
-            provenance if provenance.is_copy() => Ok(provenance),
+        match self.read()? {
+            _ if !is_empty && self.is_replaced(lineage) => Ok(Provenance::Replaced),
+            Provenance::Copied => Ok(Provenance::Copied),
             Provenance::Unknown if !is_empty => Ok(Provenance::Unknown),
             _ => self.renew().map(|()| Provenance::Original),
         }
     }
 
-    fn read(&self, lineage: &Lineage) -> io::Result<Provenance> {
+    fn read(&self) -> io::Result<Provenance> {
         let path = self.config.data_dir.join(STAMP);
         if !path.try_exists()? {
             return Ok(Provenance::Unknown);
         }
         let expected = self.hash(&fs::metadata(&path)?)?;
-        let found = fs::read(&path).unwrap_or_default();
-        let Some((hash, noted)) = found.split_first_chunk() else { return Ok(Provenance::Copied) };
-        // One that has yet to begin its history, or that began it no earlier, undoes no restore.
-        let is_earlier =
-            |ms| !matches!(lineage, Lineage::Adopted { .. }) && lineage.adopted_ms(self.seat) < Some(ms);
-        Ok(match self.adopted_ms() {
-            Some(ms) if noted != ms.to_le_bytes() && is_earlier(ms) => Provenance::Replaced,
-            _ if *hash == expected => Provenance::Original,
-            _ => Provenance::Copied,
-        })
+        let fits = fs::read(&path).is_ok_and(|found| found.starts_with(&expected));
+        Ok(if fits { Provenance::Original } else { Provenance::Copied })
+    }
+
+    /// Whether the host's last `--adopt` came after the folder's own, and no stamp shows that it has been in use since.
+    fn is_replaced(&self, lineage: &Lineage) -> bool {
+        let found = fs::read(self.config.data_dir.join(STAMP)).unwrap_or_default();
+        let is_missed =
+            |ms: u64| lineage.adopted_ms(self.seat) < Some(ms) && !found.ends_with(&ms.to_le_bytes());
+        self.adopted_ms().is_some_and(is_missed)
     }
 
     fn adopted_ms(&self) -> Option<u64> {

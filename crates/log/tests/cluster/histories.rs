@@ -98,6 +98,33 @@ async fn volumes_that_return_to_the_hosts_of_a_restore_wait_though_no_restored_r
     }
 }
 
+/// Release 0.3.0 wrote none, and the guide says to delete it after a rollback.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn volumes_without_a_stamp_undo_no_restore() {
+    let (mut cluster, issued) = restored_without(5).await;
+    for node in &cluster.nodes {
+        fs::remove_file(node.config.data_dir.with_extension("lost").join("stamp")).unwrap();
+    }
+    bring_back(&mut cluster, 5);
+    assert_waits(&cluster).await;
+    power_cut(&mut cluster, |cluster| {
+        mount(cluster, 5, "lost", Some("restored"));
+        cluster.nodes.iter().for_each(|node| fs::remove_file(node.config.data_dir.join("stamp")).unwrap());
+    });
+    cluster.verify(&issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn volumes_of_an_attempt_that_was_never_started_undo_no_restore() {
+    let (mut cluster, _) = backed_up_log(5).await;
+    adopt(&mut cluster, 0, 0..5).await;
+    mount(&cluster, 5, "lost", None);
+    restore(&mut cluster, 0, 0..5).await;
+    cluster.await_leader().await;
+    bring_back(&mut cluster, 5);
+    assert_waits(&cluster).await;
+}
+
 /// Neither leaves a note that holds up a later power cut with one dead host.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_mistaken_adoption_and_the_trial_of_a_backup_cost_nothing_later() {
@@ -170,29 +197,25 @@ async fn an_earlier_history_that_has_resumed_stops_for_good_once_it_hears_of_the
 /// The clocks are behind that restore's, so only what the copy has heard makes a new restore the later one.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_operator_can_keep_a_history_that_has_heard_of_a_later_one() {
-    for adopts in [false, true] {
-        let (mut cluster, _) = restored_without(4).await;
-        change_hosts(&cluster);
-        bring_back(&mut cluster, 4);
-        let issued = cluster.notary().await.issue(2).await;
-        cluster.verify(&issued).await;
-        cluster.boot(4);
-        await_superseded(&cluster).await;
-        if adopts {
-            cluster.back_up(0);
-            set_clocks(&cluster, -TWO_HOURS_MS);
-            adopt(&mut cluster, 0, 0..4).await;
-            set_clocks(&cluster, 0);
-            (0..5).for_each(|seat| cluster.boot(seat));
-        } else {
-            power_cut(&mut cluster, |cluster| {
-                fs::remove_dir_all(&cluster.nodes[4].config.data_dir).unwrap();
-                let folders = cluster.nodes[..4].iter().map(|node| &node.config.data_dir);
-                folders.for_each(|folder| fs::remove_file(folder.join("superseded")).unwrap());
-            });
-        }
-        cluster.verify(&issued).await;
-    }
+    let (mut cluster, _) = restored_without(4).await;
+    change_hosts(&cluster);
+    bring_back(&mut cluster, 4);
+    let issued = cluster.notary().await.issue(2).await;
+    cluster.verify(&issued).await;
+    cluster.back_up(4);
+    cluster.boot(4);
+    await_superseded(&cluster).await;
+    cluster.back_up(0);
+    set_clocks(&cluster, -TWO_HOURS_MS);
+    adopt(&mut cluster, 0, 0..4).await;
+    set_clocks(&cluster, 0);
+    (0..5).for_each(|seat| cluster.boot(seat));
+    cluster.verify(&issued).await;
+
+    // A backup of the history that was dropped has no say from now on.
+    cluster.roll_back(4);
+    cluster.boot(4);
+    cluster.verify(&issued).await;
 }
 
 const TWO_HOURS_MS: i64 = 2 * 3600 * 1000;
