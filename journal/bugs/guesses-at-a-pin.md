@@ -16,7 +16,9 @@ notary did, as those of our own fault tests would have.
 **A second fix.** Names now correct the guess both ways. Such digits are a PIN anywhere under a name like `code`, `answer`,
 `smsCode` or `X-TAN`. They are none under a name that only says what else they are, like `year` or `X-Account-Number`. A tester
 had shown that an account's number in a header made two slow POSTs run in turn and miss their minute. A template's author
-gains nothing by calling a PIN an account, since it could as well put it in the URL.
+gains nothing by calling a PIN an account, since it could as well put it in the URL. A tester of this fix found that
+it overruled a hole's own name, as in `X-Account: {{pin}}`, and missed `smscode`. Both are mended, and
+`a_hole_that_is_called_a_pin_is_one_under_an_accounts_name_too` was seen to fail before.
 
 **What has no fix.** `?q=1234` is the same bytes as a search and as a PIN, and a query or a header is hidden by default. One
 rule must serve both. Taking it for a PIN would fail the honest search at each crash of a notary, and would still leave the

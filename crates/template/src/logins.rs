@@ -103,6 +103,8 @@ const PIN_WORDS: &[&str] = &[
     "totp",
     "verification",
 ];
+/// Further words that say so before `code`.
+const CODE_KINDS: &[&str] = &["access", "activation", "confirm", "confirmation", "onetime", "verify"];
 /// The words that say of a few digits that they are something else.
 const NUMBER_WORDS: &[&str] = &[
     "account", "acct", "amount", "branch", "customer", "limit", "month", "offset", "page", "size", "version",
@@ -124,8 +126,11 @@ fn words(name: &str) -> impl Iterator<Item = String> {
 
 /// Whether a few digits under this name are likely a PIN or a one-time code, unlike a `sort_code`.
 pub fn names_pin(name: &str) -> bool {
-    words(name).any(|word| PIN_WORDS.contains(&&*word))
-        || words(name).filter(|word| word != "x").eq(["code".to_owned()])
+    let letters = String::from_iter(words(name).filter(|word| word != "x"));
+    let is_code = |kind: &str| {
+        kind.is_empty() || PIN_WORDS.contains(&kind) || CODE_KINDS.iter().any(|it| kind.ends_with(it))
+    };
+    words(name).any(|word| PIN_WORDS.contains(&&*word)) || letters.strip_suffix("code").is_some_and(is_code)
 }
 
 /// Whether a name says that a few digits are no PIN, and says nothing else.

@@ -170,6 +170,9 @@ async fn a_one_time_code_in_the_query_or_a_header_may_lose_only_one_session() {
         ("&answer=1234", "X-Branch", 0),
         ("&code=123456", "X-Branch", 0),
         ("&smsCode=123456", "X-Branch", 0),
+        ("&confirmationCode=123456", "X-Branch", 0),
+        ("&oneTimeCode=123456", "X-Branch", 0),
+        ("", "X-SMSCode", 0),
         ("", "X-TAN", 0),
         ("", "X-2FA", 0),
         ("&year=2026&sort_code=123456&code=EUR&standing=1234", "X-Branch", 2),
@@ -178,6 +181,25 @@ async fn a_one_time_code_in_the_query_or_a_header_may_lose_only_one_session() {
         let (client, request) = (stage.client(), stage.losing_request(query, &headers));
         lose_session(&client, &request).await;
         assert_eq!(client.budget(&request).left(), left, "{query} {header}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hole_that_is_called_a_pin_is_one_under_an_accounts_name_too() {
+    let stage = Stage::new(1, &[]);
+    for (hole, left) in [("pin", 0), ("digits", 2)] {
+        let request = json!({
+            "url": stage.bank.url("/api/accounts?cut=9"),
+            "headers": { "Authorization": "Bearer {{token}}", "X-Account": format!("{{{{{hole}}}}}") },
+            "fields": { "name": { "select": "/name" } }
+        });
+        let template = Template::parse(&json!({ "version": 1, "requests": [request] }).to_string()).unwrap();
+        let (mut values, budget) = (Values::default(), Budget::default());
+        values.set("token", &secret("ann"));
+        values.set(hole, "1234");
+        let (login, options) = (Login { values, budget: Some(budget.clone()) }, crate::template::options());
+        let error = stage.client().prove_template(&template, ok(login), &options).await.err().unwrap();
+        assert_eq!((error.cause(), budget.left()), (Kind::Truncated, left), "{hole}");
     }
 }
 

@@ -4,7 +4,7 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use blindnotary_template::{
-    LOGIN_DIGITS, LOGIN_LEN, Place, Standing, Template, Values, has_secrets_name, names_number,
+    LOGIN_DIGITS, LOGIN_LEN, Place, Standing, Template, Values, has_secrets_name, names_number, names_pin,
 };
 use percent_encoding::percent_decode;
 use serde_json::Value;
@@ -61,6 +61,7 @@ impl Credentials {
         template.requests()[index].holes().any(|(name, place)| {
             let is_number = match place {
                 Place::Cookie(_) | Place::Path | Place::Query(_) => true,
+                _ if Standing::of_name(name) == Standing::Secret || names_pin(name) => false,
                 Place::Header(key) | Place::Form(key) => names_number(key),
                 _ => names_number(name),
             };
