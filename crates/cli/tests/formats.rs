@@ -212,3 +212,11 @@ fn a_capture_of_version_4_keeps_back_the_login_of_a_redirected_request() {
     let whole = rig::blindnotary(&dir, "disclose page.capture --reveal body -o new.proof --json");
     whole.refused(1, "--show-credential ticket");
 }
+
+#[test]
+fn a_trust_file_of_version_3_keeps_its_dates() {
+    let stored = include_str!("fixtures/v4-trust/trust.json");
+    let file: Value = serde_json::from_str(stored).unwrap();
+    assert_eq!((&file["version"], file["shut_out"].as_object().unwrap().len()), (&json!(3), 2));
+    assert_eq!(Trust::from_json(stored).unwrap().to_json(), stored);
+}
