@@ -15,4 +15,4 @@ used as a field's alias is still kept.
 
 **Test.** `a_draft_keeps_a_graphql_query_only_if_no_word_of_it_may_be_a_login`, which has honest queries too.
 
-**A remnant.** A later model showed that `pin:{first:4}`, `cvv:123`, a variable's default after a directive and an `operationName` that is a code still stayed. The rule remembered only the innermost key, and ended a list at its first `)`. Now a number stays only under a count's name, nothing but variables and flags stays if any argument has a secret's name, and parentheses are counted. The same test has the new cases, and was seen to fail on them.
+**A remnant.** A later model showed that `pin:{first:4}`, `cvv:123`, a variable's default after a directive and an `operationName` that is a code still stayed. The rule remembered only the innermost key, and ended a list at its first `)`. Now a number stays only under a count's name, nothing but variables and flags stays if any argument has a secret's name, and parentheses are counted. An alias stays only if it is of a usual word, since `{user:ann}` reads as one. The same test has the new cases, and was seen to fail on them.

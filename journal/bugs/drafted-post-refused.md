@@ -10,4 +10,4 @@
 
 **Test.** `only_a_request_that_reads_or_that_the_borrower_made_is_sent_unasked`.
 
-**`X-Request-Id`** later joined the headers that a POST must keep, and drafts still left it out. It is now a hole in the draft of any request that may act. A borrower who pastes no request must give it with `--var`. `a_drafted_post_is_the_very_request_with_its_id` was seen to fail.
+**`X-Request-Id`** later joined the headers that a POST must keep, and drafts still left it out. It is now a hole in the draft of any request that may act. A borrower who pastes no request must give it with `--var`, and the author is asked for `no_uploads`, as for any hole that isn't the login. `a_drafted_post_is_the_very_request_with_its_id` was seen to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** A form was checked on the shown text, and that of `null` is four letters.
 
-**Fix.** JSON's `null`, `true` and `false` are no name. The string `"Null"` still is.
+**Fix.** JSON's `null`, `true` and `false` are no name. The string `"Null"` still is. A second tester noted that `""` passed too, so a name that is required can't be blank.
 
 **Cost.** A name that may be `null` needs `"form": "text"`, as such a date or number already did.
 

@@ -276,6 +276,8 @@ fn a_draft_keeps_a_graphql_query_only_if_no_word_of_it_may_be_a_login() {
         ("query($p:Int=471){me(id:$p){name}}", false),
         ("query($a:Int␣@d(x:true),$b:Pw=hunter){me{name}}", false),
         ("{user:ann,password:hunter}", false),
+        ("{user:ann,pw:hunter}", false),
+        ("{card{cvv:123}}", false),
         ("query($first:Int=10){me{accounts(first:$first)␣@include(if:true){iban}}}", true),
         ("query␣Overview($token:␣ID!,␣$kinds:[Kind!]){me(token:␣$token,␣kinds:$kinds){name}}", true),
         ("{me{own:accounts(first:␣10,␣type:CHECKING,␣where:{open:true}){iban␣...on␣Loan{rate}}}}", true),

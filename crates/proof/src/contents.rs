@@ -76,7 +76,9 @@ impl Contents {
     /// Each code that a template shows, and each fragment of one if there are several.
     pub(crate) fn codes(&self) -> BTreeSet<Code> {
         let Some(findings) = &self.findings else { return BTreeSet::new() };
-        let mut also = Vec::from_iter(self.views.iter().flat_map(View::also_shown).map(|shown| shown.text));
+        let mut also = Vec::from_iter(
+            self.views.iter().flat_map(View::also_shown).map(|shown| codes::unescaped(&shown.text)),
+        );
         for name in findings
             .template
             .requests()

@@ -16,7 +16,7 @@ pub fn is_plain_query(text: &str, max_digits: usize) -> bool {
         && !has_code(&query)
         && are_plain_arguments(&arguments)
         // An alias can't be told from a member of an object that is no query at all.
-        && !words(&fields).windows(2).any(|two| two[1] == ":" && names_secret(&two[0]))
+        && !words(&fields).windows(3).any(|it| it[1] == ":" && (names_secret(&it[0]) || !is_known(&it[2])))
 }
 
 /// What stands outside all parentheses, and what stands in any.

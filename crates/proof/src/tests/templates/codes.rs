@@ -436,10 +436,21 @@ fn known_issue_a_field_tests_a_guess_about_a_hidden_value() {
 fn a_null_or_a_flag_is_no_name() {
     let request = json!({"url": "https://harbor.test/", "fields": {"a": {"select": "/a", "form": "name"}}});
     let mut loan = Loan::new(json!({"version": 2, "requests": [request]}));
-    for word in ["null", "false"] {
+    for word in ["null", "false", r#""""#, r#"" ""#] {
         let page = get("/", "", &format!(r#"{{"a":{word}}}"#));
         refused(loan.fetch(page.clone()).prove(), Kind::Selector, "no name");
         refused(loan.fetch(page).lie(), Kind::Selector, "no name");
     }
     loan.fetch(get("/", "", r#"{"a":"Null"}"#)).prove().unwrap();
+    let field = json!({"select": "/u/a", "form": "name", "optional": true});
+    let request = json!({"url": "https://harbor.test/", "fields": {"a": field}});
+    let mut loan = Loan::new(json!({"version": 2, "requests": [request]}));
+    loan.fetch(get("/", "", r#"{"u":{"a":""}}"#)).prove().unwrap();
+}
+
+#[test]
+fn a_filters_word_is_no_code_however_the_page_escapes_it() {
+    let page = r#"{"a":[{"kind":"\u666e\u901a\u9810\u91d1","name":"Ann"},{"kind":"b","name":"Bo"}]}"#;
+    let mut loan = of_fields(json!({"a": {"select": "$.a[?@.kind=='普通預金'].name"}}));
+    assert_eq!(loan.fetch(get("/", "", page)).prove().unwrap().field("a").unwrap(), ["Ann"]);
 }

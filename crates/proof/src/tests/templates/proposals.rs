@@ -629,22 +629,36 @@ fn elements_that_each_hold_json_are_rows() {
 fn rows_that_are_in_scripts_are_held_to_patterns() {
     let of = |rows: &str| format!("<html><h1 id=who>Ann</h1><ul id=all>{rows}</ul></html>");
     let sum = |select: &str| json!({"select": select, "sum": true, "at_most": "900"});
+    let is_refused = |draft: &str, body: &str| {
+        refused(loan(draft, body).prove(), Kind::Selector, "isn't as the template's");
+        refused(loan(draft, body).lie(), Kind::Selector, "isn't as the template's");
+    };
     for (row, select) in [
         (r#"<li>Loan<script class=loan>{"owed":100}</script></li>"#, "css:script.loan >> /owed"),
         (r#"<script class=loan>{"all":[100]}</script>"#, "css:#all script.loan >> $.all[*]"),
         ("<script class=loan data-owed=100></script>", "css:#all script.loan >> @data-owed"),
     ] {
-        let draft = drafted(&sum(select), &[&of(&row.repeat(2))]);
-        let late = row.replace("class=loan", "class=late");
-        let [first, last] = [format!("<ul id=all>{late}"), format!("{late}</ul>")];
+        let (two, late) = (of(&row.repeat(2)), row.replace("class=loan", "class=late"));
+        let draft = drafted(&sum(select), &[&two]);
         judge(
             &draft,
-            &[&of(&row.repeat(2)), &of(row), &of(&row.replace("100", "7").repeat(4))],
-            &[("<ul id=all>", &first), ("</ul>", &last), ("class=loan", "class=late")],
+            &[&two, &of(row), &of(&row.replace("100", "7").repeat(4))],
+            &[("class=loan", "class=late")],
         );
-        let only = json!({"select": select, "at_most": "900"});
-        judge(&drafted(&only, &[&of(row)]), &[&of(row)], &[("</ul>", &last)]);
+        is_refused(&draft, &two.replacen("class=loan", "class=late", 1));
+        let only = drafted(&json!({"select": select, "at_most": "900"}), &[&of(row)]);
+        judge(&only, &[&of(row)], &[]);
+        for place in ["</h1>", "<ul id=all>", "</ul>"] {
+            is_refused(&draft, &two.replace(place, &format!("{place}{late}")));
+            is_refused(&only, &of(row).replace(place, &format!("{place}{late}")));
+        }
     }
+    let outside = of("").replace("<ul", r#"<script class=loan>{"all":[1]}</script><ul"#);
+    let draft = drafted(&sum("css:script.loan >> $.all[*]"), &[&outside]);
+    judge(&draft, &[&outside], &[]);
+    is_refused(&draft, &outside.replace("<ul", "<script class=late>{}</script><ul"));
+    let one = of(r#"<li>Loans<script id=state>{"all":[100]}</script>"#);
+    judge(&drafted(&sum("#state >> $.all[*]"), &[&one]), &[&one], &[]);
     let each = json!({"select": "css:script.loan >> /all/0", "all": true, "partial": true});
     let one = of(r#"<li>Loan<script class=loan>{"all":["a"]}</script>"#);
     judge(&drafted(&each, &[&one]), &[&one], &[]);
