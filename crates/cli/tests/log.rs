@@ -72,12 +72,14 @@ async fn a_file_from_before_most_seats_moved_still_leads_to_every_replica() {
     commit(&cluster).await;
     let file = cluster.dir().join("client.toml");
     let mut text = std::fs::read_to_string(&file).unwrap();
-    // Ports of this test's own, on which no replica answers.
-    let abandoned = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    for (name, old) in ["replica-0", "replica-1"].into_iter().zip(&abandoned) {
+    // Nothing answers where seat 1 was, and it has taken the address that seat 0 had.
+    let abandoned = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    for (name, old) in
+        [("replica-1", abandoned.local_addr().unwrap()), ("replica-0", cluster.node("replica-1").addr)]
+    {
         let address = format!("\"{}\"", cluster.node(name).addr);
         assert!(text.contains(&address));
-        text = text.replace(&address, &format!("\"{}\"", old.local_addr().unwrap()));
+        text = text.replace(&address, &format!("\"{old}\""));
     }
     std::fs::write(&file, text).unwrap();
     assert_eq!(log(&cluster, &["dump"]).lines()[0]["kind"], "key_registered");

@@ -10,7 +10,7 @@ use crate::{
     error::LogError,
     protocol::{
         message::{Reply, Request},
-        status::{Signed, Status},
+        status::{Seat, Signed, Status},
     },
     revoked::Revoked,
     rpc::{Remote, anonymous, unexpected},
@@ -35,8 +35,8 @@ impl Reader {
         Self { address: address.into(), remote: Remote::new(anonymous(root), vec![address.into()]) }
     }
 
-    /// `addresses`, which are by seat, with each that doesn't answer replaced by where a replica says that seat is now.
-    pub async fn follow_moves(mut addresses: Vec<String>, root: RootKey) -> Vec<String> {
+    /// The address of each seat: the one among `addresses` at which it answers, or else where a replica says it is now.
+    pub async fn follow_moves(addresses: Vec<String>, root: RootKey) -> Vec<String> {
         let ask =
             async |address: &String| timeout(SEARCH, Self::new(address, root).status()).await.ok()?.ok();
         let statuses = join_all(addresses.iter().map(ask)).await;
@@ -45,13 +45,16 @@ impl Reader {
         else {
             return addresses;
         };
-        for (number, (seat, status)) in (0..).zip(guide.members.iter().zip(&statuses)) {
-            let has_answered = statuses.iter().flatten().any(|status| status.seat == number);
-            if status.is_none() && !has_answered && seat.alive {
-                addresses[usize::from(number)].clone_from(&seat.address);
-            }
-        }
-        addresses
+        let locate = |(number, seat): (usize, &Seat)| {
+            let is_there =
+                |status: &Option<Status>| status.as_ref().is_some_and(|it| usize::from(it.seat) == number);
+            let answered = statuses.iter().position(is_there).map(|place| &addresses[place]);
+            // Another seat may have taken the address that the list has for this one.
+            let is_silent = statuses.get(number).is_some_and(Option::is_none);
+            let listed = addresses.get(number).filter(|_| is_silent && !seat.alive);
+            answered.or(listed).unwrap_or(&seat.address).clone()
+        };
+        guide.members.iter().enumerate().map(locate).collect()
     }
 
     /// A replica among `addresses` that has every entry with a receipt, and the size of its log. A quorum signed each

@@ -76,7 +76,10 @@ fn complain(core: &Core, heard: &BTreeMap<u8, Outsider>) {
     let differ = heard.iter().filter(|(_, other)| !other.is_empty && other.lineage.copy() != own.copy());
     let seats_with_another: Vec<_> = differ.map(|(seat, _)| seat).collect();
     if matches!(own, Lineage::Adopted { .. }) {
-        tracing::warn!(?seats_with_another, "waiting for more replicas that have adopted the same copy");
+        tracing::warn!(
+            ?seats_with_another,
+            "waiting for more replicas that have adopted the same copy; if --adopt was a mistake, move this folder away"
+        );
     } else if let Some(why) = missed(core) {
         tracing::warn!(?seats_with_another, "{why}");
     } else if !core.is_fresh() && !core.to_outsiders().is_empty && heard.values().any(Outsider::is_rival) {

@@ -104,8 +104,16 @@ pub(super) async fn ask(core: &Core, grace_over: bool) -> Option<(Vote, Option<L
     // Backups must not win over what a seat holds in another lineage, or over entries that it may have set aside.
     let holds_back = outsiders.iter().any(|(_, outsider)| !outsider.is_empty || outsider.has_set_aside)
         || witnesses.iter().any(|witness| witness.standing == Standing::SetAside);
+    // A client that saw more than any witness holds shows that some originals are old. It has until the grace is over.
+    let has_gone_back = *core.reminder.lock() > Reminder::Reached(longest.last);
+    let originals_hold_all = grace_over && !has_gone_back;
     let all_seats = seats.len() == usize::from(core.credentials.certificate().cluster().replicas)
-        && (originals_do || !holds_back);
+        && (!holds_back || originals_do && originals_hold_all);
+    if all_seats && has_gone_back {
+        tracing::warn!(
+            "every seat has answered, and none holds all that a client has seen; going on without that"
+        );
+    }
 
     // A learner can't stand, and no commit has ever counted on it. If it alone kept a leader's last entries, nobody
     // could be elected with a log that long. So only what it knows to be committed counts, unless the voters that
@@ -115,9 +123,7 @@ pub(super) async fn ask(core: &Core, grace_over: bool) -> Option<(Vote, Option<L
         _ => testimony.last,
     };
     let floor = testimonies().map(reach).max()?;
-    // A client that saw more than any witness holds shows that several of their disks are old.
-    let is_complete = *core.reminder.lock() <= Reminder::Reached(longest.last);
-    (all_seats || grace_over && meet_every_quorum(1) && is_complete).then_some((vote, floor))
+    (all_seats || originals_hold_all && meet_every_quorum(1)).then_some((vote, floor))
 }
 
 /// A claim unseats any other process under this id. So it waits while the log goes on, perhaps with that process, and

@@ -274,6 +274,18 @@ async fn two_whole_disks_that_hold_less_than_a_running_notary_has_seen_wait_too(
     cluster.verify(&[issued, notary.issue(1).await].concat()).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_that_was_set_aside_is_not_passed_over_for_disks_that_hold_less_than_a_notary_has_seen() {
+    let (mut cluster, notary, issued, keeper) = forget_twice(testbed::roll_back_disk, Witness::Notary).await;
+    cluster.back_up(keeper);
+    fs::remove_file(cluster.nodes[keeper].config.data_dir.join("confirmed")).unwrap();
+    cluster.boot(keeper);
+    notary.expect_halt().await;
+    cluster.roll_back(keeper);
+    cluster.boot(keeper);
+    cluster.verify(&issued).await;
+}
+
 /// The first power cut follows a restore that has given up all that the notary remembers.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_running_notary_does_not_hold_up_four_sound_disks_or_a_restore() {
