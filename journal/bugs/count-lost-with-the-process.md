@@ -12,15 +12,15 @@ borrower who ended a stalled run with Ctrl-C, and got no advice at all.
 | Risk | Rule |
 |---|---|
 | A trace of each login | A run that loses nothing deletes its file. The others hold no host, and only their owner can read them |
-| A hash that gives a secret away | Only values that look random are hashed, and none that is text in Base64. A token that is itself a hash of a password can't be told |
+| A hash that gives a secret away | Only values that look random are hashed, and none that is text in Base64. A token that is a password's hash, or that holds one in hex or UTF-16, is taken for random |
 | Refusing a borrower who did log in afresh | Nothing is stored unless the login is surely among those values. A file is locked while its run lives, so sessions under way don't count against others |
 
 **What our first version got wrong.** A model that tested it found these, and none was released:
 
 | It | Now |
 |---|---|
-| Took any token with a secret's name for the login, so a device's token refused a new password or code for a day | The name must mean a login. Unless that is a cookie, a short secret beside it stores nothing |
-| Hashed Basic credentials in Latin-1, unpadded or escaped, and the tester recovered the password | Any Base64 of text counts as a password |
+| Took any token with a secret's name for the login, so a device's token refused a new password or code for a day | The name must mean a login. Unless that is a session's cookie, a short secret beside it stores nothing |
+| Hashed Basic credentials in Latin-1, unpadded or escaped, and the tester recovered the password | Any Base64 of text counts as a password, and so does all that a page's request sends as `Basic` |
 | Stored failures that advised `give_up`, so three runs with a forgotten `--cacert` spent a token | Those are forgotten. A refusal names the folder |
 | Lost a session cookie's count when any other random cookie changed | Such a login is hashed alone |
 
@@ -29,7 +29,8 @@ reads that can search for the secret. A count for the whole bank needs no hash, 
 can't know where their program may write, so it must store the count itself. In those cases the advice to log in again is what
 holds the bound. `known_issue_a_password_keeps_its_count_in_the_next_process` shows it.
 
-**Cost.** A token that is never renewed is refused for up to a day after three losses. Runs side by side have a count each
+**Cost.** A token that is never renewed is refused for up to a day after three losses, also if it is an application's and
+the person's own login stands in the body under an innocent name. Runs side by side have a count each
 until they end.
 
 **Tests.** `crates/cli/tests/prove/losses.rs`. `a_login_keeps_its_count_in_the_next_process` was expected to fail before the

@@ -9,9 +9,11 @@
 **A second fix.** A pause that outlasted its request's share lost the page, though the others had used none of theirs. A
 response that ends sooner now leaves its share to the rest, up to 40 s after the proof began. So one slow page among quick
 ones may pause for almost 40 s. A route that stays open beside one that closes waits that much longer.
-`a_page_that_pauses_gets_the_silence_that_the_other_posts_did_not_need` was seen to fail before it.
+`a_page_that_pauses_gets_the_silence_that_the_other_posts_did_not_need` was seen to fail before it. A tester then showed
+that such a route took the time that a later GET needed, so an unanswered GET now holds a share too.
+`a_post_takes_no_more_than_its_share_of_the_silence_while_a_get_is_unanswered` was seen to fail before that.
 
-**What has no fix.** A page is still lost if it pauses beyond its share while other POSTs have yet to be answered. Up to that
+**What has no fix.** A page is still lost if it pauses beyond its share while other requests have yet to be answered. Up to that
 moment its bytes are those of a finished page on a route that stays open. If each of three such routes were given more than a
 third of the time, the last would miss the minute. So no rule passes both
 `known_issue_one_of_three_unrepeatable_requests_outwaits_a_long_pause` and the test below. Running all three at once would

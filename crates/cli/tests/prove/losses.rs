@@ -109,6 +109,9 @@ fn no_hash_of_a_password_is_stored_nor_one_that_a_fresh_login_would_have() {
         ["-H", "Authorization: Basic YW5uYWJlbC5sZWU6UORzc3dvcnQtMTk4Nw=="],
         ["-b", "auth=YW5uYWJlbC5sZWV8MTIzNA%3D%3D"],
         ["-H", "X-Auth-Token: YW5uYWJlbC5sZWV8MTIzNA"],
+        // With the line's end that `echo` adds, and then `ann:Пароль-Секрет` in Windows-1251.
+        ["-H", "X-Auth-Token: YW5uYWJlbC5sZWU6aHVudGVyMjIK"],
+        ["-H", "Authorization: Basic YW5uOs/g8O7r/C3R5erw5fI="],
     ] {
         stage.prove_url(&stage.bank.url(CUT), &flags, "").failed(1, "server");
         assert!(stage.stored_losses().is_empty(), "{flags:?}");
@@ -124,6 +127,20 @@ fn a_login_in_a_cookie_keeps_its_count_while_another_cookie_changes() {
     let mut runs = (0..).map(|run| stage.prove(CUT, &["-b", &format!("__cf_bm=Zq81kd0Pw7Lm3Xv9Tb5Rc{run}")]));
     runs.nth(2).unwrap().failed(1, "server");
     assert_eq!(runs.next().unwrap().refused(1, LOSSES)["kind"], "login_spent");
+}
+
+#[test]
+fn a_fresh_login_beside_a_lasting_token_starts_from_zero() {
+    let stage = Stage::keeping_losses();
+    let random = "Zq81kd0Pw7Lm3Xv9Tb5Rc2";
+    let (cookie, bearer) = (format!("Cookie: token={random}"), format!("Authorization: Bearer {random}"));
+    for run in 0..=Budget::LIMIT {
+        for (lasting, own) in
+            [(&cookie, format!("SSO={run}{random}")), (&bearer, format!("who=Hk29fj3Lq8Z{run}"))]
+        {
+            stage.prove_url(&stage.bank.url(CUT), &["-H", lasting, "-b", &own], "").failed(1, "server");
+        }
+    }
 }
 
 /// In TLS 1.3 the certificate comes after the key exchange has begun.

@@ -267,6 +267,30 @@ async fn a_page_that_pauses_gets_the_silence_that_the_other_posts_did_not_need()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_post_takes_no_more_than_its_share_of_the_silence_while_a_get_is_unanswered() {
+    let stage = Stage::without_pipelining(1);
+    let mut kinds = [("", false), ("?end=open", false), ("?delay_ms=200000", true)].into_iter();
+    let template = stage.write_three_requests(|request| {
+        let (query, repeatable) = kinds.next().unwrap();
+        request["repeatable"] = repeatable.into();
+        request["url"] = format!("{}{query}", request["url"].as_str().unwrap()).into();
+    });
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+    let (mut values, options) = (stage.values(), crate::template::options());
+    values.remove("customer");
+    let mut show = puppet.show(client.prove_template(&template, ok(values.into()), &options));
+    show.until("the second page", |world| {
+        let mut later = world.steps.iter().skip_while(|&&step| step != "attesting");
+        later.any(|&step| step == "receiving") && stage.bank.exchanges().len() == 3
+    })
+    .await;
+    puppet.change(skip(21));
+    let commitments = |world: &World| world.steps.iter().filter(|&&step| step == "attesting").count();
+    let committing = show.until("its commitment", |world| commitments(world) == 2);
+    tokio::time::timeout(Duration::from_secs(60), committing).await.expect("it waits for longer");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_expired_template_gets_no_session_from_a_borrower_whose_date_is_behind() {
     let stage = Stage::new(1, &[]);
     let now = SystemTime::now();

@@ -163,7 +163,8 @@ impl Value<'_> {
         let word = word.split(|&byte| byte == b'=').next().unwrap_or_default();
         let is_text = |bytes: &[u8]| {
             let is_mostly_ascii = 4 * bytes.iter().filter(|byte| !byte.is_ascii()).count() <= bytes.len();
-            !bytes.iter().any(u8::is_ascii_control) && (is_mostly_ascii || str::from_utf8(bytes).is_ok())
+            !bytes.trim_ascii().iter().any(u8::is_ascii_control)
+                && (is_mostly_ascii || str::from_utf8(bytes).is_ok())
         };
         let mut decodings = [BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD]
             .into_iter()
@@ -216,11 +217,14 @@ fn lasting_key(values: &[Value<'_>]) -> Option<Key> {
         return None;
     }
     let key = |values| blake3::derive_key("blindnotary 1 stored login", &hash(values));
-    if logins.iter().any(|it| it.is_cookie) {
+    if logins.iter().any(|it| it.is_cookie && (it.letters().contains("sess") || it.ends_with(&["sid"]))) {
         return Some(key(logins));
     }
-    // Any other token may be an application's, and the person's own login a value beside it.
-    let may_be_own = |it: &Value<'_>| names_secret(it.name) || !(it.is_cookie || it.is_long());
+    // Any other token may be an application's or a device's, and the person's own login a value beside it.
+    let may_be_own = |it: &Value<'_>| {
+        let is_setting = it.is_cookie && 2 * it.bytes.len() < LONG;
+        names_secret(it.name) || !(is_setting || it.is_long())
+    };
     let is_left_out = |it: &Value<'_>| may_be_own(it) && !it.is_passing() && !is_random(it);
     (!values.iter().any(is_left_out)).then(|| key(values.iter().filter(|it| is_random(it)).collect()))
 }

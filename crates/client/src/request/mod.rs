@@ -166,7 +166,10 @@ impl Request {
         // A short value of another kind, such as a month in the query, changes while the login stays.
         let secrets = Vec::from_iter(credentials.values().chain(credentials.guessable()));
         let counts = |it: &Value<'_>| it.is_cookie || it.is_login() || secrets.contains(&it.bytes);
-        Identity::of(&Vec::from_iter(values.filter(counts)))
+        let identity = Identity::of(&Vec::from_iter(values.filter(counts)));
+        // In any encoding, that is a password.
+        let is_basic = |it: &[u8]| it.get(..6).is_some_and(|scheme| scheme.eq_ignore_ascii_case(b"basic "));
+        Identity { lasting: identity.lasting.filter(|_| !credentials.guessable().any(is_basic)), ..identity }
     }
 
     /// The server's name, or its IP address without brackets.

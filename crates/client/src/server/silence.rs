@@ -18,14 +18,15 @@ pub struct SharedSilence {
     /// What each request gets, even if all of them wait in turn.
     pub share: Duration,
     ends: Duration,
-    /// The requests that have used their share, or may yet.
+    /// The requests that have used their share or may yet, and the repeatable ones that still need time of their own.
     claims: AtomicU32,
 }
 
 impl SharedSilence {
-    /// For so many `requests`, of which none leaves before `now`.
-    pub fn among(requests: u32, now: Duration) -> Self {
-        Self { share: (IN_ALL / requests.max(1)).max(LONG), ends: now + IN_ALL, claims: requests.into() }
+    /// For so many `requests`, of which some are `unrepeatable`. None leaves before `now`.
+    pub fn among(requests: u32, unrepeatable: u32, now: Duration) -> Self {
+        let share = (IN_ALL / unrepeatable.max(1)).max(LONG);
+        Self { share, ends: now + IN_ALL, claims: requests.into() }
     }
 
     /// How much longer a request that has had its share can wait, and still leave theirs to the others.
@@ -36,6 +37,8 @@ impl SharedSilence {
 
     /// Notes that one request's response has ended after this much `silence`.
     pub fn answered(&self, silence: Duration) {
-        self.claims.fetch_sub((silence < self.share).into(), Relaxed);
+        // A page that is fetched anew is answered twice.
+        let less = |claims: u32| claims.checked_sub(1).filter(|_| silence < self.share);
+        _ = self.claims.fetch_update(Relaxed, Relaxed, less);
     }
 }

@@ -34,7 +34,9 @@ impl<'a> Run<'a> {
         now: Duration,
     ) -> Self {
         let unrepeatable = template.requests().iter().filter(|it| !it.repeatable()).count();
-        let silence = SharedSilence::among((unrepeatable * template.fetches()) as u32, now).into();
+        let [all, unrepeatable] =
+            [template.requests().len(), unrepeatable].map(|it| (it * template.fetches()) as u32);
+        let silence = SharedSilence::among(all, unrepeatable, now).into();
         let values = vec![values; template.fetches()];
         Self { template, options, values, foreseen, silence, fetched: Vec::new(), attempts }
     }
@@ -120,6 +122,9 @@ impl<'a> Run<'a> {
             });
             let (request, answer) = culprit.or(pages().next()).expect("a session has a request");
             return Err(explain(request, *answer, error));
+        }
+        for _ in share.group.iter().filter(|&&index| template.requests()[index].repeatable()) {
+            self.silence.answered(Duration::ZERO);
         }
         self.values[share.fetch] = values;
         self.fetched.push((share.clone(), fetched));
