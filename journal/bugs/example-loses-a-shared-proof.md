@@ -7,7 +7,8 @@ had to start again. While the back end was paused, the page pointed to a tab tha
 
 **Cause.** The page uploaded once, and then dropped the only copy of the proof.
 
-**Fix.** It says that it is sending, and repeats the upload for five minutes after a network error or a proxy's 502 to 504. The back end takes no proof twice.
+**Fix.** It says that it is sending, and repeats the upload for five minutes after a network error or a proxy's 502 to 504. The back end takes no proof twice,
+and if it has decided already, the page asks for that decision.
 
 **Cost.** None.
 

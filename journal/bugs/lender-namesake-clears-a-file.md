@@ -7,8 +7,10 @@ and a proof that it revoked turned green. An old `trust.json` did the same to a 
 
 **Cause.** The page compared names.
 
-**Fix.** It compares bytes, and an unused file outlasts "Start again".
+**Fix.** It compares bytes, and an unused file outlasts "Start again". A second tester put a dropped list in the proof's box by mistake,
+and it vanished with the next proof. So only a file's own box clears it.
 
 **Cost.** One more click for an unwanted file of the last applicant's.
 
-**Test.** "a dropped file stays in the way of a namesake in a box, and of starting again" in `web/test/lender.test.ts`.
+**Test.** "a dropped file stays in the way of a namesake in a box, and of starting again" and
+"a dropped list stays in the way if it is put in another box than its own" in `web/test/lender.test.ts`.

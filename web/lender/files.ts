@@ -22,6 +22,14 @@ export async function asGiven(files: Files): Promise<Files> {
   return { ...files, proof, trust, template, crl };
 }
 
+/** The box for a dropped file. One that is neither of the two kinds of JSON may be a list, in any form. */
+async function slotOf(file: File): Promise<Slot> {
+  const [copy] = await copiesOf([file]);
+  const text = await copy!.text();
+  if (/"revocations"\s*:/.test(text)) return "trust";
+  return /"requests"\s*:/.test(text) ? "template" : "crl";
+}
+
 /** Calls `changed` whenever the files change. Returns what changes them. */
 export function watchFiles(changed: (files: Files) => void): (change: Partial<Files> | "none") => void {
   let files = NONE;
@@ -45,18 +53,21 @@ export function watchFiles(changed: (files: Files) => void): (change: Partial<Fi
     take({ [slot]: slot === "crl" ? [...files.crl, ...chosen] : chosen });
   }
 
-  /** An unused file stays in the way until the lender leaves it out, or puts it in a box. A namesake won't do. */
-  async function clearIfSame(unused: File, boxed: File): Promise<void> {
+  /** An unused file stays in the way until the lender leaves it out, or puts it in its own box. A namesake won't do. */
+  async function clearIfSame(unused: File, boxed: File, slot: Slot): Promise<void> {
     const isSame = await haveSameBytes(unused, boxed).catch(() => false);
-    if (isSame) take({ unused: files.unused.filter((file) => file !== unused) });
+    if (isSame && (await slotOf(unused)) === slot) take({ unused: files.unused.filter((file) => file !== unused) });
   }
 
   function take(change: Partial<Files> | "none"): void {
     const boxed = SLOTS.flatMap((slot) => files[slot]);
     files = change === "none" ? { ...NONE, crl: files.crl, unused: files.unused } : { ...files, ...change };
-    const chosen = SLOTS.flatMap((slot) => files[slot]).filter((file) => !boxed.includes(file));
-    void copiesOf([...chosen, ...files.unused]);
-    for (const unused of files.unused) for (const file of chosen) void clearIfSame(unused, file);
+    void copiesOf(files.unused);
+    for (const slot of SLOTS) {
+      const chosen = files[slot].filter((file) => !boxed.includes(file));
+      void copiesOf(chosen);
+      for (const unused of files.unused) for (const file of chosen) void clearIfSame(unused, file, slot);
+    }
     for (const { slot, label, note, hint } of slots) {
       const names = files[slot].map(({ name }) => name).join(", ");
       fill(note, names ? foreign(names) : hint);

@@ -183,6 +183,7 @@ for (const brand of BRANDS) {
       await ledgerlight.evaluate(`{
         const troubles = [() => Promise.reject(new TypeError("refused")), async () => new Response("", { status: 502 })];
         const real = fetch;
+        troubles.push((path, options) => real(path, options).then(() => Promise.reject(new TypeError("reply lost"))));
         window.fetch = (path, options) => ((path.endsWith("/proof") && troubles.shift()) || real)(path, options);
       }`);
       await logIn(bank, "ann");

@@ -376,6 +376,20 @@ for (const brand of BRANDS) {
       await see(page, /^Add the proof/m);
     });
 
+    test("a dropped list stays in the way if it is put in another box than its own", async () => {
+      writeFileSync(demo.file("other.crl"), OTHER_LIST);
+      const page = await openAccount();
+      await drop(page, "h1", "other.crl");
+      await choose(page, "#proof", demo.file("other.crl"));
+      await choose(page, "#trust", demo.file("other.crl"));
+      await choose(page, "#proof", demo.file("ann.proof"));
+      await choose(page, "#trust", demo.file("old/trust.json"));
+      await see(page, "Also heeding the revocations in trust.json");
+      await verdict(page, "Not used: other.crl");
+      await choose(page, "#crl", demo.file("other.crl"));
+      await verdict(page, "Not genuine");
+    });
+
     test("a list of revoked certificates stays until the officer takes it out", async () => {
       const page = await openAccount();
       await pressByKeyboard(page, "More settings");

@@ -30,6 +30,8 @@ async function upload(path: string, proof: BodyInit): Promise<{ outcome: string 
   const signal = AbortSignal.timeout(UPLOAD_MS);
   for (;;) {
     const response = await fetch(path, { method: "POST", body: proof, signal }).catch(() => signal.throwIfAborted());
+    // An earlier try was decided, and its reply was lost.
+    if (response?.status === 409) return call("/outcome");
     if (response && !AWAY.includes(response.status)) return replyOf(response);
     await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
   }
