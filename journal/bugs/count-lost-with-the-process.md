@@ -21,7 +21,7 @@ borrower who ended a stalled run with Ctrl-C, and got no advice at all.
 |---|---|
 | Took any token with a secret's name for the login, so a device's token refused a new password or code for a day | The name must mean a login. Unless that is a session's cookie, a short secret beside it stores nothing |
 | Hashed Basic credentials in Latin-1, unpadded or escaped, and the tester recovered the password | Any Base64 of text counts as a password, and so does all that a page's request sends as `Basic` |
-| Stored failures that advised `give_up`, so three runs with a forgotten `--cacert` spent a token | Those are forgotten. A refusal names the folder |
+| Stored failures that advised `give_up`, so three runs with a forgotten `--cacert` spent a token | A certificate's failure is forgotten, since no request has entered that session. We first forgot every `give_up`, but a notary on the bank's link could hide a wrong guess behind a malformed page. A refusal names the folder |
 | Lost a session cookie's count when any other random cookie changed | Such a login is hashed alone |
 
 **What has no fix.** To know a password or a PIN again, a process must find something on the disk that tests it, and whoever

@@ -41,10 +41,10 @@ impl Losses {
         })
     }
 
-    /// Takes in the run's failure, and says where the count is kept if that refused it. A borrower who isn't asked for a
-    /// new login keeps the old one, so nothing is held against it.
+    /// Takes in the run's failure, and says where the count is kept if that refused it. A certificate fails before the
+    /// login enters a session, and a borrower who mends `--cacert` keeps the old login, so that is forgotten.
     pub fn conclude(&self, error: &Error) -> Option<String> {
-        if !matches!(error.advice(), Advice::LogInAgain | Advice::CheckOutcome) {
+        if error.kind() == "certificate" && error.advice() == Advice::GiveUp {
             self.forget();
         }
         let folder = folder().filter(|_| error.cause() == Kind::LoginSpent)?;

@@ -143,9 +143,18 @@ fn a_fresh_login_beside_a_lasting_token_starts_from_zero() {
     }
 }
 
+/// A notary on the bank's link could hide a wrong guess behind such an answer.
+#[test]
+fn a_loss_after_the_request_is_kept_though_its_advice_is_to_give_up() {
+    let stage = Stage::keeping_losses();
+    let url = stage.canned(&[b"HTTP/1.1 200 OK\r\nContent-Length: x\r\n\r\n"]);
+    let error = stage.prove_url(&url, &["-b", &stage.login.cookie], "").failed(1, "server");
+    assert_eq!((error["advice"].as_str(), stage.stored_losses().len()), (Some("give_up"), 1));
+}
+
 /// In TLS 1.3 the certificate comes after the key exchange has begun.
 #[test]
-fn a_failure_that_asks_for_no_new_login_is_not_held_against_the_next_run() {
+fn a_certificate_that_fails_is_not_held_against_the_next_run() {
     let mut stage = Stage::keeping_losses();
     stage.write("old-ca.pem", stage.bank.ca_pem());
     stage.change_bank("--key p256 --only tls13");
