@@ -16,4 +16,6 @@
 
 **A tester of that fix** found three more ways to miss a script: the match was the script's own text, it was the only match in an attribute, or the further script stood in a drawing. The first is refused, and the others are recorded. It also showed that one script in a large table made a draft spell out all the author's rows. They are `{markup}` again. `the_texts_of_scripts_make_no_whole_list`, `a_script_in_a_table_is_recorded_without_the_tables_rows` and the new case of `rows_that_are_in_scripts_are_held_to_patterns` were seen to fail.
 
+A further tester showed that the refusal needed a match, so a page with only renamed scripts totalled nothing. A selector that names `script` is now refused without one. `the_texts_of_scripts_make_no_empty_list` was seen to fail.
+
 **Still open.** If each row of another table holds a script, a draft fixes their number, and refuses other customers until the author writes `{rows}`. Leaving them free unasked would bring the wrong answer back, and we didn't build the question. `known_issue_a_draft_fixes_the_number_of_other_rows_that_each_have_a_script` shows it.

@@ -54,7 +54,12 @@ impl Reader<'_, '_> {
             return page.record_possible_rows(self.tape, query);
         }
         // If all were renamed, nothing would tell such a list from one of ordinary elements, beside a proxy's scripts.
-        if query.searches_list() && in_html(matches).iter().any(|found| page.is_script(found.0)) {
+        let names_scripts = query
+            .last_compound()
+            .is_some_and(|it| it.name.as_ref().is_some_and(|it| it.eq_ignore_ascii_case("script")));
+        if names_scripts
+            || (query.searches_list() && in_html(matches).iter().any(|found| page.is_script(found.0)))
+        {
             let problem = "its rows are the texts of scripts, which patterns skip, so a renamed one would be missed. Select \
                            JSON or an attribute in them, or give the field \"partial\": true";
             return self.object("changed", problem);

@@ -875,6 +875,18 @@ fn the_texts_of_scripts_make_no_whole_list() {
     assert!(loan(&draft, &late).prove().is_err() && loan(&draft, &late).lie().is_err(), "{draft}");
 }
 
+#[test]
+fn the_texts_of_scripts_make_no_empty_list() {
+    let of = |rows: &str| format!("<html><h1 id=who>Ann</h1><div id=t>{rows}</div></html>");
+    let draft = |select: &str| {
+        drafted(&json!({"select": select, "sum": true, "at_most": "900", "list": "<div id='t'></div>"}), &[])
+    };
+    judge(&draft("css:#t p.sum"), &[&of("")], &[]);
+    let (draft, late) = (draft("css:#t script.sum"), of("<script class=late>50000</script>"));
+    refused(loan(&draft, &late).prove(), Kind::Selector, "texts of scripts");
+    refused(loan(&draft, &late).lie(), Kind::Selector, "texts of scripts");
+}
+
 /// A page with a list in JSON, and a table of so many payments, each with `in_row` and all with `at_end`.
 fn beside_payments(count: usize, in_row: &str, at_end: &str) -> String {
     let rows = String::from_iter((0..count).map(|n| format!("<tr><td>Shop {n}<td>5.00{in_row}")));
