@@ -29,6 +29,11 @@ reads that can search for the secret. A count for the whole bank needs no hash, 
 can't know where their program may write, so it must store the count itself. In those cases the advice to log in again is what
 holds the bound. `known_issue_a_password_keeps_its_count_in_the_next_process` shows it.
 
+**Still open.** A session's cookie that is text in Base64, as Spring's and Laravel's are, is taken for a password and has no stored
+count. Such text could pass if it holds a long code, but each earlier guess of that kind hashed some password, so we didn't try it.
+`known_issue_a_login_that_is_text_in_base64_keeps_its_count_in_the_next_process` shows it. A plain `user:password` was hashed too until
+a tester showed it, and now no value with a colon is.
+
 **Cost.** A token that is never renewed is refused for up to a day after three losses, also if it is an application's and
 the person's own login stands in the body under an innocent name. Runs side by side have a count each
 until they end.

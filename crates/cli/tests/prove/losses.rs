@@ -109,6 +109,8 @@ fn no_hash_of_a_password_is_stored_nor_one_that_a_fresh_login_would_have() {
         ["-H", "Authorization: Basic YW5uYWJlbC5sZWU6UORzc3dvcnQtMTk4Nw=="],
         ["-b", "auth=YW5uYWJlbC5sZWV8MTIzNA%3D%3D"],
         ["-H", "X-Auth-Token: YW5uYWJlbC5sZWV8MTIzNA"],
+        ["-H", "Authorization: ann42:Hunter2go4it1987"],
+        ["-H", "Authorization: Basic\tYW5uYWJlbC5sZWU6aHVudGVyMjIK"],
         // With the line's end that `echo` adds, and then `ann:Пароль-Секрет` in Windows-1251.
         ["-H", "X-Auth-Token: YW5uYWJlbC5sZWU6aHVudGVyMjIK"],
         ["-H", "Authorization: Basic YW5uOs/g8O7r/C3R5erw5fI="],
@@ -182,4 +184,14 @@ fn known_issue_a_password_keeps_its_count_in_the_next_process() {
         stage.prove_url(&stage.bank.url(CUT), &["-u", "ann:hunter2"], "").json(1);
     }
     assert_eq!(stage.bank.exchanges().len(), 1, "a spent password gets no session");
+}
+
+/// Spring Session's cookie is a UUID in Base64, which is text as a password is.
+#[test]
+#[should_panic(expected = "its loss is stored")]
+fn known_issue_a_login_that_is_text_in_base64_keeps_its_count_in_the_next_process() {
+    let stage = Stage::keeping_losses();
+    let cookie = "SESSION=MTIzZTQ1NjctZTg5Yi0xMmQzLWE0NTYtNDI2NjE0MTc0MDAw";
+    stage.prove_url(&stage.bank.url(CUT), &["-b", cookie], "").failed(1, "server");
+    assert_eq!(stage.stored_losses().len(), 1, "its loss is stored");
 }

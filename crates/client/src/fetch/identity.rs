@@ -156,10 +156,11 @@ impl Value<'_> {
             && has_code(&String::from_utf8_lossy(self.bytes))
     }
 
-    /// Whether it may hold what a person chose, so that its hash could be searched: by its name, or as text in Base64.
+    /// Whether it may hold what a person chose, so that its hash could be searched: by its name, as `USER:PASSWORD`, or as
+    /// text in Base64.
     fn may_be_password(&self) -> bool {
         let unescaped = Zeroizing::new(Vec::from_iter(percent_decode(self.bytes)));
-        let word = unescaped.rsplit(|&byte| byte == b' ').next().unwrap_or_default();
+        let word = unescaped.rsplit(u8::is_ascii_whitespace).next().unwrap_or_default();
         let word = word.split(|&byte| byte == b'=').next().unwrap_or_default();
         let is_text = |bytes: &[u8]| {
             let is_mostly_ascii = 4 * bytes.iter().filter(|byte| !byte.is_ascii()).count() <= bytes.len();
@@ -170,6 +171,7 @@ impl Value<'_> {
             .into_iter()
             .flat_map(|base64| base64.decode(word));
         ["pass", "pwd"].iter().any(|word| self.letters().contains(word))
+            || unescaped.contains(&b':')
             || decodings.any(|bytes| is_text(&Zeroizing::new(bytes)))
     }
 
