@@ -78,6 +78,12 @@ impl Stamp {
     /// Whether the host's last `--adopt` came after the folder's own, and no stamp shows that it has been in use since.
     fn is_replaced(&self, lineage: &Lineage) -> bool {
         let found = fs::read(self.config.data_dir.join(STAMP)).unwrap_or_default();
+        // A seat that joins a restore late has no token in it. The majority that began it know if it was an earlier one.
+        let has_joined_late = lineage.adopted_ms(self.seat).is_none()
+            && host_note::read(&self.config).is_some_and(|note| note.copy() == lineage.copy());
+        if found.is_empty() && has_joined_late {
+            return false;
+        }
         let is_missed =
             |ms: u64| lineage.adopted_ms(self.seat) < Some(ms) && !found.ends_with(&ms.to_le_bytes());
         self.adopted_ms().is_some_and(is_missed)

@@ -109,9 +109,39 @@ async fn volumes_without_a_stamp_undo_no_restore() {
     assert_waits(&cluster).await;
     power_cut(&mut cluster, |cluster| {
         mount(cluster, 5, "lost", Some("restored"));
-        cluster.nodes.iter().for_each(|node| fs::remove_file(node.config.data_dir.join("stamp")).unwrap());
+        delete_stamps(cluster);
     });
     cluster.verify(&issued).await;
+}
+
+fn delete_stamps(cluster: &mut Cluster) {
+    cluster.nodes.iter().for_each(|node| fs::remove_file(node.config.data_dir.join("stamp")).unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_seat_that_joined_a_restore_late_knows_its_folder_without_a_stamp() {
+    let (mut cluster, issued) = backed_up_log(5).await;
+    adopt(&mut cluster, 0, 0..5).await;
+    (0..4).for_each(|seat| cluster.boot(seat));
+    cluster.await_leader().await;
+    cluster.boot(4);
+    cluster.await_leader().await;
+    power_cut(&mut cluster, delete_stamps);
+    cluster.verify(&issued).await;
+}
+
+/// To that host, this is a folder from before a restore.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the log resumes once every seat has answered")]
+async fn known_issue_a_mistaken_adoption_halts_the_log_when_most_stamps_are_deleted_later() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.crash(0);
+    blindnotary_log::adopt(&cluster.nodes[0].config, Default::default()).await.unwrap();
+    cluster.boot(0);
+    cluster.await_leader().await;
+    power_cut(&mut cluster, delete_stamps);
+    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
+    assert!(log.ready(a_while()).await.is_ok(), "the log resumes once every seat has answered");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
