@@ -505,9 +505,9 @@ for (const brand of BRANDS) {
     test("one login loses at most three sessions, across asks and closed tabs", async () => {
       let lost = 0;
       let isStalling = true;
-      serveSite("", (request, response) => {
+      serveSite("", (request) => {
         lost++;
-        if (!isStalling) response.writeHead(200, { "Content-Length": 99 }).write("{", () => request.socket.end());
+        if (!isStalling) request.socket.end();
       });
       const ask = async (path: string) => {
         await browser.reset();

@@ -136,7 +136,8 @@ for (const brand of BRANDS) {
         let lost = 0;
         const admit = serveBank((response) => {
           lost++;
-          response.writeHead(200, { "Content-Length": 99 }).write("{", () => response.socket?.end());
+          // With no byte, since a pause after one could end the session at no cost.
+          response.socket?.end();
         });
         const first = await apply();
         if (left === 2) market.relay.onRequest = () => market.notaries.forEach((gate) => (gate.mode = "hung"));
