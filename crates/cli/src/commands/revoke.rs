@@ -202,6 +202,7 @@ async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
         let undated = |error| {
             unfinished(error, &format!("the log has the revocations, but {TRUST_FILE} lacks their dates"))
         };
+        recover_running(fleet, &log).await?;
         // A session's time follows the log's, but that is one replica's word.
         let now_ms = time_ms.max(crate::now().as_millis() as u64);
         trust.date_shut_out(&former, after_every_proof(fleet, now_ms).await.map_err(undated)?);
@@ -286,8 +287,15 @@ async fn append_all(log: &LogClient, revocations: &[Revocation]) -> Result<(), L
         .map_or(Ok(()), Err)
 }
 
+/// Regains the certificates of the notaries that run, so that the folder finds their proofs and gives none of their
+/// names out again.
+async fn recover_running(fleet: &FleetDir, log: &LogClient) -> Result<(), Failure> {
+    let running = log.keyholders(deadline()).await.unwrap_or_default();
+    let recoveries = running.iter().map(async |name| recover_members(fleet, log, name).await.map(drop));
+    stream::iter(recoveries).buffer_unordered(LOOKUPS).try_collect().await
+}
+
 /// Fails if a revoked name has another key that isn't `barred`, as a folder from a backup may have given it out twice.
-/// The folder also regains the certificates of the notaries that run, so that it gives none of their names out again.
 async fn check_names(
     fleet: &FleetDir,
     log: &LogClient,
@@ -295,10 +303,10 @@ async fn check_names(
     barred: &HashSet<PublicKey>,
 ) -> Result<(), Failure> {
     let revoked: BTreeSet<_> = revocations.iter().map(|revocation| &revocation.name).collect();
-    let running = log.keyholders(deadline()).await.unwrap_or_default();
+    recover_running(fleet, log).await?;
     let check = async |name: &String| {
         let members = recover_members(fleet, log, name).await?;
-        if revoked.contains(name) && members.iter().any(|member| !barred.contains(&member.key())) {
+        if members.iter().any(|member| !barred.contains(&member.key())) {
             let message = format!(
                 "{name} can still sign: another key has that name too. Run revoke --name {name} again with this \
                  folder, which now knows both"
@@ -307,8 +315,7 @@ async fn check_names(
         }
         Ok(())
     };
-    let names = running.iter().chain(revoked.iter().copied());
-    stream::iter(names.map(check)).buffer_unordered(LOOKUPS).try_collect().await
+    stream::iter(revoked.into_iter().map(check)).buffer_unordered(LOOKUPS).try_collect().await
 }
 
 fn unfinished(error: LogError, state: &str) -> Failure {

@@ -70,9 +70,32 @@ async fn no_session_is_admitted_while_the_replicas_clocks_have_taken_log_time_ah
     assert!(is_true(stage.proved().await.capture.attestation.session.time_ms()));
 }
 
-/// One of the two keys was first dated by a clock that was a year ahead.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn former_replicas_are_dated_by_the_latest_proof_whatever_the_clocks_once_said() {
+    publish_after_a_proof_dated_ahead(Lost::Nothing).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn former_replicas_are_dated_by_the_proof_of_a_notary_that_the_folder_lacks() {
+    publish_after_a_proof_dated_ahead(Lost::Certificates).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[should_panic(expected = "not dated by the proof")]
+async fn known_issue_former_replicas_are_dated_before_a_proof_that_the_log_has_lost() {
+    publish_after_a_proof_dated_ahead(Lost::Proof).await;
+}
+
+/// What a backup lacks.
+#[derive(PartialEq)]
+enum Lost {
+    Nothing,
+    Certificates,
+    Proof,
+}
+
+/// One of the two keys was first dated by a clock that was a year ahead.
+async fn publish_after_a_proof_dated_ahead(lost: Lost) {
     let mut stage = Stage::new(1, &[]);
     let skew_ms = Arc::default();
     let _replicas = run_replicas(&mut stage, &clock(&skew_ms)).await;
@@ -84,7 +107,9 @@ async fn former_replicas_are_dated_by_the_latest_proof_whatever_the_clocks_once_
     log.append(&Entry::KeyRegistered(Box::new(key.certificate().clone())), deadline).await.unwrap();
     let session = SessionId::mint(log.now_ms().unwrap(), notary.certificate().node_id());
     log.commit(session, [1; 32], deadline).await.unwrap();
-    log.append(&key.attest(session, [1; 32]), deadline).await.unwrap();
+    if lost != Lost::Proof {
+        log.append(&key.attest(session, [1; 32]), deadline).await.unwrap();
+    }
     skew_ms.store(0, Relaxed);
     until("log time is reset", async || stage.run(&["log", "reset-time", "--dir", "."]).code == 0).await;
 
@@ -108,10 +133,18 @@ async fn former_replicas_are_dated_by_the_latest_proof_whatever_the_clocks_once_
             .unwrap();
     }
     stage.write("trust.json", &dated(&[session.time_ms() + 365 * 86_400_000]).to_json());
+    if lost == Lost::Certificates {
+        let files =
+            std::fs::read_dir(stage.cluster.path("certificates")).unwrap().map(|it| it.unwrap().path());
+        let of_notaries: Vec<_> =
+            files.filter(|path| path.file_name().unwrap().to_str().unwrap().contains("notary")).collect();
+        assert!(!of_notaries.is_empty());
+        of_notaries.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    }
     until("it is published", async || stage.run(&["revoke", "--dir", ".", "--publish"]).code == 0).await;
     let published =
         Trust::from_json(&std::fs::read_to_string(stage.cluster.path("trust.json")).unwrap()).unwrap();
-    assert_eq!(published.issued_at(0), dated(&[session.time_ms(); 2]).issued_at(0));
+    assert_eq!(published.issued_at(0), dated(&[session.time_ms(); 2]).issued_at(0), "not dated by the proof");
 }
 
 /// Here the machine's clock plays the wrong one, and all the others are three minutes ahead of it.
