@@ -151,6 +151,12 @@ fn known_issue_a_frozen_leader_costs_over_two_seconds_if_every_sync_is_slow() {
 }
 
 #[test]
+#[should_panic(expected = "Resumes is broken")]
+fn known_issue_the_log_halts_while_every_sync_takes_most_of_a_second() {
+    simulate(&["pause", "kill", "--distance", "0", "--sync", "800"]);
+}
+
+#[test]
 fn a_short_freeze_or_cut_brings_no_election() {
     for (loss, distance) in [("freeze", "0"), ("freeze", "100"), ("cut", "0"), ("cut", "100")] {
         let line = simulate(&["pause", loss, "--lasts", "300", "--distance", distance]);
