@@ -40,3 +40,6 @@ until they end.
 
 **Tests.** `crates/cli/tests/prove/losses.rs`. `a_login_keeps_its_count_in_the_next_process` was expected to fail before the
 fix, and did. The tests of the first version's mistakes were seen to fail on it. Other tests of the command use one login through many faults, so their rig clears the count before each run.
+
+**Too cautious.** A later model found that the rule against `USER:PASSWORD` also leaves Express's and WebSphere's cookies without a stored count, and that a cookie such as
+`tz=Europe/Berlin` does so for a token beside it. Such logins are counted for each run, as in 0.3.0. `known_issue_a_login_with_a_colon_keeps_its_count_in_the_next_process` shows the first.

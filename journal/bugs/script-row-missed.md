@@ -19,3 +19,6 @@
 A further tester showed that the refusal needed a match, so a page with only renamed scripts totalled nothing. A selector that names `script` is now refused without one. `the_texts_of_scripts_make_no_empty_list` was seen to fail.
 
 **Still open.** If each row of another table holds a script, a draft fixes their number, and refuses other customers until the author writes `{rows}`. Leaving them free unasked would bring the wrong answer back, and we didn't build the question. `known_issue_a_draft_fixes_the_number_of_other_rows_that_each_have_a_script` shows it.
+
+**Still open.** A later model found that `css:#all .loan`, drafted on an empty list, gives a total of 0 beside `<script class=late>`. Nothing there says that the rows
+are scripts. We tried no fix. `known_issue_an_empty_list_whose_selector_names_no_element_misses_a_renamed_script` shows it.

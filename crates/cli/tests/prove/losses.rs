@@ -195,3 +195,13 @@ fn known_issue_a_login_that_is_text_in_base64_keeps_its_count_in_the_next_proces
     stage.prove_url(&stage.bank.url(CUT), &["-b", cookie], "").failed(1, "server");
     assert_eq!(stage.stored_losses().len(), 1, "its loss is stored");
 }
+
+/// Express signs its cookie under the prefix `s:`, so it looks like `USER:PASSWORD`.
+#[test]
+#[should_panic(expected = "its loss is stored")]
+fn known_issue_a_login_with_a_colon_keeps_its_count_in_the_next_process() {
+    let stage = Stage::keeping_losses();
+    let cookie = "connect.sid=s%3A9f86d081884c7d659a2feaa0c55ad015";
+    stage.prove_url(&stage.bank.url(CUT), &["-b", cookie], "").failed(1, "server");
+    assert_eq!(stage.stored_losses().len(), 1, "its loss is stored");
+}

@@ -887,6 +887,14 @@ fn the_texts_of_scripts_make_no_empty_list() {
     refused(loan(&draft, &late).lie(), Kind::Selector, "texts of scripts");
 }
 
+#[test]
+#[should_panic(expected = "a renamed row is missed")]
+fn known_issue_an_empty_list_whose_selector_names_no_element_misses_a_renamed_script() {
+    let field = json!({"select": "css:#t .sum", "sum": true, "at_most": "900", "list": "<div id='t'></div>"});
+    let late = "<html><h1 id=who>Ann</h1><div id=t><script class=late>50000</script></div></html>";
+    assert!(loan(&drafted(&field, &[]), late).prove().is_err(), "a renamed row is missed");
+}
+
 /// A page with a list in JSON, and a table of so many payments, each with `in_row` and all with `at_end`.
 fn beside_payments(count: usize, in_row: &str, at_end: &str) -> String {
     let rows = String::from_iter((0..count).map(|n| format!("<tr><td>Shop {n}<td>5.00{in_row}")));
