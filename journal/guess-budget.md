@@ -13,7 +13,7 @@ All four had one cause: advice was attached where an error was made, and some wa
 | Option | Verdict |
 |---|---|
 | Count only failures that look like a notary's | Wrong. A notary on the link can cut the page, and one that isn't can spoil the keys |
-| Keep the count on disk, by a hash of the login | Holds even for a script that ignores advice, but a command would leave a trace of each login in a hidden file, and a browser can't share it. [Built later](bugs/count-lost-with-the-process.md) for the command, where only a loss leaves a trace |
+| Keep the count on disk, by a hash of the login | Holds even for a script that ignores advice, but a command would leave a trace of each login in a hidden file, and a browser can't share it. [Built later, and undone](bugs/count-lost-with-the-process.md) |
 | **No advice to retry once a call has lost any session** | Needs no state, so it holds across processes. Chosen for the command, and as the library's default |
 | **A count for each login, in the client or kept by the caller** | Chosen beside it. A caller that keeps the count, as the extension does, may retry until three are lost |
 

@@ -1,4 +1,4 @@
-# A login's count of lost sessions started anew with each process
+# A login's count of lost sessions starts anew with each process (open)
 
 **Found by** a model that reviewed an earlier release.
 
@@ -7,7 +7,7 @@ borrower who ended a stalled run with Ctrl-C, and got no advice at all.
 
 **Cause.** The count lived in memory. We had [rejected a file](../guess-budget.md) as a trace of each login.
 
-**Fix.** The command stores the count for a day, as the extension does. Three rules keep that from doing harm:
+**A fix that we undid.** The command stored the count for a day, as the extension does. Three rules were to keep that from doing harm:
 
 | Risk | Rule |
 |---|---|
@@ -17,7 +17,7 @@ borrower who ended a stalled run with Ctrl-C, and got no advice at all.
 
 **What our first version got wrong.** A model that tested it found these, and none was released:
 
-| It | Now |
+| It | The next version |
 |---|---|
 | Took any token with a secret's name for the login, so a device's token refused a new password or code for a day | The name must mean a login. Unless that is a session's cookie, a short secret beside it stores nothing |
 | Hashed Basic credentials in Latin-1, unpadded or escaped, and the tester recovered the password | Any Base64 of text counts as a password, and so does all that a page's request sends as `Basic` |
@@ -27,19 +27,15 @@ borrower who ended a stalled run with Ctrl-C, and got no advice at all.
 **What has no fix.** To know a password or a PIN again, a process must find something on the disk that tests it, and whoever
 reads that can search for the secret. A count for the whole bank needs no hash, but refuses the next login too. The packages
 can't know where their program may write, so it must store the count itself. In those cases the advice to log in again is what
-holds the bound. `known_issue_a_password_keeps_its_count_in_the_next_process` shows it.
+holds the bound.
 
-**Still open.** A session's cookie that is text in Base64, as Spring's and Laravel's are, is taken for a password and has no stored
-count. Such text could pass if it holds a long code, but each earlier guess of that kind hashed some password, so we didn't try it.
-`known_issue_a_login_that_is_text_in_base64_keeps_its_count_in_the_next_process` shows it. A plain `user:password` was hashed too until
-a tester showed it, and now no value with a colon is.
+**Why we undid it.** After four rounds of mending, models still found faults on both sides:
 
-**Cost.** A token that is never renewed is refused for up to a day after three losses, also if it is an application's and
-the person's own login stands in the body under an innocent name. Runs side by side have a count each
-until they end.
+- A password that looked like a token was hashed to disk, and could be searched for.
+- The rules against that left out the cookies of Spring, Laravel, Express and WebSphere, and a token beside a cookie such as `tz=Europe/Berlin`.
+- A token that is never renewed was refused for a day after three losses, even if every run had ended in a proof. Several of the testers' earlier scripts, which share a fixed
+  token, stopped with `login_spent`, and our own rig had to clear the count before each run.
 
-**Tests.** `crates/cli/tests/prove/losses.rs`. `a_login_keeps_its_count_in_the_next_process` was expected to fail before the
-fix, and did. The tests of the first version's mistakes were seen to fail on it. Other tests of the command use one login through many faults, so their rig clears the count before each run.
+So it covered only long random tokens, where a few guesses matter least, and it locked out honest callers. That is worse than a bound that rests on the advice to log in again.
 
-**Too cautious.** A later model found that the rule against `USER:PASSWORD` also leaves Express's and WebSphere's cookies without a stored count, and that a cookie such as
-`tz=Europe/Berlin` does so for a token beside it. Such logins are counted for each run, as in 0.3.0. `known_issue_a_login_with_a_colon_keeps_its_count_in_the_next_process` shows the first.
+**Test,** expected to fail: `known_issue_a_login_keeps_its_count_in_the_next_process`.

@@ -19,12 +19,6 @@ use crate::failure::Failure;
 /// The limit for configuration, keys, certificates and other small files.
 pub const SMALL: usize = 4 << 20;
 
-/// Where this user's commands remember things, if the user has such a place. It may not exist yet.
-pub fn state_folder() -> Option<PathBuf> {
-    let given = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
-    Some(given.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("blindnotary"))
-}
-
 /// Reads a file of at most `limit` bytes. `-` is standard input.
 pub fn read(path: &Path, limit: usize) -> Result<Vec<u8>, Failure> {
     let mut bytes = Vec::new();

@@ -7,7 +7,6 @@ mod disclosure;
 mod failure;
 mod files;
 mod heap;
-mod losses;
 mod operator;
 mod output;
 mod resolve;

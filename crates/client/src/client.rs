@@ -14,7 +14,7 @@ use crate::{
     fetch::{
         Expected, Fetch,
         budget::{Budget, Budgets},
-        identity::Identity,
+        identity::reference_key,
         login::LoginSignal,
     },
     fleet::{Admitted, Fleet, access::Access, claims::Claims, turns::Turns},
@@ -270,7 +270,7 @@ impl<P: Platform> Client<P> {
     /// A signal for the login that `reference` stands for, such as a loan's number with the bank's name. If it is
     /// dropped after a handshake has failed and before a login has paid, the next login for that reference pays.
     pub fn signal_for(&self, reference: &str) -> LoginSignal {
-        LoginSignal::following(self.context.budgets.of(&Identity::of_reference(reference)))
+        LoginSignal::following(self.context.budgets.of(&[reference_key(reference)]))
     }
 
     async fn ahead_of<T>(&self, proof: impl Future<Output = T> + Unpin) -> T {

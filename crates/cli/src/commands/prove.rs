@@ -21,7 +21,6 @@ use crate::{
     disclosure,
     failure::{Failure, Party},
     files,
-    losses::Losses,
     output::{Output, escape},
     resolve::{HostPort, ServerArgs},
 };
@@ -200,12 +199,7 @@ impl Args {
         files::check_outputs(sources.paths().chain(named), [&self.proof].into_iter().chain(&self.keep))?;
         let spinner = if self.silent { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
         let reached = Arc::new(Reached::default());
-        let losses = Losses::default();
-        let client = self.client()?.budgets(losses.budgets()).on_progress(observer(
-            spinner.clone(),
-            self.silent,
-            reached.clone(),
-        ));
+        let client = self.client()?.on_progress(observer(spinner.clone(), self.silent, reached.clone()));
 
         spinner.enable_steady_tick(Duration::from_millis(100));
         let outcome = crate::block_on(async {
@@ -216,9 +210,10 @@ impl Args {
         spinner.finish_and_clear();
         outcome?.map_err(|error| {
             let kept = error.kept().map_or(Ok(()), |kept| self.keep(kept, output));
-            let remarks = losses.conclude(&error).into_iter().chain(kept.err().map(|unkept| unkept.message));
             let mut failure = Failure::from(error);
-            failure.message.extend(remarks.map(|remark| format!("; {remark}")));
+            if let Err(unkept) = kept {
+                failure.message += &format!("; {}", unkept.message);
+            }
             failure
         })
     }

@@ -267,6 +267,16 @@ async fn known_issue_strangers_who_send_one_authorization_have_counts_of_their_o
 }
 
 #[test]
+#[should_panic(expected = "a spent login gets no session")]
+fn known_issue_a_login_keeps_its_count_in_the_next_process() {
+    let stage = Stage::new(1, &[]);
+    for _ in 0..=Budget::LIMIT {
+        assert_eq!(stage.prove("/api/accounts?cut=9", &[]).failed(1, "server")["advice"], "log_in_again");
+    }
+    assert_eq!(stage.bank.exchanges().len(), Budget::LIMIT as usize, "a spent login gets no session");
+}
+
+#[test]
 fn a_pasted_cookie_goes_only_to_its_own_host_and_port_in_whatever_form_it_is_given() {
     let stage = Stage::new(1, &[]);
     let (cookie, own) = (&stage.login.cookie, stage.bank.url("/api/accounts"));

@@ -12,7 +12,6 @@ mod failover;
 mod liar;
 mod library;
 mod logins;
-mod losses;
 mod modes;
 mod puppet;
 mod ready;

@@ -9,4 +9,4 @@ mod stage;
 
 pub use borrowing::whole_body;
 pub use ran::{BINARY, Ran, blindnotary};
-pub use stage::{BALANCE, LOSSES, NOTARY, PATIENCE, Stage, until};
+pub use stage::{BALANCE, NOTARY, PATIENCE, Stage, until};

@@ -21,9 +21,6 @@ pub const NOTARY: &str = "notary-0";
 /// The balance in the bank's JSON page.
 pub const BALANCE: &str = "/accounts/0/balance";
 
-/// Where, in the cluster's folder, the command stores each login's lost sessions.
-pub const LOSSES: &str = "blindnotary/logins";
-
 /// The cluster's folder is also the borrower's and the lender's.
 pub struct Stage {
     pub cluster: Cluster,
@@ -33,8 +30,6 @@ pub struct Stage {
     pub config: Config,
     /// As it was when the cluster started.
     pub trust: Trust,
-    /// Whether a command knows of the sessions that earlier ones lost. Otherwise each is a borrower's first.
-    pub keeps_losses: bool,
 }
 
 impl Stage {
@@ -61,7 +56,6 @@ impl Stage {
             config: Config::from_toml(&read("client.toml")).unwrap(),
             trust: Trust::from_json(&read("trust.json")).unwrap(),
             login: bank.login(),
-            keeps_losses: false,
             bank,
             cluster,
         };
@@ -99,9 +93,6 @@ impl Stage {
     }
 
     pub fn run_with_input(&self, args: &[&str], stdin: &str) -> Ran {
-        if !self.keeps_losses {
-            let _ = fs::remove_dir_all(self.cluster.path(LOSSES));
-        }
         Ran::new(self.cluster.dir(), &[args, &["--json"]].concat(), stdin)
     }
 }

@@ -13,7 +13,7 @@ use std::{
 
 use blindnotary_session::borrower;
 
-use super::identity::{Identity, Key};
+use super::identity::Key;
 use crate::{platform::Waiting, session::Passed};
 
 /// The sessions that one login may still lose. Clones share the count.
@@ -257,31 +257,17 @@ impl Drop for Permit {
 
 /// A budget for each login, which is known by hashes of its credentials. Clones share them.
 #[derive(Clone, Default)]
-pub struct Budgets {
-    logins: Arc<Mutex<Vec<KnownLogin>>>,
-    resume: Option<Arc<Resume>>,
-}
+pub struct Budgets(Arc<Mutex<Vec<KnownLogin>>>);
 
 type KnownLogin = (HashSet<Key>, Budget);
-type Resume = dyn Fn(&[u8; 32]) -> Budget + Send + Sync;
 
 impl Budgets {
-    /// Budgets that outlive their program. `resume` makes the budget of a login that is new to them, with
-    /// [`Budget::resume`] and [`Budget::on_change`]. It gets a hash of values that look random; keep that private. A
-    /// password has none, nor has a value whose name doesn't say that it is a login, so those start afresh.
-    pub fn resumed_by(resume: impl Fn(&[u8; 32]) -> Budget + Send + Sync + 'static) -> Self {
-        Self { resume: Some(Arc::new(resume)), ..Self::default() }
-    }
-
     /// The budget of all requests that have any of these keys.
-    pub(crate) fn of(&self, Identity { keys, lasting }: &Identity) -> Budget {
-        let mut logins = self.logins.lock().unwrap_or_else(PoisonError::into_inner);
+    pub(crate) fn of(&self, keys: &[Key]) -> Budget {
+        let mut logins = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         logins.retain(|(_, budget)| Arc::strong_count(&budget.0) > 1 || budget.spent() > 0);
         let mut known = logins.extract_if(.., |(known, _)| keys.iter().any(|key| known.contains(key)));
-        let (mut all, budget) = known.next().unwrap_or_else(|| {
-            let resumed = self.resume.as_ref().zip(lasting.as_ref()).map(|(resume, key)| resume(key));
-            (HashSet::new(), resumed.unwrap_or_default())
-        });
+        let (mut all, budget) = known.next().unwrap_or_default();
         for (more, other) in known {
             all.extend(more);
             other.join(&budget);
@@ -302,10 +288,6 @@ pub mod tests {
         let mut permit = budget.permit().now_or_never().unwrap().unwrap();
         permit.reach(stage);
         permit
-    }
-
-    fn login(keys: &[Key]) -> Identity {
-        Identity { keys: keys.to_vec(), lasting: None }
     }
 
     #[test]
@@ -342,20 +324,20 @@ pub mod tests {
     fn logins_that_turn_out_to_be_one_add_up_their_losses() {
         let budgets = Budgets::default();
         let [cookie, token] = [[1; 32], [2; 32]];
-        drop(run_to(&budgets.of(&login(&[cookie])), Stage::Sent));
-        drop(run_to(&budgets.of(&login(&[token])), Stage::Sent));
-        let under_way = [cookie, token].map(|key| run_to(&budgets.of(&login(&[key])), Stage::Sent));
-        assert_eq!(budgets.of(&login(&[cookie, token])).spent(), 2);
+        drop(run_to(&budgets.of(&[cookie]), Stage::Sent));
+        drop(run_to(&budgets.of(&[token]), Stage::Sent));
+        let under_way = [cookie, token].map(|key| run_to(&budgets.of(&[key]), Stage::Sent));
+        assert_eq!(budgets.of(&[cookie, token]).spent(), 2);
         drop(under_way);
-        assert_eq!([cookie, token].map(|key| budgets.of(&login(&[key])).left()), [0, 0]);
+        assert_eq!([cookie, token].map(|key| budgets.of(&[key]).left()), [0, 0]);
     }
 
     #[test]
     fn a_login_is_forgotten_only_if_it_lost_nothing() {
         let budgets = Budgets::default();
-        drop(run_to(&budgets.of(&login(&[[1; 32]])), Stage::Sent));
-        drop(run_to(&budgets.of(&login(&[[2; 32]])), Stage::Cleared));
-        assert_eq!(budgets.of(&login(&[[1; 32]])).spent(), 1);
-        assert_eq!(budgets.logins.lock().unwrap().len(), 1);
+        drop(run_to(&budgets.of(&[[1; 32]]), Stage::Sent));
+        drop(run_to(&budgets.of(&[[2; 32]]), Stage::Cleared));
+        assert_eq!(budgets.of(&[[1; 32]]).spent(), 1);
+        assert_eq!(budgets.0.lock().unwrap().len(), 1);
     }
 }

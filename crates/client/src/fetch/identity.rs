@@ -4,16 +4,10 @@
 //! whenever one changes. One that goes by a value which several people send refuses them all. Only names tell the
 //! two apart, and where they leave doubt the count is shared.
 
-use base64::{
-    Engine,
-    prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD},
-};
 use blindnotary_proof::{
     has_code,
     template::{has_secrets_name, is_login_cookie, names_secret},
 };
-use percent_encoding::percent_decode;
-use zeroize::Zeroizing;
 
 /// A shorter value may be a flag or a setting that many people have.
 const LONG: usize = 16;
@@ -81,29 +75,6 @@ pub fn is_tracking_cookie(name: &str) -> bool {
 /// One of the hashes that a login is known by.
 pub type Key = [u8; 32];
 
-/// What a login is known by.
-pub struct Identity {
-    /// Requests with a key in common have one login.
-    pub keys: Vec<Key>,
-    /// A hash to store the count under. There is none unless the login looks random, and its name says what it is.
-    pub lasting: Option<Key>,
-}
-
-impl Identity {
-    /// That of a request with these values.
-    pub fn of(values: &[Value<'_>]) -> Self {
-        Self { keys: keys(values), lasting: lasting_key(values) }
-    }
-
-    /// That of the handshakes that fail ahead of a login, in proofs that are bound to `reference`.
-    pub fn of_reference(reference: &str) -> Self {
-        Self {
-            keys: vec![blake3::derive_key("blindnotary 1 reference", reference.as_bytes())],
-            lasting: None,
-        }
-    }
-}
-
 /// A hidden value of a request.
 #[derive(Clone, Copy)]
 pub struct Value<'a> {
@@ -148,31 +119,13 @@ impl Value<'_> {
             && !self.is_passing()
     }
 
-    /// Whether it looks random, and its name doesn't say what else it is than a login.
-    fn is_unexplained(&self) -> bool {
-        self.is_long()
-            && !(self.is_passing() || (self.is_cookie && is_tracking_cookie(self.name)))
+    /// Whether it is a cookie that looks random, and whose name doesn't say what else it is.
+    fn is_unexplained_cookie(&self) -> bool {
+        self.is_cookie
+            && self.is_long()
+            && !(self.is_passing() || is_tracking_cookie(self.name))
             && !ROUTING.iter().any(|word| self.letters().contains(word))
             && has_code(&String::from_utf8_lossy(self.bytes))
-    }
-
-    /// Whether it may hold what a person chose, so that its hash could be searched: by its name, as `USER:PASSWORD`, or as
-    /// text in Base64.
-    fn may_be_password(&self) -> bool {
-        let unescaped = Zeroizing::new(Vec::from_iter(percent_decode(self.bytes)));
-        let word = unescaped.rsplit(u8::is_ascii_whitespace).next().unwrap_or_default();
-        let word = word.split(|&byte| byte == b'=').next().unwrap_or_default();
-        let is_text = |bytes: &[u8]| {
-            let is_mostly_ascii = 4 * bytes.iter().filter(|byte| !byte.is_ascii()).count() <= bytes.len();
-            !bytes.trim_ascii().iter().any(u8::is_ascii_control)
-                && (is_mostly_ascii || str::from_utf8(bytes).is_ok())
-        };
-        let mut decodings = [BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD]
-            .into_iter()
-            .flat_map(|base64| base64.decode(word));
-        ["pass", "pwd"].iter().any(|word| self.letters().contains(word))
-            || unescaped.contains(&b':')
-            || decodings.any(|bytes| is_text(&Zeroizing::new(bytes)))
     }
 
     /// Whether it is surely a login.
@@ -181,12 +134,12 @@ impl Value<'_> {
     }
 }
 
-/// The keys of a request with these values.
+/// The keys of a request with these values. Requests with a key in common have one login.
 ///
 /// Each value that is surely a login is a key by itself. The cookies together are another, if one of them may be the
 /// login. With neither, the likeliest values make a key together. If none is surely a login, each cookie that
 /// could be one is a key by itself too.
-fn keys(values: &[Value<'_>]) -> Vec<Key> {
+pub fn keys(values: &[Value<'_>]) -> Vec<Key> {
     let those = |fits: fn(&Value<'_>) -> bool| Vec::from_iter(values.iter().filter(|it| fits(it)));
     let mut keys = Vec::from_iter(those(|it| it.is_login()).into_iter().map(|login| hash(vec![login])));
     let cookies = those(|it| it.is_cookie);
@@ -199,9 +152,7 @@ fn keys(values: &[Value<'_>]) -> Vec<Key> {
     if cookies.iter().any(may_log_in) {
         keys.push(hash(cookies));
         if !values.iter().any(Value::is_login) {
-            keys.extend(
-                those(|it| it.is_cookie && it.is_unexplained()).into_iter().map(|cookie| hash(vec![cookie])),
-            );
+            keys.extend(those(|it| it.is_unexplained_cookie()).into_iter().map(|cookie| hash(vec![cookie])));
         }
     } else if keys.is_empty() {
         let likeliest = [personal, those(|it| !it.is_passing()), those(|_| true)];
@@ -210,25 +161,9 @@ fn keys(values: &[Value<'_>]) -> Vec<Key> {
     keys
 }
 
-/// A hash of random values alone, if the login is surely among them. A stored count would refuse a fresh login long
-/// after its program has ended, so here doubt keeps two requests apart.
-fn lasting_key(values: &[Value<'_>]) -> Option<Key> {
-    let is_random = |it: &Value<'_>| it.is_unexplained() && !it.may_be_password();
-    let logins = Vec::from_iter(values.iter().filter(|it| it.is_login()));
-    if logins.is_empty() || !logins.iter().all(|it| is_random(it)) {
-        return None;
-    }
-    let key = |values| blake3::derive_key("blindnotary 1 stored login", &hash(values));
-    if logins.iter().any(|it| it.is_cookie && (it.letters().contains("sess") || it.ends_with(&["sid"]))) {
-        return Some(key(logins));
-    }
-    // Any other token may be an application's or a device's, and the person's own login a value beside it.
-    let may_be_own = |it: &Value<'_>| {
-        let is_setting = it.is_cookie && 2 * it.bytes.len() < LONG;
-        names_secret(it.name) || !(is_setting || it.is_long())
-    };
-    let is_left_out = |it: &Value<'_>| may_be_own(it) && !it.is_passing() && !is_random(it);
-    (!values.iter().any(is_left_out)).then(|| key(values.iter().filter(|it| is_random(it)).collect()))
+/// The key for the handshakes that fail ahead of a login, in proofs that are bound to `reference`.
+pub fn reference_key(reference: &str) -> Key {
+    blake3::derive_key("blindnotary 1 reference", reference.as_bytes())
 }
 
 /// A hash that doesn't depend on the values' order, or on a scheme such as `Bearer`.

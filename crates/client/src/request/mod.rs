@@ -14,7 +14,7 @@ use crate::{
     error::{RequestError, refuse},
     fetch::{
         budget::Budget,
-        identity::{Identity, Value},
+        identity::{self, Key, Value},
     },
 };
 
@@ -154,7 +154,7 @@ impl Request {
     }
 
     /// The hashes that its login is known by. A request that can't be sent has none.
-    pub(crate) fn identity(&self) -> Identity {
+    pub(crate) fn login_keys(&self) -> Vec<Key> {
         let credentials = self.to_bytes().ok().and_then(|bytes| Credentials::of_request(&bytes).ok());
         let credentials = credentials.unwrap_or_default();
         let values = credentials.named().map(|(is_cookie, name, bytes)| Value {
@@ -166,10 +166,7 @@ impl Request {
         // A short value of another kind, such as a month in the query, changes while the login stays.
         let secrets = Vec::from_iter(credentials.values().chain(credentials.guessable()));
         let counts = |it: &Value<'_>| it.is_cookie || it.is_login() || secrets.contains(&it.bytes);
-        let identity = Identity::of(&Vec::from_iter(values.filter(counts)));
-        // In any encoding, that is a password.
-        let is_basic = |it: &[u8]| it.get(..6).is_some_and(|scheme| scheme.eq_ignore_ascii_case(b"basic "));
-        Identity { lasting: identity.lasting.filter(|_| !credentials.guessable().any(is_basic)), ..identity }
+        identity::keys(&Vec::from_iter(values.filter(counts)))
     }
 
     /// The server's name, or its IP address without brackets.

@@ -8,7 +8,7 @@ use blindnotary_proof::{
 use super::sending::{check_sending, site_of};
 use crate::{
     error::Error,
-    fetch::identity::{Identity, Value},
+    fetch::identity::{self, Key, Value},
     request::{Request, address::Address},
 };
 
@@ -69,7 +69,7 @@ impl Request {
 
 /// Fails unless the values will do, so that no request is spent in vain. Returns the hashes that their login is
 /// known by.
-pub fn check(template: &Template, values: &Values, choices: &Choices) -> Result<Identity, Error> {
+pub fn check(template: &Template, values: &Values, choices: &Choices) -> Result<Vec<Key>, Error> {
     template.check_rules().map_err(|mistakes| Error::usage(format!("the template is unsafe: {mistakes}")))?;
     let places = || template.requests().iter().flat_map(|request| request.holes());
     let describe = |name: &str| match places().find(|(other, _)| *other == name) {
@@ -100,5 +100,5 @@ pub fn check(template: &Template, values: &Values, choices: &Choices) -> Result<
     }));
     // A short value that is no secret, such as a month, changes while the login stays.
     let secrets = Vec::from_iter(given.iter().copied().filter(|value| value.is_secret));
-    Ok(Identity::of(if secrets.is_empty() { &given } else { &secrets }))
+    Ok(identity::keys(if secrets.is_empty() { &given } else { &secrets }))
 }

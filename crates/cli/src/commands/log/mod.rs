@@ -268,10 +268,10 @@ async fn keys(root: RootKey, replicas: &[String], output: &Output) -> Result<(),
 
 /// The folder in which this user's audits of one fleet remember their work.
 fn usual_audit_state(root: RootKey) -> Result<PathBuf, Failure> {
+    let given = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    let base = given.or_else(|| Some(std::env::home_dir()?.join(".local/state")));
     let why = "this user has no home folder; name a folder for the audit with --state";
-    Ok(files::state_folder()
-        .ok_or_else(|| Failure::local("audit_state", why))?
-        .join(format!("audits/{root}")))
+    Ok(base.ok_or_else(|| Failure::local("audit_state", why))?.join(format!("blindnotary/audits/{root}")))
 }
 
 async fn audit(root: RootKey, replicas: &[String], state: &Path, output: &Output) -> Result<(), Failure> {
