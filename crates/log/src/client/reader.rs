@@ -37,9 +37,21 @@ impl Reader {
 
     /// The address of each seat: the one among `addresses` at which it answers, or else where a replica says it is now.
     pub async fn follow_moves(addresses: Vec<String>, root: RootKey) -> Vec<String> {
-        let ask =
-            async |address: &String| timeout(SEARCH, Self::new(address, root).status()).await.ok()?.ok();
-        let statuses = join_all(addresses.iter().map(ask)).await;
+        let ask = async |address: &String| {
+            let reader = Self::new(address, root);
+            let answer = async { Some((reader.status().await.ok()?, reader.certificate().await.ok()?)) };
+            timeout(SEARCH, answer).await.ok()?
+        };
+        let answers = join_all(addresses.iter().map(ask)).await;
+        let mut revoked = Revoked::new(root);
+        for (status, _) in answers.iter().flatten() {
+            revoked.learn(&status.revocations, status.size);
+        }
+        // A revoked replica may claim any term, and any seats.
+        let heard = |answer: Option<(Status, Certificate)>| {
+            answer.filter(|(_, replica)| !revoked.contains(replica.key())).map(|(status, _)| status)
+        };
+        let statuses = Vec::from_iter(answers.into_iter().map(heard));
         let Some(guide) =
             statuses.iter().flatten().max_by_key(|status| (status.state.is_current(), status.term))
         else {
