@@ -1,4 +1,4 @@
-# The fault tester ran out of files in a mixed crowd
+# The fault tester ran out of files in a mixed crowd (partly open)
 
 **Found by** us, in three of three runs of `faults run --short --mixed`, with a limit of 20,000 files.
 
@@ -9,4 +9,6 @@ Most of those links add no delay, and their timers never ran.
 
 **Fix.** A timer opens its file when it first has to wait. The crowd, the links and the checks are unchanged.
 
-**Test.** `an_alarm_takes_a_file_only_when_it_waits` in `tools/testbed/src/link/alarm.rs`, and that run.
+**Test.** `an_alarm_takes_a_file_only_when_it_waits` in `tools/testbed/src/link/alarm.rs`.
+
+**What remains.** In one more run, 4 borrowers still found no file, where there had been 172 complaints. So promise 5 is still reported as broken there.
