@@ -168,17 +168,52 @@ export function control(page: Page, words: string): Promise<ElementHandle<HTMLEl
   ).catch(quoting(page));
 }
 
+interface Aim {
+  hasMissed: boolean;
+  guard: AbortController;
+}
+
+/**
+ * Runs in the page. Until a click reaches `button`, nothing else gets the mouse's events. The driver aims before it
+ * clicks, and the page may scroll or grow in between.
+ */
+function guardAim(button: HTMLElement): Aim {
+  const aim = { hasMissed: false, guard: new AbortController() };
+  for (const name of ["mousedown", "mouseup", "click"]) {
+    addEventListener(
+      name,
+      (event) => {
+        aim.hasMissed ||= !button.contains(event.target as Node);
+        if (name === "click") aim.guard.abort();
+        if (!aim.hasMissed) return;
+        event.preventDefault();
+        event.stopImmediatePropagation();
+      },
+      { capture: true, signal: aim.guard.signal },
+    );
+  }
+  button.scrollIntoView({ block: "center" });
+  return aim;
+}
+
+/** Clicks once on a control. A click that misses it has no effect, and is aimed again. */
 export async function press(page: Page, words: string): Promise<void> {
-  await page.bringToFront();
-  const button = await control(page, words);
-  await button.evaluate((element) => element.scrollIntoView({ block: "center" }));
-  // The extension may raise its own tab just now, and the driver never finishes a click in a hidden one.
-  const returning = setInterval(() => void page.bringToFront().catch(() => {}), 10_000);
-  // A tab that the button closes may be gone before the driver hears back.
-  await button
-    .click()
-    .finally(() => clearInterval(returning))
-    .catch((error: unknown) => until(String(error), () => page.isClosed()));
+  for (let aims = 0; aims < 10; aims++) {
+    await page.bringToFront();
+    const button = await control(page, words);
+    const aim = await button.evaluateHandle(guardAim);
+    // The extension may raise its own tab just now, and the driver never finishes a click in a hidden one.
+    const returning = setInterval(() => void page.bringToFront().catch(() => {}), 10_000);
+    // A tab that the button closes may be gone before the driver hears back.
+    await button
+      .click()
+      .finally(() => clearInterval(returning))
+      .catch((error: unknown) => until(String(error), () => page.isClosed()));
+    const hasMissed = aim.evaluate(({ hasMissed, guard }) => hasMissed && (guard.abort(), true));
+    // Only a click that hit can have taken the document away, and the driver may then never answer.
+    if (!(await Promise.race([hasMissed.catch(() => false), sleep(10_000, false, { ref: false })]))) return;
+  }
+  throw new Error(`the mouse never reaches “${words}”`);
 }
 
 /** Tabs to a button and presses Enter. */

@@ -10,8 +10,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { verify } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
-import { BRANDS, Browser, byName, close, press, see, textsOf } from "./browser.js";
-import { begin, LOAN, Market, REVIEW, useBrowser } from "./market.js";
+import { BRANDS, Browser, byName, close, control, press, see, textsOf } from "./browser.js";
+import { begin, FLOW, LOAN, Market, REVIEW, useBrowser } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 import { holdWrites, store, stored } from "./storage.js";
 
@@ -62,18 +62,25 @@ function setUps(): number {
   return market.notaries.reduce((sum, gate) => sum + gate.setUps, 0);
 }
 
-/** Gives a function that waits until this many early handshakes have begun, and the last has ended if `hasEnded`. */
+/** The counts that the tab stores from now on: `history` of the sessions before a login, and `ofLogin` of its own. */
 async function watchHandshakes(flow: Page) {
-  await flow.evaluate(`window.counts = []; {
-    const { put } = IDBObjectStore.prototype;
+  await flow.evaluate(`window.counts = { "unclaimed-sessions": [], "lost-sessions": [] }; {
+    const [{ put }, since] = [IDBObjectStore.prototype, Date.now()];
     IDBObjectStore.prototype.put = function (ledger, key) {
-      const count = () => counts.push(Math.max(0, ...Object.values(ledger).map(({ lost }) => lost)));
-      if (key === "unclaimed-sessions") this.transaction.addEventListener("complete", count);
+      // Earlier tests' logins are still in the ledger.
+      const rows = () => Object.values(ledger).filter(({ at }) => key !== "lost-sessions" || at >= since);
+      const count = () => counts[key].push(Math.max(0, ...rows().map(({ lost }) => lost)));
+      if (key in counts) this.transaction.addEventListener("complete", count);
       return put.call(this, ledger, key);
     };
   }`);
-  const history = async () => ((await flow.evaluate("counts")) as number[]).join("").replace(/(.)\1+/g, "$1");
-  return { history, reaches: (text: string) => until(`the counts ${text}`, async () => (await history()) === text) };
+  const written = async (key: string) => (await flow.evaluate(`counts["${key}"]`)) as number[];
+  const history = async () => (await written("unclaimed-sessions")).join("").replace(/(.)\1+/g, "$1");
+  return {
+    history,
+    reaches: (text: string) => until(`the counts ${text}`, async () => (await history()) === text),
+    ofLogin: async () => [...new Set(await written("lost-sessions"))].join(""),
+  };
 }
 
 /** For a test that counts sessions. With a second notary, a busy machine would add a spare, or a failover. */
@@ -149,18 +156,22 @@ for (const brand of BRANDS) {
         const asking = await market.ask(template);
         await first.page.evaluate(`void requestProof(${JSON.stringify(asking)})`);
         await until("the tab to end", async () => (await browser.tabs(key)).length === 0);
+        // The new ask's tab opens only now, and would outlive the reset.
+        await control(await browser.tab(FLOW), "Agree and log in");
         await browser.reset();
 
         const { flow, bank, counts } = await apply(notaries === 1 ? atOneNotary() : {});
+        const surveys = market.relay.requests;
         admit();
         await post(bank, "/login");
         while (!(await see(flow, /isn't answering|Please log in afresh/)).includes("afresh")) {
           await flow.$eval("h1", (heading) => heading.remove());
           await press(flow, "Try again");
         }
-        // A failover on a busy machine may use up a session that the bank never sees.
-        if (notaries === 2) return assert.ok(lost <= left, `${lost}`);
-        assert.equal(lost, left);
+        assert.equal(await counts.ofLogin(), left === 2 ? "123" : "0123");
+        // On a busy machine a notary may fall silent in a handshake, which uses up a session before its request.
+        const handshakes = market.relay.requests - surveys;
+        assert.ok(lost <= left && left <= handshakes, `${lost} requests in ${handshakes} handshakes`);
         assert.doesNotMatch(await counts.history(), /1$/);
       });
     }
