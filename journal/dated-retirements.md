@@ -6,7 +6,8 @@ ended, so the old keys of a majority of seats could sign for [a session of any d
 ## Where the date is
 
 `revoke` writes it into `trust.json`, under `shut_out`, once it has the log's receipt for the revocation. It is the latest
-of the log's time, the operator's clock and [any logged proof's date](bugs/shut-out-dates-and-wrong-clocks.md).
+of the log's time, the operator's clock and [any logged proof's date](bugs/shut-out-dates-and-wrong-clocks.md). The file
+keeps that last one apart, as `latest_session`, since a clock's word may be taken back and a proof's may not.
 
 | Rejected | Why |
 |---|---|

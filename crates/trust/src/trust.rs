@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::time::Rfc3339;
 use crate::{Certificate, Error, PublicKey, Receipt, Revocation, RootKey, SessionId};
 
-/// Version 1 has no `issued`, and revokes only by index. Version 2 has no `shut_out`.
+/// Version 1 has no `issued`, and revokes only by index. Version 2 has no `shut_out` or `latest_session`.
 const VERSION: u64 = 3;
-/// A file without `shut_out` is written as this version, so that release 0.3.0 can read it.
+/// A file without those two is written as this version, so that release 0.3.0 can read it.
 const UNDATED_VERSION: u64 = 2;
 /// How far the replicas' clocks may once have been ahead of the one that dated their shutting out.
 const CLOCK_LEAD_MS: u64 = 3_600_000;
@@ -22,6 +22,8 @@ pub struct Trust {
     revocations: Vec<Revocation>,
     /// For revoked replicas, a time by which the log had stopped taking their signatures.
     shut_out: BTreeMap<PublicKey, Rfc3339>,
+    /// The latest date of any proof that the log was seen to hold. A restore of the log may have lost it since.
+    latest_session: Option<Rfc3339>,
 }
 
 /// Unknown fields are refused: a misspelt `revocations` must not be ignored.
@@ -36,6 +38,8 @@ struct File {
     revocations: Vec<Revocation>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     shut_out: BTreeMap<PublicKey, Rfc3339>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    latest_session: Option<Rfc3339>,
 }
 
 #[derive(Deserialize)]
@@ -49,7 +53,13 @@ impl Trust {
 
     /// Trusts everything that `root` certified.
     pub fn new(root: RootKey) -> Self {
-        Self { root, issued_ms: None, revocations: Vec::new(), shut_out: BTreeMap::new() }
+        Self {
+            root,
+            issued_ms: None,
+            revocations: Vec::new(),
+            shut_out: BTreeMap::new(),
+            latest_session: None,
+        }
     }
 
     /// Says that the revocations are complete as of this time.
@@ -78,14 +88,15 @@ impl Trust {
         if !file.shut_out.keys().all(|key| revoked.contains(key)) {
             return Err(Error::TrustFile("shut_out has a key that isn't revoked".to_owned()));
         }
-        Ok(Self { shut_out: file.shut_out, ..trust })
+        Ok(Self { shut_out: file.shut_out, latest_session: file.latest_session, ..trust })
     }
 
     /// Writes `trust.json`.
     pub fn to_json(&self) -> String {
-        let Self { root, issued_ms, revocations, shut_out } = self.clone();
-        let version = if shut_out.is_empty() { UNDATED_VERSION } else { VERSION };
-        let file = File { version, root, issued: issued_ms.map(Rfc3339), revocations, shut_out };
+        let Self { root, issued_ms, revocations, shut_out, latest_session } = self.clone();
+        let version = if shut_out.is_empty() && latest_session.is_none() { UNDATED_VERSION } else { VERSION };
+        let file =
+            File { version, root, issued: issued_ms.map(Rfc3339), revocations, shut_out, latest_session };
         serde_json::to_string_pretty(&file).expect("the file has only string keys") + "\n"
     }
 
@@ -122,8 +133,20 @@ impl Trust {
         Ok(())
     }
 
-    /// Notes that the log had shut these revoked replicas out by `time_ms`. One that has an earlier date keeps it.
+    /// Notes that the log holds a proof of `session`, which a wrong clock may have dated in the future.
+    pub fn note_session(&mut self, session: SessionId) {
+        self.latest_session = Some(Rfc3339(self.or_latest_session(session.time_ms())));
+    }
+
+    /// The later of `time_ms` and every session that was noted.
+    fn or_latest_session(&self, time_ms: u64) -> u64 {
+        self.latest_session.map_or(time_ms, |latest| latest.0.max(time_ms))
+    }
+
+    /// Notes that the log had shut these revoked replicas out by `time_ms`, or by the latest session that was noted, if
+    /// that is later. One that has an earlier date keeps it.
     pub fn date_shut_out(&mut self, replicas: &HashSet<PublicKey>, time_ms: u64) {
+        let time_ms = self.or_latest_session(time_ms);
         for revocation in self.revocations.iter().filter(|revocation| replicas.contains(&revocation.key)) {
             let date = self.shut_out.entry(revocation.key).or_insert(Rfc3339(time_ms));
             date.0 = date.0.min(time_ms);

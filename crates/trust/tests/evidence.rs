@@ -191,6 +191,20 @@ fn a_receipt_needs_a_signer_that_still_held_its_seat() {
     assert_eq!(verdict(&[0]), Ok(()));
 }
 
+/// A restored log may let every dated key in again, and hold only earlier proofs.
+#[test]
+fn a_session_that_was_noted_outlasts_the_dates_and_bounds_later_ones() {
+    let (fleet, attestation) = attested();
+    let mut trust = shut_out(&fleet, &[0, 0]);
+    trust.note_session(attestation.session);
+    trust.retain_shut_out(&[].into());
+    assert!(trust.to_json().contains(r#""version": 3"#));
+    let mut trust = Trust::from_json(&trust.to_json()).unwrap();
+    trust.note_session(fleet.session(0));
+    trust.date_shut_out(&fleet.replicas.iter().map(|replica| replica.certificate().key()).collect(), 0);
+    assert!(attestation.verify(&trust).is_ok());
+}
+
 #[test]
 fn only_a_revoked_key_has_a_date() {
     let fleet = Fleet::new();

@@ -3,9 +3,9 @@
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, LogError, Reader, Refusal, Seat, Status};
+use blindnotary_log::{LogClient, LogError, Reader, Seat, Status};
 use blindnotary_net::FleetDir;
-use blindnotary_trust::{Certificate, Entry, PublicKey, Revocation, Role, Scope, SessionId, Trust};
+use blindnotary_trust::{Certificate, Entry, PublicKey, Revocation, Scope, Trust};
 use clap::ArgGroup;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use serde_json::json;
@@ -202,10 +202,11 @@ async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
         let undated = |error| {
             unfinished(error, &format!("the log has the revocations, but {TRUST_FILE} lacks their dates"))
         };
-        recover_running(fleet, &log).await?;
+        if let Some(latest) = log.latest_attestation(deadline()).await.map_err(undated)? {
+            trust.note_session(latest.session);
+        }
         // A session's time follows the log's, but that is one replica's word.
-        let now_ms = time_ms.max(crate::now().as_millis() as u64);
-        trust.date_shut_out(&former, after_every_proof(fleet, now_ms).await.map_err(undated)?);
+        trust.date_shut_out(&former, time_ms.max(crate::now().as_millis() as u64));
         write_trust(fleet, trust.clone())?;
     }
     let outcome = "so the log hasn't retired it, though it holds every other revocation";
@@ -242,29 +243,6 @@ fn former_quorum(fleet: &FleetDir, mut logged: Vec<Revocation>, size: u64) -> Ha
     if former.len() > fleet.replicas.len() / 2 { former } else { HashSet::new() }
 }
 
-/// `now_ms`, or the latest date of a proof that was made while log time was ahead of that.
-async fn after_every_proof(fleet: &FleetDir, now_ms: u64) -> Result<u64, LogError> {
-    let addresses = Reader::follow_moves(fleet.replicas.clone(), fleet.root).await;
-    let (reader, _) = Reader::up_to_date(&addresses, fleet.root).await?;
-    let latest_of = async |notary: &Certificate| {
-        let (mut latest_ms, mut next) = (now_ms, Some(SessionId::earliest(now_ms)));
-        while let Some(first) = next {
-            let found;
-            (found, next) = match reader.attested(notary.name(), first, u64::MAX).await {
-                Err(LogError::Refused(Refusal::NoSuchNotary)) => break,
-                listing => listing?,
-            };
-            if let Some((_, Entry::Attestation { session, .. })) = found.last() {
-                latest_ms = latest_ms.max(session.time_ms());
-            }
-        }
-        Ok(latest_ms)
-    };
-    let notaries = fleet.certificates(|member| member.role() == Role::Notary);
-    let dates = stream::iter(notaries.iter().map(latest_of)).buffer_unordered(LOOKUPS);
-    dates.try_fold(now_ms, async |latest_ms, date_ms| Ok(latest_ms.max(date_ms))).await
-}
-
 /// Sends every one, since only a receipt shows that the log has it. The newest, which are the urgent ones, go first.
 async fn append_all(log: &LogClient, revocations: &[Revocation]) -> Result<(), LogError> {
     let append = async |revocation: &Revocation| {
@@ -287,8 +265,7 @@ async fn append_all(log: &LogClient, revocations: &[Revocation]) -> Result<(), L
         .map_or(Ok(()), Err)
 }
 
-/// Regains the certificates of the notaries that run, so that the folder finds their proofs and gives none of their
-/// names out again.
+/// Regains the certificates of the notaries that run, so that the folder gives none of their names out again.
 async fn recover_running(fleet: &FleetDir, log: &LogClient) -> Result<(), Failure> {
     let running = log.keyholders(deadline()).await.unwrap_or_default();
     let recoveries = running.iter().map(async |name| recover_members(fleet, log, name).await.map(drop));

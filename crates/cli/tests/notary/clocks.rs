@@ -7,6 +7,7 @@ use blindnotary_log::{Load, LogClient, REPORT_INTERVAL, Replica, ReplicaConfig, 
 use blindnotary_net::{Credentials, disk};
 use blindnotary_trust::{Entry, Role, Root, Scope, SessionId, SigningKey, Trust};
 use blindnotary_wire::Reason;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -14,6 +15,7 @@ use crate::borrower::{Borrower, dial};
 use crate::rig::{NOTARY, PATIENCE, Stage, blindnotary, until};
 
 const HOUR_MS: i64 = 3_600_000;
+const REPLICAS: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
 
 fn clock(skew_ms: &Arc<AtomicI64>) -> WallClock {
     let (system, skew_ms) = (WallClock::default(), skew_ms.clone());
@@ -22,13 +24,23 @@ fn clock(skew_ms: &Arc<AtomicI64>) -> WallClock {
 
 /// Moves the replicas into this process, where they read `clock`.
 async fn run_replicas(stage: &mut Stage, clock: &WallClock) -> JoinSet<()> {
+    run_replicas_with(stage, clock, |_| std::future::pending()).await
+}
+
+/// `prepare` may change a replica's settings, and gives the signal at which it stops.
+async fn run_replicas_with<Stop: Future<Output = ()> + Send + 'static>(
+    stage: &mut Stage,
+    clock: &WallClock,
+    prepare: impl Fn(&mut ReplicaConfig) -> Stop,
+) -> JoinSet<()> {
     stage.until_ready(NOTARY).await;
     let mut tasks = JoinSet::new();
-    for name in ["replica-0", "replica-1", "replica-2"] {
+    for name in REPLICAS {
         stage.cluster.kill(name).unwrap();
-        let config = ReplicaConfig::load(stage.cluster.node(name).config()).unwrap();
+        let mut config = ReplicaConfig::load(stage.cluster.node(name).config()).unwrap();
+        let stop = prepare(&mut config);
         let replica = Replica::open(&config, clock.clone()).await.unwrap();
-        tasks.spawn(async { replica.run(std::future::pending()).await.unwrap() });
+        tasks.spawn(async { replica.run(stop).await.unwrap() });
     }
     stage.proved().await;
     tasks
@@ -81,9 +93,20 @@ async fn former_replicas_are_dated_by_the_proof_of_a_notary_that_the_folder_lack
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn former_replicas_are_dated_by_the_proof_of_a_stopped_notary_that_the_folder_lacks() {
+    publish_after_a_proof_dated_ahead(Lost::StoppedNotary).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn former_replicas_stay_dated_by_a_proof_that_the_log_has_lost_since() {
+    publish_after_a_proof_dated_ahead(Lost::Proof { was_seen: true }).await;
+}
+
+/// Nothing that the fleet still has shows that its clocks were ever ahead.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[should_panic(expected = "not dated by the proof")]
 async fn known_issue_former_replicas_are_dated_before_a_proof_that_the_log_has_lost() {
-    publish_after_a_proof_dated_ahead(Lost::Proof).await;
+    publish_after_a_proof_dated_ahead(Lost::Proof { was_seen: false }).await;
 }
 
 /// What a backup lacks.
@@ -91,30 +114,47 @@ async fn known_issue_former_replicas_are_dated_before_a_proof_that_the_log_has_l
 enum Lost {
     Nothing,
     Certificates,
-    Proof,
+    /// The certificate of the proof's notary, which has no active key.
+    StoppedNotary,
+    /// The log is restored, after a `revoke --publish` has seen the proof or before.
+    Proof {
+        was_seen: bool,
+    },
 }
 
 /// One of the two keys was first dated by a clock that was a year ahead.
 async fn publish_after_a_proof_dated_ahead(lost: Lost) {
     let mut stage = Stage::new(1, &[]);
     let skew_ms = Arc::default();
-    let _replicas = run_replicas(&mut stage, &clock(&skew_ms)).await;
-    let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
+    let running = watch::Sender::new(());
+    // They run on copies, so that their own folders are backups from before the proof.
+    let on_a_copy = |config: &mut ReplicaConfig| {
+        let copy = config.data_dir.with_extension("copy");
+        testbed::copy_folder(&config.data_dir, &copy).unwrap();
+        config.data_dir = copy;
+        let mut running = running.subscribe();
+        async move { running.changed().await.unwrap_or_default() }
+    };
+    let replicas = run_replicas_with(&mut stage, &clock(&skew_ms), on_a_copy).await;
+    let root =
+        Root::new(disk::read_key(&stage.cluster.path("root.key")).unwrap(), "local-cluster", 3).unwrap();
+    let notary = match lost {
+        Lost::StoppedNotary => root.enroll("stopped", Role::Notary, None).unwrap().into(),
+        _ => Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap(),
+    };
     let log = LogClient::connect(&stage.config.replicas, &notary);
+    let append = async |entry| log.append(&entry, Instant::now() + PATIENCE).await.unwrap();
     skew_ms.store(5 * HOUR_MS, Relaxed);
     until("log time is ahead", async || log.now_ms().is_some_and(|now_ms| !is_true(now_ms))).await;
-    let (key, deadline) = (SigningKey::generate(notary.identity()), Instant::now() + PATIENCE);
-    log.append(&Entry::KeyRegistered(Box::new(key.certificate().clone())), deadline).await.unwrap();
+    let key = SigningKey::generate(notary.identity());
+    append(Entry::KeyRegistered(Box::new(key.certificate().clone()))).await;
     let session = SessionId::mint(log.now_ms().unwrap(), notary.certificate().node_id());
-    log.commit(session, [1; 32], deadline).await.unwrap();
-    if lost != Lost::Proof {
-        log.append(&key.attest(session, [1; 32]), deadline).await.unwrap();
-    }
+    append(Entry::Commitment { session, digest: [1; 32] }).await;
+    append(key.attest(session, [1; 32])).await;
+    append(Entry::KeyRetired { key_id: key.id() }).await;
     skew_ms.store(0, Relaxed);
     until("log time is reset", async || stage.run(&["log", "reset-time", "--dir", "."]).code == 0).await;
 
-    let root =
-        Root::new(disk::read_key(&stage.cluster.path("root.key")).unwrap(), "local-cluster", 3).unwrap();
     let former =
         [0, 1].map(|seat| root.enroll(&format!("former-{seat}"), Role::Replica, Some(seat)).unwrap());
     let former = former.each_ref().map(|replica| replica.certificate());
@@ -128,23 +168,45 @@ async fn publish_after_a_proof_dated_ahead(lost: Lost) {
         trust
     };
     for revocation in dated(&[]).revocations() {
-        log.append(&Entry::Revocation(Box::new(revocation.clone())), Instant::now() + PATIENCE)
-            .await
-            .unwrap();
+        append(Entry::Revocation(Box::new(revocation.clone()))).await;
     }
+    drop(log);
     stage.write("trust.json", &dated(&[session.time_ms() + 365 * 86_400_000]).to_json());
-    if lost == Lost::Certificates {
-        let files =
-            std::fs::read_dir(stage.cluster.path("certificates")).unwrap().map(|it| it.unwrap().path());
-        let of_notaries: Vec<_> =
-            files.filter(|path| path.file_name().unwrap().to_str().unwrap().contains("notary")).collect();
-        assert!(!of_notaries.is_empty());
-        of_notaries.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    match lost {
+        Lost::Nothing | Lost::StoppedNotary => {}
+        Lost::Certificates => std::fs::remove_file(stage.cluster.path("certificates/notary-0.cert")).unwrap(),
+        Lost::Proof { was_seen } => {
+            if was_seen {
+                publish(&stage).await;
+            }
+            stage.cluster.kill(NOTARY).unwrap();
+            drop(running);
+            replicas.join_all().await;
+            restore_the_log(&mut stage);
+            let log = LogClient::connect(&stage.config.replicas, &notary);
+            assert!(log.attestation(session, Instant::now() + PATIENCE).await.unwrap().is_none());
+        }
     }
+    let [published, expected] = [publish(&stage).await, dated(&[session.time_ms(); 2])]
+        .map(|trust| serde_json::from_str::<serde_json::Value>(&trust.to_json()).unwrap());
+    assert_eq!(published["revocations"], expected["revocations"]);
+    assert_eq!(published["shut_out"], expected["shut_out"], "not dated by the proof");
+}
+
+async fn publish(stage: &Stage) -> Trust {
     until("it is published", async || stage.run(&["revoke", "--dir", ".", "--publish"]).code == 0).await;
-    let published =
-        Trust::from_json(&std::fs::read_to_string(stage.cluster.path("trust.json")).unwrap()).unwrap();
-    assert_eq!(published.issued_at(0), dated(&[session.time_ms(); 2]).issued_at(0), "not dated by the proof");
+    Trust::from_json(&std::fs::read_to_string(stage.cluster.path("trust.json")).unwrap()).unwrap()
+}
+
+/// Starts every replica's own process on the first one's folder.
+fn restore_the_log(stage: &mut Stage) {
+    let backup = stage.cluster.path("backup");
+    testbed::copy_folder(&stage.cluster.node(REPLICAS[0]).data_dir, &backup).unwrap();
+    for node in REPLICAS.map(|name| stage.cluster.node(name)) {
+        testbed::copy_folder(&backup, &node.data_dir).unwrap();
+        stage.run(&["replica", "--config", node.config().to_str().unwrap(), "--adopt"]).ok();
+    }
+    REPLICAS.iter().for_each(|name| stage.cluster.restart(name).unwrap());
 }
 
 /// Here the machine's clock plays the wrong one, and all the others are three minutes ahead of it.

@@ -113,17 +113,25 @@ impl LogClient {
         session: SessionId,
         deadline: Instant,
     ) -> Result<Option<Attestation>, LogError> {
-        self.ask(Request::Lookup(session), deadline, |reply| match reply {
-            Reply::Found(None) => Some(None),
-            Reply::Found(Some(found)) => {
-                let (entry, key, receipt) = *found;
-                let attestation = Attestation::new(&entry, key, receipt).ok()?;
-                (attestation.session == session && self.covers(&attestation.receipt, &entry))
-                    .then_some(Some(attestation))
-            }
-            _ => None,
+        self.ask(Request::Lookup(session), deadline, |reply| {
+            self.found(reply).filter(|found| found.as_ref().is_none_or(|it| it.session == session))
         })
         .await
+    }
+
+    /// The logged attestation whose session has the latest date, with a verified receipt. That none is later is the
+    /// leader's word.
+    pub async fn latest_attestation(&self, deadline: Instant) -> Result<Option<Attestation>, LogError> {
+        self.ask(Request::LookupLatest, deadline, |reply| self.found(reply)).await
+    }
+
+    /// The answer to a lookup, unless it is invalid.
+    fn found(&self, reply: Reply) -> Option<Option<Attestation>> {
+        let Reply::Found(found) = reply else { return None };
+        let Some(found) = found else { return Some(None) };
+        let (entry, key, receipt) = *found;
+        let attestation = Attestation::new(&entry, key, receipt).ok()?;
+        self.covers(&attestation.receipt, &entry).then_some(Some(attestation))
     }
 
     /// The calling notary's keys that are not retired, among the last 256 that it registered.

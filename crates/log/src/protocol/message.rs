@@ -70,6 +70,8 @@ pub(crate) enum Request {
     Bookmark,
     /// Tells a replica that recovers how far the caller has seen the log go.
     Remind(Bookmark),
+    /// [`Self::Lookup`] for the attested session with the latest date.
+    LookupLatest,
 }
 
 impl Request {
@@ -77,7 +79,12 @@ impl Request {
     pub fn level(&self) -> u8 {
         match self {
             Self::Introduced(..) | Self::Peer(PeerRequest::Testify { .. }) => level::STARTS,
-            Self::Census | Self::Namesakes(_) | Self::Root(_) | Self::Bookmark | Self::Remind(_) => 4,
+            Self::Census
+            | Self::Namesakes(_)
+            | Self::Root(_)
+            | Self::Bookmark
+            | Self::Remind(_)
+            | Self::LookupLatest => 4,
             // Release 0.2.0 reads this one, but its list lacks every notary that reports in a pool.
             Self::Notaries
             | Self::ReportInPool(..)

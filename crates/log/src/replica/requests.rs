@@ -183,6 +183,10 @@ impl Desk {
                 reply
             }
             Request::Lookup(session) => Box::pin(self.look_up(session)).await,
+            Request::LookupLatest => {
+                let session = core.read(Ledger::latest_attested).await?;
+                Box::pin(self.look_up(session)).await
+            }
             Request::Census => Ok(self.with_revocations(Box::pin(gossip::census(core)).await, None)),
             Request::Namesakes(_) if caller.is_none() => Err(Refusal::NotYours.into()),
             Request::Namesakes(name) => Ok(Reply::Namesakes(Box::pin(self.namesakes(name)).await?)),

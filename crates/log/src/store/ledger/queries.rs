@@ -110,6 +110,28 @@ impl Ledger {
         Ok(Some((found, Some(page.end).filter(|next| *next < end))))
     }
 
+    /// The attested session with the latest date, or the least id if there is none.
+    pub fn latest_attested(&self) -> io::Result<SessionId> {
+        let is_attestation = |term: &SessionTerm| *term == session_term(session_of(term), true);
+        let (archived, mut latest) = {
+            let tip = self.tip.read();
+            let lasts = tip.segments().filter_map(|it| it.sessions.keys().rfind(|term| is_attestation(term)));
+            (tip.archived(), lasts.max().copied().unwrap_or([0; _]))
+        };
+        // Older segments have later sessions if log time has been set back.
+        for (segment, _) in
+            self.archive.spanning(archived, session_of(&latest).time_ms(), u64::MAX).into_iter().rev()
+        {
+            for row in self.archive.sessions(segment, &latest)? {
+                let (term, _) = row?;
+                if is_attestation(&term) {
+                    latest = term;
+                }
+            }
+        }
+        Ok(session_of(&latest))
+    }
+
     /// The notaries that have registered a key under `name`, and aren't revoked.
     pub fn notaries_called(&self, name: &str) -> io::Result<Vec<Certificate>> {
         let mut nodes = self.named(name)?;

@@ -258,6 +258,8 @@ fn every_query_of_a_log_of_many_segments_agrees_with_a_scan() {
         install(&ledger, &entries);
         assert_eq!(ledger.entries(0..ledger.size()).unwrap(), entries);
         assert_eq!(ledger.keyholders(), ["busy", "calm"]);
+        let sessions = entries.iter().filter_map(|entry| Some(Subject::of(entry).session_key()?.0));
+        assert_eq!(ledger.latest_attested().ok(), sessions.max());
         for (index, entry) in (0..).zip(&entries).step_by(97) {
             assert_eq!(ledger.find(Subject::of(entry)).unwrap(), Some((index, entry.clone())));
         }
@@ -282,6 +284,25 @@ fn every_query_of_a_log_of_many_segments_agrees_with_a_scan() {
                 assert!(listed.iter().eq(scan.iter().map(|(_, index)| index)));
             }
         }
+    }
+}
+
+#[test]
+fn a_session_that_was_only_committed_is_not_the_latest_attested() {
+    let fleet = Fleet::new();
+    let commit = |time_ms| Entry::Commitment { session: fleet.session(time_ms), digest: [0; 32] };
+    let (ahead, after) = (fleet.session(2 * NOW), fleet.session(NOW));
+    for attested in [&[][..], &[ahead], &[ahead, after]] {
+        let mut entries = Vec::new();
+        for session in attested {
+            entries.extend([commit(3 * NOW), fleet.signing_key.attest(*session, [0; 32])]);
+            entries.extend((0..100).map(commit));
+        }
+        entries.push(commit(3 * NOW));
+        let dir = tempfile::tempdir().unwrap();
+        let ledger = open(&fleet, dir.path(), 4);
+        install(&ledger, &entries);
+        assert_eq!(ledger.latest_attested().unwrap(), *attested.first().unwrap_or(&SessionId::earliest(0)));
     }
 }
 
