@@ -59,6 +59,17 @@ fn publishing_fails_while_an_index_that_was_signed_offline_spares_its_member() {
     revoke(&stage, "--publish").ok();
 }
 
+/// Without a replica's address, the folder would have too few seats.
+#[test]
+fn only_a_notarys_or_relays_address_is_to_be_taken_out_of_the_list() {
+    let stage = Stage::with_relays(1, &[], 1);
+    for (name, is_advised) in [("replica-0", false), ("issuer", false), (NOTARY, true), ("relay-0", true)] {
+        let ran =
+            blindnotary(stage.cluster.dir(), &format!("revoke --dir . --name {name} --retired --offline"));
+        assert_eq!((ran.code, ran.stdout.contains("fleet.toml")), (0, is_advised), "{name}");
+    }
+}
+
 /// The log takes one revocation for each key and scope, so it refuses the same under another name. That key is shut
 /// out all the same.
 #[tokio::test]

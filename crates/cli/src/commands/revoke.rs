@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blindnotary_log::{LogClient, LogError, Reader, Seat, Status};
 use blindnotary_net::FleetDir;
-use blindnotary_trust::{Certificate, Entry, PublicKey, Revocation, Scope, Trust};
+use blindnotary_trust::{Certificate, Entry, PublicKey, Revocation, Role, Scope, Trust};
 use clap::ArgGroup;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use serde_json::json;
@@ -74,9 +74,18 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let trust = read_trust(&fleet)?;
     let lines: String =
         trust.revocations().iter().map(|it| format!("{} is {}.\n", it.name, it.scope)).collect();
+    // A replica's address stays, since its place in the list is its seat.
+    let named = fleet.certificates(|member| args.name.as_deref() == Some(member.name()));
+    let address = if named.iter().any(|member| matches!(member.role(), Role::Notary | Role::Relay)) {
+        " Take its address out of fleet.toml, unless another node now has it."
+    } else {
+        ""
+    };
     output.result(
         &json!({ "revocations": trust.revocations(), "published": !args.offline }),
-        format_args!("{lines}{next} Give lenders the new {TRUST_FILE}, at once if a key may be stolen. Take the member's address out of fleet.toml, if it is there."),
+        format_args!(
+            "{lines}{next} Give lenders the new {TRUST_FILE}, at once if a key may be stolen.{address}"
+        ),
     )
 }
 
