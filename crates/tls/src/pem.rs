@@ -241,6 +241,33 @@ mod tests {
         }
     }
 
+    /// Pastes a list into `SHOWN_LIST` before `place`, with each of its bytes as `spell` has it.
+    fn assert_pasted_list_is_noticed(place: &str, spell: impl Fn(&u8) -> String) {
+        let der = super::revocation_lists(SHOWN_LIST.as_bytes()).unwrap().remove(0);
+        let pasted = format!("{}\n{place}", String::from_iter(der.iter().map(spell)));
+        assert_ne!(count(&SHOWN_LIST.replace(place, &pasted)), Some(1), "no list is skipped");
+    }
+
+    #[test]
+    fn a_list_in_decimal_is_an_error_in_a_remark() {
+        assert_pasted_list_is_noticed(super::LIST_HEADING, |byte| format!("{byte} "));
+    }
+
+    #[test]
+    #[should_panic(expected = "no list is skipped")]
+    fn known_issue_a_list_in_decimal_passes_for_part_of_a_description() {
+        assert_pasted_list_is_noticed("Revoked Certificates:", |byte| format!("{byte} "));
+    }
+
+    #[test]
+    #[should_panic(expected = "no list is skipped")]
+    fn known_issue_a_list_that_is_spelled_in_words_passes_for_a_remark() {
+        let letter = |half: u8| char::from(b'g' + half);
+        assert_pasted_list_is_noticed(super::LIST_HEADING, |byte| {
+            format!("{}{} ", letter(byte >> 4), letter(byte & 15))
+        });
+    }
+
     /// OpenSSL prints these between a certificate's description and its PEM.
     #[test]
     fn a_description_may_be_followed_by_a_remark() {
