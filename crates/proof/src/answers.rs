@@ -264,7 +264,7 @@ pub(crate) fn matches(field: &Field, quantity: Quantity, reader: &mut Reader) ->
     let mut matches = reader.select(&field.selector, quantity)?;
     let is_only = field.speaks_of_only_match() && !field.partial;
     if reader.is_strict() && (field.says_no_other() || is_only || is_whole(field, true)) {
-        reader.record_scripts(&field.selector, &matches)?;
+        reader.record_scripts(&field.selector, &matches, &field.rows)?;
     }
     for found in &mut matches {
         (found.sign_inside, found.surroundings) = (field.sign_inside, field.surroundings.clone());

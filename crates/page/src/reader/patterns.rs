@@ -47,21 +47,26 @@ impl Reader<'_, '_> {
     }
 
     /// Notes that `selector`, which has just given `matches`, means all of its list. Until the next selector, patterns
-    /// record each script that may hold further rows.
-    pub fn record_scripts(&mut self, selector: &Selector, matches: &[Match]) -> Result<()> {
+    /// record each script that may hold further rows. `rows` are the patterns of the list's rows.
+    pub fn record_scripts(&mut self, selector: &Selector, matches: &[Match], rows: &Patterns) -> Result<()> {
         let Some((page, query)) = self.document.as_mut().zip(selector.query()) else { return Ok(()) };
         if query.attribute.is_some() || !query.paths.is_empty() {
             return page.record_possible_rows(self.tape, query);
         }
         // If all were renamed, nothing would tell such a list from one of ordinary elements, beside a proxy's scripts.
-        let names_scripts = query
-            .last_compound()
-            .is_some_and(|it| it.name.as_ref().is_some_and(|it| it.eq_ignore_ascii_case("script")));
-        if names_scripts
+        let name = query.last_compound().and_then(|it| it.name.as_ref());
+        if name.is_some_and(|it| it.eq_ignore_ascii_case("script"))
             || (query.searches_list() && in_html(matches).iter().any(|found| page.is_script(found.0)))
         {
             let problem = "its rows are the texts of scripts, which patterns skip, so a renamed one would be missed. Select \
                            JSON or an attribute in them, or give the field \"partial\": true";
+            return self.object("changed", problem);
+        }
+        let may_be_scripts = name.is_none() && matches.is_empty() && !rows.has_values_only_outside_scripts();
+        if may_be_scripts && page.has_script_with_text(self.tape, &self.containers)? {
+            let problem = "it has no match, but a script in its container may be a renamed row. The template must say \
+                           what a row is: name its element in the selector, as in td.owed, or record \"rows\" from a \
+                           page that has some";
             return self.object("changed", problem);
         }
         Ok(())

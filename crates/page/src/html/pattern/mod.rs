@@ -115,6 +115,16 @@ impl Element {
         })
     }
 
+    /// The names of the elements, among it and those in it, that have `{value}` in their own text.
+    fn names_with_value(&self) -> Vec<&str> {
+        let names = self.children.iter().flat_map(|child| match child {
+            Child::Element(element) => element.names_with_value(),
+            Child::Text(parts) if parts.contains(&Part::Value) => vec![&*self.name],
+            _ => Vec::new(),
+        });
+        names.collect()
+    }
+
     /// Whether it is the `tbody` that a browser adds only once a table has a row.
     fn is_implied_by_rows(&self) -> bool {
         self.name == "tbody" && self.attributes.is_empty() && matches!(self.children[..], [Child::Rows])
@@ -140,6 +150,12 @@ impl Patterns {
     /// Whether one of them has `{item}`.
     pub fn has_item(&self) -> bool {
         self.0.iter().any(|pattern| pattern.is_item)
+    }
+
+    /// Whether they have `{value}` in some element's text, and never in a script's.
+    pub(crate) fn has_values_only_outside_scripts(&self) -> bool {
+        let names = Vec::from_iter(self.0.iter().flat_map(Element::names_with_value));
+        !names.is_empty() && !names.contains(&"script")
     }
 
     /// Whether each of them has `{item}`.

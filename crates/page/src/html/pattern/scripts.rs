@@ -25,6 +25,15 @@ impl Document {
         Ok(())
     }
 
+    /// Whether one of `containers` holds a script that has any text.
+    pub fn has_script_with_text(&self, tape: &mut Tape, containers: &[NodeId]) -> Result<bool> {
+        tape.spend(16 * self.tree().size())?;
+        let mut scripts = self.scripts();
+        scripts.retain(|&id| self.tree().node(id).has_children());
+        let holders = self.holders_of(&scripts);
+        Ok(containers.iter().any(|id| holders.contains(id)))
+    }
+
     /// The innermost element that is or holds every recorded script, if there are any.
     pub(super) fn around_recorded(&self) -> Option<NodeId> {
         let mut scripts = if self.recorded.is_empty() { Vec::new() } else { self.scripts() };

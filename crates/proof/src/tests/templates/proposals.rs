@@ -887,12 +887,44 @@ fn the_texts_of_scripts_make_no_empty_list() {
     refused(loan(&draft, &late).lie(), Kind::Selector, "texts of scripts");
 }
 
+/// A page with `rows` in its list, and a proxy's scripts around that.
+fn among_scripts(rows: &str) -> String {
+    format!(
+        "<html><script>track()</script><h1 id=who>Ann</h1><div id=t>{rows}</div><script>track()</script></html>"
+    )
+}
+
 #[test]
-#[should_panic(expected = "a renamed row is missed")]
-fn known_issue_an_empty_list_whose_selector_names_no_element_misses_a_renamed_script() {
-    let field = json!({"select": "css:#t .sum", "sum": true, "at_most": "900", "list": "<div id='t'></div>"});
-    let late = "<html><h1 id=who>Ann</h1><div id=t><script class=late>50000</script></div></html>";
-    assert!(loan(&drafted(&field, &[]), late).prove().is_err(), "a renamed row is missed");
+fn an_empty_list_whose_rows_are_unknown_holds_no_script() {
+    let honest = ["", "<script src=/a.js></script>"].map(among_scripts);
+    for select in ["css:#t .sum", "css:#t > *.sum", "#t >> css:[data-owed]"] {
+        for mut field in [json!({"sum": true, "at_most": "900"}), json!({"optional": true})] {
+            field["select"] = json!(select);
+            let draft = drafted(&field, &[&honest[0]]);
+            judge(&draft, &[&honest[0], &honest[1]], &[]);
+            for row in ["<script class=late>50000</script>", "<script>50000</script>"] {
+                refused(loan(&draft, &among_scripts(row)).prove(), Kind::Selector, "may be a renamed row");
+                refused(loan(&draft, &among_scripts(row)).lie(), Kind::Selector, "may be a renamed row");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_empty_list_may_hold_a_script_if_its_rows_are_known_to_be_other_elements() {
+    let of = |rows: &str| among_scripts(&format!("{rows}<script>sort()</script>"));
+    let named = json!({"select": "css:#t p.sum", "sum": true, "at_most": "900"});
+    judge(&drafted(&named, &[&of("")]), &[&of("")], &[]);
+    let filled = of(&"<p class=sum>100</p>".repeat(2));
+    judge(&drafted(&bounded("sum", ""), &[&filled]), &[&filled, &of("")], &[]);
+    for rows in [
+        json!("<p class='none'>No loans</p>"),
+        json!(["<p class='sum'>{value}</p>", "<div><script class='sum'>{value}</script></div>"]),
+    ] {
+        let mut field = bounded("sum", "");
+        (field["list"], field["rows"]) = (json!("<div id='t'>{rows}</div>"), rows);
+        refused(loan(&drafted(&field, &[]), &of("")).prove(), Kind::Selector, "may be a renamed row");
+    }
 }
 
 /// A page with a list in JSON, and a table of so many payments, each with `in_row` and all with `at_end`.
