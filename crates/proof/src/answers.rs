@@ -220,12 +220,8 @@ fn answer(template: &Template, field: &Field, matches: &[Match], reader: &mut Re
         Test::Show => {
             let values: Vec<_> = matches.iter().map(|found| reader.value(found)).collect::<Result<_>>()?;
             // These would pass for a name, and so mark an error's page as a customer's.
-            let is_nobody =
-                |it: &Value| it.is_literal() || (it.text.trim().is_empty() && !field.may_be_absent());
-            if field.form == Some(TextForm::Name) && values.iter().any(is_nobody) {
-                return Err(Kind::Selector
-                    .error("it is empty, null or a flag, and so no name")
-                    .because("form"));
+            if field.form == Some(TextForm::Name) && values.iter().any(Value::is_literal) {
+                return Err(Kind::Selector.error("it is null or a flag, and so no name").because("form"));
             }
             Ok(Answer::Shown(values.into_iter().map(|value| value.text).collect()))
         }

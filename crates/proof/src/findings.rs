@@ -6,7 +6,7 @@ use std::{
 };
 
 use blindnotary_page::{amount::Medium, neighbours::Decision};
-use blindnotary_template::{Field, Hole, Template, Test, list_len};
+use blindnotary_template::{Field, Hole, Template, Test, TextForm, list_len};
 use serde_json::Value;
 
 use crate::{
@@ -73,7 +73,9 @@ impl Findings {
                 if let Some(unmet) = checks.find_map(|checked| checked.err()) {
                     return Err(unmet.error());
                 }
-                if let Some(form) = field.form.filter(|form| !texts.iter().all(|text| form.admits(text))) {
+                let is_met =
+                    |form: &TextForm| texts.iter().all(|it| form.is_met_by(it, field.may_be_absent()));
+                if let Some(form) = field.form.filter(|form| !is_met(form)) {
                     return Err(Kind::Selector.error(format!("its text is no {form}")).because("form"));
                 }
                 let first = self.fields.entry(field.name.clone()).or_insert_with(|| texts.clone());

@@ -7,6 +7,8 @@ use crate::logins::LOGIN_DIGITS;
 /// The most characters of a name, and of a date or a number.
 const MAX_NAME: usize = 100;
 const MAX_SHORT: usize = 40;
+/// Hangul's fillers, which Unicode counts as letters though they show nothing.
+const BLANK_LETTERS: [char; 4] = ['\u{115f}', '\u{1160}', '\u{3164}', '\u{ffa0}'];
 
 /// What a shown field's text must be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +45,13 @@ impl TextForm {
             }
             Self::Text => true,
         }
+    }
+
+    /// Whether `text` is a value of a field that declares this form. Marks alone, such as a dash, stand for no value, and
+    /// would let an error's page pass for a customer's.
+    pub fn is_met_by(self, text: &str, may_be_blank: bool) -> bool {
+        let has_value = text.chars().any(|it| it.is_alphanumeric() && !BLANK_LETTERS.contains(&it));
+        self.admits(text) && (self == Self::Text || has_value || (may_be_blank && text.trim().is_empty()))
     }
 }
 

@@ -449,6 +449,32 @@ fn a_null_or_a_flag_is_no_name() {
 }
 
 #[test]
+fn a_declared_form_needs_a_letter_or_a_digit() {
+    let loan = |field: Value, text: &str| {
+        let fields = json!({"b": {"select": "/b"}, "a": field});
+        let neighbours = json!({"header:x-holder": "any", "/a": "any"});
+        let request = json!({"url": "https://harbor.test/", "fields": fields, "neighbours": neighbours});
+        let mut loan = Loan::new(json!({"version": 2, "requests": [request]}));
+        let page = json_page(&json!({"a": text, "b": "-"}).to_string());
+        loan.fetch((get("/", "", "").0, page.replacen("\r\n", &format!("\r\nX-Holder: {text}\r\n"), 1)));
+        loan
+    };
+    let names = ["-", "...", "\u{2014}", "\u{200b}", "\u{3164}"].map(|text| ("name", text));
+    for select in ["/a", "header:x-holder"] {
+        for (form, text) in names.into_iter().chain([("name", ""), ("date", ""), ("number", "")]) {
+            let field = json!({"select": select, "form": form});
+            refused(loan(field.clone(), text).prove(), Kind::Selector, &format!("no {form}"));
+            refused(loan(field, text).lie(), Kind::Selector, &format!("no {form}"));
+        }
+        for (form, text) in [("name", "O"), ("name", "Ann -"), ("number", "0"), ("text", "-"), ("text", "")] {
+            loan(json!({"select": select, "form": form}), text).prove().unwrap();
+        }
+    }
+    loan(json!({"select": "/a", "form": "name"}), "\u{200b}李").prove().unwrap();
+    loan(json!({"select": "/a", "form": "date", "optional": true}), "").prove().unwrap();
+}
+
+#[test]
 fn a_filters_word_is_no_code_however_the_page_escapes_it() {
     let page = r#"{"a":[{"kind":"\u666e\u901a\u9810\u91d1","name":"Ann"},{"kind":"b","name":"Bo"}]}"#;
     let mut loan = of_fields(json!({"a": {"select": "$.a[?@.kind=='普通預金'].name"}}));
