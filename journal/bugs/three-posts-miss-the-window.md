@@ -13,6 +13,11 @@ ones may pause for almost 40 s. A route that stays open beside one that closes w
 that such a route took the time that a later GET needed, so an unanswered GET now holds a share too.
 `a_post_takes_no_more_than_its_share_of_the_silence_while_a_get_is_unanswered` was seen to fail before that.
 
+**A third fix.** Another tester's POST was answered after 24 s, and then waited its whole 40 s. That loses the proof for certain, so
+the silence now ends 55 s after the first such request left, or after 10 s if that is later. A page that goes on in the minute's last 5 s
+is lost by that. `a_post_that_is_answered_late_does_not_wait_past_the_proofs_minute` was seen to fail before it. A lone POST that takes its 40 s
+still leaves a later GET only 20, and the tester's GET of 24 s fails. Giving that GET more would fail the POST that pauses, for the reason below.
+
 **What has no fix.** A page is still lost if it pauses beyond its share while other requests have yet to be answered. Up to that
 moment its bytes are those of a finished page on a route that stays open. If each of three such routes were given more than a
 third of the time, the last would miss the minute. So no rule passes both

@@ -291,6 +291,28 @@ async fn a_post_takes_no_more_than_its_share_of_the_silence_while_a_get_is_unans
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_post_that_is_answered_late_does_not_wait_past_the_proofs_minute() {
+    let stage = Stage::without_pipelining(1);
+    let mut kinds = [("?end=open", false), ("", true), ("", true)].into_iter();
+    let template = stage.write_three_requests(|request| {
+        let (query, repeatable) = kinds.next().unwrap();
+        request["repeatable"] = repeatable.into();
+        request["url"] = format!("{}{query}", request["url"].as_str().unwrap()).into();
+    });
+    let (client, puppet) = stage.puppet(stage.only_notary(), "waiting", |world| world.servers_held = true);
+    let (mut values, options) = (stage.values(), crate::template::options());
+    values.remove("customer");
+    let mut show = puppet.show(client.prove_template(&template, ok(values.into()), &options));
+    show.until("the request", |world| world.has("waiting") && !stage.bank.exchanges().is_empty()).await;
+    puppet.change(skip(24));
+    puppet.change(|world| world.servers_held = false);
+    show.until("the page", |world| world.has("receiving")).await;
+    puppet.change(skip(32));
+    let committing = show.until("its commitment", |world| world.has("attesting"));
+    tokio::time::timeout(Duration::from_secs(60), committing).await.expect("it waits for longer");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_expired_template_gets_no_session_from_a_borrower_whose_date_is_behind() {
     let stage = Stage::new(1, &[]);
     let now = SystemTime::now();

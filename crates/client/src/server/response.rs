@@ -171,7 +171,8 @@ impl<'a, P: Platform> Response<'a, P> {
                 }
                 true if length < expectation.length && !is_marked => {
                     shared = self.shared_silence.as_deref();
-                    expectation.patience
+                    let at_most = shared.map(|shared| shared.at_most(self.began, platform.now()));
+                    expectation.patience.min(at_most.unwrap_or(Duration::MAX))
                 }
                 // Slow start and lost packets pause a stream for a round trip or two.
                 true => (self.server.round_trip * 5 / 2).clamp(BRIEF, BRIEF_AT_MOST),

@@ -4,7 +4,10 @@
 //! server that stays open, so it waits as long as the others can spare.
 
 use std::{
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::{
+        OnceLock,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -12,12 +15,15 @@ use super::response::LONG;
 
 /// The silence that those requests may take in all.
 const IN_ALL: Duration = Duration::from_secs(40);
+/// How long after the first of them has left a session can still be ended in time.
+const LATEST: Duration = Duration::from_secs(55);
 
 /// One proof's account of that silence.
 pub struct SharedSilence {
     /// What each request gets, even if all of them wait in turn.
     pub share: Duration,
     ends: Duration,
+    first_left: OnceLock<Duration>,
     /// The requests that have used their share or may yet, and the repeatable ones that still need time of their own.
     claims: AtomicU32,
 }
@@ -26,7 +32,12 @@ impl SharedSilence {
     /// For so many `requests`, of which some are `unrepeatable`. None leaves before `now`.
     pub fn among(requests: u32, unrepeatable: u32, now: Duration) -> Self {
         let share = (IN_ALL / unrepeatable.max(1)).max(LONG);
-        Self { share, ends: now + IN_ALL, claims: requests.into() }
+        Self { share, ends: now + IN_ALL, first_left: OnceLock::new(), claims: requests.into() }
+    }
+
+    /// The most silence that a request which `left` then can wait out from `now` on, and not lose the proof by that.
+    pub fn at_most(&self, left: Duration, now: Duration) -> Duration {
+        (*self.first_left.get_or_init(|| left) + LATEST).saturating_sub(now).max(LONG)
     }
 
     /// How much longer a request that has had its share can wait, and still leave theirs to the others.
