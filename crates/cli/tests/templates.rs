@@ -121,6 +121,8 @@ fn a_draft_leaves_undecided_what_may_be_a_secret_or_choose_the_answer() {
         ("/api?operationName=k7Qx9Lm2ZpVw4Rt8aB3d", "operationName", "k7Qx"),
         ("/api -b operationName=hush", "operationName", "hush"),
         ("/api -d pwd=CorrectHorse", "pwd", "Horse"),
+        ("/api -d pwd=MyBank24", "pwd", "MyBank24"),
+        ("/api -d pw=MyBank24", "pw", "MyBank24"),
         (&format!(r#"/api {json} {{"auth":{{"code":["abcdefgh"]}}}}"#), "code", "abcdefgh"),
         (&format!(r#"/api {json} {{"pin":1234}}"#), "pin", "1234"),
         (&format!(r#"/api {json} {{"query":"{{a(key:\"hush\")}}"}}"#), "query", "hush"),

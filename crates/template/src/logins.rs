@@ -38,7 +38,7 @@ impl Standing {
     /// That of a value by its name alone.
     pub fn of_name(name: &str) -> Self {
         match () {
-            _ if words(name).any(|word| LOGIN_WORDS.contains(&&*word)) => Self::Secret,
+            _ if has_logins_word(name) => Self::Secret,
             _ if names_secret(name) => Self::Hinted,
             _ => Self::Plain,
         }
@@ -62,6 +62,7 @@ const LOGIN_WORDS: &[&str] = &[
     "passwd",
     "password",
     "pin",
+    "pw",
     "pwd",
     "secret",
     "sessid",
@@ -69,6 +70,7 @@ const LOGIN_WORDS: &[&str] = &[
     "sessionid",
     "sid",
     "token",
+    "userpass",
 ];
 /// What common servers call their login's cookie, in lower case.
 const LOGIN_COOKIES: &[&str] = &[
@@ -124,6 +126,10 @@ fn words(name: &str) -> impl Iterator<Item = String> {
     words.map(|word| String::from_utf8_lossy(word).to_ascii_lowercase())
 }
 
+fn has_logins_word(name: &str) -> bool {
+    words(name).any(|word| LOGIN_WORDS.contains(&&*word))
+}
+
 /// Whether a few digits under this name are likely a PIN or a one-time code, unlike a `sort_code`.
 pub fn names_pin(name: &str) -> bool {
     let letters = String::from_iter(words(name).filter(|word| word != "x"));
@@ -145,10 +151,11 @@ pub fn has_secrets_name(name: &str) -> bool {
     SECRET_WORDS.iter().any(|word| name.contains(word))
 }
 
-/// Like [`has_secrets_name`], and also for a short secret. Its words count only at an end, as in `card_pin`.
+/// Like [`has_secrets_name`], and also for a short secret, whose words count only whole or at an end, as in `cardpin`.
 pub fn names_secret(name: &str) -> bool {
     let lower = name.to_ascii_lowercase();
     has_secrets_name(name)
+        || has_logins_word(name)
         || ["otp", "pin"].iter().any(|word| lower.starts_with(word) || lower.ends_with(word))
 }
 

@@ -118,6 +118,28 @@ async fn a_pin_in_a_multipart_body_may_lose_only_one_session() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_password_may_lose_only_one_session_however_it_is_named_or_packed() {
+    let stage = Stage::new(1, &[]);
+    for (query, body, left) in [
+        ("&pwd=hunter22", "", 0),
+        ("", "<Envelope><Username>ann</Username><Password>hunter22</Password></Envelope>", 0),
+        ("", "OFXHEADER:100\n\n<OFX><SONRQ><USERID>ann<USERPASS>4711</SONRQ></OFX>", 0),
+        ("", "data=%7B%22password%22%3A%22hunter22%22%7D", 0),
+        ("", r#"{"query":"{card(pin:\"4711\"){balance}}"}"#, 0),
+        ("", r#"{"query":"{session{user token balance}}"}"#, 2),
+        ("", "<Envelope><Session><Language>english</Language></Session><Auth>true</Auth></Envelope>", 2),
+    ] {
+        let mut request = stage.losing_request(query, &[("Cookie", stage.login.cookie.clone())]);
+        if !body.is_empty() {
+            request = request.body(body);
+        }
+        let client = stage.client();
+        lose_session(&client, &request).await;
+        assert_eq!(client.budget(&request).left(), left, "{query}{body}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_pin_under_an_innocent_name_may_lose_only_one_session_if_the_borrower_hides_the_body() {
     let stage = Stage::new(1, &[]);
     for (body, is_shown, left) in [

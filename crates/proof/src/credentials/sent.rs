@@ -201,6 +201,10 @@ impl Credentials {
                 } else if at > 0 && word.len() >= LEAST_WORD && is_secrets(words[at - 1]) && !is_secrets(word)
                 {
                     self.add_weak(what, name, word.as_bytes());
+                    let is_short = word.len() < LOGIN_LEN && !is_flag(word.as_bytes());
+                    if is_short && what != "cookie" && is_assigned(word, pair) {
+                        self.add(what, words[at - 1], word.as_bytes());
+                    }
                 }
             }
         }
@@ -236,6 +240,12 @@ fn hidden_holes(template: &Template, index: usize, values: &Values) -> Vec<Sent>
 fn between_end_tags(text: &str) -> impl Iterator<Item = &str> {
     let parts = text.split("</").enumerate();
     parts.map(|(index, part)| part.split_once('>').filter(|_| index > 0).map_or(part, |(_, rest)| rest))
+}
+
+/// Whether `word`, a slice of `text`, stands where a value does, unlike a name in a list or a tag.
+fn is_assigned(word: &str, text: &str) -> bool {
+    let before = &text[..word.as_ptr().addr() - text.as_ptr().addr()];
+    before.trim_end_matches(|it: char| it.is_whitespace() || "\"'\\".contains(it)).ends_with([':', '=', '>'])
 }
 
 pub(super) fn may_be_pin(value: &[u8]) -> bool {
