@@ -98,6 +98,8 @@ export function refusal({ kind, party, reason = "", message }: Failure): Child[]
     const advice = INSTEAD[reason] ?? "The proof is genuine, but isn't the one that you need. Ask for a new one.";
     return [notice("warn", title, why, advice)];
   }
+  // An honest proof gets this too, if the bank's certificate is revoked later or the officer lacks its authority's list.
+  if (kind === "handshake") return [notice("bad", "Not genuine", why, "Don't rely on anything in it.")];
   const cause =
     reason === "revoked"
       ? "The marketplace no longer stands behind the service that vouched for it."

@@ -436,6 +436,16 @@ for (const brand of BRANDS) {
       await see(page, "Also heeding the revocations in trust.json");
     });
 
+    test("a proof whose bank's certificate is refused says so, and isn't called damaged", async () => {
+      const page = await openAccount();
+      await pressByKeyboard(page, "More settings");
+      writeFileSync(demo.file("other.crl"), OTHER_LIST);
+      await choose(page, "#crl", demo.file("other.crl"));
+      const text = await verdict(page, "Not genuine");
+      assert.doesNotMatch(text, /damaged/);
+      assert.match(text, /certificate is covered by none of the given revocation lists/);
+    });
+
     test("the date in an added trust file doesn't silence the warning of age", async () => {
       const trust = JSON.parse(demo.read("old/trust.json")) as object;
       writeFileSync(demo.file("aged.json"), JSON.stringify({ ...trust, issued: "2020-01-01T00:00:00Z" }));
