@@ -11,4 +11,5 @@ Most of those links add no delay, and their timers never ran.
 
 **Test.** `an_alarm_takes_a_file_only_when_it_waits` in `tools/testbed/src/link/alarm.rs`.
 
-**What remains.** In one more run, 4 borrowers still found no file, where there had been 172 complaints. So promise 5 is still reported as broken there.
+**A second fix.** In one more run, 4 borrowers still found no file. A route led each connection through a proxy of its own, which took two more sockets. It now
+hands the connection to its link directly.

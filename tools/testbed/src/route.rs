@@ -5,7 +5,7 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use blindnotary_net::{Credentials, read_frame, tls::Clients, write_frame};
 use blindnotary_trust::Role;
 use tokio::{
-    io::{AsyncWriteExt, copy, copy_bidirectional, split},
+    io::{AsyncWriteExt, copy, split},
     net::{TcpListener, TcpStream},
     sync::watch,
     task::{JoinHandle, JoinSet},
@@ -87,7 +87,7 @@ impl Route {
         Ok(Self {
             addr: listener.local_addr()?,
             target,
-            task: tokio::spawn(serve(listener, way.subscribe())),
+            task: tokio::spawn(serve(listener, target, way.subscribe())),
             way,
         })
     }
@@ -121,7 +121,7 @@ impl Drop for Route {
     }
 }
 
-async fn serve(listener: TcpListener, ways: watch::Receiver<Arc<Way>>) {
+async fn serve(listener: TcpListener, target: SocketAddr, ways: watch::Receiver<Arc<Way>>) {
     let mut connections = JoinSet::new();
     loop {
         let (near, _) = blindnotary_net::accept(&listener).await;
@@ -130,7 +130,7 @@ async fn serve(listener: TcpListener, ways: watch::Receiver<Arc<Way>>) {
         let way = ways.borrow_and_update().clone();
         connections.spawn(async move {
             tokio::select! {
-                _ = way.carry(near) => {}
+                _ = way.carry(near, target) => {}
                 _ = ways.changed() => {}
             }
         });
@@ -143,11 +143,9 @@ impl Way {
         Ok(Arc::new(Self { proxy: link.proxy(target)?, link, guard }))
     }
 
-    async fn carry(&self, mut near: TcpStream) -> io::Result<()> {
+    async fn carry(&self, near: TcpStream, target: SocketAddr) -> io::Result<()> {
         let Some(Guard { from, to, loses }) = &self.guard else {
-            let mut far = TcpStream::connect(self.proxy.addr()).await?;
-            near.set_nodelay(true).and(far.set_nodelay(true))?;
-            return copy_bidirectional(&mut near, &mut far).await.map(drop);
+            return self.link.carry(near, target).await;
         };
         let (near, caller) = to.acceptor(Clients::Anyone).accept(near).await?;
         if caller.as_ref() != Some(from.certificate()) {

@@ -160,13 +160,16 @@ impl Link {
                 };
                 while connections.try_join_next().is_some() {}
                 let link = link.clone();
-                connections.spawn(async move {
-                    near.set_nodelay(true)?;
-                    link.relay(near, link.dial(target).await?).await
-                });
+                connections.spawn(async move { link.carry(near, target).await });
             }
         });
         Ok(Proxy { addr, task })
+    }
+
+    /// Carries an accepted connection across the link to `target`.
+    pub(crate) async fn carry(&self, near: TcpStream, target: SocketAddr) -> io::Result<()> {
+        near.set_nodelay(true)?;
+        self.relay(near, self.dial(target).await?).await
     }
 
     fn lane(&self, direction: Direction) -> &Lane {
