@@ -87,7 +87,7 @@ Each `known_issue_` test runs, and expects a message of its own.
 
 | Test | Remark |
 |---|---|
-| `known_issue_keys_of_replaced_replicas_add_up_to_a_quorum` | It now retires the old keys, and lets them sign for a later session. A time in each retirement would change its outcome |
+| `known_issue_keys_of_replaced_replicas_add_up_to_a_quorum`, since narrowed to `known_issue_retired_keys_and_one_in_use_add_up_to_a_quorum` | It now retires the old keys, and lets them sign for a later session. A time in each retirement would change its outcome |
 | `known_issue_a_floods_first_sessions_overfill_a_narrow_link` | Its link had gone from 100 to 60 Mbit/s. Since this review it covers 20 to 250, under the same limit |
 | `known_issue_a_fragment_can_be_cut…` | An honest page has the same bytes, so only refusing such fragments would change it |
 
