@@ -7,12 +7,16 @@ import { BRANDS, Browser, press } from "./browser.js";
 import { servePage } from "./market.js";
 import { type Demo, startDemo, stopAll } from "./stage.js";
 
-/** The first time that the mouse comes, another button takes the wanted one's place. */
-const MOVING = `
+const PAGE = `
   window.pressed = [];
-  document.body.innerHTML = "<p hidden><button>Other</button></p><p><button>Wanted</button></p>";
-  for (const button of document.querySelectorAll("button")) button.onclick = () => pressed.push(button.textContent);
-  document.onmousemove = () => (document.querySelector("p").hidden = false)`;
+  document.body.innerHTML = "<p hidden><button>Other</button></p><p><button id=wanted>Wanted</button></p>";
+  for (const button of document.querySelectorAll("button")) button.onclick = () => pressed.push(button.textContent);`;
+
+/** What happens when the mouse first comes. The extension disables its buttons for a moment when its tab is shown. */
+const CHANGES = {
+  moves: `document.querySelector("p").hidden = false`,
+  "is disabled": "wanted.disabled = true; setTimeout(() => (wanted.disabled = false), 500)",
+};
 
 let demo: Demo;
 
@@ -20,12 +24,14 @@ before(async () => (demo = await startDemo()));
 after(stopAll);
 
 for (const brand of BRANDS) {
-  test(`in ${brand}, a button that moves as the mouse comes is pressed once, and no other is`, async (context) => {
-    const browser = await Browser.launch(brand, demo);
-    context.after(() => browser.driver.close());
-    const page = await browser.open(await servePage());
-    await page.evaluate(MOVING);
-    await press(page, "Wanted");
-    assert.deepEqual(await page.evaluate("pressed"), ["Wanted"]);
-  });
+  for (const [how, change] of Object.entries(CHANGES)) {
+    test(`in ${brand}, a button that ${how} as the mouse comes is pressed once, and no other is`, async (context) => {
+      const browser = await Browser.launch(brand, demo);
+      context.after(() => browser.driver.close());
+      const page = await browser.open(await servePage());
+      await page.evaluate(`${PAGE} addEventListener("mousemove", () => { ${change} }, { once: true })`);
+      await press(page, "Wanted");
+      assert.deepEqual(await page.evaluate("pressed"), ["Wanted"]);
+    });
+  }
 }

@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import puppeteer, { type Browser as Driver, type ElementHandle, type Page } from "puppeteer-core";
 
-import { type Demo, until } from "./stage.js";
+import { type Demo, PATIENCE_MS, until } from "./stage.js";
 
 export type Brand = "chromium" | "firefox";
 
@@ -34,6 +34,7 @@ function launchChromium(demo: Demo, userDataDir: string, extension?: string): Pr
     executablePath: process.env.CHROMIUM ?? which("chromium"),
     userDataDir,
     defaultViewport: null,
+    timeout: PATIENCE_MS,
     enableExtensions: true,
     pipe: true,
     downloadBehavior: { policy: "allow", downloadPath: join(userDataDir, "downloads") },
@@ -54,6 +55,7 @@ async function launchFirefox(userDataDir: string, extension?: string): Promise<D
     executablePath: process.env.FIREFOX ?? which("firefox-esr"),
     userDataDir,
     defaultViewport: null,
+    timeout: PATIENCE_MS,
     acceptInsecureCerts: true,
     // Without it, an extension's pages can't be driven.
     args: ["--remote-allow-system-access"],
@@ -103,7 +105,13 @@ export class Browser {
 
   /** Closes every tab but the first, and logs out everywhere. */
   async reset(): Promise<void> {
-    for (const page of (await this.driver.pages()).slice(1)) await close(page);
+    // The extension may open a tab while the others are being closed.
+    const closed = new Set<Page>();
+    await until("the tabs to close", async () => {
+      const pages = (await this.driver.pages()).slice(1).filter((page) => !closed.has(page));
+      for (const page of pages) await close(page).then(() => closed.add(page));
+      return pages.length === 0;
+    });
     const cookies = await this.driver.cookies();
     if (cookies.length > 0) await this.driver.deleteCookie(...cookies);
   }
@@ -122,6 +130,7 @@ export class Browser {
   #watch(page: Page): Page {
     if (this.#watched.has(page)) return page;
     this.#watched.add(page);
+    page.setDefaultTimeout(PATIENCE_MS);
     page.on("pageerror", (error) => this.errors.push(String(error)));
     page.on("console", (line) => /Content.Security.Policy|Trusted/.test(line.text()) && this.errors.push(line.text()));
     return page;
@@ -132,6 +141,19 @@ export class Browser {
 export async function close(page: Page): Promise<void> {
   const ask = () => page.close().catch(() => {});
   await until("a tab to close", () => Promise.race([ask().then(() => true), sleep(1000, false)]));
+}
+
+/** Firefox's driver doesn't hear that an extension's tab has closed, and goes on listing it. */
+async function isGone(page: Page): Promise<boolean> {
+  const isMissing = (error: unknown) => String(error).includes("no such frame");
+  return page.isClosed() || page.evaluate("false").then(() => false, isMissing);
+}
+
+/** Runs `cause`, and waits until the tab has a new document. The old one may look just the same. */
+export async function reloads(page: Page, cause: () => Promise<void>): Promise<void> {
+  await page.evaluate("window.isOld = true");
+  await cause();
+  await until("the page to load again", () => page.evaluate("!window.isOld"));
 }
 
 export function textOf(page: Page, selector = "body"): Promise<string> {
@@ -149,7 +171,7 @@ export async function see(page: Page, words: string | RegExp): Promise<string> {
 }
 
 /** Adds all that a page says to a failure, closed details included. */
-function quoting(page: Page): (error: Error) => Promise<never> {
+export function quoting(page: Page): (error: Error) => Promise<never> {
   return async ({ message }) => {
     const text = await page.evaluate(() => (document.querySelector("main") ?? document.body).textContent);
     throw new Error(`${message}, on a page that says: ${text.slice(0, 2000)}`);
@@ -175,10 +197,14 @@ interface Aim {
 
 /**
  * Runs in the page. Until a click reaches `button`, nothing else gets the mouse's events. The driver aims before it
- * clicks, and the page may scroll or grow in between.
+ * clicks, and in between the page may scroll or grow, or disable the button.
  */
 function guardAim(button: HTMLElement): Aim {
-  const aim = { hasMissed: false, guard: new AbortController() };
+  const aim = { hasMissed: button.matches(":disabled"), guard: new AbortController() };
+  new MutationObserver(() => (aim.hasMissed ||= !aim.guard.signal.aborted && button.matches(":disabled"))).observe(
+    button,
+    { attributeFilter: ["disabled"] },
+  );
   for (const name of ["mousedown", "mouseup", "click"]) {
     addEventListener(
       name,
@@ -208,7 +234,7 @@ export async function press(page: Page, words: string): Promise<void> {
     await button
       .click()
       .finally(() => clearInterval(returning))
-      .catch((error: unknown) => until(String(error), () => page.isClosed()));
+      .catch((error: unknown) => until(String(error), () => isGone(page)));
     const hasMissed = aim.evaluate(({ hasMissed, guard }) => hasMissed && (guard.abort(), true));
     // Only a click that hit can have taken the document away, and the driver may then never answer.
     if (!(await Promise.race([hasMissed.catch(() => false), sleep(10_000, false, { ref: false })]))) return;
@@ -229,7 +255,7 @@ export async function pressByKeyboard(page: Page, words: string): Promise<void> 
     await page.keyboard.press("Tab");
     if (isBehind) await page.keyboard.up("Shift");
   }
-  await page.keyboard.press("Enter").catch((error: unknown) => until(String(error), () => page.isClosed()));
+  await page.keyboard.press("Enter").catch((error: unknown) => until(String(error), () => isGone(page)));
 }
 
 export async function type(page: Page, selector: string, text: string): Promise<void> {

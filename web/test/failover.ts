@@ -1,13 +1,12 @@
 // Times the reference case from cold in a new Chromium, for each fault of one notary or relay at each step.
 
-import { once } from "node:events";
 import { loadavg } from "node:os";
 import { parseArgs } from "node:util";
 
 import { Browser } from "./browser.js";
 import { startRelay } from "./market.js";
 import { type Fault, sickFleet } from "./sick.js";
-import { type Demo, freePort, start, startDemo, stopAll } from "./stage.js";
+import { type Demo, startBank, startDemo, stopAll } from "./stage.js";
 
 const { values: flags } = parseArgs({
   options: {
@@ -31,9 +30,7 @@ const demo = await startDemo();
 
 /** The demo with another bank, and relays that allow it. */
 async function withBank(only: string): Promise<Demo> {
-  const port = await freePort();
-  const bank = start("harbor", "--dir", demo.file("bank"), "--listen", `127.0.0.1:${port}`, "--only", only);
-  await once(bank.child.stdout, "data");
+  const port = await startBank(demo.file("bank"), "--only", only);
   const relays = await Promise.all(demo.relays.map(() => startRelay(demo, [`harbor.test:${port}`])));
   return { ...demo, bank: `https://harbor.test:${port}/`, relays };
 }

@@ -10,9 +10,9 @@ import { after, before, describe, test } from "node:test";
 import { type AskOptions, readTemplate, verify } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
-import { BRANDS, Browser, close, logIn, look, press, see, textOf, textsOf } from "./browser.js";
-import { BANK, begin, FLOW, LOAN, Market, request, REVIEW, startRelay, useBrowser } from "./market.js";
-import { type Demo, freePort, start, startDemo, stopAll, until } from "./stage.js";
+import { BRANDS, Browser, close, logIn, look, press, reloads, see, textOf, textsOf } from "./browser.js";
+import { BANK, begin, decide, FLOW, LOAN, Market, proved, request, REVIEW, startRelay, useBrowser } from "./market.js";
+import { type Demo, start, startBank, startDemo, stopAll, until } from "./stage.js";
 
 const NAME = { name: { select: "/name" } };
 const JSON_TYPE = { "Content-Type": "application/json" };
@@ -62,11 +62,12 @@ for (const brand of BRANDS) {
       const code = "123e4567-e89b-12d3-a456-426614174000";
       const template = serveName((_, response) => response.writeHead(200, JSON_TYPE).end(`{"name":"${code}"}`));
       const { flow, answer } = await apply(undefined, {}, template);
+      await proved(flow);
       await see(flow, "Check these codes");
       assert.deepEqual(await textsOf(flow, ".codes dd"), [code]);
       await press(flow, "Share");
       await look(flow, `${brand}-codes`);
-      await flow.click("[type=checkbox]");
+      await press(flow, "I agree to show these codes");
       await press(flow, "Share");
       const expected = { trust: demo.read("trust.json"), template, bind: LOAN, cacert: demo.read("ca.pem") };
       assert.deepEqual((await verify((await answer()).proof!, expected)).codes, [{ field: "name", text: code }]);
@@ -117,7 +118,7 @@ for (const brand of BRANDS) {
       await fails(flow, THEIRS, "Ledgerlight's service is busy");
       holder.child.kill();
       await recovers(flow);
-      await press(flow, "Share");
+      await decide(flow, "Share");
       const trust = [demo.read("trust.json"), demo.read("small/trust.json")];
       const verified = await verify((await answer()).proof!, {
         trust,
@@ -180,7 +181,7 @@ for (const brand of BRANDS) {
       market.reset();
       await press(flow, "Try again");
       await fails(flow, "At your bank", "You have been logged out");
-      await press(flow, "Log in again");
+      await reloads(bank, () => press(flow, "Log in again"));
       await logIn(bank, "carla");
       assert.match(await see(flow, REVIEW), /Carla/);
     });
@@ -189,9 +190,7 @@ for (const brand of BRANDS) {
       const { flow, bank } = await apply("bob");
       const text = await fails(flow, "About your account", "Your account doesn't meet Ledgerlight's condition");
       assert.match(text, /“Checking balance, USD” has to be at least 5,000/);
-      await bank.evaluate("window.isOld = true");
-      await press(flow, "Try another account");
-      await until("the bank's page to load again", () => bank.evaluate("!window.isOld"));
+      await reloads(bank, () => press(flow, "Try another account"));
       await see(bank, "Bob Barnes");
       await see(flow, "log out and log in again");
       await press(bank, "Log out");
@@ -202,9 +201,7 @@ for (const brand of BRANDS) {
     test("a new login's token isn't sent with the last login's customer", async () => {
       const { flow, bank } = await apply("bob");
       await fails(flow, "About your account", "Your account doesn't meet Ledgerlight's condition");
-      await bank.evaluate("window.isOld = true");
-      await press(flow, "Try another account");
-      await until("the bank's page to load again", () => bank.evaluate("!window.isOld"));
+      await reloads(bank, () => press(flow, "Try another account"));
       await see(bank, "Bob Barnes");
       await press(bank, "Log out");
       // Ann's page never names her in an address, so Bob's number stays the last that was seen.
@@ -221,7 +218,7 @@ for (const brand of BRANDS) {
       await fails((await apply("eve", {}, market.sign(one))).flow, "About your account", "More than one account fits");
       await browser.reset();
       const { flow } = await apply("eve");
-      await press(flow, "Choose another");
+      await decide(flow, "Choose another");
       await press(flow, "$15.00");
       await see(flow, "That one doesn't meet the condition");
       await look(flow, `${brand}-which-one`);
@@ -243,7 +240,7 @@ for (const brand of BRANDS) {
       const again = await browser.tab(BANK);
       await press(flow, "I've logged in");
       await fails(flow, "At your bank", "Your accounts haven't appeared yet");
-      await press(flow, "Go to my bank");
+      await reloads(again, () => press(flow, "Go to my bank"));
       await logIn(again, "ann");
       await see(flow, REVIEW);
     });
@@ -276,9 +273,7 @@ for (const brand of BRANDS) {
 
     test("the bank ties a login to one address", async () => {
       // The relay reaches the bank from 127.0.0.2, and the browser from 127.0.0.1.
-      const port = await freePort();
-      const bank = start("harbor", "--tie-to-address", "--dir", demo.file("bank"), "--listen", `127.0.0.1:${port}`);
-      await once(bank.child.stdout, "data");
+      const port = await startBank(demo.file("bank"), "--tie-to-address");
       const detour = createServer((near) => {
         const far = connect({ host: "127.0.0.1", port, localAddress: "127.0.0.2" });
         near
@@ -484,7 +479,7 @@ for (const brand of BRANDS) {
         void response.writeHead(200, { "Content-Type": "text/html", "Set-Cookie": "id=0123456789abcdef" }).end(page);
       const login = `https://${market.site}/`;
       const requests = [{ url: login, headers: { Cookie: "id={{id}}" }, fields: { name: { select: "#name" } } }];
-      const { flow, bank } = await apply(undefined, {}, market.sign({ login, requests }));
+      const { flow, bank } = await apply(undefined, market.atOneNotary, market.sign({ login, requests }));
       await until("the extension's ordinary request", () => market.visits.filter(({ url }) => url === "/").length > 1);
       page = "<!doctype html><p id=holder>Ann</p>";
       // Firefox's driver can miss the end of a navigation, so this waits for the new page's words.

@@ -66,7 +66,13 @@ for (const brand of BRANDS) {
         },
         ENTRY,
         template,
-        { ...shared, config: demo.read("client.toml"), relay: demo.relay, allow: ["harbor.test", "reads"] },
+        {
+          ...shared,
+          config: demo.read("client.toml"),
+          ...demo.atOneNotary,
+          relay: demo.relay,
+          allow: ["harbor.test", "reads"],
+        },
         session,
         waits,
       );

@@ -7,7 +7,7 @@ import { after, afterEach, before, describe, test } from "node:test";
 import type { SignedAsk } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
-import { BRANDS, Browser, byName, control, look, press, see } from "./browser.js";
+import { BRANDS, Browser, control, look, press, see } from "./browser.js";
 import { begin, FLOW, Market, request, REVIEW, servePage } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 
@@ -178,6 +178,8 @@ for (const brand of BRANDS) {
       assert.equal(market.notaries[0]!.connections + market.notaries[1]!.connections, 0);
       await request(browser, market.origin, await market.ask(honest));
       assert.deepEqual(await first.answer(), { status: "not_shared" });
+      // Its own tab opens only now, and would outlive the reset.
+      await until("the second ask's tab", async () => (await browser.tabs(FLOW)).some((tab) => tab !== flow));
     });
 
     for (const [where, moved] of [
@@ -255,7 +257,8 @@ for (const brand of BRANDS) {
         { ...onSite({}).requests[0], fields: { person: PERSON, deed: { select: "/name", equals: "{{deed}}" } } },
         { ...paying, fields: { payer: PERSON } },
       ];
-      const flow = await agree(await market.ask(market.sign({ login: `${site}/`, link: "person", requests })));
+      const template = market.sign({ login: `${site}/`, link: "person", requests });
+      const flow = await agree(await market.ask(template, market.atOneNotary));
       await see(flow, "The details couldn't be read");
       assert.deepEqual(posts(), ["/pay?do=preview", "/pay?do=preview"]);
     });
@@ -267,8 +270,8 @@ for (const brand of BRANDS) {
         { url: `${stranger}/steal/{{secret}}`, fields: { other: PERSON } },
       ];
       const template = market.sign({ login: `${site}/`, link: "person", requests });
-      const { flow } = await begin(browser, market.origin, await market.ask(template));
-      await until("the bank's page", () => visited("/"));
+      const { flow, bank } = await begin(browser, market.origin, await market.ask(template));
+      await see(bank, "Welcome");
       await staysPut(flow, /would send \{\{secret\}\}/);
     });
 
@@ -474,7 +477,6 @@ for (const brand of BRANDS) {
     });
 
     test("neither the page nor its relay can tell too little money from a change of mind", async () => {
-      const notaries = [byName(market.notaries[0]!.url)];
       const template = market.sign(onSite({ fields: { balance: { select: "/balance", at_least: "5000" } } }));
       const learned: unknown[] = [];
       for (const [balance, button] of [
@@ -490,7 +492,11 @@ for (const brand of BRANDS) {
           if (request.headers.connection === "close" && fetches++ === 0) market.relay.requests = 0;
           response.setHeader("Content-Type", "application/json").end(JSON.stringify({ balance }));
         };
-        const { page, flow, answer } = await begin(browser, market.origin, await market.ask(template, { notaries }));
+        const { page, flow, answer } = await begin(
+          browser,
+          market.origin,
+          await market.ask(template, market.atOneNotary),
+        );
         await see(flow, balance > 5000 ? REVIEW : "doesn't meet Ledgerlight's condition");
         await control(flow, button);
         const before = await page.evaluate("[heard, window.answer, document.documentElement.outerHTML]");
@@ -512,7 +518,8 @@ for (const brand of BRANDS) {
       const ask = async (path: string) => {
         await browser.reset();
         const headers = { Cookie: "login={{login}}", "User-Agent": "{{agent}}" };
-        return begin(browser, market.origin, await market.ask(market.sign(onSite({ url: site + path, headers }))));
+        const template = market.sign(onSite({ url: site + path, headers }));
+        return begin(browser, market.origin, await market.ask(template, market.atOneNotary));
       };
       await ask("/first");
       await until("the first session's request", () => lost === 1);

@@ -16,12 +16,13 @@ import {
   look,
   press,
   pressByKeyboard,
+  reloads,
   see,
   textOf,
   textsOf,
   type,
 } from "./browser.js";
-import { BANK, FLOW } from "./market.js";
+import { BANK, decide, FLOW, proved } from "./market.js";
 import { type Demo, startDemo, stopAll, until, web } from "./stage.js";
 
 const JARGON = /notar|ticket|relay|selector|proof|session|template|[<{]/i;
@@ -57,6 +58,11 @@ for (const brand of BRANDS) {
       await page.setExtraHTTPHeaders({ Authorization: `Basic ${btoa(`officer:${demo.officer_password}`)}` });
       await page.goto(`${demo.marketplace}/officer`);
       return page;
+    }
+
+    /** The extension's tab closes itself only after the page has the proof. */
+    async function flowEnds(): Promise<void> {
+      await until("the extension's tab to close", async () => (await browser.tabs(FLOW)).length === 0);
     }
 
     /** Fills in the form, presses its button with `use`, and agrees. */
@@ -95,6 +101,7 @@ for (const brand of BRANDS) {
 
         assert.doesNotMatch(await see(flow, "Share this with Ledgerlight?"), JARGON);
         await isInFront(flow);
+        await proved(flow);
         assert.deepEqual(await textsOf(flow, ".values dd"), [holder, "At least 5,000"]);
         await look(flow, `${brand}-review`);
         await use(flow, "Details");
@@ -104,7 +111,7 @@ for (const brand of BRANDS) {
         await see(ledgerlight, "Your loan is approved.");
         await isInFront(ledgerlight);
         await look(ledgerlight, `${brand}-approved`);
-        assert.deepEqual(await browser.tabs(FLOW), []);
+        await flowEnds();
       });
     }
 
@@ -116,7 +123,7 @@ for (const brand of BRANDS) {
       await press(flow, "Agree and log in");
       await logIn(await browser.tab(BANK), "ann");
       await see(flow, "Ann Archer");
-      await press(flow, "Share");
+      await decide(flow, "Share");
       await see(ledgerlight, "We couldn't match the account's holder with your name.");
 
       const officer = await openOffice();
@@ -132,8 +139,9 @@ for (const brand of BRANDS) {
       // Eve has two checking accounts.
       const { ledgerlight, flow, bank } = await apply("Eve Evans", twice);
       await logIn(bank, "eve");
-      await press(flow, "Share");
+      await decide(flow, "Share");
       await see(ledgerlight, "Your loan is approved.");
+      await flowEnds();
       await ledgerlight.reload();
       assert.doesNotMatch(await see(ledgerlight, "Your loan is approved."), /Confirm with my bank/);
       await press(other, "Confirm with my bank");
@@ -146,7 +154,7 @@ for (const brand of BRANDS) {
       await browser.reset();
       const asStranger = await apply("Eve Evans");
       await logIn(asStranger.bank, "eve");
-      await press(asStranger.flow, "Share");
+      await decide(asStranger.flow, "Share");
       await see(asStranger.ledgerlight, "A loan officer will look at your application.");
       const officer = await openOffice();
       await press(officer, "Decline");
@@ -159,13 +167,11 @@ for (const brand of BRANDS) {
       const { ledgerlight, flow, bank } = await apply("Ann B. Archer");
       await logIn(bank, "carla");
       await see(flow, "Carla Núñez");
-      await bank.evaluate("window.isOld = true");
-      await press(flow, "Use another login");
-      await until("the bank's page to load again", () => bank.evaluate("!window.isOld"));
+      await reloads(bank, () => decide(flow, "Use another login"));
       await press(bank, "Log out");
       await logIn(bank, "ann");
       await see(flow, "Ann Archer");
-      await press(flow, "Share");
+      await decide(flow, "Share");
       await see(ledgerlight, "A loan officer will look at your application.");
       await look(ledgerlight, `${brand}-referred`);
 
@@ -187,7 +193,7 @@ for (const brand of BRANDS) {
         window.fetch = (path, options) => ((path.endsWith("/proof") && troubles.shift()) || real)(path, options);
       }`);
       await logIn(bank, "ann");
-      await press(flow, "Share");
+      await decide(flow, "Share");
       await see(ledgerlight, "We couldn't match the account's holder with your name.");
     });
 

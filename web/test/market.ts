@@ -12,7 +12,7 @@ import { after, afterEach, before } from "node:test";
 import { type Answer, type AskOptions, type FailureReport, signAsk, type SignedAsk } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
-import { type Browser, byName, FLEET_HOST, logIn, press } from "./browser.js";
+import { type Browser, byName, FLEET_HOST, logIn, press, quoting, textsOf } from "./browser.js";
 import { Gate } from "./gate.js";
 import { type Demo, listen, start, until, web } from "./stage.js";
 
@@ -140,6 +140,11 @@ export class Market {
     return signAsk({ issuer, tenant: "market", template, bind: LOAN, origin: this.origin, ...fleet, ...changes });
   }
 
+  /** As the demo's `atOneNotary`, for an ask. */
+  get atOneNotary(): { notaries: string[] } {
+    return { notaries: [byName(this.notaries[0]!.url)] };
+  }
+
   /** Changes an ask's claims and signs it anew, as a thief of the ticket key could. */
   forge(signed: SignedAsk, changes: object): SignedAsk {
     const [header, claims = ""] = signed.ask.split(".");
@@ -188,6 +193,17 @@ export async function begin(browser: Browser, origin: string, signed: SignedAsk,
   const bank = await browser.tab(BANK);
   if (user) await logIn(bank, user);
   return { ...asking, flow, bank };
+}
+
+/** Presses a button of the review once the proof is made. Until then a failover may replace the review, and void a press. */
+export async function decide(flow: Page, words: string): Promise<void> {
+  await proved(flow);
+  await press(flow, words);
+}
+
+/** Waits for the review of a finished proof, since only that names its notary. */
+export async function proved(flow: Page): Promise<void> {
+  await until("the finished proof", async () => (await textsOf(flow, "dt")).includes("Notary")).catch(quoting(flow));
 }
 
 /** Gives the enclosing suite one browser. It and the market are reset after each test, and no page may have an error. */

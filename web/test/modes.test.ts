@@ -1,13 +1,12 @@
 // The WebAssembly module against hardened servers, through a relay as in a browser.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { after, before, test } from "node:test";
 
 import { prove, verify } from "blindnotary";
 
 import { Gate } from "./gate.js";
-import { type Demo, freePort, start, startDemo, stopAll, until } from "./stage.js";
+import { type Demo, start, startBank, startDemo, stopAll } from "./stage.js";
 
 let demo: Demo;
 
@@ -16,20 +15,8 @@ after(stopAll);
 
 for (const only of ["tls13,x25519", "aes256", "p384"]) {
   test(`proves and verifies a page from a server that has only ${only}`, async () => {
-    const port = await freePort();
-    const server = `harbor.test:${port}`;
-    const bank = start(
-      "harbor",
-      "--dir",
-      demo.file(only),
-      "--listen",
-      `127.0.0.1:${port}`,
-      "--only",
-      only,
-      "--tickets",
-    );
-    await once(bank.child.stdout, "data");
-    const cacert = await until("the bank's authority", () => demo.read(`${only}/ca.pem`));
+    const server = `harbor.test:${await startBank(demo.file(only), "--only", only, "--tickets")}`;
+    const cacert = demo.read(`${only}/ca.pem`);
     const flags = ["--trust", demo.file("trust.json"), "--allow", server, "--resolve", `${server}:127.0.0.1`];
     const relay = await start("blindnotary", "relay", "--json", "--listen", "127.0.0.1:0", ...flags).next<{
       addr: string;
@@ -50,6 +37,7 @@ for (const only of ["tls13,x25519", "aes256", "p384"]) {
     const page = { url: `${url}?delay_ms=500`, headers: { Cookie: "session=0123456789abcdef0123" } };
     const again = await prove(page, {
       config,
+      ...demo.atOneNotary,
       cacert,
       relay: gates.map(({ url }) => url),
       reveal: ["body"],

@@ -26,7 +26,7 @@ before(async () => {
   browser = await Browser.launch("chromium", demo);
   page = await browser.open(await servePackage());
   lender = { trust: demo.read("trust.json"), cacert: demo.read("ca.pem") };
-  fleet = { config: demo.read("client.toml"), relay: market.relay.url, cacert: lender.cacert };
+  fleet = { config: demo.read("client.toml"), ...demo.atOneNotary, relay: market.relay.url, cacert: lender.cacert };
   // This bank ignores `Connection: close`.
   market.answer = ({ url }, response) => {
     response.setHeaders(new Headers({ "Content-Type": "application/json", Connection: "keep-alive" }));

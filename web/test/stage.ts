@@ -4,7 +4,7 @@ import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import type { Server } from "node:http";
-import { type AddressInfo, createServer, type Server as Tcp } from "node:net";
+import type { AddressInfo, Server as Tcp } from "node:net";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -13,16 +13,23 @@ export const web = join(import.meta.dirname, "..");
 export const binaries = process.env.BLINDNOTARY_BIN_DIR ?? join(web, "../target/release");
 
 /** Only a test that fails waits this long. */
-const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 120_000);
+export const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 120_000);
 
 const children: ChildProcess[] = [];
 
-/** Starts a program that prints JSON lines. `next` gives each in turn. */
+/** Starts a program. `line` gives each line that it prints in turn, and `next` reads one as JSON. */
 export function start(program: string, ...args: string[]) {
   const child = spawn(join(binaries, program), args, { stdio: ["pipe", "pipe", "inherit"] });
   children.push(child);
   const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
-  return { child, next: async <T>() => JSON.parse(String((await lines.next()).value)) as T };
+  const line = async () => String((await lines.next()).value);
+  return { child, line, next: async <T>() => JSON.parse(await line()) as T };
+}
+
+/** Starts another Harbor, whose certificates are in `dir`, and resolves with its port. */
+export async function startBank(dir: string, ...flags: string[]): Promise<number> {
+  const line = await start("harbor", "--dir", dir, "--listen", "127.0.0.1:0", ...flags).line();
+  return Number(new URL(line.replace(/^url +/, "")).port);
 }
 
 export async function stopAll(): Promise<void> {
@@ -52,6 +59,8 @@ export async function startDemo() {
     file,
     read: (name: string) => readFileSync(file(name), "utf8"),
     port: new URL(printed.bank).port,
+    /** For a test that counts sessions. With a second notary, a busy machine would add a spare, or a failover. */
+    atOneNotary: { notaries: printed.notaries.slice(0, 1) },
     /** Runs a command in the demo's folder, and returns its JSON. */
     run: <T>(...args: string[]) =>
       JSON.parse(
@@ -68,13 +77,6 @@ export async function startDemo() {
 export async function listen(server: Server | Tcp): Promise<number> {
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
   return (server.address() as AddressInfo).port;
-}
-
-export async function freePort(): Promise<number> {
-  const server = createServer();
-  const port = await listen(server);
-  await once(server.close(), "close");
-  return port;
 }
 
 /** The first truthy result. An error counts as none, since a page may be loading. */

@@ -7,9 +7,10 @@ import { after, afterEach, before, describe, test } from "node:test";
 
 import { fillTemplate, verify } from "blindnotary";
 import { unzipSync } from "fflate";
+import type { Page } from "puppeteer-core";
 
 import { BRANDS, Browser, close, logIn, look, press, see } from "./browser.js";
-import { BANK, begin, FLOW, LOAN, Market, request } from "./market.js";
+import { BANK, begin, decide, FLOW, LOAN, Market, request } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 
 let demo: Demo;
@@ -24,6 +25,13 @@ before(async () => {
 });
 
 after(stopAll);
+
+/** `page` is one of the extension's that has no ask, and so doesn't hold the access. */
+async function accessEnds(page: Page): Promise<void> {
+  await until("the access to end", () =>
+    page.evaluate(async () => !(await chrome.permissions.contains({ origins: ["*://*.harbor.test/*"] }))),
+  );
+}
 
 for (const brand of BRANDS) {
   describe(`${brand}, with an extension that names no bank`, () => {
@@ -52,15 +60,21 @@ for (const brand of BRANDS) {
       const flow = await browser.tab(FLOW);
       await see(flow, "Your browser will ask you to let this extension read what harbor.test sends you.");
       await look(flow, `${brand}-permission`);
+      await flow.evaluate(() => chrome.tabs.create({ url: "flow.html?elsewhere" }));
+      const elsewhere = await browser.tab(/elsewhere/);
+      await see(elsewhere, "Ledgerlight's page was closed");
       if (brand === "chromium") await browser.consent(flow, ["*://*.harbor.test/*"]);
       await press(flow, "Agree and log in");
       await logIn(await browser.tab(BANK), "carla");
-      await press(flow, "Share");
+      await decide(flow, "Share");
       const { proof } = await answer();
       const options = { trust: demo.read("trust.json"), cacert: demo.read("ca.pem"), template, bind: LOAN };
       const { fields } = await verify(proof!, { ...options, allowV1Template: true });
       assert.deepEqual(fields, { holder: "Carla Núñez" });
 
+      // The page has its answer before the tab closes, and the access ends after that.
+      await accessEnds(elsewhere);
+      await close(elsewhere);
       await request(browser, market.origin, await market.ask(template));
       await see(await browser.tab(FLOW), "Your browser will ask you");
     });
@@ -73,10 +87,7 @@ for (const brand of BRANDS) {
       await press(flow, "Agree and log in");
       await browser.tab(BANK);
       await flow.evaluate(() => void setTimeout(() => location.assign("flow.html?elsewhere")));
-      const elsewhere = await browser.tab(/elsewhere/);
-      await until("the access to end", () =>
-        elsewhere.evaluate(async () => !(await chrome.permissions.contains({ origins: ["*://*.harbor.test/*"] }))),
-      );
+      await accessEnds(await browser.tab(/elsewhere/));
       await until("the page's answer", () => page.evaluate("!!window.answer"));
     });
 
@@ -86,7 +97,7 @@ for (const brand of BRANDS) {
       await see(earlier, "Ann Archer");
       await close(earlier);
       const { flow, answer } = await begin(browser, market.origin, await market.ask(demo.read("harbor-classic.json")));
-      await press(flow, "Don't share");
+      await decide(flow, "Don't share");
       assert.deepEqual(await answer(), { status: "not_shared" });
     });
 
@@ -105,7 +116,7 @@ for (const brand of BRANDS) {
       await press(flow, "Agree and log in");
       await logIn(await browser.tab(BANK), "eve");
       await see(flow, /At least 9,010\s+\(the total of 2\)/);
-      await press(flow, "Share");
+      await decide(flow, "Share");
       const { proof } = await answer();
       const lender = { trust: demo.read("trust.json"), bind: LOAN, cacert: demo.read("ca.pem") };
       assert.deepEqual((await verify(proof!, { ...lender, template })).at_least, { balance: "9010" });

@@ -45,7 +45,7 @@ function start(program: string, ...args: string[]) {
   return createInterface(child.stdout);
 }
 
-/** For a test that counts sessions. With a second notary, a busy machine would add a spare, or a failover. */
+/** These tests count sessions, and most share a login. With a second notary, a busy machine would add a failover. */
 function atOneNotary(): { notaries: string[] } {
   const nodes = JSON.parse(read("nodes.json")) as { role: string; addr: string }[];
   return { notaries: [nodes.find(({ role }) => role === "notary")!.addr] };
@@ -98,7 +98,8 @@ before(
 
     const cacert = read("bank/ca.pem");
     request = { url: `https://${server}/api/accounts?size=32768`, headers: { Cookie: bank.cookie } };
-    borrower = { config: read("client.toml"), cacert, resolve: { [server]: "127.0.0.1" }, revealQuery: ["size"] };
+    const resolve = { [server]: "127.0.0.1" };
+    borrower = { config: read("client.toml"), ...atOneNotary(), cacert, resolve, revealQuery: ["size"] };
     lender = { trust: read("trust.json"), url: request.url, cacert };
   },
   { timeout: 120_000 },
@@ -258,7 +259,7 @@ test("a relay that is down or hung gives way to the next, and is never taken for
   // Nothing listens at this address, though the port is ours at 127.0.0.1.
   const bad = [`ws://127.0.0.2:${port}`, `ws://127.0.0.1:${port}`];
   const options = { ...borrower, reveal: [BALANCE] };
-  assert.equal((await api.prove(request, { ...options, ...atOneNotary(), relay: [...bad, relay] })).attempts, 1);
+  assert.equal((await api.prove(request, { ...options, relay: [...bad, relay] })).attempts, 1);
   const fresh = { ...request, headers: { Cookie: await newLogin() } };
   await assert.rejects(api.prove(fresh, { ...options, relay: bad[0] }), { party: "relay", advice: "retry" });
 });
@@ -332,7 +333,7 @@ test("a template is prepared while its login is awaited, proved and verified", a
   const onProgress = ({ step }: Package.Progress) =>
     step === "preparing" && logIn({ requests: [{ method: "GET", ...page }], sessionsLost: 1 });
   const { config, cacert, resolve } = borrower;
-  const fleet = { config, cacert, resolve, bind: "loan 7", allow: ["harbor.test", "reads"] };
+  const fleet = { config, ...atOneNotary(), cacert, resolve, bind: "loan 7", allow: ["harbor.test", "reads"] };
   const { proof, view } = await api.proveTemplate(template, { ...fleet, login, onProgress, onSessionsLost });
   assert.deepEqual([Math.max(...counts), counts.at(-1)], [2, 1]);
   const byDefault = { trust: lender.trust, cacert, template, bind: "loan 7" };
@@ -357,7 +358,7 @@ test("a template is prepared while its login is awaited, proved and verified", a
 test("a signal makes the session ready and hands its count to the login, and the preview is what is proved", async () => {
   const template = templateOf(request.url.replace(/\?.*/, ""), NAME);
   const unnamed = { config: borrower.config, cacert: borrower.cacert, resolve: borrower.resolve, bind: "loan 7" };
-  const fleet = { ...unnamed, allow: ["harbor.test", "reads"] };
+  const fleet = { ...unnamed, ...atOneNotary(), allow: ["harbor.test", "reads"] };
   const vars = { session: bank.cookie.split("=")[1]! };
   await assert.rejects(api.proveTemplate(template, { ...unnamed, login: { vars } }), { kind: "credential" });
   const previews: Package.Verified[] = [];
