@@ -22,6 +22,7 @@ import {
   textsOf,
   type,
 } from "./browser.js";
+import { Gate } from "./gate.js";
 import { BANK, decide, FLOW, proved } from "./market.js";
 import { type Demo, startDemo, stopAll, until, web } from "./stage.js";
 
@@ -209,6 +210,19 @@ for (const brand of BRANDS) {
     });
   });
 }
+
+test("the page gives up on a back end that doesn't answer, and its button works again", async (t) => {
+  const browser = await Browser.launch("chromium", demo, demo.file("extension/chromium"));
+  t.after(() => browser.driver.close());
+  const gate = await Gate.before(demo.marketplace.replace("localhost", "127.0.0.1"));
+  const page = await browser.open(gate.url.replace("ws://127.0.0.1", "http://localhost"));
+  await control(page, "Confirm with my bank");
+  gate.mode = "hung";
+  await press(page, "Confirm with my bank");
+  await see(page, "Something went wrong on our side.");
+  gate.reset();
+  await control(page, "Confirm with my bank");
+});
 
 test("without the extension, the page offers it, or a desktop on a phone", async (t) => {
   const browser = await Browser.launch("chromium", demo);

@@ -2,6 +2,7 @@
 
 import { extensionStatus, requestProof, type SignedAsk } from "blindnotary/page";
 
+const CALL_MS = 20_000;
 const UPLOAD_MS = 300_000;
 const PAUSE_MS = 1000;
 /** What a proxy answers while the back end is away. */
@@ -22,7 +23,7 @@ async function replyOf<Reply>(response: Response): Promise<Reply> {
 }
 
 async function call<Reply>(path: string, body?: BodyInit): Promise<Reply> {
-  return replyOf(await fetch(path, { method: body ? "POST" : "GET", body }));
+  return replyOf(await fetch(path, { method: body ? "POST" : "GET", body, signal: AbortSignal.timeout(CALL_MS) }));
 }
 
 /** This page has the only copy of the proof, so it outwaits a restart. The back end takes no proof twice. */
