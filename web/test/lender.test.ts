@@ -77,6 +77,9 @@ before(async () => {
   const each = [{ url: url("/api/accounts"), headers: cookie, fields: debts }];
   writeFileSync(demo.file("each.json"), JSON.stringify({ version: 1, requests: each }));
   prove("each", "--template", "each.json", ...bob);
+  const first = [{ ...each[0], fields: { debt: { select: "/accounts/0/balance", label: "Debt", at_most: "100000" } } }];
+  writeFileSync(demo.file("first.json"), JSON.stringify({ version: 1, requests: first }));
+  prove("first", "--template", "first.json", ...bob);
   const { notary } = demo.run<Verified>(
     "verify",
     "ann.proof",
@@ -104,7 +107,10 @@ before(async () => {
   const { key } = demo.run<{ key: string }>("template", "sign", "open.json", "--key", "key.pem");
   demo.run("template", "fill", "open.json", "--value", "least=1", "-o", "filled.json");
   prove("filled", "--template", "filled.json", ...bob);
-  const own = ["harbor-app", "stricter", "other-bank", "each", "bobs"].flatMap((it) => ["--template", `${it}.json`]);
+  const own = ["harbor-app", "stricter", "other-bank", "each", "first", "bobs"].flatMap((it) => [
+    "--template",
+    `${it}.json`,
+  ]);
   makePage("own", "Ledgerlight=trust.json", "ca.pem", ...own, "--template-key", key);
   demo.run("revoke", "--dir", ".", "--name", notary!, "--compromised-since", "always");
 });
@@ -184,7 +190,7 @@ for (const brand of BRANDS) {
       assert.match(text, /Get a template[^]*ask for a new proof that is made with it/);
       assert.doesNotMatch(text, /--\w/);
       await pressByKeyboard(page, "More settings");
-      await page.click("#allowV1Template");
+      await press(page, "Accept a stored proof");
     }
 
     test("a template is met, or not met and why", async () => {
@@ -197,10 +203,10 @@ for (const brand of BRANDS) {
       assert.match(await textOf(page, ".facts"), /Chosen by the borrower[^]*token: [^]*Connection\s+TLS 1\.2/);
       await look(page, `${brand}-lender-met`);
       await pressByKeyboard(page, "More settings");
-      await page.click("#requireTls13");
+      await press(page, "Require TLS 1.3");
       assert.doesNotMatch(await verdict(page, "Not met: it didn't use TLS 1.3"), /--\w/);
       await look(page, `${brand}-lender-settings`);
-      await page.click("#requireTls13");
+      await press(page, "Require TLS 1.3");
       for (const [template, heading] of [
         ["other-bank.json", "Not met: it is from another bank"],
         ["broken.json", "It couldn't be checked"],
@@ -265,6 +271,14 @@ for (const brand of BRANDS) {
       await acceptAsStored(page, OPEN);
       await verdict(page, "Met");
       assert.deepEqual(await textsOf(page, ".field"), ["DebtAt most 100,000 (each of 2 on this page)"]);
+    });
+
+    test("nor does a bound on the first of them", async () => {
+      const page = await open("template", "first");
+      await choose(page, "#template", demo.file("first.json"));
+      await acceptAsStored(page, OPEN);
+      await verdict(page, "Met");
+      assert.deepEqual(await textsOf(page, ".field"), ["DebtAt most 100,000 (one item, by its position)"]);
     });
 
     test("a login page is never green", async () => {

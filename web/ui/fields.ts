@@ -5,6 +5,9 @@ import type { AlsoShown, Verified } from "blindnotary";
 import { type Child, h } from "./dom.js";
 import { foreign } from "./text.js";
 
+/** The scopes of a single match that take nothing from its value. */
+const SAYS_NOTHING = /^(item 1 of 1|each of 1|the total of 1|1 of 1, picked by the borrower)$/;
+
 /** "at least 5,000", "between 1 and 2", or nothing if there is no bound. */
 export function boundsInWords(least?: string | null, most?: string | null): string {
   if (least && most) return `between ${grouped(least)} and ${grouped(most)}`;
@@ -36,8 +39,8 @@ export function provedValues({
       : foreign([value].flat().join("\n"));
   // The library's own words, such as "each of 2" or "1 of 3, picked by the borrower".
   const scoped = (name: string, value: Child) => {
-    const scope = findings.find((finding) => finding.name === name && finding.matches !== 1)?.scope;
-    return scope ? h("span", {}, value, " ", h("span", "scope", `(${scope})`)) : value;
+    const scope = findings.find((finding) => finding.name === name)?.scope;
+    return scope && !SAYS_NOTHING.test(scope) ? h("span", {}, value, " ", h("span", "scope", `(${scope})`)) : value;
   };
   const bounded = new Set([...Object.keys(at_least), ...Object.keys(at_most)]);
   const constants = Object.entries(equals).filter(([, text]) => !/^\{\{.*\}\}$/.test(text));
