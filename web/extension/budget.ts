@@ -1,17 +1,23 @@
 // How many sessions a login has lost, across tabs, asks and restarts. A notary can test a guess in each.
 // The library counts them and enforces the limit. This only keeps its count.
 
+import type { Credential } from "./rules.js";
 import { change, type Ledger, load } from "./storage.js";
 
 /** A login is remembered this long after its last loss. */
 const MEMORY_MS = 24 * 3600_000;
-/** By the hash of each credential, so that no change to the others hides it. */
+/** By the key of each credential, so that no change to the others hides it. */
 const OF_LOGINS = "lost-sessions";
 /** By the hash of each place of a credential. */
 const UNCLAIMED = "unclaimed-sessions";
 /** The alarm for `forget`. It repeats, in case the browser stops the background before that is done. */
 const ALARM = "forget";
 const REPEATING = { periodInMinutes: 10 };
+
+/** A value with fewer characters can't hold 128 random bits, even in Base64. */
+const TOKEN_LENGTH = 22;
+/** How many keys the guessable values of one place share. A new value gets an old one's count once in so many times. */
+const SHARED_KEYS = 16;
 
 type Name = typeof OF_LOGINS | typeof UNCLAIMED;
 
@@ -22,10 +28,12 @@ export interface StoredCount {
 }
 
 /** Only one tab at a time may call this: the one that holds the access. */
-export async function storedCount(credentials: string[]): Promise<StoredCount> {
-  const keys = await Promise.all(credentials.map(hash));
+export async function storedCount(credentials: Credential[]): Promise<StoredCount> {
+  const keys = await Promise.all(credentials.map(keyOf));
+  // Release 0.3.0 kept every count under the value's hash.
+  const oldKeys = await Promise.all(credentials.map(({ value }) => hash(value)));
   const before = current(await load(OF_LOGINS));
-  const lost = Math.max(0, ...keys.map((key) => before[key]?.lost ?? 0));
+  const lost = Math.max(0, ...[...keys, ...oldKeys].map((key) => before[key]?.lost ?? 0));
   return { lost, store: (now) => write(OF_LOGINS, keys, (key) => (now > lost ? row(now) : (before[key] ?? row(0)))) };
 }
 
@@ -73,7 +81,23 @@ async function write(name: Name, keys: string[], rowOf: (key: string) => Ledger[
   await Promise.all([change(name, (old) => current({ ...old, ...changed })), chrome.alarms.create(ALARM, REPEATING)]);
 }
 
-/** Cut short, so that what is on disk can't confirm a guess at a weak credential. A collision only errs on the safe side. */
+/** A hash on disk would confirm a guess at a password, so of a guessable value the key tells only four bits. */
+async function keyOf({ value, place }: Credential): Promise<string> {
+  const whole = await hash(value);
+  return value.length < TOKEN_LENGTH || isBasic(value) ? hash(`${place} ${Number(whole) % SHARED_KEYS}`) : whole;
+}
+
+/** Whether this is a name and a password in Base64, as in `Authorization: Basic`. */
+function isBasic(value: string): boolean {
+  try {
+    const bytes = atob(decodeURIComponent(value).replace(/^basic +|"/gi, ""));
+    return bytes.includes(":") && [...bytes].every((byte) => byte >= " ");
+  } catch {
+    return false;
+  }
+}
+
+/** Cut short. A collision only errs on the safe side. */
 async function hash(credential: string): Promise<string> {
   const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(credential));
   return String(new DataView(digest).getUint32(0));

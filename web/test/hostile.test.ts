@@ -1,6 +1,7 @@
 // The extension holds a live login. Here the marketplace's page, and its ticket key, are in a thief's hands.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { join } from "node:path";
 import { after, afterEach, before, describe, test } from "node:test";
 
@@ -10,6 +11,7 @@ import type { Page } from "puppeteer-core";
 import { BRANDS, Browser, control, look, press, see } from "./browser.js";
 import { begin, FLOW, Market, request, REVIEW, servePage } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
+import { stored } from "./storage.js";
 
 const NAME = { name: { select: "/name" } };
 /** A field for the link `person`. */
@@ -535,5 +537,35 @@ for (const brand of BRANDS) {
       await press(flow, "Go to my bank");
       await see(flow, REVIEW);
     });
+
+    const digestOf = (text: string) => createHash("sha256").update(text).digest();
+    for (const [name, what, secretOf, isKnown] of [
+      ["pin", "a PIN", (pin: string) => pin, true],
+      ["basic", "a PIN in Base64", (pin: string) => btoa(`ann.archer@example.com:${pin}`), true],
+      ["hashed", "a PIN's hash", (pin: string) => digestOf(pin).toString("hex"), false],
+    ] as const) {
+      // The keys are the same in every browser.
+      if (brand !== BRANDS[0]) continue;
+      test(`${isKnown ? "" : "known_issue: "}the count of ${what} is kept, and can't confirm a guess`, async () => {
+        let lost = 0;
+        const header = `X-Auth-${name}`;
+        const ask = async (pin: string, notarized?: Market["answer"]) => {
+          await browser.reset();
+          serveSite(`fetch("/me", { headers: { "${header}": "${secretOf(pin)}" } })`, notarized);
+          const template = market.sign(onSite({ headers: { [header]: "{{login}}" } }));
+          return (await begin(browser, market.origin, await market.ask(template, market.atOneNotary))).flow;
+        };
+        const lose = () => ask("471108", ({ socket }) => void (lost++, socket.end()));
+        for (let text = ""; !text.includes("afresh");) text = await see(await lose(), /isn't answering|afresh/);
+        const spent = lost;
+        const flow = await lose();
+        await see(flow, "Please log in afresh");
+        assert.equal(lost, spent);
+        const keys = Object.keys((await stored(flow, "lost-sessions")) as object);
+        // For a known issue, this expects the wrong answer.
+        assert.equal(keys.includes(String(digestOf(secretOf("471108")).readUint32BE())), !isKnown);
+        await see(await ask("590214"), REVIEW);
+      });
+    }
   });
 }

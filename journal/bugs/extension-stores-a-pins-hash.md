@@ -1,0 +1,25 @@
+# The extension's storage could confirm a guess at a PIN (open)
+
+**Found by** a model that tested the extension.
+
+**How it showed.** After a plain proof with `Authorization: Basic`, it tried all PINs of six digits against the closed profile's files, and only the right one fitted.
+
+**Cause.** A login's count of lost sessions is stored before each session, under 32 bits of a hash of each of its values. That is enough to single out one of a billion
+guesses. The row is deleted afterwards, but stays in the database's log.
+
+**Fix.** For a value under 22 characters, or a name and password in Base64, the key is made of its place and 4 bits of its hash. Counts that 0.3.0 stored are still read.
+
+**What we rejected.**
+
+| Key | Why not |
+|---|---|
+| The place alone | A short value that changes with each login, such as a time, would keep the old login's count, and lock its borrower out for a day |
+| 4 bits for every value | Any borrower who logs in afresh could then get the old count |
+| A hash with a secret that stays in memory | A restart of the browser would clear every count |
+
+**What is left.** A long password, or the hash of a PIN, looks like a token, and its key still confirms a guess. Nothing in its bytes tells the two apart.
+
+**Test.** "the count of a PIN is kept, and can't confirm a guess" and its twin for Base64, in `web/test/hostile.test.ts`. Both were seen to fail before the fix.
+The one for a PIN's hash is expected to fail.
+
+**Cost.** The files still rule out 15 guesses in 16. Once in 16 times, a new short value gets the count of an old one in the same place.
