@@ -2,7 +2,7 @@
 
 import { byId, fill } from "../ui/dom.js";
 import { foreign } from "../ui/text.js";
-import { copiesOf, haveSameBytes } from "./copies.js";
+import { copiesOf, haveSameBytes, MAX_FILE } from "./copies.js";
 
 const SLOTS = ["proof", "trust", "template", "crl"] as const;
 type Slot = (typeof SLOTS)[number];
@@ -12,6 +12,7 @@ export type Files = Record<Slot, File[]> & {
   unused: File[];
 };
 
+const PROOF_START = "BNPROOF";
 const NONE: Files = { proof: [], trust: [], template: [], crl: [], unused: [] };
 
 /** The files as they were when the officer gave them. */
@@ -22,12 +23,21 @@ export async function asGiven(files: Files): Promise<Files> {
   return { ...files, proof, trust, template, crl };
 }
 
-/** The box for a dropped file. One that is neither of the two kinds of JSON may be a list, in any form. */
-async function slotOf(file: File): Promise<Slot> {
+/** The box that a file's content is for, if that is plain. */
+async function slotOf(file: File): Promise<Slot | undefined> {
   const [copy] = await copiesOf([file]);
-  const text = await copy!.text();
+  const textUpTo = (end: number) =>
+    copy!
+      .slice(0, end)
+      .text()
+      .catch(() => "");
+  if ((await textUpTo(PROOF_START.length)) === PROOF_START) return "proof";
+  // A list in UTF-16 has zeros between its letters.
+  const text = (await textUpTo(MAX_FILE)).replaceAll("\0", "");
+  if (/"requests"\s*:/.test(text)) return "template";
   if (/"revocations"\s*:/.test(text)) return "trust";
-  return /"requests"\s*:/.test(text) ? "template" : "crl";
+  // In DER, in bare Base64, or in PEM.
+  return /^(0|MI)|BEGIN X509 CRL/.test(text) ? "crl" : undefined;
 }
 
 /** Calls `changed` whenever the files change. Returns what changes them. */
@@ -56,7 +66,18 @@ export function watchFiles(changed: (files: Files) => void): (change: Partial<Fi
   /** An unused file stays in the way until the lender leaves it out, or puts it in its own box. A namesake won't do. */
   async function clearIfSame(unused: File, boxed: File, slot: Slot): Promise<void> {
     const isSame = await haveSameBytes(unused, boxed).catch(() => false);
-    if (isSame && (await slotOf(unused)) === slot) take({ unused: files.unused.filter((file) => file !== unused) });
+    // Any unknown file may be a list in a rare form.
+    const isInOwnBox = isSame && ((await slotOf(unused)) ?? "crl") === slot;
+    if (isInOwnBox) take({ unused: files.unused.filter((file) => file !== unused) });
+  }
+
+  /** In another box than its own, a file that may revoke something would vanish with that box's next file. */
+  async function setAsideIfStray(boxed: File, slot: Slot): Promise<void> {
+    const own = await slotOf(boxed);
+    if (own === slot || (own !== "crl" && own !== "trust")) return;
+    const twins = await Promise.all(files.unused.map((file) => haveSameBytes(file, boxed).catch(() => false)));
+    const unused = twins.includes(true) ? files.unused : [...files.unused, boxed];
+    take({ [slot]: files[slot].filter((file) => file !== boxed), unused });
   }
 
   function take(change: Partial<Files> | "none"): void {
@@ -67,6 +88,7 @@ export function watchFiles(changed: (files: Files) => void): (change: Partial<Fi
       const chosen = files[slot].filter((file) => !boxed.includes(file));
       void copiesOf(chosen);
       for (const unused of files.unused) for (const file of chosen) void clearIfSame(unused, file, slot);
+      for (const file of chosen) void setAsideIfStray(file, slot);
     }
     for (const { slot, label, note, hint } of slots) {
       const names = files[slot].map(({ name }) => name).join(", ");

@@ -404,6 +404,33 @@ for (const brand of BRANDS) {
       await verdict(page, "Not genuine");
     });
 
+    test("a list that goes straight into another box doesn't vanish with that box's next file", async () => {
+      writeFileSync(demo.file("other.pem"), OTHER_LIST);
+      writeFileSync(demo.file("other.der"), Buffer.from(OTHER_LIST.replace(/-.*-/g, ""), "base64"));
+      writeFileSync(demo.file("other.txt"), Buffer.from(`\ufeff${OTHER_LIST}`, "utf16le"));
+      for (const [box, list, next] of [
+        ["#trust", "other.pem", "old/trust.json"],
+        ["#proof", "other.der", "ann.proof"],
+        ["#template", "other.txt", "harbor-app.json"],
+      ] as const) {
+        const page = await openAccount();
+        await drop(page, box, list);
+        await verdict(page, `Not used: ${list}`);
+        await choose(page, box, demo.file(next));
+        await choose(page, "#crl", demo.file(list));
+        await see(page, /^(Not genuine|It couldn't be checked)$/m);
+      }
+    });
+
+    test("a dropped proof under another name is used once it is in its box", async () => {
+      copyFileSync(demo.file("ann.proof"), demo.file("ann.proof.bin"));
+      const page = await openAccount();
+      await drop(page, "h1", "ann.proof.bin");
+      await verdict(page, "Not used: ann.proof.bin");
+      await choose(page, "#proof", demo.file("ann.proof.bin"));
+      await verdict(page, "Met");
+    });
+
     test("a list of revoked certificates stays until the officer takes it out", async () => {
       const page = await openAccount();
       await pressByKeyboard(page, "More settings");
