@@ -121,10 +121,6 @@ impl Document {
         };
         let (own_row, mut rows): (Vec<_>, Vec<_>) =
             (0..elements.len()).filter_map(row_of).partition(|row| lineage.contains(row));
-        // A heading with a subtotal has a match too, but a look of its own.
-        let is_alike =
-            |&id: &NodeId| own_row.iter().all(|&own| self.look_of(tape, own) == self.look_of(tape, id));
-        let matching = HashSet::from_iter(rows.iter().copied().filter(is_alike));
         // A row without a number, or with other cells, is a heading or a label.
         let cells = |id: NodeId| Vec::from_iter(self.elements_in(id).map(|it| self.name_of(it)));
         for &own in own_row.iter().take(1).filter(|&&own| self.is_one_of(own, &ROWS)) {
@@ -140,7 +136,8 @@ impl Document {
         holders.extend(&lineage);
         let matches = [found];
         let mut writer = Writer { holders, ..Writer::new(self, tape, &matches, selected) };
-        let kinds = writer.kinds(&rows, &matching);
+        // A heading with a subtotal has a match too, and may differ from an account's row only in its words.
+        let kinds = writer.kinds(&rows, &HashSet::new());
         writer.others = rows.into_iter().collect();
         writer.own = own_row.first().copied().or(line);
         (writer.page(found.0, MAX_LEN / 4), kinds)

@@ -320,7 +320,8 @@ fn a_row_that_may_be_a_heading_is_asked_about() {
             let field = bounded(key, "5000");
             let page = of(&row.repeat(2), "");
             let draft = drafted(&field, &[&page, &page]);
-            assert_eq!(draft.matches("{anywhere? ").count(), 1, "{draft}");
+            // Beside a picked row, the other accounts' rows are asked about too.
+            assert_eq!(draft.matches("{anywhere? ").count(), if key == "any" { 2 } else { 1 }, "{draft}");
             judge(&draft, &[&page, &of("", row)], &[]);
 
             let mut template: Value = serde_json::from_str(&draft).unwrap();
@@ -398,12 +399,21 @@ fn the_mark_for_a_date_or_a_token_has_no_room_for_a_sign() {
 #[test]
 fn a_heading_with_a_match_is_asked_about() {
     let field = json!({"select": "css:#t .sum", "any": true, "at_least": "5"});
-    for (class, is_asked) in [(" class=group", true), ("", false)] {
-        let rows = format!("<tr><td>Main<td class=sum>6<tr{class}><td>Loans<td class=sum>0");
+    let account = "<tr><td>Main<td class=sum>6";
+    for heading in [
+        "<tr class=group><td>@<td class=sum>0",
+        "<tr><th colspan=2>@<td class=sum>0",
+        "<tr><th rowspan=2>@<td>Main<td class=sum>0",
+        "<tr><td>@<td class=sum>0",
+    ] {
+        let rows = ["Deposits", "Loans"].map(|name| heading.replace('@', name) + account).concat();
         let page = format!("<html><h1 id=who>Ann</h1><table id=t>{rows}</table></html>");
         let draft = drafted(&field, &[&page]);
-        assert_eq!(draft.contains("{text}</td>{anywhere? "), is_asked, "{draft}");
-        judge(&draft, &[&page], &[]);
+        let template: Value = serde_json::from_str(&draft).unwrap();
+        let kinds = template["requests"][0]["fields"]["a"]["rows"].as_array().unwrap().iter();
+        let of_loans = Vec::from_iter(kinds.filter_map(Value::as_str).filter(|it| it.contains("Loans")));
+        assert!(!of_loans.is_empty() && of_loans.iter().all(|it| it.contains("{anywhere? ")), "{draft}");
+        assert!(loan(&draft, &page.replace(">0", ">7")).prove().is_ok(), "{draft}");
     }
 }
 
