@@ -377,6 +377,32 @@ async fn keys_of_replaced_replicas_sign_for_no_later_session() {
     }
 }
 
+#[tokio::test]
+async fn a_trust_file_from_the_root_keys_machine_moves_no_date() {
+    let stage = Stage::new(1, &[]);
+    stage.proved().await;
+    let (root, mut offline) = (root(&stage), trust(&stage));
+    let mut carry_back = |name, role, seat| {
+        let member = root.enroll(name, role, seat).unwrap();
+        offline.add_revocation(root.revoke(member.certificate(), Scope::Retired)).unwrap();
+        stage.write("trust.json", &offline.to_json());
+    };
+    let publish = async || {
+        until("it is published", async || revoke(&stage, "--publish").code == 0).await;
+        serde_json::from_str::<serde_json::Value>(&trust(&stage).to_json()).unwrap()["shut_out"].take()
+    };
+    carry_back("former-0", Role::Replica, Some(0));
+    carry_back("former-1", Role::Replica, Some(1));
+    let first = publish().await;
+    assert_eq!(first.as_object().unwrap().len(), 2);
+    carry_back("former-notary", Role::Notary, None);
+    let second = publish().await;
+    first.as_object().unwrap().iter().for_each(|(key, date)| assert_eq!(second[key], *date));
+
+    stage.write(".published.json", "damaged");
+    assert_eq!(publish().await, second);
+}
+
 /// The restored hosts have the old keys too, so only those can sign, and one of them stays in use.
 #[tokio::test]
 async fn retired_keys_that_a_restore_brings_back_lose_their_dates() {

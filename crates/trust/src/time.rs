@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 const LAST_MS: u64 = 253_402_300_799_999;
 
 /// Milliseconds since 1970, spelled in RFC 3339 with as many decimals as they need.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rfc3339(pub u64);
 
 impl fmt::Display for Rfc3339 {

@@ -135,22 +135,28 @@ impl Trust {
 
     /// Notes that the log holds a proof of `session`, which a wrong clock may have dated in the future.
     pub fn note_session(&mut self, session: SessionId) {
-        self.latest_session = Some(Rfc3339(self.or_latest_session(session.time_ms())));
-    }
-
-    /// The later of `time_ms` and every session that was noted.
-    fn or_latest_session(&self, time_ms: u64) -> u64 {
-        self.latest_session.map_or(time_ms, |latest| latest.0.max(time_ms))
+        self.latest_session = self.latest_session.max(Some(Rfc3339(session.time_ms())));
     }
 
     /// Notes that the log had shut these revoked replicas out by `time_ms`, or by the latest session that was noted, if
     /// that is later. One that has an earlier date keeps it.
     pub fn date_shut_out(&mut self, replicas: &HashSet<PublicKey>, time_ms: u64) {
-        let time_ms = self.or_latest_session(time_ms);
+        let time_ms = self.latest_session.map_or(time_ms, |latest| latest.0.max(time_ms));
         for revocation in self.revocations.iter().filter(|revocation| replicas.contains(&revocation.key)) {
             let date = self.shut_out.entry(revocation.key).or_insert(Rfc3339(time_ms));
             date.0 = date.0.min(time_ms);
         }
+    }
+
+    /// Takes the dates that another of the fleet's files has, for keys that are revoked here. Of two dates the later
+    /// stays, since a restore may have let the key sign in between.
+    pub fn regain_dates(&mut self, other: &Self) {
+        for key in self.revocations.iter().map(|revocation| revocation.key) {
+            if let Some(&theirs) = other.shut_out.get(&key) {
+                self.shut_out.entry(key).and_modify(|ours| *ours = theirs.max(*ours)).or_insert(theirs);
+            }
+        }
+        self.latest_session = self.latest_session.max(other.latest_session);
     }
 
     /// Forgets the dates of all replicas but these. A log that was restored from a backup lets the others sign again.

@@ -206,6 +206,18 @@ fn a_session_that_was_noted_outlasts_the_dates_and_bounds_later_ones() {
 }
 
 #[test]
+fn a_file_regains_the_later_dates_of_the_keys_that_it_revokes() {
+    let fleet = Fleet::new();
+    let mut other = shut_out(&fleet, &[5, 5, 5]);
+    other.note_session(fleet.session(4));
+    let mut trust = shut_out(&fleet, &[3, 7]);
+    trust.regain_dates(&other);
+    let mut expected = shut_out(&fleet, &[5, 7]);
+    expected.note_session(fleet.session(4));
+    assert_eq!(trust, expected);
+}
+
+#[test]
 fn only_a_revoked_key_has_a_date() {
     let fleet = Fleet::new();
     let mut file: serde_json::Value = serde_json::from_str(&shut_out(&fleet, &[0]).to_json()).unwrap();

@@ -11,7 +11,9 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use serde_json::json;
 use tokio::time::Instant;
 
-use crate::deploy::authority::{Authority, Location, TRUST_FILE, read_trust, recover_record, write_trust};
+use crate::deploy::authority::{
+    Authority, Location, TRUST_FILE, read_published, read_trust, recover_record, write_published,
+};
 use crate::failure::{Failure, Party};
 use crate::{deploy, operator::log_failure, output::Output};
 
@@ -194,13 +196,17 @@ async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
         ));
     }
     let Status { revocations: logged, size, .. } = log.status(deadline()).await.map_err(unpublished)?;
-    trust.retain_shut_out(&barred(&logged, size));
+    let shut_out = barred(&logged, size);
     let retired = |revocations: &[Revocation]| -> HashSet<_> {
         revocations.iter().filter(|it| it.scope == Scope::Retired).map(|it| it.key).collect()
     };
     let leaving = &retired(trust.revocations()) - &retired(&logged);
     trust.add_revocations(logged).map_err(invalid)?;
-    write_trust(fleet, trust.clone())?;
+    if let Some(published) = read_published(fleet) {
+        trust.regain_dates(&published);
+    }
+    trust.retain_shut_out(&shut_out);
+    write_published(fleet, &trust)?;
     let needed = needed_replicas(fleet, &log, &trust, leaving).await.map_err(unpublished)?;
     let mut due = trust.revocations().to_vec();
     due.retain(|it| it.scope != Scope::Retired || needed.iter().all(|replica| replica.key() != it.key));
@@ -216,7 +222,7 @@ async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
         }
         // A session's time follows the log's, but that is one replica's word.
         trust.date_shut_out(&former, time_ms.max(crate::now().as_millis() as u64));
-        write_trust(fleet, trust.clone())?;
+        write_published(fleet, &trust)?;
     }
     let outcome = "so the log hasn't retired it, though it holds every other revocation";
     needed.first().map_or(Ok(()), |replica| Err(not_safe(replica, outcome)))?;

@@ -3,6 +3,7 @@
 //! ```text
 //! root.key                the root's private key, unless it is kept elsewhere
 //! fleet.toml  trust.json  public
+//! .published.json         trust.json as it was last published
 //! operator/  issuer/      credentials
 //! certificates/NAME.cert  every certificate issued; a second key of that name is NAME+ID.cert
 //! nodes/NAME/             credentials and node.toml, to be moved to the node's host
@@ -23,6 +24,7 @@ use super::AllowArgs;
 use crate::{failure::Failure, files};
 
 pub const TRUST_FILE: &str = "trust.json";
+const PUBLISHED_FILE: &str = ".published.json";
 pub const NODE_FILE: &str = "node.toml";
 
 /// Where a fleet's files are.
@@ -265,6 +267,18 @@ pub fn write_trust(fleet: &FleetDir, trust: Trust) -> Result<(), FileError> {
         return Err(FileError::at(&path)("it has no room for more revocations"));
     }
     disk::write_text(&path, &text)
+}
+
+/// Writes `trust.json` and a copy. Only this folder has the dates of former replicas, and a `trust.json` that is carried
+/// over from the root key's machine lacks them.
+pub fn write_published(fleet: &FleetDir, trust: &Trust) -> Result<(), FileError> {
+    write_trust(fleet, trust.clone())?;
+    disk::write_text(&fleet.path().join(PUBLISHED_FILE), &trust.to_json())
+}
+
+/// The copy that [`write_published`] made. One that can't be read mustn't hold up a revocation.
+pub fn read_published(fleet: &FleetDir) -> Option<Trust> {
+    load_trust(&fleet.path().join(PUBLISHED_FILE)).ok().filter(|trust| trust.root() == fleet.root)
 }
 
 /// Parses an argument that others will dial.
