@@ -1,17 +1,20 @@
-# A current folder without a stamp was taken for an earlier one (open after a mistaken `--adopt`)
+# A current folder without a stamp was taken for an earlier one
 
 **Found by** a model that tested [the fix for folders without a stamp](unstamped-folders-undo-a-restore.md), which caused it.
 
 **How it showed.** The fifth seat joined a restore some seconds late. When all five stamps were deleted after a later rollback, it called its folder one from before the
 restore, and the log waited for good.
 
-**Cause.** That seat has a note, and no token in the history. Only its stamp showed that the folder was in use after the note.
+So it did if `--adopt` had once run on a host by mistake, and most stamps were deleted later.
 
-**Fix.** Without a stamp, a folder with no token of its seat counts as current if it comes from the copy that the note names. If it belongs to an earlier restore of that copy,
-the majority that began that one have tokens, and still wait. It costs nothing.
+**Cause.** Such a seat has a note, and no token in the history. Only its stamp showed that the folder was in use after the note, and the guide says to delete that.
 
-**What is left.** A host on which `--adopt` once ran by mistake has a note that fits no history. If most stamps are deleted, its own among them, the log waits until that
-seat's note is deleted, or the log is restored. Keeping the note's time in `replica.toml` would end that, and was not tried.
+**Fix.** The note's time has moved from `stamp` to a file of its own, `adoption`. A folder from before the note still lacks that time, with a stamp or without.
+
+**Wrong guesses.** A first fix let an unstamped folder pass if it came from the copy that the note names. That missed the mistaken `--adopt`, and is gone.
+We also thought of deleting the note when a restore is abandoned. But it has replaced the note of the last true restore, so the host would then know no earlier folder.
+
+**Cost.** One more file, which is written at the first start and after each `--adopt`.
 
 **Tests,** in `crates/log/tests/cluster/histories.rs`: `a_seat_that_joined_a_restore_late_knows_its_folder_without_a_stamp`, and
-`known_issue_a_mistaken_adoption_halts_the_log_when_most_stamps_are_deleted_later`.
+`a_mistaken_adoption_halts_nothing_when_the_stamps_are_deleted_later`.

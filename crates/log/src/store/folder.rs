@@ -3,6 +3,7 @@
 //! ```text
 //! replica.toml              format version, the fleet's root key, this replica's Raft id, the log's history
 //! stamp                     tells this folder from a copy of it
+//! adoption                  the host's last `--adopt` before this folder was last in use
 //! seen                      how far the other replicas have been seen to be
 //! starts                    which process stands for each Raft id
 //! superseded                a later history that has given this one up
@@ -32,7 +33,7 @@ use super::{
     migrate::{self, OLD_PARTS},
     raft_log::{RaftLog, Write},
     seen::{self, SEEN, Sighting},
-    stamp::{STAMP, Stamp},
+    stamp::{ADOPTION, STAMP, Stamp},
     starts::{self, STARTS},
     superseded::{self, SUPERSEDED},
 };
@@ -321,7 +322,7 @@ fn set_aside(path: &Path, flaw: Flaw, why: &str) -> io::Result<()> {
         }
     }
     disk::create_folder(&aside)?;
-    for part in [LABEL, MARK, STAMP, SEEN, STARTS, SUPERSEDED]
+    for part in [LABEL, MARK, STAMP, ADOPTION, SEEN, STARTS, SUPERSEDED]
         .into_iter()
         .chain(PARTS)
         .chain([&note[..]])

@@ -4,8 +4,8 @@
 //! the time of creation of itself and of the mark. No program that copies files can keep those. A copy of the whole
 //! disk does, and so passes for the original at the same address.
 //!
-//! After that it holds the time in the [host's note](super::host_note), if there is one. A folder that was away when
-//! the host last adopted a copy lacks that.
+//! The file `adoption` repeats the time in the [host's note](super::host_note), or is empty if there is none. A folder
+//! that was away when the host last adopted a copy lacks that time. It is no part of the stamp, which operators delete.
 
 use std::{
     fs::{self, File, Metadata},
@@ -14,7 +14,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-use blindnotary_net::disk;
+use blindnotary_net::disk::{self, Existing};
 use blindnotary_trust::canonical;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -22,6 +22,7 @@ use super::{files, folder::MARK, host_note};
 use crate::{config::ReplicaConfig, consensus::lineage::Lineage};
 
 pub(super) const STAMP: &str = "stamp";
+pub(super) const ADOPTION: &str = "adoption";
 
 /// How a data folder came to be where it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,18 +76,14 @@ impl Stamp {
         Ok(if fits { Provenance::Original } else { Provenance::Copied })
     }
 
-    /// Whether the host's last `--adopt` came after the folder's own, and no stamp shows that it has been in use since.
+    /// Whether the host's last `--adopt` came after the folder's own, and the folder hasn't been in use since.
     fn is_replaced(&self, lineage: &Lineage) -> bool {
-        let found = fs::read(self.config.data_dir.join(STAMP)).unwrap_or_default();
-        // A seat that joins a restore late has no token in it. The majority that began it know if it was an earlier one.
-        let has_joined_late = lineage.adopted_ms(self.seat).is_none()
-            && host_note::read(&self.config).is_some_and(|note| note.copy() == lineage.copy());
-        if found.is_empty() && has_joined_late {
-            return false;
-        }
-        let is_missed =
-            |ms: u64| lineage.adopted_ms(self.seat) < Some(ms) && !found.ends_with(&ms.to_le_bytes());
-        self.adopted_ms().is_some_and(is_missed)
+        let adopted_ms = self.adopted_ms();
+        lineage.adopted_ms(self.seat) < adopted_ms && !self.repeats(adopted_ms)
+    }
+
+    fn repeats(&self, adopted_ms: Option<u64>) -> bool {
+        fs::read(self.config.data_dir.join(ADOPTION)).is_ok_and(|found| found == encode(adopted_ms))
     }
 
     fn adopted_ms(&self) -> Option<u64> {
@@ -95,12 +92,15 @@ impl Stamp {
 
     /// Declares the folder to be the original. A crash leaves the old stamp or the new.
     pub fn renew(&self) -> io::Result<()> {
+        let adopted_ms = self.adopted_ms();
+        if !self.repeats(adopted_ms) {
+            disk::write(&self.config.data_dir.join(ADOPTION), &encode(adopted_ms), 0o644, Existing::Replace)?;
+        }
         let path = self.config.data_dir.join(STAMP);
         let draft = path.with_extension("new");
         files::remove(&draft)?;
         let mut file = File::create_new(&draft)?;
-        let parts = [Some(self.hash(&file.metadata()?)?), self.adopted_ms().map(u64::to_le_bytes)];
-        file.write_all(&Vec::from_iter(parts.into_iter().flatten().flatten()))?;
+        file.write_all(&self.hash(&file.metadata()?)?)?;
         file.sync_all()?;
         fs::rename(draft, path)?;
         disk::sync_folder(&self.config.data_dir)
@@ -111,6 +111,10 @@ impl Stamp {
         let address = &self.config.replicas[usize::from(self.seat)];
         Ok(xxh3_64(&canonical::encode(&(address, files))).to_le_bytes())
     }
+}
+
+fn encode(adopted_ms: Option<u64>) -> Vec<u8> {
+    adopted_ms.into_iter().flat_map(u64::to_le_bytes).collect()
 }
 
 fn metadata(path: &Path) -> io::Result<Metadata> {

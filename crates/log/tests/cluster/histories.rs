@@ -130,18 +130,17 @@ async fn a_seat_that_joined_a_restore_late_knows_its_folder_without_a_stamp() {
     cluster.verify(&issued).await;
 }
 
-/// To that host, this is a folder from before a restore.
+/// That host keeps a note of a restore which never began.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the log resumes once every seat has answered")]
-async fn known_issue_a_mistaken_adoption_halts_the_log_when_most_stamps_are_deleted_later() {
+async fn a_mistaken_adoption_halts_nothing_when_the_stamps_are_deleted_later() {
     let mut cluster = Cluster::start(3).await;
+    let issued = cluster.notary().await.issue(1).await;
     cluster.crash(0);
     blindnotary_log::adopt(&cluster.nodes[0].config, Default::default()).await.unwrap();
     cluster.boot(0);
     cluster.await_leader().await;
     power_cut(&mut cluster, delete_stamps);
-    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
-    assert!(log.ready(a_while()).await.is_ok(), "the log resumes once every seat has answered");
+    cluster.verify(&issued).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
