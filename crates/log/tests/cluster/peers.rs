@@ -62,33 +62,44 @@ async fn an_unsigned_revocation_never_reaches_a_disk() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_peers_word_that_a_replica_is_revoked_ends_nothing() {
-    let mut cluster = Cluster::start(3).await;
-    let notary = cluster.notary().await;
-    cluster.crash(2);
-    let listener = blindnotary_net::listen(cluster.nodes[2].config.listen).unwrap();
-    let acceptor = cluster.nodes[2].credentials.acceptor(Clients::Anyone);
-    let (refused, mut refusals) = mpsc::unbounded_channel();
-    let mut stand_in = JoinSet::<()>::new();
-    stand_in.spawn(async move {
+/// Listens with the key of a stopped seat, and gives `reply` to every request. Tells each seat whose greeting it answers.
+pub fn stand_in(
+    cluster: &Cluster,
+    seat: usize,
+    reply: impl serde::Serialize + Copy + Send + 'static,
+) -> (JoinSet<()>, mpsc::UnboundedReceiver<u8>) {
+    let listener = blindnotary_net::listen(cluster.nodes[seat].config.listen).unwrap();
+    let acceptor = cluster.nodes[seat].credentials.acceptor(Clients::Anyone);
+    let (greeted, greetings) = mpsc::unbounded_channel();
+    let mut task = JoinSet::new();
+    task.spawn(async move {
+        let mut connections = JoinSet::new();
         loop {
             let (socket, _) = blindnotary_net::accept(&listener).await;
-            let (acceptor, refused) = (acceptor.clone(), refused.clone());
-            tokio::spawn(async move {
+            let (acceptor, greeted) = (acceptor.clone(), greeted.clone());
+            connections.spawn(async move {
                 let (mut stream, caller) = acceptor.accept(socket).await.ok()?;
                 let seat = caller?.seat()?;
                 while let Some(frame) = read_frame(&mut stream, usize::MAX).await.ok()? {
                     let ((_, number), request) = postcard::take_from_bytes::<(u8, u64)>(&frame).ok()?;
-                    // Refused, as revoked.
-                    let reply = blindnotary_trust::canonical::encode(&(1u8, number, 0u8, 5u8));
+                    let reply = blindnotary_trust::canonical::encode(&(1u8, number, reply));
                     write_frame(&mut stream, &reply).await.ok()?;
-                    (request == [8, 0]).then(|| refused.send(seat));
+                    (request == [8, 0]).then(|| greeted.send(seat));
                 }
                 Some(())
             });
         }
     });
+    (task, greetings)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_peers_word_that_a_replica_is_revoked_ends_nothing() {
+    let mut cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    cluster.crash(2);
+    // Refused, as revoked.
+    let (_stand_in, mut refusals) = stand_in(&cluster, 2, (0u8, 5u8));
     // A replica greets again only once it has dealt with the last answer.
     let mut greetings = [0; 2];
     while greetings.iter().any(|count| *count < 4) {
