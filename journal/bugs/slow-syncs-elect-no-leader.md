@@ -20,12 +20,8 @@ eight after it has voted. These are five seeds each of `log-sim pause --distance
 
 **Cost.** If a candidate dies in its election, the next waits those syncs out.
 
-**What is left.** Even one election on such disks can pass the limit of 2 s. The candidate's vote, the voters', the winner's, the followers' and the first batch
-are synced one after another, and a frozen leader is first missed for 0.8 s.
-
-A second model found that from about 450 ms a sync, a leader's death halts the log for as long as the disks stay slow. Each winner steps down, since it has
-1.5 s for its first commit. That was so before the fix too, and we tried none. At 800 ms the simulation's replicas never finish recovering:
-`known_issue_the_log_halts_while_every_sync_takes_most_of_a_second`.
+**What is left.** Even one election on such disks can pass the limit of 2 s. The candidate's vote, the voters' and the first batch are synced one after another,
+and a frozen leader is first missed for 0.8 s. [A later fix](slow-syncs-halt-the-log.md) shortened the times above: with 250 ms, a freeze now costs 1.7 to 2.4 s.
 
 **Tests,** in `tools/log-sim/tests/seeds.rs`: `one_election_follows_a_loss_though_every_sync_is_slow`, and
 `known_issue_a_frozen_leader_costs_over_two_seconds_if_every_sync_is_slow`.

@@ -8,7 +8,7 @@ rollback, as the guide says. They served the earlier history within a second. So
 **Cause.** I had exempted both from the note. Deleting `stamp` was meant as the way to undo a restore on purpose, so one step had two meanings. An adopted folder
 was exempt so that an operator could compare two copies in one place, and go back to the first.
 
-**Fix.** Neither is exempt. A folder that is earlier than the note counts as set aside, unless its stamp shows that it has been in use since.
+**Fix.** Neither is exempt. A folder that is earlier than the note counts as set aside, unless [it has been in use since](current-folder-taken-for-an-earlier-one.md).
 
 **Cost.** To go back to a copy that was adopted before another, adopt it again.
 

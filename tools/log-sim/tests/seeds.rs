@@ -142,18 +142,30 @@ fn one_election_follows_a_loss_though_every_sync_is_slow() {
     }
 }
 
-/// An election takes at least five syncs, one after another.
+/// An election and the first batch take at least three syncs, one after another.
 #[test]
 #[should_panic(expected = "the log pauses for under 2 s")]
 fn known_issue_a_frozen_leader_costs_over_two_seconds_if_every_sync_is_slow() {
-    let line = simulate(&["pause", "freeze", "--distance", "0", "--sync", "250"]);
-    assert!(figure(&line, "leads") < 2000, "the log pauses for under 2 s: {line}");
+    for seed in (0..10).map(|seed| seed.to_string()) {
+        let line = simulate(&["pause", "freeze", "--distance", "0", "--sync", "250", "--seed", &seed]);
+        assert!(figure(&line, "leads") < 2000, "the log pauses for under 2 s: {line}");
+    }
+}
+
+/// Such a sync outlasts a leader's lease. Each run ends with the check that every notary attests and every replica serves.
+#[test]
+fn the_log_resumes_after_a_loss_though_every_sync_takes_most_of_a_second() {
+    for loss in ["kill", "freeze", "cut", "outage"] {
+        for seed in ["0", "1", "2"] {
+            simulate(&["pause", loss, "--distance", "0", "--sync", "800", "--seed", seed]);
+        }
+    }
 }
 
 #[test]
 #[should_panic(expected = "Resumes is broken")]
-fn known_issue_the_log_halts_while_every_sync_takes_most_of_a_second() {
-    simulate(&["pause", "kill", "--distance", "0", "--sync", "800"]);
+fn known_issue_the_log_halts_while_every_sync_takes_two_seconds() {
+    simulate(&["pause", "kill", "--distance", "0", "--sync", "2000"]);
 }
 
 #[test]

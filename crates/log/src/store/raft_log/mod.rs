@@ -374,9 +374,17 @@ impl RaftLogStorage<Types> for RaftLog {
         self.clone()
     }
 
+    /// Doesn't wait for the disk if the only news is that the candidate has won. That promises nothing more, since votes
+    /// are ordered by term and candidate first, and it is on the disk before any of the winner's batches. A winner or a
+    /// voter that waited would send or answer no heartbeat, and a slow sync would end the first lease before it began.
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.0.pace.lock().voted = Some(Instant::now());
-        self.write(Write::Vote(*vote)).await?;
+        let saved = self.0.memory.lock().state.vote;
+        if saved.is_some_and(|saved| saved.leader_id == vote.leader_id) {
+            self.submit(Write::Vote(*vote), drop);
+        } else {
+            self.write(Write::Vote(*vote)).await?;
+        }
         self.0.memory.lock().state.vote = Some(*vote);
         Ok(())
     }

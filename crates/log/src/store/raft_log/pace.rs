@@ -10,21 +10,38 @@ const SLOWEST: Duration = Duration::from_millis(500);
 /// The latest writes, and the latest change of the vote.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Pace {
-    /// The newest comes last.
-    writes: [Duration; 7],
+    /// The newest comes last. Just after a start there are fewer.
+    writes: [Option<Duration>; 7],
     /// When the replica last began to save a vote.
     pub voted: Option<Instant>,
 }
 
 impl Pace {
     pub(super) fn note_write(&mut self, took: Duration) {
-        self.writes[0] = took.min(SLOWEST);
+        self.writes[0] = Some(took.min(SLOWEST));
         self.writes.rotate_left(1);
     }
 
-    /// The median of the latest writes, so that one stall says nothing.
+    /// The median of the latest writes, so that one stall says nothing. Until the first has ended, the disk may be slow.
     pub fn sync(mut self) -> Duration {
         self.writes.sort_unstable();
-        self.writes[self.writes.len() / 2]
+        let unknown = self.writes.partition_point(Option::is_none);
+        self.writes[(unknown + self.writes.len() - 1) / 2].unwrap_or(SLOWEST)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_disk_counts_from_the_first_write_and_one_stall_among_several_does_not() {
+        let sync_ms = |writes_ms: &[u64]| {
+            let mut pace = Pace::default();
+            writes_ms.iter().for_each(|&ms| pace.note_write(Duration::from_millis(ms)));
+            pace.sync().as_millis()
+        };
+        assert_eq!([&[][..], &[400], &[400, 400, 400], &[2]].map(sync_ms), [500, 400, 400, 2]);
+        assert_eq!([&[9000, 2][..], &[2, 2, 9000], &[9000; 7]].map(sync_ms), [2, 2, 500]);
     }
 }
