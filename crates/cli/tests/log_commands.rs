@@ -2,9 +2,14 @@
 
 mod rig;
 
-use std::fs;
+use std::{fs, time::Duration};
 
-use rig::{NOTARY, Ran, Stage, until};
+use blindnotary_log::LogClient;
+use blindnotary_net::{Credentials, disk};
+use blindnotary_trust::{Entry, Role, Root, Scope};
+use rig::{BINARY, NOTARY, Ran, Stage, blindnotary, until};
+use testbed::{Cluster, Options, Route};
+use tokio::time::Instant;
 
 fn log(stage: &Stage, args: &[&str]) -> Ran {
     stage.run(&[&["log"], args, &["--config", "client.toml"]].concat())
@@ -46,6 +51,60 @@ async fn a_proof_is_checked_against_the_live_log() {
 
     stage.run(&["revoke", "--dir", ".", "--name", NOTARY, "--compromised-since", "always"]).ok();
     log(&stage, &["check", "kept.proof"]).refused(1, "compromised");
+}
+
+/// Another history of the stage's log, as on hosts that a restore has left behind. Only the true one retires its keys.
+async fn retired_hosts(stage: &Stage) -> Cluster {
+    let root =
+        Root::new(disk::read_key(&stage.cluster.path("root.key")).unwrap(), "local-cluster", 3).unwrap();
+    let operator = Credentials::from(root.enroll("tester", Role::Operator, None).unwrap());
+    let log = LogClient::connect(&stage.config.replicas, &operator);
+    let mut hosts =
+        Cluster::start(BINARY, &Options { notaries: 1, replicas: 3, ..Options::default() }).unwrap();
+    for seat in 0..3 {
+        let name = format!("replica-{seat}");
+        let former =
+            Credentials::from(root.enroll(&format!("former-{seat}"), Role::Replica, Some(seat)).unwrap());
+        hosts.kill(&name).unwrap();
+        let folder = hosts.path(&format!("nodes/{name}"));
+        fs::remove_file(folder.join("identity.key")).unwrap();
+        former.save(&folder).unwrap();
+        fs::remove_dir_all(&hosts.node(&name).data_dir).unwrap();
+        let created = blindnotary(hosts.dir(), &format!("replica --config nodes/{name}/node.toml --create"));
+        assert_eq!(created.code, 0, "{}", created.stderr);
+        hosts.restart(&name).unwrap();
+        let retirement = Entry::Revocation(Box::new(root.revoke(former.certificate(), Scope::Retired)));
+        log.append(&retirement, Instant::now() + rig::PATIENCE).await.unwrap();
+    }
+    let addresses = [0, 1, 2].map(|seat| hosts.node(&format!("replica-{seat}")).addr.to_string());
+    LogClient::anonymous(&addresses, root.key()).ready(Instant::now() + rig::PATIENCE).await.unwrap();
+    hosts
+}
+
+/// The file names a majority of them, which answer well before the one true replica that it names.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retired_hosts_that_still_serve_answer_no_command() {
+    let mut stage = Stage::new(1, &[]);
+    fs::write(stage.cluster.path("kept.proof"), &stage.proved().await.proof).unwrap();
+    let hosts = retired_hosts(&stage).await;
+    let survivor = Route::new(stage.cluster.node("replica-0").addr).unwrap();
+    survivor.reroute(Duration::from_millis(100)).unwrap();
+    let mut text = fs::read_to_string(stage.cluster.path("client.toml")).unwrap();
+    for name in ["replica-0", "replica-1", "replica-2"] {
+        let listed = if name == "replica-0" { survivor.addr() } else { hosts.node(name).addr };
+        text = text.replace(&format!("\"{}\"", stage.cluster.node(name).addr), &format!("\"{listed}\""));
+    }
+    fs::write(stage.cluster.path("client.toml"), text).unwrap();
+
+    // On a busy machine the survivor may miss its 2 s, so each command is repeated.
+    until("the proof is found", async || log(&stage, &["check", "kept.proof"]).code == 0).await;
+    stage.cluster.kill("replica-2").unwrap();
+    let is_unsafe = async || log(&stage, &["safe-to-stop", "--seat", "1"]).code == 75;
+    until("no other seat may stop", is_unsafe).await;
+    stage.cluster.kill("replica-1").unwrap();
+    let is_silent = async || log(&stage, &["keys"]).code == 75;
+    until("the dead seats are looked for, and not the retired ones", is_silent).await;
+    until("no quorum answers", async || log(&stage, &["dump"]).code == 75).await;
 }
 
 #[tokio::test]

@@ -34,7 +34,10 @@ mod signatures;
 mod store;
 
 pub use audit::{Audit, AuditError, audit, audit_from};
-pub use client::{LogClient, reader::Reader};
+pub use client::{
+    LogClient,
+    reader::{Located, Reader},
+};
 pub use config::ReplicaConfig;
 pub use error::{LogError, ReplicaError};
 pub use judge::{ID_LEAD, ID_LIFETIME, Refusal};

@@ -65,7 +65,8 @@ pub async fn audit_from(
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Audit, AuditError> {
     let mut mirror = Mirror::open(state, root).await?;
-    let resumed_at = mirror.size();
+    let remembered = mirror.checkpoint();
+    let resumed_at = remembered.size;
     let sources = Sources::open(addresses, root).await;
     for Source { reader, signed, .. } in sources.answering() {
         if let Some(Err(error)) =
@@ -77,6 +78,10 @@ pub async fn audit_from(
     let outcome = read_all(&mut mirror, &sources, &mut progress).await;
     let cosigned = match outcome {
         Err(AuditError::Violation(why)) if resumed_at > 0 => {
+            // Sound entries of another history may seem to break any rule, when they are judged on top of this one.
+            let why = sources.contradicting(remembered).await.map_or(why, |address| {
+                format!("history has changed: {address} gives another hash for {resumed_at} entries")
+            });
             let state = state.display();
             return Err(AuditError::Violation(format!(
                 "{why} (the first {resumed_at} entries are from {state})"

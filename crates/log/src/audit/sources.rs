@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::OnceLock, time::Duration};
 
-use blindnotary_trust::{Certificate, Checkpoint, Entry, RootKey};
+use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, RootKey};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -73,13 +73,24 @@ impl Sources {
         sources
     }
 
+    /// Each replica that can give the hash of its first `size` entries, with that hash.
+    async fn roots_at(&self, size: u64) -> impl Iterator<Item = (&Source, Digest)> {
+        let level = Request::Root(size).level();
+        let asked: Vec<_> = self.answering().filter(|source| source.status.level >= level).collect();
+        let roots = join_all(asked.iter().map(|source| source.reader.root(size))).await;
+        asked.into_iter().zip(roots).filter_map(|(source, root)| Some((source, root.ok()??)))
+    }
+
     /// How many seats say that their log begins with this tree.
     pub async fn seats_holding(&self, tree: Checkpoint) -> usize {
-        let level = Request::Root(tree.size).level();
-        let asked: Vec<_> = self.answering().filter(|source| source.status.level >= level).collect();
-        let roots = join_all(asked.iter().map(|source| source.reader.root(tree.size))).await;
-        let holders = asked.into_iter().zip(roots).filter(|(_, root)| *root == Ok(Some(tree.root)));
+        let holders = self.roots_at(tree.size).await.filter(|(_, root)| *root == tree.root);
         seat_count(holders.map(|(source, _)| source))
+    }
+
+    /// The address of a replica that says that its log begins with another tree of this size.
+    pub async fn contradicting(&self, tree: Checkpoint) -> Option<&str> {
+        let (source, _) = self.roots_at(tree.size).await.find(|(_, root)| *root != tree.root)?;
+        Some(source.reader.address())
     }
 
     fn each(&self) -> impl Iterator<Item = Result<&Source, &LogError>> {

@@ -8,7 +8,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     error::LogError,
+    judge::Refusal,
     protocol::{
+        level,
         message::{Reply, Request},
         status::{Seat, Signed, Status},
     },
@@ -20,6 +22,15 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How long an address has to answer before its seat is looked for elsewhere.
 const SEARCH: Duration = Duration::from_secs(2);
+
+/// Where the replicas are, as [`Reader::follow_moves`] has found.
+pub struct Located {
+    /// The address of each seat.
+    pub seats: Vec<String>,
+    /// The addresses at which a revoked replica has answered. Hosts that a restore has left behind may be a quorum,
+    /// and know nothing of their revocation. So a caller that goes by the first quorum to answer must leave these out.
+    pub revoked: Vec<String>,
+}
 
 /// Reads what one replica knows to be committed, leader or not. It needs no credentials.
 ///
@@ -35,8 +46,8 @@ impl Reader {
         Self { address: address.into(), remote: Remote::new(anonymous(root), vec![address.into()]) }
     }
 
-    /// The address of each seat: the one among `addresses` at which it answers, or else where a replica says it is now.
-    pub async fn follow_moves(addresses: Vec<String>, root: RootKey) -> Vec<String> {
+    /// Finds each seat: at the one among `addresses` at which it answers, or else where a replica says it is now.
+    pub async fn follow_moves(addresses: &[String], root: RootKey) -> Located {
         let ask = async |address: &String| {
             let reader = Self::new(address, root);
             let answer = async { Some((reader.status().await.ok()?, reader.certificate().await.ok()?)) };
@@ -48,14 +59,17 @@ impl Reader {
             revoked.learn(&status.revocations, status.size);
         }
         // A revoked replica may claim any term, and any seats.
-        let heard = |answer: Option<(Status, Certificate)>| {
-            answer.filter(|(_, replica)| !revoked.contains(replica.key())).map(|(status, _)| status)
-        };
-        let statuses = Vec::from_iter(answers.into_iter().map(heard));
+        let (mut statuses, mut shut) = (Vec::new(), Vec::new());
+        for (address, mut answer) in addresses.iter().zip(answers) {
+            if answer.take_if(|(_, replica)| revoked.contains(replica.key())).is_some() {
+                shut.push(address.clone());
+            }
+            statuses.push(answer.map(|(status, _)| status));
+        }
         let Some(guide) =
             statuses.iter().flatten().max_by_key(|status| (status.state.is_current(), status.term))
         else {
-            return addresses;
+            return Located { seats: addresses.to_vec(), revoked: shut };
         };
         let locate = |(number, seat): (usize, &Seat)| {
             let is_there =
@@ -63,10 +77,10 @@ impl Reader {
             let answered = statuses.iter().position(is_there).map(|place| &addresses[place]);
             // Another seat may have taken the address that the list has for this one.
             let is_silent = statuses.get(number).is_some_and(Option::is_none);
-            let listed = addresses.get(number).filter(|_| is_silent && !seat.alive);
+            let listed = addresses.get(number).filter(|it| is_silent && !seat.alive && !shut.contains(it));
             answered.or(listed).unwrap_or(&seat.address).clone()
         };
-        guide.members.iter().enumerate().map(locate).collect()
+        Located { seats: guide.members.iter().enumerate().map(locate).collect(), revoked: shut }
     }
 
     /// A replica among `addresses` that has every entry with a receipt, and the size of its log. A quorum signed each
@@ -154,7 +168,11 @@ impl Reader {
 
     /// The attestations of the notary called `name`, with their indexes, for the sessions from `first` on that were
     /// admitted before `end_ms`. They come on this replica's word, some at a time, with the session to go on from.
+    /// A replica of release 0.3.0 may leave some out, and isn't asked.
     pub async fn attested(&self, name: &str, first: SessionId, end_ms: u64) -> Result<Listing, LogError> {
+        if self.status().await?.level < level::WHOLE_LISTS {
+            return Err(Refusal::Outdated.into());
+        }
         let request = Request::Attested { notary: name.into(), first, end_ms };
         match self.ask(request).await? {
             Reply::Attested(listing) => Ok(listing),

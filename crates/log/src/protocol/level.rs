@@ -7,6 +7,8 @@
 pub(crate) const OLDEST: u8 = 2;
 /// From this level on, replicas tell each other which process stands for each Raft id.
 pub(crate) const STARTS: u8 = 4;
+/// From this level on, a list of a notary's attestations skips no segment.
+pub(crate) const WHOLE_LISTS: u8 = 4;
 /// This release's level.
 pub(crate) const CURRENT: u8 = 4;
 

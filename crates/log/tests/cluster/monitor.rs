@@ -6,7 +6,10 @@ use futures::future::join_all;
 use signed_note::{Note, StandardVerifier, Verifier, VerifierList};
 use tlog_tiles::{Checkpoint, Tile, TileHashReader, TileReader, check_record, prove_record, record_hash};
 
-use crate::harness::{Cluster, deadline, until};
+use crate::{
+    harness::{Cluster, deadline, until},
+    restore::{backed_up_log, restore},
+};
 
 struct Monitor<'a>(&'a Cluster, usize);
 
@@ -146,6 +149,20 @@ async fn the_audit_finds_two_histories() {
         matches!(&audit, Err(AuditError::Violation(why)) if why.starts_with("entry 1 differs")),
         "{audit:?}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_audit_after_a_restore_says_that_history_has_changed_and_blames_no_entry() {
+    let (mut cluster, _) = backed_up_log(1).await;
+    let (state, root) = (cluster.path("audit"), cluster.root.key());
+    cluster.notary().await.issue(1).await;
+    audit_from(&state, &cluster.addresses, root, |_, _| ()).await.unwrap();
+    restore(&mut cluster, 0, 0..1).await;
+    // Its key takes the place of one that the audit remembers.
+    let issued = cluster.notary().await.issue(3).await;
+    cluster.verify(&issued).await;
+    let why = audit_from(&state, &cluster.addresses, root, |_, _| ()).await.unwrap_err().to_string();
+    assert!(why.starts_with("history has changed"), "{why}");
 }
 
 /// The second history is read for a while, and then lost, before the audit has compared any hash.

@@ -4,7 +4,7 @@ use std::{fs, time::Duration};
 
 use blindnotary_log::{Reader, ReplicaError, State};
 use blindnotary_net::{read_frame, tls::Clients, write_frame};
-use blindnotary_trust::{Entry, Revocation, Role, Scope};
+use blindnotary_trust::{Entry, Revocation, Role, Scope, SessionId};
 use futures::future::join_all;
 use testbed::{Call, link::Direction};
 use tokio::{sync::mpsc, task::JoinSet};
@@ -62,7 +62,8 @@ async fn an_unsigned_revocation_never_reaches_a_disk() {
     }
 }
 
-/// Listens with the key of a stopped seat, and gives `reply` to every request. Tells each seat whose greeting it answers.
+/// Listens with the key of a stopped seat, and gives `reply` to every request of a replica or a reader. It hangs up on
+/// notaries, which may still take that seat for the leader. Tells each seat whose greeting it answers.
 pub fn stand_in(
     cluster: &Cluster,
     seat: usize,
@@ -79,12 +80,15 @@ pub fn stand_in(
             let (acceptor, greeted) = (acceptor.clone(), greeted.clone());
             connections.spawn(async move {
                 let (mut stream, caller) = acceptor.accept(socket).await.ok()?;
-                let seat = caller?.seat()?;
+                let seat = match caller {
+                    Some(caller) => Some(caller.seat()?),
+                    None => None,
+                };
                 while let Some(frame) = read_frame(&mut stream, usize::MAX).await.ok()? {
                     let ((_, number), request) = postcard::take_from_bytes::<(u8, u64)>(&frame).ok()?;
                     let reply = blindnotary_trust::canonical::encode(&(1u8, number, reply));
                     write_frame(&mut stream, &reply).await.ok()?;
-                    (request == [8, 0]).then(|| greeted.send(seat));
+                    seat.filter(|_| request == [8, 0]).map(|seat| greeted.send(seat));
                 }
                 Some(())
             });
@@ -107,6 +111,17 @@ async fn a_peers_word_that_a_replica_is_revoked_ends_nothing() {
         greetings[usize::from(seat.unwrap())] += 1;
     }
     cluster.verify(&notary.issue(1).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_whose_release_skips_segments_is_not_asked_for_a_list() {
+    let cluster = Cluster::enroll(1).await;
+    // A leader's status, with level 3.
+    let (leader, none) = (4u8, 0u8);
+    let more = Some((3u8, leader, 0u64, none, false));
+    let _stand_in = stand_in(&cluster, 0, (2u8, "replica-0", 0u8, leader, [0u64; 3], none, none, more));
+    let list = cluster.reader(0).attested("notary", SessionId::earliest(0), u64::MAX).await;
+    assert_eq!(list, Err(blindnotary_log::Refusal::Outdated.into()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -11,7 +11,7 @@ use std::{
 };
 
 use blindnotary_client::Config;
-use blindnotary_log::{AuditError, LogClient, LogError, Reader};
+use blindnotary_log::{AuditError, Located, LogClient, LogError, Reader};
 use blindnotary_trust::{Entry, RootKey, SessionId, Trust};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
@@ -115,18 +115,18 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             crate::block_on(async { dump(open_reader(&config, replica, output).await?, from, output).await })
         }
         Command::Audit { config, replica, state } => crate::block_on(async {
-            let (root, replicas) = locate_now(&config, replica).await?;
+            let (root, Located { seats, .. }) = locate_now(&config, replica).await?;
             let state = state.map_or_else(|| usual_audit_state(root), Ok)?;
-            audit(root, &replicas, &state, output).await
+            audit(root, &seats, &state, output).await
         }),
         Command::Keys { config, replica } => crate::block_on(async {
-            let (root, replicas) = locate_now(&config, replica).await?;
-            keys(root, &replicas, output).await
+            let (root, Located { seats, .. }) = locate_now(&config, replica).await?;
+            keys(root, &seats, output).await
         }),
-        Command::Check { proof, config } => {
-            let (root, replicas) = locate(&config, Vec::new())?;
-            crate::block_on(check::run(&proof, root, &replicas, output))
-        }
+        Command::Check { proof, config } => crate::block_on(async {
+            let (root, replicas) = locate_unrevoked(&config).await?;
+            check::run(&proof, root, &replicas, output).await
+        }),
         Command::List { config, notary, since, until, replica } => {
             let period_ms = since.unwrap_or(0)..until.unwrap_or(u64::MAX);
             if period_ms.is_empty() {
@@ -136,12 +136,10 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
                 list(&open_reader(&config, replica, output).await?.0, &notary, period_ms, output).await
             })
         }
-        Command::SafeToStop { config, seat } => {
-            let (root, replicas) = locate(&config, Vec::new())?;
-            crate::block_on(async {
-                operate::safe_to_stop(&LogClient::anonymous(&replicas, root), seat, output).await
-            })
-        }
+        Command::SafeToStop { config, seat } => crate::block_on(async {
+            let (root, replicas) = locate_unrevoked(&config).await?;
+            operate::safe_to_stop(&LogClient::anonymous(&replicas, root), seat, output).await
+        }),
         Command::ResetTime { fleet } => {
             crate::block_on(async { operate::reset_time(&fleet.open()?.log, output).await })
         }
@@ -161,10 +159,21 @@ fn locate(path: &Path, chosen: Vec<String>) -> Result<(RootKey, Vec<String>), Fa
 }
 
 /// Like [`locate`], for a command that reads each replica itself. The file may be from before a seat moved.
-async fn locate_now(path: &Path, chosen: Vec<String>) -> Result<(RootKey, Vec<String>), Failure> {
+async fn locate_now(path: &Path, chosen: Vec<String>) -> Result<(RootKey, Located), Failure> {
     let is_chosen = !chosen.is_empty();
     let (root, replicas) = locate(path, chosen)?;
-    Ok((root, if is_chosen { replicas } else { Reader::follow_moves(replicas, root).await }))
+    if is_chosen {
+        return Ok((root, Located { seats: replicas, revoked: Vec::new() }));
+    }
+    Ok((root, Reader::follow_moves(&replicas, root).await))
+}
+
+/// The root key, and the file's addresses without those of revoked replicas, for a client that finds the leader.
+async fn locate_unrevoked(path: &Path) -> Result<(RootKey, Vec<String>), Failure> {
+    let (root, mut replicas) = locate(path, Vec::new())?;
+    let Located { revoked, .. } = Reader::follow_moves(&replicas, root).await;
+    replicas.retain(|address| !revoked.contains(address));
+    Ok((root, replicas))
 }
 
 /// The `chosen` replica or else one that is up to date, and the size of its log.
@@ -173,9 +182,10 @@ async fn open_reader(
     chosen: Option<String>,
     output: &Output,
 ) -> Result<(Reader, u64), Failure> {
-    let (root, replicas) = locate_now(config, chosen.iter().cloned().collect()).await?;
+    let (root, Located { mut seats, revoked }) = locate_now(config, chosen.iter().cloned().collect()).await?;
     let Some(address) = chosen else {
-        return Reader::up_to_date(&replicas, root).await.map_err(|error| {
+        seats.retain(|address| !revoked.contains(address));
+        return Reader::up_to_date(&seats, root).await.map_err(|error| {
             Failure::log_unavailable(format_args!(
                 "{error}; to read one as it stands, name it with --replica"
             ))
