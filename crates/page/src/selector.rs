@@ -119,10 +119,12 @@ impl Selector {
 
     /// The indices by which it takes items of JSON's arrays. A negative one counts from the end.
     pub fn indices(&self) -> impl Iterator<Item = i64> {
-        self.steps().filter_map(|step| match step {
-            Step::Index(index) | Step::NameOrIndex(_, index) => Some(*index),
-            _ => None,
-        })
+        self.steps().filter_map(Step::index)
+    }
+
+    /// Those of its indices that take a cell of each row, after a wildcard or a filter, or that are its last step.
+    pub fn columns(&self) -> impl Iterator<Item = i64> {
+        self.steps().skip_while(|step| step.is_single()).chain(self.steps().last()).filter_map(Step::index)
     }
 
     /// The place of the rows of its last wildcard or filter, as in `/accounts/*`, within the JSON text that has them.

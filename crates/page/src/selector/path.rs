@@ -48,6 +48,11 @@ pub(crate) enum Constant {
 }
 
 impl Step {
+    /// The index by which it takes an item of an array.
+    pub(super) fn index(&self) -> Option<i64> {
+        if let Self::Index(index) | Self::NameOrIndex(_, index) = self { Some(*index) } else { None }
+    }
+
     /// Whether it finds one value at most.
     pub fn is_single(&self) -> bool {
         !matches!(self, Self::Each(_))

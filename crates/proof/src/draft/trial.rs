@@ -215,7 +215,8 @@ fn undecided(request: &Request, (response, stream): Page, reader: &mut Reader) -
         survey.unrecorded.extend(headers::unrecorded(request, &lists, response, stream));
         Ok(survey)
     });
-    Ok(proposals(&surveys.collect::<Result<Vec<_>>>()?))
+    let columns = Vec::from_iter(request.fields().iter().flat_map(|field| field.selector.columns()));
+    Ok(proposals(&surveys.collect::<Result<Vec<_>>>()?, &columns))
 }
 
 /// Makes the checks of the fields that a prover and a verifier would.

@@ -28,14 +28,14 @@ pub struct Proposal {
     pub decision: Value,
 }
 
-/// What to put before the author of a template of version 2.
-pub(crate) fn proposals(surveys: &[Survey]) -> Vec<Proposal> {
+/// What to put before the author of a template of version 2, whose fields take these `columns` by their indices.
+pub(crate) fn proposals(surveys: &[Survey], columns: &[i64]) -> Vec<Proposal> {
     let mut proposals: Vec<Proposal> = Vec::new();
     for (survey, neighbour) in
         surveys.iter().flat_map(|survey| survey.unrecorded.iter().map(move |it| (survey, it)))
     {
         let is_opened = neighbour.is_beside_list && neighbour.values.iter().all(|it| it.len() <= MAX_OPENED);
-        let leaves = if is_opened { leaves(neighbour) } else { Vec::new() };
+        let leaves = if is_opened { leaves(neighbour, columns) } else { Vec::new() };
         let mut spelled = Vec::from_iter(leaves.into_iter().map(|(place, value)| (place, value.to_string())));
         if spelled.is_empty() {
             let values = neighbour
@@ -112,8 +112,9 @@ fn names_success(key: &str) -> bool {
     ["success", "ok", "complete", "last", "lastpage", "authenticated"].contains(&key.trim_start_matches("is"))
 }
 
-/// The scalars and empty containers in a neighbour, with their places. A long list counts as one.
-fn leaves(neighbour: &Unrecorded) -> Vec<(String, Value)> {
+/// The scalars and empty containers in a neighbour, with their places. A long list counts as one. A short one may
+/// name the `columns`, and a `*` holds no order, so its items at those indices also have places of their own.
+fn leaves(neighbour: &Unrecorded, columns: &[i64]) -> Vec<(String, Value)> {
     let parsed = neighbour.values.iter().filter_map(|value| serde_json::from_str(value).ok());
     let mut waiting = Vec::from_iter(parsed.map(|value: Value| (neighbour.place.clone(), value)));
     let mut leaves = Vec::new();
@@ -123,7 +124,13 @@ fn leaves(neighbour: &Unrecorded) -> Vec<(String, Value)> {
                 waiting.extend(members.into_iter().map(|(key, value)| (member_place(&place, &key), value)));
             }
             Value::Array(items) if (1..=MAX_ITEMS).contains(&items.len()) => {
-                waiting.extend(items.into_iter().map(|item| (format!("{place}/*"), item)));
+                let len = items.len() as i64;
+                for (index, item) in (0..).zip(items) {
+                    if columns.contains(&index) || columns.contains(&(index - len)) {
+                        waiting.push((format!("{place}/{index}"), item.clone()));
+                    }
+                    waiting.push((format!("{place}/*"), item));
+                }
             }
             leaf => leaves.push((place, leaf)),
         }

@@ -290,6 +290,35 @@ pub(super) fn proposed(loan: Loan) -> Value {
 }
 
 #[test]
+fn a_column_that_is_taken_by_its_position_is_asked_about_in_that_position() {
+    for (select, column, cell, place) in [
+        ("$.rows[*][1]", "@", "@", "/columns/1"),
+        ("$.rows[*][-2]", "@", "@", "/columns/1"),
+        ("$.rows[*][1].v", r#"{"name":@}"#, r#"{"v":@}"#, "/columns/1/name"),
+    ] {
+        let of = |names: [&str; 3], cells: [u32; 3]| {
+            let columns = names.map(|name| column.replace('@', &format!("{name:?}"))).join(",");
+            let cells = cells.map(|amount| cell.replace('@', &amount.to_string())).join(",");
+            format!(r#"{{"columns":[{columns}],"rows":[[{cells}]]}}"#)
+        };
+        let (own, moved) = (of(["no", "owed", "paid"], [1, 5, 9]), of(["no", "paid", "owed"], [1, 5, 50000]));
+        let fields = json!({"a": {"select": select, "sum": true, "at_most": "900"}});
+        let mut neighbours = proposed(fetched(2, &fields, &json!({}), &own));
+        for (asked, decision) in neighbours.as_object_mut().unwrap() {
+            *decision = match asked {
+                _ if asked == place => json!(["owed"]),
+                _ if asked.starts_with("/columns/*") => json!(["no", "owed", "paid"]),
+                _ => json!("any"),
+            };
+        }
+        judge(fields, neighbours, &[&own], &[(&moved, place)]);
+    }
+    let wrapped = json!({"a": {"select": "$[0].loans[*]", "sum": true, "at_most": "900"}});
+    let asked = proposed(fetched(2, &wrapped, &json!({}), r#"[{"tags":["a"],"loans":[5]}]"#));
+    assert_eq!(asked, json!({"/*/tags/*": "?"}));
+}
+
+#[test]
 fn a_row_that_no_field_means_needs_the_authors_word() {
     let row = |name, value| format!(r#"{{"name":"{name}","value":"{value}"}}"#);
     let [balance, dollars, pesos, debit] =
