@@ -223,6 +223,14 @@ fn answer(template: &Template, field: &Field, matches: &[Match], reader: &mut Re
             if field.form == Some(TextForm::Name) && values.iter().any(Value::is_literal) {
                 return Err(Kind::Selector.error("it is null or a flag, and so no name").because("form"));
             }
+            // So would these, in a draft, which declares no form.
+            let is_nothing = |it: &Value| it.text.trim().is_empty() || (it.is_literal() && it.text == "null");
+            let needs_value = field.form.is_none() && field.members.is_empty() && !field.may_be_absent();
+            if template.is_strict() && needs_value && values.iter().any(is_nothing) {
+                let problem = "it is null or blank, as after a failed lookup. If a customer's page may have that, the \
+                               template must say \"optional\": true or \"form\": \"text\"";
+                return Err(Kind::Selector.error(problem).because("form"));
+            }
             Ok(Answer::Shown(values.into_iter().map(|value| value.text).collect()))
         }
         Test::Equals(expected) => {

@@ -449,6 +449,25 @@ fn a_null_or_a_flag_is_no_name() {
 }
 
 #[test]
+fn a_required_field_without_a_form_has_a_value() {
+    let loan = |field: Value, value: &str| {
+        let request = json!({"url": "https://harbor.test/", "fields": {"a": field}});
+        let mut loan = Loan::new(json!({"version": 2, "requests": [request]}));
+        loan.fetch(get("/", "", &format!(r#"{{"u":{{"a":{value}}}}}"#)));
+        loan
+    };
+    for nothing in ["null", r#""""#, r#"" ""#] {
+        refused(loan(json!({"select": "/u/a"}), nothing).prove(), Kind::Selector, "null or blank");
+        refused(loan(json!({"select": "/u/a"}), nothing).lie(), Kind::Selector, "null or blank");
+        loan(json!({"select": "/u/a", "form": "text"}), nothing).prove().unwrap();
+        loan(json!({"select": "/u/a", "optional": true}), nothing).prove().unwrap();
+    }
+    for value in [r#""null""#, "false", "0", r#""€""#] {
+        loan(json!({"select": "/u/a"}), value).prove().unwrap();
+    }
+}
+
+#[test]
 fn a_declared_form_needs_a_letter_or_a_digit() {
     let loan = |field: Value, text: &str| {
         let fields = json!({"b": {"select": "/b"}, "a": field});
