@@ -45,6 +45,9 @@ const prover = {
    */
   guardSockets: (fleetSites: string[], readable: string[]) => {
     globalThis.WebSocket = class extends WebSocket {
+      /** The messages that wait for a count. A relay isn't expected to answer what hasn't left. */
+      #held = 0;
+
       constructor(address: string | URL) {
         const site = siteOf(new URL(address).hostname);
         if (readable.includes(patternOf(site))) throw new Error(`no notary or relay may be on a bank's site, ${site}`);
@@ -52,8 +55,16 @@ const prover = {
         super(address);
       }
 
+      override get bufferedAmount(): number {
+        return super.bufferedAmount + this.#held;
+      }
+
       override send(data: Parameters<WebSocket["send"]>[0]): void {
-        void stored.then(() => this.readyState === WebSocket.OPEN && super.send(data));
+        this.#held++;
+        void stored.then(() => {
+          this.#held--;
+          if (this.readyState === WebSocket.OPEN) super.send(data);
+        });
       }
 
       override close(): void {

@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { verify } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
-import { BRANDS, Browser, byName, close, control, press, see, textsOf } from "./browser.js";
+import { BRANDS, Browser, close, control, press, see, textsOf } from "./browser.js";
 import { begin, FLOW, LOAN, Market, REVIEW, useBrowser } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 import { holdWrites, store, stored } from "./storage.js";
@@ -76,11 +76,6 @@ async function watchHandshakes(flow: Page) {
   return { history, reaches: (text: string) => until(`the counts ${text}`, async () => (await history()) === text) };
 }
 
-/** For a test that counts sessions. With a second notary, a busy machine would add a spare, or a failover. */
-function atOneNotary(): object {
-  return { notaries: [byName(market.notaries[0]!.url)] };
-}
-
 for (const brand of BRANDS) {
   describe(brand, () => {
     let browser: Browser;
@@ -100,7 +95,7 @@ for (const brand of BRANDS) {
 
     test("the handshake is done when a login is submitted, and its connection carries the request", async () => {
       const admit = serveBank();
-      const { flow, bank, counts } = await apply(atOneNotary());
+      const { flow, bank, counts } = await apply(market.atOneNotary);
       await post(bank, "/login");
       await counts.reaches("10");
       const { requests } = market.relay;
@@ -112,7 +107,7 @@ for (const brand of BRANDS) {
 
     test("a page that submits without end wastes three sessions", async () => {
       const admit = serveBank();
-      const { flow, bank, counts } = await apply(atOneNotary());
+      const { flow, bank, counts } = await apply(market.atOneNotary);
       await see(bank, "Welcome");
       await bank.evaluate(`void setInterval(() => fetch("/login", { method: "POST" }), 100)`);
       for (const history of ["10", "1010", "101010"]) {
@@ -170,7 +165,7 @@ for (const brand of BRANDS) {
         // On a busy machine a notary may fall silent in a handshake, which uses up a session that the bank never sees.
         // So no login may pass the limit, and one of three must reach it.
         for (let logins = 1; ; logins++) {
-          const lost = await lossesAfterNewAsk(left === 2, notaries === 1 ? atOneNotary() : {});
+          const lost = await lossesAfterNewAsk(left === 2, notaries === 1 ? market.atOneNotary : {});
           assert.ok(lost <= left, `${lost}`);
           if (lost === left || notaries === 2) return;
           assert.ok(logins < 3, `${lost}`);
@@ -241,6 +236,21 @@ for (const brand of BRANDS) {
       admit();
       await post(bank, "/login");
       await see(flow, REVIEW);
+    });
+
+    test("a count that is slow to store isn't taken for a silent relay", async () => {
+      const admit = serveBank();
+      const { flow, bank } = await apply(market.atOneNotary);
+      // Storing a count includes setting its alarm. The first takes longer than a relay may be silent.
+      await flow.evaluate(`{
+        const { create } = chrome.alarms;
+        chrome.alarms.create = () => new Promise((resolve) => ((chrome.alarms.create = create), setTimeout(resolve, 3000)));
+      }`);
+      admit();
+      await see(bank, "Welcome");
+      // A GET starts no early handshake, so the count comes before the first bytes for the bank.
+      await bank.evaluate(`fetch("/login").then(() => {})`);
+      assert.match(await see(flow, /Share this with|Try again/), /Share this with/);
     });
 
     test("an early handshake's loss isn't paid off by another cookie, nor by a content script", async () => {

@@ -93,6 +93,10 @@ abstract class Wired extends Socket {
     if (this.#socket.readyState === this.#socket.OPEN) this.#socket.send(message.slice());
   }
 
+  protected get hasSentAll(): boolean {
+    return this.#socket.bufferedAmount === 0;
+  }
+
   get isOpen(): boolean {
     return this.#socket.onclose !== null;
   }
@@ -164,6 +168,8 @@ class Relayed extends Wired {
   /** The relay's answer to the opening. It is "alive" from one that sends heartbeats once it has been sent bytes. */
   #answer: string | undefined;
   #hasWritten = false;
+  /** Whether the first bytes have left. The extension holds them back while it stores a count. */
+  #hasSent = false;
   #isIrreplaceable = false;
   #messages = 0;
   #silentMs = 0;
@@ -192,7 +198,8 @@ class Relayed extends Wired {
 
   protected override tick(): void {
     super.tick();
-    if (this.#answer !== "alive" || !this.#hasWritten) return;
+    this.#hasSent ||= this.#hasWritten && this.hasSentAll;
+    if (this.#answer !== "alive" || !this.#hasSent) return;
     this.#silentMs += TICK_MS;
     if (this.link.isClear && !this.#isIrreplaceable) this.#silentOnClearLinkMs += TICK_MS;
     if (this.#silentMs >= LAST_SILENCE_MS || this.#silentOnClearLinkMs >= SILENCE_MS) this.fail(HUNG);
