@@ -19,4 +19,4 @@ where today it is a `TypeError`.
 as in `expected.crl.append(...)`, must pass a whole list: that loop would check nothing on the day when it adds nothing.
 
 **Tests.** The empty lists in `web/package/test/package.test.ts` and `bindings/kotlin/PackageTest.kt`, and
-`test_a_list_that_is_empty_or_none_switches_no_check_off` in Python.
+`test_a_list_that_is_empty_or_none_switches_no_check_off` in Python. With the fix undone, the Python and Kotlin tests were both seen to fail.
