@@ -2,11 +2,12 @@
 
 use std::{
     fs,
-    net::{Ipv4Addr, SocketAddr, TcpListener},
+    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
+    ops::Range,
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicI64, AtomicU16, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
     },
     thread,
     time::Duration,
@@ -15,6 +16,7 @@ use std::{
 use blindnotary_log::{LogClient, LogError, Reader, Replica, ReplicaConfig, ReplicaError, State, WallClock};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Attestation, Entry, Role, Root, SecretKey, SessionId, SigningKey};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 use testbed::{Call, Route, copy_folder, link::Direction};
 use tokio::{
@@ -44,13 +46,23 @@ pub async fn until<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> 
     }
 }
 
-/// Below the range that the kernel hands out, so that nobody takes the port while its replica is down.
+/// An address that nobody takes while its replica is down. It lies below the range that the kernel hands out, in a
+/// block whose first UDP port this process holds. Other test runs and `blindnotary cluster up` keep out of such a block.
 pub fn free_address() -> SocketAddr {
-    static NEXT: AtomicU16 = AtomicU16::new(0);
-    let first = (std::process::id() % 200) as u16 * 100;
-    let candidates = std::iter::repeat_with(|| 10_000 + (first + NEXT.fetch_add(1, Relaxed)) % 20_000);
-    let mut addresses = candidates.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-    addresses.find(|address| TcpListener::bind(address).is_ok()).unwrap()
+    const BLOCK: u16 = 32;
+    /// The ports that are left in the latest block, and the hold on each block.
+    static BLOCKS: Mutex<(Range<u16>, Vec<UdpSocket>)> = Mutex::new((0..0, Vec::new()));
+    let local = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+    let (ports, holds) = &mut *BLOCKS.lock();
+    loop {
+        if let Some(free) = ports.map(local).find(|address| TcpListener::bind(address).is_ok()) {
+            return free;
+        }
+        let hold = |first| Some((first, UdpSocket::bind(local(first)).ok()?));
+        let (first, hold) = (10_240..32_768).step_by(BLOCK.into()).find_map(hold).expect("a block is free");
+        holds.push(hold);
+        *ports = first..first + BLOCK;
+    }
 }
 
 /// One replica's thread. Dropping this is a crash.
