@@ -10,6 +10,7 @@ extension, or by pausing one notary for 0.9 s. Random pauses of up to 0.6 s alon
 | "three presses and a login", "a double click" | That the extension's tab had closed once the page had its decision | Waits for it to close | The first |
 | "the permission is explained first" | That the tab and the access were gone once the page had its answer | Waits for the access to end, and then asks again | Yes |
 | "a value from the bank's response" | That the browser had a cookie once the bank had the request | Waits for the page | No |
+| Two tests that keep an early handshake open | That the bank's hello came within a second of the notaries falling silent. Later, the session ends before it is counted | The notaries hear nothing, and keep sending heartbeats | The first, once by chance, and with the hello 1.5 s late |
 | Each press on a review | That no failover replaces the preview, which voids the press | Waits for the finished proof. A test in `ready.test.ts` still presses before it | No |
 | Tests that count sessions, attempts or steps | That neither of two notaries lags by three heartbeats | One notary, and the same counts | Three of the package's, and all in `modes.test.ts` |
 | Tests with a second bank | That a port stayed free after it was released | The bank picks its port | No |
@@ -17,7 +18,8 @@ extension, or by pausing one notary for 0.9 s. Random pauses of up to 0.6 s alon
 | Each press that closes its tab | That Firefox's driver reports the tab as closed. It never does for an extension's | Asks the tab | No |
 | Each launch and navigation | That it takes under 30 s, the driver's default | The same limit as every other wait | No |
 
-**Wrong guess.** Our first reset waited until the driver listed one tab, which in Firefox is never.
+**Wrong guesses.** Our first reset waited until the driver listed one tab, which in Firefox is never. For the early handshake we first suspected a cookie
+that outlived the reset, but 280 tries left none. The chance failure kept no record of its cause, so the late hello is only the one way that we found.
 
 **What is left.** A lone notary that is silent for over a second still costs a session, and would fail a test that counts them.
 

@@ -8,11 +8,12 @@ import { listen } from "./stage.js";
 /**
  * - `down`: drops every connection.
  * - `hung`: takes connections, and carries nothing.
+ * - `deaf`: carries nothing from the client, and all that comes for it.
  * - `freezing`: hangs from the moment that a relay's client first sends bytes for the server.
  * - `slow`: carries 2 Mbit/s towards the client, on each connection.
  * - `newer`: the relay behind it reads another version in the client's first message.
  */
-export type Mode = "open" | "down" | "hung" | "freezing" | "slow" | "newer";
+export type Mode = "open" | "down" | "hung" | "deaf" | "freezing" | "slow" | "newer";
 
 const SLOW_BYTES_PER_MS = 250;
 /** Only a session's set-up downloads this much. */
@@ -99,7 +100,7 @@ export class Gate {
         else if (this.allowance < 0) this.mode = "hung";
         if (from === far && downloaded < SET_UP_BYTES && (downloaded += bytes.length) >= SET_UP_BYTES) this.setUps++;
         if (from === far && this.mode === "slow") trickling = trickle(bytes, far, near);
-        else if (this.mode !== "hung") to.write(bytes);
+        else if (this.mode !== "hung" && !(from === near && this.mode === "deaf")) to.write(bytes);
       });
     }
   }

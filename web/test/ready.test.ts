@@ -58,6 +58,11 @@ async function post(bank: Page, path: string): Promise<void> {
   await bank.evaluate(`fetch("${path}", { method: "POST" }).then(() => {})`);
 }
 
+/** Keeps the next handshake from ending. A notary that fell silent could be given up before the bank's hello came. */
+function holdHandshake(): void {
+  market.relay.onRequest = () => market.notaries.forEach((gate) => (gate.mode = "deaf"));
+}
+
 function setUps(): number {
   return market.notaries.reduce((sum, gate) => sum + gate.setUps, 0);
 }
@@ -131,7 +136,7 @@ for (const brand of BRANDS) {
         response.socket?.end();
       });
       const first = await apply();
-      if (isOpen) market.relay.onRequest = () => market.notaries.forEach((gate) => (gate.mode = "hung"));
+      if (isOpen) holdHandshake();
       await post(first.bank, "/login");
       await first.counts.reaches(isOpen ? "1" : "10");
       await close(first.bank);
@@ -256,7 +261,7 @@ for (const brand of BRANDS) {
     test("an early handshake's loss isn't paid off by another cookie, nor by a content script", async () => {
       const admit = serveBank();
       const first = await apply();
-      market.relay.onRequest = () => market.notaries.forEach((gate) => (gate.mode = "hung"));
+      holdHandshake();
       await post(first.bank, "/login");
       await first.counts.reaches("1");
       await first.flow.evaluate(() => chrome.storage.local.clear());
