@@ -7,7 +7,10 @@
 **Cause.** A login's count of lost sessions is stored before each session, under 32 bits of a hash of each of its values. That is enough to single out one of a billion
 guesses. The row is deleted afterwards, but stays in the database's log.
 
-**Fix.** For a value under 22 characters, or a name and password in Base64, the key is made of its place and 4 bits of its hash. Counts that 0.3.0 stored are still read.
+**Fix.** For a value under 22 characters, or a name and password in Base64, the key has only 4 bits of its hash. Counts that 0.3.0 stored are still read.
+
+**What our first fix got wrong.** It put the value's host and name into the key too. A model that tested it lost a PIN's one session twice, through two templates
+for two of the bank's hosts. The test now asks again in another header, and was seen to fail with that key.
 
 **What we rejected.**
 
@@ -22,4 +25,4 @@ guesses. The row is deleted afterwards, but stays in the database's log.
 **Test.** "the count of a PIN is kept, and can't confirm a guess" and its twin for Base64, in `web/test/hostile.test.ts`. Both were seen to fail before the fix.
 The one for a PIN's hash is expected to fail.
 
-**Cost.** The files still rule out 15 guesses in 16. Once in 16 times, a new short value gets the count of an old one in the same place.
+**Cost.** The files still rule out 15 guesses in 16. Once in 16 times, a new short value gets the count of an old one that has lost a session that day, even at another bank.

@@ -8,7 +8,7 @@ import { storedCount, unclaimedCount } from "./budget.js";
 import { askForAccess, builtInAccess, hasAccess, holdAccess, patternOf, sitesOf } from "./access.js";
 import { type Asker, meetAsker } from "./asker.js";
 import { Bank } from "./bank.js";
-import { objection, placedCredentials, placesOfLogin } from "./rules.js";
+import { credentials, objection, placesOfLogin } from "./rules.js";
 import { awaitLogin, currentLogin, type Login, type Rehearsal, rehearse } from "./login.js";
 import { loadMarketplace } from "./marketplace.js";
 import { type Message, send } from "./messages.js";
@@ -119,7 +119,7 @@ async function prove(bank: Bank, login: Login, proving: Proving): Promise<Outcom
   const { pressed, tell } = screens.proving(names);
   void unlessLeft(pressed);
   void raiseSelf();
-  const { lost, store } = await storedCount(placedCredentials(bank.template, login.taken));
+  const { lost, store } = await storedCount(credentials(bank.template, login.taken));
   proving.onProgress = ({ message }) => tell(message);
   storeLoginCount = store;
   void prover.logIn({ requests: [...login.requests, ...login.cookies], sessionsLost: lost });

@@ -22,31 +22,16 @@ function holesOfLogin({ requests }: Template): (Hole & { host: string })[] {
 }
 
 /** The values that make up the login. */
-export function credentials(template: Template, taken: Taken): string[] {
-  return [...new Set(placedCredentials(template, taken).map(({ value }) => value))];
-}
-
-/** A value of the login, and where it goes. */
-export interface Credential {
-  value: string;
-  place: string;
-}
-
-export function placedCredentials(template: Template, { values }: Taken): Credential[] {
-  return holesOfLogin(template).flatMap((hole) => {
-    const value = values[hole.name];
-    return value === undefined ? [] : [{ value, place: placeOf(hole) }];
-  });
+export function credentials(template: Template, { values }: Taken): string[] {
+  return [...new Set(holesOfLogin(template).flatMap(({ name }) => values[name] ?? []))];
 }
 
 /** Where the login goes, such as a host's cookie of some name. That is known before the login is. */
 export function placesOfLogin(template: Template): string[] {
-  const places = holesOfLogin(template).map(placeOf);
+  const places = holesOfLogin(template).map(
+    ({ host, place, key }) => `${host} ${place} ${place === "header" ? key?.toLowerCase() : key}`,
+  );
   return places.length > 0 ? places : template.requests.map(({ host }) => host);
-}
-
-function placeOf({ host, place, key }: Hole & { host: string }): string {
-  return `${host} ${place} ${place === "header" ? key?.toLowerCase() : key}`;
 }
 
 function isOfLogin({ place, key }: Hole): boolean {

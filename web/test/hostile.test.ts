@@ -548,19 +548,20 @@ for (const brand of BRANDS) {
       if (brand !== BRANDS[0]) continue;
       test(`${isKnown ? "" : "known_issue: "}the count of ${what} is kept, and can't confirm a guess`, async () => {
         let lost = 0;
-        const header = `X-Auth-${name}`;
-        const ask = async (pin: string, notarized?: Market["answer"]) => {
+        const ask = async (pin: string, notarized?: Market["answer"], header = `X-Auth-${name}`) => {
           await browser.reset();
           serveSite(`fetch("/me", { headers: { "${header}": "${secretOf(pin)}" } })`, notarized);
           const template = market.sign(onSite({ headers: { [header]: "{{login}}" } }));
           return (await begin(browser, market.origin, await market.ask(template, market.atOneNotary))).flow;
         };
-        const lose = () => ask("471108", ({ socket }) => void (lost++, socket.end()));
+        const lose = (header?: string) => ask("471108", ({ socket }) => void (lost++, socket.end()), header);
         for (let text = ""; !text.includes("afresh");) text = await see(await lose(), /isn't answering|afresh/);
         const spent = lost;
-        const flow = await lose();
-        await see(flow, "Please log in afresh");
+        // Another template may send it in another place.
+        const flow = await lose("X-Auth-Other");
+        await see(flow, /isn't answering|afresh/);
         assert.equal(lost, spent);
+        await see(flow, "Please log in afresh");
         const keys = Object.keys((await stored(flow, "lost-sessions")) as object);
         // For a known issue, this expects the wrong answer.
         assert.equal(keys.includes(String(digestOf(secretOf("471108")).readUint32BE())), !isKnown);
