@@ -11,10 +11,13 @@ So it did if `--adopt` had once run on a host by mistake, and most stamps were d
 
 **Fix.** The note's time has moved from `stamp` to a file of its own, `adoption`. A folder from before the note still lacks that time, with a stamp or without.
 
+At first that file held only the time. Another tester wrote backups of 0.3.0 over restored folders, where it survived and vouched for them, and the restore was undone.
+It now names the folder's history too.
+
 **Wrong guesses.** A first fix let an unstamped folder pass if it came from the copy that the note names. That missed the mistaken `--adopt`, and is gone.
 We also thought of deleting the note when a restore is abandoned. But it has replaced the note of the last true restore, so the host would then know no earlier folder.
 
-**Cost.** One more file, which is written at the first start and after each `--adopt`.
+**Cost.** One more file, on hosts where `--adopt` has run.
 
-**Tests,** in `crates/log/tests/cluster/histories.rs`: `a_seat_that_joined_a_restore_late_knows_its_folder_without_a_stamp`, and
-`a_mistaken_adoption_halts_nothing_when_the_stamps_are_deleted_later`.
+**Tests,** in `crates/log/tests/cluster/histories.rs`: `a_seat_that_joined_a_restore_late_knows_its_folder_without_a_stamp`,
+`earlier_folders_that_are_written_over_the_restored_ones_undo_no_restore` and `a_mistaken_adoption_halts_nothing_when_the_stamps_are_deleted_later`.

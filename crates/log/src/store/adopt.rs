@@ -93,7 +93,7 @@ async fn claim(config: &ReplicaConfig, root: RootKey, seat: u8, clock: WallClock
         folder.raft_log.extend(applied, entry).await?;
     }
     Mark::create(&path.join(MARK), folder.raft_log.last())?;
-    Stamp::of(config, seat).renew()?;
+    Stamp::of(config, seat).renew(&lineage)?;
     Flaw::forget(path)?;
     disk::sync_folder(path)?;
     Ok(Adopted { entries: head.checkpoint.size, time_ms: head.time_ms, is_cut_short, is_noted })

@@ -286,8 +286,8 @@ pub(crate) fn relabel(
     if superseded::read(path)?.is_some_and(|later| !later.outdates(&lineage)) {
         remove(&path.join(SUPERSEDED))?;
     }
-    Label::write(path, root, if renames { RaftId::fresh(id.seat()) } else { id }, lineage)?;
-    if renames { Stamp::of(config, id.seat()).renew() } else { Ok(()) }
+    Label::write(path, root, if renames { RaftId::fresh(id.seat()) } else { id }, lineage.clone())?;
+    if renames { Stamp::of(config, id.seat()).renew(&lineage) } else { Ok(()) }
 }
 
 /// Makes the folder if it isn't there. Fails with `ResourceBusy` while it is open.
@@ -376,7 +376,7 @@ pub fn create(config: &ReplicaConfig) -> Result<(), ReplicaError> {
         let log_id = LogId::new(LeaderId { term: 0, node_id: RaftId::founder(0) }, 0);
         let first = RaftEntry { log_id, payload: EntryPayload::Membership(membership) };
         let _folder = Folder::prepare(path, cluster.root, RaftId::founder(seat), Some(first), false, jobs)?;
-        Stamp::of(config, seat).renew()
+        Stamp::of(config, seat).renew(&Lineage::Founded)
     };
     found().map_err(|error| refusal(path, error))
 }

@@ -4,8 +4,9 @@
 //! the time of creation of itself and of the mark. No program that copies files can keep those. A copy of the whole
 //! disk does, and so passes for the original at the same address.
 //!
-//! The file `adoption` repeats the time in the [host's note](super::host_note), or is empty if there is none. A folder
-//! that was away when the host last adopted a copy lacks that time. It is no part of the stamp, which operators delete.
+//! If the host has a [note](super::host_note), the file `adoption` repeats its time. A folder that was away when the
+//! host last adopted a copy lacks that. The file also names the folder's lineage, so that it doesn't vouch for a backup
+//! that is written over the rest. It is no part of the stamp, which operators delete.
 
 use std::{
     fs::{self, File, Metadata},
@@ -62,7 +63,7 @@ impl Stamp {
             _ if !is_empty && self.is_replaced(lineage) => Ok(Provenance::Replaced),
             Provenance::Copied => Ok(Provenance::Copied),
             Provenance::Unknown if !is_empty => Ok(Provenance::Unknown),
-            _ => self.renew().map(|()| Provenance::Original),
+            _ => self.renew(lineage).map(|()| Provenance::Original),
         }
     }
 
@@ -78,12 +79,13 @@ impl Stamp {
 
     /// Whether the host's last `--adopt` came after the folder's own, and the folder hasn't been in use since.
     fn is_replaced(&self, lineage: &Lineage) -> bool {
-        let adopted_ms = self.adopted_ms();
-        lineage.adopted_ms(self.seat) < adopted_ms && !self.repeats(adopted_ms)
+        lineage.adopted_ms(self.seat) < self.adopted_ms() && self.missing_adoption(lineage).is_some()
     }
 
-    fn repeats(&self, adopted_ms: Option<u64>) -> bool {
-        fs::read(self.config.data_dir.join(ADOPTION)).is_ok_and(|found| found == encode(adopted_ms))
+    /// What the file `adoption` should hold, if the host has a note and the file doesn't hold that.
+    fn missing_adoption(&self, lineage: &Lineage) -> Option<Vec<u8>> {
+        let wanted = canonical::encode(&(self.adopted_ms()?, lineage));
+        (fs::read(self.config.data_dir.join(ADOPTION)).unwrap_or_default() != wanted).then_some(wanted)
     }
 
     fn adopted_ms(&self) -> Option<u64> {
@@ -91,10 +93,9 @@ impl Stamp {
     }
 
     /// Declares the folder to be the original. A crash leaves the old stamp or the new.
-    pub fn renew(&self) -> io::Result<()> {
-        let adopted_ms = self.adopted_ms();
-        if !self.repeats(adopted_ms) {
-            disk::write(&self.config.data_dir.join(ADOPTION), &encode(adopted_ms), 0o644, Existing::Replace)?;
+    pub fn renew(&self, lineage: &Lineage) -> io::Result<()> {
+        if let Some(adoption) = self.missing_adoption(lineage) {
+            disk::write(&self.config.data_dir.join(ADOPTION), &adoption, 0o644, Existing::Replace)?;
         }
         let path = self.config.data_dir.join(STAMP);
         let draft = path.with_extension("new");
@@ -111,10 +112,6 @@ impl Stamp {
         let address = &self.config.replicas[usize::from(self.seat)];
         Ok(xxh3_64(&canonical::encode(&(address, files))).to_le_bytes())
     }
-}
-
-fn encode(adopted_ms: Option<u64>) -> Vec<u8> {
-    adopted_ms.into_iter().flat_map(u64::to_le_bytes).collect()
 }
 
 fn metadata(path: &Path) -> io::Result<Metadata> {

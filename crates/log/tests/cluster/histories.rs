@@ -114,6 +114,20 @@ async fn volumes_without_a_stamp_undo_no_restore() {
     cluster.verify(&issued).await;
 }
 
+/// Release 0.3.0 wrote neither `stamp` nor `adoption`, so those of the restored folders stay.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn earlier_folders_that_are_written_over_the_restored_ones_undo_no_restore() {
+    let (mut cluster, _) = restored_without(5).await;
+    power_cut(&mut cluster, |cluster| {
+        mount(cluster, 5, "restored", Some("lost"));
+        for folder in cluster.nodes.iter().map(|node| &node.config.data_dir) {
+            fs::copy(folder.with_extension("restored").join("adoption"), folder.join("adoption")).unwrap();
+        }
+        delete_stamps(cluster);
+    });
+    assert_waits(&cluster).await;
+}
+
 fn delete_stamps(cluster: &mut Cluster) {
     cluster.nodes.iter().for_each(|node| fs::remove_file(node.config.data_dir.join("stamp")).unwrap());
 }
