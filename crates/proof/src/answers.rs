@@ -106,6 +106,9 @@ pub(crate) fn walk(
                 reader.check_uncut(&matches, claims_no_other(field, matches.len()))?;
                 let is_held = claims_no_other(field, matches.len()) || !field.selector.ends_in_html();
                 if is_held && !field.list.is_empty() {
+                    if matches.is_empty() {
+                        reader.check_empty_list(&field.selector, &field.rows)?;
+                    }
                     reader.check_list(&matches, &field.list, &field.rows)?;
                 } else if gains_by_missed_row(field) {
                     reader.check_column(&field.selector, &matches)?;
@@ -268,7 +271,7 @@ pub(crate) fn matches(field: &Field, quantity: Quantity, reader: &mut Reader) ->
     let mut matches = reader.select(&field.selector, quantity)?;
     let is_only = field.speaks_of_only_match() && !field.partial;
     if reader.is_strict() && (field.says_no_other() || is_only || is_whole(field, true)) {
-        reader.record_scripts(&field.selector, &matches, &field.rows)?;
+        reader.record_scripts(&field.selector, &matches)?;
     }
     for found in &mut matches {
         (found.sign_inside, found.surroundings) = (field.sign_inside, field.surroundings.clone());

@@ -47,8 +47,8 @@ impl Reader<'_, '_> {
     }
 
     /// Notes that `selector`, which has just given `matches`, means all of its list. Until the next selector, patterns
-    /// record each script that may hold further rows. `rows` are the patterns of the list's rows.
-    pub fn record_scripts(&mut self, selector: &Selector, matches: &[Match], rows: &Patterns) -> Result<()> {
+    /// record each script that may hold further rows.
+    pub fn record_scripts(&mut self, selector: &Selector, matches: &[Match]) -> Result<()> {
         let Some((page, query)) = self.document.as_mut().zip(selector.query()) else { return Ok(()) };
         if query.attribute.is_some() || !query.paths.is_empty() {
             return page.record_possible_rows(self.tape, query);
@@ -62,14 +62,25 @@ impl Reader<'_, '_> {
                            JSON or an attribute in them, or give the field \"partial\": true";
             return self.object("changed", problem);
         }
-        let may_be_scripts = name.is_none() && matches.is_empty() && !rows.has_values_only_outside_scripts();
-        if may_be_scripts && page.has_script_with_text(self.tape, &self.containers)? {
-            let problem = "it has no match, but a script in its container may be a renamed row. The template must say \
-                           what a row is: name its element in the selector, as in td.owed, or record \"rows\" from a \
-                           page that has some";
-            return self.object("changed", problem);
-        }
         Ok(())
+    }
+
+    /// Objects if a script may be a renamed row of the list in which `selector` has just found no match. That is so if
+    /// neither it nor the patterns of the `rows` say what a row is.
+    pub fn check_empty_list(&mut self, selector: &Selector, rows: &Patterns) -> Result<()> {
+        let Some((page, query)) = self.document.as_ref().zip(selector.query()) else { return Ok(()) };
+        let are_rows_known = query.attribute.is_some()
+            || !query.paths.is_empty()
+            || query.last_compound().is_some_and(|it| it.name.is_some())
+            || rows.has_values_only_outside_scripts();
+        if are_rows_known || !page.has_script_with_text(self.tape, &self.containers)? {
+            return Ok(());
+        }
+        self.object(
+            "changed",
+            "it has no match, but a script in its container may be a renamed row. The template must say what a row is: \
+             name its element in the selector, as in td.owed, or record \"rows\" from a page that has some",
+        )
     }
 
     /// What the pattern of a list is about, if the last selector gave `matches`.

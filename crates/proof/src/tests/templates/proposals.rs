@@ -937,6 +937,14 @@ fn an_empty_list_may_hold_a_script_if_its_rows_are_known_to_be_other_elements() 
     }
 }
 
+#[test]
+fn a_page_without_rows_is_recorded_beside_a_script_while_the_rows_are_undecided() {
+    let of = |rows: &str| among_scripts(&format!("{rows}<script>sort()</script>"));
+    let pages = [of(&format!("<ul>{}</ul>", "<li class=sum>100".repeat(2))), of("<p>No loans</p>")];
+    let pages = pages.each_ref().map(String::as_str);
+    judge(&drafted(&bounded("sum", ""), &pages), &pages, &[]);
+}
+
 /// A page with a list in JSON, and a table of so many payments, each with `in_row` and all with `at_end`.
 fn beside_payments(count: usize, in_row: &str, at_end: &str) -> String {
     let rows = String::from_iter((0..count).map(|n| format!("<tr><td>Shop {n}<td>5.00{in_row}")));
