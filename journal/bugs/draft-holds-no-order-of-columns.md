@@ -8,6 +8,8 @@
 
 **Fix.** Where a field takes a column by its index, that item of such a list also gets its own place, `/columns/1`. The verifier could already hold it.
 
-**Cost.** One more question for each short list beside such a field. A longer list is still asked about as a whole, where the only short answer is `"any"`, so the author must write the column's place.
+**A wrong first try** gave the place to every value of every short list. A tester showed that `"/cards/1/blocked": [false]` came already decided and refused a customer with one card, and that `"any"` at `/sources/1` lifted the decision for all sources. Only a text that tells the item from the others is asked about now, and none comes decided.
 
-**Test.** `a_column_that_is_taken_by_its_position_is_asked_about_in_that_position`, seen to fail.
+**Cost.** One more question for each short list of different texts beside such a field. A longer list is still asked about as a whole, where the only short answer is `"any"`, so the author must write the column's place.
+
+**Test.** `a_column_that_is_taken_by_its_position_is_asked_about_in_that_position` and `only_a_name_that_tells_columns_apart_is_asked_about_at_its_index`, both seen to fail.

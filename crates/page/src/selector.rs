@@ -122,9 +122,9 @@ impl Selector {
         self.steps().filter_map(Step::index)
     }
 
-    /// Those of its indices that take a cell of each row, after a wildcard or a filter, or that are its last step.
+    /// Those of its indices that take a cell of each row, after a wildcard or a filter.
     pub fn columns(&self) -> impl Iterator<Item = i64> {
-        self.steps().skip_while(|step| step.is_single()).chain(self.steps().last()).filter_map(Step::index)
+        self.steps().skip_while(|step| step.is_single()).filter_map(Step::index)
     }
 
     /// The place of the rows of its last wildcard or filter, as in `/accounts/*`, within the JSON text that has them.

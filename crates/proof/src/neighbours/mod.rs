@@ -113,7 +113,7 @@ fn names_success(key: &str) -> bool {
 }
 
 /// The scalars and empty containers in a neighbour, with their places. A long list counts as one. A short one may
-/// name the `columns`, and a `*` holds no order, so its items at those indices also have places of their own.
+/// name the `columns`, and a `*` holds no order, so the names at those indices also have places of their own.
 fn leaves(neighbour: &Unrecorded, columns: &[i64]) -> Vec<(String, Value)> {
     let parsed = neighbour.values.iter().filter_map(|value| serde_json::from_str(value).ok());
     let mut waiting = Vec::from_iter(parsed.map(|value: Value| (neighbour.place.clone(), value)));
@@ -124,17 +124,30 @@ fn leaves(neighbour: &Unrecorded, columns: &[i64]) -> Vec<(String, Value)> {
                 waiting.extend(members.into_iter().map(|(key, value)| (member_place(&place, &key), value)));
             }
             Value::Array(items) if (1..=MAX_ITEMS).contains(&items.len()) => {
-                let len = items.len() as i64;
-                for (index, item) in (0..).zip(items) {
-                    if columns.contains(&index) || columns.contains(&(index - len)) {
-                        waiting.push((format!("{place}/{index}"), item.clone()));
-                    }
-                    waiting.push((format!("{place}/*"), item));
+                let is_column =
+                    |at: i64| columns.contains(&at) || columns.contains(&(at - items.len() as i64));
+                for index in (0..items.len()).filter(|&index| is_column(index as i64)) {
+                    let mut others = Vec::from_iter(&items);
+                    waiting.extend(names(format!("{place}/{index}"), others.remove(index), &others));
                 }
+                waiting.extend(items.into_iter().map(|item| (format!("{place}/*"), item)));
             }
             leaf => leaves.push((place, leaf)),
         }
     }
     leaves.reverse();
     leaves
+}
+
+/// The texts of the `item` at `place` that tell it from the `others` of its list, with their places.
+fn names(place: String, item: &Value, others: &[&Value]) -> Vec<(String, Value)> {
+    match item {
+        Value::Object(members) => Vec::from_iter(members.iter().flat_map(|(key, member)| {
+            names(member_place(&place, key), member, &Vec::from_iter(others.iter().map(|it| &it[key])))
+        })),
+        Value::String(text) if !text.is_empty() && !others.is_empty() && !others.contains(&item) => {
+            vec![(place, item.clone())]
+        }
+        _ => Vec::new(),
+    }
 }

@@ -319,6 +319,17 @@ fn a_column_that_is_taken_by_its_position_is_asked_about_in_that_position() {
 }
 
 #[test]
+fn only_a_name_that_tells_columns_apart_is_asked_about_at_its_index() {
+    let debt = json!({"select": "$.rows[*][1]", "sum": true, "at_most": "900"});
+    let fields = json!({"a": debt, "b": {"select": "/holders/0"}});
+    let body = r#"{"cards":[{"lost":true,"note":"a"},{"lost":false,"note":""}],"sources":["ok","ok"],"tags":["a"],
+                   "holders":["Ann"],"rows":[[1,5]]}"#;
+    let asked = proposed(fetched(2, &fields, &json!({}), body));
+    let by_index = asked.as_object().unwrap().keys().filter(|it| it.contains(['0', '1']));
+    assert_eq!(Vec::from_iter(by_index), ["/rows/*/0"]);
+}
+
+#[test]
 fn a_row_that_no_field_means_needs_the_authors_word() {
     let row = |name, value| format!(r#"{{"name":"{name}","value":"{value}"}}"#);
     let [balance, dollars, pesos, debit] =
