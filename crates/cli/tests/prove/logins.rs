@@ -126,6 +126,19 @@ async fn a_password_may_lose_only_one_session_however_it_is_named_or_packed() {
         ("", "OFXHEADER:100\n\n<OFX><SONRQ><USERID>ann<USERPASS>4711</SONRQ></OFX>", 0),
         ("", "data=%7B%22password%22%3A%22hunter22%22%7D", 0),
         ("", r#"{"query":"{card(pin:\"4711\"){balance}}"}"#, 0),
+        ("", r#"{"query":"{card(pin: 4711){balance}}"}"#, 0),
+        ("", "<Password>Password123</Password>", 0),
+        ("", "<Password>my dog rex</Password>", 0),
+        ("", "<Password><![CDATA[hunter22]]></Password>", 0),
+        ("", r#"<ws:Password Type="text">ab&amp;hunter22</ws:Password>"#, 0),
+        ("", "data=%7B%22password%22%3A+%22Password123%22%7D", 0),
+        ("", r#"{"query":"query Q($nextToken: String, $authKey: Base64){tx(nextToken:$nextToken){id}}"}"#, 2),
+        ("", r#"{"query":"{session: viewer{tx(authStatus: PENDING){id}}}"}"#, 2),
+        (
+            "",
+            r#"<E xmlns:auth="http://bank.test/ns"><auth:Language>english</auth:Language><Token/>none</E>"#,
+            2,
+        ),
         ("", r#"{"query":"{session{user token balance}}"}"#, 2),
         ("", "<Envelope><Session><Language>english</Language></Session><Auth>true</Auth></Envelope>", 2),
     ] {
@@ -137,6 +150,17 @@ async fn a_password_may_lose_only_one_session_however_it_is_named_or_packed() {
         lose_session(&client, &request).await;
         assert_eq!(client.budget(&request).left(), left, "{query}{body}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a password may lose further sessions")]
+async fn known_issue_a_packed_password_with_a_short_first_word_may_lose_three_sessions() {
+    let stage = Stage::new(1, &[]);
+    let request = stage.losing_request("", &[("Cookie", stage.login.cookie.clone())]);
+    let request = request.body("data=%7B%22password%22%3A%22my%20dog%20rex%22%7D");
+    let client = stage.client();
+    lose_session(&client, &request).await;
+    assert_eq!(client.budget(&request).left(), 0, "a password may lose further sessions");
 }
 
 #[tokio::test(flavor = "multi_thread")]

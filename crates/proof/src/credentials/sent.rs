@@ -191,21 +191,30 @@ impl Credentials {
     /// follows a secret's name.
     fn add_inner(&mut self, what: &'static str, name: &str, value: &[u8]) {
         let text = Zeroizing::new(percent_decode(value).decode_utf8_lossy().into_owned());
+        // A form has `+` for the blank after a key of JSON.
+        let text = Zeroizing::new(text.replace(":+", ": "));
+        let is_secrets = |word: &str| Standing::of_name(word) == Standing::Secret;
+        let mut assigned = Vec::from_iter(element_texts(&text));
         for pair in text.split([',', '&', ';']).flat_map(between_end_tags) {
             let words = pair.split(|it: char| it.is_whitespace() || "\"'\\=:<>(){}[]|".contains(it));
             let words = Vec::from_iter(words.filter(|word| !word.is_empty() && word.len() < text.len()));
             for (at, word) in words.iter().enumerate() {
-                let is_secrets = |word: &str| Standing::of_name(word) == Standing::Secret;
                 if word.len() >= LOGIN_LEN && has_code(word) {
                     self.add_known(what, name, word.as_bytes());
-                } else if at > 0 && word.len() >= LEAST_WORD && is_secrets(words[at - 1]) && !is_secrets(word)
-                {
-                    self.add_weak(what, name, word.as_bytes());
-                    let is_short = word.len() < LOGIN_LEN && !is_flag(word.as_bytes());
-                    if is_short && what != "cookie" && is_assigned(word, pair) {
-                        self.add(what, words[at - 1], word.as_bytes());
+                } else if at > 0 && word.len() >= LEAST_WORD && is_secrets(words[at - 1]) {
+                    let key = words[at - 1];
+                    if !is_secrets(word) {
+                        self.add_weak(what, name, word.as_bytes());
+                    }
+                    if (!is_secrets(word) || has_digit(word)) && is_assigned(word, key, pair) {
+                        assigned.push((key, word));
                     }
                 }
+            }
+        }
+        for (key, value) in assigned {
+            if what != "cookie" && value.len() < LOGIN_LEN && !is_flag(value.as_bytes()) && is_secrets(key) {
+                self.add(what, key, value.as_bytes());
             }
         }
     }
@@ -242,10 +251,33 @@ fn between_end_tags(text: &str) -> impl Iterator<Item = &str> {
     parts.map(|(index, part)| part.split_once('>').filter(|_| index > 0).map_or(part, |(_, rest)| rest))
 }
 
-/// Whether `word`, a slice of `text`, stands where a value does, unlike a name in a list or a tag.
-fn is_assigned(word: &str, text: &str) -> bool {
-    let before = &text[..word.as_ptr().addr() - text.as_ptr().addr()];
-    before.trim_end_matches(|it: char| it.is_whitespace() || "\"'\\".contains(it)).ends_with([':', '=', '>'])
+/// The name of each start tag in XML, without its prefix, and the text that follows the tag.
+fn element_texts(xml: &str) -> impl Iterator<Item = (&str, &str)> {
+    xml.match_indices('<').filter_map(|(at, _)| {
+        let rest = &xml[at + 1..];
+        let (tag, rest) = rest.split_at(rest.find(['<', '>'])?);
+        let name = tag.split_whitespace().next().filter(|_| !tag.starts_with('/') && !tag.ends_with('/'))?;
+        let rest = rest.strip_prefix('>')?.trim_start();
+        let text = rest.strip_prefix("<![CDATA[").unwrap_or(rest).split('<').next()?;
+        Some((name.rsplit(':').next()?, text.trim_end().trim_end_matches("]]>")))
+    })
+}
+
+/// Whether `word` is the value of `key`, which are slices of `text`. A bare word after a colon is mostly a type, an
+/// alias or a constant in GraphQL, or a name with a prefix in XML.
+fn is_assigned(word: &str, key: &str, text: &str) -> bool {
+    let before = |slice: &str| &text[..slice.as_ptr().addr() - text.as_ptr().addr()];
+    let is_quoted = before(word).ends_with(['"', '\'']);
+    match before(word).trim_end_matches(|it: char| it.is_whitespace() || "\"'\\".contains(it)).chars().last()
+    {
+        Some('=') => !before(key).ends_with("xmlns:"),
+        Some(':') => is_quoted || (has_digit(word) && !key.starts_with('$')),
+        _ => false,
+    }
+}
+
+fn has_digit(word: &str) -> bool {
+    word.contains(|it: char| it.is_ascii_digit())
 }
 
 pub(super) fn may_be_pin(value: &[u8]) -> bool {
