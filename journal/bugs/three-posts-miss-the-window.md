@@ -17,6 +17,8 @@ that such a route took the time that a later GET needed, so an unanswered GET no
 the silence now ends 55 s after the first such request left, or after 10 s if that is later. A page that goes on in the minute's last 5 s
 is lost by that. `a_post_that_is_answered_late_does_not_wait_past_the_proofs_minute` was seen to fail before it. A lone POST that takes its 40 s
 still leaves a later GET only 20, and the tester's GET of 24 s fails. Giving that GET more would fail the POST that pauses, for the reason below.
+`known_issue_a_post_that_stays_open_leaves_a_slow_get_its_time` shows that. The next tester found the same with a GET of 22 s before the POST. Counting the 55 s
+from the proof's start would mend that one, but cut short every POST that had first waited for room, so we left it.
 
 **What has no fix.** A page is still lost if it pauses beyond its share while other requests have yet to be answered. Up to that
 moment its bytes are those of a finished page on a route that stays open. If each of three such routes were given more than a

@@ -290,8 +290,9 @@ async fn a_post_takes_no_more_than_its_share_of_the_silence_while_a_get_is_unans
     tokio::time::timeout(Duration::from_secs(60), committing).await.expect("it waits for longer");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_post_that_is_answered_late_does_not_wait_past_the_proofs_minute() {
+/// Whether a POST on a route that stays open, with two GETs to follow, is ended by so many seconds of `silence` after
+/// its page has taken `delay`.
+async fn silence_ends_a_post(delay: u64, silence: u64) -> bool {
     let stage = Stage::without_pipelining(1);
     let mut kinds = [("?end=open", false), ("", true), ("", true)].into_iter();
     let template = stage.write_three_requests(|request| {
@@ -304,12 +305,24 @@ async fn a_post_that_is_answered_late_does_not_wait_past_the_proofs_minute() {
     values.remove("customer");
     let mut show = puppet.show(client.prove_template(&template, ok(values.into()), &options));
     show.until("the request", |world| world.has("waiting") && !stage.bank.exchanges().is_empty()).await;
-    puppet.change(skip(24));
+    puppet.change(skip(delay));
     puppet.change(|world| world.servers_held = false);
     show.until("the page", |world| world.has("receiving")).await;
-    puppet.change(skip(32));
+    puppet.change(skip(silence));
+    // After two idle minutes the bank hangs up, which ends the page too.
     let committing = show.until("its commitment", |world| world.has("attesting"));
-    tokio::time::timeout(Duration::from_secs(60), committing).await.expect("it waits for longer");
+    tokio::time::timeout(Duration::from_secs(60), committing).await.is_ok()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_that_is_answered_late_does_not_wait_past_the_proofs_minute() {
+    assert!(silence_ends_a_post(24, 32).await, "it waits for longer");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a GET of 24 s misses the minute")]
+async fn known_issue_a_post_that_stays_open_leaves_a_slow_get_its_time() {
+    assert!(silence_ends_a_post(0, 36).await, "a GET of 24 s misses the minute");
 }
 
 #[tokio::test(flavor = "multi_thread")]

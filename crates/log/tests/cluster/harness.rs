@@ -396,10 +396,20 @@ pub struct Notary {
 
 /// Sends one request, given as the values that encode it, and returns the reply's bytes if one comes.
 pub async fn ask_raw(address: &str, caller: &Credentials, request: impl serde::Serialize) -> Option<Vec<u8>> {
-    let (mut stream, _) = caller.connector(Role::Replica).connect(address).await.unwrap();
+    try_to_ask_raw(address, caller, request).await.unwrap()
+}
+
+/// The same, for a replica that may be restarting.
+pub async fn try_to_ask_raw(
+    address: &str,
+    caller: &Credentials,
+    request: impl serde::Serialize,
+) -> std::io::Result<Option<Vec<u8>>> {
+    let (mut stream, _) = caller.connector(Role::Replica).connect(address).await?;
     let frame = blindnotary_trust::canonical::encode(&(1u8, 0u64, request));
-    blindnotary_net::write_frame(&mut stream, &frame).await.unwrap();
-    Some(blindnotary_net::read_frame(&mut stream, usize::MAX).await.ok()??.split_off(2))
+    blindnotary_net::write_frame(&mut stream, &frame).await?;
+    let reply = blindnotary_net::read_frame(&mut stream, usize::MAX).await;
+    Ok(reply.ok().flatten().map(|mut reply| reply.split_off(2)))
 }
 
 impl Notary {

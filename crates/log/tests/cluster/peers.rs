@@ -11,7 +11,7 @@ use tokio::{sync::mpsc, task::JoinSet};
 
 use crate::{
     failover::Traffic,
-    harness::{CLIENTS, Cluster, Process, ask_raw, deadline, free_address, until},
+    harness::{CLIENTS, Cluster, Process, ask_raw, deadline, free_address, try_to_ask_raw, until},
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -279,7 +279,10 @@ async fn steal_and_ask<T: serde::Serialize>(cluster: &mut Cluster, request: impl
     cluster.crash(4);
     for seat in 0..4 {
         let thief = &cluster.nodes[4].credentials;
-        ask_raw(&cluster.addresses[seat], thief, request(seat as u64)).await.expect("it can be read");
+        // One that hears of a claim to its own id starts anew, which closes its connections.
+        let ask =
+            async || try_to_ask_raw(&cluster.addresses[seat], thief, request(seat as u64)).await.ok()?;
+        until("it can be read", ask).await;
     }
 }
 
