@@ -8,7 +8,7 @@
 
 **Fix.** Where a field takes a column by its index, that item of such a list also gets its own place, `/columns/1`. The verifier could already hold it.
 
-**A wrong first try** gave the place to every value of every short list. A tester showed that `"/cards/1/blocked": [false]` came already decided and refused a customer with one card, and that `"any"` at `/sources/1` lifted the decision for all sources. Only a text that tells the item from the others is asked about now, and none comes decided.
+**A wrong first try** gave the place to every value of every short list. A tester showed that `"/cards/1/blocked": [false]` came already decided and refused a customer with one card, and that `"any"` at `/sources/1` lifted the decision for all sources. Only a text that tells the item from the others is asked about now, and none comes decided. That tester also summed `$.data[1][*]` in a table that is stored by columns, so an index before the wildcard counts too, unless no array has other items.
 
 **Cost.** One more question for each short list of different texts beside such a field. A longer list is still asked about as a whole, where the only short answer is `"any"`, so the author must write the column's place.
 

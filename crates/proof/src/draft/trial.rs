@@ -215,8 +215,14 @@ fn undecided(request: &Request, (response, stream): Page, reader: &mut Reader) -
         survey.unrecorded.extend(headers::unrecorded(request, &lists, response, stream));
         Ok(survey)
     });
-    let columns = Vec::from_iter(request.fields().iter().flat_map(|field| field.selector.columns()));
-    Ok(proposals(&surveys.collect::<Result<Vec<_>>>()?, &columns))
+    let surveys = surveys.collect::<Result<Vec<_>>>()?;
+    // An index before any wildcard mostly opens a wrapper. If its array has other items, those may be whole columns.
+    let is_item = |place: &str| place.rsplit('/').next().is_some_and(|step| step.parse::<usize>().is_ok());
+    let has_items = surveys.iter().flat_map(|survey| &survey.unrecorded).any(|it| is_item(&it.place));
+    let whole = request.fields().iter().filter(|field| has_items && field.selector.searches_list());
+    let mut columns = Vec::from_iter(whole.flat_map(|field| field.selector.indices()));
+    columns.extend(request.fields().iter().flat_map(|field| field.selector.columns()));
+    Ok(proposals(&surveys, &columns))
 }
 
 /// Makes the checks of the fields that a prover and a verifier would.

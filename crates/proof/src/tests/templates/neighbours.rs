@@ -313,8 +313,13 @@ fn a_column_that_is_taken_by_its_position_is_asked_about_in_that_position() {
         }
         judge(fields, neighbours, &[&own], &[(&moved, place)]);
     }
+    for (select, data) in [("$.data[1][*]", "[[1],[5]]"), ("$.data[1].v[*]", r#"[{"v":[1]},{"v":[5]}]"#)] {
+        let fields = json!({"a": {"select": select, "sum": true, "at_most": "900"}});
+        let by_columns = format!(r#"{{"columns":["no","owed"],"data":{data}}}"#);
+        assert_eq!(proposed(fetched(2, &fields, &json!({}), &by_columns))["/columns/1"], "?");
+    }
     let wrapped = json!({"a": {"select": "$[0].loans[*]", "sum": true, "at_most": "900"}});
-    let asked = proposed(fetched(2, &wrapped, &json!({}), r#"[{"tags":["a"],"loans":[5]}]"#));
+    let asked = proposed(fetched(2, &wrapped, &json!({}), r#"[{"tags":["a","b"],"loans":[5]}]"#));
     assert_eq!(asked, json!({"/*/tags/*": "?"}));
 }
 
