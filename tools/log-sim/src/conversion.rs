@@ -16,7 +16,7 @@ const SAMPLE: &str =
 const ROOT: &str = "d06c003df5753265a63d5e3fd05e06346a5837f46654e71996d664cf817580c8";
 
 /// Makes segments so small that the sample fills some.
-struct Offline;
+pub struct Offline;
 
 impl Simulator for Offline {
     fn dial(&self, _: &str) -> BoxFuture<'static, io::Result<Socket>> {

@@ -15,6 +15,8 @@ mod cases;
 mod clones;
 #[cfg(test)]
 mod conversion;
+#[cfg(test)]
+mod copies;
 mod damage;
 mod disk;
 mod faults;

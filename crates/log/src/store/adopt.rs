@@ -56,6 +56,7 @@ async fn claim(config: &ReplicaConfig, root: RootKey, seat: u8, clock: WallClock
     let path = &config.data_dir;
     let jobs = folder::lock(path)?;
     let label = Label::read(path, root)?.ok_or_else(|| io::Error::other("it holds no log"))?;
+    files::sync_copy(path)?;
     let mut folder = Folder::reopen(path, &label, jobs, |_| Ok(()))?;
     folder.ledger.check_complete()?;
     folder.ledger.begin_scrub()?.1.into_iter().try_for_each(Stretch::verify)?;

@@ -58,13 +58,15 @@ impl Stamp {
     }
 
     /// Reads the stamp at a start, and renews it if the folder is the original, as a new one that `is_empty` is.
+    /// Any other is synced, since entries will be acknowledged on top of it.
     pub fn check(&self, is_empty: bool, lineage: &Lineage) -> io::Result<Provenance> {
-        match self.read()? {
-            _ if !is_empty && self.is_replaced(lineage) => Ok(Provenance::Replaced),
-            Provenance::Copied => Ok(Provenance::Copied),
-            Provenance::Unknown if !is_empty => Ok(Provenance::Unknown),
-            _ => self.renew(lineage).map(|()| Provenance::Original),
-        }
+        let provenance = match self.read()? {
+            _ if !is_empty && self.is_replaced(lineage) => Provenance::Replaced,
+            Provenance::Copied => Provenance::Copied,
+            Provenance::Unknown if !is_empty => Provenance::Unknown,
+            _ => return self.renew(lineage).map(|()| Provenance::Original),
+        };
+        files::sync_copy(&self.config.data_dir).map(|()| provenance)
     }
 
     fn read(&self) -> io::Result<Provenance> {

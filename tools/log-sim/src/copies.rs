@@ -1,0 +1,61 @@
+//! Cuts the power after a replica has begun to use a data folder that was copied and never synced.
+
+use std::{cell::RefCell, fs, net::SocketAddr, path::Path, rc::Rc};
+
+use blindnotary_log::{Replica, ReplicaConfig, WallClock, fuzzing::replay, platform::simulate};
+use blindnotary_net::Credentials;
+use blindnotary_trust::{Role, Root, SecretKey};
+use rand::{SeedableRng, rngs::SmallRng};
+
+use crate::{
+    conversion::Offline,
+    disk::{self, Disk},
+};
+
+/// Copies by `write`, which the disk sees.
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir(to).unwrap();
+    for part in testbed::list_folder(from).unwrap() {
+        match fs::read(from.join(&part)) {
+            Ok(bytes) => fs::write(to.join(part), bytes).unwrap(),
+            Err(_) => fs::create_dir(to.join(part)).unwrap(),
+        }
+    }
+}
+
+fn survives(take_into_use: impl AsyncFn(&ReplicaConfig)) {
+    simulate(&Offline);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let root = Root::new(SecretKey::generate(), "test", 3).unwrap();
+    let addresses = [0, 1, 2].map(|seat| SocketAddr::from(([192, 0, 2, seat], 7000)));
+    for seed in 0..8 {
+        let host = tempfile::tempdir().unwrap();
+        let [first, moved] = ["first", "moved"].map(|name| {
+            let replicas = addresses.map(|it| it.to_string()).into();
+            ReplicaConfig::new(host.path().into(), host.path().join(name), addresses[0], replicas)
+        });
+        Credentials::from(root.enroll("replica", Role::Replica, Some(0)).unwrap()).save(host.path()).unwrap();
+        blindnotary_log::create(&first).unwrap();
+        let disk = Rc::<RefCell<Disk>>::new(Disk::holding(&moved.data_dir).unwrap().into());
+        disk::with(&disk, || {
+            copy(&first.data_dir, &moved.data_dir);
+            if seed % 2 == 1 {
+                fs::remove_file(moved.data_dir.join("stamp")).unwrap();
+            }
+            runtime.block_on(take_into_use(&moved));
+        });
+        disk.borrow_mut().lose_power(&moved.data_dir, &mut SmallRng::seed_from_u64(seed)).unwrap();
+        let whole = runtime.block_on(replay(&moved.data_dir, root.key()));
+        whole.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+}
+
+#[test]
+fn an_adopted_copy_survives_a_power_cut() {
+    survives(async |config| _ = blindnotary_log::adopt(config, WallClock::default()).await.unwrap());
+}
+
+#[test]
+fn a_moved_folder_survives_a_power_cut_once_its_replica_has_started() {
+    survives(async |config| drop(Replica::open(config, WallClock::default()).await.unwrap()));
+}
