@@ -11,7 +11,7 @@ extension, or by pausing one notary for 0.9 s. Random pauses of up to 0.6 s alon
 | "the permission is explained first" | That the tab and the access were gone once the page had its answer | Waits for the access to end, and then asks again | Yes |
 | "a value from the bank's response" | That the browser had a cookie once the bank had the request | Waits for the page | No |
 | Two tests that keep an early handshake open | That the bank's hello came within a second of the notaries falling silent. Later, the session ends before it is counted | The notaries hear nothing, and keep sending heartbeats | The first, once by chance, and with the hello 1.5 s late |
-| Each press on a review | That no failover replaces the preview, which voids the press | Waits for the finished proof. A test in `ready.test.ts` still presses before it | No |
+| Each press on a review | That no failover replaces the preview, which voids the press | Waits for the finished proof. A tester showed that nothing then checked that an early press counts, so a new test in `ready.test.ts` does | No |
 | Tests that count sessions, attempts or steps | That neither of two notaries lags by three heartbeats | One notary, and the same counts | Three of the package's, and all in `modes.test.ts` |
 | Tests with a second bank | That a port stayed free after it was released | The bank picks its port | No |
 | Each press | That the extension doesn't disable the button as the mouse comes, as it does when its tab is shown | Such a click has missed, and is aimed again | Yes, in `browser.test.ts` |

@@ -281,6 +281,32 @@ for (const brand of BRANDS) {
       }
     });
 
+    test("a press on the preview counts once the proof is there, and leaving works at once", async () => {
+      for (const button of ["Share", "Don't share"]) {
+        const admit = serveBank();
+        const { flow, bank, answer } = await apply(market.atOneNotary);
+        // The review stays a preview until the worker has compared it with the proof. A held notary would be left.
+        await flow.evaluate(`window.hold = Promise.withResolvers(); {
+          const { postMessage } = Worker.prototype;
+          Worker.prototype.postMessage = function (message, ...rest) {
+            const post = () => postMessage.call(this, message, ...rest);
+            message.path?.includes("disclosesSame") ? hold.promise.then(post) : post();
+          };
+        }`);
+        admit();
+        await post(bank, "/login");
+        await see(flow, REVIEW);
+        await press(flow, button);
+        if (button === "Share") {
+          await see(flow, "One moment");
+          assert.equal(await flow.evaluate("performance.getEntriesByName('proved').length"), 0);
+          await flow.evaluate("void setTimeout(hold.resolve)").catch(() => {});
+        }
+        assert.equal((await answer()).status, button === "Share" ? "shared" : "not_shared");
+        await browser.reset();
+      }
+    });
+
     test("the review comes before the proof, and Share gives only what it showed", async () => {
       // The first session's keys are released, but it is never attested.
       const requests: ServerResponse[] = [];
