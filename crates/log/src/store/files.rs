@@ -65,17 +65,18 @@ pub(crate) fn remove(path: &Path) -> io::Result<()> {
 
 /// Makes a folder durable, with its name and all that it holds. Programs that copy one leave it in the kernel's cache.
 pub(super) fn sync_copy(folder: &Path) -> io::Result<()> {
-    if cfg!(unix) {
-        sync_tree(folder).and_then(|()| File::open(folder.join(".."))?.sync_all())
-    } else {
-        Ok(())
-    }
+    sync_tree(folder)?;
+    sync_if_readable(&folder.join(".."))
 }
 
-/// Passes over what can't be opened. That is another's, as `lost+found` is, or damage for which its reader has a remedy.
 fn sync_tree(path: &Path) -> io::Result<()> {
     names(path).unwrap_or_default().iter().try_for_each(|name| sync_tree(&path.join(name)))?;
-    match (path.is_file() || path.is_dir()).then(|| File::open(path)) {
+    sync_if_readable(path)
+}
+
+/// What can't be opened is another's, as `lost+found` is, or damage for which its reader has a remedy.
+fn sync_if_readable(path: &Path) -> io::Result<()> {
+    match (cfg!(unix) && (path.is_file() || path.is_dir())).then(|| File::open(path)) {
         Some(Ok(file)) => file.sync_all(),
         _ => Ok(()),
     }
