@@ -10,6 +10,9 @@ wrote itself. Our simulation and the earlier testers' harnesses all counted a co
 
 **Fix.** `--adopt`, and each start on a folder that isn't [original](../../docs/spec/log.md#copied-folders), first sync every file and folder in it, and its parent.
 
+**A tester of the fix** stopped a start in three layouts: a parent that can't be read, a parent on squashfs, which has no sync, and two links that lead back to the folder. Such
+a parent is now passed over, and the walk ends three levels down. `a_copy_is_synced_despite_links_that_loop_and_a_file_system_that_has_no_sync` was seen to fail before that.
+
 **Rejected.** `syncfs` would wait for every other program's writes. Syncing at every start would cost a large log thousands of calls each time.
 
 **What is left.** A copy that is written over the same files, `stamp` among them, passes for the original and isn't synced. The guide says to delete `stamp` after any rollback.

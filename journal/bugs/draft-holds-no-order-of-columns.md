@@ -1,4 +1,4 @@
-# A draft summed the wrong column once the columns had moved
+# A draft summed the wrong column once the columns had moved (open)
 
 **Found by** a model that tested drafted templates.
 
@@ -9,6 +9,11 @@
 **Fix.** Where a field takes a column by its index, that item of such a list also gets its own place, `/columns/1`. The verifier could already hold it.
 
 **A wrong first try** gave the place to every value of every short list. A tester showed that `"/cards/1/blocked": [false]` came already decided and refused a customer with one card, and that `"any"` at `/sources/1` lifted the decision for all sources. Only a text that tells the item from the others is asked about now, and none comes decided. That tester also summed `$.data[1][*]` in a table that is stored by columns, so an index before the wildcard counts too, unless no array has other items.
+
+**A second tester** still got a decided place, where an id happened to be the number of rows. `a_name_at_an_index_is_not_taken_for_the_number_of_rows` was seen to fail before we mended that.
+
+**Still open,** from the same tester, and we had no time to try either. Columns that are named by numbers or pairs get no question. And `"any"` at such an index still
+lifts the decision at `*`, since the most exact place counts; deleting the place is right. Each has a `known_issue_` test beside the others.
 
 **Cost.** One more question for each short list of different texts beside such a field. A longer list is still asked about as a whole, where the only short answer is `"any"`, so the author must write the column's place.
 

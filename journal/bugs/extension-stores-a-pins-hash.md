@@ -12,6 +12,9 @@ guesses. The row is deleted afterwards, but stays in the database's log.
 **What our first fix got wrong.** It put the value's host and name into the key too. A model that tested it lost a PIN's one session twice, through two templates
 for two of the bank's hosts. The test now asks again in another header, and was seen to fail with that key.
 
+**And our second.** With no place in the key, all banks shared 16 counts. The next tester showed that one bank's failures could then lock the borrower out of another, through two short
+cookies that never change. The key now has the bank's site. The test checks the stored key, since the test bank has only one site, and so did the tester's.
+
 **What we rejected.**
 
 | Key | Why not |
@@ -25,4 +28,4 @@ for two of the bank's hosts. The test now asks again in another header, and was 
 **Test.** "the count of a PIN is kept, and can't confirm a guess" and its twin for Base64, in `web/test/hostile.test.ts`. Both were seen to fail before the fix.
 The one for a PIN's hash is expected to fail.
 
-**Cost.** The files still rule out 15 guesses in 16. Once in 16 times, a new short value gets the count of an old one that has lost a session that day, even at another bank.
+**Cost.** The files still rule out 15 guesses in 16. Once in 16 times, a new short value gets the count of an old one that has lost a session that day at the same site. A cookie that never changes keeps its count even after a fresh login, as it did in 0.3.0.

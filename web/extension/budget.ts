@@ -15,7 +15,7 @@ const REPEATING = { periodInMinutes: 10 };
 
 /** A value with fewer characters can't hold 128 random bits, even in Base64. */
 const TOKEN_LENGTH = 22;
-/** How many keys all guessable values share. A new value gets an old one's count once in so many times. */
+/** How many keys the guessable values of one site share. A new value gets an old one's count once in so many times. */
 const SHARED_KEYS = 16;
 
 type Name = typeof OF_LOGINS | typeof UNCLAIMED;
@@ -27,8 +27,8 @@ export interface StoredCount {
 }
 
 /** Only one tab at a time may call this: the one that holds the access. */
-export async function storedCount(credentials: string[]): Promise<StoredCount> {
-  const keys = await Promise.all(credentials.map(keyOf));
+export async function storedCount(credentials: string[], sites: string[]): Promise<StoredCount> {
+  const keys = await Promise.all(sites.flatMap((site) => credentials.map((value) => keyOf(value, site))));
   // Release 0.3.0 kept every count under the value's hash.
   const oldKeys = await Promise.all(credentials.map(hash));
   const before = current(await load(OF_LOGINS));
@@ -81,9 +81,9 @@ async function write(name: Name, keys: string[], rowOf: (key: string) => Ledger[
 }
 
 /** A hash on disk would confirm a guess at a password, so of a guessable value the key tells only four bits. */
-async function keyOf(value: string): Promise<string> {
+async function keyOf(value: string, site: string): Promise<string> {
   const whole = await hash(value);
-  return value.length < TOKEN_LENGTH || isBasic(value) ? `guessable ${Number(whole) % SHARED_KEYS}` : whole;
+  return value.length < TOKEN_LENGTH || isBasic(value) ? hash(`${site} ${Number(whole) % SHARED_KEYS}`) : whole;
 }
 
 /** Whether this is a name and a password in Base64, as in `Authorization: Basic`. */

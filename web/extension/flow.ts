@@ -119,7 +119,7 @@ async function prove(bank: Bank, login: Login, proving: Proving): Promise<Outcom
   const { pressed, tell } = screens.proving(names);
   void unlessLeft(pressed);
   void raiseSelf();
-  const { lost, store } = await storedCount(credentials(bank.template, login.taken));
+  const { lost, store } = await storedCount(credentials(bank.template, login.taken), sitesOf(bank.template));
   proving.onProgress = ({ message }) => tell(message);
   storeLoginCount = store;
   void prover.logIn({ requests: [...login.requests, ...login.cookies], sessionsLost: lost });

@@ -565,6 +565,9 @@ for (const brand of BRANDS) {
         const keys = Object.keys((await stored(flow, "lost-sessions")) as object);
         // For a known issue, this expects the wrong answer.
         assert.equal(keys.includes(String(digestOf(secretOf("471108")).readUint32BE())), !isKnown);
+        // A guessable value shares its count only with others at the same bank.
+        const atThisBank = `harbor.test ${digestOf(secretOf("471108")).readUint32BE() % 16}`;
+        assert.equal(keys.includes(String(digestOf(atThisBank).readUint32BE())), isKnown);
         await see(await ask("590214"), REVIEW);
       });
     }

@@ -139,6 +139,8 @@ async fn a_password_may_lose_only_one_session_however_it_is_named_or_packed() {
             r#"<E xmlns:auth="http://bank.test/ns"><auth:Language>english</auth:Language><Token/>none</E>"#,
             2,
         ),
+        ("", r#"<E xmlns="urn:bank:auth:v2.0"><auth:GetBalanceV2/></E>"#, 2),
+        ("", "<E><SessionLanguage>en</SessionLanguage><AuthRequired>N</AuthRequired></E>", 2),
         ("", r#"{"query":"{session{user token balance}}"}"#, 2),
         ("", "<Envelope><Session><Language>english</Language></Session><Auth>true</Auth></Envelope>", 2),
     ] {

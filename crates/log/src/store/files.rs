@@ -65,19 +65,26 @@ pub(crate) fn remove(path: &Path) -> io::Result<()> {
 
 /// Makes a folder durable, with its name and all that it holds. Programs that copy one leave it in the kernel's cache.
 pub(super) fn sync_copy(folder: &Path) -> io::Result<()> {
-    sync_tree(folder)?;
+    // As deep as `entries/segments/N`, and no deeper, since a link may lead in a circle.
+    sync_tree(folder, 3)?;
     sync_if_readable(&folder.join(".."))
 }
 
-fn sync_tree(path: &Path) -> io::Result<()> {
-    names(path).unwrap_or_default().iter().try_for_each(|name| sync_tree(&path.join(name)))?;
+fn sync_tree(path: &Path, depth: u8) -> io::Result<()> {
+    if depth > 0 {
+        names(path).unwrap_or_default().iter().try_for_each(|name| sync_tree(&path.join(name), depth - 1))?;
+    }
     sync_if_readable(path)
 }
 
-/// What can't be opened is another's, as `lost+found` is, or damage for which its reader has a remedy.
+/// What can't be opened is another's, as `lost+found` is, or damage for which its reader has a remedy. A read-only
+/// file system above a mount point may have no sync at all.
 fn sync_if_readable(path: &Path) -> io::Result<()> {
     match (cfg!(unix) && (path.is_file() || path.is_dir())).then(|| File::open(path)) {
-        Some(Ok(file)) => file.sync_all(),
+        Some(Ok(file)) => match file.sync_all() {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
+            outcome => outcome,
+        },
         _ => Ok(()),
     }
 }
@@ -158,4 +165,15 @@ pub(crate) fn free_bytes(path: &Path) -> Option<u64> {
 #[cfg(not(unix))]
 pub(crate) fn free_bytes(_: &Path) -> Option<u64> {
     None
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_copy_is_synced_despite_links_that_loop_and_a_file_system_that_has_no_sync() {
+    let folder = tempfile::tempdir().unwrap();
+    for name in ["log", "current"] {
+        std::os::unix::fs::symlink(".", folder.path().join(name)).unwrap();
+    }
+    sync_if_readable("/proc".as_ref()).unwrap();
+    sync_copy(folder.path()).unwrap();
 }

@@ -13,6 +13,8 @@ use zeroize::Zeroizing;
 use super::{Credential, Credentials, after_scheme, cookie_parts, search::LEAST_WORD};
 use crate::{has_code, headers::is_ordinary, http::Request, tape::Tape};
 
+/// An element's text of up to this many bytes is a setting such as `en` or `30`, whatever its name.
+const SETTING_LEN: usize = 2;
 const IN_BODY: &str = "request body's field";
 /// What a login in the path is, and its name.
 const IN_PATH: (&str, &str) = ("parameter in the", "path");
@@ -194,7 +196,7 @@ impl Credentials {
         // A form has `+` for the blank after a key of JSON.
         let text = Zeroizing::new(text.replace(":+", ": "));
         let is_secrets = |word: &str| Standing::of_name(word) == Standing::Secret;
-        let mut assigned = Vec::from_iter(element_texts(&text));
+        let mut assigned = Vec::from_iter(element_texts(&text).filter(|(_, text)| text.len() > SETTING_LEN));
         for pair in text.split([',', '&', ';']).flat_map(between_end_tags) {
             let words = pair.split(|it: char| it.is_whitespace() || "\"'\\=:<>(){}[]|".contains(it));
             let words = Vec::from_iter(words.filter(|word| !word.is_empty() && word.len() < text.len()));
@@ -271,7 +273,9 @@ fn is_assigned(word: &str, key: &str, text: &str) -> bool {
     match before(word).trim_end_matches(|it: char| it.is_whitespace() || "\"'\\".contains(it)).chars().last()
     {
         Some('=') => !before(key).ends_with("xmlns:"),
-        Some(':') => is_quoted || (has_digit(word) && !key.starts_with('$')),
+        Some(':') => {
+            is_quoted || (has_digit(word) && !key.starts_with('$') && !before(key).ends_with(['<', ':']))
+        }
         _ => false,
     }
 }

@@ -35,7 +35,7 @@ pub(crate) fn proposals(surveys: &[Survey], columns: &[i64]) -> Vec<Proposal> {
         surveys.iter().flat_map(|survey| survey.unrecorded.iter().map(move |it| (survey, it)))
     {
         let is_opened = neighbour.is_beside_list && neighbour.values.iter().all(|it| it.len() <= MAX_OPENED);
-        let leaves = if is_opened { leaves(neighbour, columns) } else { Vec::new() };
+        let (leaves, named) = if is_opened { leaves(neighbour, columns) } else { Default::default() };
         let mut spelled = Vec::from_iter(leaves.into_iter().map(|(place, value)| (place, value.to_string())));
         if spelled.is_empty() {
             let values = neighbour
@@ -46,7 +46,8 @@ pub(crate) fn proposals(surveys: &[Survey], columns: &[i64]) -> Vec<Proposal> {
             spelled.extend(values.map(|value| (neighbour.place.clone(), value.to_owned())));
         }
         for (place, value) in spelled {
-            let decision = safe_decision((&place, &value), neighbour, survey).unwrap_or(UNDECIDED.into());
+            let decision = safe_decision((&place, &value), neighbour, survey);
+            let decision = decision.filter(|_| !named.contains(&place)).unwrap_or(UNDECIDED.into());
             match proposals.iter_mut().find(|other| other.place == place) {
                 Some(other) if other.values.contains(&value) => {}
                 Some(other) => {
@@ -114,10 +115,11 @@ fn names_success(key: &str) -> bool {
 
 /// The scalars and empty containers in a neighbour, with their places. A long list counts as one. A short one may
 /// name the `columns`, and a `*` holds no order, so the names at those indices also have places of their own.
-fn leaves(neighbour: &Unrecorded, columns: &[i64]) -> Vec<(String, Value)> {
+/// Those places are listed again, since only the author can say whether the list names columns.
+fn leaves(neighbour: &Unrecorded, columns: &[i64]) -> (Vec<(String, Value)>, Vec<String>) {
     let parsed = neighbour.values.iter().filter_map(|value| serde_json::from_str(value).ok());
     let mut waiting = Vec::from_iter(parsed.map(|value: Value| (neighbour.place.clone(), value)));
-    let mut leaves = Vec::new();
+    let (mut leaves, mut named) = (Vec::new(), Vec::new());
     while let Some((place, value)) = waiting.pop() {
         match value {
             Value::Object(members) if !members.is_empty() => {
@@ -128,7 +130,9 @@ fn leaves(neighbour: &Unrecorded, columns: &[i64]) -> Vec<(String, Value)> {
                     |at: i64| columns.contains(&at) || columns.contains(&(at - items.len() as i64));
                 for index in (0..items.len()).filter(|&index| is_column(index as i64)) {
                     let mut others = Vec::from_iter(&items);
-                    waiting.extend(names(format!("{place}/{index}"), others.remove(index), &others));
+                    let names = names(format!("{place}/{index}"), others.remove(index), &others);
+                    named.extend(names.iter().map(|(place, _)| place.clone()));
+                    waiting.extend(names);
                 }
                 waiting.extend(items.into_iter().map(|item| (format!("{place}/*"), item)));
             }
@@ -136,7 +140,7 @@ fn leaves(neighbour: &Unrecorded, columns: &[i64]) -> Vec<(String, Value)> {
         }
     }
     leaves.reverse();
-    leaves
+    (leaves, named)
 }
 
 /// The texts of the `item` at `place` that tell it from the `others` of its list, with their places.

@@ -334,6 +334,31 @@ fn only_a_name_that_tells_columns_apart_is_asked_about_at_its_index() {
     assert_eq!(Vec::from_iter(by_index), ["/rows/*/0"]);
 }
 
+fn second_column() -> Value {
+    json!({"a": {"select": "$.rows[*][1]", "sum": true, "at_most": "900"}})
+}
+
+#[test]
+fn a_name_at_an_index_is_not_taken_for_the_number_of_rows() {
+    let body = r#"{"cards":[{"id":"1"},{"id":"2"}],"rows":[[1,5],[2,5]]}"#;
+    assert_eq!(proposed(fetched(2, &second_column(), &json!({}), body))["/cards/1/id"], "?");
+}
+
+#[test]
+#[should_panic(expected = "the columns may move")]
+fn known_issue_a_column_that_is_named_by_a_number_is_asked_about_at_its_index() {
+    let asked = proposed(fetched(2, &second_column(), &json!({}), r#"{"columns":[7,8],"rows":[[1,5]]}"#));
+    assert_eq!(asked["/columns/1"], "?", "the columns may move");
+}
+
+#[test]
+#[should_panic(expected = "accepted, but expected")]
+fn known_issue_any_at_an_index_leaves_the_decision_for_the_whole_list_in_force() {
+    let page = |source: &str| format!(r#"{{"sources":["live","{source}"],"rows":[[1,5]]}}"#);
+    let neighbours = json!({"/sources/*": ["live", "cached"], "/sources/1": "any", "/rows/*/0": "any"});
+    judge(second_column(), neighbours, &[&page("cached")], &[(&page("failed"), "/sources")]);
+}
+
 #[test]
 fn a_row_that_no_field_means_needs_the_authors_word() {
     let row = |name, value| format!(r#"{{"name":"{name}","value":"{value}"}}"#);
