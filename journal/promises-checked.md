@@ -194,3 +194,10 @@ the same keys, while the log from the capacity run was still up. Four replicas o
 entries were not the ones that a quorum had signed, and stopped, as they should.
 
 [The runs at scale](fleet-runs.md#release-030) are on their own page, and so is [the review of replaced tests](reviews/replaced-tests.md).
+
+## On one machine, for release 0.4.0
+
+Another model that wrote none of the product followed the table of faults above at `b5169b9a`, with five replicas and nine notaries on ext4 images, upgraded from 0.3.0.
+Its own checker found every promise that it judged kept, with 532 proofs. That ran at 2 borrowers a second, with no delays between regions and no relays, so it says nothing of waits near capacity.
+Four more runs added restores, moves and power cuts just after them. In all, 148 faults lost none of 1,785 proofs. The build from before
+[copies were synced](bugs/copied-folder-is-never-synced.md) halted under the same harness.

@@ -107,3 +107,14 @@ Three models that tested the last fixes, and wrote none of them, read the tests 
 
 A fourth read the later changes. It found `no_list_of_a_bundle_is_skipped` and `a_killed_or_paused_notary_is_replaced` as strict as before, and
 the clocks' tests stricter. `a_replica_leaves_only_for_a_quorum_that_serves` had demanded a bug, and was rightly changed.
+
+Three more models each read changed tests that they hadn't written.
+
+| Test | What they found |
+|---|---|
+| "a new ask ends the tab…" | Our first form was looser, and was [replaced](../bugs/browser-test-leaves-a-tab.md). The exact count is now demanded of one login in three, and the limit of each |
+| The browser tests that now wait for the finished proof | They no longer covered a press on the preview, which has its own test since |
+| `no_claim_or_term_of_a_stolen_key_outlasts_the_thief` | The same final checks. Its thief may now ask again, where the first request had to be answered |
+| The known issue of a frozen leader on slow disks | It shows on one of ten seeds, where it was the first |
+| The mistaken adoption, 800 ms syncs, headings under `any`, a proof dated ahead | As strict, or stricter |
+| The fault tester since 0.3.0 | No limit, workload or seed was loosened in its checks and loads |

@@ -1,0 +1,18 @@
+# Small bugs that the last testers saw, and that we didn't try to fix (open)
+
+**Found by** models that tested our last fixes. None has a test.
+
+| Bug | Cause |
+|---|---|
+| A revocation list in the wrong box of the lender's page is forgotten when the next file replaces it, if it is PKCS#7, is labelled `BEGIN CRL`, or is bare Base64 after a blank line | The page sets aside only what it knows for a list by its first bytes |
+| A whole shown list is labelled "item 1 of 2" | `web/ui/fields.ts` gives the first finding's scope to the whole field |
+| `revoke --offline` says to give lenders `trust.json` at once, and the specification says to do so after `--publish` | The message is shared with the online command |
+
+These leads were seen once or only read, and nobody repeated them:
+
+- A drafted name with no `form` takes `false`, `0`, a dash or an invisible character. A required field with `members` takes `null`.
+- A shown `6000 kronor` gets no pattern, so words beside it aren't held.
+- A draft keeps a login that is part of an attribute's name, an address in `operationName`, and the first word of a two-word Authorization.
+- The example shows no card if its cookie is gone at a 409.
+- If `data_dir` is a new link to another volume, nothing syncs the link's own folder.
+- While some replicas have 0.3.0, `log list` exits with 75 whenever it picks one of those.
