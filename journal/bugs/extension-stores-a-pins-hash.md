@@ -13,7 +13,8 @@ guesses. The row is deleted afterwards, but stays in the database's log.
 for two of the bank's hosts. The test now asks again in another header, and was seen to fail with that key.
 
 **And our second.** With no place in the key, all banks shared 16 counts. The next tester showed that one bank's failures could then lock the borrower out of another, through two short
-cookies that never change. The key now has the bank's site. The test checks the stored key, since the test bank has only one site, and so did the tester's.
+cookies that never change. The key now has the bank's site. The test checks the stored key, since the test bank has only one site, and so did the tester's. The next tester had two: they no longer lock each other out, but one PIN that goes to both
+loses a session at each. We kept that, since templates rarely send one login to two sites.
 
 **What we rejected.**
 

@@ -19,7 +19,7 @@ An element's text is now taken whole, and `+` after a colon is a blank.
 **The next tester** found `<SessionLanguage>en` and `<auth:GetBalanceV2/>` taken for passwords. An element's text now needs three bytes, and a prefix assigns nothing.
 
 **Still open.** `authMethod: OAUTH2` in GraphQL and `<SessionTimeout>300` still cost a request its retries. `<param name="password">`, a password in a child element, and a bare word with no
-digit after a colon get three sessions. Outside XML a packed value is judged by its first word, which needs four characters, and a digit if it reads like a secret's name. Taking quoted values whole needs
+digit after a colon get three sessions. So do `user:ann:password:hunter22` and `<Pin>47`, which is what that last change cost. Outside XML a packed value is judged by its first word, which needs four characters, and a digit if it reads like a secret's name. Taking quoted values whole needs
 each nested format's escapes, and we didn't try it. `known_issue_a_packed_password_with_a_short_first_word_may_lose_three_sessions` shows it.
 
 **Cost.** Such requests aren't tried again once a notary has failed in their handshake.
