@@ -9,8 +9,8 @@ pub(crate) const OLDEST: u8 = 2;
 pub(crate) const STARTS: u8 = 4;
 /// From this level on, a list of a notary's attestations skips no segment.
 pub(crate) const WHOLE_LISTS: u8 = 4;
-/// This release's level.
-pub(crate) const CURRENT: u8 = 4;
+/// This release's level. Release 0.4.0 has level 4.
+pub(crate) const CURRENT: u8 = 5;
 
 /// A field that is always there, but that the wire spells as an `Option`.
 pub(crate) mod present {

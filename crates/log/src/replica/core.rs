@@ -11,7 +11,7 @@ use std::{
 };
 
 use blindnotary_net::Credentials;
-use blindnotary_trust::{Digest, Role};
+use blindnotary_trust::{Digest, Epoch, Role};
 use openraft::{Instant as _, LogIdOptionExt, RaftMetrics, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -89,6 +89,8 @@ pub(super) struct Core {
     pub id: RaftId,
     /// The id that its folder had until this process found it to be a copy.
     pub former_id: OnceLock<RaftId>,
+    /// The record of the epoch that its folder is in, which is fixed while it runs. Epoch 0 has none.
+    pub epoch: Option<Epoch>,
     pub credentials: Credentials,
     pub clock: WallClock,
     pub ledger: Arc<Ledger>,
@@ -142,6 +144,7 @@ impl Core {
         Self {
             id: folder.id,
             former_id: OnceLock::new(),
+            epoch: folder.epoch.clone(),
             credentials,
             clock,
             ledger: folder.ledger.clone(),
@@ -163,6 +166,11 @@ impl Core {
             halted: watch::Sender::default(),
             timekeeper: Mutex::default(),
         }
+    }
+
+    /// The number of its epoch: 0 unless the root has signed a restore.
+    pub fn epoch_number(&self) -> u32 {
+        self.epoch.as_ref().map_or(0, |epoch| epoch.number)
     }
 
     pub fn raft(&self) -> Result<&Raft, Obstacle> {

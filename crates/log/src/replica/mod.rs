@@ -157,7 +157,7 @@ impl Replica {
     async fn serve(self, stop: impl Future<Output = ()>) -> (bool, Option<Halt>) {
         let core = self.core.clone();
         let name = core.credentials.certificate().name();
-        tracing::info!(name, id = %core.id, entries = core.ledger.size(), "recovering");
+        tracing::info!(name, id = %core.id, epoch = core.epoch_number(), entries = core.ledger.size(), "recovering");
         let mut halted = core.halted.subscribe();
         let mut tasks = self.spawn();
         let stopped = tokio::select! {

@@ -18,7 +18,7 @@
 use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc, time::Duration};
 
 use blindnotary_net::disk::{self, Existing};
-use blindnotary_trust::{Cluster, RootKey};
+use blindnotary_trust::{Cluster, Epoch, RootKey};
 use openraft::{EntryPayload, LogIdOptionExt, Membership, RaftLogReader, storage::RaftStateMachine};
 use tokio::time::{sleep, timeout};
 
@@ -109,6 +109,8 @@ pub(crate) fn can_repair(cluster: &Cluster) -> bool {
 pub(crate) struct Folder {
     pub id: RaftId,
     pub lineage: Lineage,
+    /// The record of the epoch that its log is in. Epoch 0 has none.
+    pub epoch: Option<Epoch>,
     /// A later history that its replica has heard of.
     pub superseded: Option<Lineage>,
     pub sightings: Vec<Sighting>,
@@ -214,6 +216,7 @@ impl Folder {
             // A crash in `--adopt` may have left it behind.
             superseded: superseded::read(path)?.filter(|later| later.outdates(&lineage)),
             lineage,
+            epoch: None,
             sightings,
             starts: starts::read(path),
             has_set_aside,
