@@ -80,6 +80,20 @@ mod tests {
     }
 
     #[test]
+    fn the_authorities_that_mozilla_removed_in_2026_vouch_for_no_later_session() {
+        const DECEMBER_2026_MS: u64 = 1_796_083_200_000;
+        let is = |anchor: &TrustAnchor, name: &str| {
+            anchor.subject.windows(name.len()).any(|part| part == name.as_bytes())
+        };
+        for name in ["emSign", "Buypass", "QuoVadis Root CA 1 G3", "DigiCert Trusted Root G4"] {
+            assert!(!TLS_SERVER_ROOTS.iter().any(|anchor| is(anchor, name)), "{name}");
+            let left = Vec::from_iter(FORMER.iter().filter(|it| is(&it.anchor, name)).map(|it| it.left_ms));
+            assert!(!left.is_empty() && left.iter().all(|at| (1..DECEMBER_2026_MS).contains(at)), "{name}");
+        }
+        assert!(TLS_SERVER_ROOTS.iter().any(|anchor| is(anchor, "ISRG Root X1")));
+    }
+
+    #[test]
     fn a_former_authority_vouches_only_for_sessions_before_it_left() {
         const LEFT_MS: u64 = 1_800_000_000_000;
         let chain =
