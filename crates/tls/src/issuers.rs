@@ -51,7 +51,9 @@ pub(crate) fn revocation_lists(pem: &[u8]) -> Result<Vec<CertRevocationList<'sta
         .map(|list| OwnedCertRevocationList::from_der(&list).map(Into::into).map_err(|error| bad(&error)));
     let lists: Vec<_> = lists.collect::<Result<_, _>>()?;
     if lists.is_empty() {
-        return Err(Error::BadRevocationList("is not in PEM; `openssl crl -inform DER` converts one".into()));
+        return Err(Error::BadRevocationList(
+            "is not in PEM: the file has no -----BEGIN X509 CRL-----".into(),
+        ));
     }
     Ok(lists)
 }
