@@ -71,9 +71,12 @@ fn document(name: &str, fleet: &Result<Overview, String>) -> Markup {
             }
             body {
                 h1 { "blindnotary fleet: " (name) }
-                @match fleet {
-                    Ok(fleet) => (contents(fleet)),
-                    Err(error) => p.margin.bad { (error) },
+                p.margin.bad.stale { "This page is out of date: its server has stopped answering." }
+                main {
+                    @match fleet {
+                        Ok(fleet) => (contents(fleet)),
+                        Err(error) => p.margin.bad { (error) },
+                    }
                 }
             }
         }
