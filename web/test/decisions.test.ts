@@ -78,6 +78,23 @@ test("a decision shows after a reload, though a later application was abandoned"
   }
 });
 
+test("only an officer undoes an officer's decline, and a mistyped name costs nothing", async (t) => {
+  // The other tests give loans to these holders.
+  const shared = demo;
+  t.after(() => (demo = shared));
+  demo = await startDemo();
+  const customer = new Customer();
+  await asOfficer(`/${(await customer.apply("Ann B. Archer", "ann")).reference}/declined`, "POST");
+  for (const again of [customer, new Customer()]) {
+    const { reference, outcome } = await again.apply("Ann Archer", "ann");
+    assert.equal(outcome, "referred");
+    assert.match(await officersCard(reference), /A loan officer has declined someone of this name/);
+  }
+  const carla = new Customer();
+  assert.equal((await carla.apply("Bob Barnes", "carla")).outcome, "declined");
+  assert.equal((await carla.apply("Carla Nunez", "carla")).outcome, "approved");
+});
+
 test("the officer is told of the holder's other loan, whichever came first and however the name was typed", async () => {
   const first = await new Customer().apply("Ann B. Archer", "ann");
   assert.doesNotMatch(await officersCard(first.reference), OTHER_LOAN);

@@ -5,7 +5,7 @@ import { html } from "hono/html";
 
 import type { Health } from "./health.js";
 import type { Bank } from "./settings.js";
-import { type Application, BY_OFFICER, type Decision, OTHER_LOAN, type Store } from "./store.js";
+import { type Application, type Decision, isDeclinedByOfficer, OTHER_LOAN, type Store } from "./store.js";
 
 type Html = ReturnType<typeof html>;
 
@@ -23,8 +23,7 @@ function page(title: string, content: Html): Html {
 }
 
 export function applyPage(banks: Bank[], decision: Decision | undefined): Html {
-  const isByOfficer = decision?.outcome === "declined" && decision.reason === BY_OFFICER;
-  const decided = isByOfficer ? "declined_by_officer" : decision?.outcome;
+  const decided = isDeclinedByOfficer(decision) ? "declined_by_officer" : decision?.outcome;
   return page(
     "Apply",
     html`<h1>Borrow up to $15,000</h1>

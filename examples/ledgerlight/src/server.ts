@@ -16,7 +16,7 @@ import { healthOf } from "./health.js";
 import { compareNames } from "./names.js";
 import { applyPage, installPage, officerPage } from "./pages.js";
 import { askFor, banks, installers, path, read, settings } from "./settings.js";
-import { type Application, BY_OFFICER, type Decision, isStanding, OTHER_LOAN, Store } from "./store.js";
+import { type Application, BY_OFFICER, type Decision, isStanding, OTHER_LOAN, Store, WAS_DECLINED } from "./store.js";
 
 const { origin } = settings;
 const store = new Store(path(settings.data));
@@ -40,10 +40,14 @@ function fieldsOf(c: Context): Promise<Record<string, unknown>> {
 }
 
 /** The proof shows that the holder has the money. That the holder is the applicant is for us to judge. */
-function judge({ applicant, reference }: Application, holder: string): Pick<Decision, "outcome" | "reason"> {
-  const match = compareNames(applicant, holder);
+function judge(application: Application, holder: string): Pick<Decision, "outcome" | "reason"> {
+  const match = compareNames(application.applicant, holder);
   if (match === "different") return { outcome: "declined", reason: "The account is in another name" };
-  const doubts = [match === "similar" && "The names differ", store.hasOtherLoan(reference, holder) && OTHER_LOAN];
+  const doubts = [
+    match === "similar" && "The names differ",
+    store.hasOtherLoan(application.reference, holder) && OTHER_LOAN,
+    store.wasDeclined(application, holder) && WAS_DECLINED,
+  ];
   const reason = doubts.filter(Boolean).join(". ");
   return reason ? { outcome: "referred", reason } : { outcome: "approved", reason: "The names are the same" };
 }

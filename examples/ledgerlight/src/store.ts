@@ -23,6 +23,7 @@ export type Outcome = "approved" | "declined" | "referred";
 /** The reason of each decision that a person made. */
 export const BY_OFFICER = "By a loan officer";
 export const OTHER_LOAN = "Someone of this name has a loan, or is waiting for one";
+export const WAS_DECLINED = "A loan officer has declined someone of this name";
 
 export interface Decision {
   outcome: Outcome;
@@ -90,12 +91,25 @@ export class Store {
 
   /** Whether someone who may be this holder has a loan, or is waiting for one, under another reference. */
   hasOtherLoan(reference: string, holder: string): boolean {
+    return this.#namesakes(reference, holder).some(isStanding);
+  }
+
+  /** Whether an officer has declined this customer, or someone who may be this holder. Only an officer may undo that. */
+  wasDeclined({ reference, customer }: Application, holder: string): boolean {
+    const own = this.of(customer).flatMap(({ decision }) => decision ?? []);
+    return [...own, ...this.#namesakes(reference, holder)].some(isDeclinedByOfficer);
+  }
+
+  /** The decisions under other references on someone who may be this holder. */
+  #namesakes(reference: string, holder: string): Decision[] {
     const own = this.all().find((it) => it.reference === reference);
-    return this.all().some(({ reference: other, applicant, decision }) => {
-      if (other === reference || !decision || !isStanding(decision)) return false;
+    return this.all().flatMap(({ reference: other, applicant, decision }) => {
+      if (other === reference || !decision) return [];
       // Two banks may spell one holder in ways that no rule joins, so the names that were typed count too.
       // Anyone can type anything, so those must be the same.
-      return mayBeOnePerson(decision.holder, holder) || compareNames(applicant, own?.applicant ?? "") === "same";
+      const isAlike =
+        mayBeOnePerson(decision.holder, holder) || compareNames(applicant, own?.applicant ?? "") === "same";
+      return isAlike ? [decision] : [];
     });
   }
 
@@ -130,6 +144,10 @@ export class Store {
 /** Whether this is a loan, or may become one. Its customer can't apply for another. */
 export function isStanding(decision: Decision | undefined): boolean {
   return decision?.outcome === "approved" || decision?.outcome === "referred";
+}
+
+export function isDeclinedByOfficer(decision: Decision | undefined): boolean {
+  return decision?.outcome === "declined" && decision.reason === BY_OFFICER;
 }
 
 /** Until its folder is synced, a power cut can undo a rename or a new file. Windows has no such call. */
