@@ -40,9 +40,14 @@ async function slotOf(file: File): Promise<Slot | undefined> {
   return /^(0|MI)|BEGIN X509 CRL/.test(text) ? "crl" : undefined;
 }
 
-/** Calls `changed` whenever the files change. Returns what changes them. */
-export function watchFiles(changed: (files: Files) => void): (change: Partial<Files> | "none") => void {
+/** Calls `changed` whenever the files change, and returns what changes them. `heeds` reads a trust file, if it can. */
+export function watchFiles(
+  changed: (files: Files) => void,
+  heeds: (trust: File) => Promise<boolean>,
+): (change: Partial<Files> | "none") => void {
   let files = NONE;
+  /** Proofs, templates, and trust files that are heeded. Any other file may revoke something, whatever it looks like. */
+  const harmless = new WeakSet<File>();
   const slots = SLOTS.map((slot) => {
     const input = byId("input", slot);
     const label = input.parentElement!;
@@ -71,24 +76,32 @@ export function watchFiles(changed: (files: Files) => void): (change: Partial<Fi
     if (isInOwnBox) take({ unused: files.unused.filter((file) => file !== unused) });
   }
 
-  /** In another box than its own, a file that may revoke something would vanish with that box's next file. */
-  async function setAsideIfStray(boxed: File, slot: Slot): Promise<void> {
+  /** A file that is plainly for another box leaves this one at once. Any other stays, so that its fault is reported. */
+  async function examine(boxed: File, slot: Slot): Promise<void> {
     const own = await slotOf(boxed);
-    if (own === slot || (own !== "crl" && own !== "trust")) return;
-    const twins = await Promise.all(files.unused.map((file) => haveSameBytes(file, boxed).catch(() => false)));
-    const unused = twins.includes(true) ? files.unused : [...files.unused, boxed];
-    take({ [slot]: files[slot].filter((file) => file !== boxed), unused });
+    if (own === "proof" || own === "template" || (slot === "trust" && (await heeds(boxed)))) {
+      harmless.add(boxed);
+      if (files.unused.includes(boxed)) take({ unused: files.unused.filter((file) => file !== boxed) });
+    } else if (own !== undefined && own !== slot) {
+      take({ [slot]: files[slot].filter((file) => file !== boxed) });
+    }
   }
 
   function take(change: Partial<Files> | "none"): void {
     const boxed = SLOTS.flatMap((slot) => files[slot]);
+    const before = files;
     files = change === "none" ? { ...NONE, crl: files.crl, unused: files.unused } : { ...files, ...change };
+    // Lists leave their box only when the officer takes them out.
+    const displaced = SLOTS.flatMap((slot) =>
+      slot === "crl" ? [] : before[slot].filter((it) => !files[slot].includes(it)),
+    );
+    files = { ...files, unused: [...files.unused, ...displaced.filter((file) => !harmless.has(file))] };
     void copiesOf(files.unused);
     for (const slot of SLOTS) {
       const chosen = files[slot].filter((file) => !boxed.includes(file));
       void copiesOf(chosen);
       for (const unused of files.unused) for (const file of chosen) void clearIfSame(unused, file, slot);
-      for (const file of chosen) void setAsideIfStray(file, slot);
+      for (const file of chosen) void examine(file, slot);
     }
     for (const { slot, label, note, hint } of slots) {
       const names = files[slot].map(({ name }) => name).join(", ");

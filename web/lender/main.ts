@@ -8,6 +8,7 @@ import { copiesOf } from "./copies.js";
 import { chosenForm, type Demands, demands } from "./demands.js";
 import { asGiven, type Files, watchFiles } from "./files.js";
 import { type BuiltIn, describeAdded, describeFleets } from "./fleets.js";
+import { Shelf } from "./kept.js";
 import { refusal, verdict } from "./verdict.js";
 import type { Verifier } from "./worker.js";
 
@@ -26,7 +27,15 @@ const form = byId("form", "inputs");
 const result = byId("main", "result");
 const builtIn = JSON.parse(byId("script", "built-in").text) as BuiltIn | null;
 const verifier = startVerifier();
+const fleets = builtIn?.fleets ?? [];
+const lists = new Shelf("crl");
+const unused = new Shelf("unused");
+/** A page that is built anew has the latest trust files, and starts without the added ones. */
+const trustFiles = new Shelf(JSON.stringify(fleets.map(({ root, issuedMs }) => [root, issuedMs])));
+let heeded: File[] = [];
 let files: Files;
+/** No verdict comes before the last visit's files are back, or before this one's are stored. */
+let stored: Promise<unknown>;
 let latest = 0;
 
 function startVerifier() {
@@ -50,7 +59,7 @@ function lacking({ url, bind }: Demands): string[] {
 }
 
 function aboutUnused(): HTMLElement {
-  const names = foreign(files.unused.map(({ name }) => name).join(", "));
+  const names = foreign([...new Set(files.unused.map(({ name }) => name))].join(", "));
   return notice(
     "warn",
     h("span", {}, "Not used: ", names),
@@ -79,8 +88,8 @@ async function check(pauseMs = 0): Promise<void> {
     return void fill(result, notice("plain", `Add ${new Intl.ListFormat("en").format(missing)}`, promise));
   }
   fill(result, busy("Checking the proof"));
-  await pause(pauseMs);
-  const given = await asGiven(chosen === "template" ? files : { ...files, template: [] });
+  await Promise.all([pause(pauseMs), stored]);
+  const given = await asGiven(files);
   if (turn !== latest) return;
   const outcome = await verifier.verify(builtIn, given, asked);
   if (turn !== latest) return;
@@ -112,19 +121,41 @@ function pause(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms));
 }
 
+function warnOfStorage(): void {
+  byId("p", "forgetful").hidden = false;
+}
+
+/** Whether this is a trust file of a built-in fleet. Its revocations then count from now on. */
+async function heeds(file: File): Promise<boolean> {
+  const { isHeeded, added } = await verifier.addTrust(fleets, (await copiesOf([file]))[0]!);
+  if (!isHeeded) return false;
+  heeded = [...new Set([...heeded, file])];
+  await trustFiles.hold(heeded).catch(warnOfStorage);
+  fill(byId("div", "fleets"), ...describeFleets(fleets), ...describeAdded(added));
+  return true;
+}
+
+async function recall(): Promise<void> {
+  const [crl, stray, trust] = await Promise.all([lists.recall(), unused.recall(), trustFiles.recall()]);
+  heeded = [...heeded, ...trust];
+  await Promise.all(trust.map(heeds));
+  if (crl.length > 0) byId("details", "more").open = true;
+  if (crl.length + stray.length > 0) take({ crl: [...crl, ...files.crl], unused: [...stray, ...files.unused] });
+}
+
 const take = watchFiles((changed) => {
   files = changed;
-  const fleets = builtIn?.fleets ?? [];
-  void copiesOf(files.trust)
-    .then((trust) => verifier.addTrust(fleets, trust))
-    .then((added) => fill(byId("div", "fleets"), ...describeFleets(fleets), ...describeAdded(added)));
+  stored = stored.then(() => Promise.all([lists.hold(files.crl), unused.hold(files.unused)])).catch(warnOfStorage);
   void check();
-});
+}, heeds);
 form.oninput = ({ target }) => {
+  // A file in a box that is out of sight would be neither used nor in the way.
+  if (chosenForm() !== "template" && files.template.length > 0) return take({ template: [] });
   if (!(target instanceof HTMLInputElement && target.type === "file")) void check(TYPING_MS);
 };
 form.onsubmit = (event) => event.preventDefault();
 // The fields are emptied only after this event.
 form.onreset = () => void setTimeout(() => take("none"));
+stored = recall().catch(warnOfStorage);
 take("none");
-fill(byId("div", "fleets"), ...describeFleets(builtIn?.fleets ?? []));
+fill(byId("div", "fleets"), ...describeFleets(fleets));

@@ -71,11 +71,14 @@ const verifier = {
   /** Takes the WebAssembly module, compressed and in Base64. */
   load: (packed: string) => (loaded = load(packed)),
 
-  /** Keeps those that are trust files of these fleets, and gives all that are kept. `verify` refuses any other. */
-  addTrust: async (fleets: Fleet[], files: File[]) => {
-    adding = Promise.allSettled([adding, ...files.map((file) => add(file, fleets))]);
-    await adding;
-    return [...added.values()];
+  /** Keeps this file if it is a trust file of one of these fleets, and gives all that are kept. `verify` refuses any other. */
+  addTrust: async (fleets: Fleet[], file: File) => {
+    const isHeeded = add(file, fleets).then(
+      () => true,
+      () => false,
+    );
+    adding = Promise.all([adding, isHeeded]);
+    return { isHeeded: await isHeeded, added: [...added.values()] };
   },
 
   /** `inputs` are those that nothing vouches for. */

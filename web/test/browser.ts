@@ -92,6 +92,18 @@ export class Browser {
     return page;
   }
 
+  /** Opens a page that shares no storage with any other, until `closeApart`. */
+  async openApart(url: string): Promise<Page> {
+    const page = this.#watch(await (await this.driver.createBrowserContext()).newPage());
+    await page.goto(url);
+    return page;
+  }
+
+  async closeApart(): Promise<void> {
+    const apart = this.driver.browserContexts().filter((it) => it !== this.driver.defaultBrowserContext());
+    for (const context of apart) await context.close();
+  }
+
   /** The tabs whose address matches. The driver's own idea of an address is stale for Firefox's extensions. */
   async tabs(address: RegExp): Promise<Page[]> {
     const pages = await this.driver.pages();

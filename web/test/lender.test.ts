@@ -5,13 +5,25 @@ import { execFileSync } from "node:child_process";
 import { generateKeyPairSync } from "node:crypto";
 import { copyFileSync, mkdirSync, readFileSync, utimesSync, writeFileSync } from "node:fs";
 import { basename, join } from "node:path";
-import { after, before, describe, test } from "node:test";
+import { after, afterEach, before, describe, test } from "node:test";
 import { pathToFileURL } from "node:url";
 
 import type { Verified } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
-import { BRANDS, Browser, choose, look, press, pressByKeyboard, see, textOf, textsOf, type } from "./browser.js";
+import {
+  BRANDS,
+  Browser,
+  choose,
+  look,
+  press,
+  pressByKeyboard,
+  reloads,
+  see,
+  textOf,
+  textsOf,
+  type,
+} from "./browser.js";
 import { Harbor } from "./harbor.js";
 import { type Demo, startDemo, stopAll, until, web } from "./stage.js";
 
@@ -164,13 +176,14 @@ for (const brand of BRANDS) {
   describe(brand, () => {
     let browser: Browser;
     before(async () => (browser = await Browser.launch(brand, demo)));
+    afterEach(() => browser.closeApart());
     after(async () => {
       await browser.driver.close();
       assert.deepEqual(browser.errors, []);
     });
 
     async function open(form: string, proof: string, address = pageAt("own")): Promise<Page> {
-      const page = await browser.open(address);
+      const page = await browser.openApart(address);
       await type(page, "#form", form);
       await choose(page, "#proof", demo.file(`${proof}.proof`));
       await type(page, "#bind", ` ${LOAN}\u200b `);
@@ -301,7 +314,7 @@ for (const brand of BRANDS) {
     });
 
     test("a trust file that comes with a proof is never used", async () => {
-      const page = await browser.open(pageAt("lender"));
+      const page = await browser.openApart(pageAt("lender"));
       await look(page, `${brand}-lender-empty`);
       await type(page, "#form", "inspect");
       for (const target of ["h1", "#proof", "#trust"]) {
@@ -422,6 +435,48 @@ for (const brand of BRANDS) {
       }
     });
 
+    test("a file of an unknown form that leaves a box holds back the verdict, and a proof or a template doesn't", async () => {
+      writeFileSync(demo.file("list.p7b"), OTHER_LIST.replaceAll("X509 CRL", "PKCS7"));
+      for (const [box, own, other] of [
+        ["#template", "harbor-app.json", "broken.json"],
+        ["#proof", "template.proof", "ann.proof"],
+        ["#trust", "old/trust.json", "old/trust.json"],
+      ] as const) {
+        const page = await open("template", "template");
+        await choose(page, "#template", demo.file("harbor-app.json"));
+        for (const name of [other, own]) await choose(page, box, demo.file(name));
+        await verdict(page, "Met");
+        for (const name of ["list.p7b", own]) await choose(page, box, demo.file(name));
+        await verdict(page, "Not used: list.p7b");
+        await pressByKeyboard(page, "Leave it out");
+        await verdict(page, "Met");
+      }
+      const page = await open("template", "ann");
+      await choose(page, "#template", demo.file("list.p7b"));
+      await type(page, "#form", "inspect");
+      await verdict(page, "Not used: list.p7b");
+    });
+
+    test("a reload forgets no trust file and no list, but for lists that were taken out", async () => {
+      writeFileSync(demo.file("other.crl"), OTHER_LIST);
+      const page = await open("inspect", "ann");
+      const checkAfterReload = async (heading: string) => {
+        await reloads(page, () => page.evaluate(() => void setTimeout(() => location.reload())));
+        await type(page, "#form", "inspect");
+        await choose(page, "#proof", demo.file("ann.proof"));
+        return verdict(page, heading);
+      };
+      await choose(page, "#crl", demo.file("other.crl"));
+      await verdict(page, "Not genuine");
+      assert.match(await checkAfterReload("Not genuine"), /covered by none of the given revocation lists/);
+      await pressByKeyboard(page, "Take out these lists");
+      await verdict(page, "Genuine, but not checked");
+      await checkAfterReload("Genuine, but not checked");
+      await choose(page, "#trust", demo.file("trust.json"));
+      await see(page, "Also heeding the revocations in trust.json");
+      assert.match(await checkAfterReload("Not genuine"), /no longer stands behind/);
+    });
+
     test("a dropped proof under another name is used once it is in its box", async () => {
       copyFileSync(demo.file("ann.proof"), demo.file("ann.proof.bin"));
       const page = await openAccount();
@@ -464,9 +519,11 @@ for (const brand of BRANDS) {
     });
 
     test("no later file undoes a revocation that was added, nor does starting again", async () => {
-      const page = await browser.open(pageAt("own"));
+      const page = await browser.openApart(pageAt("own"));
       await choose(page, "#trust", demo.file("trust.json"));
       for (const name of ["ca.pem", "old/trust.json"]) await choose(page, "#trust", demo.file(name));
+      await verdict(page, "Not used: ca.pem");
+      await pressByKeyboard(page, "Leave it out");
       for (let applicant = 0; applicant < 2; applicant++) {
         await type(page, "#form", "inspect");
         await choose(page, "#proof", demo.file("ann.proof"));
@@ -499,7 +556,7 @@ for (const brand of BRANDS) {
     });
 
     test("a green verdict goes once its proof is too old", async () => {
-      const page = await browser.open("about:blank");
+      const page = await browser.openApart("about:blank");
       await page.evaluateOnNewDocument(MOVABLE_CLOCK);
       await page.goto(pageAt("own"));
       await choose(page, "#proof", demo.file("template.proof"));
