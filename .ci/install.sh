@@ -27,6 +27,16 @@ install_python_tools() {
     export PATH=$venv/bin:$PATH
 }
 
+install_nextest() {
+    command -v cargo-nextest >/dev/null || in_turn cargo install --quiet --locked cargo-nextest@0.9.143
+}
+
+# ignored_tests FILTER: runs those of the tests that need programs besides Rust.
+ignored_tests() {
+    install_nextest
+    cargo nextest run --workspace --locked --run-ignored only --filterset "$1"
+}
+
 # Sets $bin to the folder of the workspace's programs. They are built now, unless .ci/run has done that.
 build_programs() {
     [[ -n ${BLINDNOTARY_BIN_DIR:-} ]] || cargo build --workspace --locked

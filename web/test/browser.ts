@@ -101,6 +101,7 @@ export class Browser {
 
   async closeApart(): Promise<void> {
     const apart = this.driver.browserContexts().filter((it) => it !== this.driver.defaultBrowserContext());
+    // eslint-disable-next-line no-restricted-syntax -- This is no page.
     for (const context of apart) await context.close();
   }
 

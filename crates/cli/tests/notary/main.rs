@@ -9,7 +9,6 @@ mod operation;
 mod release;
 #[path = "../rig/mod.rs"]
 mod rig;
-#[cfg(feature = "interop")]
 #[allow(dead_code, reason = "only the way to start a server is used")]
 #[path = "../servers/interop/stock.rs"]
 mod stock;

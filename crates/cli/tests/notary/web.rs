@@ -175,7 +175,6 @@ async fn a_relay_shows_in_status_heeds_revocations_and_drains() {
     stage.cluster.wait_for_exit("relay-1").unwrap();
 }
 
-#[cfg(feature = "interop")]
 mod proxies {
     use blindnotary_net::{Endpoint, FleetDir, web::carry};
     use blindnotary_trust::Ticket;
@@ -213,6 +212,7 @@ mod proxies {
     );
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[ignore = "needs stock servers; .ci/interop runs it"]
     async fn behind_a_stock_proxy_the_limits_see_each_borrowers_own_address() {
         for recipe in [NGINX, CADDY] {
             let mut stage = Stage::with_relays(1, &["max_sessions = 20"], 1);

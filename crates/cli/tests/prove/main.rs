@@ -15,7 +15,6 @@ mod logins;
 mod modes;
 mod puppet;
 mod ready;
-#[cfg(feature = "interop")]
 mod real_curl;
 mod recovery;
 #[path = "../rig/mod.rs"]

@@ -41,6 +41,7 @@ fn pick<'a>(random: &mut ChaCha8Rng, choices: &[&'a str]) -> &'a str {
 }
 
 #[test]
+#[ignore = "needs curl; .ci/interop runs it"]
 fn random_urls_are_sent_as_curl_sends_them() {
     let bank = Bank::start("--key p256".parse().unwrap()).unwrap();
     let random = &mut ChaCha8Rng::seed_from_u64(1);
@@ -59,6 +60,7 @@ fn random_urls_are_sent_as_curl_sends_them() {
 }
 
 #[test]
+#[ignore = "needs curl; .ci/interop runs it"]
 fn random_cookie_files_give_the_cookies_that_curl_sends_in_its_order() {
     let bank = Bank::start("--key p256".parse().unwrap()).unwrap();
     let file = tempfile::NamedTempFile::new().unwrap();
@@ -102,6 +104,7 @@ fn random_cookie_files_give_the_cookies_that_curl_sends_in_its_order() {
 }
 
 #[test]
+#[ignore = "needs curl; .ci/interop runs it"]
 fn a_browsers_copy_arrives_as_it_was_meant() {
     let stage = Stage::new(1, &[]);
     let url = stage.bank.url(r"/api/./accounts?filter\[kind\]=savings&q=\{x\}'\n");

@@ -2,7 +2,6 @@
 
 mod handshakes;
 mod hardened;
-#[cfg(feature = "interop")]
 mod interop;
 mod pages;
 mod responses;

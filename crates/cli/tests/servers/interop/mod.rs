@@ -108,6 +108,7 @@ fn assert_refused(recipe: &Recipe, cases: &[(&str, &str)]) {
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn nginx() {
     assert_interoperates(
         &NGINX,
@@ -133,6 +134,7 @@ fn nginx() {
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn a_p384_certificate_on_a_server_that_prefers_that_curve() {
     let settings =
         "ssl_protocols TLSv1.2; ssl_prefer_server_ciphers on; ssl_ecdh_curve secp384r1:prime256v1;";
@@ -141,6 +143,7 @@ fn a_p384_certificate_on_a_server_that_prefers_that_curve() {
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn apache() {
     assert_interoperates(
         &APACHE,
@@ -164,6 +167,7 @@ fn apache() {
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn haproxy() {
     assert_interoperates(
         &HAPROXY,
@@ -179,6 +183,7 @@ fn haproxy() {
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn caddy() {
     assert_interoperates(&CADDY, "", &[]);
     let aes256 = "protocols tls1.2 tls1.2\nciphers TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384 TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384";
@@ -186,6 +191,7 @@ fn caddy() {
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn gnutls() {
     assert_interoperates(
         &GNUTLS,
@@ -214,6 +220,7 @@ fn gnutls() {
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn openssl() {
     assert_interoperates(
         &OPENSSL,
@@ -240,6 +247,7 @@ fn openssl() {
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn java() {
     // The JDK's HttpsServer takes its versions and suites from the client's defaults.
     let tls12 = "-Djdk.tls.client.protocols=TLSv1.2";
@@ -254,6 +262,7 @@ fn java() {
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn node() {
     let optional = "maxVersion: 'TLSv1.2', requestCert: true, rejectUnauthorized: false";
     assert_interoperates(
@@ -271,6 +280,7 @@ fn node() {
 
 /// The test bank's authority can't sign certificates with PSS.
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn a_chain_that_openssl_signed_with_pss() {
     let dir = tempfile::tempdir().unwrap();
     let request = "req -x509 -newkey rsa:2048 -nodes -sha384 -sigopt rsa_padding_mode:pss -sigopt rsa_pss_saltlen:digest";
@@ -286,6 +296,7 @@ fn a_chain_that_openssl_signed_with_pss() {
 
 /// No stock web server asks for a cookie, so this one only completes the handshake.
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn a_hello_retry_request_for_a_cookie() {
     let stage = Stage::new(1, &[]);
     let server = serve(&stage, &OPENSSL, &identity(RSA), "-tls1_3 -stateless");

@@ -152,6 +152,7 @@ fn assert_all_designs(recipe: &Recipe, as_proxy: &Recipe, proxy: impl Fn(u16) ->
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn nginx() {
     assert_all_designs(&NGINX, &NGINX, |port| {
         format!("location / {{ proxy_pass http://127.0.0.1:{port}; }}")
@@ -159,6 +160,7 @@ fn nginx() {
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn apache() {
     let load = |name| format!("LoadModule {name}_module /usr/lib/apache2/modules/mod_{name}.so");
     assert_all_designs(&APACHE, &APACHE, |port| {
@@ -167,6 +169,7 @@ fn apache() {
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn haproxy() {
     let proxy = Recipe::new(
         "haproxy -db -f haproxy.cfg",
@@ -185,22 +188,26 @@ fn haproxy() {
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn caddy() {
     // It closes the block of TLS settings, and opens the proxy's.
     assert_all_designs(&CADDY, &CADDY, |port| format!("}}\nreverse_proxy 127.0.0.1:{port} {{"));
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn node() {
     assert_all_designs(&NODE, &NODE_LEFT_OPEN, |port| format!("origin: {port}, closes: true"));
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn java() {
     assert_all_designs(&JAVA, &JAVA, |port| format!("-Dorigin={port}"));
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn a_server_that_ignores_connection_close() {
     let (stage, origin) = (Stage::new(1, &[]), Origin::start());
     for version in ["", "minVersion: 'TLSv1.3'"] {
@@ -212,6 +219,7 @@ fn a_server_that_ignores_connection_close() {
 }
 
 #[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
 fn servers_that_will_not_pipeline() {
     let stage = Stage::new(1, &[]);
     for (recipe, settings) in [(&NGINX, "keepalive_timeout 0;"), (&APACHE, "KeepAlive Off")] {
