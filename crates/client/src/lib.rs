@@ -55,5 +55,5 @@ pub use request::{MAX_REQUEST, Request};
 pub use server::Target;
 pub use template::{
     ALLOW_READS, DraftOptions, Drafted, Login, Needs, Preview, TemplateOptions, TriedRequest, check_sending,
-    draft_template, fill_undecided, try_template,
+    draft_template, try_template,
 };

@@ -425,18 +425,27 @@ fn a_drafted_post_is_the_very_request_with_its_id() {
         let request = Request::new("bank.example/accounts").unwrap().body(r#"{"limit":5}"#);
         request.header("Content-Type", "application/json").unwrap().header("X-Request-Id", id).unwrap()
     };
-    let draft = |request: Request| {
-        let mut options = DraftOptions::default();
+    let draft = |request: Request, holes: &[&str], omitted: &[&str]| {
+        let names = |names: &[&str]| Vec::from_iter(names.iter().map(|&it| it.to_owned()));
+        let constants = names(&["path", "request-body"]);
+        let mut options = DraftOptions {
+            constants,
+            holes: names(holes),
+            omitted: names(omitted),
+            ..DraftOptions::default()
+        };
         options.fields.reveal.push("/name".into());
         let request = request.header("Authorization", format!("Bearer {TOKEN}")).unwrap();
-        draft_template(&request, &options).unwrap().text
+        draft_template(&request, &options).unwrap()
     };
-    let text = draft(made("123e4567-e89b-12d3-a456-426614174000"));
+    let own = || made("123e4567-e89b-12d3-a456-426614174000");
+    assert!(draft(own(), &[], &[]).undecided.iter().any(|(name, _)| name == "request_id"));
+    let text = draft(own(), &["request_id"], &["headers"]).text.unwrap();
     assert!(!text.contains("123e4567"), "{text}");
     let template = Template::parse(&text).unwrap();
     let values = pasted(&template, made("0b7f3c1e-5d2a-4c68-9e41-7a90c3d2f615"));
     assert!(is_sent_with_only(&template, &values, &[]), "{text}");
 
     let get = Request::new("bank.example/accounts").unwrap().header("X-Request-Id", "7").unwrap();
-    assert!(!draft(get).contains("X-Request-Id"));
+    assert!(!draft(get, &[], &[]).text.unwrap().contains("X-Request-Id"));
 }

@@ -306,7 +306,7 @@ fn a_draft_holds_no_secret_and_proves_another_customers_page() {
     };
     let bound = "$.accounts[?@.type=='SAVINGS'].balance=500";
     let fields = [
-        &["--reveal", "#name", "--omit=bm_sz"][..],
+        &["--reveal", "#name", "--hole=session"][..],
         &[
             "--reveal",
             "$.accounts[?@.type=='SAVINGS'].currency",
@@ -314,9 +314,10 @@ fn a_draft_holds_no_secret_and_proves_another_customers_page() {
             bound,
             "--amount",
             "$1,234.56",
-            "--hole=customer",
+            "--hole=segment3",
+            "--constant=view",
         ],
-        &["--reveal", "/data/customer/name", "--hole=customer"],
+        &["--reveal", "/data/customer/name", "--hole=customer", "--constant=query", "--omit=headers"],
     ];
     let author = harbor::Login::of("carla");
     for ((authors, borrowers), fields) in curls(&author).iter().zip(&curls(&stage.login)).zip(fields) {
@@ -324,7 +325,7 @@ fn a_draft_holds_no_secret_and_proves_another_customers_page() {
             [authors, borrowers].map(|curl| Vec::from_iter(curl.iter().map(String::as_str)));
         let resolve = format!("*:{}:127.0.0.1", stage.bank.addr().port());
         let new = ["template", "new", "-o", "template.json", "--cacert", "ca.pem", "--resolve", &resolve];
-        stage.run(&[&new[..], fields, &authors].concat()).ok();
+        stage.run(&[&new[..], &["--constant=path"], fields, &authors].concat()).ok();
         let text = fs::read_to_string(stage.cluster.path("template.json")).unwrap();
         let cookie = author.cookie.split_once('=').unwrap().1;
         assert!(
@@ -362,7 +363,9 @@ fn a_draft_does_not_accept_a_server_without_alpn_by_itself() {
     let resolve = format!("*:{}:127.0.0.1", stage.bank.addr().port());
     let new =
         ["template", "new", "-o", "t.json", "--reveal", "/name", "--cacert", "ca.pem", "--resolve", &resolve];
-    let ran = stage.run(&[&new[..], &[&stage.bank.url("/api/accounts"), "-b", &stage.login.cookie]].concat());
+    let curl =
+        [&stage.bank.url("/api/accounts"), "-b", &stage.login.cookie, "--constant=path", "--hole=session"];
+    let ran = stage.run(&[&new[..], &curl].concat());
     assert!(ran.code == 0 && ran.stderr.contains("allow_no_alpn"), "{}", ran.stderr);
     assert!(!fs::read_to_string(stage.cluster.path("t.json")).unwrap().contains("alpn"));
 }
@@ -416,10 +419,7 @@ fn trying_a_draft_finds_what_the_bank_needs_and_repeats_only_what_is_repeatable(
     let cookies = format!("theme=midnight; {}", stage.login.cookie);
     let curl = [&url, "-b", &cookies, "--cacert", "ca.pem", "--resolve", &resolve];
     let new = ["template", "new", "-o", "t.json", "--reveal", crate::rig::BALANCE];
-    assert_eq!(
-        stage.run(&[&new[..], &curl].concat()).ok()["undecided"],
-        json!({"theme": "the cookie theme"})
-    );
+    stage.run(&[&new[..], &["--constant=path,headers", "--hole=cookies"], &curl].concat()).ok();
     let attempt = || {
         let _ = fs::remove_file(stage.cluster.path("tried.json"));
         stage.run(&[&["template", "try", "t.json", "-o", "tried.json"][..], &curl].concat()).ok()["requests"]

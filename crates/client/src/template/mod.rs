@@ -23,7 +23,7 @@ use futures::{
 };
 
 pub use self::{
-    draft::{DraftOptions, Drafted, draft_template, fill_undecided},
+    draft::{DraftOptions, Drafted, draft_template},
     sending::{ALLOW_READS, check_sending},
     sessions::Share,
     trial::{Needs, TriedRequest, try_template},

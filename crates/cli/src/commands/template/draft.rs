@@ -5,7 +5,7 @@ use std::{ffi::OsString, path::PathBuf};
 use blindnotary_client::{DraftOptions, Drafted, Error, Request, Target, draft_template};
 use blindnotary_tls::Details;
 use clap::Parser;
-use serde_json::json;
+use serde_json::{Map, json};
 
 use crate::{
     curl::{RequestArgs, Sources},
@@ -25,13 +25,16 @@ pub struct Args {
     #[arg(long, value_name = "TEXT")]
     title: Option<String>,
     /// Write this value into the template, for every borrower to send and to read
-    #[arg(long, value_name = "NAME")]
+    ///
+    /// Each of these three flags takes several names with commas between them. The names path, query-string,
+    /// request-body, headers and cookies stand for all the values there that you don't name one by one.
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
     constant: Vec<String>,
     /// Let the borrower choose this value
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
     hole: Vec<String>,
     /// Leave out this cookie or header
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
     omit: Vec<String>,
     /// Make no handshake with the server, and so pin no certificate
     #[arg(long)]
@@ -55,6 +58,11 @@ struct Next {
     request: RequestArgs,
 }
 
+const HOW_TO_DECIDE: &str = "Run this again with --constant NAME if every borrower must send your value and it is no \
+    secret, --hole NAME if a borrower may send any, or --omit NAME if the bank doesn't need that cookie or header. \
+    --constant path keeps the rest of the path. Make your login a hole. A hole for a date, a setting or an account \
+    lets the borrower choose what the page says.";
+
 pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     let mut sources = Sources::default();
     let request = args.request.build(&mut sources)?;
@@ -72,19 +80,44 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
         server: None,
     };
     files::check_outputs(sources.paths().chain(args.server.files()), [&args.template])?;
-    if !args.offline {
-        // A mistake in the flags shouldn't have to wait for the server.
-        draft_template(&request, &options)?;
+    // A mistake in the flags shouldn't have to wait for the server.
+    if draft_template(&request, &options)?.text.is_some() && !args.offline {
         options.server = Some(handshake(&request, &args.server)?);
     }
-    let Drafted { text, undecided, shared, left_out } = draft_template(&request, &options)?;
-    files::write(&args.template, text.as_bytes())?;
-    for (what, places) in
-        [("Left out", left_out), ("Equal in both logins, so written into the draft", shared)]
+    let Drafted { text, undecided, shared, left_out, wider_alphabets } = draft_template(&request, &options)?;
+    for (what, values) in
+        [("Left out unless you name them", left_out), ("Equal in both logins, so constants", shared)]
     {
-        if !places.is_empty() {
-            output.note(format_args!("{what}: {}.", escape(&places.join(", "))));
+        if !values.is_empty() {
+            output.note(format_args!("{what}:{}", listed(&values)));
         }
+    }
+    let Some(text) = text else {
+        let problem = format!(
+            "nothing is written until you decide these values:{}\n{HOW_TO_DECIDE}",
+            listed(&undecided)
+        );
+        let undecided = Map::from_iter(undecided.into_iter().map(|(name, place)| (name, place.into())));
+        return Err(Failure::usage(problem).with("undecided", undecided));
+    };
+    files::write(&args.template, text.as_bytes())?;
+    if !wider_alphabets.is_empty() {
+        output.note(format_args!(
+            "Your own values don't fit these holes. If no further character lets a borrower add a setting, as `&` \
+             may, add this to the template: \"holes\": {}",
+            json!(wider_alphabets)
+        ));
+    }
+    let template = super::read(&args.template)?;
+    if options
+        .server
+        .as_ref()
+        .is_some_and(|server| !server.names.iter().any(|it| it.eq_ignore_ascii_case(&request.host())))
+    {
+        output.note(
+            "The certificate doesn't list the host by name, so the draft pins its key. When the bank renews it, or if it \
+             has several, `template try` names the other key for you to add.",
+        );
     }
     if options.server.is_some_and(|server| !server.alpn) {
         output.note(
@@ -94,29 +127,21 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     }
     let path = args.template.display();
     let next_step = format!(
-        "Set `login` to the login page. Then run `template try {path} -o {path}` with the same request, which records \
-         what your page has beside each field, for you to decide. Until then `prove` refuses any page that has more \
-         than the fields."
+        "Set `login` to the login page. Then run `template try {path}` with the same request, which shows what your \
+         page has beside each field, for you to decide. Until then `prove` refuses any page that has more than the \
+         fields."
     );
-    if undecided.is_empty() {
-        let template = super::read(&args.template)?;
-        let Err(mistakes) = template.check_rules().and_then(|()| template.check_patterns()) else {
-            return super::describe(&template, &format!("Wrote {path}. {next_step}"), output);
-        };
-        let text =
-            format!("Wrote {path}, which still lacks this: {}\n{next_step}", escape(&mistakes.to_string()));
-        return output.result(&json!({ "valid": false, "mistakes": mistakes }), text);
-    }
-    let lines = undecided.iter().map(|(name, place)| format!("  {{{{?{name}}}}}: {}\n", escape(place)));
-    let text = format!(
-        "Wrote {path}, in which these are undecided:\n{}For each, run this again with --constant NAME if every \
-         borrower must send your value, --hole NAME if a borrower may send any, or --omit NAME if the bank \
-         doesn't need that cookie or header. A hole for a date, a setting or an account lets the borrower choose what the page says.\n{next_step}",
-        String::from_iter(lines)
-    );
-    let undecided =
-        serde_json::Map::from_iter(undecided.into_iter().map(|(name, place)| (name, place.into())));
-    output.result(&json!({ "valid": false, "undecided": undecided }), text)
+    let Err(mistakes) = template.check_rules().and_then(|()| template.check_patterns()) else {
+        return super::describe(&template, &format!("Wrote {path}. {next_step}"), output);
+    };
+    let text =
+        format!("Wrote {path}, which still lacks this: {}\n{next_step}", escape(&mistakes.to_string()));
+    output.result(&json!({ "valid": false, "mistakes": mistakes }), text)
+}
+
+/// A line for each value, with its name and its place.
+fn listed(values: &[(String, String)]) -> String {
+    values.iter().map(|(name, place)| format!("\n  {name}: {}", escape(place))).collect()
 }
 
 /// What the server's handshake shows. No request is sent.

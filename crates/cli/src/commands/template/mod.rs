@@ -31,7 +31,7 @@ pub struct Args {
 enum Command {
     /// Draft a template from a pasted curl command. The request isn't sent
     ///
-    /// The login becomes a hole. A value that might be a secret, or might choose the answer, is left undecided.
+    /// It lists the request's values, and writes the file once you have made each a constant or a hole.
     New(Box<draft::Args>),
     /// Run a template against your own login or a saved page, with no fleet
     ///

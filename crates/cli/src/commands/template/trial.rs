@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use blindnotary_client::{Choices, Effects, TriedRequest, fill_undecided, try_template};
+use blindnotary_client::{Choices, Effects, TriedRequest, try_template};
 use blindnotary_proof::{
     MAX_BODY, Proposal, Template, TriedPage, Values,
     template::{Request, with_neighbours, with_patterns, without_undecided},
@@ -19,7 +19,7 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The template, or a draft if you give the request that it was made from
+    /// The template or the draft
     file: PathBuf,
     /// Write it here as version 2, with each neighbour in JSON and each pattern of HTML that it lacks, for you to
     /// decide. This may be FILE itself, but no other file that exists
@@ -57,11 +57,8 @@ const HOW_TO_DECIDE_PATTERNS: &str = "Try that file on another customer's page, 
 pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     let mut sources = Sources::default();
     let draft = files::read_text(&args.file, files::SMALL)?;
-    let mut text = without_undecided(&draft);
+    let text = without_undecided(&draft);
     let pasted = args.request.url().map(|_| args.request.build(&mut sources)).transpose()?;
-    if let Some(pasted) = &pasted {
-        text = fill_undecided(&text, pasted)?;
-    }
     let template = super::parse_checked(&args.file, &text)?;
     let values = args
         .response
@@ -195,7 +192,6 @@ fn describe_undecided(Proposal { place, values, tested, decision }: &Proposal) -
 }
 
 fn describe(request: &Request, TriedRequest { page, server, needs }: &TriedRequest) -> Vec<String> {
-    // An undecided value has been filled in, and may be a secret, so the URL isn't printed.
     let mut lines = vec![format!("{} to {}", request.method(), request.host())];
     let content_type = page.content_type.as_deref().unwrap_or("no Content-Type");
     lines.extend(page.status.map(|status| format!("  Status {status}, {content_type}")));

@@ -1,20 +1,16 @@
-//! A first template from a real request. The login becomes a hole, and whatever can't be placed is left to the
-//! author, as `{{?name}}`.
+//! A first template from a real request. Its author says which values are constants, and which are holes.
 
 mod decide;
-mod graphql;
 mod slots;
-mod words;
 
-use std::collections::BTreeMap;
-
+use base64::{Engine, prelude::BASE64_STANDARD};
 use blindnotary_proof::{DiscloseOptions, Selector, Template};
 use blindnotary_tls::Details;
 use serde::{Serialize, Serializer};
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use self::{
-    decide::{Decision, decide, keep_request_ids},
+    decide::{Decision, decide},
     slots::{Rewritten, Slot, rewrite, slots, unused_name},
 };
 use crate::{error::Error, request::Request};
@@ -26,7 +22,8 @@ pub struct DraftOptions {
     pub fields: DiscloseOptions,
     /// The default is the host.
     pub title: Option<String>,
-    /// The names of values that are the same for every borrower.
+    /// The names of values that are the same for every borrower. Here and below, a part's name such as `path` stands
+    /// for its values that have no decision of their own.
     pub constants: Vec<String>,
     /// The names of values that the borrower may choose.
     pub holes: Vec<String>,
@@ -34,20 +31,22 @@ pub struct DraftOptions {
     pub omitted: Vec<String>,
     /// The same request from another customer's login. What is equal in both is a constant.
     pub other_login: Option<Request>,
-    /// What a handshake with the server showed. The draft pins its certificate's names.
+    /// What a handshake with the server showed. The draft pins its certificate.
     pub server: Option<Details>,
 }
 
-/// A template for its author to finish.
+/// A template for its author to finish, and what became of each value. Each value is listed by its name and its place.
 pub struct Drafted {
-    /// Its JSON, which is a template once nothing is undecided.
-    pub text: String,
-    /// The name and the place of each value that the author must make a constant or a hole.
+    /// The template's JSON. There is none while a value is undecided, since even its name may be a secret.
+    pub text: Option<String>,
+    /// The values that the author must make constants or holes.
     pub undecided: Vec<(String, String)>,
-    /// The places of the values that are constants because the other login has them too.
-    pub shared: Vec<String>,
-    /// The request's headers and cookies that it leaves out.
-    pub left_out: Vec<String>,
+    /// The values that are constants because the other login has them too.
+    pub shared: Vec<(String, String)>,
+    /// The headers and cookies that it leaves out.
+    pub left_out: Vec<(String, String)>,
+    /// What the template's `holes` needs before the author's own values fit them, by the holes' names.
+    pub wider_alphabets: Map<String, Value>,
 }
 
 /// A JSON object that keeps its order.
@@ -64,8 +63,6 @@ struct File<'a> {
     version: u32,
     title: &'a str,
     login: String,
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    holes: BTreeMap<String, Value>,
     requests: [Entry<'a>; 1],
 }
 
@@ -89,98 +86,94 @@ struct Entry<'a> {
     fields: Ordered<Ordered<String>>,
 }
 
-/// Drafts a template of one request. It holds the text of no value that is a hole or undecided.
+/// Drafts a template of one request. Apart from the host and the method, it has only the text that `options` name, or
+/// that the other login's request has too.
 pub fn draft_template(request: &Request, options: &DraftOptions) -> Result<Drafted, Error> {
-    let disclosure = options.fields.disclosure().map_err(Error::usage)?;
+    options.fields.disclosure().map_err(Error::usage)?;
     let own = slots(request)?;
     let others = options.other_login.as_ref().map(slots).transpose()?;
-    let mut decisions = decide(&own, others.as_deref(), options)?;
+    let may_act = !["GET", "HEAD"].contains(&request.method_name());
+    let decisions = decide(&own, others.as_deref(), options, may_act)?;
+    let with = |wanted: Decision| {
+        let decided = own.iter().zip(&decisions).filter(|(_, decision)| **decision == wanted);
+        Vec::from_iter(decided.map(|(slot, _)| (slot.name.clone(), slot.place())))
+    };
+    let mut drafted = Drafted {
+        text: None,
+        undecided: with(Decision::Undecided),
+        shared: with(Decision::Shared),
+        left_out: with(Decision::LeftOut),
+        wider_alphabets: Map::new(),
+    };
+    if drafted.undecided.is_empty() {
+        // With a stand-in for the author's word on uploads, the rest can be checked at once.
+        let parsed = Template::parse(&write(request, options, &decisions, Stage::Check)?);
+        let checked = parsed.and_then(|template| template.check_rules().map(|()| template));
+        let template = checked.map_err(|it| Error::usage(format!("no template can say this: {it}")))?;
+        let repeatable = template.requests()[0].is_graphql_query();
+        drafted.text = Some(write(request, options, &decisions, Stage::Final { repeatable })?);
+        drafted.wider_alphabets = wider_alphabets(&template, &own, &decisions);
+    }
+    Ok(drafted)
+}
+
+/// What a draft is written for.
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Check,
+    Final { repeatable: bool },
+}
+
+fn write(
+    request: &Request,
+    options: &DraftOptions,
+    decisions: &[Decision],
+    stage: Stage,
+) -> Result<String, Error> {
+    let disclosure = options.fields.disclosure().map_err(Error::usage)?;
     let mut selectors = disclosure.reveal.iter().chain(disclosure.at_least.iter().map(|it| &it.selector));
     let in_body = selectors.find(|selector| selector.is_in_body()).map(Selector::is_html);
-    let content_type = in_body.map(|is_html| if is_html { "text/html" } else { "application/json" });
+    let mut decisions = decisions.iter();
+    let Rewritten { url, mut headers, body } = rewrite(request, &mut |slot| match decisions.next()? {
+        Decision::Constant | Decision::Shared => Some(slot.text),
+        Decision::Hole(name) => Some(format!("{{{{{name}}}}}")),
+        Decision::Undecided | Decision::LeftOut => None,
+    })?;
+    if !headers.iter().any(|(name, _)| name.eq_ignore_ascii_case("cache-control")) {
+        headers.push(("Cache-Control".to_owned(), "no-cache".to_owned()));
+    }
     let host = request.host();
-    let names = options.server.as_ref().map(|server| &server.names).filter(|names| !names.is_empty());
-
-    let write = |decisions: &[Decision],
-                 undecided: fn(&Slot) -> String,
-                 holes: &BTreeMap<String, Value>,
-                 repeatable,
-                 is_check| {
-        let mut decisions = decisions.iter();
-        let Rewritten { url, mut headers, body } = rewrite(request, &mut |slot| match decisions.next()? {
-            Decision::Constant | Decision::Shared => Some(slot.text),
-            Decision::Hole(name) => Some(format!("{{{{{name}}}}}")),
-            Decision::Undecided => Some(undecided(&slot)),
-            Decision::LeftOut => None,
-        })?;
-        if !headers.iter().any(|(name, _)| name.eq_ignore_ascii_case("cache-control")) {
-            headers.push(("Cache-Control".to_owned(), "no-cache".to_owned()));
-        }
-        let entry = Entry {
-            method: request.method_name(),
-            url,
-            headers: Ordered(headers),
-            body,
-            repeatable,
-            certificate: names.map(|names| json!({ "names": names })),
-            no_uploads: is_check,
-            require_tls13: request.is_only_tls13(),
-            content_type,
-            fields: fields(&options.fields),
-        };
-        let file = File {
-            version: 2,
-            title: options.title.as_deref().unwrap_or(&host),
-            login: format!("https://{}/", request.address().authority()),
-            holes: holes.clone(),
-            requests: [entry],
-        };
-        Ok::<_, Error>(serde_json::to_string_pretty(&file).expect("every key is a string") + "\n")
+    let entry = Entry {
+        method: request.method_name(),
+        url,
+        headers: Ordered(headers),
+        body,
+        repeatable: stage == Stage::Final { repeatable: true },
+        certificate: options.server.as_ref().map(|server| pin(server, &host)),
+        no_uploads: stage == Stage::Check,
+        require_tls13: request.is_only_tls13(),
+        content_type: in_body.map(|is_html| if is_html { "text/html" } else { "application/json" }),
+        fields: fields(&options.fields),
     };
-    // With a stand-in for each undecided value and for the author's word on uploads, the rest can be checked at once.
-    let check = |decisions: &[Decision], holes: &BTreeMap<String, Value>| {
-        let parsed = Template::parse(&write(decisions, |_| "0".to_owned(), holes, false, true)?);
-        let checked = parsed.and_then(|template| template.check_rules().map(|()| template));
-        checked.map_err(|mistakes| Error::usage(format!("no template can say this: {mistakes}")))
+    let file = File {
+        version: 2,
+        title: options.title.as_deref().unwrap_or(&host),
+        login: format!("https://{}/", request.address().authority()),
+        requests: [entry],
     };
-    let repeatable = check(&decisions, &BTreeMap::new())?.requests()[0].is_graphql_query();
-    if !repeatable && !["GET", "HEAD"].contains(&request.method_name()) {
-        keep_request_ids(&own, &mut decisions, options);
-    }
-    let holes = wider_alphabets(&check(&decisions, &BTreeMap::new())?, &own, &decisions);
-    check(&decisions, &holes)?;
-
-    let with =
-        |wanted: Decision| own.iter().zip(&decisions).filter(move |(_, it)| **it == wanted).map(|it| it.0);
-    Ok(Drafted {
-        text: write(&decisions, marker, &holes, repeatable, false)?,
-        undecided: with(Decision::Undecided).map(|slot| (slot.name.clone(), slot.place())).collect(),
-        shared: with(Decision::Shared).map(Slot::place).collect(),
-        left_out: with(Decision::LeftOut)
-            .filter(|slot| slot.key != "cache-control")
-            .map(Slot::place)
-            .collect(),
-    })
+    Ok(serde_json::to_string_pretty(&file).expect("every key is a string") + "\n")
 }
 
-/// A draft's text with the values of `request` in place of the undecided ones, so that its author can try it.
-pub fn fill_undecided(draft: &str, request: &Request) -> Result<String, Error> {
-    if !draft.contains("{{?") {
-        return Ok(draft.to_owned());
+/// What tells the server's certificate from another for `host`. A sandbox may have the same wildcard, but not the key.
+fn pin(server: &Details, host: &str) -> Value {
+    match server.names.iter().any(|name| name.eq_ignore_ascii_case(host)) {
+        true => json!({ "names": server.names }),
+        false => json!({ "keys": [format!("sha256//{}", BASE64_STANDARD.encode(server.key_sha256))] }),
     }
-    Ok(slots(request)?.iter().fold(draft.to_owned(), |text, slot| {
-        let quoted = Value::from(slot.text.as_str()).to_string();
-        text.replace(&marker(slot), &quoted[1..quoted.len() - 1])
-    }))
-}
-
-/// What stands in a draft for an undecided value.
-fn marker(slot: &Slot) -> String {
-    format!("{{{{?{}}}}}", slot.name)
 }
 
 /// The settings of each hole whose usual alphabet lacks a character of the author's own value.
-fn wider_alphabets(template: &Template, slots: &[Slot], decisions: &[Decision]) -> BTreeMap<String, Value> {
+fn wider_alphabets(template: &Template, slots: &[Slot], decisions: &[Decision]) -> Map<String, Value> {
     let widened = slots.iter().zip(decisions).filter_map(|(slot, decision)| {
         let Decision::Hole(name) = decision else { return None };
         let hole = template.hole(name);

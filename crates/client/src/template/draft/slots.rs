@@ -11,8 +11,31 @@ pub enum Part {
     Path,
     Query,
     Header,
+    /// The word before the value of Authorization, such as `Bearer`. If it is left out, that value has it too.
+    Scheme,
     Cookie,
     Body,
+}
+
+impl Part {
+    pub const ALL: [Self; 6] =
+        [Self::Path, Self::Query, Self::Header, Self::Scheme, Self::Cookie, Self::Body];
+
+    /// The name by which an author decides all its values at once. No single value has it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Path => "path",
+            Self::Query => "query-string",
+            Self::Header => "headers",
+            Self::Scheme => "auth-scheme",
+            Self::Cookie => "cookies",
+            Self::Body => "request-body",
+        }
+    }
+
+    pub fn may_be_left_out(self) -> bool {
+        matches!(self, Self::Header | Self::Scheme | Self::Cookie)
+    }
 }
 
 /// One value of a request.
@@ -25,17 +48,35 @@ pub struct Slot {
     pub name: String,
     /// As the request spells it, without quotes or a scheme.
     pub text: String,
-    /// A header's word before the value, such as `Bearer`.
-    pub scheme: Option<String>,
 }
 
 impl Slot {
+    /// Whether the author means it by `name`: its own, or its key if that can't mean another of `all`.
+    pub fn is_called(&self, name: &str, all: &[Self]) -> bool {
+        let has_key = |slot: &Self| match slot.part {
+            Part::Path | Part::Scheme => false,
+            Part::Header => slot.key.eq_ignore_ascii_case(name),
+            _ => slot.key == name,
+        };
+        let is_clear = || {
+            all.iter().filter(|slot| has_key(slot) || slot.name == name).count() == 1
+                && Part::ALL.iter().all(|part| part.name() != name)
+        };
+        self.name == name || (has_key(self) && is_clear())
+    }
+
+    /// Whether HTTP says that it is the login.
+    pub fn is_authorization(&self) -> bool {
+        self.part == Part::Header && self.key == "authorization"
+    }
+
     /// Where it stands, in words.
     pub fn place(&self) -> String {
         match self.part {
             Part::Path => format!("segment {} of the path", self.key),
             Part::Query => format!("the query's value {}", self.key),
             Part::Header => format!("the header {}", self.key),
+            Part::Scheme => format!("the first word of the header {}", self.key),
             Part::Cookie => format!("the cookie {}", self.key),
             Part::Body => format!("the body's value {}", self.key),
         }
@@ -64,7 +105,7 @@ pub fn rewrite(
     request: &Request,
     replace: &mut dyn FnMut(Slot) -> Option<String>,
 ) -> Result<Rewritten, Error> {
-    let mut rewriter = Rewriter { replace, names: Vec::new() };
+    let mut rewriter = Rewriter { replace, names: Part::ALL.map(|part| part.name().to_owned()).into() };
     let given = request.headers_for(request.address());
     let content_type = given.iter().find(|(name, _)| name.eq_ignore_ascii_case("content-type"));
     let headers =
@@ -98,46 +139,16 @@ pub fn unused_name(hint: &str, is_taken: impl Fn(&str) -> bool) -> String {
         .expect("numbers don't run out")
 }
 
-/// Whether a path's segment reads as a word of the API, such as `accounts` or `psd2-api`, and not as a date, an
-/// identifier or a token.
-pub fn is_word(segment: &str) -> bool {
-    const TOKEN_LEN: usize = 16;
-    let is_short = |run: &str| run.len() < TOKEN_LEN;
-    let is_phrase = !segment.contains(char::is_uppercase) && segment.split(['-', '_', '.']).all(is_short);
-    segment.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
-        && segment.chars().filter(char::is_ascii_digit).count() <= 2
-        && (is_short(segment) || is_phrase)
-}
-
-/// Whether `word` reads as the name of a way to log in, such as `Bearer` or `AWS4-HMAC-SHA256`.
-fn is_scheme(word: &str) -> bool {
-    word.split(['-', '_']).all(|part| is_word(part.trim_end_matches(|c: char| c.is_ascii_digit())))
-        && word.starts_with(char::is_alphabetic)
-}
-
 struct Rewriter<'a> {
     replace: &'a mut dyn FnMut(Slot) -> Option<String>,
     names: Vec<String>,
 }
 
 impl Rewriter<'_> {
-    fn value(
-        &mut self,
-        part: Part,
-        key: &str,
-        hint: &str,
-        text: &str,
-        scheme: Option<&str>,
-    ) -> Option<String> {
+    fn value(&mut self, part: Part, key: &str, hint: &str, text: &str) -> Option<String> {
         let name = unused_name(hint, |name| self.names.iter().any(|other| other == name));
         self.names.push(name.clone());
-        (self.replace)(Slot {
-            part,
-            key: key.to_owned(),
-            name,
-            text: text.to_owned(),
-            scheme: scheme.map(str::to_owned),
-        })
+        (self.replace)(Slot { part, key: key.to_owned(), name, text: text.to_owned() })
     }
 
     fn header(&mut self, name: &str, value: &str) -> Option<String> {
@@ -147,23 +158,21 @@ impl Rewriter<'_> {
         }
         let is_authorization = lower == "authorization";
         let hint = if is_authorization { "token" } else { lower.trim_start_matches("x-") };
-        // A scheme stays in the draft, so a first word that may be a secret is part of the value.
-        match value.split_once(' ').filter(|(scheme, _)| {
-            (is_authorization && is_scheme(scheme)) || scheme.eq_ignore_ascii_case("bearer")
-        }) {
-            Some((scheme, rest)) => Some(format!(
-                "{scheme} {}",
-                self.value(Part::Header, &lower, hint, rest.trim(), Some(scheme))?
-            )),
-            None => self.value(Part::Header, &lower, hint, value, None),
-        }
+        let parted = value.split_once(' ');
+        let Some((scheme, rest)) =
+            parted.filter(|it| is_authorization || it.0.eq_ignore_ascii_case("bearer"))
+        else {
+            return self.value(Part::Header, &lower, hint, value);
+        };
+        let scheme = self.value(Part::Scheme, &lower, "scheme", scheme).map(|scheme| scheme + " ");
+        Some(scheme.unwrap_or_default() + &self.value(Part::Header, &lower, hint, rest.trim())?)
     }
 
     fn cookies(&mut self, header: &str) -> String {
         let pairs = header.split(';').filter_map(|pair| pair.trim().split_once('='));
         let pairs = pairs.filter_map(|(name, value)| {
             let quote = if value.starts_with('"') { "\"" } else { "" };
-            let text = self.value(Part::Cookie, name, name, value.trim_matches('"'), None)?;
+            let text = self.value(Part::Cookie, name, name, value.trim_matches('"'))?;
             Some(format!("{name}={quote}{text}{quote}"))
         });
         pairs.collect::<Vec<_>>().join("; ")
@@ -172,18 +181,10 @@ impl Rewriter<'_> {
     fn target(&mut self, target: &str) -> String {
         let (path, query) =
             target.split_once('?').map_or((target, None), |(path, query)| (path, Some(query)));
-        let mut last_word = "id";
         let mut rewritten = String::new();
         for (position, segment) in path.split('/').enumerate().skip(1) {
-            // What follows `accounts` is called `account`.
-            let hint = match is_word(segment) {
-                true => format!("segment{position}"),
-                false => last_word.strip_suffix('s').unwrap_or(last_word).to_owned(),
-            };
-            rewritten += "/";
-            rewritten +=
-                &self.value(Part::Path, &position.to_string(), &hint, segment, None).unwrap_or_default();
-            last_word = if is_word(segment) { segment } else { last_word };
+            let value = self.value(Part::Path, &position.to_string(), &format!("segment{position}"), segment);
+            rewritten.extend(["/", &value.unwrap_or_default()]);
         }
         query.map_or(rewritten.clone(), |query| format!("{rewritten}?{}", self.pairs(Part::Query, query)))
     }
@@ -193,7 +194,7 @@ impl Rewriter<'_> {
         let pair = |pair: &str| {
             let (name, value) = blindnotary_proof::template::name_and_value(pair);
             let key = name.trim_end_matches('=');
-            format!("{name}{}", self.value(part, key, key, value, None).unwrap_or_default())
+            format!("{name}{}", self.value(part, key, key, value).unwrap_or_default())
         };
         text.split('&').map(pair).collect::<Vec<_>>().join("&")
     }
@@ -201,11 +202,11 @@ impl Rewriter<'_> {
     /// A valid JSON value that stands under `keys`, which are joined by dots. The order of its members and the spelling
     /// of its numbers stay, since a server may depend on either.
     fn json(&mut self, keys: &str, text: &str) -> String {
-        if !text.starts_with(['{', '[']) {
+        // An empty container is a value too, or nobody would be asked about its key.
+        if !text.starts_with(['{', '[']) || text[1..text.len() - 1].trim().is_empty() {
             let hint = keys.rsplit('.').find(|key| key.parse::<usize>().is_err()).unwrap_or_default();
             let quote = if text.starts_with('"') { "\"" } else { "" };
-            let value =
-                self.value(Part::Body, keys, hint, &text[quote.len()..text.len() - quote.len()], None);
+            let value = self.value(Part::Body, keys, hint, &text[quote.len()..text.len() - quote.len()]);
             return format!("{quote}{}{quote}", value.unwrap_or_default());
         }
         let (mut rewritten, mut rest) = (text[..1].to_owned(), &text[1..]);
