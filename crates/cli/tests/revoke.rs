@@ -13,7 +13,8 @@ use std::{
 use blindnotary_log::WallClock;
 use blindnotary_net::{Credentials, disk, read_frame, tls::Clients, write_frame};
 use blindnotary_trust::{
-    Attestation, Checkpoint, Error, Receipt, Role, Root, Scope, SessionId, SigningKey, Trust, canonical,
+    Attestation, Checkpoint, Error, Origin, Receipt, Role, Root, Scope, SessionId, SigningKey, Trust,
+    canonical,
 };
 use rig::{NOTARY, Ran, Stage, blindnotary, until};
 use tokio::task::JoinSet;
@@ -349,8 +350,9 @@ fn forge(stage: &Stage, replicas: &[Credentials]) -> Attestation {
     let later_ms = WallClock::default().now_ms() + 365 * 86_400_000;
     let entry = key.attest(SessionId::mint(later_ms, notary.certificate().node_id()), [1; 32]);
     let checkpoint = Checkpoint { size: 1, root: entry.leaf_hash() };
-    let signatures = replicas.iter().map(|replica| checkpoint.sign(replica.identity())).collect();
-    let receipt = Receipt::new(0, Vec::new(), checkpoint, signatures).unwrap();
+    let signatures =
+        replicas.iter().map(|replica| checkpoint.sign(replica.identity(), Origin::Founded)).collect();
+    let receipt = Receipt::new(0, Vec::new(), checkpoint, Origin::Founded, signatures).unwrap();
     Attestation::new(&entry, key.certificate().clone(), receipt).unwrap()
 }
 

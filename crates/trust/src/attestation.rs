@@ -61,7 +61,7 @@ impl Attestation {
         self.key.verify_attestation(&self.session, &self.digest, &self.signature)?;
         self.receipt.verify(&trust.root(), &self.entry())?;
         trust.check_signer(self.key.node(), self.session, log_index)?;
-        for cosignature in &self.receipt.cosignatures {
+        for cosignature in &self.receipt.cosignatures.signers {
             trust.check_signer(&cosignature.replica, self.session, log_index)?;
         }
         trust.check_seats(&self.receipt, self.session)?;

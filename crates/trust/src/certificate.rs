@@ -16,7 +16,6 @@ pub type RootKey = PublicKey;
 pub const MAX_REPLICAS: u8 = 9;
 
 const VERSION: u8 = 1;
-const LABEL: &str = "node certificate v1";
 
 fixed_bytes!(
     /// A short name for a node, derived from its identity key.
@@ -48,11 +47,6 @@ impl Cluster {
     pub fn quorum(&self) -> usize {
         usize::from(self.replicas) / 2 + 1
     }
-
-    /// The first line of the log's checkpoints.
-    pub fn origin(&self) -> String {
-        format!("blindnotary/v1/{}/{}", self.name, hex::encode(self.root.fingerprint::<8>("log origin v1")))
-    }
 }
 
 /// The root's statement that a key holds a role in a fleet.
@@ -73,18 +67,37 @@ struct Subject {
     key: PublicKey,
 }
 
+impl Subject {
+    /// What the root signs.
+    fn message(&self, roster: u64) -> Vec<u8> {
+        match roster {
+            0 => canonical::labelled("node certificate v1", self),
+            _ => canonical::labelled("roster certificate v1", &(roster, self)),
+        }
+    }
+}
+
 impl Certificate {
     /// Checks that `root` issued this certificate, for any role.
     pub fn verify_issuer(&self, root: &RootKey) -> Result<(), Error> {
+        self.verify_issuer_in(root, 0)
+    }
+
+    fn verify_issuer_in(&self, root: &RootKey, roster: u64) -> Result<(), Error> {
         if self.subject.cluster.root != *root {
             return Err(Error::ForeignRoot);
         }
-        root.verify("node certificate", &canonical::labelled(LABEL, &self.subject), &self.signature)
+        root.verify("node certificate", &self.subject.message(roster), &self.signature)
     }
 
     /// Checks that `root` issued this certificate, for `role`.
     pub fn verify(&self, root: &RootKey, role: Role) -> Result<(), Error> {
-        self.verify_issuer(root)?;
+        self.verify_in(root, 0, role)
+    }
+
+    /// Checks that `root` issued this certificate for `role`, in the [roster](crate::Cosignatures::roster) of this number.
+    pub(crate) fn verify_in(&self, root: &RootKey, roster: u64, role: Role) -> Result<(), Error> {
+        self.verify_issuer_in(root, roster)?;
         if self.role() == role { Ok(()) } else { Err(Error::Role { expected: role, found: self.role() }) }
     }
 
@@ -185,13 +198,21 @@ impl Root {
             return Err(Error::Invalid("seats are numbered from 0 and lie below the number of replicas"));
         }
         let subject = Subject { cluster: self.cluster.clone(), name: name.to_owned(), role, seat, key };
-        Ok(Certificate { signature: self.secret.sign(&canonical::labelled(LABEL, &subject)), subject })
+        Ok(Certificate { signature: self.secret.sign(&subject.message(0)), subject })
     }
 
     /// Makes a key and certifies it.
     pub fn enroll(&self, name: &str, role: Role, seat: Option<u8>) -> Result<Identity, Error> {
         let secret = SecretKey::generate();
         Ok(Identity { certificate: self.certify(name, role, seat, secret.public())?, secret })
+    }
+
+    /// Makes a replica of a later roster. Receipts can name one, though no command changes a log's seats.
+    #[cfg(feature = "testing")]
+    pub fn enroll_in_roster(&self, roster: u64, seat: u8) -> Result<Identity, Error> {
+        let mut replica = self.enroll("replica", Role::Replica, Some(seat))?;
+        replica.certificate.signature = self.secret.sign(&replica.certificate.subject.message(roster));
+        Ok(replica)
     }
 }
 

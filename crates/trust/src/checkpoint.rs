@@ -4,7 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-use crate::{Certificate, Cluster, Digest, Error, Identity, Role, RootKey, Signature};
+use crate::{Certificate, Cluster, Cosignatures, Digest, Error, Identity, Origin, Role, RootKey, Signature};
 
 /// The signed-note identifier of Ed25519.
 const ED25519: u8 = 1;
@@ -29,13 +29,13 @@ pub struct Cosignature {
 
 impl Checkpoint {
     /// The text that replicas sign.
-    pub fn text(&self, cluster: &Cluster) -> String {
-        format!("{}\n{}\n{}\n", cluster.origin(), self.size, BASE64_STANDARD.encode(self.root))
+    pub fn text(&self, cluster: &Cluster, origin: Origin) -> String {
+        format!("{}\n{}\n{}\n", origin.line(cluster), self.size, BASE64_STANDARD.encode(self.root))
     }
 
-    /// Signs as `replica`, which must know that all `size` entries are committed.
-    pub fn sign(&self, replica: &Identity) -> Cosignature {
-        let text = self.text(replica.certificate().cluster());
+    /// Signs as `replica`, which must know that all `size` entries of the tree `origin` are committed.
+    pub fn sign(&self, replica: &Identity, origin: Origin) -> Cosignature {
+        let text = self.text(replica.certificate().cluster(), origin);
         Cosignature {
             replica: replica.certificate().clone(),
             signature: replica.secret().sign(text.as_bytes()),
@@ -43,62 +43,48 @@ impl Checkpoint {
     }
 
     /// Checks that exactly a quorum of seats signed, in ascending order of seat.
-    pub fn verify(&self, root: &RootKey, cosignatures: &[Cosignature]) -> Result<(), Error> {
-        check_quorum(cosignatures)?;
-        cosignatures.iter().try_for_each(|cosignature| cosignature.verify(root, self))
+    pub fn verify(&self, root: &RootKey, cosignatures: &Cosignatures) -> Result<(), Error> {
+        cosignatures.check_quorum()?;
+        cosignatures.iter().try_for_each(|cosignature| {
+            cosignature.replica.verify_in(root, cosignatures.roster, Role::Replica)?;
+            cosignature.verify_signature(cosignatures.origin, self)
+        })
     }
 
     /// The checkpoint as a signed note, for outside monitors.
-    pub fn to_note(&self, cluster: &Cluster, cosignatures: &[Cosignature]) -> String {
+    pub fn to_note(&self, cluster: &Cluster, cosignatures: &Cosignatures) -> String {
+        let name = cosignatures.origin.line(cluster);
         let lines = cosignatures.iter().map(|Cosignature { replica, signature }| {
-            let bytes = [&replica.note_key_id()[..], &signature.to_bytes()].concat();
-            format!("\u{2014} {} {}\n", replica.note_name(), BASE64_STANDARD.encode(bytes))
+            let bytes = [&replica.note_key_id(&name)[..], &signature.to_bytes()].concat();
+            format!("\u{2014} {name} {}\n", BASE64_STANDARD.encode(bytes))
         });
-        format!("{}\n{}", self.text(cluster), lines.collect::<String>())
+        format!("{}\n{}", self.text(cluster, cosignatures.origin), lines.collect::<String>())
     }
-}
-
-/// Checks that these name exactly a quorum of one fleet's seats, in ascending order.
-pub(crate) fn check_quorum(cosignatures: &[Cosignature]) -> Result<(), Error> {
-    let cluster = cosignatures.first().ok_or(Error::Quorum)?.replica.cluster();
-    let holds = cosignatures.len() == cluster.quorum()
-        && cosignatures.iter().all(|c| c.replica.cluster() == cluster)
-        && cosignatures.is_sorted_by(|a, b| a.replica.seat() < b.replica.seat());
-    if holds { Ok(()) } else { Err(Error::Quorum) }
 }
 
 impl Cosignature {
-    /// Checks that a replica certified by `root` signed `checkpoint`.
-    pub fn verify(&self, root: &RootKey, checkpoint: &Checkpoint) -> Result<(), Error> {
-        self.replica.verify(root, Role::Replica)?;
-        self.verify_signature(checkpoint)
-    }
-
-    /// The same, for a certificate that has been checked.
-    pub(crate) fn verify_signature(&self, checkpoint: &Checkpoint) -> Result<(), Error> {
-        let text = checkpoint.text(self.replica.cluster());
+    /// Checks the signature on `checkpoint` of the tree `origin`, and not the signer's certificate.
+    pub fn verify_signature(&self, origin: Origin, checkpoint: &Checkpoint) -> Result<(), Error> {
+        let text = checkpoint.text(self.replica.cluster(), origin);
         self.replica.key().verify("checkpoint", text.as_bytes(), &self.signature)
     }
 }
 
 impl Certificate {
-    /// The signed-note verifier key with which a monitor checks this replica's signatures.
-    pub fn note_verifier_key(&self) -> String {
+    /// The signed-note verifier key with which a monitor checks this replica's signatures on the tree `origin`.
+    /// A tree's keys are all named after its origin, and told apart by their ids.
+    pub fn note_verifier_key(&self, origin: Origin) -> String {
+        let name = origin.line(self.cluster());
         let key = BASE64_STANDARD.encode(self.note_key());
-        format!("{}+{}+{key}", self.note_name(), hex::encode(self.note_key_id()))
-    }
-
-    /// A log's keys are named after its origin, and told apart by their ids.
-    fn note_name(&self) -> String {
-        self.cluster().origin()
+        format!("{name}+{}+{key}", hex::encode(self.note_key_id(&name)))
     }
 
     fn note_key(&self) -> Vec<u8> {
         [&[ED25519][..], &self.key().to_bytes()].concat()
     }
 
-    fn note_key_id(&self) -> [u8; 4] {
-        let hash = Sha256::digest([self.note_name().as_bytes(), b"\n", &self.note_key()].concat());
+    fn note_key_id(&self, name: &str) -> [u8; 4] {
+        let hash = Sha256::digest([name.as_bytes(), b"\n", &self.note_key()].concat());
         std::array::from_fn(|i| hash[i])
     }
 }

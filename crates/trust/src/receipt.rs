@@ -5,8 +5,10 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tlog_tiles::Hash;
 
-use crate::checkpoint::check_quorum;
-use crate::{Certificate, Checkpoint, Cosignature, Digest, Entry, Error, Role, RootKey, SessionId};
+use crate::{
+    Certificate, Checkpoint, Cosignature, Cosignatures, Digest, Entry, Error, Origin, Role, RootKey,
+    SessionId,
+};
 
 /// Keeps the tree arithmetic clear of overflow.
 const MAX_TREE_SIZE: u64 = 1 << 60;
@@ -20,8 +22,8 @@ pub struct Receipt {
     pub path: Vec<Digest>,
     /// The tree head that the path leads to.
     pub checkpoint: Checkpoint,
-    /// Exactly a quorum of signatures, in ascending order of seat.
-    pub cosignatures: Vec<Cosignature>,
+    /// A quorum's signatures on that.
+    pub cosignatures: Cosignatures,
 }
 
 impl Receipt {
@@ -30,6 +32,7 @@ impl Receipt {
         index: u64,
         path: Vec<Digest>,
         checkpoint: Checkpoint,
+        origin: Origin,
         mut cosignatures: Vec<Cosignature>,
     ) -> Result<Self, Error> {
         let quorum = cosignatures.first().ok_or(Error::Quorum)?.replica.cluster().quorum();
@@ -39,7 +42,7 @@ impl Receipt {
             return Err(Error::Quorum);
         }
         cosignatures.truncate(quorum);
-        Ok(Self { index, path, checkpoint, cosignatures })
+        Ok(Self { index, path, checkpoint, cosignatures: Cosignatures::new(origin, cosignatures) })
     }
 
     /// Checks that the log of the fleet under `root` holds `entry` at this receipt's index.
@@ -62,9 +65,9 @@ impl Receipt {
 /// Checks many receipts as [`Receipt::verify`] does, without checking any recent signature twice.
 pub struct ReceiptVerifier {
     root: RootKey,
-    /// Newest first, as is `signed`.
-    replicas: VecDeque<Certificate>,
-    signed: VecDeque<(Checkpoint, Vec<Cosignature>)>,
+    /// Each with its roster. Newest first, as is `signed`.
+    replicas: VecDeque<(u64, Certificate)>,
+    signed: VecDeque<(Checkpoint, Cosignatures)>,
 }
 
 impl ReceiptVerifier {
@@ -80,14 +83,15 @@ impl ReceiptVerifier {
     pub fn verify(&mut self, receipt: &Receipt, entry: &Entry) -> Result<(), Error> {
         let Receipt { checkpoint, cosignatures, .. } = receipt;
         if !self.signed.iter().any(|known| known.0 == *checkpoint && known.1 == *cosignatures) {
-            check_quorum(cosignatures)?;
-            for cosignature @ Cosignature { replica, .. } in cosignatures {
-                if !self.replicas.contains(replica) {
-                    replica.verify(&self.root, Role::Replica)?;
+            cosignatures.check_quorum()?;
+            let Cosignatures { origin, roster, ref signers } = *cosignatures;
+            for cosignature @ Cosignature { replica, .. } in signers {
+                if !self.replicas.iter().any(|known| known.0 == roster && known.1 == *replica) {
+                    replica.verify_in(&self.root, roster, Role::Replica)?;
                     self.replicas.truncate(Self::REMEMBERED - 1);
-                    self.replicas.push_front(replica.clone());
+                    self.replicas.push_front((roster, replica.clone()));
                 }
-                cosignature.verify_signature(checkpoint)?;
+                cosignature.verify_signature(origin, checkpoint)?;
             }
             self.signed.truncate(Self::REMEMBERED - 1);
             self.signed.push_front((*checkpoint, cosignatures.clone()));

@@ -3,8 +3,8 @@
 use tlog_tiles::{Hash, node_hash};
 
 use crate::{
-    Attestation, Checkpoint, Digest, Entry, Identity, LoggedCommitment, Receipt, Role, Root, SecretKey,
-    SessionId, SigningKey, Trust,
+    Attestation, Checkpoint, Digest, Entry, Identity, LoggedCommitment, Origin, Receipt, Role, Root,
+    SecretKey, SessionId, SigningKey, Trust,
 };
 
 /// A fresh root with three replicas, one notary and a ticket issuer.
@@ -19,6 +19,8 @@ pub struct Fleet {
     pub signing_key: SigningKey,
     /// The ticket issuer.
     pub issuer: Identity,
+    /// The tree under which its receipts are signed.
+    pub origin: Origin,
 }
 
 impl Default for Fleet {
@@ -36,7 +38,19 @@ impl Fleet {
             (0..3).map(|seat| enroll(&format!("replica-{seat}"), Role::Replica, Some(seat))).collect();
         let notary = enroll("notary-0", Role::Notary, None);
         let issuer = enroll("issuer", Role::TicketIssuer, None);
-        Self { signing_key: SigningKey::generate(&notary), root, replicas, notary, issuer }
+        Self {
+            signing_key: SigningKey::generate(&notary),
+            root,
+            replicas,
+            notary,
+            issuer,
+            origin: Origin::Founded,
+        }
+    }
+
+    /// A copy of the root's private key.
+    pub fn root_secret(&self) -> SecretKey {
+        SecretKey::from_pem(&self.root.secret.to_pem()).expect("a key reads its own form")
     }
 
     /// What a lender would pin.
@@ -53,8 +67,9 @@ impl Fleet {
     pub fn receipt(&self, entry: &Entry) -> Receipt {
         let first = Entry::KeyRegistered(Box::new(self.signing_key.certificate().clone())).leaf_hash();
         let checkpoint = Checkpoint { size: 2, root: node_hash(Hash(first), Hash(entry.leaf_hash())).0 };
-        let cosignatures = self.replicas.iter().map(|replica| checkpoint.sign(replica)).collect();
-        Receipt::new(1, vec![first], checkpoint, cosignatures).expect("every replica signed")
+        let cosignatures =
+            self.replicas.iter().map(|replica| checkpoint.sign(replica, self.origin)).collect();
+        Receipt::new(1, vec![first], checkpoint, self.origin, cosignatures).expect("every replica signed")
     }
 
     /// The token for a logged commitment.

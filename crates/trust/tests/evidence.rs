@@ -61,7 +61,8 @@ fn a_receipt_needs_exactly_a_quorum_of_seats_in_order() {
     let successor = fleet.root.enroll("replica-0b", Role::Replica, Some(0)).unwrap();
     let check = |signers: &[&Identity]| {
         let mut changed = attestation.clone();
-        changed.receipt.cosignatures = signers.iter().map(|s| changed.receipt.checkpoint.sign(s)).collect();
+        changed.receipt.cosignatures.signers =
+            signers.iter().map(|s| changed.receipt.checkpoint.sign(s, Origin::Founded)).collect();
         changed.verify(&fleet.trust()).map(drop)
     };
     let [a, b, c] = [0, 1, 2].map(|seat| &fleet.replicas[seat]);
@@ -82,9 +83,9 @@ fn a_verifier_that_remembers_accepts_nothing_more() {
     let mut verifier = ReceiptVerifier::new(fleet.root.key());
     let changes: [&dyn Fn(&mut Receipt); 6] = [
         &|receipt| receipt.index = 0,
-        &|receipt| drop(receipt.cosignatures.pop()),
-        &|receipt| receipt.cosignatures[1].signature = receipt.cosignatures[0].signature,
-        &|receipt| receipt.cosignatures[0] = receipt.checkpoint.sign(&fleet.notary),
+        &|receipt| drop(receipt.cosignatures.signers.pop()),
+        &|receipt| receipt.cosignatures.signers[1].signature = receipt.cosignatures[0].signature,
+        &|receipt| receipt.cosignatures.signers[0] = receipt.checkpoint.sign(&fleet.notary, Origin::Founded),
         &|receipt| receipt.cosignatures = foreign.receipt(&entry).cosignatures,
         // A true path, to a tree that nobody signed.
         &|receipt| {
@@ -104,8 +105,9 @@ fn a_verifier_that_remembers_accepts_nothing_more() {
 fn a_signed_tree_of_absurd_size_is_refused() {
     let (fleet, mut attestation) = attested();
     let checkpoint = Checkpoint { size: u64::MAX, root: DIGEST };
-    let cosignatures = fleet.replicas.iter().map(|r| checkpoint.sign(r)).collect();
-    attestation.receipt = Receipt::new(u64::MAX - 1, vec![DIGEST; 64], checkpoint, cosignatures).unwrap();
+    let cosignatures = fleet.replicas.iter().map(|r| checkpoint.sign(r, Origin::Founded)).collect();
+    attestation.receipt =
+        Receipt::new(u64::MAX - 1, vec![DIGEST; 64], checkpoint, Origin::Founded, cosignatures).unwrap();
     assert_eq!(attestation.verify(&fleet.trust()), Err(Error::Inclusion));
 }
 
@@ -271,7 +273,8 @@ fn an_independent_library_reads_our_signed_notes() {
     let text = receipt.checkpoint.to_note(fleet.root.cluster(), &receipt.cosignatures);
     let verifiers = fleet.replicas.iter().map(|replica| {
         let verifier =
-            signed_note::StandardVerifier::new(&replica.certificate().note_verifier_key()).unwrap();
+            signed_note::StandardVerifier::new(&replica.certificate().note_verifier_key(Origin::Founded))
+                .unwrap();
         Box::new(verifier) as Box<dyn signed_note::Verifier>
     });
     let note = signed_note::Note::from_bytes(text.as_bytes()).unwrap();

@@ -98,17 +98,23 @@ fn a_node_refuses_its_own_damaged_certificate() {
 fn a_checkpoint_needs_a_quorum_of_this_fleets_replicas() {
     let fleet = Fleet::new();
     let checkpoint = Checkpoint { size: 1, root: [7; 32] };
-    let signed = |signers: &[Identity]| Vec::from_iter(signers.iter().map(|it| checkpoint.sign(it)));
+    let signed = |signers: &[Identity]| {
+        let signatures = signers.iter().map(|it| checkpoint.sign(it, Origin::Founded));
+        Cosignatures::new(Origin::Founded, signatures.collect())
+    };
     let root = fleet.root.key();
     let quorum = signed(&fleet.replicas[..2]);
     assert_eq!(checkpoint.verify(&root, &quorum), Ok(()));
-    assert_eq!(checkpoint.verify(&root, &quorum[..1]), Err(Error::Quorum));
+    assert_eq!(checkpoint.verify(&root, &signed(&fleet.replicas[..1])), Err(Error::Quorum));
     assert_eq!(checkpoint.verify(&root, &signed(&Fleet::new().replicas[..2])), Err(Error::ForeignRoot));
     assert_eq!(
         Checkpoint { size: 2, ..checkpoint }.verify(&root, &quorum),
         Err(Error::Signature("checkpoint"))
     );
-    assert_eq!(Receipt::new(0, Vec::new(), checkpoint, vec![quorum[0].clone(); 2]), Err(Error::Quorum));
+    assert_eq!(
+        Receipt::new(0, Vec::new(), checkpoint, Origin::Founded, vec![quorum[0].clone(); 2]),
+        Err(Error::Quorum)
+    );
 }
 
 #[test]
@@ -122,7 +128,7 @@ fn a_true_path_in_an_absurdly_large_tree_is_refused() {
             tlog_tiles::node_hash(tlog_tiles::Hash(pair[0]), tlog_tiles::Hash(pair[1])).0
         };
         let checkpoint = Checkpoint { size, root: (0..depth).fold(entry.leaf_hash(), parent) };
-        Receipt { index, path: vec![sibling; depth], checkpoint, cosignatures: Vec::new() }
+        Receipt { index, path: vec![sibling; depth], checkpoint, cosignatures: Cosignatures::default() }
             .verify_inclusion(&entry)
     };
     assert_eq!(verify(1 << 60, 0, 60), Ok(()));
@@ -204,7 +210,7 @@ fn a_quorum_is_a_majority_of_any_number_of_seats() {
 fn two_fleets_of_one_name_share_no_origin_and_no_id() {
     let names = |fleet: Fleet| {
         let notary = fleet.notary.certificate();
-        (notary.cluster().origin(), notary.node_id(), fleet.signing_key.id())
+        (Origin::Founded.line(notary.cluster()), notary.node_id(), fleet.signing_key.id())
     };
     let one = names(Fleet::new());
     let other = names(Fleet::new());
@@ -229,8 +235,9 @@ fn a_logged_commitment_names_what_its_receipt_covers() {
     let session = fleet.session(1);
     let entry = Entry::Commitment { session, digest: [3; 32] };
     let checkpoint = Checkpoint { size: 1, root: entry.leaf_hash() };
-    let cosignatures = fleet.replicas.iter().map(|replica| checkpoint.sign(replica)).collect();
-    let receipt = Receipt::new(0, Vec::new(), checkpoint, cosignatures).unwrap();
+    let cosignatures =
+        fleet.replicas.iter().map(|replica| checkpoint.sign(replica, Origin::Founded)).collect();
+    let receipt = Receipt::new(0, Vec::new(), checkpoint, Origin::Founded, cosignatures).unwrap();
     let first = LoggedCommitment::verify(&fleet.root.key(), session, [3; 32], &receipt).unwrap();
     assert_eq!((first.session(), first.digest(), first.index()), (session, [3; 32], 0));
     assert_eq!(fleet.log_commitment(session, [3; 32]).index(), 1);

@@ -1,6 +1,6 @@
 //! What a replica says about itself and the log.
 
-use blindnotary_trust::{Checkpoint, Cosignature, Revocation};
+use blindnotary_trust::{Checkpoint, Cosignatures, Revocation};
 use serde::{Deserialize, Serialize};
 
 use super::peer::Health;
@@ -11,7 +11,7 @@ pub struct Signed {
     /// The tree head.
     pub checkpoint: Checkpoint,
     /// The signatures.
-    pub cosignatures: Vec<Cosignature>,
+    pub cosignatures: Cosignatures,
 }
 
 /// What a replica is doing.

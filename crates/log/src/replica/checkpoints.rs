@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use blindnotary_trust::{Checkpoint, Cosignature, Revocation};
+use blindnotary_trust::{Checkpoint, Cosignature, Cosignatures, Origin, Revocation};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -19,6 +19,8 @@ const KEPT: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
+    /// The tree that this replica holds. Signatures on any other don't count.
+    pub origin: Origin,
     /// It always fits this replica's own tree.
     pub latest: watch::Sender<Option<Arc<Signed>>>,
     /// By seat, newest first.
@@ -28,6 +30,10 @@ pub(super) struct Checkpoints {
 }
 
 impl Checkpoints {
+    pub fn new(origin: Origin) -> Self {
+        Self { origin, ..Self::default() }
+    }
+
     pub fn latest(&self) -> Option<Signed> {
         self.latest.borrow().as_deref().cloned()
     }
@@ -67,7 +73,8 @@ impl Checkpoints {
         let Some(quorum) = signature(&own).map(|own| own.replica.cluster().quorum()) else { return };
         let signed: Vec<_> = waiting.keys().filter_map(signature).filter(usable).take(quorum).collect();
         if signed.len() == quorum {
-            self.publish(Signed { checkpoint, cosignatures: signed.into_iter().cloned().collect() });
+            let cosignatures = Cosignatures::new(self.origin, signed.into_iter().cloned().collect());
+            self.publish(Signed { checkpoint, cosignatures });
         }
     }
 
@@ -97,7 +104,12 @@ mod tests {
             let checkpoints = Checkpoints::default();
             for &(seat, tree) in signatures {
                 let checkpoint = Checkpoint { size: 7, root: [tree; 32] };
-                checkpoints.add(checkpoint, checkpoint.sign(&replicas[seat]), 0, &revocations);
+                checkpoints.add(
+                    checkpoint,
+                    checkpoint.sign(&replicas[seat], Origin::Founded),
+                    0,
+                    &revocations,
+                );
             }
             let signed = checkpoints.latest();
             signed

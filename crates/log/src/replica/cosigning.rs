@@ -105,7 +105,8 @@ impl Signer {
     /// Takes another replica's signature, if it is still of use.
     pub fn receive(&self, checkpoint: Checkpoint, cosignature: Cosignature) {
         let Cosignature { replica, signature } = &cosignature;
-        let text = checkpoint.text(self.core.credentials.certificate().cluster());
+        let text =
+            checkpoint.text(self.core.credentials.certificate().cluster(), self.core.checkpoints.origin);
         // Clients check the certificates. This check keeps one faulty replica from spoiling every receipt.
         if self.core.checkpoints.size() < Some(checkpoint.size)
             && replica.seat() != Some(self.core.id.seat())
@@ -116,7 +117,7 @@ impl Signer {
     }
 
     fn sign(&self, checkpoint: Checkpoint, share: bool) -> Cosignature {
-        let cosignature = checkpoint.sign(self.core.credentials.identity());
+        let cosignature = checkpoint.sign(self.core.credentials.identity(), self.core.checkpoints.origin);
         if share {
             // A signature that is dropped here only leaves the receipt to the leader.
             self.outbox.try_send(PeerRequest::Signed(checkpoint, cosignature.signature)).ok();

@@ -23,6 +23,7 @@ mod restore;
 mod scrub;
 mod seats;
 mod space;
+mod tiles;
 mod twin;
 mod upkeep;
 mod witnesses;

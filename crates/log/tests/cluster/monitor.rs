@@ -1,7 +1,7 @@
 //! The log as outsiders see it: HTTP, and the audit.
 
 use blindnotary_log::{AuditError, audit_from};
-use blindnotary_trust::Entry;
+use blindnotary_trust::{Entry, Origin};
 use futures::future::join_all;
 use signed_note::{Note, StandardVerifier, Verifier, VerifierList};
 use tlog_tiles::{Checkpoint, Tile, TileHashReader, TileReader, check_record, prove_record, record_hash};
@@ -39,7 +39,8 @@ async fn other_libraries_verify_a_followers_checkpoint_and_tiles() {
     let seats = cluster.seats().await;
     let monitor = Monitor(&cluster, seats[1]);
 
-    let keys = cluster.nodes.iter().map(|node| node.credentials.certificate().note_verifier_key());
+    let keys =
+        cluster.nodes.iter().map(|node| node.credentials.certificate().note_verifier_key(Origin::Founded));
     let verifiers = keys.map(|key| Box::new(StandardVerifier::new(&key).unwrap()) as Box<dyn Verifier>);
     let note = Note::from_bytes(&monitor.get("checkpoint").1).unwrap();
     assert_eq!(note.verify(&VerifierList::new(verifiers.collect())).unwrap().0.len(), 2);

@@ -1,7 +1,7 @@
 //! A borrower who alters the session's evidence, before its commitment or after it.
 
 use blindnotary_tls::record::{ContentType, HEADER_LEN, Records};
-use blindnotary_trust::{Entry, canonical};
+use blindnotary_trust::{Entry, Origin, canonical};
 use ghash::{GHash, universal_hash::UniversalHash};
 
 use super::{fixture::*, liar::*};
@@ -284,15 +284,16 @@ fn the_challenge_covers_even_what_the_relation_does_not() {
 
 #[test]
 fn nobody_else_can_give_a_proof_another_receipt_for_its_entry() {
-    use blindnotary_trust::{Attestation, Checkpoint, Receipt, canonical};
+    use blindnotary_trust::{Attestation, Checkpoint, Origin, Receipt, canonical};
 
     let world = World::new();
     let capture = world.exchange(GET, WHOLE);
     let crate::Recording { statement, statement_salt, .. } = &capture.recording;
     let entry = world.fleet.signing_key.attest(statement.session, statement.digest(statement_salt));
     let checkpoint = Checkpoint { size: 1, root: entry.leaf_hash() };
-    let cosignatures = world.fleet.replicas.iter().map(|replica| checkpoint.sign(replica)).collect();
-    let receipt = Receipt::new(0, Vec::new(), checkpoint, cosignatures).unwrap();
+    let cosignatures =
+        world.fleet.replicas.iter().map(|replica| checkpoint.sign(replica, Origin::Founded)).collect();
+    let receipt = Receipt::new(0, Vec::new(), checkpoint, Origin::Founded, cosignatures).unwrap();
     let other = Attestation::new(&entry, world.fleet.signing_key.certificate().clone(), receipt).unwrap();
 
     let (proof, _) = capture.disclose(&reveal(&["body"])).unwrap();
@@ -342,7 +343,7 @@ fn a_proof_has_one_encoding() {
     refused(world.verify(&padded), Kind::Format, "damaged");
 
     let receipt = &mut capture.attestation.receipt;
-    receipt.cosignatures.push(receipt.checkpoint.sign(&world.fleet.replicas[2]));
+    receipt.cosignatures.signers.push(receipt.checkpoint.sign(&world.fleet.replicas[2], Origin::Founded));
     assert!(world.prove(&capture, &Disclosure::body()).is_err(), "more signatures than a quorum");
 }
 

@@ -12,7 +12,7 @@ use std::{
 
 use blindnotary_client::Config;
 use blindnotary_log::{AuditError, Located, LogClient, LogError, Reader};
-use blindnotary_trust::{Entry, RootKey, SessionId, Trust};
+use blindnotary_trust::{Entry, Origin, RootKey, SessionId, Trust};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
@@ -260,12 +260,12 @@ async fn keys(root: RootKey, replicas: &[String], output: &Output) -> Result<(),
     let mut keys = Vec::new();
     for (address, (replica, _)) in replicas.iter().zip(&answers) {
         trust.check_standing(replica).map_err(invalid)?;
-        let key = replica.note_verifier_key();
+        let key = replica.note_verifier_key(Origin::Founded);
         keys.push(json!({ "addr": address, "name": replica.name(), "seat": replica.seat(), "key": key }));
         lines.push(key);
     }
     let cluster = answers[0].0.cluster();
-    let origin = cluster.origin();
+    let origin = Origin::Founded.line(cluster);
     let quorum = cluster.quorum();
     if !output.is_json() {
         output.note(format_args!(
