@@ -1,5 +1,6 @@
 //! The `blindnotary` command.
 
+mod budget_file;
 mod commands;
 mod curl;
 mod deploy;

@@ -14,7 +14,6 @@ use crate::{
     fetch::{
         Expected, Fetch,
         budget::{Budget, Budgets},
-        identity::reference_key,
         login::LoginSignal,
     },
     fleet::{Admitted, Fleet, access::Access, claims::Claims, turns::Turns},
@@ -108,7 +107,7 @@ impl<P: Platform> Client<P> {
         self
     }
 
-    /// Shares the count of each login's lost sessions with other clients.
+    /// Shares with other clients the counts of the calls that bring no [`Budget`] of their own.
     pub fn budgets(mut self, budgets: Budgets) -> Self {
         self.context.budgets = budgets;
         self
@@ -270,7 +269,8 @@ impl<P: Platform> Client<P> {
     /// A signal for the login that `reference` stands for, such as a loan's number with the bank's name. If it is
     /// dropped after a handshake has failed and before a login has paid, the next login for that reference pays.
     pub fn signal_for(&self, reference: &str) -> LoginSignal {
-        LoginSignal::following(self.context.budgets.of(&[reference_key(reference)]))
+        let key = blake3::derive_key("blindnotary 1 reference", reference.as_bytes());
+        LoginSignal::following(self.context.budgets.of(Some(key)))
     }
 
     async fn ahead_of<T>(&self, proof: impl Future<Output = T> + Unpin) -> T {

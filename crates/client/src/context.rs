@@ -61,6 +61,6 @@ impl<P> Context<P> {
     }
 
     pub fn budget(&self, request: &Request) -> Budget {
-        request.own_budget().cloned().unwrap_or_else(|| self.budgets.of(&request.login_keys()))
+        request.own_budget().cloned().unwrap_or_else(|| self.budgets.of(request.login_key()))
     }
 }

@@ -44,6 +44,7 @@ pub use fetch::{
     budget::{Budget, Budgets},
     effects::Effects,
     login::LoginSignal,
+    secrets::Secrets,
 };
 pub use options::{Options, Proved};
 #[cfg(feature = "tokio")]

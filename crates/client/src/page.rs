@@ -2,16 +2,16 @@
 
 use std::{fmt::Display, slice, time::Duration};
 
-use blindnotary_proof::{Binding, Credentials, with_marker};
+use blindnotary_proof::{Binding, with_marker};
 
 use crate::{
     error::{Error, Kind, Party},
     fetch::{
         Drafting, Expected, Fetch, Order,
         budget::Budget,
-        has_short_secret,
         login::{AwaitedLogin, LoginSignal},
         retry::Attempts,
+        secrets::Secrets,
     },
     fleet::Fleet,
     options::{Options, Proved},
@@ -64,7 +64,8 @@ async fn prove_since<P: Platform>(
 ) -> Result<Proved, Error> {
     let Fetch { context, fleet, .. } = fetch;
     fetch.take_login(Attempts::new(budget, request.own_budget().is_some()));
-    let mut hop = Hop { request: request.clone(), options: options.clone(), redirects: 0 };
+    let secrets = request.secrets_under(&options.disclosure);
+    let mut hop = Hop { request: request.clone(), options: options.clone(), secrets, redirects: 0 };
     let outcome = async {
         let fetched = loop {
             let served = fetch.run(&hop.order()?).await?;
@@ -93,6 +94,8 @@ struct Hop {
     request: Request,
     /// The caller's, and from a redirect on, the credentials of the requests before it.
     options: Options,
+    /// Those of the caller's request. What a redirect adds to it, the bank has handed out.
+    secrets: Secrets,
     redirects: u32,
 }
 
@@ -114,9 +117,7 @@ impl Hop {
             marked: with_marker(&request).ok(),
             shared_silence: None,
             template: None,
-            has_short_secret: has_short_secret(&request)
-                || (!disclosure.reveal_request_body
-                    && Credentials::has_pin_in_body(self.request.body_bytes())),
+            secrets: self.secrets,
             record: request,
             repeatable: self.request.is_repeatable(),
             binding: Box::new(|| Binding::new(bind.clone())),

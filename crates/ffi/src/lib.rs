@@ -2,6 +2,7 @@
 //!
 //! The forms and the defaults are the libraries' own, and so the command's. Every call blocks.
 
+mod budget;
 mod failure;
 mod forks;
 mod pending;
@@ -9,6 +10,7 @@ mod prove;
 mod stack;
 mod verify;
 
+pub use budget::Budget;
 pub use failure::Failure;
 pub use pending::PendingProof;
 pub use prove::{Disclosure, PageRequest, Proof, Prover, ProverSettings, Resolve};

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindnotary_client::{
-    Advice, Choices, Client, Config, DiscloseOptions, Error, Options, Proved, Request, Roots, Template,
-    TemplateOptions, Tokio, Values,
+    Advice, Choices, Client, Config, DiscloseOptions, Error, Login, Options, Proved, Request, Roots,
+    Template, TemplateOptions, Tokio, Values,
 };
 
+use crate::budget::{Budget, declared};
 use crate::failure::Failure;
 use crate::forks::Calls;
 use crate::pending::{HoleValues, PendingProof};
@@ -110,12 +111,12 @@ pub struct Proof {
     pub file: Vec<u8>,
     /// What the lender will see.
     pub shown: Verdict,
-    /// `log_in_again` if this login has lost a session, in which a dishonest notary could have tested a guess
-    /// at it. The proof is good, but make the next one with a new login.
+    /// `log_in_again` if this login has lost a session and you gave no [`Budget`], or that is spent.
+    /// The proof is good, but make the next one with a new login.
     pub advice: Option<String>,
 }
 
-/// A borrower's way to a fleet. Keep one while a login lasts: it counts that login's failed sessions.
+/// A borrower's way to a fleet.
 #[derive(uniffi::Object)]
 pub struct Prover {
     client: Client<Tokio>,
@@ -152,8 +153,10 @@ impl Prover {
     /// its `any` fields, from 0. `allow` permits what is otherwise refused: a host that may get the values, and a
     /// request that may carry them, as in `GET bank.example/me`, or `reads` for every GET. So it needs at least
     /// `["bank.example", "reads"]`. `show_credentials` names the fields that may show a code, and the holes that may
-    /// be shown.
-    #[uniffi::method(default(picks = None, allow = [], show_credentials = []))]
+    /// be shown. `budget` is the login's count of lost sessions. `secrets` declares them `random`, so that three sessions
+    /// may fail, or `guessable`, so that one may.
+    #[uniffi::method(default(picks = None, allow = [], show_credentials = [], budget = None, secrets = None))]
+    #[expect(clippy::too_many_arguments, reason = "other languages name them")]
     pub fn prove_template(
         &self,
         template: String,
@@ -162,15 +165,18 @@ impl Prover {
         picks: Option<HashMap<String, u32>>,
         allow: Vec<String>,
         show_credentials: Vec<String>,
+        budget: Option<Arc<Budget>>,
+        secrets: Option<String>,
     ) -> Result<Proof, Failure> {
         let (template, options) =
-            self.template_and_options(&template, bind, picks, allow, show_credentials)?;
-        on_own_stack(|| self.run_template(&template, &options, async { Ok(values) }))
+            self.template_and_options(&template, bind, picks, allow, show_credentials, secrets)?;
+        on_own_stack(|| self.run_template(&template, &options, budget, async { Ok(values) }))
     }
 
     /// Starts on a template's proof before the borrower logs in, which takes most of the wait out of the way.
     /// It returns at once. The arguments are those of `prove_template`.
-    #[uniffi::method(default(picks = None, allow = [], show_credentials = []))]
+    #[uniffi::method(default(picks = None, allow = [], show_credentials = [], budget = None, secrets = None))]
+    #[expect(clippy::too_many_arguments, reason = "other languages name them")]
     pub fn start_template(
         self: Arc<Self>,
         template: String,
@@ -178,22 +184,26 @@ impl Prover {
         picks: Option<HashMap<String, u32>>,
         allow: Vec<String>,
         show_credentials: Vec<String>,
+        budget: Option<Arc<Budget>>,
+        secrets: Option<String>,
     ) -> Result<PendingProof, Failure> {
         let (template, options) =
-            self.template_and_options(&template, bind, picks, allow, show_credentials)?;
+            self.template_and_options(&template, bind, picks, allow, show_credentials, secrets)?;
         Ok(PendingProof::start(options.signal.clone(), move |values| {
             let values = async { values.await.map_err(|_| Error::usage("the proof was cancelled")) };
-            self.run_template(&template, &options, values)
+            self.run_template(&template, &options, budget, values)
         }))
     }
 
-    /// Proves one page.
-    #[uniffi::method(default(bind = None))]
+    /// Proves one page. `budget` and `secrets` are as for `prove_template`.
+    #[uniffi::method(default(bind = None, budget = None, secrets = None))]
     pub fn prove(
         &self,
         page: PageRequest,
         disclosure: Disclosure,
         bind: Option<String>,
+        budget: Option<Arc<Budget>>,
+        secrets: Option<String>,
     ) -> Result<Proof, Failure> {
         let mut request = Request::new(&page.url)?;
         for (name, value) in &page.headers {
@@ -208,6 +218,8 @@ impl Prover {
         if page.repeatable {
             request = request.repeatable();
         }
+        let request = budget.map(|it| it.0.clone()).into_iter().fold(request, Request::budget);
+        let request = declared(secrets)?.into_iter().fold(request, Request::secrets);
         let disclosure = DiscloseOptions {
             reveal: disclosure.reveal,
             at_least: disclosure.at_least,
@@ -228,12 +240,13 @@ impl Prover {
         &self,
         template: &Template,
         options: &TemplateOptions,
+        budget: Option<Arc<Budget>>,
         values: impl Future<Output = Result<HoleValues, Error>>,
     ) -> Result<Proof, Failure> {
         let login = async {
             let mut holes = Values::default();
             values.await?.iter().for_each(|(name, value)| holes.set(name, value));
-            Ok(holes.into())
+            Ok(Login { values: holes, budget: budget.map(|it| it.0.clone()) })
         };
         self.run(self.client.prove_template(template, login, options))
     }
@@ -260,18 +273,19 @@ impl Prover {
         picks: Option<HashMap<String, u32>>,
         allow: Vec<String>,
         show_credentials: Vec<String>,
+        secrets: Option<String>,
     ) -> Result<(Template, TemplateOptions), Failure> {
         let picks = picks.into_iter().flatten().map(|(field, index)| (field, index as usize)).collect();
         let choices = Choices { picks, allow, show_credentials, ..Choices::default() };
         let template = Template::parse(template).map_err(Error::usage)?;
         // One loan may need logins at several banks.
         let signal = self.client.signal_for(&format!("{} {bind}", template.requests()[0].host()));
-        Ok((template, TemplateOptions { signal, bind, choices, preview: None }))
+        Ok((template, TemplateOptions { signal, bind, choices, secrets: declared(secrets)?, preview: None }))
     }
 }
 
 fn proof<Kept>(proved: Proved<Kept>) -> Result<Proof, Failure> {
-    let advice = (proved.stats.sessions_lost > 0).then(|| Advice::LogInAgain.name().to_owned());
+    let advice = proved.stats.effects.needs_new_login.then(|| Advice::LogInAgain.name().to_owned());
     let shown = Verdict::of(&proved.verified).map_err(|error| proved.stats.effects.advise(error.into()))?;
     Ok(Proof { shown, file: proved.proof, advice })
 }

@@ -95,7 +95,12 @@ impl Disclosure {
 
     /// Fails if no proof could be made about this request, whatever the response.
     pub fn check_request(&self, request: &[u8]) -> Result<()> {
-        self.plan_request(request, &mut Credentials::default()).map(drop)
+        self.hidden_in(request).map(drop)
+    }
+
+    /// The runs of `request` that a proof would hide.
+    pub fn hidden_in(&self, request: &[u8]) -> Result<Vec<Range<usize>>> {
+        Ok(self.plan_request(request, &mut Credentials::default())?.1)
     }
 
     /// Fails if `reveal_query` names a value that this request's query lacks. Where a redirect may

@@ -21,6 +21,8 @@ pub struct Hole {
     pub shown: bool,
     /// Whether it may differ from one session to the next.
     pub fresh: bool,
+    /// The author's word that a few lucky guesses could find it, however long it is. Its requests may lose one session.
+    pub guessable: bool,
     /// For the link, the author's word that no two customers have one value, however few digits it has.
     pub unique: bool,
     /// Whether the template gives its alphabet and its length.

@@ -5,7 +5,7 @@ use blindnotary_page::neighbours::Neighbours;
 use crate::{
     alphabet::Alphabet,
     field::Field,
-    hole::{Pattern, Place},
+    hole::{Part, Pattern, Place},
     json::Json,
     logins::{Standing, lists},
     pins::Pins,
@@ -133,6 +133,14 @@ impl Request {
         let headers = self.headers.iter().map(|(name, value)| format!("{name}: {value}"));
         let body = self.body.iter().map(|body| body.text.clone());
         [self.target.to_string(), self.cookies.to_string()].into_iter().chain(headers).chain(body)
+    }
+
+    /// The text before the hole in its header `name`, such as `Bearer `.
+    pub fn scheme_of(&self, name: &str) -> &str {
+        match self.headers.iter().find(|(other, _)| other == name).map(|(_, value)| &value.0[..]) {
+            Some([Part::Text(scheme), Part::Hole(..)]) => scheme,
+            _ => "",
+        }
     }
 
     /// Whether it has a body.

@@ -122,19 +122,24 @@ impl Pass for Writer<'_> {
     }
 }
 
+impl Request {
+    /// The name and the value of each of the borrower's cookies that goes along without a hole.
+    pub fn optional_cookies<'v>(&self, values: &'v Values) -> impl Iterator<Item = (&'v str, &'v str)> {
+        values.cookies_for(self.host()).filter(|(name, value)| {
+            self.allows_cookie(name)
+                && !value.is_empty()
+                && OPTIONAL_COOKIE.spells(without_padding(value.as_bytes()))
+        })
+    }
+}
+
 /// Writes a record of these requests with whatever `values` has, unchecked.
 pub(crate) fn write(requests: &[&Request], values: &Values, has_marker: bool) -> Result<Zeroizing<Vec<u8>>> {
     // Growing the buffer would leave copies of the login behind.
     let bytes = Vec::with_capacity(MAX_PLAINTEXT).into();
     let mut writer = Writer { bytes, values, cookies: Vec::new().into_iter(), body_len: 0 };
     for (position, request) in requests.iter().enumerate() {
-        let goes_along = |(name, value): &(&str, &str)| {
-            request.allows_cookie(name)
-                && !value.is_empty()
-                && OPTIONAL_COOKIE.spells(without_padding(value.as_bytes()))
-        };
-        writer.cookies =
-            values.cookies_for(request.host()).filter(goes_along).collect::<Vec<_>>().into_iter();
+        writer.cookies = Vec::from_iter(request.optional_cookies(values)).into_iter();
         let empty = Pattern::default();
         let body = request.body.as_ref().map_or(&empty, |body| &body.pattern);
         let lengths = body.0.iter().map(|part| match part {

@@ -5,7 +5,7 @@
 #[expect(dead_code, reason = "only the types are wanted")]
 mod shapes;
 
-use blindnotary_client::Progress;
+use blindnotary_client::{Progress, Secrets};
 use blindnotary_proof::{Choices, DiscloseOptions, VerifyOptions};
 use strum::VariantNames;
 use ts_rs::{Config, TS};
@@ -17,6 +17,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let exports = [
         Choices::export_all,
         DiscloseOptions::export_all,
+        Secrets::export_all,
         VerifyOptions::export_all,
         shapes::Ask::export_all,
         shapes::AskOptions::export_all,

@@ -82,6 +82,7 @@ pub async fn prove(
 ) -> Result<Outcome, JsValue> {
     let mut settings = Settings::new(&settings)?;
     let budget = settings.take("sessionsLost")?.map(Budget::resume);
+    let secrets = settings.take("secrets")?;
     let options = Options {
         bind: settings.take("bind")?,
         follow_redirects: settings.take("followRedirects")?.unwrap_or_default(),
@@ -89,6 +90,7 @@ pub async fn prove(
     };
     let request = request(&page, body)?;
     let request = budget.iter().cloned().fold(request, Request::budget);
+    let request = secrets.into_iter().fold(request, Request::secrets);
     let client = &link.client;
     link.run(async {
         let proved = match prepared {

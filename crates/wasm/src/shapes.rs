@@ -147,7 +147,8 @@ pub struct ProofFacts {
     /// The login's new count of lost sessions, if you gave its count so far.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sessions_lost: Option<u32>,
-    /// Set if this login has lost a session and you gave no `sessionsLost`: log in afresh before another proof.
+    /// Set if this login has lost a session and you gave no `sessionsLost`, or may lose no more: log in afresh before
+    /// another proof.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "typescript", ts(type = r#""log_in_again""#, optional))]
     pub advice: Option<&'static str>,

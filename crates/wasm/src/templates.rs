@@ -241,8 +241,14 @@ pub async fn prove_template(
     let mut settings = Settings::new(&settings)?;
     let bind = settings.take("bind")?.ok_or_else(|| usage("give the loan's reference as `bind`"))?;
     let signal = signal.map(|signal| signal.0).unwrap_or_default();
-    let options =
-        TemplateOptions { bind, choices: settings.rest()?, signal, preview: on_preview.map(previewing) };
+    let secrets = settings.take("secrets")?;
+    let options = TemplateOptions {
+        bind,
+        choices: settings.rest()?,
+        secrets,
+        signal,
+        preview: on_preview.map(previewing),
+    };
     let budget = OnceCell::new();
     let login = async {
         let json = JsFuture::from(login).await.ok().and_then(|json| json.as_string()).unwrap_or_default();

@@ -97,6 +97,7 @@ fn main() -> Result<()> {
                 format!("--resolve={server}:127.0.0.1"),
             ])
             .args([first.addr(), second.addr()].map(|address| format!("--notary={address}")))
+            .args(["--reveal-query", "size"])
             .args(["-b", &format!("{}; padding={}", bank.login().cookie, "x".repeat(1800))])
             .args(rest.iter().skip(1))
             .output()?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use blindnotary_client::Request;
+use blindnotary_client::{Request, Secrets};
 use blindnotary_proof::{Policy, verify};
 use harbor::Login;
 use rand::distr::{Alphanumeric, SampleString};
@@ -50,7 +50,8 @@ impl Job {
     }
 
     pub fn request(&self) -> Result<Request> {
-        let request = Request::new(&self.url)?.header("Cookie", &self.cookies)?;
+        // The query only tells the test bank how to answer.
+        let request = Request::new(&self.url)?.header("Cookie", &self.cookies)?.secrets(Secrets::Random);
         Ok(match self.form {
             Some(form) => request
                 .method("POST")?

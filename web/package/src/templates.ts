@@ -8,7 +8,7 @@ import { bytes, call, encode, plain, rust, text, unpack } from "./module.js";
 import { type LoginSignal, shareSignal } from "./signal.js";
 import type { Server } from "./spares.js";
 import { inTurn } from "./turns.js";
-import type { Choices, Counted, FleetOptions, PageRequest, Proved, Verified } from "./types.js";
+import type { Choices, Counted, Declared, FleetOptions, PageRequest, Proved, Verified } from "./types.js";
 
 export type { Hole } from "./generated/Hole.js";
 export type { TemplateField } from "./generated/TemplateField.js";
@@ -23,7 +23,7 @@ export interface TemplateLogin extends Counted {
   requests?: (Omit<SeenRequest, "headers"> & Pick<PageRequest, "headers">)[];
 }
 
-export interface TemplateOptions extends FleetOptions, Choices {
+export interface TemplateOptions extends FleetOptions, Choices, Declared {
   /** The loan's reference. */
   bind: string;
   /** Until a promise resolves, the sessions are prepared and kept ready. If it rejects, so does the proof. */

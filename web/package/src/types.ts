@@ -5,6 +5,7 @@ import type { DiscloseOptions } from "./generated/DiscloseOptions.js";
 import type { FailureFacts } from "./generated/FailureFacts.js";
 import type { ProofFacts } from "./generated/ProofFacts.js";
 import type { Report } from "./generated/Report.js";
+import type { Secrets } from "./generated/Secrets.js";
 import type { Step } from "./generated/Step.js";
 import type { VerifyOptions as AllVerifyOptions } from "./generated/VerifyOptions.js";
 
@@ -16,6 +17,7 @@ export type { HeaderReport as Header } from "./generated/HeaderReport.js";
 export type { Party } from "./generated/Party.js";
 export type { Piece } from "./generated/Piece.js";
 export type { ResponseReport as ResponseView } from "./generated/ResponseReport.js";
+export type { Secrets };
 export type { SessionReport as SessionView } from "./generated/SessionReport.js";
 export type { TrustFile } from "./generated/TrustFile.js";
 
@@ -78,13 +80,18 @@ export interface Prepared {
 
 export interface Counted {
   /**
-   * How many sessions this login has lost, for a program that counts them beyond one process. Give the count so
-   * far, and the result or the error has the new one. At three, the borrower must log in afresh.
+   * How many sessions this login has lost, at all the servers that it reaches. Give the count so far, and the result or
+   * the error has the new one. Without it, any loss advises a new login.
    */
   sessionsLost?: number;
 }
 
-export interface ProveOptions extends FleetOptions, Disclosure, Counted {
+export interface Declared {
+  /** Your word on what the requests hide: three sessions may fail if it is `random`, and one if `guessable`. */
+  secrets?: Secrets;
+}
+
+export interface ProveOptions extends FleetOptions, Disclosure, Counted, Declared {
   /** If it has lapsed or is too small, a new session takes its place. */
   prepared?: Prepared;
   /** Text to tie the proof to, such as a loan application's number. */

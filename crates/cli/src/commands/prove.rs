@@ -10,13 +10,15 @@ use std::{
 };
 
 use blindnotary_client::{
-    Advice, Client, Config, Effects, Error, Kept, Kind, Options, Progress, Proved, TemplateOptions, Tokio,
+    Advice, Budget, Client, Config, Effects, Error, Kept, Kind, Login, Options, Progress, Proved, Request,
+    Secrets, TemplateOptions, Tokio,
 };
 use indicatif::ProgressBar;
 use serde_json::json;
 
 use super::template;
 use crate::{
+    budget_file::BudgetFile,
     curl::{RequestArgs, Sources},
     disclosure,
     failure::{Failure, Party},
@@ -52,6 +54,12 @@ pub struct Args {
     /// Sending this request twice is harmless, so it may be tried again as a GET is
     #[arg(long, conflicts_with = "template")]
     repeatable: bool,
+    /// Count this login's lost sessions in FILE, across runs. Name a new file for each login
+    #[arg(long, value_name = "FILE")]
+    budget: Option<PathBuf>,
+    /// Declare the request's secrets: three sessions may fail if they are `random`, and one if `guessable`
+    #[arg(long, value_name = "random|guessable")]
+    secrets: Option<Secrets>,
     /// Write nothing, and fail, unless the page's status is 2xx
     #[arg(short = 'f', long)]
     fail: bool,
@@ -106,7 +114,7 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
         failure.message += &format!("; the proof was written to {}", args.proof.display());
         failure
     })?;
-    if stats.sessions_lost > 0 {
+    if stats.effects.needs_new_login {
         output.note("A session failed on the way, so log in afresh before you make another proof.");
     }
 
@@ -123,7 +131,8 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
         "proof_bytes": proof.len(),
         "attempts": stats.attempts,
         "setbacks": setbacks,
-        "advice": (stats.sessions_lost > 0).then(|| Advice::LogInAgain.name()),
+        "sessions_lost": stats.sessions_lost,
+        "advice": stats.effects.needs_new_login.then(|| Advice::LogInAgain.name()),
         "refusals": stats.refusals,
         "redirects": stats.redirects,
         "round_trips": stats.round_trips,
@@ -146,14 +155,15 @@ impl Args {
         if self.repeatable {
             request = request.repeatable();
         }
+        request = self.secrets.into_iter().fold(request, Request::secrets);
         request.to_bytes()?;
         if self.config.len() > 1 {
             return Err(Failure::usage("several --config go with a template that asks for several fleets"));
         }
         let disclosure = self.disclosure.disclosure()?;
         let options = Options { bind: self.bind.clone(), disclosure, follow_redirects: self.location };
-        let proved = self.drive(&sources, output, request.is_repeatable(), async |client| {
-            client.prove(&request, &options).await
+        let proved = self.drive(&sources, output, request.is_repeatable(), async |client, budget| {
+            client.prove(&budget.into_iter().fold(request.clone(), Request::budget), &options).await
         })?;
         if self.fail {
             proved.check_status()?;
@@ -167,15 +177,15 @@ impl Args {
         let mut sources = Sources::default();
         let pasted = self.request.url().map(|_| self.request.build(&mut sources)).transpose()?;
         let values = template::values(&template, pasted, &self.request, &self.var, &mut sources)?;
-        let login = std::future::ready(Ok(values.into()));
         let options = TemplateOptions {
             bind: self.bind.clone().unwrap_or_default(),
             choices: self.disclosure.choices()?,
+            secrets: self.secrets,
             ..TemplateOptions::default()
         };
         let repeatable = template.requests().iter().all(|request| request.repeatable());
-        let proved = self.drive(&sources, output, repeatable, async |client| {
-            client.prove_template(&template, login, &options).await
+        let proved = self.drive(&sources, output, repeatable, async |client, budget| {
+            client.prove_template(&template, std::future::ready(Ok(Login { values, budget })), &options).await
         })?;
         Ok(proved.map_capture(|capture| Kept::Template(capture.into())))
     }
@@ -186,7 +196,7 @@ impl Args {
         sources: &Sources,
         output: &Output,
         repeatable: bool,
-        work: impl AsyncFnOnce(&Client<Tokio>) -> Result<T, Error>,
+        work: impl AsyncFnOnce(&Client<Tokio>, Option<Budget>) -> Result<T, Error>,
     ) -> Result<T, Failure> {
         // A request that can't be repeated must not be spent before a bad path is noticed.
         let named = self
@@ -196,16 +206,37 @@ impl Args {
             .chain(&self.server.cacert)
             .chain(&self.server.intermediate)
             .map(PathBuf::as_path);
-        files::check_outputs(sources.paths().chain(named), [&self.proof].into_iter().chain(&self.keep))?;
+        files::check_outputs(
+            sources.paths().chain(named),
+            [&self.proof].into_iter().chain(&self.keep).chain(&self.budget),
+        )?;
         let spinner = if self.silent { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
         let reached = Arc::new(Reached::default());
         let client = self.client()?.on_progress(observer(spinner.clone(), self.silent, reached.clone()));
 
+        let run = async {
+            let Some(path) = &self.budget else { return Ok(work(&client, None).await) };
+            spinner
+                .set_message(format!("waiting for another run that has {}", escape(&path.to_string_lossy())));
+            let (reached, is_json) = (reached.clone(), output.is_json());
+            // Only ending the process keeps the session's next message from leaving uncounted.
+            let budget = BudgetFile::open(path).await?.into_budget(move |failure| {
+                let failure = failure.after(&reached.effects(repeatable));
+                Output::new(is_json).fail(&failure);
+                std::process::exit(failure.exit_code().into())
+            });
+            Ok(work(&client, Some(budget)).await)
+        };
+
         spinner.enable_steady_tick(Duration::from_millis(100));
         let outcome = crate::block_on(async {
             let limit = self.max_time.filter(|limit| !limit.is_zero()).unwrap_or(Duration::MAX);
-            let outcome = tokio::time::timeout(limit, work(&client)).await;
-            outcome.map_err(|_| timed_out(&spinner.message(), &reached, repeatable))
+            tokio::time::timeout(limit, run).await.unwrap_or_else(|_| {
+                let mut effects = reached.effects(repeatable);
+                // The file has counted the session, and the next run goes by that.
+                effects.needs_new_login &= self.budget.is_none();
+                Err(timed_out(&spinner.message(), &effects))
+            })
         });
         spinner.finish_and_clear();
         outcome?.map_err(|error| {
@@ -278,15 +309,20 @@ struct Reached {
     request: AtomicBool,
 }
 
-/// `repeatable` says whether all of the proof's requests are. A notary can hide a failed guess by stalling until
-/// the caller gives up, so a session that has met the server counts as lost.
-fn timed_out(step: &str, reached: &Reached, repeatable: bool) -> Failure {
-    let has_left = reached.request.load(Ordering::Relaxed) && !repeatable;
-    let effects = Effects {
-        delivered: has_left.then(|| "request".to_owned()),
-        needs_new_login: reached.server.load(Ordering::Relaxed),
-        ..Effects::default()
-    };
+impl Reached {
+    /// What stopping now leaves. `repeatable` says whether all of the proof's requests are. A notary can hide a failed
+    /// guess by stalling until the caller gives up, so a session that has met the server counts as lost.
+    fn effects(&self, repeatable: bool) -> Effects {
+        let has_left = self.request.load(Ordering::Relaxed) && !repeatable;
+        Effects {
+            delivered: has_left.then(|| "request".to_owned()),
+            needs_new_login: self.server.load(Ordering::Relaxed),
+            ..Effects::default()
+        }
+    }
+}
+
+fn timed_out(step: &str, effects: &Effects) -> Failure {
     let message = format!("--max-time passed at the step \"{step}\"");
     effects.advise(Error::new(Kind::Timeout, Party::Local, message).transient()).into()
 }

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use blindnotary_client::{Advice, Budget, Kind, Request, Template, Values};
+use blindnotary_client::{Advice, Budget, Kind, Request, Secrets, Template, Values};
 use futures::future::{join_all, ok};
 use serde_json::{Value, json};
 use tokio::{
@@ -94,11 +94,10 @@ async fn a_login_that_is_no_cookie_is_counted_across_calls_too() {
     let requests = [
         page("").header("X-Api-Key", "first-0123456789abcdef").unwrap(),
         page("?key=second-0123456789abcdef"),
-        page(";jsessionid=third-0123456789abcdef"),
         page("").body("token=fourth-0123456789abcdef"),
     ];
     let options = balance();
-    for request in &requests {
+    for request in &requests.map(|it| it.secrets(Secrets::Random)) {
         join_all([(); 5].map(|()| client.prove(request, &options))).await;
         assert_eq!(guesses.swap(0, Ordering::Relaxed), 3);
         assert_eq!(client.prove(request, &options).await.err().unwrap().cause(), Kind::LoginSpent);
@@ -127,15 +126,24 @@ async fn a_short_secret_gets_one_failed_session_and_a_short_setting_does_not_mak
     let stage = Stage::new(1, &[]);
     let (guesser, guesses) = stage.guesser(usize::MAX).await;
     let page = |rest: &str| Request::new(&stage.bank.url(&format!("/api/accounts{rest}"))).unwrap();
-    let logged_in = |request: Request| request.header("Cookie", "sid=0123456789abcdef0123").unwrap();
+    let logged_in = |request: Request| request.header("Cookie", "sid=0123456789abcdef012345").unwrap();
     for (request, expected) in [
         (page("").basic_auth(b"ann:correct horse battery"), 1),
         (page("").header("Cookie", "id=4711").unwrap(), 1),
-        (page("").header("Cookie", "_ga=GA1.2.1234567890.1234567890; session=4711").unwrap(), 1),
+        (
+            page("")
+                .header("Cookie", "_ga=GA1.2.1234567890.1234567890; session=4711")
+                .unwrap()
+                .secrets(Secrets::Guessable),
+            1,
+        ),
         (page("?password=hunter2"), 1),
         (logged_in(page("").header("X-Pin", "1234").unwrap()), 1),
         (logged_in(page("").body("card_pin=1234")), 1),
-        (logged_in(page("?month=3").header("Cookie", "lang=en; session_count=2").unwrap()), 3),
+        (logged_in(page("?q=4821")), 1),
+        (logged_in(page("").body("data=%7B%22password%22%3A%22my%20dog%20rex%22%7D")), 1),
+        (logged_in(page("?month=3")).secrets(Secrets::Random), 3),
+        (logged_in(page("").header("Cookie", "lang=en; session_count=2").unwrap()), 3),
     ] {
         let client = stage.client().only_notaries(vec![guesser.clone()]);
         let options = balance();
@@ -273,7 +281,8 @@ async fn a_late_refusal_of_the_survey_does_not_hide_a_session_that_sent_its_requ
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let port = listener.local_addr().unwrap().port();
     let url = format!("https://{}:{port}/api/accounts?end=open&pause_ms=3000", stage.bank.host());
-    let request = Request::new(&url).unwrap().header("Cookie", &stage.login.cookie).unwrap();
+    let request =
+        Request::new(&url).unwrap().header("Cookie", &stage.login.cookie).unwrap().secrets(Secrets::Random);
     let bank = stage.bank.addr();
     let meddle = async {
         let (mut survey, _) = listener.accept().await.unwrap();

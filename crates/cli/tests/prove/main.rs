@@ -3,6 +3,7 @@
 mod advice;
 mod applications;
 mod bound;
+mod budget_file;
 mod cheater;
 mod choice;
 mod command;

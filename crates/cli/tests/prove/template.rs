@@ -8,7 +8,9 @@ use std::{
     },
 };
 
-use blindnotary_client::{ALLOW_READS, Advice, Budget, Choices, Login, Template, TemplateOptions, Values};
+use blindnotary_client::{
+    ALLOW_READS, Advice, Budget, Choices, Login, Secrets, Template, TemplateOptions, Values,
+};
 use futures::{FutureExt, channel::oneshot};
 use serde_json::{Value, json};
 
@@ -71,7 +73,8 @@ impl Stage {
 /// Those of a borrower who has named the bank, and lets the template read there.
 pub fn options() -> TemplateOptions {
     let choices = Choices { allow: vec![harbor::HOST.into(), ALLOW_READS.into()], ..Choices::default() };
-    TemplateOptions { bind: "loan 7".into(), choices, ..Default::default() }
+    // The customer's number, which the tests type, is no secret.
+    TemplateOptions { bind: "loan 7".into(), choices, secrets: Some(Secrets::Random), ..Default::default() }
 }
 
 #[test]
@@ -277,7 +280,7 @@ async fn all_sessions_of_a_template_share_one_budget() {
     let login = async { Ok(Login { values: stage.values(), budget: Some(budget.clone()) }) };
     let client = stage.client().only_notaries(vec![cutting(0), cutting(1)]);
     let error = client.prove_template(&template, login, &options()).await.err().unwrap();
-    assert_eq!((error.advice(), budget.left()), (Advice::LogInAgain, 0), "{error}");
+    assert_eq!((error.advice(), budget.left(Secrets::Random)), (Advice::LogInAgain, 0), "{error}");
     assert!(stage.bank.exchanges().len() <= 3);
 }
 

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use blindnotary_client::{Advice, Budget, Kind, LoginSignal, Party, Proved, Request};
+use blindnotary_client::{Advice, Budget, Kind, LoginSignal, Party, Proved, Request, Secrets};
 use futures::{FutureExt, channel::oneshot, future::ok};
 use serde_json::json;
 
@@ -62,7 +62,7 @@ impl Stage {
 
     pub fn request_for(&self, query: &str) -> Request {
         let url = self.bank.url(&format!("/api/accounts?{query}"));
-        Request::new(&url).unwrap().header("Cookie", &self.login.cookie).unwrap()
+        Request::new(&url).unwrap().header("Cookie", &self.login.cookie).unwrap().secrets(Secrets::Random)
     }
 }
 
@@ -346,7 +346,8 @@ async fn post_past_a_frozen_relay(stage: &Stage, body: &str, budget: Budget) -> 
     puppet.change(|world| world.relay_messages = Some(1));
     let prepared = client.prepare(1024).await.unwrap();
     let (budget, is_exposed) = watch(budget);
-    let (request, options) = (stage.request().body(body).budget(budget), balance());
+    let (request, mut options) = (stage.request().body(body).budget(budget), balance());
+    options.disclosure.reveal_request_body = !body.starts_with("pin");
     let mut show = puppet.show(client.prove_prepared(prepared, &request, &options));
     show.until("the key exchange", |_| is_exposed.load(Relaxed)).await;
     puppet.change(skip(5));

@@ -39,9 +39,10 @@ impl Stage {
         ran
     }
 
-    /// Proves a page of the bank, logged in.
+    /// Proves a page of the bank, logged in. A query only tells the bank how to answer, so it is declared no secret.
     pub fn prove(&self, path: &str, flags: &[&str]) -> Ran {
-        self.prove_url(&self.bank.url(path), &[&["-b", &self.login.cookie], flags].concat(), "")
+        let declared: &[&str] = if path.contains('?') { &["--secrets", "random"] } else { &[] };
+        self.prove_url(&self.bank.url(path), &[&["-b", &self.login.cookie], declared, flags].concat(), "")
     }
 
     /// Verifies `page.proof`, without the bank's authority unless `flags` name it.

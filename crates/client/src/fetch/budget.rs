@@ -5,7 +5,7 @@
 //! session that gets that far and doesn't end well is counted, whatever the cause seemed to be.
 
 use std::{
-    collections::HashSet,
+    collections::HashMap,
     future::poll_fn,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     task::Poll,
@@ -13,13 +13,16 @@ use std::{
 
 use blindnotary_session::borrower;
 
-use super::identity::Key;
+use super::secrets::Secrets;
 use crate::{platform::Waiting, session::Passed};
 
-/// The sessions that one login may still lose. Clones share the count.
+/// The count of the sessions that one login has lost, at all the servers that it reaches. Clones share it.
 ///
-/// A [`Client`](crate::Client) keeps one for each login that it has seen. Keep your own, and give it to
-/// [`Request::budget`](crate::Request::budget), where a login outlives a client, or no name tells it from other values.
+/// Keep one for as long as the login lasts, and give it to [`Request::budget`](crate::Request::budget) or in a
+/// [`Login`](crate::Login). A request is refused once the count has reached the limit of its [`Secrets`].
+///
+/// A call that is given none advises a new login after any loss. Its [`Client`](crate::Client) still remembers the
+/// count, but only for requests with exactly the same values.
 #[derive(Clone, Default)]
 pub struct Budget(Arc<Mutex<Count>>);
 
@@ -31,7 +34,6 @@ struct Count {
     running: u32,
     /// Those of them in which a guess is possible.
     exposed: u32,
-    has_short_secret: bool,
     waiting: Waiting,
     observer: Option<Arc<dyn Fn(u32) + Send + Sync>>,
     /// The budget that has taken its place, and is charged for the sessions that were under way then.
@@ -39,18 +41,13 @@ struct Count {
 }
 
 impl Count {
-    fn limit(&self) -> u32 {
-        if self.has_short_secret { 1 } else { Budget::LIMIT }
-    }
-
     fn spend(&mut self, sessions: u32) {
         self.spent = (self.spent + sessions).min(Budget::LIMIT);
     }
 }
 
 impl Budget {
-    /// How many sessions of one login may fail after a guess was possible. With a PIN, a password or another
-    /// secret of under 16 bytes in the request, only one may.
+    /// How many sessions of one login may fail after a guess was possible, if its secrets are random.
     pub const LIMIT: u32 = 3;
 
     /// Carries on from a stored [`spent`](Self::spent). A fresh login starts from `Budget::default()`.
@@ -70,29 +67,19 @@ impl Budget {
         self.count().spent
     }
 
-    /// How many more may fail.
-    pub fn left(&self) -> u32 {
-        let count = self.count();
-        count.limit().saturating_sub(count.spent)
-    }
-
-    /// Allows only one failed session. What three could tell a notary is harmless for a cookie, and not for a PIN.
-    pub(crate) fn guard_short_secret(&self) {
-        self.count().has_short_secret = true;
-    }
-
-    pub(crate) fn has_short_secret(&self) -> bool {
-        self.count().has_short_secret
+    /// How many more may fail, for a request with these secrets.
+    pub fn left(&self, secrets: Secrets) -> u32 {
+        secrets.limit().saturating_sub(self.spent())
     }
 
     /// Waits until one more session may run. There is none once the budget is spent.
-    pub(crate) async fn permit(&self) -> Option<Permit> {
+    pub(crate) async fn permit(&self, secrets: Secrets) -> Option<Permit> {
         poll_fn(|context| {
             let mut count = self.count();
-            if count.spent >= count.limit() {
+            if count.spent >= secrets.limit() {
                 return Poll::Ready(None);
             }
-            if count.running > 0 && count.spent + count.running + 1 >= count.limit() {
+            if count.running > 0 && count.spent + count.running + 1 >= secrets.limit() {
                 count.waiting.add(context.waker());
                 return Poll::Pending;
             }
@@ -140,9 +127,9 @@ impl Budget {
     pub(crate) fn join(&self, heir: &Self) {
         let mut count = self.count();
         count.heir = Some(heir.clone());
-        let (spent, has_short_secret) = (count.spent, count.has_short_secret);
+        let spent = count.spent;
         drop(count);
-        heir.lose(spent, |count| count.has_short_secret |= has_short_secret);
+        heir.lose(spent, |_| {});
     }
 
     /// Changes the count, and tells all who watch it.
@@ -255,26 +242,19 @@ impl Drop for Permit {
     }
 }
 
-/// A budget for each login, which is known by hashes of its credentials. Clones share them.
-#[derive(Clone, Default)]
-pub struct Budgets(Arc<Mutex<Vec<KnownLogin>>>);
+/// The hash by which [`Budgets`] knows a login, or a reference that stands for one.
+pub type Key = [u8; 32];
 
-type KnownLogin = (HashSet<Key>, Budget);
+/// The budgets of the calls that bring none of their own. Clones share them.
+#[derive(Clone, Default)]
+pub struct Budgets(Arc<Mutex<HashMap<Key, Budget>>>);
 
 impl Budgets {
-    /// The budget of all requests that have any of these keys.
-    pub(crate) fn of(&self, keys: &[Key]) -> Budget {
-        let mut logins = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        logins.retain(|(_, budget)| Arc::strong_count(&budget.0) > 1 || budget.spent() > 0);
-        let mut known = logins.extract_if(.., |(known, _)| keys.iter().any(|key| known.contains(key)));
-        let (mut all, budget) = known.next().unwrap_or_default();
-        for (more, other) in known {
-            all.extend(more);
-            other.join(&budget);
-        }
-        all.extend(keys);
-        logins.extend((!all.is_empty()).then(|| (all, budget.clone())));
-        budget
+    /// The budget of all calls with this key. Without a key there is no login to count for, beyond the call.
+    pub(crate) fn of(&self, key: Option<Key>) -> Budget {
+        let mut budgets = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        budgets.retain(|_, budget| Arc::strong_count(&budget.0) > 1 || budget.spent() > 0);
+        key.map(|key| budgets.entry(key).or_default().clone()).unwrap_or_default()
     }
 }
 
@@ -285,7 +265,7 @@ pub mod tests {
     use super::*;
 
     pub fn run_to(budget: &Budget, stage: Stage) -> Permit {
-        let mut permit = budget.permit().now_or_never().unwrap().unwrap();
+        let mut permit = budget.permit(Secrets::Random).now_or_never().unwrap().unwrap();
         permit.reach(stage);
         permit
     }
@@ -294,17 +274,17 @@ pub mod tests {
     fn sessions_side_by_side_cannot_overdraw_it() {
         let budget = Budget::default();
         let [first, second] = [Stage::Sent, Stage::Cleared].map(|at| run_to(&budget, at));
-        assert!(budget.permit().now_or_never().is_none());
+        assert!(budget.permit(Secrets::Random).now_or_never().is_none());
         drop(first);
-        assert!(budget.permit().now_or_never().is_none());
+        assert!(budget.permit(Secrets::Random).now_or_never().is_none());
         drop(second);
         drop(run_to(&budget, Stage::SetUp));
         for _ in 0..2 {
             let _alone = run_to(&budget, Stage::Exposed);
-            assert!(budget.permit().now_or_never().is_none());
+            assert!(budget.permit(Secrets::Random).now_or_never().is_none());
         }
-        assert_eq!(budget.left(), 0);
-        assert!(budget.permit().now_or_never().unwrap().is_none());
+        assert_eq!(budget.left(Secrets::Random), 0);
+        assert!(budget.permit(Secrets::Random).now_or_never().unwrap().is_none());
     }
 
     #[test]
@@ -321,23 +301,21 @@ pub mod tests {
     }
 
     #[test]
-    fn logins_that_turn_out_to_be_one_add_up_their_losses() {
-        let budgets = Budgets::default();
-        let [cookie, token] = [[1; 32], [2; 32]];
-        drop(run_to(&budgets.of(&[cookie]), Stage::Sent));
-        drop(run_to(&budgets.of(&[token]), Stage::Sent));
-        let under_way = [cookie, token].map(|key| run_to(&budgets.of(&[key]), Stage::Sent));
-        assert_eq!(budgets.of(&[cookie, token]).spent(), 2);
-        drop(under_way);
-        assert_eq!([cookie, token].map(|key| budgets.of(&[key]).left()), [0, 0]);
+    fn a_guessable_request_runs_alone_and_only_before_any_loss() {
+        let budget = Budget::default();
+        let other = run_to(&budget, Stage::Sent);
+        assert!(budget.permit(Secrets::Guessable).now_or_never().is_none());
+        drop(other);
+        assert!(budget.permit(Secrets::Guessable).now_or_never().unwrap().is_none());
+        assert!(budget.permit(Secrets::Random).now_or_never().unwrap().is_some());
     }
 
     #[test]
     fn a_login_is_forgotten_only_if_it_lost_nothing() {
         let budgets = Budgets::default();
-        drop(run_to(&budgets.of(&[[1; 32]]), Stage::Sent));
-        drop(run_to(&budgets.of(&[[2; 32]]), Stage::Cleared));
-        assert_eq!(budgets.of(&[[1; 32]]).spent(), 1);
+        drop(run_to(&budgets.of(Some([1; 32])), Stage::Sent));
+        drop(run_to(&budgets.of(Some([2; 32])), Stage::Cleared));
+        assert_eq!(budgets.of(Some([1; 32])).spent(), 1);
         assert_eq!(budgets.0.lock().unwrap().len(), 1);
     }
 }

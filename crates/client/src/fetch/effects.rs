@@ -9,7 +9,7 @@ pub struct Effects {
     pub delivered: Option<String>,
     /// Whether another call with this login could pass the bound on a notary's guesses.
     pub needs_new_login: bool,
-    /// Whether the login holds a secret that is short enough to guess.
+    /// Whether a request's [secrets](crate::Secrets) are guessable.
     pub has_short_secret: bool,
 }
 
@@ -27,8 +27,9 @@ impl Effects {
             None if !self.needs_new_login => return error,
             None if self.has_short_secret => (
                 Advice::LogInAgain,
-                "the request holds a short secret, such as a PIN or a password, and each failed session may tell \
-                 a dishonest notary a little about it; use a new one, or log in afresh, before another try"
+                "the request may hold a short secret, such as a PIN or a password, and each failed session may tell \
+                 a dishonest notary a little about it; use a new one, or log in afresh, before another try. If its only \
+                 secrets are long and random, say so with --secrets random"
                     .to_owned(),
             ),
             None => (

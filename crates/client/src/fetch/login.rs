@@ -12,7 +12,10 @@ use std::{
     task::Poll,
 };
 
-use super::budget::{Budget, Permit};
+use super::{
+    budget::{Budget, Permit},
+    secrets::Secrets,
+};
 use crate::platform::Waiting;
 
 /// Tells a proof that waits for a login that the login is about to end. Clones share it.
@@ -161,8 +164,9 @@ impl<'a> AwaitedLogin<'a> {
     }
 }
 
+/// A handshake carries no request, so any limit that allows one more session will do.
 async fn unblemished(budget: &Budget) -> Option<Permit> {
-    budget.permit().await.filter(|_| budget.spent() == 0)
+    budget.permit(Secrets::Random).await.filter(|_| budget.spent() == 0)
 }
 
 #[cfg(test)]
@@ -213,7 +217,7 @@ mod tests {
         assert!(arrival.as_mut().now_or_never().is_none());
         drop(exposures);
         arrival.now_or_never().unwrap();
-        assert_eq!(login.left(), 0);
+        assert_eq!(login.left(Secrets::Random), 0);
     }
 
     #[test]

@@ -6,6 +6,7 @@ pub mod identity;
 pub mod login;
 mod order;
 pub mod retry;
+pub mod secrets;
 mod spare;
 mod standby;
 
@@ -25,7 +26,7 @@ use self::{
     spare::{Cover, SetUp, Spare},
 };
 pub use self::{
-    order::{Drafting, Order, has_short_secret},
+    order::{Drafting, Order},
     standby::Expected,
 };
 use crate::{
@@ -125,9 +126,7 @@ impl<'a, P: Platform> Fetch<'a, P> {
     pub async fn run(&mut self, order: &Order<'_>) -> Result<Served, Error> {
         let Self { context, fleet, .. } = *self;
         self.expectation = if order.is_shared() { Expectation::SHARED } else { Expectation::EAGER };
-        if order.has_short_secret {
-            self.attempts.budget().guard_short_secret();
-        }
+        self.attempts.hides(order.secrets);
         let (platform, target) = (&*context.platform, order.target(context));
         let mut unfinished_survey = None;
         loop {

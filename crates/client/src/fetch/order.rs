@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use blindnotary_proof::{Binding, Credentials, Disclosure, Draft, HeadStart, Recording, Template};
+use blindnotary_proof::{Binding, Disclosure, Draft, HeadStart, Recording, Template};
 use blindnotary_tls::{Intermediate, ServerName};
 use zeroize::Zeroizing;
 
 use crate::{
     context::Context,
+    fetch::secrets::Secrets,
     request::MAX_REQUEST,
     server::{Target, response::Expectation, silence::SharedSilence},
     template::TemplateOptions,
@@ -62,18 +63,13 @@ pub struct Order<'a> {
     pub shared_silence: Option<Arc<SharedSilence>>,
     /// The template that they are from, if any.
     pub template: Option<&'a Template>,
-    /// See [`has_short_secret`].
-    pub has_short_secret: bool,
+    /// What they hide, which limits the sessions that may fail.
+    pub secrets: Secrets,
     /// Makes each session's binding. They differ, so that notaries can't link them.
     pub binding: Box<dyn Fn() -> Binding + Send + Sync + 'a>,
     /// How to prove it, if it is a proof's only session.
     pub drafting: Option<Drafting>,
     pub follow_redirects: bool,
-}
-
-/// Whether one request holds a secret that a few lucky guesses could find.
-pub fn has_short_secret(request: &[u8]) -> bool {
-    !Credentials::of_request(request).is_ok_and(|credentials| credentials.guessable().next().is_none())
 }
 
 impl Order<'_> {

@@ -5,6 +5,7 @@ use crate::{
     fetch::{
         budget::{Budget, Permit, Stage},
         effects::Effects,
+        secrets::Secrets,
     },
 };
 
@@ -25,6 +26,8 @@ pub struct Attempts {
     budget: Budget,
     /// Whether the caller keeps the budget. Otherwise its next call may come from another process.
     caller_counts: bool,
+    /// The weakest that its sessions have had to hide.
+    secrets: Secrets,
     setbacks: Vec<Setback>,
     /// The method of a request that mustn't be sent twice, once it may have arrived.
     delivered: Option<String>,
@@ -32,11 +35,21 @@ pub struct Attempts {
 
 impl Attempts {
     pub fn new(budget: Budget, caller_counts: bool) -> Self {
-        Self { budget, caller_counts, setbacks: Vec::new(), delivered: None }
+        Self { budget, caller_counts, secrets: Secrets::Random, setbacks: Vec::new(), delivered: None }
     }
 
     pub fn budget(&self) -> &Budget {
         &self.budget
+    }
+
+    /// Holds the next sessions to the limit of these secrets too.
+    pub fn hides(&mut self, secrets: Secrets) {
+        self.secrets = self.secrets.min(secrets);
+    }
+
+    /// How many more sessions may fail once a guess was possible.
+    fn left(&self) -> u32 {
+        self.budget.left(self.secrets)
     }
 
     /// A fresh start for another request of the same login.
@@ -52,6 +65,7 @@ impl Attempts {
 
     /// Takes in the history of another request of the same proof.
     pub fn absorb(&mut self, other: Self) {
+        self.hides(other.secrets);
         self.setbacks.extend(other.setbacks);
         self.delivered = self.delivered.take().or(other.delivered);
     }
@@ -73,7 +87,7 @@ impl Attempts {
 
     /// Waits until the budget allows one more session.
     pub async fn permit(&self) -> Result<Permit, Error> {
-        self.budget.permit().await.ok_or_else(|| {
+        self.budget.permit(self.secrets).await.ok_or_else(|| {
             let message = "no more sessions with this login may fail";
             Error::new(Kind::LoginSpent, Party::Local, message)
         })
@@ -81,7 +95,7 @@ impl Attempts {
 
     /// Whether no other session could follow the next one, should that fail once a guess was possible.
     pub fn is_last_chance(&self) -> bool {
-        self.budget.left() <= 1 || self.setbacks.len() + 1 >= MAX_FAILED
+        self.left() <= 1 || self.setbacks.len() + 1 >= MAX_FAILED
     }
 
     /// Whether another session could follow the next one, should that end early with its notary cleared.
@@ -106,7 +120,7 @@ impl Attempts {
         if !another_may_do_better || (setback.stage == Stage::Sent && !repeatable) {
             return Err(setback.error);
         }
-        if self.budget.left() == 0 || self.setbacks.len() + 1 >= MAX_FAILED {
+        if self.left() == 0 || self.setbacks.len() + 1 >= MAX_FAILED {
             let last = format!("that was attempt {}, the last", self.setbacks.len() + 1);
             return Err(setback.error.noting(last));
         }
@@ -135,7 +149,7 @@ impl Attempts {
         let is_hopeless = last.advice() == Advice::GiveUp && last.party() == Party::Server;
         if is_hopeless
             && self.budget.spent() <= 1
-            && self.budget.left() > 0
+            && self.left() > 0
             && self.setbacks.iter().all(|it| it.stage == Stage::SetUp)
         {
             effects.needs_new_login = false;
@@ -159,8 +173,8 @@ impl Attempts {
         let lost_some = self.budget.spent() > 0 || self.setbacks.iter().any(was_cut_off);
         Effects {
             delivered: self.delivered.clone(),
-            needs_new_login: self.budget.left() == 0 || (lost_some && !self.caller_counts),
-            has_short_secret: self.budget.has_short_secret(),
+            needs_new_login: self.left() == 0 || (lost_some && !self.caller_counts),
+            has_short_secret: self.secrets == Secrets::Guessable,
         }
     }
 }

@@ -2,20 +2,19 @@
 
 pub mod address;
 pub mod cookies;
+pub mod headers;
+mod secrets;
 
 use std::fmt;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use blindnotary_proof::{Credentials, is_token};
+use blindnotary_proof::is_token;
 use zeroize::Zeroizing;
 
 use self::{address::Address, cookies::CookieJar};
 use crate::{
     error::{RequestError, refuse},
-    fetch::{
-        budget::Budget,
-        identity::{self, Key, Value},
-    },
+    fetch::{budget::Budget, secrets::Secrets},
 };
 
 /// The longest request, headers and body together. It has to fit in one TLS record.
@@ -37,6 +36,7 @@ pub struct Request {
     jar: Option<CookieJar>,
     credentials: Option<Zeroizing<String>>,
     budget: Option<Budget>,
+    secrets: Option<Secrets>,
     only_tls13: bool,
     repeatable: bool,
 }
@@ -64,6 +64,7 @@ impl Request {
             jar: None,
             credentials: None,
             budget: None,
+            secrets: None,
             only_tls13: false,
             repeatable: false,
         };
@@ -151,22 +152,6 @@ impl Request {
 
     pub(crate) fn own_budget(&self) -> Option<&Budget> {
         self.budget.as_ref()
-    }
-
-    /// The hashes that its login is known by. A request that can't be sent has none.
-    pub(crate) fn login_keys(&self) -> Vec<Key> {
-        let credentials = self.to_bytes().ok().and_then(|bytes| Credentials::of_request(&bytes).ok());
-        let credentials = credentials.unwrap_or_default();
-        let values = credentials.named().map(|(is_cookie, name, bytes)| Value {
-            is_cookie,
-            name,
-            bytes,
-            is_secret: false,
-        });
-        // A short value of another kind, such as a month in the query, changes while the login stays.
-        let secrets = Vec::from_iter(credentials.values().chain(credentials.guessable()));
-        let counts = |it: &Value<'_>| it.is_cookie || it.is_login() || secrets.contains(&it.bytes);
-        identity::keys(&Vec::from_iter(values.filter(counts)))
     }
 
     /// The server's name, or its IP address without brackets.

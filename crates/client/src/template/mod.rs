@@ -3,6 +3,7 @@
 mod draft;
 mod lookup;
 mod run;
+mod secrets;
 mod sending;
 mod sessions;
 mod sharing;
@@ -43,6 +44,7 @@ use crate::{
         budget::Budget,
         login::{AwaitedLogin, LoginSignal},
         retry::Attempts,
+        secrets::{Secrets, key_of},
     },
     fleet::Fleet,
     options::Proved,
@@ -77,6 +79,9 @@ pub struct TemplateOptions {
     pub bind: String,
     /// Which match to use for an `any` field, and which credentials may appear in what is shown.
     pub choices: Choices,
+    /// Declares what the requests hide, in place of what the rule would find. A hole that the template calls
+    /// `guessable` still limits its requests to one lost session.
+    pub secrets: Option<Secrets>,
     /// Keep a clone, and tell it whenever the borrower submits a login.
     pub signal: LoginSignal,
     /// Is given all that the proof will show, as soon as the pages can be read and before the proof is made.
@@ -191,10 +196,13 @@ fn take_login<P>(
     template
         .check_patterns()
         .map_err(|mistakes| Error::usage(format!("the template is unsafe: {mistakes}")))?;
-    let login = values::check(template, &values, &options.choices)?;
+    values::check(template, &values, &options.choices)?;
     sending::drop_spent_tokens(template, &mut values);
     let caller_counts = budget.is_some();
-    let budget = budget.unwrap_or_else(|| context.budgets.of(&login));
+    let given = template.holes().iter().filter_map(|hole| values.get(&hole.name));
+    let cookies = template.requests().iter().flat_map(|request| request.optional_cookies(&values));
+    let key = key_of(given.chain(cookies.map(|(_, value)| value)).map(str::as_bytes));
+    let budget = budget.unwrap_or_else(|| context.budgets.of(key));
     Ok((values, Attempts::new(budget, caller_counts)))
 }
 

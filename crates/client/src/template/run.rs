@@ -2,12 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindnotary_proof::{Binding, Credentials, Template, Values, WINDOW_MS};
+use blindnotary_proof::{Binding, Template, Values, WINDOW_MS};
 
-use super::{Share, TemplateOptions, explain, lookup::Foreseen};
+use super::{Share, TemplateOptions, explain, lookup::Foreseen, secrets};
 use crate::{
     error::Error,
-    fetch::{Drafting, Order, has_short_secret, retry::Attempts},
+    fetch::{Drafting, Order, retry::Attempts, secrets::Secrets},
     server::silence::SharedSilence,
     session::Fetched,
 };
@@ -16,6 +16,8 @@ use crate::{
 pub struct Run<'a> {
     template: &'a Template,
     options: &'a TemplateOptions,
+    /// What the borrower gave.
+    login: Values,
     /// What the login and attested responses gave. Each fetch has its own, since a value may be good for one use.
     values: Vec<Values>,
     foreseen: Foreseen,
@@ -37,8 +39,8 @@ impl<'a> Run<'a> {
         let [all, unrepeatable] =
             [template.requests().len(), unrepeatable].map(|it| (it * template.fetches()) as u32);
         let silence = SharedSilence::among(all, unrepeatable, now).into();
-        let values = vec![values; template.fetches()];
-        Self { template, options, values, foreseen, silence, fetched: Vec::new(), attempts }
+        let (values, login) = (vec![values.clone(); template.fetches()], values);
+        Self { template, options, login, values, foreseen, silence, fetched: Vec::new(), attempts }
     }
 
     /// The values for a session's requests, if all are known. One that was only looked up will do for a
@@ -61,8 +63,13 @@ impl<'a> Run<'a> {
         let first = &template.requests()[group[0]];
         let is_only_session = group.len() == template.requests().len() && template.fetches() == 1;
         let drafting = || Drafting::Template(template.clone().into(), group.to_vec(), options.clone());
-        let each_alone: Vec<_> =
-            group.iter().map(|&index| template.fill(index, values)).collect::<Result<_, _>>()?;
+        let secrets_of = |&index: &usize| {
+            secrets::of_request(
+                (template, &template.requests()[index]),
+                (values, &self.login),
+                options.secrets,
+            )
+        };
         Ok(Some(Order {
             name: first.host().parse()?,
             port: first.port(),
@@ -74,11 +81,7 @@ impl<'a> Run<'a> {
             repeatable: first.repeatable(),
             shared_silence: (!first.repeatable() && !is_only_session).then(|| self.silence.clone()),
             template: Some(template),
-            has_short_secret: each_alone.iter().any(|request| has_short_secret(request))
-                || group.iter().any(|&index| {
-                    Credentials::are_all_short(template, index, values)
-                        || Credentials::has_pin_in_hole(template, index, values)
-                }),
+            secrets: group.iter().map(secrets_of).fold(Secrets::Random, Ord::min),
             binding: Box::new(|| Binding::for_template(&options.bind, template)),
             drafting: is_only_session.then(drafting),
             follow_redirects: false,

@@ -14,58 +14,15 @@ use blindnotary_proof::{
 use percent_encoding::percent_decode_str;
 use public_suffix::{DEFAULT_PROVIDER, EffectiveTLDProvider};
 
-use crate::error::{Error, Party};
+use crate::{
+    error::{Error, Party},
+    request::headers::{is_added, is_inert},
+};
 
 /// In [`Choices::allow`], permits every request whose form says that it only reads. It lets no value go further.
 pub const ALLOW_READS: &str = "reads";
 
 const CHANGING_METHODS: [&str; 5] = ["delete", "merge", "patch", "post", "put"];
-/// Headers that the prover writes itself, or that don't change what a request does. So are all of `Sec-`.
-const INERT_HEADERS: &[&str] = &[
-    "accept",
-    "accept-encoding",
-    "accept-language",
-    "cache-control",
-    "connection",
-    "content-length",
-    "cookie",
-    "host",
-    "user-agent",
-];
-/// Headers that a browser or a tracing library adds, and that a template may leave out of a request that was made.
-const ADDED_HEADERS: &[&str] = &[
-    "adrum",
-    "alt-used",
-    "b3",
-    "baggage",
-    "device-memory",
-    "dnt",
-    "downlink",
-    "dpr",
-    "ect",
-    "elastic-apm-traceparent",
-    "newrelic",
-    "origin",
-    "pragma",
-    "priority",
-    "referer",
-    "request-context",
-    "rtt",
-    "save-data",
-    "sentry-trace",
-    "te",
-    "traceparent",
-    "tracestate",
-    "uber-trace-id",
-    "upgrade-insecure-requests",
-    "viewport-width",
-    "x-amzn-trace-id",
-    "x-cloud-trace-context",
-    "x-dtpc",
-    "x-newrelic-id",
-];
-/// Whole families of those.
-const ADDED_PREFIXES: [&str; 3] = ["x-b3-", "x-datadog-", "x-instana-"];
 /// Headers that a tracing library adds too, but by which some banks know a payment that they have already made.
 pub(super) const REQUEST_IDS: [&str; 3] = ["request-id", "x-correlation-id", "x-request-id"];
 
@@ -386,15 +343,13 @@ impl Rules<'_> {
         let headers =
             Vec::from_iter(pairs.map(|(name, value)| (name.to_ascii_lowercase(), value.to_owned())));
         let own = Observed { method: "", url: target, headers: &headers, body: &[] };
-        let is_inert = |name: &str| name.starts_with("sec-") || INERT_HEADERS.contains(&name);
         let mut chosen = headers.iter().filter(|(name, _)| !is_inert(name));
         // Without a header such as `X-Dry-Run`, it would be another request. One that only reads may do without.
         let only_reads = self.only_reads(index);
         let is_kept = |name: &str| {
             only_reads
                 || is_inert(name)
-                || ADDED_HEADERS.contains(&name)
-                || ADDED_PREFIXES.iter().any(|it| name.starts_with(it))
+                || is_added(name)
                 || (REQUEST_IDS.contains(&name) && request.repeatable())
                 || own.header(name).next().is_some()
         };

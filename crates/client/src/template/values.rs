@@ -2,13 +2,12 @@
 
 use blindnotary_proof::{
     Choices, Template, Values,
-    template::{self, Observed, Place},
+    template::{self, Observed},
 };
 
 use super::sending::{check_sending, site_of};
 use crate::{
     error::Error,
-    fetch::identity::{self, Key, Value},
     request::{Request, address::Address},
 };
 
@@ -67,9 +66,8 @@ impl Request {
     }
 }
 
-/// Fails unless the values will do, so that no request is spent in vain. Returns the hashes that their login is
-/// known by.
-pub fn check(template: &Template, values: &Values, choices: &Choices) -> Result<Vec<Key>, Error> {
+/// Fails unless the values will do, so that no request is spent in vain.
+pub fn check(template: &Template, values: &Values, choices: &Choices) -> Result<(), Error> {
     template.check_rules().map_err(|mistakes| Error::usage(format!("the template is unsafe: {mistakes}")))?;
     let places = || template.requests().iter().flat_map(|request| request.holes());
     let describe = |name: &str| match places().find(|(other, _)| *other == name) {
@@ -87,18 +85,5 @@ pub fn check(template: &Template, values: &Values, choices: &Choices) -> Result<
         values.get(&hole.name).map_or(Ok(()), |value| hole.check(value.as_bytes())).map_err(Error::usage)?;
     }
     check_sending(template, values, choices)?;
-    choices.check_picks(template)?;
-    let holes =
-        template.requests().iter().flat_map(|request| request.holes().map(move |hole| (request, hole)));
-    let given = Vec::from_iter(holes.filter_map(|(request, (hole, place))| {
-        let name = match place {
-            Place::Cookie(name) | Place::Header(name) | Place::Query(name) | Place::Form(name) => name,
-            _ => hole,
-        };
-        let (bytes, is_secret) = (values.get(hole)?.as_bytes(), request.may_log_in_with(hole));
-        Some(Value { is_cookie: matches!(place, Place::Cookie(_)), name, bytes, is_secret })
-    }));
-    // A short value that is no secret, such as a month, changes while the login stays.
-    let secrets = Vec::from_iter(given.iter().copied().filter(|value| value.is_secret));
-    Ok(identity::keys(if secrets.is_empty() { &given } else { &secrets }))
+    Ok(choices.check_picks(template)?)
 }

@@ -9,7 +9,7 @@ use crate::{
     request::Request,
 };
 
-const KEYS: &[&str] = &["alphabet", "length", "shown", "fresh", "unique"];
+const KEYS: &[&str] = &["alphabet", "length", "shown", "fresh", "guessable", "unique"];
 const MAX_LENGTH: usize = 8192;
 const MAX_HOLES: usize = 64;
 
@@ -93,6 +93,7 @@ fn hole(
         padded,
         shown: object.flag("shown", mistakes).unwrap_or(false),
         fresh: object.flag("fresh", mistakes).unwrap_or(false),
+        guessable: object.flag("guessable", mistakes).unwrap_or(false),
         unique: object.flag("unique", mistakes).unwrap_or(false),
         has_own_form: ["alphabet", "length"].iter().all(|key| object.get(key).is_some()),
     };

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blindnotary_client::{
-    ALLOW_READS, Choices, Client, LoginSignal, Options, Platform, Progress, Pump, TemplateOptions, Tokio,
+    ALLOW_READS, Choices, Client, LoginSignal, Options, Platform, Progress, Pump, Secrets, TemplateOptions,
+    Tokio,
 };
 use futures::io::{AsyncRead, AsyncWrite};
 use testbed::link::{Link, Shape};
@@ -84,8 +85,13 @@ pub async fn prove(
         if let Some(job) = &job.template {
             let choices =
                 Choices { allow: vec![harbor::HOST.into(), ALLOW_READS.into()], ..Choices::default() };
-            let options =
-                TemplateOptions { bind: BIND.into(), choices, signal: signal.clone(), preview: None };
+            let options = TemplateOptions {
+                bind: BIND.into(),
+                choices,
+                secrets: Some(Secrets::Random),
+                signal: signal.clone(),
+                preview: None,
+            };
             let login = async {
                 logs_in.await;
                 Ok(job.values().into())

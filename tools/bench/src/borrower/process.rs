@@ -33,7 +33,7 @@ enum Reply {
 pub async fn prove(stage: &Stage, arrival: &Arrival, link: Option<Link>) -> Result<Result<Proved, Failure>> {
     let tenant = &stage.tenants[arrival.tenant];
     let mut command = Command::new(stage.args.binary.as_ref().context("no blindnotary to run")?);
-    command.arg("prove");
+    command.args(["prove", "--secrets", "random"]);
     let mut bank = stage.bank(arrival.work.end);
     let mut proxies = Vec::new();
     if let Some(link) = link {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use blindnotary_client::{
-    ALLOW_READS, Choices, Client, Disclosure, LoginSignal, Options, Party, Progress, Request, Template,
-    TemplateOptions, Values,
+    ALLOW_READS, Choices, Client, Disclosure, LoginSignal, Options, Party, Progress, Request, Secrets,
+    Template, TemplateOptions, Values,
 };
 use blindnotary_trust::SessionId;
 use futures::FutureExt;
@@ -114,6 +114,8 @@ impl Trip {
         let url = self.bank().url(&format!("/api/accounts?size=2048&{style}&job={id}"));
         let mut request =
             Request::new(&url)?.header("Cookie", &login.cookie)?.header("X-Padding", "x".repeat(PADDING))?;
+        // The query only names the job, and tells the test bank how to answer.
+        request = request.secrets(Secrets::Random);
         if self.kind.is_post() {
             request = request.method("POST")?.body("transfer=1");
         }
@@ -149,7 +151,13 @@ impl Trip {
             let bind = format!("job {id}");
             let choices =
                 Choices { allow: vec![harbor::HOST.into(), ALLOW_READS.into()], ..Choices::default() };
-            let options = TemplateOptions { bind, choices, signal: signal.clone(), preview: None };
+            let options = TemplateOptions {
+                bind,
+                choices,
+                secrets: Some(Secrets::Random),
+                signal: signal.clone(),
+                preview: None,
+            };
             let proved = client.prove_template(&template, values, &options).await;
             proved.map(|proved| (proved.proof, proved.verified))
         } else if self.kind == Kind::Prepared {

@@ -1,0 +1,135 @@
+//! The rule for how many sessions a login may lose: three if its secrets are long and random, and otherwise one.
+//!
+//! The rule goes by the place and the length of each hidden value, and never by what a bank calls it.
+
+use std::str::FromStr;
+
+use percent_encoding::percent_decode;
+use serde::Deserialize;
+
+use super::budget::{Budget, Key};
+use crate::request::headers::is_browsers_own;
+
+/// A value with fewer characters can't hold 128 random bits, even in Base64.
+const LONG: usize = 22;
+
+/// What a request hides from the notary, which decides how many of its login's sessions may fail.
+///
+/// Unless the borrower declares them, a request's secrets are `random` only if it has a cookie or a bearer token of at
+/// least 22 characters, and hides no whole body, no Basic credential, and no shorter value but cookies and what the
+/// bank handed out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
+pub enum Secrets {
+    /// A few lucky guesses could find one, as with a PIN or a password. One session may fail.
+    Guessable,
+    /// Each is long and random, as a session's cookie is. Three sessions may fail.
+    Random,
+}
+
+impl Secrets {
+    /// How many sessions may fail once a notary could test a guess in them.
+    pub const fn limit(self) -> u32 {
+        match self {
+            Self::Guessable => 1,
+            Self::Random => Budget::LIMIT,
+        }
+    }
+
+    /// Those of one request that hides these values.
+    pub(crate) fn of(hidden: &[Hidden<'_>]) -> Self {
+        let is_random =
+            hidden.iter().any(|it| it.is_long_login()) && !hidden.iter().any(|it| it.is_guessable());
+        if is_random { Self::Random } else { Self::Guessable }
+    }
+}
+
+impl FromStr for Secrets {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "guessable" => Ok(Self::Guessable),
+            "random" => Ok(Self::Random),
+            _ => Err("secrets are `random` or `guessable`"),
+        }
+    }
+}
+
+/// A value that a request hides.
+#[derive(Clone, Copy)]
+pub struct Hidden<'a> {
+    pub role: Role,
+    pub bytes: &'a [u8],
+}
+
+/// What HTTP, or the way that it was got, says of a hidden value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Cookie,
+    Bearer,
+    /// A name and a password in Base64, which is long however short the password is.
+    Basic,
+    /// A whole body, which may hold anything.
+    Body,
+    /// It came from the bank, and the borrower didn't choose it.
+    HandedOut,
+    Other,
+}
+
+impl<'a> Hidden<'a> {
+    /// The value that follows `scheme` in the header `name`. With no `scheme`, it may bring its own. There is none
+    /// in a header that a browser writes by itself.
+    pub fn in_header(name: &str, scheme: &[u8], value: &'a [u8]) -> Option<Self> {
+        let (scheme, token) = match value.iter().position(u8::is_ascii_whitespace) {
+            Some(at) if scheme.is_empty() => (&value[..at], value[at..].trim_ascii()),
+            _ => (scheme.trim_ascii(), value),
+        };
+        let (role, bytes) = match &scheme.to_ascii_lowercase()[..] {
+            b"basic" => (Role::Basic, token),
+            _ if is_browsers_own(name, value) => return None,
+            b"bearer" => (Role::Bearer, token),
+            _ if name.eq_ignore_ascii_case("authorization") => (Role::Other, token),
+            _ => (Role::Other, value),
+        };
+        Some(Self { role, bytes })
+    }
+
+    /// Each value in a Cookie header.
+    pub fn cookies(header: &'a [u8]) -> impl Iterator<Item = Self> {
+        let value = |pair: &'a [u8]| pair.splitn(2, |&byte| byte == b'=').last().unwrap_or_default();
+        header.split(|&byte| byte == b';').map(value).map(|bytes| Self { role: Role::Cookie, bytes })
+    }
+
+    /// Whether it limits its request to one lost session, whatever stands beside it.
+    pub fn is_guessable(self) -> bool {
+        match self.role {
+            Role::Cookie | Role::HandedOut => false,
+            Role::Basic | Role::Body => !self.bytes.is_empty(),
+            Role::Bearer | Role::Other => (1..LONG).contains(&self.characters()),
+        }
+    }
+
+    fn is_long_login(self) -> bool {
+        matches!(self.role, Role::Cookie | Role::Bearer) && self.characters() >= LONG
+    }
+
+    /// Escapes and quotes make a value longer, but no harder to guess.
+    fn characters(self) -> usize {
+        let text = zeroize::Zeroizing::new(percent_decode(self.bytes).decode_utf8_lossy().into_owned());
+        text.trim().trim_matches('"').chars().count()
+    }
+}
+
+/// What a client knows a login by if its caller keeps no budget: exactly these values, in any order. It stays in memory.
+pub fn key_of<'a>(values: impl IntoIterator<Item = &'a [u8]>) -> Option<Key> {
+    let mut values = Vec::from_iter(values.into_iter().filter(|it| !it.is_empty()));
+    values.sort_unstable();
+    values.dedup();
+    let mut hasher = blake3::Hasher::new();
+    for value in &values {
+        hasher.update(&value.len().to_le_bytes()).update(value);
+    }
+    (!values.is_empty()).then(|| hasher.finalize().into())
+}

@@ -1,0 +1,51 @@
+//! Applying the [rule for lost sessions](Secrets) to a request without a template.
+
+use blindnotary_page::{http, tape::Tape};
+use blindnotary_proof::Disclosure;
+
+use super::Request;
+use crate::fetch::{
+    budget::Key,
+    secrets::{Hidden, Role, Secrets, key_of},
+};
+
+impl Request {
+    /// Declares what this request hides, in place of what the [rule](Secrets) would find. Call them `Random` if its
+    /// short values, such as a month or a page's number, are no secrets. It then keeps its failover.
+    pub fn secrets(mut self, secrets: Secrets) -> Self {
+        self.secrets = Some(secrets);
+        self
+    }
+
+    /// Its secrets in a proof with this `disclosure`, as they were declared or else by the rule.
+    pub fn secrets_under(&self, disclosure: &Disclosure) -> Secrets {
+        self.secrets.or_else(|| self.with_hidden(disclosure, Secrets::of)).unwrap_or(Secrets::Guessable)
+    }
+
+    /// What a client knows its login by, if it has any value that could be one.
+    pub(crate) fn login_key(&self) -> Option<Key> {
+        self.with_hidden(&Disclosure::body(), |hidden| key_of(hidden.iter().map(|it| it.bytes)))?
+    }
+
+    /// Gives `judge` the values that `disclosure` hides. There is no result if the request can't be sent.
+    fn with_hidden<T>(&self, disclosure: &Disclosure, judge: impl FnOnce(&[Hidden<'_>]) -> T) -> Option<T> {
+        let text = self.to_bytes().ok()?;
+        let runs = disclosure.hidden_in(&text).ok()?;
+        let http::Request { query, headers, body, .. } = http::Request::walk(&mut Tape::open(&text)).ok()?;
+        let hidden = |range: std::ops::Range<usize>| {
+            runs.iter().any(|run| run.start < range.end && range.start < run.end).then(|| &text[range])
+        };
+        let mut values = Vec::from_iter(hidden(body).map(|bytes| Hidden { role: Role::Body, bytes }));
+        values.extend(
+            query.into_iter().filter_map(|(_, it)| Some(Hidden { role: Role::Other, bytes: hidden(it)? })),
+        );
+        for header in headers {
+            let Some(value) = hidden(header.value.clone()).map(<[u8]>::trim_ascii) else { continue };
+            match header.is("cookie") {
+                true => values.extend(Hidden::cookies(value)),
+                false => values.extend(Hidden::in_header(&header.name, b"", value)),
+            }
+        }
+        Some(judge(&values))
+    }
+}

@@ -1,0 +1,56 @@
+//! Applying the [rule for lost sessions](crate::Secrets) to a template's holes.
+
+use blindnotary_proof::{
+    Template, Values,
+    template::{Place, Request, Url},
+};
+
+use crate::fetch::secrets::{Hidden, Role, Secrets};
+
+/// The secrets of `request` when it is filled from `values`. `login` has the values that the borrower gave, and
+/// `declared` is the borrower's word. A template can only lower the result.
+pub fn of_request(
+    (template, request): (&Template, &Request),
+    (values, login): (&Values, &Values),
+    declared: Option<Secrets>,
+) -> Secrets {
+    if request.holes().any(|(name, _)| template.hole(name).guessable) {
+        return Secrets::Guessable;
+    }
+    let holes =
+        hidden_holes(template, request, values).map(|(name, _, hidden)| match hidden.is_guessable() {
+            true if is_handed_out(template, login, name) => Hidden { role: Role::HandedOut, ..hidden },
+            _ => hidden,
+        });
+    let optional =
+        request.optional_cookies(values).map(|(_, it)| Hidden { role: Role::Cookie, bytes: it.as_bytes() });
+    declared.unwrap_or_else(|| Secrets::of(&Vec::from_iter(holes.chain(optional))))
+}
+
+/// The name, the place and the value of each hidden hole of `request` that has a value.
+fn hidden_holes<'a>(
+    template: &'a Template,
+    request: &'a Request,
+    values: &'a Values,
+) -> impl Iterator<Item = (&'a str, &'a Place, Hidden<'a>)> {
+    request.holes().filter(|(name, _)| !template.hole(name).shown).filter_map(|(name, place)| {
+        let bytes = values.get(name)?.as_bytes();
+        let hidden = match place {
+            Place::Cookie(_) => Hidden { role: Role::Cookie, bytes },
+            Place::Header(header) => Hidden::in_header(header, request.scheme_of(header).as_bytes(), bytes)?,
+            _ => Hidden { role: Role::Other, bytes },
+        };
+        Some((name, place, hidden))
+    })
+}
+
+/// Whether a hole's value came from the bank. The template's word that a response has it isn't enough, since it could
+/// say that of a PIN. So the value must have been read from a response, or be part of an address that the borrower
+/// really visited, as a customer's number is.
+fn is_handed_out(template: &Template, login: &Values, name: &str) -> bool {
+    let Some(value) = login.get(name) else { return true };
+    let mut addresses =
+        login.seen().filter(|seen| !seen.method.is_empty()).flat_map(|seen| seen.url.parse::<Url>());
+    template.requests().iter().any(|request| request.answers(name))
+        && addresses.any(|url| url.path_and_query().0.split('/').any(|segment| segment == value))
+}

@@ -1,0 +1,122 @@
+//! How many sessions a request without a template may lose. `journal/declared-secrets.md` counts these cases.
+
+use blindnotary_client::{
+    Disclosure, Request,
+    Secrets::{self, Guessable, Random},
+};
+
+const TOKEN: &str = "9f86d081884c7d659a2feaa0c55ad015";
+const COOKIES: &str = "Cookie: lang=en; S=TOKEN; _ga=GA1.2.1234567890.1234567890; seen=1";
+const CHROMIUM: &str = r#"accept: text/html,application/xhtml+xml,*/*;q=0.8
+accept-language: de
+cache-control: max-age=0
+if-none-match: W/"5e-1a"
+priority: u=0, i
+referer: https://b.example/
+sec-ch-ua: "Chromium";v="141"
+sec-ch-ua-mobile: ?0
+sec-ch-ua-platform: "Linux"
+sec-fetch-dest: document
+sec-fetch-user: ?1
+upgrade-insecure-requests: 1
+user-agent: Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36"#;
+const FIREFOX: &str = "User-Agent: Mozilla/5.0 (X11; Linux x86_64; rv:140.0) Gecko/20100101 Firefox/140.0
+Accept-Language: en-US,en;q=0.5
+Accept-Encoding: gzip, deflate, br, zstd
+Alt-Used: b.example
+Connection: keep-alive
+DNT: 1
+Origin: https://b.example
+Pragma: no-cache
+Sec-Fetch-Mode: cors
+Sec-GPC: 1
+TE: trailers";
+
+/// A request for `target` with these lines as its headers. `TOKEN` stands for a long random value.
+fn request(target: &str, headers: &[&str]) -> Request {
+    let request = Request::new(&format!("https://b.example{target}").replace("TOKEN", TOKEN)).unwrap();
+    let lines = headers.iter().flat_map(|text| text.lines()).map(|line| line.split_once(": ").unwrap());
+    lines.fold(request, |request, (name, value)| request.header(name, value.replace("TOKEN", TOKEN)).unwrap())
+}
+
+fn secrets(target: &str, headers: &[&str]) -> Secrets {
+    request(target, headers).secrets_under(&Disclosure::body())
+}
+
+#[test]
+fn a_browsers_get_keeps_its_failover() {
+    for browser in [CHROMIUM, FIREFOX] {
+        for (target, more) in [
+            ("/accounts", COOKIES),
+            ("/accounts/12345678?", COOKIES),
+            ("/accounts?cursor=TOKEN&filter=", COOKIES),
+            ("/api/me", "Authorization: Bearer TOKEN\nContent-Type: application/json"),
+            (
+                "/api/me",
+                "Cookie: S=TOKEN\nX-Requested-With: XMLHttpRequest\nX-CSRF-Token: TOKEN\nx-dtpc: 3$1h2",
+            ),
+        ] {
+            assert_eq!(secrets(target, &[browser, more]), Random, "{target} {more}");
+        }
+    }
+}
+
+#[test]
+fn a_short_hidden_value_allows_one_session_whatever_its_name() {
+    for (target, header) in [
+        ("/?q=4821", ""),
+        ("/?4821", ""),
+        ("/?a=TOKEN&a=4821", ""),
+        ("/?p=%68%75%6e%74%65%72%32%32", ""),
+        ("/?p=ééééééééééé", ""),
+        ("/", "X-Ref: 4821"),
+        ("/", "X-Requested-With: 4821"),
+        ("/", "Authorization: Bearer 0123456789abcdef01234"),
+        ("/", "Authorization: Token 0123456789abcdef01234"),
+        ("/", "Authorization: basic YW5uLmFyY2hlckBleGFtcGxlLmNvbTo0NzEx"),
+        ("/", "Proxy-Authorization: Basic YW5uLmFyY2hlckBleGFtcGxlLmNvbTo0NzEx"),
+    ] {
+        assert_eq!(secrets(target, &[FIREFOX, COOKIES, header]), Guessable, "{target} {header}");
+    }
+}
+
+#[test]
+fn three_sessions_need_a_cookie_or_a_bearer_token_of_22_characters() {
+    for (header, expected) in [
+        ("Cookie: S=0123456789abcdef012345", Random),
+        ("Authorization: bearer 0123456789abcdef012345", Random),
+        ("Cookie: a_very_long_name_of_a_cookie=0123456789abcdef01234; b=1", Guessable),
+        ("Cookie: S=\"0123456789abcdef0123\"", Guessable),
+        ("X-Auth-Token: TOKEN", Guessable),
+        ("", Guessable),
+    ] {
+        assert_eq!(secrets("/", &[CHROMIUM, header]), expected, "{header}");
+    }
+}
+
+#[test]
+fn a_hidden_body_allows_one_session_and_what_the_proof_shows_is_no_secret() {
+    let shown =
+        Disclosure { reveal_request_body: true, reveal_query: vec!["month".into()], ..Disclosure::body() };
+    for body in
+        ["data=user:ann:password:hunter22", r#"<a><param name="password">hunter22</param></a>"#, TOKEN]
+    {
+        let request = request("/", &[COOKIES]).body(body);
+        assert_eq!([&Disclosure::body(), &shown].map(|it| request.secrets_under(it)), [Guessable, Random]);
+    }
+    assert_eq!(request("/", &[COOKIES]).body("").secrets_under(&Disclosure::body()), Random);
+    assert_eq!(request("/?month=3", &[COOKIES]).secrets_under(&shown), Random);
+    assert_eq!(request("/?month=3&q=4821", &[COOKIES]).secrets_under(&shown), Guessable);
+}
+
+#[test]
+fn the_borrower_may_declare_either() {
+    for target in ["/", "/?month=3"] {
+        for declared in [Guessable, Random] {
+            assert_eq!(
+                request(target, &[COOKIES]).secrets(declared).secrets_under(&Disclosure::body()),
+                declared
+            );
+        }
+    }
+}
