@@ -146,7 +146,8 @@ async fn a_short_secret_gets_one_failed_session_and_a_short_setting_does_not_mak
         (logged_in(page("").header("Cookie", "lang=en; session_count=2").unwrap()), 3),
     ] {
         let client = stage.client().only_notaries(vec![guesser.clone()]);
-        let options = balance();
+        let mut options = balance();
+        options.disclosure.reveal_request_body = false;
         let outcomes = join_all([(); 4].map(|()| client.prove(&request, &options))).await;
         assert!(
             outcomes.into_iter().all(|outcome| outcome.is_err_and(|error| error.retry_after().is_none()))

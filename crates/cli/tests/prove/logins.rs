@@ -114,7 +114,7 @@ async fn a_templates_limit_goes_by_its_hidden_values_and_the_template_can_only_l
         ("&year={{v}}", "X-Other: 1", "2026", json!({}), random, 3),
         ("&year={{v}}", "authMethod: OAUTH2", "2026", json!({ "shown": true }), None, 3),
         ("", "Cookie: lang={{v}}", "en", json!({}), None, 3),
-        ("", "Accept-Language: {{v}}", "en", json!({}), None, 3),
+        ("", "User-Agent: {{v}}", "Fox/1", json!({}), None, 3),
         ("", "X-Code: {{v}}", long, json!({}), None, 3),
         ("", "X-Code: {{v}}", long, json!({}), guessable, 1),
         ("", "X-Code: {{v}}", long, json!({ "guessable": true }), None, 1),

@@ -50,7 +50,7 @@ fn one_notarys_crash_leaves_a_template_of_three_pages_a_session_to_finish_with()
         if is_dead { Fate::Cut } else { Fate::Pass }
     });
     let (customer, sound) = (format!("customer={}", stage.login.customer), stage.notary(1).to_string());
-    let values = ["--var", &stage.token_flag(), "--var", &customer];
+    let values = ["--var", &stage.token_flag(), "--var", &customer, "--secrets", "random"];
     let report =
         stage.prove_template(&[&values[..], &["--notary", &dying, "--notary", &sound]].concat()).ok();
     assert_eq!(report["sessions"].as_array().unwrap().len(), 3);
