@@ -2,7 +2,6 @@
 
 pub mod budget;
 pub mod effects;
-pub mod identity;
 pub mod login;
 mod order;
 pub mod retry;

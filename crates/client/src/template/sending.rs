@@ -6,7 +6,6 @@
 //! carries either only if the borrower made it too. The borrower can allow more, and the template's word counts for
 //! nothing.
 
-use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use blindnotary_proof::{
     Choices, Credentials, Template, Values, shell_word,
     template::{Observed, Place, Request, Url},
@@ -131,11 +130,6 @@ fn action_of(request: &Request) -> String {
 
 fn flag_for(request: &Request) -> String {
     format!("--allow {}", shell_word(&action_of(request)))
-}
-
-/// The claims of a JSON Web Token, unchecked.
-pub(super) fn claims_of(token: &str) -> Option<serde_json::Value> {
-    serde_json::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?).ok()
 }
 
 fn is_header(place: &Place) -> bool {
