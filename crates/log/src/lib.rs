@@ -36,6 +36,7 @@ mod store;
 pub use audit::{Audit, AuditError, audit, audit_from};
 pub use client::{
     LogClient,
+    gone::{GoneError, Survey},
     reader::{Located, Reader},
 };
 pub use config::ReplicaConfig;
@@ -43,6 +44,7 @@ pub use error::{LogError, ReplicaError};
 pub use judge::{ID_LEAD, ID_LIFETIME, Refusal};
 pub use protocol::{
     load::{Load, MAX_DETAIL_LEN, NotaryLoad, Pool, REPORT_INTERVAL, Sampled},
+    needs::Needs,
     status::{Seat, Signed, State, Status},
 };
 pub use replica::{Replica, clock::WallClock};
@@ -51,4 +53,5 @@ pub use store::fill::fill;
 pub use store::{
     adopt::{Adopted, adopt},
     folder::create,
+    lost::read_lost,
 };

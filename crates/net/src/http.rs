@@ -30,9 +30,9 @@ const CONNECTION_TIME: Duration = Duration::from_secs(60);
 
 /// `/metrics` in OpenMetrics text, `/healthz`, and `/readyz`, which answers 503 and the reason
 /// whenever `ready` gives one. The metrics start with `blindnotary_build_info`.
-pub fn probes(
+pub fn probes<Reason: std::fmt::Display>(
     registry: Arc<Registry>,
-    ready: impl Fn() -> Result<(), &'static str> + Clone + Send + Sync + 'static,
+    ready: impl Fn() -> Result<(), Reason> + Clone + Send + Sync + 'static,
 ) -> Router {
     let metrics = async move || {
         let mut text = format!(

@@ -1,6 +1,6 @@
 //! The log as notaries and commands use it.
 
-mod memory;
+pub(crate) mod gone;
 pub(crate) mod reader;
 mod tracker;
 

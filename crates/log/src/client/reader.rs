@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io::ErrorKind, time::Duration};
 
-use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, RootKey, SessionId};
+use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, GoneWord, RootKey, SessionId};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -12,6 +12,7 @@ use crate::{
     protocol::{
         level,
         message::{Reply, Request},
+        needs::Needs,
         status::{Seat, Signed, Status},
     },
     revoked::Revoked,
@@ -136,6 +137,25 @@ impl Reader {
         match self.ask(Request::Status).await? {
             Reply::Status(status) => Ok(status),
             _ => Err(self.failed(unexpected())),
+        }
+    }
+
+    /// What the replica needs from the operator, which even a recovering one says. One of release 0.4.0 isn't asked.
+    pub async fn needs(&self) -> Result<Needs, LogError> {
+        if self.status().await?.level < Request::Needs.level() {
+            return Err(Refusal::Outdated.into());
+        }
+        match self.ask(Request::Needs).await? {
+            Reply::Needs(needs) => Ok(needs),
+            _ => Err(self.failed(unexpected())),
+        }
+    }
+
+    /// Hands the replica the word that seats are gone, or says why it hasn't taken it.
+    pub(crate) async fn declare_gone(&self, word: &GoneWord) -> Result<(), String> {
+        match self.ask(Request::Gone(Box::new(word.clone()))).await.map_err(|error| error.to_string())? {
+            Reply::Taken(outcome) => outcome,
+            _ => Err(unexpected().to_string()),
         }
     }
 

@@ -30,7 +30,6 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::memory::Memory;
 use crate::{
     consensus::peers::FAR_MS,
     protocol::{
@@ -150,26 +149,14 @@ pub(super) struct Tracker {
     newest_term: AtomicU64,
     /// The addresses that replicas name for the seats, which may be newer than the configured ones.
     named: watch::Sender<Vec<String>>,
-    memory: Memory,
 }
 
 impl Tracker {
     pub fn new(root: RootKey) -> Self {
-        let (heard, leader, sightings, contact, troubles, leader_known, newest_term, named, memory) =
+        let (heard, leader, sightings, contact, troubles, leader_known, newest_term, named) =
             Default::default();
         let revoked = Mutex::new(Revoked::new(root));
-        Self {
-            revoked,
-            heard,
-            leader,
-            sightings,
-            contact,
-            troubles,
-            leader_known,
-            newest_term,
-            named,
-            memory,
-        }
+        Self { revoked, heard, leader, sightings, contact, troubles, leader_known, newest_term, named }
     }
 
     /// Takes the revocations that are in force in a log of `size` entries.
@@ -288,17 +275,11 @@ impl Tracker {
                 }
                 Err(_) => self.sightings.lock().remove(address),
             };
-            let news = polled.as_ref().ok().and_then(|polled| self.memory.request_for(&polled.status));
             match self.note_status(&route, polled) {
                 Ok(()) => self.troubles.lock().remove(address),
                 Err(why) => self.troubles.lock().insert(address.into(), why),
             };
-            let pause = self.pause(if self.leads(&route) || self.is_on_detour() { POLL } else { KEEP_WARM });
-            // A replica that freezes now must be doubted as soon as ever, so the next poll doesn't wait for this.
-            tokio::select! {
-                () = pause => {}
-                () = self.memory.exchange(&route.remote, news).then(|()| std::future::pending()) => {}
-            }
+            self.pause(if self.leads(&route) || self.is_on_detour() { POLL } else { KEEP_WARM }).await;
         }
     }
 

@@ -7,6 +7,9 @@
 //! Those who help a start have then heard its claim, and they meet every quorum. They vote for no candidate that
 //! hadn't heard it when its term began. So every later leader shows the claim, and the earlier process, which is
 //! *superseded* by the first message that does, answers none of them.
+//!
+//! The operator's word that a seat is gone travels in the same way, so every later leader knows of it, and shows it to that
+//! seat if it returns.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +25,16 @@ pub(crate) struct Claim {
     pub token: u64,
 }
 
+/// That the log has gone on without a seat's disk, on the operator's word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct GivenUp {
+    pub seat: u8,
+    /// Every leader since has a later term, and every batch that may be lost has an earlier one.
+    pub term: u64,
+    /// The beginning of the word's hash.
+    pub word: u64,
+}
+
 /// The latest claim to each Raft id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Starts(pub BTreeMap<RaftId, Claim>);
@@ -29,6 +42,11 @@ pub(crate) struct Starts(pub BTreeMap<RaftId, Claim>);
 impl Starts {
     pub fn highest_number(&self) -> u64 {
         self.0.values().map(|claim| claim.number).fold(0, u64::max)
+    }
+
+    /// The term of the latest word that gave `seat` up.
+    pub fn given_up_at(&self, seat: u8) -> Option<u64> {
+        self.0.get(&RaftId::given_up(seat)).map(|claim| claim.number)
     }
 
     /// Whether it has each claim of `other`, or a later one.
@@ -60,6 +78,15 @@ impl Register {
             let known = self.known.0.entry(id).or_insert(claim);
             *known = claim.max(*known);
         }
+    }
+
+    pub fn give_up(&mut self, GivenUp { seat, term, word }: GivenUp) {
+        self.learn(&Starts([(RaftId::given_up(seat), Claim { number: term, token: word })].into()));
+    }
+
+    /// The term of the latest word that gave `seat` up.
+    pub fn given_up_at(&self, seat: u8) -> Option<u64> {
+        self.known.given_up_at(seat)
     }
 
     /// This process's claim, unless it has made none or is superseded.

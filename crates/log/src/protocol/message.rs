@@ -1,7 +1,7 @@
 //! The requests that a replica answers, and its replies.
 
 use blindnotary_trust::{
-    Certificate, Checkpoint, Digest, Entry, KeyCertificate, KeyId, Receipt, SessionId, Signature,
+    Certificate, Checkpoint, Digest, Entry, GoneWord, KeyCertificate, KeyId, Receipt, SessionId, Signature,
 };
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +9,7 @@ use super::{
     bookmark::Bookmark,
     level::{self, present},
     load::{self, Load, NotaryLoad, Pool, Sampled, Sender},
+    needs::Needs,
     peer::{PeerReply, PeerRequest},
     status::{self, Signed, Status},
 };
@@ -66,12 +67,16 @@ pub(crate) enum Request {
     /// [`Self::Peer`] with its sender's lineage and the claims that it knows. A replica whose log has been restored
     /// sends no other, and any sends it for a request that [bears on a quorum](PeerRequest::bears_on_quorum).
     Introduced(Lineage, Starts, PeerRequest),
-    /// How far the replica knows the log to be committed.
+    /// How far the replica knows the log to be committed. Only clients of release 0.4.0 ask, for its replicas' sake.
     Bookmark,
-    /// Tells a replica that recovers how far the caller has seen the log go.
+    /// How far a client of release 0.4.0 has seen the log go. It is ignored.
     Remind(Bookmark),
     /// [`Self::Lookup`] for the attested session with the latest date.
     LookupLatest,
+    /// What the replica needs from the operator.
+    Needs,
+    /// The root's word that seats are gone, for a replica that waits for them.
+    Gone(Box<GoneWord>),
 }
 
 impl Request {
@@ -79,6 +84,7 @@ impl Request {
     pub fn level(&self) -> u8 {
         match self {
             Self::Introduced(..) | Self::Peer(PeerRequest::Testify { .. }) => level::STARTS,
+            Self::Needs | Self::Gone(_) => 5,
             Self::Census
             | Self::Namesakes(_)
             | Self::Root(_)
@@ -119,6 +125,9 @@ pub(crate) enum Reply {
     Root(Option<Digest>),
     Bookmark(Bookmark),
     Reminded,
+    Needs(Needs),
+    /// Whether it has taken the word, or why not.
+    Taken(Result<(), String>),
 }
 
 /// Why a replica can't serve a request at the moment.

@@ -4,6 +4,7 @@ pub(crate) mod bookmark;
 pub(crate) mod level;
 pub(crate) mod load;
 pub(crate) mod message;
+pub(crate) mod needs;
 pub(crate) mod peer;
 #[cfg(test)]
 mod samples;

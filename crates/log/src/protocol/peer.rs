@@ -5,6 +5,7 @@ use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, V
 use serde::{Deserialize, Serialize};
 
 use super::{
+    bookmark::Sighting,
     level::present,
     status::{Signed, State},
 };
@@ -17,7 +18,7 @@ use crate::{
         format,
         types::{LogId, RaftId, Roster, Types, Vote},
     },
-    store::{leaves::Leaves, machine::Saved, seen::Sighting},
+    store::{leaves::Leaves, machine::Saved},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,7 +104,7 @@ pub(crate) enum PeerReply {
     Testimony(Testimony),
     Done,
     Leaves(Leaves),
-    /// A testimony, what it is worth, how far the witness saw the others, and the claims that it knows.
+    /// A testimony, what it is worth, a list that only release 0.4.0 fills, and the claims that it knows.
     Testified(Testimony, Standing, Vec<Sighting>, Starts),
     /// The answer to any request from a replica of another lineage.
     Outsider(Outsider),

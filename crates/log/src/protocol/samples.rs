@@ -11,7 +11,7 @@ use openraft::{
 };
 
 use super::{
-    bookmark::Bookmark,
+    bookmark::{Bookmark, Sighting},
     load::{Load, NotaryLoad, Sender},
     message::{Reply, Request},
     peer::{Health, Hello, PeerReply, PeerRequest, RaftRequest, Standing, Testimony},
@@ -24,7 +24,7 @@ use crate::{
     },
     raft::types::{Batch, LogId, Member, Membership, RaftEntry, RaftId, Roster, Vote},
     rpc,
-    store::{leaves::Leaves, ledger::Head, machine::Saved, seen::Sighting},
+    store::{leaves::Leaves, ledger::Head, machine::Saved},
 };
 
 type Named<T> = Vec<(&'static str, T)>;

@@ -40,6 +40,11 @@ impl RaftId {
         Self(rand::random_range(1..1 << 55) << 8 | u64::from(seat))
     }
 
+    /// No replica's id. The claim to it records that the seat was [given up](crate::consensus::starts::GivenUp).
+    pub fn given_up(seat: u8) -> Self {
+        Self(1 << 63 | u64::from(seat))
+    }
+
     pub fn seat(self) -> u8 {
         self.0 as u8
     }
@@ -79,6 +84,10 @@ pub(crate) struct Batch {
 impl Batch {
     pub fn new(time_ms: u64, entries: Vec<Entry>) -> Self {
         Self { time_ms, entries: Arc::new(entries), checks: None }
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
     }
 
     pub fn entry_count(&self) -> usize {

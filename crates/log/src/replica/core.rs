@@ -22,6 +22,7 @@ use super::{
     lag::Lag,
     leadership::Fitness,
     metrics::Metrics,
+    word::Waiting,
 };
 use crate::{
     consensus::{
@@ -32,7 +33,6 @@ use crate::{
     },
     error::ReplicaError,
     protocol::{
-        bookmark::Reminder,
         level,
         message::Obstacle,
         peer::{Health, Standing, Testimony},
@@ -44,7 +44,7 @@ use crate::{
         folder::{Flaw, Folder},
         ledger::Ledger,
         machine::Progress,
-        seen::Sighting,
+        seen::Seen,
         stamp::Provenance,
     },
 };
@@ -104,9 +104,9 @@ pub(super) struct Core {
     pub provenance: Provenance,
     /// Whether damaged contents lay aside in its folder at the start.
     has_set_aside: bool,
-    pub sightings: Mutex<Vec<Sighting>>,
-    /// How far clients have said, since the start, that the log had come.
-    pub reminder: Mutex<Reminder>,
+    /// The largest tree that its folder had seen committed before the start.
+    pub seen: Option<Seen>,
+    pub waiting: Mutex<Waiting>,
     pub gate: Mutex<Gate<Vote, Option<LogId>>>,
     /// The size of its ledger at the moment when it caught up.
     pub caught_up: OnceLock<u64>,
@@ -154,8 +154,8 @@ impl Core {
             found,
             provenance,
             has_set_aside: folder.has_set_aside,
-            sightings: Mutex::new(folder.sightings.clone()),
-            reminder: Mutex::new(Reminder::Reached(None)),
+            seen: folder.seen,
+            waiting: Mutex::new(Waiting::new()),
             is_leaving: AtomicBool::new(false),
             gate: Mutex::new(Gate::new(rand::random())),
             caught_up: OnceLock::new(),

@@ -7,8 +7,8 @@ use blindnotary_net::http::{Gauge, probes, register_gauges};
 use blindnotary_trust::Role;
 use parking_lot::Mutex;
 
-use super::{board::Board, core::Core, gossip, restore, tiles};
-use crate::{protocol::status::State, store::folder::Flaw};
+use super::{board::Board, core::Core, gossip, restore, tiles, word};
+use crate::{protocol::status::State, store::{folder::Flaw, lost}};
 
 pub(super) fn routes(core: Arc<Core>, board: Arc<Mutex<Board>>, folder: PathBuf) -> Router {
     let mut registry = core.metrics.registry();
@@ -19,8 +19,11 @@ pub(super) fn routes(core: Arc<Core>, board: Arc<Mutex<Board>>, folder: PathBuf)
     probes(Arc::new(registry), move || readiness(&probed)).merge(log.with_state(core))
 }
 
-fn readiness(core: &Core) -> Result<(), &'static str> {
-    match core.state() {
+fn readiness(core: &Core) -> Result<(), String> {
+    if let Some(advice) = word::needs(core).waiting_advice().filter(|_| restore::missed(core).is_none()) {
+        return Err(format!("recovering: {advice}"));
+    }
+    let outcome = match core.state() {
         _ if core.is_disk_stuck() => Err("a read or write on its disk has hung for over 2 s"),
         State::Recovering => Err(restore::missed(core).unwrap_or("recovering")),
         State::Stalled => Err("the log has committed nothing lately, as seen from here"),
@@ -28,7 +31,8 @@ fn readiness(core: &Core) -> Result<(), &'static str> {
         State::Lagging => Err("lagging: more than a second behind the other replicas"),
         _ if core.fitness.lock().unreached => Err("too few of the other replicas can connect to it"),
         State::Follower | State::Leader => Ok(()),
-    }
+    };
+    outcome.map_err(str::to_owned)
 }
 
 fn gauges(core: &Core, board: &Mutex<Board>, folder: &std::path::Path) -> Vec<Gauge> {
@@ -66,6 +70,11 @@ fn gauges(core: &Core, board: &Mutex<Board>, folder: &std::path::Path) -> Vec<Ga
             core.ledger.jobs.longest_wait().as_secs_f64(),
         ),
         ("set_aside", "1 while damaged or forked contents lie in the data folder", set_aside.into()),
+        (
+            "keeps_lost_entries",
+            "1 while the data folder keeps entries that the log may have lost",
+            (!lost::kept(folder).is_empty()).into(),
+        ),
     ]
 }
 

@@ -65,6 +65,7 @@ pub(super) struct Metrics {
     pub handovers: Reasons,
     pub repairs: Reasons,
     pub repair_due: Gauge,
+    waiting_for: Family<[(&'static str, u8); 1], Gauge>,
     pub scrubbed: Counter,
     pub mended: Counter,
     pub scrub_seconds: Fraction,
@@ -88,6 +89,7 @@ impl Default for Metrics {
             ]),
             repairs: Reasons::default().with(&Flaw::ALL),
             repair_due: Gauge::default(),
+            waiting_for: Family::default(),
             scrubbed: Counter::default(),
             mended: Counter::default(),
             scrub_seconds: unknown(),
@@ -99,6 +101,13 @@ impl Default for Metrics {
 }
 
 impl Metrics {
+    /// Shows which of `seats` a recovery waits for.
+    pub fn wait_for(&self, missing: &[u8], seats: u8) {
+        for seat in 0..seats {
+            self.waiting_for.get_or_create(&[("seat", seat)]).set(missing.contains(&seat).into());
+        }
+    }
+
     pub fn registry(&self) -> Registry {
         let mut registry = Registry::with_prefix("blindnotary_log");
         registry.register(
@@ -113,6 +122,11 @@ impl Metrics {
             "repair_due",
             "1 while damage waits until this replica can be spared",
             self.repair_due.clone(),
+        );
+        registry.register(
+            "waiting_for",
+            "1 while this replica can't recover without the seat, or the word that it is gone",
+            self.waiting_for.clone(),
         );
         registry.register("mended_segments", "Damaged files that were copied anew", self.mended.clone());
         registry.register("scrubbed_entries", "Entries checked in the background", self.scrubbed.clone());

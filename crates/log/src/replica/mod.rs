@@ -20,6 +20,7 @@ mod recovery;
 mod repair;
 mod requests;
 mod restore;
+mod salvage;
 mod scrub;
 mod seats;
 mod space;
@@ -27,6 +28,7 @@ mod tiles;
 mod twin;
 mod upkeep;
 mod witnesses;
+mod word;
 
 use std::{sync::Arc, time::Duration};
 
@@ -47,6 +49,7 @@ use self::{
     metrics::Metrics,
     peer_requests::PeerDesk,
     requests::Desk,
+    salvage::Salvage,
     seats::Seating,
 };
 use crate::{
@@ -184,8 +187,16 @@ impl Replica {
         let seating = Arc::new(Seating::new(core.clone()));
         let (signer, to_share) = Signer::new(core.clone());
         let keeper = twin::Keeper::new(config.data_dir.clone(), folder.starts);
-        let peer_desk = PeerDesk::new(core.clone(), issuer.clone(), seating.clone(), signer.clone(), keeper);
-        let desk = Desk::new(core.clone(), issuer, board.clone(), peer_desk);
+        let salvage = Arc::new(Salvage::new(core.clone(), config.data_dir.clone(), folder.raft_log.clone()));
+        let peer_desk = PeerDesk::new(
+            core.clone(),
+            issuer.clone(),
+            seating.clone(),
+            signer.clone(),
+            keeper,
+            salvage.clone(),
+        );
+        let desk = Desk::new(core.clone(), issuer, board.clone(), peer_desk, config.data_dir.clone());
         let address = config.replicas[usize::from(core.id.seat())].clone();
 
         let mut tasks = JoinSet::new();
@@ -195,7 +206,8 @@ impl Replica {
         tasks.spawn(scrub::run(core.clone(), config.data_dir.clone(), folder.raft_log.clone()));
         let reports = core.ledger.jobs.watch_reports();
         tasks.spawn(repair::run(core.clone(), config.data_dir.clone(), folder.raft_log.clone(), reports));
-        tasks.spawn(witnesses::keep_sightings(core.clone(), config.data_dir.clone()));
+        tasks.spawn(salvage::note_commits(core.clone(), config.data_dir.clone()));
+        tasks.spawn(salvage.check_kept());
         tasks.spawn(restore::watch(core.clone(), config.data_dir.clone(), folder.superseded.is_some()));
         let stamp = Stamp::of(&config, core.id.seat());
         tasks.spawn(recovery::await_floor(core.clone(), folder.raft_log.clone(), stamp));

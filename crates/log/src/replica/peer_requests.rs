@@ -5,11 +5,13 @@ use std::{collections::HashMap, sync::Arc};
 use blindnotary_trust::{Certificate, Cosignature};
 use openraft::{
     EntryPayload,
-    raft::{AppendError, VoteResponse},
+    raft::{AppendEntriesRequest, AppendError, VoteResponse},
 };
 use parking_lot::Mutex;
 
-use super::{core::Core, cosigning::Signer, gossip, issuer::Issuer, seats::Seating, twin::Keeper};
+use super::{
+    core::Core, cosigning::Signer, gossip, issuer::Issuer, salvage::Salvage, seats::Seating, twin::Keeper,
+};
 use crate::{
     consensus::{counters, lineage::Lineage, starts::Starts},
     protocol::{
@@ -28,6 +30,7 @@ pub(super) struct PeerDesk {
     seating: Arc<Seating>,
     signer: Signer,
     keeper: Keeper,
+    salvage: Arc<Salvage>,
     /// The latest start of each seat that this replica has borne witness for.
     witnessed: Mutex<HashMap<u8, u64>>,
 }
@@ -39,8 +42,9 @@ impl PeerDesk {
         seating: Arc<Seating>,
         signer: Signer,
         keeper: Keeper,
+        salvage: Arc<Salvage>,
     ) -> Self {
-        Self { core, issuer, seating, signer, keeper, witnessed: Mutex::default() }
+        Self { core, issuer, seating, signer, keeper, salvage, witnessed: Mutex::default() }
     }
 
     /// `starts` are the claims that the caller knows. An earlier release sends none.
@@ -111,7 +115,7 @@ impl PeerDesk {
                 let standing = self.core.standing();
                 let testimony = self.bear_witness(seat, start).await?;
                 let starts = self.core.peers.register.lock().known().clone();
-                Ok(PeerReply::Testified(testimony, standing, self.core.sightings.lock().clone(), starts))
+                Ok(PeerReply::Testified(testimony, standing, Vec::new(), starts))
             }
             PeerRequest::Join { id, address } => {
                 self.seating.seat(id, address).await.map(|()| PeerReply::Done)
@@ -147,10 +151,18 @@ impl PeerDesk {
                 false,
             )
         };
+        if let RaftRequest::Append(AppendEntriesRequest { vote: leader, .. })
+        | RaftRequest::Install(leader, _) = &message
+        {
+            admit(*leader)?;
+            // A leader that has been replaced is refused by Raft, and its log proves nothing.
+            if self.core.inspect(|raft| raft.vote.leader_id) <= Some(leader.leader_id) {
+                self.salvage.guard(&message).await?;
+            }
+        }
         match message {
             RaftRequest::Append(mut request) => {
                 let leader = request.vote;
-                admit(leader)?;
                 for entry in &mut request.entries {
                     if let EntryPayload::Normal(batch) = &mut entry.payload {
                         batch.check(|id| self.core.ledger.recent_key(id));
@@ -167,7 +179,6 @@ impl PeerDesk {
                 })
             }
             RaftRequest::Install(leader, saved) => {
-                admit(leader)?;
                 let head = saved.head.clone();
                 let staged =
                     self.core.read(|ledger| ledger.stage(0, &Leaves::default())).await.map_err(text)?;

@@ -8,6 +8,7 @@ use std::{io, sync::Arc, time::Duration};
 use futures::TryFutureExt;
 use openraft::{
     RaftLogReader, StorageHelper,
+    raft::VoteRequest,
     storage::{RaftLogStorage, RaftStateMachine},
 };
 use tokio::time::{Instant, sleep};
@@ -16,7 +17,9 @@ use super::{
     copy::copy_from_followers,
     core::{Core, Halt},
     election::end_lease,
-    twin, witnesses,
+    salvage, twin,
+    witnesses::{self, Heard},
+    word,
 };
 use crate::{
     consensus::{
@@ -27,7 +30,7 @@ use crate::{
         peer::{PeerReply, PeerRequest, Testimony},
         status::State,
     },
-    raft::types::{LogId, Vote},
+    raft::types::{LogId, RaftId, Vote},
     store::{
         folder::Folder,
         machine::Machine,
@@ -38,8 +41,7 @@ use crate::{
 
 const PAUSE: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(1);
-/// How long to wait for every seat's testimony before making do with the fewest that the rule allows. With all of
-/// them, any number of disks may be old as long as one is not.
+/// How long the other seats get to answer before they are reported missing.
 pub(super) const GRACE: Duration = Duration::from_secs(2);
 /// How long a floor may go unreached, with nothing committed, before it is asked for again.
 const STUCK: Duration = Duration::from_secs(3);
@@ -49,7 +51,7 @@ const COMPLAIN: Duration = Duration::from_secs(10);
 enum Finding {
     /// A leader has committed this entry, while the gate was closed under this pass.
     Leader(LogId, u64),
-    /// The highest vote and the longest log among enough witnesses.
+    /// The highest vote and the longest log among all voters, but for any that are declared gone.
     Witnesses(Vote, Option<LogId>),
 }
 
@@ -74,16 +76,23 @@ pub(super) async fn recover(core: Arc<Core>, log: RaftLog, machine: Machine) {
     let mut complained = begun;
     loop {
         let gate = core.gate.lock().clone();
-        let mut finding = None;
+        let (mut finding, mut missing) = (None, Vec::new());
         if !gate.is_open() && core.state() != State::Leader && !core.peers.is_outdated() {
             finding = ask_leader(&core).await.map(|committed| Finding::Leader(committed, gate.pass()));
         }
         let recovering = core.caught_up.get().is_none();
         let stuck = found_at.is_none_or(|at| at.elapsed() > STUCK) && !core.is_fresh();
         if finding.is_none() && recovering && stuck {
-            let reach = witnesses::ask(&core, begun.elapsed() > GRACE).await;
-            finding = reach.map(|(vote, last)| Finding::Witnesses(vote, last));
+            match witnesses::ask(&core).await {
+                Heard::Enough(vote, last) if take_vote(&core, vote).await => {
+                    finding = Some(Finding::Witnesses(vote, last))
+                }
+                Heard::Missing(seats) if begun.elapsed() > GRACE => missing = seats,
+                _ => {}
+            }
         }
+        core.metrics.wait_for(&missing, core.credentials.certificate().cluster().replicas);
+        core.waiting.lock().missing = missing;
         if core.peers.register.lock().is_superseded() {
             if parts.is_none() {
                 tracing::warn!("another process has claimed this replica's seat; recovering anew");
@@ -119,14 +128,15 @@ pub(super) async fn recover(core: Arc<Core>, log: RaftLog, machine: Machine) {
         if recovering && complained.elapsed() > COMPLAIN {
             complained = Instant::now();
             let alive = core.seats().iter().filter(|seat| seat.alive).count();
-            match found_at {
-                None => tracing::warn!(
+            match (word::needs(&core).waiting_advice(), found_at) {
+                (Some(advice), _) => tracing::warn!("{advice}"),
+                (None, None) => tracing::warn!(
                     alive,
                     empty_disk = core.found.last.is_none(),
                     folder = ?core.provenance,
                     "waiting for other replicas"
                 ),
-                Some(_) => tracing::info!(alive, entries = core.ledger.size(), "catching up"),
+                (None, Some(_)) => tracing::info!(alive, entries = core.ledger.size(), "catching up"),
             }
         }
         sleep(if recovering { PAUSE } else { 5 * PAUSE }).await;
@@ -177,6 +187,18 @@ async fn start_raft(core: &Core, mut log: RaftLog, machine: Machine, finding: &F
     Ok(())
 }
 
+/// Has a Raft that runs already take the witnesses' vote, and says whether it has. That vote may be a word's, and no
+/// leader of an earlier term must be elected with a floor that the word has lowered.
+async fn take_vote(core: &Core, vote: Vote) -> bool {
+    let (Ok(raft), Some(own)) = (core.raft(), core.testimony().await) else { return core.raft().is_err() };
+    if own.vote.leader_id >= vote.leader_id {
+        return true;
+    }
+    let vote = Vote::new(vote.leader_id.term, RaftId::NOBODY);
+    let request = VoteRequest { vote, last_log_id: own.last, leadership_transfer_from: Some(own.vote) };
+    raft.vote(request).await.is_ok_and(|response| response.vote.leader_id >= vote.leader_id)
+}
+
 /// Only an entry that is committed after this process's claim counts. An earlier one shows which leader to ask
 /// whether another process serves.
 async fn ask_leader(core: &Core) -> Option<LogId> {
@@ -185,6 +207,7 @@ async fn ask_leader(core: &Core) -> Option<LogId> {
         return Some(committed);
     }
     twin::may_join(core, committed).await.then_some(())?;
+    salvage::may_follow(core, committed.leader_id.node_id).await.then_some(())?;
     if core.peers.register.lock().holding().is_some() {
         return Some(committed);
     }

@@ -1,6 +1,6 @@
 //! Decides who may ask what, and answers clients or passes their requests on to the leader.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use blindnotary_trust::{Certificate, Entry, Role, RootKey, SessionId, Signature, canonical};
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use super::{
     cosigning, gossip,
     issuer::Issuer,
     peer_requests::PeerDesk,
+    word,
 };
 use crate::{
     consensus::lineage::Lineage,
@@ -23,11 +24,12 @@ use crate::{
         bookmark::Bookmark,
         load::REPORT_INTERVAL,
         message::{MAX_READ, Obstacle, Reply, Request},
+        needs::Needs,
         peer::{PeerReply, PeerRequest},
         status::{State, Status},
     },
     rpc,
-    store::ledger::Ledger,
+    store::{ledger::Ledger, lost},
 };
 
 /// Requests on their way to the leader. They leave room on that connection for this replica's own.
@@ -52,11 +54,19 @@ pub(super) struct Desk {
     board: Arc<Mutex<Board>>,
     peers: PeerDesk,
     forwarding: Semaphore,
+    /// The data folder.
+    folder: PathBuf,
 }
 
 impl Desk {
-    pub fn new(core: Arc<Core>, issuer: Issuer, board: Arc<Mutex<Board>>, peers: PeerDesk) -> Self {
-        Self { core, issuer, board, peers, forwarding: Semaphore::new(MAX_FORWARDED) }
+    pub fn new(
+        core: Arc<Core>,
+        issuer: Issuer,
+        board: Arc<Mutex<Board>>,
+        peers: PeerDesk,
+        folder: PathBuf,
+    ) -> Self {
+        Self { core, issuer, board, peers, forwarding: Semaphore::new(MAX_FORWARDED), folder }
     }
 
     pub async fn reply(self: Arc<Self>, caller: Option<Arc<Certificate>>, request: Request) -> Reply {
@@ -140,12 +150,13 @@ impl Desk {
             Request::StatusUnless(count, last) => {
                 Ok(self.with_revocations(core.status(), Some((count, last))))
             }
-            Request::Remind(bookmark) => {
-                self.member(caller)?;
-                let mut reminder = core.reminder.lock();
-                *reminder = bookmark.remind(&core.peers.lineage).max(*reminder);
-                Ok(Reply::Reminded)
+            Request::Remind(_) => Ok(Reply::Reminded),
+            Request::Needs => {
+                let folder = self.folder.clone();
+                let kept = core.read(move |_| Ok(lost::kept(&folder))).await?;
+                Ok(Reply::Needs(Needs { kept, ..word::needs(core) }))
             }
+            Request::Gone(word) => Ok(Reply::Taken(word::hear(core, *word))),
             _ if core.caught_up.get().is_none() => Err(Obstacle::Recovering.into()),
             Request::Bookmark => {
                 let committed = core.progress.borrow().applied;

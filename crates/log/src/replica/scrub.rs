@@ -69,7 +69,8 @@ async fn pass(core: &Core, path: &Path, raft_log: &RaftLog) -> io::Result<()> {
     if is_whole && core.state().serves() {
         // Removing a whole copy takes long, and says nothing about the store's progress.
         let (path, root, lineage) = (path.to_owned(), core.credentials.root(), core.peers.lineage.clone());
-        blocking(move || folder::discard_damaged(&path, root, &lineage)).await?;
+        let word = (core.id.seat(), core.peers.register.lock().given_up_at(core.id.seat()));
+        blocking(move || folder::discard_damaged(&path, root, &lineage, word)).await?;
     }
     Ok(())
 }

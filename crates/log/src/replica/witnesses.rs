@@ -1,153 +1,119 @@
 //! Learns how far the log had come from the other replicas' disks, when no leader can say.
+//!
+//! Any disk may have been rolled back since its replica last ran. The last entries may thus be on any one voter's disk
+//! alone, and every voter must answer, unless the operator has declared its seat gone.
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use blindnotary_trust::GoneWord;
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::core::Core;
 use crate::{
-    consensus::{gate::witnesses_needed, lineage::Outsider, peers::Peer},
-    protocol::{
-        bookmark::Reminder,
-        peer::{PeerReply, PeerRequest, Standing, Testimony},
-    },
+    consensus::{peers::Peer, starts::GivenUp},
+    protocol::peer::{PeerReply, PeerRequest, Standing, Testimony},
     raft::types::{LogId, RaftId, Vote},
-    store::seen::{self, Sighting},
 };
 
 const PATIENCE: Duration = Duration::from_secs(1);
-/// What a replica has applied is on its disk if it still serves this much later, since a hung write ends its service.
-const SIGHTING: Duration = Duration::from_secs(3);
 
-struct Witness {
-    testimony: Testimony,
-    standing: Standing,
-    sightings: Vec<Sighting>,
+/// What one round of questions has shown.
+pub(super) enum Heard {
+    /// The highest vote, and the end of the longest log.
+    Enough(Vote, Option<LogId>),
+    /// These seats must answer too. There are none if this replica can only wait for a leader.
+    Missing(Vec<u8>),
 }
 
-/// Remembers how far each other replica has come, so that a folder which goes back in time shows even if its stamp fits.
-pub(super) async fn keep_sightings(core: Arc<Core>, path: PathBuf) {
-    let mut earlier: Vec<Sighting> = Vec::new();
-    loop {
-        sleep(SIGHTING).await;
-        let sight = |peer: Arc<Peer>| {
-            let health = core.peers.health(peer.id).filter(|health| health.state.serves())?;
-            Some(Sighting { id: peer.id, reached: health.applied })
-        };
-        let now: Vec<_> = core.peers.others().into_iter().filter_map(sight).collect();
-        let sightings = {
-            let mut sightings = core.sightings.lock();
-            for durable in earlier.iter().filter(|then| now.iter().any(|now| now.id == then.id)) {
-                sightings.retain(|known| known.id.seat() != durable.id.seat());
-                sightings.push(*durable);
-            }
-            sightings.clone()
-        };
-        earlier = now;
-        let path = path.clone();
-        if let Err(error) = core.ledger.jobs.run(move || seen::write(&path, &sightings)).await {
-            core.fail(error);
-            return;
-        }
-    }
+pub(super) async fn ask(core: &Core) -> Heard {
+    ask_all(core).await.unwrap_or(Heard::Missing(Vec::new()))
 }
 
-/// The highest vote and the longest log, if enough seats bear witness for this start.
-///
-/// All seats are enough. Once `grace_over`, so are original folders that would meet every quorum with one of them left
-/// out: any number of copies may be old, and so may one disk that doesn't show it. They aren't if a client has seen more.
-pub(super) async fn ask(core: &Core, grace_over: bool) -> Option<(Vote, Option<LogId>)> {
+async fn ask_all(core: &Core) -> Option<Heard> {
     // An empty disk has a new id, which is no voter: it can only wait for a leader.
     core.found.last?;
-    let start = {
-        let may_claim = may_claim(core);
-        let mut register = core.peers.register.lock();
-        if may_claim { register.claim() } else { register.holding()? }.token
-    };
-    let (mut witnesses, mut outsiders) = (Vec::new(), Vec::new());
-    let asked = core.peers.others().into_iter().map(async |peer| (peer.id, hear(core, peer, start).await));
-    for (id, answer) in join_all(asked).await {
-        match answer {
-            Some(Ok(witness)) => witnesses.push(witness),
-            Some(Err(outsider)) => outsiders.push((id, outsider)),
-            None => {}
-        }
-    }
+    // A claim unseats any other process under this id. So it waits while the log goes on, perhaps with that process, and
+    // while too few seats answer for this recovery to succeed.
+    let others = core.peers.others();
+    let sees_commits = |peer: &Arc<Peer>| core.peers.health(peer.id).is_some_and(|it| it.state.is_current());
     // A restore has given this folder's history up, however many of its folders come back.
-    if core.peers.is_outdated() {
+    if others.iter().any(sees_commits) || core.peers.is_outdated() {
         return None;
     }
-    let (standing, sightings) = (core.standing(), core.sightings.lock().clone());
-    witnesses.push(Witness { standing, sightings, testimony: core.testimony().await? });
-    let sightings: Vec<_> = witnesses.iter().flat_map(|witness| witness.sightings.clone()).collect();
-    let is_original = |Witness { testimony, standing, .. }: &&Witness| {
-        *standing == Standing::Original
-            // A folder that holds only the founding entry might as well be empty.
-            && testimony.last.is_some_and(|last| last.index > 0)
-            && !sightings.iter().any(|seen| seen.id == testimony.id && seen.reached > testimony.last)
+    let silent = silent_seats(core);
+    if !silent.is_empty() && core.waiting.lock().word_for(&silent).is_none() {
+        return Some(Heard::Missing(silent));
+    }
+    let start = {
+        let mut register = core.peers.register.lock();
+        if core.raft().is_err() { register.claim() } else { register.holding()? }.token
     };
-    let originals: BTreeSet<_> = witnesses.iter().filter(is_original).map(|it| it.testimony.id).collect();
-    let testimonies = || witnesses.iter().map(|witness| &witness.testimony);
-    let longest = testimonies().max_by_key(|testimony| testimony.last)?;
+    let asked = join_all(others.into_iter().map(|peer| hear(core, peer, start))).await;
+    let own = (core.testimony().await?, core.standing());
+    let witnesses: Vec<_> = asked.into_iter().flatten().chain([own]).collect();
+    (!core.peers.is_outdated()).then_some(())?;
+
+    let testimonies = || witnesses.iter().map(|(testimony, _)| testimony);
     let vote = testimonies().map(|testimony| testimony.vote).max_by_key(|vote| vote.leader_id)?;
-
-    let meet_every_quorum = |to_spare: usize| {
-        let enough = |voters: &BTreeSet<RaftId>| {
-            voters.intersection(&originals).count() >= witnesses_needed(voters.len()) + to_spare
-        };
-        longest.roster.get_joint_config().iter().all(enough)
-    };
-    let originals_do = meet_every_quorum(0);
-    let ids = testimonies().map(|testimony| testimony.id).chain(outsiders.iter().map(|(id, _)| *id));
-    let seats: BTreeSet<_> = ids.map(RaftId::seat).collect();
-    // Backups must not win over what a seat holds in another lineage, or over entries that it may have set aside.
-    let holds_back = outsiders.iter().any(|(_, outsider)| !outsider.is_empty || outsider.has_set_aside)
-        || witnesses.iter().any(|witness| witness.standing == Standing::SetAside);
-    // A client that saw more than any witness holds shows that some originals are old. It has until the grace is over.
-    let has_gone_back = *core.reminder.lock() > Reminder::Reached(longest.last);
-    let originals_hold_all = grace_over && !has_gone_back;
-    let all_seats = seats.len() == usize::from(core.credentials.certificate().cluster().replicas)
-        && (!holds_back || originals_do && originals_hold_all);
-    if all_seats && has_gone_back {
-        tracing::warn!(
-            "every seat has answered, and none holds all that a client has seen; going on without that"
-        );
-    }
-
     // A learner can't stand, and no commit has ever counted on it. If it alone kept a leader's last entries, nobody
-    // could be elected with a log that long. So only what it knows to be committed counts, unless the voters that
-    // committed the rest may all have forgotten that.
-    let reach = |testimony: &Testimony| match core.peers.health(testimony.id) {
-        Some(health) if originals_do && !testimony.is_voter() => health.applied,
-        _ => testimony.last,
+    // could be elected with a log that long.
+    let longest = testimonies().filter(|it| it.is_voter()).max_by_key(|testimony| testimony.last)?;
+    let is_new = |testimony: &Testimony| testimony.last.is_none_or(|last| last.index == 0);
+    let answers = |id: RaftId| {
+        // `--create` on a fresh volume gives a founder's id to what is still an empty folder.
+        let counts = |(testimony, standing): &(Testimony, Standing)| {
+            testimony.id == id && *standing != Standing::SetAside && (!is_new(testimony) || is_new(longest))
+        };
+        witnesses.iter().any(counts) || is_from_before(core, id.seat())
     };
-    let floor = testimonies().map(reach).max()?;
-    (all_seats || originals_hold_all && meet_every_quorum(1)).then_some((vote, floor))
-}
-
-/// A claim unseats any other process under this id. So it waits while the log goes on, perhaps with that process, and
-/// while too few seats answer for this recovery to succeed.
-fn may_claim(core: &Core) -> bool {
-    let seats = usize::from(core.credentials.certificate().cluster().replicas);
-    let outsiders = core.peers.others().into_iter().filter(|peer| peer.outsider().is_some());
-    let answering: BTreeSet<_> =
-        outsiders.map(|peer| peer.id.seat()).chain(core.peers.live_seats()).collect();
-    let could_succeed = answering.len() >= witnesses_needed(seats).min(seats - 1);
-    core.raft().is_err() && (seats == 1 || core.is_log_halted()) && could_succeed
-}
-
-async fn hear(core: &Core, peer: Arc<Peer>, start: u64) -> Option<Result<Witness, Outsider>> {
-    match timeout(PATIENCE, peer.call(PeerRequest::Testify { start }, PATIENCE)).await.ok()? {
-        Ok(PeerReply::Testified(testimony, standing, sightings, starts)) => {
-            core.peers.register.lock().learn(&starts);
-            Some(Ok(Witness { testimony, standing, sightings }))
-        }
-        // An earlier release can't tell, and is taken at its word.
-        Ok(PeerReply::Testimony(testimony)) => {
-            Some(Ok(Witness { testimony, standing: Standing::Original, sightings: Vec::new() }))
-        }
-        Ok(_) => None,
-        Err(error) => error.downcast().ok().map(Err),
+    let missing: BTreeSet<_> =
+        longest.roster.voter_ids().filter(|&id| !answers(id)).map(RaftId::seat).collect();
+    let missing = Vec::from_iter(missing);
+    if missing.is_empty() {
+        return Some(Heard::Enough(vote, longest.last));
     }
+    let word = core.waiting.lock().word_for(&missing);
+    Some(match word {
+        Some(word) => Heard::Enough(give_up(core, &word, &missing, vote), longest.last),
+        None => Heard::Missing(missing),
+    })
+}
+
+/// Records that `seats` are given up, and raises `vote` beyond the terms that their disks can hold. One of those that
+/// came back could otherwise pass for the longest log, and overwrite what has been confirmed since.
+fn give_up(core: &Core, word: &GoneWord, seats: &[u8], vote: Vote) -> Vote {
+    let term = word.gone.term;
+    let name = u64::from_le_bytes(std::array::from_fn(|at| word.digest()[at]));
+    let mut register = core.peers.register.lock();
+    for &seat in seats {
+        if register.given_up_at(seat) < Some(term) {
+            tracing::warn!(seat, "going on without this seat, on the operator's word");
+        }
+        register.give_up(GivenUp { seat, term, word: name });
+    }
+    std::cmp::max_by_key(vote, Vote::new(term, RaftId::NOBODY), |vote| vote.leader_id)
+}
+
+/// The seats in which no voter answers greetings.
+fn silent_seats(core: &Core) -> Vec<u8> {
+    let roster = core.peers.roster();
+    let is_heard = |seat: u8| roster.voter_ids().any(|id| id.seat() == seat && core.peers.is_alive(id));
+    let seats: BTreeSet<_> = roster.voter_ids().map(RaftId::seat).collect();
+    seats.into_iter().filter(|&seat| !is_heard(seat) && !is_from_before(core, seat)).collect()
+}
+
+/// Whether the seat answers with a folder of an earlier history. That is a disk that has gone back to before this one.
+fn is_from_before(core: &Core, seat: u8) -> bool {
+    let others = core.peers.others().into_iter().filter(|peer| peer.id.seat() == seat);
+    others
+        .filter_map(|peer| peer.outsider())
+        .any(|it| !it.is_empty && core.peers.lineage.outdates(&it.lineage))
+}
+
+async fn hear(core: &Core, peer: Arc<Peer>, start: u64) -> Option<(Testimony, Standing)> {
+    let reply = timeout(PATIENCE, peer.call(PeerRequest::Testify { start }, PATIENCE)).await;
+    let Ok(Ok(PeerReply::Testified(testimony, standing, _, starts))) = reply else { return None };
+    core.peers.register.lock().learn(&starts);
+    Some((testimony, standing))
 }

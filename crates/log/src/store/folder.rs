@@ -4,7 +4,7 @@
 //! replica.toml              format version, the fleet's root key, this replica's Raft id, the log's history
 //! stamp                     tells this folder from a copy of it
 //! adoption                  the host's last `--adopt` before this folder was last in use
-//! seen                      how far the other replicas have been seen to be
+//! seen                      the largest tree that was lately seen committed
 //! starts                    which process stands for each Raft id
 //! superseded                a later history that has given this one up
 //! confirmed                 how far Raft's log has been acknowledged
@@ -12,6 +12,7 @@
 //! entries/                  the ledger
 //! damaged.txt, forked.txt   why the above must not be used again
 //! damaged/, forked/         the above, set aside
+//! unchecked/, lost/         entries that the log may have lost when it went on without this seat
 //! lock                      held by the process that uses the folder
 //! ```
 
@@ -32,7 +33,7 @@ use super::{
     mark::Mark,
     migrate::{self, OLD_PARTS},
     raft_log::{RaftLog, Write},
-    seen::{self, SEEN, Sighting},
+    seen::{self, SEEN, Seen},
     stamp::{ADOPTION, STAMP, Stamp},
     starts::{self, STARTS},
     superseded::{self, SUPERSEDED},
@@ -113,7 +114,7 @@ pub(crate) struct Folder {
     pub epoch: Option<Epoch>,
     /// A later history that its replica has heard of.
     pub superseded: Option<Lineage>,
-    pub sightings: Vec<Sighting>,
+    pub seen: Option<Seen>,
     pub starts: Starts,
     /// Whether damaged contents lie aside in it.
     pub has_set_aside: bool,
@@ -210,14 +211,14 @@ impl Folder {
         let (ledger, applied) = Ledger::open(&path.join(ENTRIES), root, jobs)?;
         let ledger = Arc::new(ledger);
         let machine = Machine::new(ledger.clone(), applied);
-        let (sightings, has_set_aside) = (seen::read(path), Flaw::Damaged.is_set_aside(path));
+        let (seen, has_set_aside) = (seen::read(path), Flaw::Damaged.is_set_aside(path));
         Ok(Self {
             id,
             // A crash in `--adopt` may have left it behind.
             superseded: superseded::read(path)?.filter(|later| later.outdates(&lineage)),
             lineage,
             epoch: None,
-            sightings,
+            seen,
             starts: starts::read(path),
             has_set_aside,
             raft_log,
@@ -340,11 +341,17 @@ fn set_aside(path: &Path, flaw: Flaw, why: &str) -> io::Result<()> {
 }
 
 /// Deletes damaged contents that were set aside, once the folder holds their history whole. Those of another history
-/// may have entries that this one lacks, and are left for the operator, as forked ones are.
-pub(crate) fn discard_damaged(path: &Path, root: RootKey, lineage: &Lineage) -> io::Result<()> {
+/// may have entries that this one lacks, and are left for the operator, as forked ones are. So are those that hadn't
+/// heard of the word at `given_up_at`, by which the log went on without this seat.
+pub(crate) fn discard_damaged(
+    path: &Path,
+    root: RootKey,
+    lineage: &Lineage,
+    (seat, given_up_at): (u8, Option<u64>),
+) -> io::Result<()> {
     let aside = path.join(Flaw::Damaged.name());
     let theirs = Label::read(&aside, root).ok().flatten().map(|label| label.lineage);
-    if !lineage.is_same(&theirs.unwrap_or_default()) {
+    if !lineage.is_same(&theirs.unwrap_or_default()) || starts::read(&aside).given_up_at(seat) < given_up_at {
         return Ok(());
     }
     remove(&aside.join(Flaw::Damaged.note()))?;

@@ -15,6 +15,7 @@ pub(crate) mod jobs;
 mod label;
 pub(crate) mod leaves;
 pub(crate) mod ledger;
+pub(crate) mod lost;
 pub(crate) mod machine;
 mod mark;
 mod migrate;

@@ -1,6 +1,7 @@
-//! The file `seen`: how far each other replica has been seen to be.
+//! The file `seen`: the largest tree that this replica has lately seen committed.
 //!
-//! It only adds to what a recovery can notice, so it is never synced, and counts as empty if it can't be read.
+//! After a start, the ledger shows only what its snapshot covers. This tells which later batches were confirmed too. It
+//! only adds to what a start can notice, so it is never synced, and counts as absent if it can't be read.
 
 use std::{
     fs::{self, File},
@@ -8,31 +9,31 @@ use std::{
     path::Path,
 };
 
+use blindnotary_trust::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::files;
-use crate::raft::{
-    format,
-    types::{LogId, RaftId},
-};
 
 pub(super) const SEEN: &str = "seen";
+/// Begins the record. Release 0.4.0 kept a list in this file, and takes this for an empty one.
+const FORM: u8 = 0;
 
-/// The folder of `id` has held the log up to `reached`. One that holds less under that id has gone back in time.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Sighting {
-    pub id: RaftId,
-    #[serde(with = "format")]
-    pub reached: Option<LogId>,
+/// The first `size` entries of `epoch` were committed, and have the hash `root`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seen {
+    pub epoch: u32,
+    pub size: u64,
+    pub root: Digest,
 }
 
-pub(crate) fn read(folder: &Path) -> Vec<Sighting> {
-    let bytes = fs::read(folder.join(SEEN)).unwrap_or_default();
-    files::records(&bytes).next().map(|(_, sightings)| sightings).unwrap_or_default()
+pub(crate) fn read(folder: &Path) -> Option<Seen> {
+    let bytes = fs::read(folder.join(SEEN)).ok()?;
+    let (_, (form, seen)) = files::records::<(u8, Seen)>(&bytes).next()?;
+    (form == FORM).then_some(seen)
 }
 
-/// Writes in place and within one sector, so a power cut leaves these sightings or earlier ones.
-pub(crate) fn write(folder: &Path, sightings: &[Sighting]) -> io::Result<()> {
+/// Writes in place and within one sector, so a power cut leaves this tree or an earlier one.
+pub(crate) fn write(folder: &Path, seen: Seen) -> io::Result<()> {
     let mut file = File::options().write(true).create(true).truncate(false).open(folder.join(SEEN))?;
-    file.write_all(&files::record(&sightings))
+    file.write_all(&files::record(&(FORM, seen)))
 }

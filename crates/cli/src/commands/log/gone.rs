@@ -1,0 +1,85 @@
+//! `blindnotary log declare-gone`
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use blindnotary_log::{GoneError, LogClient, Reader, Survey};
+use blindnotary_net::FleetDir;
+use blindnotary_trust::{GoneSeats, GoneWord};
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tokio::time::Instant;
+
+use crate::{
+    deploy::authority::{Authority, Location},
+    failure::{Failure, Party},
+    files,
+    output::Output,
+};
+
+/// How long each replica has to answer.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How long the log has to resume. Its replicas may have many entries to apply first.
+const RESUMING: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("step").required(true))]
+pub struct Args {
+    #[command(flatten)]
+    location: Location,
+    /// A seat that the log waits for, and whose disk is lost. Name each one
+    #[arg(long, group = "step")]
+    seat: Vec<u8>,
+    /// Only print what must be signed, for a root key on a machine that can't reach the log
+    #[arg(long, conflicts_with_all = ["sign", "deliver", "root_key"])]
+    describe: bool,
+    /// Only sign what --describe printed, and print the word. Needs no network
+    #[arg(long, value_name = "FILE", group = "step")]
+    sign: Option<PathBuf>,
+    /// Only hand the replicas the word that --sign printed. Needs no root key
+    #[arg(long, value_name = "FILE", group = "step", conflicts_with = "root_key")]
+    deliver: Option<PathBuf>,
+}
+
+pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
+    if let Some(path) = &args.sign {
+        let gone: GoneSeats = read(path)?;
+        output.note(format_args!("This gives up whatever only the disks of seats {:?} hold.", gone.seats));
+        return output.json_line(&Authority::open(&args.location)?.root().declare_gone(gone));
+    }
+    let fleet = FleetDir::load(&args.location.dir)?;
+    let signed: Option<GoneWord> = args.deliver.as_deref().map(read).transpose()?;
+    crate::block_on(async {
+        let replicas = Reader::follow_moves(&fleet.replicas, fleet.root).await.seats;
+        let survey = Survey::take(&replicas, fleet.root, PATIENCE).await;
+        let propose = || survey.propose(&args.seat, crate::now().as_millis() as u64).map_err(refused);
+        let word = match signed {
+            Some(word) => word,
+            None if args.describe => return output.json_line(&propose()?),
+            None => Authority::open(&args.location)?.root().declare_gone(propose()?),
+        };
+        let taken_by = survey.deliver(&word).await.map_err(refused)?;
+        let log = LogClient::anonymous(&replicas, fleet.root);
+        let status = log.status(Instant::now() + RESUMING).await.map_err(|error| {
+            Failure::log_unavailable(format_args!(
+                "seats {taken_by:?} took the word, and the log hasn't resumed; see `blindnotary status`: {error}"
+            ))
+        })?;
+        let text = format!(
+            "The log goes on, with {} entries. If a disk that was declared gone turns up, start its replica with it, which \
+             then keeps any entries that the log lacks. Otherwise start that seat with an empty data folder.",
+            status.size
+        );
+        output.result(&json!({ "gone": word.gone.seats, "taken_by": taken_by, "entries": status.size }), text)
+    })
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Failure> {
+    files::parse(path, "word", |text| serde_json::from_str(text))
+}
+
+fn refused(error: GoneError) -> Failure {
+    Failure::new("not_gone", Party::Log, error)
+}

@@ -1,0 +1,121 @@
+//! The operator's side of a log that waits: finding out for whom, and giving the word that a seat is gone.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use blindnotary_trust::{GoneSeats, GoneWord, RootKey};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::reader::Reader;
+use crate::protocol::needs::{Needs, leave_a_quorum, name_seats};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A word's term counts tenths of a second from this time, the start of 2026. No log elects leaders at that pace, so
+/// the term is also beyond those that every answering disk has forgotten, and beyond any earlier word's.
+const TERMS_BEGIN_MS: u64 = 1_767_225_600_000;
+/// How far a word's term leaps if the clock gives none that is new.
+const LEAP: u64 = 1 << 16;
+
+/// What each replica that answers needs from the operator.
+pub struct Survey {
+    replicas: Vec<(Reader, Needs)>,
+}
+
+/// Why the word can't be given.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GoneError {
+    /// No replica that answers is waiting for a seat.
+    #[error("no replica that answers waits for a seat")]
+    NobodyWaits,
+    /// The seats that the log waits for are not the ones named.
+    #[error("the log waits for {}; name exactly those that it waits for", name_seats(.0))]
+    OtherSeats(Vec<u8>),
+    /// The seat runs on its own folder, and only the other replicas can't hear it.
+    #[error("seat {0} answers here with its data folder; let the other replicas reach it, or stop it first")]
+    Answers(u8),
+    /// The other seats are too few to go on.
+    #[error("without {} there is no quorum; bring a seat back, or restore the log", name_seats(.0))]
+    NoQuorum(Vec<u8>),
+    /// No replica has taken the word, for these reasons.
+    #[error("no replica has taken the word{0}")]
+    Unheeded(String),
+}
+
+impl Survey {
+    /// Asks the replicas at `addresses`. Those that don't answer within 3 s, or run release 0.4.0, are left out.
+    pub async fn take(addresses: &[String], root: RootKey) -> Self {
+        let ask = async |address: &String| {
+            let reader = Reader::new(address, root);
+            let needs = timeout(PATIENCE, reader.needs()).await.ok()?.ok()?;
+            Some((reader, needs))
+        };
+        Self { replicas: join_all(addresses.iter().map(ask)).await.into_iter().flatten().collect() }
+    }
+
+    /// What each replica has said.
+    pub fn needs(&self) -> impl Iterator<Item = &Needs> {
+        self.replicas.iter().map(|(_, needs)| needs)
+    }
+
+    /// Those of the latest epoch. No word helps the rest.
+    fn current(&self) -> impl Iterator<Item = &Needs> {
+        let epoch = self.needs().map(|needs| needs.epoch).max();
+        self.needs().filter(move |needs| Some(needs.epoch) == epoch)
+    }
+
+    /// The replica that waits for the fewest seats. One that waits for more is cut off from some that answer.
+    fn least_needy(&self) -> Option<&Needs> {
+        self.current().filter(|needs| !needs.missing.is_empty()).min_by_key(|needs| needs.missing.len())
+    }
+
+    /// The seats that the log waits for.
+    pub fn missing(&self) -> &[u8] {
+        self.least_needy().map_or(&[], |needs| &needs.missing)
+    }
+
+    /// Says which seats the log waits for and what to do, if it waits.
+    pub fn waiting_advice(&self) -> Option<String> {
+        self.least_needy()?.waiting_advice()
+    }
+
+    /// What the root must sign for the log to go on without `seats`. `now_ms` is this machine's clock.
+    pub fn propose(&self, seats: &[u8], now_ms: u64) -> Result<GoneSeats, GoneError> {
+        let waiter = self.least_needy().ok_or(GoneError::NobodyWaits)?;
+        let seats = Vec::from_iter(BTreeSet::from_iter(seats.iter().copied()));
+        if seats != waiter.missing {
+            return Err(GoneError::OtherSeats(waiter.missing.clone()));
+        }
+        if !leave_a_quorum(&seats, waiter.seats) {
+            return Err(GoneError::NoQuorum(seats));
+        }
+        // One that the waiting replicas hear, and still wait for, has a folder that can't answer for its seat.
+        let is_cut_off = |needs: &&Needs| needs.holds_seat && !needs.missing.contains(&needs.seat);
+        if let Some(needs) = self.current().filter(is_cut_off).find(|needs| seats.contains(&needs.seat)) {
+            return Err(GoneError::Answers(needs.seat));
+        }
+        let highest = self.current().map(|needs| needs.term).fold(0, u64::max);
+        let by_clock = now_ms.saturating_sub(TERMS_BEGIN_MS) / 100;
+        Ok(GoneSeats {
+            epoch: waiter.epoch,
+            seats,
+            nonces: self.current().filter_map(|needs| needs.nonce).collect(),
+            term: if by_clock > highest { by_clock } else { highest.saturating_add(LEAP) },
+        })
+    }
+
+    /// Hands `word` to every replica, and gives the seats that have taken it.
+    pub async fn deliver(&self, word: &GoneWord) -> Result<Vec<u8>, GoneError> {
+        let hand = async |(reader, needs): &(Reader, Needs)| {
+            let answer = timeout(PATIENCE, reader.declare_gone(word)).await;
+            (needs.seat, answer.unwrap_or_else(|_| Err("it didn't answer".into())))
+        };
+        let (mut taken, mut reasons) = (Vec::new(), String::new());
+        for (seat, answer) in join_all(self.replicas.iter().map(hand)).await {
+            match answer {
+                Ok(()) => taken.push(seat),
+                Err(why) => reasons += &format!("; seat {seat}: {why}"),
+            }
+        }
+        if taken.is_empty() { Err(GoneError::Unheeded(reasons)) } else { Ok(taken) }
+    }
+}

@@ -1,0 +1,69 @@
+//! What a replica needs from the operator.
+
+use blindnotary_trust::StartNonce;
+use serde::{Deserialize, Serialize};
+
+/// What one replica waits for, and what it keeps for the operator to look at.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Needs {
+    /// Its seat.
+    pub seat: u8,
+    /// How many seats the log has.
+    pub seats: u8,
+    /// The number of its epoch.
+    pub epoch: u32,
+    /// The highest Raft term that it has seen.
+    pub term: u64,
+    /// Whether its data folder is its seat's, as far as it knows, and so could answer for the seat.
+    pub holds_seat: bool,
+    /// Its nonce, until it has caught up after its start.
+    pub nonce: Option<StartNonce>,
+    /// The seats whose answer it lacks, if it waits for any.
+    pub missing: Vec<u8>,
+    /// The folders, inside its data folder, with entries that the log may have lost.
+    pub kept: Vec<String>,
+}
+
+impl Needs {
+    /// Says which seats it waits for and what the operator can do, if it waits.
+    pub fn waiting_advice(&self) -> Option<String> {
+        self.missing.first()?;
+        let named = name_seats(&self.missing);
+        let remedy = if leave_a_quorum(&self.missing, self.seats) {
+            let flags: String = self.missing.iter().map(|seat| format!(" --seat {seat}")).collect();
+            format!("run `blindnotary log declare-gone --dir FLEET --root-key FILE{flags}`")
+        } else {
+            "restore the log".into()
+        };
+        Some(format!(
+            "the log waits for {named}, which may hold the only copy of confirmed entries. Bring back each one's \
+             host with its data folder. If those are lost, {remedy}"
+        ))
+    }
+
+    /// Says where it keeps entries that the log may have lost and what the operator can do, if it keeps any.
+    pub fn kept_advice(&self) -> Option<String> {
+        self.kept.first()?;
+        Some(format!(
+            "seat {} keeps entries that the log may have lost, in {}/ in its data folder. Log them again with \
+             `blindnotary log recover`, and then move that away",
+            self.seat,
+            self.kept.join("/ and ")
+        ))
+    }
+}
+
+/// Whether the rest of a log of `seats` can elect a leader without `gone`.
+pub(crate) fn leave_a_quorum(gone: &[u8], seats: u8) -> bool {
+    (0..seats).filter(|seat| !gone.contains(seat)).count() > usize::from(seats / 2)
+}
+
+/// "seat 4", or "seats 3 and 4".
+pub(crate) fn name_seats(seats: &[u8]) -> String {
+    let numbers: Vec<_> = seats.iter().map(u8::to_string).collect();
+    match numbers.split_last() {
+        None => "no seat".into(),
+        Some((only, [])) => format!("seat {only}"),
+        Some((last, rest)) => format!("seats {} and {last}", rest.join(", ")),
+    }
+}

@@ -1,0 +1,228 @@
+//! Keeps the confirmed entries that this replica holds and the log lacks, as after the word that its seat was gone.
+//!
+//! If what it knows to be committed is not in the log, its whole folder goes to `forked/`. Its last batches may have
+//! been confirmed without its knowledge. So if its seat was given up, it copies those before a leader can overwrite them,
+//! and once it has caught up keeps in `lost/` what the log lacks of them.
+
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
+
+use blindnotary_trust::Entry;
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
+use tokio::{
+    sync::{Mutex, Notify},
+    time::sleep,
+};
+
+use super::core::{Core, Halt};
+use crate::{
+    judge::{History, Subject},
+    protocol::{
+        message::{Reply, Request},
+        peer::RaftRequest,
+    },
+    raft::types::{LogId, RaftEntry, RaftId},
+    store::{
+        files::damage,
+        folder::Flaw,
+        ledger::Ledger,
+        lost::{self, Unchecked},
+        machine::Progress,
+        raft_log::RaftLog,
+        seen::{self, Seen},
+    },
+};
+
+const PAUSE: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_secs(2);
+const FORKED: &str = "it holds confirmed entries that the log lacks";
+
+pub(super) struct Salvage {
+    core: Arc<Core>,
+    folder: PathBuf,
+    log: RaftLog,
+    /// The term of the latest word for which the last batches are safe.
+    kept_for: Mutex<u64>,
+    has_kept: Notify,
+}
+
+impl Salvage {
+    pub fn new(core: Arc<Core>, folder: PathBuf, log: RaftLog) -> Self {
+        Self { core, folder, log, kept_for: Mutex::default(), has_kept: Notify::new() }
+    }
+
+    /// Must pass before Raft sees a leader's message. Raft would take a committed batch for the leader's unseen, and
+    /// drop any other that the leader lacks.
+    pub async fn guard(&self, message: &RaftRequest) -> Result<(), String> {
+        let core = &self.core;
+        let applied = core.progress.borrow().applied;
+        // Leaders only follow each other along a log, so no later one's batch comes before a committed one.
+        let overrules = |id: LogId| applied.is_some_and(|own| id.index <= own.index && id > own);
+        let (leader, differs) = match message {
+            RaftRequest::Append(request) => {
+                let mut ids = request.entries.iter().map(|entry| entry.log_id).chain(request.prev_log_id);
+                (request.vote, ids.any(overrules))
+            }
+            RaftRequest::Install(leader, saved) => {
+                let own = tree(core, &core.progress.borrow());
+                let differs = saved.applied > applied
+                    && (saved.applied.is_some_and(overrules)
+                        || saved.head.checkpoint.size < own.size
+                        || has_tree(core, leader.leader_id.node_id, own).await == Some(false));
+                (*leader, differs)
+            }
+            _ => return Ok(()),
+        };
+        if differs {
+            fork(core);
+            return Err(FORKED.into());
+        }
+        let word = core.peers.register.lock().given_up_at(core.id.seat());
+        match word.filter(|&term| leader.leader_id.term > term) {
+            Some(term) => self.keep_last_batches(term).await.map_err(|error| core.fail(error).to_string()),
+            None => Ok(()),
+        }
+    }
+
+    async fn keep_last_batches(&self, term: u64) -> io::Result<()> {
+        let mut kept_for = self.kept_for.lock().await;
+        if *kept_for < term && self.log.last().is_some_and(|last| last.leader_id.term <= term) {
+            let first = self.core.progress.borrow().applied.next_index();
+            let unchecked = |entry: RaftEntry| match entry.payload {
+                EntryPayload::Normal(batch) if batch.entry_count() > 0 => {
+                    Some(Unchecked { id: entry.log_id, entries: batch.entries().to_vec() })
+                }
+                _ => None,
+            };
+            let batches = self.log.clone().try_get_log_entries(first..).await?;
+            let batches: Vec<_> = batches.into_iter().filter_map(unchecked).collect();
+            let folder = self.folder.clone();
+            self.core.ledger.jobs.run(move || lost::keep_unchecked(&folder, term, &batches)).await?;
+            self.has_kept.notify_one();
+        }
+        *kept_for = term.max(*kept_for);
+        Ok(())
+    }
+
+    /// Checks the batches that were kept, by this process or an earlier one.
+    pub async fn check_kept(self: Arc<Self>) {
+        loop {
+            if let Err(error) = self.check_all().await {
+                self.core.fail(error);
+                return;
+            }
+            self.has_kept.notified().await;
+        }
+    }
+
+    async fn check_all(&self) -> io::Result<()> {
+        let (jobs, folder) = (&self.core.ledger.jobs, self.folder.clone());
+        for term in jobs.run(move || lost::unchecked_terms(&folder)).await? {
+            // From then on the ledger has all that the log kept from before the word. An epoch that came since, and
+            // whose terms may be lower, kept no more.
+            let is_current = |progress: &Progress| {
+                let is_of_this_epoch =
+                    self.core.peers.register.lock().given_up_at(self.core.id.seat()) >= Some(term);
+                progress.at.is_some()
+                    && progress.applied.is_some_and(|id| id.leader_id.term > term || !is_of_this_epoch)
+            };
+            while self.core.caught_up.get().is_none() || !is_current(&self.core.progress.borrow()) {
+                sleep(PAUSE).await;
+            }
+            let folder = self.folder.clone();
+            let batches = jobs.run(move || lost::read_unchecked(&folder, term)).await;
+            let folder = self.folder.clone();
+            if let Some(why) = batches.as_ref().err().and_then(damage) {
+                tracing::error!(
+                    why,
+                    "entries that the log may have lost are damaged; they are kept in lost/"
+                );
+                jobs.run(move || lost::settle_unread(&folder, term)).await?;
+                continue;
+            }
+            let lacking = self.lacking(batches?).await?;
+            let entries = lacking.len();
+            jobs.run(move || lost::settle(&folder, term, &lacking)).await?;
+            if entries > 0 {
+                tracing::error!(
+                    entries,
+                    kept = %self.folder.join("lost").display(),
+                    "the log went on without this seat, and lacks entries that it held and that may have been \
+                     confirmed; log them again with `blindnotary log recover`"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// The entries of `batches` that the log lacks, but for those that it has judged and refused.
+    async fn lacking(&self, batches: Vec<Unchecked>) -> io::Result<Vec<Entry>> {
+        let mut dropped = Vec::new();
+        for Unchecked { id, entries } in batches {
+            let present = self.log.clone().try_get_log_entries(id.index..=id.index).await?;
+            if present.first().is_none_or(|batch| batch.log_id != id) {
+                dropped.extend(entries);
+            }
+        }
+        let ledger = self.core.ledger.clone();
+        self.core.ledger.jobs.run_past_damage(move || not_in(&ledger, &dropped)).await
+    }
+}
+
+fn not_in(ledger: &Ledger, entries: &[Entry]) -> io::Result<Vec<Entry>> {
+    let mut lacking = Vec::new();
+    for entry in entries {
+        if ledger.find(Subject::of(entry))?.is_none_or(|(_, logged)| logged != *entry) {
+            lacking.push(entry.clone());
+        }
+    }
+    Ok(lacking)
+}
+
+/// Whether `leader`, which has just committed a batch, has all that this folder has seen committed. If it says that it
+/// hasn't, the replica halts to set the folder aside.
+pub(super) async fn may_follow(core: &Core, leader: RaftId) -> bool {
+    let saved = tree(core, &core.progress.borrow());
+    let seen = core
+        .seen
+        .filter(|seen| seen.epoch == saved.epoch && seen.size > saved.size && core.found.last.is_some());
+    let has_all = has_tree(core, leader, seen.unwrap_or(saved)).await;
+    if has_all == Some(false) {
+        fork(core);
+    }
+    has_all == Some(true)
+}
+
+/// Keeps the file `seen` up to date.
+pub(super) async fn note_commits(core: Arc<Core>, folder: PathBuf) {
+    let mut noted = core.seen;
+    loop {
+        sleep(PAUSE).await;
+        let (tree, folder) = (tree(&core, &core.progress.borrow()), folder.clone());
+        if core.caught_up.get().is_some() && noted.replace(tree) != Some(tree) {
+            if let Err(error) = core.ledger.jobs.run(move || seen::write(&folder, tree)).await {
+                core.fail(error);
+                return;
+            }
+        }
+    }
+}
+
+fn tree(core: &Core, progress: &Progress) -> Seen {
+    let checkpoint = progress.head.checkpoint;
+    Seen { epoch: core.epoch_number(), size: checkpoint.size, root: checkpoint.root }
+}
+
+/// Whether the ledger of `replica` begins with `tree`. `None` if it doesn't say.
+async fn has_tree(core: &Core, replica: RaftId, tree: Seen) -> Option<bool> {
+    if tree.size == 0 {
+        return Some(true);
+    }
+    match core.peers.shared(replica).ask(Request::Root(tree.size), PATIENCE).await {
+        Ok(Reply::Root(root)) => Some(root == Some(tree.root)),
+        _ => None,
+    }
+}
+
+fn fork(core: &Core) {
+    core.halt(Halt::Flawed(Flaw::Forked, format!("{FORKED}; log them again with `blindnotary log recover`")));
+}

@@ -1,0 +1,66 @@
+//! The seats that a recovery waits for, and the operator's word that they are gone.
+
+use blindnotary_trust::{GoneWord, StartNonce};
+
+use super::core::Core;
+use crate::{
+    consensus::counters,
+    protocol::needs::{Needs, leave_a_quorum, name_seats},
+};
+
+/// One start's wait.
+pub(super) struct Waiting {
+    nonce: StartNonce,
+    /// The seats without whose answer the last round of questions failed.
+    pub missing: Vec<u8>,
+    /// The latest word that names `nonce`.
+    word: Option<GoneWord>,
+}
+
+impl Waiting {
+    pub fn new() -> Self {
+        Self { nonce: StartNonce::from_bytes(rand::random()), missing: Vec::new(), word: None }
+    }
+
+    /// The word, if it gives up all of `seats`.
+    pub fn word_for(&self, seats: &[u8]) -> Option<GoneWord> {
+        self.word.clone().filter(|word| seats.iter().all(|seat| word.gone.seats.contains(seat)))
+    }
+}
+
+/// Takes the word for this start's recovery, or says why not.
+pub(super) fn hear(core: &Core, word: GoneWord) -> Result<(), String> {
+    let mut waiting = core.waiting.lock();
+    let gone = &word.gone;
+    if core.caught_up.get().is_some() {
+        return Err("it doesn't wait".into());
+    }
+    if gone.epoch != core.epoch_number() || !gone.nonces.contains(&waiting.nonce) {
+        return Err("the word was not given for this start of the replica".into());
+    }
+    word.verify(&core.credentials.root()).map_err(|error| error.to_string())?;
+    counters::check(gone.term, core.clock.now_ms())
+        .map_err(|_| "its clock is far behind that of the machine that asked for the word")?;
+    if !leave_a_quorum(&gone.seats, core.credentials.certificate().cluster().replicas) {
+        return Err(format!("without {} there is no quorum", name_seats(&gone.seats)));
+    }
+    tracing::info!(seats = ?gone.seats, "the operator has declared seats gone");
+    waiting.word = Some(word);
+    Ok(())
+}
+
+/// What it needs, but for [`Needs::kept`], which takes a look at the disk.
+pub(super) fn needs(core: &Core) -> Needs {
+    let is_recovering = core.caught_up.get().is_none();
+    let waiting = core.waiting.lock();
+    Needs {
+        seat: core.id.seat(),
+        seats: core.credentials.certificate().cluster().replicas,
+        epoch: core.epoch_number(),
+        term: core.inspect(|raft| raft.current_term).unwrap_or(core.found.vote.leader_id.term),
+        holds_seat: core.peers.roster().voter_ids().any(|id| id == core.id),
+        nonce: is_recovering.then_some(waiting.nonce),
+        missing: if is_recovering { waiting.missing.clone() } else { Vec::new() },
+        kept: Vec::new(),
+    }
+}
