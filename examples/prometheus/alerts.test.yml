@@ -10,6 +10,10 @@ tests:
       - { series: blindnotary_notary_admitted_total, values: 0+600x30 }
       - { series: 'blindnotary_notary_refused_total{reason="busy"}', values: 0+6x30 }
       - { series: blindnotary_log_margin, values: 2 2 0 0 2x26 }
+      - { series: blindnotary_log_leader, values: 1x30 }
+      # A replica that starts while it is cut off waits, and the log doesn't.
+      - { series: 'blindnotary_log_waiting_for{seat="4"}', values: 1x30 }
+      - { series: blindnotary_log_keeps_lost_entries, values: 0x30 }
       - { series: blindnotary_log_clock_offset_seconds, values: 1x30 }
       - { series: blindnotary_log_disk_days_left, values: 400x30 }
       - { series: blindnotary_log_disk_free_bytes, values: 1e11x30 }
@@ -27,6 +31,8 @@ tests:
       - { series: blindnotary_log_margin, values: 0x1500 }
       - { series: blindnotary_log_disk_days_left, values: 2x1500 }
       - { series: blindnotary_log_set_aside, values: 1x1500 }
+      - { series: blindnotary_log_keeps_lost_entries, values: 1x1500 }
+      - { series: 'blindnotary_log_waiting_for{seat="4"}', values: 1x1500 }
       - { series: blindnotary_log_clock_offset_seconds, values: -60x1500 }
       - { series: blindnotary_relay_connections, values: 4000x1500 }
       - { series: blindnotary_relay_max_connections, values: 4096x1500 }
@@ -35,7 +41,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1500m
-        exp_samples: [{ labels: "{}", value: 13 }]
+        exp_samples: [{ labels: "{}", value: 15 }]
   - name: a rebuild that is over between two scrapes
     interval: 1m
     input_series:

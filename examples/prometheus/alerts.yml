@@ -14,6 +14,21 @@ groups:
         labels: { severity: page }
         annotations:
           summary: One more failure of a replica stops issuance. Restart nothing.
+      - alert: LogWaitsForSeat
+        expr: max by (seat) (blindnotary_log_waiting_for) == 1 unless on () max(blindnotary_log_leader) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            The log waits for seat {{ $labels.seat }}. Bring its host back with its data folder. If that is lost, run
+            `blindnotary log declare-gone --dir FLEET --root-key FILE --seat {{ $labels.seat }}`.
+      - alert: ReplicaKeepsLostEntries
+        expr: blindnotary_log_keeps_lost_entries == 1
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            The replica keeps entries that the log may have lost, in lost/ or forked/ in its data folder. Log them again with
+            `blindnotary log recover`, and then move that away.
       - alert: IdentityUsedTwice
         expr: blindnotary_notary_foreign_keys_total > 0 or blindnotary_log_twins > 0
         labels: { severity: page }

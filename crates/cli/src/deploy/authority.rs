@@ -141,6 +141,10 @@ impl Authority {
         Ok(Self { fleet, root, _lock })
     }
 
+    pub fn root(&self) -> &Root {
+        &self.root
+    }
+
     /// Makes a member's credentials, and a node's configuration, in `DIR/nodes/NAME`, which it returns.
     pub fn enroll(&mut self, name: &str, member: Member) -> Result<PathBuf, Failure> {
         let mut fleet = self.fleet.clone();

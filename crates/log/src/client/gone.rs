@@ -9,7 +9,6 @@ use tokio::time::timeout;
 use super::reader::Reader;
 use crate::protocol::needs::{Needs, leave_a_quorum, name_seats};
 
-const PATIENCE: Duration = Duration::from_secs(3);
 /// A word's term counts tenths of a second from this time, the start of 2026. No log elects leaders at that pace, so
 /// the term is also beyond those that every answering disk has forgotten, and beyond any earlier word's.
 const TERMS_BEGIN_MS: u64 = 1_767_225_600_000;
@@ -19,6 +18,7 @@ const LEAP: u64 = 1 << 16;
 /// What each replica that answers needs from the operator.
 pub struct Survey {
     replicas: Vec<(Reader, Needs)>,
+    patience: Duration,
 }
 
 /// Why the word can't be given.
@@ -42,14 +42,14 @@ pub enum GoneError {
 }
 
 impl Survey {
-    /// Asks the replicas at `addresses`. Those that don't answer within 3 s, or run release 0.4.0, are left out.
-    pub async fn take(addresses: &[String], root: RootKey) -> Self {
+    /// Asks the replicas at `addresses`. Those that don't answer within `patience`, or run release 0.4.0, are left out.
+    pub async fn take(addresses: &[String], root: RootKey, patience: Duration) -> Self {
         let ask = async |address: &String| {
             let reader = Reader::new(address, root);
-            let needs = timeout(PATIENCE, reader.needs()).await.ok()?.ok()?;
+            let needs = timeout(patience, reader.needs()).await.ok()?.ok()?;
             Some((reader, needs))
         };
-        Self { replicas: join_all(addresses.iter().map(ask)).await.into_iter().flatten().collect() }
+        Self { replicas: join_all(addresses.iter().map(ask)).await.into_iter().flatten().collect(), patience }
     }
 
     /// What each replica has said.
@@ -106,7 +106,7 @@ impl Survey {
     /// Hands `word` to every replica, and gives the seats that have taken it.
     pub async fn deliver(&self, word: &GoneWord) -> Result<Vec<u8>, GoneError> {
         let hand = async |(reader, needs): &(Reader, Needs)| {
-            let answer = timeout(PATIENCE, reader.declare_gone(word)).await;
+            let answer = timeout(self.patience, reader.declare_gone(word)).await;
             (needs.seat, answer.unwrap_or_else(|_| Err("it didn't answer".into())))
         };
         let (mut taken, mut reasons) = (Vec::new(), String::new());

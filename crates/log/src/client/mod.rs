@@ -52,6 +52,9 @@ struct Inner {
     /// Tells this process's reports from those of another with the same key.
     process: u64,
     verifier: Mutex<ReceiptVerifier>,
+    root: RootKey,
+    /// The configured addresses.
+    replicas: Vec<String>,
 }
 
 impl Drop for Inner {
@@ -79,6 +82,8 @@ impl LogClient {
             tracker,
             tracking,
             process: rand::random(),
+            root,
+            replicas: replicas.to_vec(),
             window: Semaphore::new(WINDOW),
             verifier: Mutex::new(ReceiptVerifier::new(root)),
         }))
@@ -239,6 +244,11 @@ impl LogClient {
     /// Why the log isn't reachable.
     pub fn lost(&self) -> LogError {
         LogError::Unavailable(format!("found no leader ({})", self.0.tracker.troubles()))
+    }
+
+    /// What each replica that answers within `patience` needs from the operator. It takes no leader.
+    pub async fn survey(&self, patience: Duration) -> gone::Survey {
+        gone::Survey::take(&self.0.replicas, self.0.root, patience).await
     }
 
     /// Whether any replica has shown the root's revocation of `node`. `false` is up to date only while the log

@@ -22,7 +22,6 @@ use std::{
 
 use blindnotary_net::Connector;
 use blindnotary_trust::{Certificate, Revocation, RootKey, canonical};
-use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,

@@ -13,9 +13,11 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_log::{LogClient, LogError, Reader, Replica, ReplicaConfig, ReplicaError, State, WallClock};
+use blindnotary_log::{
+    LogClient, LogError, Reader, Replica, ReplicaConfig, ReplicaError, State, Survey, WallClock,
+};
 use blindnotary_net::Credentials;
-use blindnotary_trust::{Attestation, Entry, Role, Root, SecretKey, SessionId, SigningKey};
+use blindnotary_trust::{Attestation, Entry, GoneWord, Role, Root, SecretKey, SessionId, SigningKey};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use testbed::{Call, Route, copy_folder, link::Direction};
@@ -349,6 +351,30 @@ impl Cluster {
         let credentials = Credentials::from(self.root.enroll(name, role, None).unwrap());
         let log = LogClient::connect(&self.addresses, &credentials);
         (credentials, log)
+    }
+
+    /// What the replicas need from the operator, asked directly, whatever is cut.
+    pub async fn survey(&self) -> Survey {
+        let addresses: Vec<_> =
+            self.running().into_iter().map(|seat| self.reader(seat).address().to_owned()).collect();
+        Survey::take(&addresses, self.root.key(), Duration::from_secs(30)).await
+    }
+
+    /// Waits until every running replica answers and the log waits for just these seats, and signs the word for that.
+    pub async fn sign_gone(&self, seats: &[usize]) -> (Survey, GoneWord) {
+        let seats: Vec<_> = seats.iter().map(|&seat| seat as u8).collect();
+        until("the log waits for those seats", async || {
+            let survey = Some(self.survey().await).filter(|it| it.needs().count() == self.running().len())?;
+            let word = self.root.declare_gone(survey.propose(&seats, WallClock::default().now_ms()).ok()?);
+            Some((survey, word))
+        })
+        .await
+    }
+
+    /// Gives the operator's word, as `log declare-gone` does, once the log waits for just these seats.
+    pub async fn declare_gone(&self, seats: &[usize]) {
+        let (survey, word) = self.sign_gone(seats).await;
+        survey.deliver(&word).await.unwrap();
     }
 
     /// A notary with a registered key.

@@ -5,7 +5,7 @@ mod summary;
 
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, LogError, NotaryLoad, Refusal, Status, WallClock};
+use blindnotary_log::{LogClient, LogError, Needs, NotaryLoad, Refusal, Status, WallClock};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{Certificate, Role};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,9 @@ use crate::report::Report;
 
 /// How long a survey waits for each of the log's answers. It outlasts an election and a round of reports.
 const PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long each replica has to say what it needs from the operator. A lost host delays every survey by this much.
+const REPLICA_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The members that are expected. Only an operator's folder has them.
 #[derive(Clone, Debug, Default)]
@@ -57,6 +60,8 @@ pub struct Overview {
     pub issuers_revoked: bool,
     /// Whether the credentials that asked are revoked. [`dead`](Self::dead) is then unknown.
     pub caller_revoked: bool,
+    /// Where replicas keep entries that the log may have lost, a sentence each.
+    pub lost_entries: Vec<String>,
     /// This machine's clock, when the log answered.
     #[serde(skip)]
     own_clock_ms: u64,
@@ -109,8 +114,18 @@ struct Detail {
 }
 
 impl Overview {
-    /// Asks the log.
+    /// Asks the log. If that waits for a seat, the error says so.
     pub async fn take(log: &LogClient, enrolled: &Enrolled) -> Result<Self, LogError> {
+        let (fleet, replicas) = tokio::join!(Self::ask_leader(log, enrolled), log.survey(REPLICA_PATIENCE));
+        match fleet {
+            Ok(fleet) => {
+                Ok(Self { lost_entries: replicas.needs().filter_map(Needs::kept_advice).collect(), ..fleet })
+            }
+            Err(error) => Err(explain(log, error).await),
+        }
+    }
+
+    async fn ask_leader(log: &LogClient, enrolled: &Enrolled) -> Result<Self, LogError> {
         let mut live = log.notaries(Instant::now() + PATIENCE).await?;
         // By length first, so that notary-2 comes before notary-10.
         live.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
@@ -135,6 +150,7 @@ impl Overview {
             silent_relays: silent(&enrolled.relays),
             issuers_revoked: enrolled.issuers.iter().map(|issuer| log.is_revoked(issuer)).min() == Some(true),
             caller_revoked,
+            lost_entries: Vec::new(),
             own_clock_ms: WallClock::default().now_ms(),
         })
     }
@@ -145,6 +161,12 @@ impl Overview {
         let relays = self.relays.iter().map(|relay| (&relay.name, Role::Relay, &relay.addr));
         notaries.chain(relays).find(|node| node.0 == name).map(|(_, role, addr)| (role, addr.as_str()))
     }
+}
+
+/// If the log is unavailable because it waits for a seat, says which, and what to do.
+async fn explain(log: &LogClient, error: LogError) -> LogError {
+    let LogError::Unavailable(_) = error else { return error };
+    log.survey(REPLICA_PATIENCE).await.waiting_advice().map_or(error, LogError::Unavailable)
 }
 
 impl LiveNotary {

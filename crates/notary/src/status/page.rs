@@ -12,7 +12,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{Enrolled, Overview, Row};
+use super::{Enrolled, Overview, Row, explain};
 
 /// How long one survey serves every reader, so that readers can't load the log.
 const FRESH: Duration = Duration::from_secs(1);
@@ -54,7 +54,7 @@ async fn survey(log: &LogClient, enrolled: &Enrolled) -> Result<Overview, LogErr
     };
     tokio::select! {
         fleet = Overview::take(log, enrolled) => fleet,
-        () = lost => Err(log.lost()),
+        () = lost => Err(explain(log, log.lost()).await),
     }
 }
 

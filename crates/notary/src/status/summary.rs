@@ -60,6 +60,7 @@ impl Overview {
         let stolen = "If that isn't a mistake of yours, its key is stolen: revoke it as compromised.";
         let runs_twice = |name, addr, twin| format!("{name} runs at both {addr} and {twin}. {stolen}");
         let mut problems = Vec::from_iter(self.time_problem());
+        problems.extend(self.lost_entries.iter().map(|kept| format!("The replica in {kept}.")));
         if self.issuers_revoked {
             problems.push("Enroll a new ticket issuer, and sign tickets with it.".into());
         }

@@ -1,6 +1,7 @@
 //! `blindnotary log`
 
 mod check;
+mod gone;
 mod operate;
 
 use std::{
@@ -102,6 +103,8 @@ enum Command {
         #[arg(long)]
         seat: u8,
     },
+    /// Let a log that waits for a seat go on without it. Entries that only that seat's disk holds are lost
+    DeclareGone(gone::Args),
     /// Bring log time back to the replicas' clocks, after most of those jumped ahead and were set right
     ResetTime {
         #[command(flatten)]
@@ -140,6 +143,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             let (root, replicas) = locate_unrevoked(&config).await?;
             operate::safe_to_stop(&LogClient::anonymous(&replicas, root), seat, output).await
         }),
+        Command::DeclareGone(args) => gone::run(args, output),
         Command::ResetTime { fleet } => {
             crate::block_on(async { operate::reset_time(&fleet.open()?.log, output).await })
         }

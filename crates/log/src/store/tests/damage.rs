@@ -139,9 +139,18 @@ fn a_damaged_folder_of_another_history_is_not_deleted() {
     Folder::open_or_repair(dir.path(), SEALED.root(), 0).unwrap();
     let restored = Lineage::Restored { copy: 1, tokens: vec![(0, 1)] };
     for (lineage, is_kept) in [(restored, true), (Lineage::Founded, false)] {
-        folder::discard_damaged(dir.path(), SEALED.root(), &lineage).unwrap();
+        folder::discard_damaged(dir.path(), SEALED.root(), &lineage, (0, None)).unwrap();
         assert_eq!(Flaw::Damaged.is_set_aside(dir.path()), is_kept);
     }
+}
+
+#[test]
+fn a_damaged_folder_is_not_deleted_if_the_log_has_gone_on_without_its_seat() {
+    let dir = SEALED.copy();
+    fs::remove_file(dir.path().join("entries/snapshot")).unwrap();
+    Folder::open_or_repair(dir.path(), SEALED.root(), 0).unwrap();
+    folder::discard_damaged(dir.path(), SEALED.root(), &Default::default(), (0, Some(7))).unwrap();
+    assert!(Flaw::Damaged.is_set_aside(dir.path()));
 }
 
 /// Nothing reads some of these pages until the scrub does.

@@ -1,0 +1,25 @@
+//! What a data folder holds, for a test that checks which entries a recovery had to keep.
+
+use std::{io, path::Path};
+
+use blindnotary_trust::{Entry, RootKey};
+
+use super::folder::{Flaw, Folder};
+
+/// A data folder's log, committed or not.
+pub struct Holdings {
+    /// The Raft term of its last batch.
+    pub term: u64,
+    /// The entries that all its batches give.
+    pub entries: Vec<Entry>,
+}
+
+/// Reads a copy of the data folder of `seat`, or of contents that were set aside. It changes that copy.
+pub async fn holdings(copy: &Path, root: RootKey, seat: u8) -> io::Result<Holdings> {
+    Flaw::forget(copy)?;
+    let mut folder = Folder::open(copy, root, seat, false)?;
+    let last = folder.raft_log.last().max(folder.machine.progress().borrow().applied);
+    folder.apply_rest().await?;
+    let entries = folder.ledger.entries(0..folder.ledger.size())?;
+    Ok(Holdings { term: last.map_or(0, |id| id.leader_id.term), entries })
+}
