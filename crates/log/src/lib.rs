@@ -48,10 +48,13 @@ pub use protocol::{
     status::{Seat, Signed, State, Status},
 };
 pub use replica::{Replica, clock::WallClock};
-#[cfg(feature = "testing")]
-pub use store::fill::fill;
 pub use store::{
     adopt::{Adopted, adopt},
     folder::create,
     lost::read_lost,
+};
+#[cfg(feature = "testing")]
+pub use store::{
+    fill::fill,
+    holdings::{Holdings, holdings},
 };

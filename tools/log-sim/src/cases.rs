@@ -15,7 +15,7 @@ use crate::{
     fleet::{Ending, Fleet, Seat},
     notary::Work,
     promises::{Promise, broken},
-    restores,
+    restores, rollbacks,
     scenario::{Run, lay_out},
     world::{self, MachineId, add_machine, chance, draw, event, now_ms, pick, wait_ms, world},
 };
@@ -30,6 +30,8 @@ const PURGE_MS: u64 = 8000;
 pub enum Case {
     /// The log is restored up to three times, perhaps from one copy, and folders from before come back.
     Restores,
+    /// Any disks are rolled back in an outage, some seats stay away, and the operator may declare those gone.
+    Rollbacks,
     /// Bits flip in the files of every replica.
     Damage,
     /// A leader that has been replaced gets its last acknowledgements late, and is asked about newer entries.
@@ -48,7 +50,7 @@ pub enum Case {
     TwoHolders,
     /// A replica with an old disk hears two voters of five and an empty heir, none of whom has the last entries.
     EmptyWitness,
-    /// Two whole disks of five are rolled back while the leader is away, and only the notaries have seen more.
+    /// Two whole disks of five are rolled back while the leader is away.
     TwoOldDisks,
     /// Two hours pass while the leader hears no other clock.
     StaleTime,
@@ -68,13 +70,15 @@ impl Case {
     pub async fn play(self, folder: PathBuf) -> String {
         event(format_args!("case: {self:?}"));
         let sites = match self {
-            Restores | Damage | Clones if chance(60) => &[0, 0, 1, 1, 2][..],
+            Rollbacks if chance(12) => &[0, 0, 0, 1, 1, 2, 2][..],
+            Restores | Rollbacks | Damage | Clones if chance(60) => &[0, 0, 1, 1, 2][..],
             LateSnapshotReply | OverwrittenRoster | EmptyWitness | TwoOldDisks => &[0, 0, 1, 1, 2][..],
             _ => &[0, 1, 2],
         };
         let distance_percent = match self {
             FarStraggler => 100,
             LateSnapshotReply => 25,
+            Rollbacks => pick(&[0, 0, 10, 100]),
             _ => 0,
         };
         lay_out(distance_percent, pick(&[0, 3, 20]));
@@ -90,6 +94,7 @@ impl Case {
         // A step that isn't reached in time ends the case early.
         let staged = match self {
             Restores => restores::play(&mut run).await,
+            Rollbacks => rollbacks::play(&mut run).await,
             Damage => damage::play(&mut run).await,
             Clones => clones::play(&mut run).await,
             DeposedLeader => deposed_leader(&run, &seats).await,
@@ -290,7 +295,7 @@ async fn two_holders(run: &Run, seats: &[&Seat]) -> Option<()> {
     learned.map(drop)
 }
 
-/// This is one lost disk more than the log promises to bear. It must wait for the leader, which has the entries.
+/// The log must wait for the leader, which has the entries.
 async fn empty_witness(run: &Run, seats: &[&Seat]) -> Option<()> {
     let [leader, old, emptied, ..] = seats[..] else { return None };
     let (quorum, rest) = (machines(&seats[..3]), machines(&seats[3..]));

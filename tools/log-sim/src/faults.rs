@@ -1,7 +1,7 @@
-//! What goes wrong in a run. Faults overlap freely, within the two limits that the log states: one old or empty
-//! disk at a time, and one wrong clock.
+//! What goes wrong in a run. Faults overlap freely, within the two limits: one wrong clock, and fewer than a quorum of
+//! old or empty disks at a time, so that every entry keeps a holder. `rollbacks` goes beyond that.
 
-use std::{io::ErrorKind, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io::ErrorKind, sync::Arc, time::Duration};
 
 use blindnotary_net::{read_frame, write_frame};
 use blindnotary_trust::{Role, Scope, canonical};
@@ -52,8 +52,8 @@ use Fault::*;
 pub struct Faults {
     fleet: Arc<Fleet>,
     notaries: Vec<MachineId>,
-    /// The seat whose disk is old or empty, from when it is made so until the replica serves again.
-    forgetful: parking_lot::Mutex<Option<u8>>,
+    /// The seats whose disks are old or empty, each from when it is made so until its replica serves again.
+    forgetful: parking_lot::Mutex<BTreeSet<u8>>,
     /// The only seat whose clock may be wrong, and the only one that may move, so that the notaries' list stays of use.
     unlucky: usize,
 }
@@ -147,21 +147,22 @@ async fn restart(seat: &Seat, ending: Ending, down_ms: u64, meanwhile: impl FnOn
 
 impl Faults {
     pub fn new(fleet: Arc<Fleet>, notaries: Vec<MachineId>) -> Self {
-        Self { unlucky: draw(0..fleet.seats.len()), fleet, notaries, forgetful: None.into() }
+        Self { unlucky: draw(0..fleet.seats.len()), fleet, notaries, forgetful: Default::default() }
     }
 
     /// Whether every disk holds all that its replica has acknowledged, as far as the log needs it to.
     pub fn no_disk_is_old(&self) -> bool {
         let mut forgetful = self.forgetful.lock();
-        forgetful.take_if(|seat| self.fleet.seats[usize::from(*seat)].serves());
-        forgetful.is_none()
+        forgetful.retain(|seat| !self.fleet.seats[usize::from(*seat)].serves());
+        forgetful.is_empty()
     }
 
-    /// Restarts the replica, and lets `lose` take something from its disk unless another's is old.
+    /// Restarts the replica, and lets `lose` take something from its disk unless too many are old.
     async fn forget(&self, seat: &Seat, ending: Ending, down_ms: u64, lose: impl FnOnce()) {
         let meanwhile = || {
-            if self.no_disk_is_old() || *self.forgetful.lock() == Some(seat.number) {
-                *self.forgetful.lock() = Some(seat.number);
+            let others = || self.forgetful.lock().iter().filter(|other| **other != seat.number).count();
+            if self.no_disk_is_old() || others() < self.fleet.seats.len() / 2 {
+                self.forgetful.lock().insert(seat.number);
                 lose();
             }
         };

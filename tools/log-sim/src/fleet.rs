@@ -39,6 +39,8 @@ pub struct Seat {
     config: Mutex<ReplicaConfig>,
     /// What the observer last saw its present process do.
     pub state: Mutex<Option<State>>,
+    /// Whether it may hold a history that the log has given up, so that the observer doesn't record its trees.
+    pub is_left_behind: AtomicBool,
     /// Held by the fault that stops and starts it.
     pub in_hand: tokio::sync::Mutex<()>,
     terminate: Mutex<Arc<Notify>>,
@@ -163,9 +165,18 @@ impl Seat {
     fn new(number: u8, name: String, config: ReplicaConfig, site: usize, sync_ms: u64) -> Self {
         let machine = add_machine(name, site);
         world(|world| world.machines[machine].sync_ms = sync_ms);
-        let (state, in_hand, terminate, backups, has_twin) = Default::default();
-        let seat =
-            Self { number, machine, config: config.into(), state, in_hand, terminate, backups, has_twin };
+        let (state, is_left_behind, in_hand, terminate, backups, has_twin) = Default::default();
+        let seat = Self {
+            number,
+            machine,
+            config: config.into(),
+            state,
+            is_left_behind,
+            in_hand,
+            terminate,
+            backups,
+            has_twin,
+        };
         seat.insert_disk();
         seat
     }
@@ -184,6 +195,10 @@ impl Seat {
 
     pub fn serves(&self) -> bool {
         self.state.lock().is_some_and(State::serves)
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.state.lock().is_some_and(|state| state != State::Recovering)
     }
 
     pub fn start(&self) {

@@ -3,8 +3,9 @@
 //! | Part | Job |
 //! |---|---|
 //! | `scenario` | draws a fleet and its faults from the seed, and ends with the checks |
-//! | `faults`, `fleet`, `notary` | what happens to the replicas, and what is asked of them |
+//! | `faults`, `fleet`, `notary`, `operator` | what happens to the replicas, and what is asked of them |
 //! | `cases` | staged runs, each for one rule that random faults seldom reach |
+//! | `rollbacks` | rolls back any disks, and checks the recovery rule itself |
 //! | `regions`, `pause` | measure receipts across regions, and how long they stop when the leader is lost |
 //! | `promises`, `late_status` | what must hold, and a check of the observer that records it |
 //! | `world`, `network`, `disk`, `system_calls` | the simulated machines |
@@ -24,10 +25,12 @@ mod fleet;
 mod late_status;
 mod network;
 mod notary;
+mod operator;
 mod pause;
 mod promises;
 mod regions;
 mod restores;
+mod rollbacks;
 mod scenario;
 mod system_calls;
 mod world;

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt::Display,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -32,6 +32,10 @@ pub enum Promise {
     Committed,
     /// An attestation with a receipt stays at its index, and a lookup finds it.
     Saved,
+    /// After an outage nothing serves while a seat is missing, until the operator's word.
+    Waits,
+    /// A seat that was declared gone keeps the entries with receipts that the log lacks, and raises the alarm.
+    Kept,
     /// Whatever any replica showed as committed, at any time, is a prefix of the final log.
     OneOrder,
     /// A session has one digest at most.
@@ -55,7 +59,7 @@ pub fn broken(promise: Promise, how: impl Display) -> ! {
 #[derive(Default)]
 pub struct History {
     /// Every entry that got a receipt, by index.
-    receipts: BTreeMap<u64, Entry>,
+    pub receipts: BTreeMap<u64, Entry>,
     digests: BTreeMap<SessionId, Digest>,
     /// Every tree that a replica or a receipt showed, by size.
     trees: BTreeMap<u64, Digest>,
@@ -89,6 +93,16 @@ impl History {
             broken(Promise::Verifies, error);
         }
         self.attestations.push(attestation);
+    }
+
+    /// Adds a receipt from before a loss, which must have outlasted that.
+    pub fn expect(&mut self, index: u64, entry: Entry) {
+        if *self.receipts.entry(index).or_insert_with(|| entry.clone()) != entry {
+            broken(
+                promise_of(&entry),
+                format_args!("entry {index} was on a disk that answered, and is lost"),
+            );
+        }
     }
 
     fn tree(&mut self, Checkpoint { size, root }: Checkpoint) {
@@ -166,6 +180,7 @@ pub async fn look(seat: &Seat, reader: &Reader, history: &Mutex<History>) -> Opt
         broken(Promise::Time, format_args!("log time on replica {} is {ahead_ms} ms ahead", seat.number));
     }
     let (head, signed) = reader.heads().await.ok()?;
+    (!seat.is_left_behind.load(Relaxed)).then_some(())?;
     let mut history = history.lock();
     history.tree(head);
     history.tree(signed?.checkpoint);

@@ -87,7 +87,8 @@ async fn spread_entries(fleet: &Fleet) {
 
 /// Fewer than half of the seats are missing, or only a restore would help.
 fn draw_fates(count: usize) -> Vec<Fate> {
-    let usual = pick(&[&[RolledBack, RolledBack, Restarts][..], &[RolledBack], &[RolledBack, RolledBack, RunsOn]]);
+    let usual =
+        pick(&[&[RolledBack, RolledBack, Restarts][..], &[RolledBack], &[RolledBack, RolledBack, RunsOn]]);
     let missing = draw(0..=count / 2);
     let fate = |place| if place < missing { pick(&[Down, Down, CutOff, Emptied]) } else { pick(usual) };
     (0..count).map(fate).collect()
@@ -173,7 +174,11 @@ fn held_by<'a>(receipts: &Receipts, disks: impl Iterator<Item = &'a Holdings> + 
     let is_held = |index: u64, entry: &Entry| {
         disks.clone().any(|disk| Some(disk.term) == term && disk.entries.get(index as usize) == Some(entry))
     };
-    receipts.iter().filter(|(index, entry)| is_held(**index, entry)).map(|(at, it)| (*at, it.clone())).collect()
+    receipts
+        .iter()
+        .filter(|(index, entry)| is_held(**index, entry))
+        .map(|(at, it)| (*at, it.clone()))
+        .collect()
 }
 
 /// Checks that each entry that `seat` had `held` is in the log, or set aside under an alarm.

@@ -1,8 +1,9 @@
 //! One run: a fleet, some seconds of faults, and then the checks.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use blindnotary_log::audit;
+use blindnotary_trust::Entry;
 use clap::ValueEnum;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -12,6 +13,7 @@ use crate::{
     faults::{Fault, Faults},
     fleet::{Ending, Fleet},
     notary::{Finished, Notary, Work},
+    operator,
     promises::{History, Promise, broken, observe},
     restores,
     world::{self, MachineId, add_machine, chance, draw, event, now_ms, pick, wait_ms, world},
@@ -49,6 +51,7 @@ impl Run {
             seat.start();
             tokio::spawn(observe(fleet.clone(), number, history.clone()));
         }
+        tokio::spawn(operator::attend(fleet.clone()));
         let mut run = Self { fleet, notaries: Vec::new(), resume_ms: RESUME_MS, history };
         run.start_notaries(sites, work);
         run
@@ -71,6 +74,22 @@ impl Run {
     pub fn begin_history(&mut self, sites: &[usize], work: Work) {
         *self.history.lock() = History::default();
         self.start_notaries(sites, work);
+    }
+
+    pub fn stop_notaries(&self) {
+        for (machine, _) in &self.notaries {
+            world(|world| world.machines[*machine].disk.borrow_mut().stop());
+        }
+    }
+
+    /// Every entry that got a receipt, by index.
+    pub fn receipts(&self) -> BTreeMap<u64, Entry> {
+        self.history.lock().receipts.clone()
+    }
+
+    /// Adds receipts from an earlier history, whose entries this one must hold too.
+    pub fn expect(&self, receipts: BTreeMap<u64, Entry>) {
+        receipts.into_iter().for_each(|(index, entry)| self.history.lock().expect(index, entry));
     }
 
     pub async fn until(&self, what: &str, holds: impl Fn() -> bool) {
@@ -102,9 +121,7 @@ impl Run {
     /// Checks that the log works, and that every replica holds all that anyone was shown.
     pub async fn check(&self) {
         self.await_service().await;
-        for (machine, _) in &self.notaries {
-            world(|world| world.machines[*machine].disk.borrow_mut().stop());
-        }
+        self.stop_notaries();
         for seat in &self.fleet.seats {
             let reader = self.fleet.reader(seat);
             let deadline_ms = now_ms() + RESUME_MS;
@@ -127,6 +144,9 @@ impl Run {
 pub async fn random(folder: PathBuf, only: Option<Fault>) -> String {
     if only.is_none() && chance(8) {
         return pick(Case::value_variants()).play(folder).await;
+    }
+    if only.is_none() && chance(20) {
+        return Case::Rollbacks.play(folder).await;
     }
     let sites = pick(&[&[0, 1, 2][..], &[0, 0, 1, 1, 2], &[0, 0, 1, 1, 2]]);
     let distance_percent = pick(&[0, 0, 10, 100]);
@@ -161,12 +181,23 @@ pub async fn random(folder: PathBuf, only: Option<Fault>) -> String {
     let count = under_way.join_all().await.len();
     event("the faults are over");
 
-    // Five replicas must find their way back without one of them, whichever state the others are in. Only a log's
-    // very first start needs them all.
+    // Five replicas must find their way back without one of them, whichever state the others are in. They may need the
+    // operator's word for that, unless three of them have caught up since their starts.
     if begun && sites.len() == 5 && faults.no_disk_is_old() && chance(50) {
         let seat = &run.fleet.seats[draw(0..5)];
         seat.stop(Ending::PowerCut).await;
-        run.await_issuance("four replicas issue").await;
+        let needs_word = run.fleet.seats.iter().filter(|seat| seat.has_caught_up()).count() < 3;
+        let operator = async {
+            while needs_word && run.fleet.declare_gone(&[seat.number]).await.is_some() {
+                wait_ms(5000).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = run.await_issuance("four replicas issue") => {}
+            () = operator => {}
+        }
         seat.start();
     }
     run.check().await;

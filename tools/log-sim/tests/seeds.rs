@@ -93,8 +93,9 @@ fn an_empty_heir_is_no_witness_for_its_seat() {
 }
 
 #[test]
-fn two_disks_that_are_rolled_back_lose_nothing_while_a_notary_runs() {
+fn no_entry_is_lost_while_one_of_its_holders_disks_is_intact() {
     play("two-old-disks");
+    play("rollbacks");
 }
 
 #[test]

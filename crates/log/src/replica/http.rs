@@ -8,7 +8,10 @@ use blindnotary_trust::Role;
 use parking_lot::Mutex;
 
 use super::{board::Board, core::Core, gossip, restore, tiles, word};
-use crate::{protocol::status::State, store::{folder::Flaw, lost}};
+use crate::{
+    protocol::status::State,
+    store::{folder::Flaw, lost},
+};
 
 pub(super) fn routes(core: Arc<Core>, board: Arc<Mutex<Board>>, folder: PathBuf) -> Router {
     let mut registry = core.metrics.registry();

@@ -4,7 +4,7 @@
 //! been confirmed without its knowledge. So if its seat was given up, it copies those before a leader can overwrite them,
 //! and once it has caught up keeps in `lost/` what the log lacks of them.
 
-use std::{io, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::HashSet, io, path::PathBuf, sync::Arc, time::Duration};
 
 use blindnotary_trust::Entry;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
@@ -168,12 +168,20 @@ impl Salvage {
     }
 }
 
+/// Those of `entries` that the ledger lacks. An attestation comes after its key's registration, without which it
+/// couldn't be logged again.
 fn not_in(ledger: &Ledger, entries: &[Entry]) -> io::Result<Vec<Entry>> {
-    let mut lacking = Vec::new();
+    let (mut lacking, mut keys) = (Vec::new(), HashSet::new());
     for entry in entries {
-        if ledger.find(Subject::of(entry))?.is_none_or(|(_, logged)| logged != *entry) {
-            lacking.push(entry.clone());
+        if ledger.find(Subject::of(entry))?.is_some_and(|(_, logged)| logged == *entry) {
+            continue;
         }
+        if let Entry::Attestation { key_id, .. } = *entry
+            && keys.insert(key_id)
+        {
+            lacking.extend(ledger.key(key_id)?.map(Entry::KeyRegistered));
+        }
+        lacking.push(entry.clone());
     }
     Ok(lacking)
 }

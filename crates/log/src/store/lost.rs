@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! unchecked/N   the batches that were not known to be committed when the word of term N was first heard of
-//! lost/N        those of their entries that the log turned out to lack
+//! lost/N        those of their entries that the log turned out to lack, and the keys of those
 //! ```
 
 use std::{

@@ -10,6 +10,8 @@ pub(crate) mod files;
 #[cfg(feature = "testing")]
 pub(crate) mod fill;
 pub(crate) mod folder;
+#[cfg(feature = "testing")]
+pub(crate) mod holdings;
 mod host_note;
 pub(crate) mod jobs;
 mod label;

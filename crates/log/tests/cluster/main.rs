@@ -13,3 +13,4 @@ mod peers;
 mod recovery;
 mod repair;
 mod restore;
+mod rollbacks;

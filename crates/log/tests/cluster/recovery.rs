@@ -16,7 +16,7 @@ use crate::{
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_log_returns_after_a_power_cut_even_without_one_of_five() {
+async fn the_log_returns_after_a_power_cut_and_without_one_of_five_on_the_operators_word() {
     let mut cluster = Cluster::start(5).await;
     let notary = cluster.notary().await;
     let traffic = Traffic::start(&notary);
@@ -25,6 +25,10 @@ async fn the_log_returns_after_a_power_cut_even_without_one_of_five() {
         let seats = cluster.seats().await;
         seats.iter().for_each(|&seat| cluster.crash(seat));
         seats[usize::from(lose_leader)..].iter().for_each(|&seat| cluster.boot(seat));
+        if lose_leader {
+            notary.expect_halt().await;
+            cluster.declare_gone(&seats[..1]).await;
+        }
     }
     notary.issue(1).await;
     cluster.verify(&traffic.finish().await).await;
@@ -188,7 +192,7 @@ async fn an_old_disk_does_not_help_to_forget_an_entry() {
         notary.expect_halt().await;
         assert_eq!(cluster.state(forgetful).await, Some(State::Recovering));
 
-        cluster.boot(holders[0]);
+        holders.iter().for_each(|&seat| cluster.boot(seat));
         cluster.verify(&[issued, notary.issue(1).await].concat()).await;
     }
 }
@@ -258,6 +262,7 @@ async fn old_and_empty_disks_catch_up_after_rafts_log_is_compacted() {
     // Now they are needed for the quorum, and all restart from their snapshots.
     seats.iter().for_each(|&seat| cluster.crash(seat));
     seats[1..].iter().for_each(|&seat| cluster.boot(seat));
+    cluster.declare_gone(&seats[..1]).await;
     cluster.await_leader().await;
     cluster.crash(seats[4]);
     let oldest = notary.log.attestation(issued[0].session, deadline()).await.unwrap().unwrap();
