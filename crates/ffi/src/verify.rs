@@ -33,7 +33,7 @@ pub struct Expected {
     /// With `inspect`, the host that must have answered.
     #[uniffi(default = None)]
     pub server: Option<String>,
-    /// Whether to check only the expectations that are given. The verdict is then never `valid`.
+    /// Whether a genuine proof will do. The verdict is then never `valid`.
     #[uniffi(default = false)]
     pub inspect: bool,
     /// The text that the proof must be bound to. By default, a bound proof is refused.
@@ -90,16 +90,20 @@ pub struct Expected {
     /// Whether to refuse a session of TLS 1.2.
     #[uniffi(default = false)]
     pub require_tls13: bool,
-    /// Whether to accept a page whose `Age` or `Date` can't be read.
+    /// Whether to accept a page whose `Date` can't be read.
     #[uniffi(default = false)]
     pub allow_unreadable_date: bool,
     /// The public keys of which one must have signed `template`. Leave it out rather than empty.
     #[uniffi(default = [])]
     pub template_keys: Vec<String>,
-    /// Whether to accept a bound, a list, an absence or a link under a template of version 1, or a bound with `url`.
-    /// Nothing then says what the page must look like, so it is only for stored proofs.
+    /// Whether to accept a template of version 1, or with `url` a part of a page or a bound. Nothing then says what the
+    /// page must look like, so it is only for stored proofs.
     #[uniffi(default = false)]
     pub allow_v1_template: bool,
+    /// Whether to accept a sum, a whole list, an absence, an index or JSON in a script under a template of version 2,
+    /// which can't check them. The verdict then has a caution.
+    #[uniffi(default = false)]
+    pub allow_v2_template: bool,
 }
 
 /// What a proof shows. Its texts are the page's own, so escape them wherever they are shown.
@@ -215,7 +219,8 @@ pub fn verify(proof: Vec<u8>, expected: Expected) -> Result<Verdict, Failure> {
         allow_unreadable_date: expected.allow_unreadable_date,
         template_keys: demanded("template_keys", expected.template_keys)?,
         allow_v1_template: expected.allow_v1_template,
-        ..VerifyOptions::default()
+        allow_v2_template: expected.allow_v2_template,
+        max_age_seconds: None,
     })?;
     let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     on_own_stack(|| Ok(Verdict::of(&blindnotary_proof::verify(&proof, &policy, now_ms)?)?))

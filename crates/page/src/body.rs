@@ -107,6 +107,16 @@ impl Page {
         })
     }
 
+    /// Whether only the close of the connection delimits the body.
+    pub fn may_be_cut(&self) -> bool {
+        self.may_be_cut
+    }
+
+    /// Whether the server said how long the body is, and sent no more.
+    pub fn has_exact_length(&self) -> bool {
+        self.has_length && !self.has_surplus
+    }
+
     /// Whether its type is one of HTML's.
     pub fn is_html(&self) -> bool {
         self.media_type == "text/html" || self.is_xhtml()

@@ -99,6 +99,13 @@ pub fn member_place(place: &str, key: &str) -> String {
     format!("{place}/{key}")
 }
 
+/// Whether a decision at `decided` is about `place`: they are alike, but that the first may have `*` for any step.
+pub fn covers(decided: &str, place: &str) -> bool {
+    let [decided, place] =
+        [decided, place].map(|it| Vec::from_iter(it.split(" >> ").flat_map(|it| it.split('/'))));
+    decided.len() == place.len() && decided.iter().zip(place).all(|(own, step)| *own == "*" || *own == step)
+}
+
 impl Survey {
     /// Why a strict template refuses the page.
     pub(crate) fn problem(&self) -> Option<String> {

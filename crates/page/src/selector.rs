@@ -3,10 +3,12 @@
 pub(crate) mod css;
 mod field;
 pub(crate) mod path;
+mod places;
 
 use std::{fmt, ops::Range, str::FromStr};
 
 pub use field::Query;
+pub use places::Comparison;
 use serde::{Deserialize, Serialize};
 
 use self::path::{Constant, Step, place_of};

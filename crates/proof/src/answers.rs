@@ -282,6 +282,7 @@ pub(crate) fn matches(field: &Field, quantity: Quantity, reader: &mut Reader) ->
 }
 
 pub(crate) fn tie(hole: &Hole, found: &Match, reader: &mut Reader) -> Result<Answer> {
+    reader.check_surroundings(found)?;
     let range = reader.run(found)?;
     // Or two pages that each say `null` would be of one person.
     let is_bare = reader.raw(found)?.markup == Markup::Plain;

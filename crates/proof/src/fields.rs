@@ -34,6 +34,8 @@ pub(crate) struct Walk {
     pub objections: Vec<Error>,
     /// The values that selectors compared with constants, and that are disclosed in whole or in part.
     pub tested: Vec<Range<usize>>,
+    /// Where its JSON ends, unless only white space is known to follow.
+    pub json_end: Option<usize>,
 }
 
 /// A further reading of a body, such as a template's.
@@ -127,7 +129,8 @@ impl Fields {
         more.map_or(Ok(()), |read| read(&mut reader))?;
         reader.finish()?;
         let objections = reader.objections().to_vec();
-        Ok(Walk { values, objections, tested: body.tested_and_shown() })
+        let json_end = reader.json_end();
+        Ok(Walk { values, objections, json_end, tested: body.tested_and_shown() })
     }
 }
 

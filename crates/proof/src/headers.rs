@@ -63,7 +63,13 @@ pub(crate) const HARMLESS_IN_RESPONSE: &[&str] = &[
 ];
 
 /// Those of them that tell a page's age, so that a lender refuses a page which hides them.
-const ABOUT_AGE: &[&str] = &["age", "date", "warning"];
+const ABOUT_AGE: &[&str] = &["age", "cache-control", "date", "expires", "warning"];
+
+/// Whether a response header with this name tells a CDN how long to keep the page, in place of `Cache-Control`.
+pub(crate) fn is_order_to_cdn(name: &str) -> bool {
+    let name = name.to_ascii_lowercase();
+    name.ends_with("-cache-control") || name == "surrogate-control" || name == "edge-control"
+}
 
 /// Whether browsers send a header with this name of their own accord.
 pub(crate) fn is_ordinary(name: &str) -> bool {
@@ -156,6 +162,9 @@ pub(crate) fn show_harmless_in_response(headers: &[Header], tape: &mut Tape) -> 
         if codes::in_source(&String::from_utf8_lossy(&tape.bytes()[header.value.clone()])).is_empty() {
             tape.show(header.value.clone())?;
         }
+    }
+    for header in headers.iter().filter(|header| is_order_to_cdn(&header.name)) {
+        tape.show(header.value.clone())?;
     }
     show_listed(headers, ABOUT_AGE, tape)
 }

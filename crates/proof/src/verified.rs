@@ -31,6 +31,8 @@ pub(crate) struct Witness {
 /// What is kept of a policy that a proof met.
 pub(crate) struct Verdict {
     pub valid: bool,
+    /// A sentence for each fault that the policy excused.
+    pub cautions: Vec<String>,
     pub now_ms: u64,
     pub get: Vec<Selector>,
     pub at_least: Vec<Threshold>,
@@ -118,7 +120,8 @@ impl Verified {
     pub fn cautions(&self) -> Vec<String> {
         let handshakes = self.views().iter().flat_map(View::cautions).map(str::to_owned);
         let pages = self.views().iter().flat_map(View::page_cautions);
-        let of_sessions = BTreeSet::from_iter(handshakes.chain(pages));
+        let excused = self.verdict.iter().flat_map(|verdict| verdict.cautions.iter().cloned());
+        let of_sessions = BTreeSet::from_iter(handshakes.chain(pages).chain(excused));
         // The template's is the same in each of its proofs, so it comes last.
         let is_asked = self.verdict.as_ref().is_some_and(|verdict| !verdict.at_least.is_empty());
         let of_bounds = (is_asked || self.has_bounds()).then(|| {

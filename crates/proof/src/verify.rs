@@ -38,13 +38,13 @@ pub fn verify(proof: &[u8], policy: &Policy, now_ms: u64) -> Result<Verified> {
         findings.template = Template::clone(expected);
     }
     let mut verified = Verified::new(contents, witnesses);
-    policy.check(&verified, now_ms)?;
-    let valid = !policy.is_inspection();
-    if valid && relations.are_several() {
+    let cautions = policy.check(&verified, now_ms)?;
+    let valid = policy.gives_valid();
+    if !policy.is_inspection() && relations.are_several() {
         check_link_across_relations(&verified)?;
     }
     verified.verdict =
-        Some(Verdict { valid, now_ms, get: policy.get.clone(), at_least: policy.at_least.clone() });
+        Some(Verdict { valid, cautions, now_ms, get: policy.get.clone(), at_least: policy.at_least.clone() });
     Ok(verified)
 }
 

@@ -67,24 +67,30 @@ impl Field {
         if let Test::EqualsHole(name) = &self.test { Some(name) } else { None }
     }
 
-    /// Whether it is an amount in HTML that no list's pattern covers, so that a strict template must record its
-    /// surroundings.
+    /// Whether it is an element or an attribute that no list's pattern covers, so that a strict template must record
+    /// its surroundings.
     pub fn needs_surroundings(&self) -> bool {
-        self.selector.ends_in_html() && self.is_amount() && !self.is_whole_list()
+        self.selector.ends_in_html() && !self.is_whole_list()
     }
 
-    fn is_amount(&self) -> bool {
+    /// Whether it is JSON in HTML, or may say that HTML has no other match, so that a strict template must record the
+    /// page around it.
+    pub fn needs_list(&self) -> bool {
+        self.is_read_with_list() || (self.selector.is_html() && !self.selector.ends_in_html())
+    }
+
+    pub(crate) fn is_amount(&self) -> bool {
         self.shown_amount.is_some() || matches!(self.test, Test::Within(_))
     }
 
     /// Whether it is about every match in HTML, so that its list is held to a pattern on every page.
     pub fn is_whole_list(&self) -> bool {
-        self.all && self.needs_list()
+        self.all && self.is_read_with_list()
     }
 
-    /// Whether it may say that HTML, or JSON in it, has no other match, or is an amount in such JSON, so that a strict
-    /// template must record the page around it.
-    pub fn needs_list(&self) -> bool {
+    /// Whether it may say that HTML, or JSON in it, has no other match, or is an amount in such JSON, so that no page
+    /// can be read without its `list`.
+    pub(crate) fn is_read_with_list(&self) -> bool {
         // The markup around JSON may hold the sign of an amount in it.
         self.selector.is_html()
             && (self.says_no_other() || (self.is_amount() && !self.selector.ends_in_html()))

@@ -50,8 +50,13 @@ impl TextForm {
     /// Whether `text` is a value of a field that declares this form. Marks alone, such as a dash, stand for no value, and
     /// would let an error's page pass for a customer's.
     pub fn is_met_by(self, text: &str, may_be_blank: bool) -> bool {
-        let has_value = text.chars().any(|it| it.is_alphanumeric() && !BLANK_LETTERS.contains(&it));
-        self.admits(text) && (self == Self::Text || has_value || (may_be_blank && text.trim().is_empty()))
+        self.admits(text)
+            && (self == Self::Text || Self::has_value(text) || (may_be_blank && text.trim().is_empty()))
+    }
+
+    /// Whether `text` has a letter or a digit that shows.
+    pub fn has_value(text: &str) -> bool {
+        text.chars().any(|it| it.is_alphanumeric() && !BLANK_LETTERS.contains(&it))
     }
 }
 

@@ -10,7 +10,7 @@
 //!     r#"{"version": 2, "requests": [{
 //!         "url": "https://bank.example/me",
 //!         "headers": {"Authorization": "Bearer {{token}}"},
-//!         "fields": {"holder": {"select": "/name"}}}]}"#,
+//!         "fields": {"holder": {"select": "/name", "form": "name"}}}]}"#,
 //! )?;
 //! let mut values = Values::default();
 //! values.set("token", "s3cr3t");
@@ -21,6 +21,7 @@
 mod age;
 mod alphabet;
 mod chosen;
+mod faults;
 mod field;
 mod form;
 mod group;

@@ -14,6 +14,12 @@ pub struct Pins {
     pub(crate) intermediates: Vec<Intermediate>,
 }
 
+/// Whether a certificate with these `names` has `host` only by a wildcard.
+pub(crate) fn is_by_wildcard(host: &str, names: &[String]) -> bool {
+    !names.iter().any(|name| name.eq_ignore_ascii_case(host))
+        && names.iter().any(|name| name.starts_with("*."))
+}
+
 impl Pins {
     /// The certificates that may complete the server's chain.
     pub fn intermediates(&self) -> &[Intermediate] {
@@ -22,6 +28,22 @@ impl Pins {
 
     pub(crate) fn pins_leaf(&self) -> bool {
         !(self.names.is_empty() && self.keys.is_empty())
+    }
+
+    pub(crate) fn names(&self) -> impl Iterator<Item = &String> {
+        self.names.iter()
+    }
+
+    /// Fails if no key is pinned, and a leaf with these `names` has `host` only by a wildcard. The bank's sandbox may
+    /// have a certificate with the very same names.
+    pub fn check_key_pin(&self, host: &str, names: &[String]) -> std::result::Result<(), String> {
+        if !self.keys.is_empty() || !is_by_wildcard(host, names) {
+            return Ok(());
+        }
+        Err(format!(
+            "the certificate names {host} only by a wildcard, as a sandbox's may. Pin the bank's key, under \
+             certificate.keys in the template or with --certificate-key"
+        ))
     }
 
     /// Adds one of the names that the leaf must have. It may then have no others.

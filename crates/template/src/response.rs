@@ -1,6 +1,12 @@
 //! What kind of response a request expects. A bank also serves files that its customers wrote.
 
-use blindnotary_page::error::{Kind, Result};
+use std::collections::BTreeSet;
+
+use blindnotary_page::{
+    error::{Kind, Result},
+    neighbours::HeaderPlace,
+    selector::Part,
+};
 
 use crate::{hole::Place, request::Request};
 
@@ -30,6 +36,37 @@ impl Request {
         Ok(())
     }
 
+    /// Fails unless a response has exactly the expected `content_type`, and its language, if it `has_language`, is one
+    /// that the author has decided on. A proof that fails this is genuine, but not valid.
+    pub fn check_head(&self, content_type: &str, has_language: bool) -> std::result::Result<(), String> {
+        const LANGUAGE: &str = "content-language";
+        self.check_type(content_type)?;
+        let mut decided = self.neighbours.keys().filter_map(|place| HeaderPlace::of(place));
+        let mut headers = self.fields.iter().map(|field| &field.selector.part);
+        if !has_language
+            || decided.any(|place| place.name == LANGUAGE)
+            || headers.any(|part| matches!(part, Part::Header(name) if name == LANGUAGE))
+        {
+            return Ok(());
+        }
+        Err(format!(
+            "the response has a Content-Language, and another language may mean another currency. The template must \
+             list its values at \"header:{LANGUAGE}\" under \"neighbours\""
+        ))
+    }
+
+    /// Fails unless `content_type` is the page's type, with the same parameters but for its charset.
+    pub fn check_type(&self, content_type: &str) -> std::result::Result<(), String> {
+        match self.page_type() {
+            Some(expected) if exact(expected) != exact(content_type) => Err(format!(
+                "the response's Content-Type is {content_type:?} and not exactly {expected:?}, so it may be an error \
+                 or another version of the page. If the bank's own page has that type, the template must say so under \
+                 content_type"
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// The media type of the page: the template's `content_type`, or else the one that its selectors imply.
     pub fn page_type(&self) -> Option<&str> {
         let in_body = self.fields.iter().find(|field| field.selector.is_in_body());
@@ -55,6 +92,12 @@ impl Request {
 /// A header's value without its parameters, in lower case.
 fn first_word(value: &str) -> String {
     value.split(';').next().unwrap_or_default().trim().to_ascii_lowercase()
+}
+
+/// A media type and its parameters, in no order. The charset is left out, since the readers follow it.
+fn exact(content_type: &str) -> BTreeSet<String> {
+    let parts = content_type.split(';').map(|part| part.trim().replace('"', "").to_ascii_lowercase());
+    parts.filter(|part| !part.is_empty() && !part.starts_with("charset=")).collect()
 }
 
 /// A media type, with one name for all those of JSON and one for those of HTML.

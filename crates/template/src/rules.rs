@@ -11,6 +11,7 @@ use crate::{
     hole::Place,
     logins::{has_secrets_name, is_browsers_header},
     mistakes::Mistakes,
+    pins::is_by_wildcard,
     request::Request,
     template::Template,
 };
@@ -58,13 +59,13 @@ impl Template {
             for field in &request.fields {
                 let at = format!("requests[{index}].fields.{}", field.name);
                 mistakes.unless(
-                    !field.needs_surroundings() || !field.surroundings.is_empty(),
+                    !(field.needs_surroundings() && field.is_amount()) || !field.surroundings.is_empty(),
                     &at,
                     "a sign or a unit may stand beside an amount in HTML, so it needs \"surroundings\". `template \
                      try -o` writes them from your own page, if that has the amount",
                 );
                 mistakes.unless(
-                    !field.needs_list() || !field.list.is_empty(),
+                    !field.is_read_with_list() || !field.list.is_empty(),
                     &at,
                     "HTML may have a sign, rows that the selector misses, or a further page, so it needs \"list\", which \
                      `template try -o` writes from your own page. For one page of a list, say \"partial\": true",
@@ -78,10 +79,9 @@ impl Template {
     /// Fails if it is strict, and `request` pins no certificate though the server's has its host only among a
     /// wildcard's. A sandbox's certificate is often such a one.
     pub fn check_wildcard(&self, request: &Request, names: &[String]) -> Result<(), &'static str> {
-        let is_by_wildcard = !names.iter().any(|name| name.eq_ignore_ascii_case(request.host()))
-            && names.iter().any(|name| name.starts_with("*."));
+        let is_by_wildcard = is_by_wildcard(request.host(), names);
         let problem = "the server's certificate names the host only by a wildcard, so it may be a sandbox's. If the bank's \
-                       own is such a one, the template must pin it under \"certificate\"";
+                       own is such a one, the template must pin its key under \"certificate\"";
         (!self.is_strict || !is_by_wildcard || request.certificate.pins_leaf()).then_some(()).ok_or(problem)
     }
 

@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, path::PathBuf, time::Duration};
 
-use blindnotary_proof::{Error, MAX_FILE, Policy, Verified, VerifyOptions, View, roughly, verify};
+use blindnotary_proof::{Error, Kind, MAX_FILE, Policy, Verified, VerifyOptions, View, roughly, verify};
 
 use crate::{
     failure::{Failure, Party},
@@ -34,7 +34,8 @@ pub struct Args {
     /// With --inspect, the host that must have answered, without a port
     #[arg(long, value_name = "HOST")]
     server: Option<String>,
-    /// For auditors: check only the expectations that are given. The verdict is "genuine", never "valid"
+    /// Show a proof that is only genuine. With --server, check only the expectations that are given. The verdict is
+    /// "genuine", never "valid"
     #[arg(long)]
     inspect: bool,
     /// Require the proof to be bound to this text. Without it, a bound proof is refused
@@ -43,13 +44,17 @@ pub struct Args {
     /// Refuse a page older than this, such as 15m or 30d, or accept any [default: 24h, or the template's]
     #[arg(long, value_name = "DURATION|any")]
     max_age: Option<String>,
-    /// Accept a page whose Date or Age can't be read. Only for a bank that always spells them so
+    /// Accept a page whose Date can't be read. Only for a bank that always spells it so
     #[arg(long)]
     allow_unreadable_date: bool,
-    /// Accept a bound, a list, an absence or a link under a template of version 1, or a bound with --url. A true page
-    /// can then mislead, so use it only for stored proofs
+    /// Accept a template of version 1, or with --url a part of a page or a bound. A true page can then mislead, so use
+    /// it only for stored proofs
     #[arg(long)]
     allow_v1_template: bool,
+    /// Accept a sum, a whole list, an absence, an index or JSON in a script, which a template of version 2 can't check.
+    /// The verdict then has a caution
+    #[arg(long)]
+    allow_v2_template: bool,
     /// The request's method [default: GET]
     #[arg(long)]
     method: Option<String>,
@@ -128,6 +133,7 @@ impl Args {
             max_age_seconds: None,
             allow_unreadable_date: self.allow_unreadable_date,
             allow_v1_template: self.allow_v1_template,
+            allow_v2_template: self.allow_v2_template,
             get: self.get.clone(),
             at_least: self.at_least.clone(),
             amount: self.amount.clone(),
@@ -150,6 +156,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
 fn check(args: &Args, output: &Output) -> Result<(), Failure> {
     let refused = |error: Error| {
         let failure = Failure::new(error.kind(), Party::Borrower, &error);
+        let failure = if error.kind == Kind::Policy { failure.with("genuine", true) } else { failure };
         error.reason.into_iter().fold(failure, |failure, reason| failure.with("reason", reason))
     };
     if let Some(path) = &args.body_out {

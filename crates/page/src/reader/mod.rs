@@ -67,6 +67,8 @@ pub struct Reader<'r, 'a> {
     is_strict: bool,
     /// The body's JSON, once its type and its guard have been checked.
     json: Option<Text>,
+    /// Where it ends, if it was walked to there.
+    json_end: Option<usize>,
     /// Where each search of it ended.
     stops: Vec<Stop>,
     ends: Ends,
@@ -114,6 +116,7 @@ impl<'r, 'a> Reader<'r, 'a> {
             edition,
             is_strict: false,
             json: None,
+            json_end: None,
             stops: Vec::new(),
             ends: Ends::new(),
             ends_seen: Ends::new(),
@@ -186,7 +189,7 @@ impl<'r, 'a> Reader<'r, 'a> {
     pub fn get(&mut self, selector: &Selector) -> Result<Value> {
         let found = self.select(selector, Quantity::One)?.remove(0);
         // A fragment of known length may well leave out its last end tags.
-        let is_exact = self.page.has_length && !self.page.has_surplus;
+        let is_exact = self.page.has_exact_length();
         if let (Place::Element(element, _), Some(page)) = (&found.place, &self.document)
             && page.stops_in(*element)
             && (page.has_start_tag() || !is_exact)
@@ -287,6 +290,7 @@ impl<'r, 'a> Reader<'r, 'a> {
 
     /// Objects if more JSON follows `end`, at which the first text of `body` ends.
     fn check_one_text(&mut self, body: Text, end: Option<usize>) -> Result<()> {
+        self.json_end = end;
         let json = &mut Json::body(self.tape, body, self.edition);
         if end.map_or(Ok(false), |end| json::has_second_text(json, end))? {
             self.object(
@@ -295,6 +299,11 @@ impl<'r, 'a> Reader<'r, 'a> {
             )?;
         }
         Ok(())
+    }
+
+    /// After [`Reader::finish`], where the body's JSON ends, unless only white space is known to follow it.
+    pub fn json_end(&self) -> Option<usize> {
+        self.json_end
     }
 
     /// The body's JSON.

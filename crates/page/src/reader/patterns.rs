@@ -32,7 +32,7 @@ fn in_html(matches: &[Match]) -> Vec<Matched> {
 
 impl Reader<'_, '_> {
     /// Objects unless a match has the surroundings that are recorded for it, if any are.
-    pub(super) fn check_surroundings(&mut self, found: &Match) -> Result<()> {
+    pub fn check_surroundings(&mut self, found: &Match) -> Result<()> {
         let Some(place) = found.in_html().filter(|_| !found.surroundings.is_empty()) else { return Ok(()) };
         let (page, tape) = self.document()?;
         if let Some(digits) = page.has_surroundings(tape, place, (&found.surroundings, &found.rows))? {

@@ -262,13 +262,13 @@ fn check_age(template: &Template, request: &Request, (layout, response): Page) -
     let (headers, trailers) = (reports(&layout.head.headers)?, reports(&layout.trailers)?);
     let tells_of_cache =
         layout.may_be_cached(tape)? || warns_of_cache((&headers, &trailers), Edition::LATEST);
-    let stamps = Stamps::read(&headers, tells_of_cache)?;
+    let stamps = Stamps::read(&headers, tells_of_cache, None)?;
     match template.max_age() {
         MaxAge::Limit(limit) => stamps.check_cached(limit)?,
         MaxAge::Any if template.requests().len() == 1 => return Ok(()),
         MaxAge::Any => {}
     }
-    if request.allows_unreadable_date() { Ok(()) } else { stamps.check_readable() }
+    stamps.check_readable(request.allows_unreadable_date())
 }
 
 /// The text of a field that is a header, a range or the whole body.

@@ -1,7 +1,10 @@
 //! What a lender requires of a proof, beyond its being genuine.
 
+mod caching;
+mod doubts;
 mod options;
 mod page;
+mod placeholders;
 mod server;
 mod template;
 mod time;
@@ -24,6 +27,8 @@ use crate::{
     error::{Error, Kind, Result},
 };
 
+const UNREADABLE_DATE: &str = "The page's Date can't be read, so only the notary's clock says how old it is.";
+
 /// What a lender requires of a proof. Each constructor sets the defaults of its form.
 #[derive(Clone)]
 pub struct Policy {
@@ -37,12 +42,18 @@ pub struct Policy {
     pub bind: Option<String>,
     /// How long ago each page may have been made, by its session's time and by its own `Age` and `Date`.
     pub max_age: MaxAge,
-    /// Whether an `Age` or a `Date` that can't be read counts as missing. It is otherwise refused.
+    /// Whether a `Date` that can't be read counts as missing. It is otherwise refused.
     pub allow_unreadable_date: bool,
-    /// Whether to accept a bound, a list, an absence or a link for which nothing says what the page must look like:
-    /// under a template of version 1, or a bound with no template. A true page can then mislead, as a debt does that
-    /// is marked beside its amount. It is for proofs that were stored before version 2.
+    /// Whether to accept a proof that nothing but the borrower's choice describes: one of a template of version 1, or
+    /// a part of a page with no template. A true page can then mislead, as a debt does that is marked beside its
+    /// amount. It is for stored proofs.
     pub allow_v1_template: bool,
+    /// Whether to accept what a template of version 2 can't check: a sum, a whole list, an absence, an index, JSON in a
+    /// script, or text after a page's JSON. A true page can then mislead, as one does that lists an account twice.
+    pub allow_v2_template: bool,
+    /// Whether it is enough that the proof is genuine and of the expected pages. It is then never valid, and its cautions
+    /// say what else would have refused it.
+    pub inspect: bool,
     /// What each server's own certificate must be.
     pub certificate: Pins,
     /// What each handshake must be.
@@ -81,6 +92,8 @@ impl Policy {
             max_age,
             allow_unreadable_date: false,
             allow_v1_template: false,
+            allow_v2_template: false,
+            inspect: false,
             certificate: Pins::default(),
             handshake: HandshakeRules::default(),
             get: Vec::new(),
@@ -108,12 +121,18 @@ impl Policy {
         Ok(Self { handshake, ..Self::new(trust, form, MaxAge::Any) })
     }
 
+    /// Whether the verdict on a proof that meets it is `valid`.
+    pub(crate) fn gives_valid(&self) -> bool {
+        !self.inspect && !self.is_inspection()
+    }
+
     pub(crate) fn is_inspection(&self) -> bool {
         matches!(self.form, Form::Inspect { .. })
     }
 
-    /// Judges a genuine proof.
-    pub(crate) fn check(&self, proof: &Verified, now_ms: u64) -> Result<()> {
+    /// Judges a genuine proof. Gives a caution for each fault that the policy excuses.
+    pub(crate) fn check(&self, proof: &Verified, now_ms: u64) -> Result<Vec<String>> {
+        let mut cautions = Vec::new();
         match &self.form {
             Form::Template(expected) => template::check(expected, proof, self.handshake)?,
             Form::Url(page) => {
@@ -144,8 +163,10 @@ impl Policy {
             matches!(self.max_age, MaxAge::Limit(_)) || (requests.len() > 1 && !self.is_inspection());
         for view in proof.views() {
             let is_allowed = requests.get(view.fetch.request).is_some_and(|it| it.allows_unreadable_date());
-            if has_time_limit && !is_allowed && !self.allow_unreadable_date {
-                Stamps::of(view)?.check_readable()?;
+            if has_time_limit {
+                let stamps = Stamps::of(view)?;
+                stamps.check_readable(is_allowed || self.allow_unreadable_date)?;
+                cautions.extend(stamps.has_unreadable_date.then(|| UNREADABLE_DATE.to_owned()));
             }
             match self.max_age {
                 MaxAge::Limit(limit) => time::check_age(view, limit, now_ms)?,
@@ -156,33 +177,25 @@ impl Policy {
         let field = |error| unmet("field", error);
         self.get.iter().try_for_each(|selector| proof.get(selector).map(drop)).map_err(field)?;
         self.at_least.iter().try_for_each(|threshold| proof.at_least(threshold)).map_err(field)?;
-        if self.allow_v1_template { Ok(()) } else { self.check_nothing_is_open(proof) }
-    }
-
-    /// Fails if the verdict would claim more than the page's own words, with nothing to say what those must be.
-    fn check_nothing_is_open(&self, proof: &Verified) -> Result<()> {
-        const TO_ACCEPT: &str = "To accept a stored proof all the same, add --allow-v1-template";
-        match &self.form {
-            Form::Template(_) => {
-                let open =
-                    Vec::from_iter(proof.findings.iter().flat_map(|findings| findings.open_questions()));
+        for doubt in self.doubts(proof)? {
+            let remedy = match self.excuse(&doubt) {
+                _ if self.inspect => None,
+                Some((_, true)) => None,
+                Some((flag, false)) => Some(format!(", and {flag} accepts it at your own risk")),
+                None => Some(String::new()),
+            };
+            if let Some(remedy) = remedy {
                 let problem = format_args!(
-                    "the template is of version 1, which doesn't say what the page must look like: {}. \
-                     `template try FILE -o NEW` drafts version 2 from your own page; ask for a proof of that. \
-                     {TO_ACCEPT}",
-                    open.join("; ")
+                    "the proof is genuine, but not valid: {}. --inspect shows it all the same{remedy}",
+                    doubt.problem
                 );
-                expect("v1_template", open.is_empty(), problem)
+                return Err(unmet(doubt.reason, problem));
             }
-            Form::Url(_) => {
-                let problem = format_args!(
-                    "a bound needs a template, since nothing else says which currency and which sign the page must \
-                     have. Draft one with `template new URL --at-least ...`, and ask for a proof of that. {TO_ACCEPT}"
-                );
-                expect("bound", self.at_least.is_empty() && !proof.has_bounds(), problem)
-            }
-            Form::Inspect { .. } => Ok(()),
+            // The proof's own contents give a caution for these.
+            let is_told = doubt.reason == "bound" || proof.findings.iter().any(|it| it.caution().is_some());
+            cautions.extend((!is_told).then(|| doubt.caution()));
         }
+        Ok(cautions)
     }
 
     fn check_binding(&self, bound: Option<&str>) -> Result<()> {

@@ -43,7 +43,8 @@ pub struct VerifyOptions {
     /// With `inspect`, the host that must have answered.
     #[serde(deserialize_with = "not_null")]
     pub server: Option<String>,
-    /// Whether to check only the expectations that are given.
+    /// Whether a genuine proof will do, so that the verdict is never `valid`. With `server`, only the expectations
+    /// that are given are checked.
     pub inspect: bool,
     /// The request's method.
     #[serde(deserialize_with = "not_null")]
@@ -67,11 +68,14 @@ pub struct VerifyOptions {
     /// The same, as a number.
     #[serde(deserialize_with = "not_null")]
     pub max_age_seconds: Option<f64>,
-    /// Whether to accept a page whose `Age` or `Date` can't be read.
+    /// Whether to accept a page whose `Date` can't be read.
     pub allow_unreadable_date: bool,
-    /// Whether to accept a bound, a list, an absence or a link under a template of version 1, or a bound with `url`.
-    /// Nothing then says what the page must look like, so it is only for stored proofs.
+    /// Whether to accept a template of version 1, or with `url` a part of a page or a bound. Nothing then says what the
+    /// page must look like, so it is only for stored proofs.
     pub allow_v1_template: bool,
+    /// Whether to accept a sum, a whole list, an absence, an index or JSON in a script under a template of version 2,
+    /// which can't check them. The verdict then has a caution.
+    pub allow_v2_template: bool,
     /// Selectors that the proof must establish.
     pub get: Vec<String>,
     /// Each is `SELECTOR=AMOUNT`.
@@ -121,7 +125,7 @@ impl Policy {
         let trust: Vec<_> = fleets.collect::<std::result::Result<_, _>>().map_err(usage)?;
         let first = trust.first().cloned().ok_or_else(|| usage("give the fleet's trust.json"))?;
         let mut policy = match (&options.template, &options.url, &options.server, options.inspect) {
-            (Some(text), None, None, false) => {
+            (Some(text), None, None, _) => {
                 let template = Template::parse(text)
                     .map_err(|mistakes| usage(mistakes).about("the template is invalid"))?;
                 if !options.template_keys.is_empty() {
@@ -135,7 +139,7 @@ impl Policy {
             (None, ..) if !options.template_keys.is_empty() => {
                 return Err(usage("a template's keys can be checked only with a template"));
             }
-            (None, Some(url), None, false) => Self::url(first, url)?,
+            (None, Some(url), None, _) => Self::url(first, url)?,
             (None, None, Some(server), true) => Self::inspect(first, server.trim())?,
             _ => return Err(usage(FORMS)),
         };
@@ -154,6 +158,8 @@ impl Policy {
         options.bind.as_deref().map_or(Ok(()), crate::check_reference)?;
         policy.allow_unreadable_date = options.allow_unreadable_date;
         policy.allow_v1_template = options.allow_v1_template;
+        policy.allow_v2_template = options.allow_v2_template;
+        policy.inspect = options.inspect;
         policy.bind = options.bind.clone();
         policy.max_age = options.max_age()?.unwrap_or(policy.max_age);
         options.certificate_names.iter().try_for_each(|name| policy.certificate.add_name(name))?;

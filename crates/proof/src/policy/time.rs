@@ -1,13 +1,13 @@
 //! The two limits on time: how old a page may be, and how far apart a template's pages may be.
 //!
 //! A notary's clock says when a page was fetched. A cache may have held it for much longer, which the page's
-//! own `Age` and `Date` tell.
+//! own `Age` and `Date` tell. Some caches change neither, so a page also counts as being as old as it lets a cache keep it.
 
 use std::time::{Duration, UNIX_EPOCH};
 
 use jiff::fmt::{rfc2822::DateTimeParser, strtime};
 
-use super::{expect, roughly, unmet};
+use super::{caching::permitted_ms, expect, roughly, unmet};
 use crate::{HeaderReport, Piece, View, error::Result};
 
 /// The longest time between two pages of one template. Money takes longer to change accounts.
@@ -18,6 +18,7 @@ const CLOCK_ERROR_MS: u64 = 5 * 60_000;
 const MAX_AHEAD_MS: u64 = 24 * 3_600_000;
 
 const BY_AGE: &str = "the page came from a cache, and by its Age header it is";
+const BY_PERMISSION: &str = "the response lets a cache keep it, so the page may be";
 
 /// What a response's headers say of when it was made.
 pub(crate) struct Stamps {
@@ -25,30 +26,34 @@ pub(crate) struct Stamps {
     cached_ms: u64,
     /// `Date`, in milliseconds since 1970 by the server's clock.
     date_ms: Option<u64>,
-    /// The name of a header whose value can't be read, and so may say that the page is old.
-    unreadable: Option<&'static str>,
-    /// Whether the response says in some other way than by `Age` that a cache may have held it.
-    tells_of_cache: bool,
+    /// How long it lets a cache keep it, unless the proof hides that.
+    permitted_ms: Result<u64>,
+    /// Whether it says that a cache held it, but not for how long.
+    lacks_age: bool,
+    /// Whether a `Date` can't be read, and so may say that the page is old.
+    pub has_unreadable_date: bool,
 }
 
 impl Stamps {
-    /// Fails if the proof hides either header. Of several values, the oldest counts.
+    /// Fails if the proof hides `Age` or `Date`. Of several values, the oldest counts.
     pub fn of(view: &View) -> Result<Self> {
-        Self::read(view.response_headers(), view.tells_of_cache())
+        Self::read(view.response_headers(), view.tells_of_cache(), Some(view.session().time_ms()))
     }
 
-    pub fn read(headers: &[HeaderReport], tells_of_cache: bool) -> Result<Self> {
+    /// `fetched_ms` stands in for a missing `Date`, if it is known.
+    pub fn read(headers: &[HeaderReport], tells_of_cache: bool, fetched_ms: Option<u64>) -> Result<Self> {
         let ages = Vec::from_iter(
             shown_values(headers, "Age")?.into_iter().filter(|it| !it.is_empty()).map(cached_ms),
         );
         let dates = Vec::from_iter(shown_values(headers, "Date")?.into_iter().map(date_ms));
         let cached_ms = ages.iter().flatten().copied().max().unwrap_or(0);
-        let lacks_age = ages.contains(&None) || (cached_ms < 1000 && tells_of_cache);
+        let date_ms = dates.iter().flatten().copied().min();
         Ok(Self {
             cached_ms,
-            date_ms: dates.iter().flatten().copied().min(),
-            unreadable: lacks_age.then_some("Age").or(dates.contains(&None).then_some("Date")),
-            tells_of_cache,
+            date_ms,
+            permitted_ms: permitted_ms(headers, date_ms.or(fetched_ms).unwrap_or(u64::MAX)),
+            lacks_age: ages.contains(&None) || (cached_ms < 1000 && tells_of_cache),
+            has_unreadable_date: dates.contains(&None),
         })
     }
 
@@ -57,31 +62,28 @@ impl Stamps {
         self.date_ms.map_or(0, |date_ms| time_ms.saturating_sub(date_ms + CLOCK_ERROR_MS))
     }
 
-    /// Fails if the page was older than `limit` when it left a cache.
+    /// Fails if the page may have been older than `limit` when it left a cache.
     pub fn check_cached(&self, limit: Duration) -> Result<()> {
-        let age = Duration::from_millis(self.cached_ms);
-        expect(
-            "age",
-            age <= limit,
-            format_args!("{BY_AGE} {} old, more than {}", roughly(age), roughly(limit)),
-        )
+        check_within(BY_AGE, self.cached_ms, limit)?;
+        check_within(BY_PERMISSION, self.permitted_ms.clone()?, limit)
     }
 
-    /// Fails if a limit on time would rest on a header that can't be read.
-    pub fn check_readable(&self) -> Result<()> {
-        let Some(name) = self.unreadable else { return Ok(()) };
-        let cause = if name == "Age" && self.tells_of_cache {
-            "a header says that a cache may have held the response, and its Age is missing, is zero or"
-        } else {
-            &format!("the response's {name}")
-        };
-        let problem = format_args!(
-            "{cause} can't be read, so the page may be an old one from a cache. If the bank always \
-         answers so and caches no page, the lender can accept that with \"allow_unreadable_date\": true in the \
-         template's request, or with --allow-unreadable-date"
-        );
-        Err(unmet("age", problem))
+    /// Fails if a limit on time would rest on a header that can't be read. Only a cache writes an `Age`, so nothing
+    /// excuses that one.
+    pub fn check_readable(&self, allows_unreadable_date: bool) -> Result<()> {
+        let problem = "a header says that a cache may have held the response, and its Age is missing, is zero or can't \
+                       be read, so the page may be an old one";
+        expect("age", !self.lacks_age, problem)?;
+        let problem = "the response's Date can't be read, so the page may be an old one from a cache. If the bank always \
+                       answers so and caches no page, the lender can accept that with \"allow_unreadable_date\": true in \
+                       the template's request, or with --allow-unreadable-date";
+        expect("age", allows_unreadable_date || !self.has_unreadable_date, problem)
     }
+}
+
+fn check_within(subject: &str, age_ms: u64, limit: Duration) -> Result<()> {
+    let age = Duration::from_millis(age_ms);
+    expect("age", age <= limit, format_args!("{subject} {} old, more than {}", roughly(age), roughly(limit)))
 }
 
 /// Reads the greatest of a list of seconds. Each may have quotes, parameters or an `s`.
@@ -102,7 +104,7 @@ fn cached_ms(list: &str) -> Option<u64> {
 }
 
 /// Reads the oldest of a list of dates, into which a proxy joins two headers.
-fn date_ms(list: &str) -> Option<u64> {
+pub(super) fn date_ms(list: &str) -> Option<u64> {
     let dates = list.split_inclusive("GMT,").map(|date| one_date_ms(date.trim_matches([',', ' '])));
     dates.collect::<Option<Vec<_>>>()?.into_iter().min()
 }
@@ -127,7 +129,7 @@ fn one_date_ms(text: &str) -> Option<u64> {
     Some(date.as_millisecond().try_into().unwrap_or(0))
 }
 
-fn shown_values<'a>(headers: &'a [HeaderReport], name: &str) -> Result<Vec<&'a str>> {
+pub(super) fn shown_values<'a>(headers: &'a [HeaderReport], name: &str) -> Result<Vec<&'a str>> {
     let headers = headers.iter().filter(|header| header.name.eq_ignore_ascii_case(name));
     let values = headers.map(|header| match &header.value[..] {
         [] => Ok(""),
@@ -153,10 +155,9 @@ pub(super) fn check_age(view: &View, limit: Duration, now_ms: u64) -> Result<()>
             stamps.dated_before(began_ms),
         ),
     ] {
-        let age = Duration::from_millis(age_ms.saturating_add(stale_ms));
-        let problem = format_args!("{subject} {} old, more than {}", roughly(age), roughly(limit));
-        expect("age", age <= limit, problem)?;
+        check_within(subject, age_ms.saturating_add(stale_ms), limit)?;
     }
+    check_within(BY_PERMISSION, age_ms.saturating_add(stamps.permitted_ms?), limit)?;
     let ahead_ms = began_ms.saturating_sub(now_ms);
     let problem =
         format_args!("the proof is dated {} ahead, so its age is unknown. Check your clock", spell(ahead_ms));
@@ -191,6 +192,10 @@ fn check_apart(earlier: &View, later: &View) -> Result<()> {
             committed_ms.saturating_add(stamps.cached_ms).saturating_sub(sent_ms),
         ),
         ("by their Date headers, the pages were made", by_dates_ms),
+        (
+            "a response lets a cache keep it, so the pages may have been made",
+            committed_ms.saturating_add(stamps.permitted_ms?).saturating_sub(sent_ms),
+        ),
     ] {
         let problem =
             format_args!("{subject} up to {} apart, and the limit is {}", spell(apart_ms), spell(WINDOW_MS));

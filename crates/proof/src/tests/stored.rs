@@ -14,7 +14,12 @@ pub fn stored_policy(folder: &str, name: &str, bind: &str) -> Policy {
     let text = |name: &str| String::from_utf8(sample(&format!("{folder}/{name}"))).unwrap();
     let template = Template::parse(&text(&format!("{name}.json"))).unwrap();
     let policy = Policy::template(Trust::from_json(&text("trust.json")).unwrap(), template, bind);
-    Policy { roots: Roots::from_pem(text("ca.pem").as_bytes()).unwrap(), allow_v1_template: true, ..policy }
+    Policy {
+        roots: Roots::from_pem(text("ca.pem").as_bytes()).unwrap(),
+        allow_v1_template: true,
+        allow_v2_template: true,
+        ..policy
+    }
 }
 
 #[test]

@@ -135,16 +135,17 @@ fn field(name: &str, json: &Json, at: String, mistakes: &mut Mistakes) -> Option
     let needs_body = any || all || matches!(field.test, Test::Within(_) | Test::EqualsHole(_));
     let problem = "bounds, holes, any and all need a selector of JSON or HTML";
     mistakes.unless(!needs_body || field.selector.is_in_body(), &object.at("select"), problem);
-    let is_text = field.selector.ends_in_html() && field.hole().is_none();
-    let problem = "only an element or an attribute that equals no hole has these";
+    let is_text = field.selector.ends_in_html();
+    let problem = "only an element or an attribute has these";
     mistakes.unless(is_text || object.get("surroundings").is_none(), &object.at("surroundings"), problem);
-    let problem = "only an element or an attribute that equals no hole, or a field with a list, has these";
+    let problem = "only an element or an attribute, or a field with a list, has these";
     mistakes.unless(
         is_text || field.needs_list() || object.get("rows").is_none(),
         &object.at("rows"),
         problem,
     );
-    let problem = "only a field of HTML with all, sum or optional, and without partial, or an amount in JSON inside HTML, has this";
+    let problem =
+        "only a field of HTML with all, sum or optional, and without partial, or JSON inside HTML, has this";
     mistakes.unless(field.needs_list() || object.get("list").is_none(), &object.at("list"), problem);
     let is_shown = matches!(field.test, Test::Show);
     mistakes.unless(

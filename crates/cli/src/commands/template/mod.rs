@@ -78,16 +78,11 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             if let Err(error) = template.check_shows_no_login() {
                 output.note(format_args!("warning: it can't be signed: {error}"));
             }
-            let path = file.display();
-            let advice = match &template.open_questions()[..] {
-                [] => String::new(),
-                open => format!(
-                    " But it is of version 1, so `verify` refuses its proofs: {}. To move to version 2, run \
-                     `template try {path} -o NEW.json` with your own login.",
-                    open.join("; ")
-                ),
-            };
-            describe(&template, &format!("{path} has no mistakes.{advice}"), output)
+            describe(
+                &template,
+                &format!("{} has no mistakes.{}", file.display(), advice(&template, &file)),
+                output,
+            )
         }
         Command::Sign { file, key, signed } => {
             let signed = signed.as_ref().unwrap_or(&file);
@@ -99,7 +94,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
                 .map_err(|error| Failure::local("template", format!("{}: {error}", file.display())))?;
             let template = template.signed(&key);
             files::write(signed, template.to_json().as_bytes())?;
-            describe(&template, &format!("Wrote {}.", signed.display()), output)
+            describe(&template, &format!("Wrote {}.{}", signed.display(), advice(&template, signed)), output)
         }
         Command::Fill { file, values, filled } => {
             files::check_outputs([&file], [&filled])?;
@@ -127,7 +122,29 @@ pub fn read(path: &Path) -> Result<Template, Failure> {
 /// Reads a template for its author, who must also keep to the rules that are newer than some templates.
 fn read_checked(path: &Path) -> Result<Template, Failure> {
     let template = parse_checked(path, &files::read_text(path, files::SMALL)?)?;
-    template.check_patterns().map_err(|mistakes| mistaken(path, &mistakes)).map(|()| template)
+    let faults = template.check_patterns().and_then(|()| template.check_faults()).err();
+    let mistakes = Vec::from_iter(faults.into_iter().chain(template.check_pins().err()).flat_map(|it| it.0));
+    if mistakes.is_empty() { Ok(template) } else { Err(mistaken(path, &Mistakes(mistakes))) }
+}
+
+/// Why `verify` may refuse proofs of a template that has no mistakes.
+fn advice(template: &Template, path: &Path) -> String {
+    let withdrawn = template.withdrawn();
+    if !template.is_strict() {
+        let open = String::from_iter(template.open_questions().iter().map(|it| format!("; {it}")));
+        format!(
+            " But it is of version 1, so `verify` refuses its proofs unless they show whole pages{open}. To move to \
+             version 2, run `template try {} -o NEW.json` with your own login.",
+            path.display()
+        )
+    } else if !withdrawn.is_empty() {
+        format!(
+            " But its proofs may be only genuine, and valid only with --allow-v2-template: {}.",
+            withdrawn.join("; ")
+        )
+    } else {
+        String::new()
+    }
 }
 
 fn parse_checked(path: &Path, text: &str) -> Result<Template, Failure> {
@@ -168,6 +185,7 @@ fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), 
         "holes": given,
         "chosen": template.chosen(),
         "fields": fields,
+        "only_genuine": template.withdrawn(),
         "key": signer.map(|key| key.to_string()),
     });
     output.result(&report, lines.iter().map(|line| escape(line)).collect::<Vec<_>>().join("\n"))

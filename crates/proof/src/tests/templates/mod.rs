@@ -89,10 +89,15 @@ impl Loan {
         self.fetch_with(exchange, |recording| *recording = Recording { binding, ..closed })
     }
 
-    /// A lender's, who accepts version 1 too.
+    /// A lender's, who accepts version 1 too, and for version 2 asks only what its readers refuse.
     fn policy(&self) -> Policy {
         let policy = Policy::template(self.world.trust.clone(), self.template.clone(), LOAN);
-        Policy { roots: self.world.roots.clone(), allow_v1_template: true, ..policy }
+        Policy {
+            roots: self.world.roots.clone(),
+            allow_v1_template: true,
+            inspect: self.template.is_strict(),
+            ..policy
+        }
     }
 
     /// The proof that hides what the exchanges mark. It uses up the sessions.

@@ -1,0 +1,48 @@
+//! How long a response lets a shared cache keep it (RFC 9111, section 4.2). A cache may do so and leave no trace.
+
+use super::time::{date_ms, shown_values};
+use crate::{HeaderReport, error::Result, headers::is_order_to_cdn};
+
+/// The greatest age at which a cache may serve the response, which is dated `now_ms`. It fails if the proof hides a
+/// header that says so.
+pub(super) fn permitted_ms(headers: &[HeaderReport], now_ms: u64) -> Result<u64> {
+    let expires = shown_values(headers, "Expires")?.into_iter().filter_map(date_ms).max();
+    let until_expiry_ms = expires.map(|expires_ms| expires_ms.saturating_sub(now_ms));
+    let mut longest_ms = lifetime_ms(&shown_values(headers, "Cache-Control")?.join(","), until_expiry_ms);
+    // An order to a CDN overrides Cache-Control there.
+    for header in headers.iter().filter(|header| is_order_to_cdn(&header.name)) {
+        let order = shown_values(std::slice::from_ref(header), &header.name)?.concat();
+        longest_ms = longest_ms.max(lifetime_ms(&order, None));
+    }
+    Ok(longest_ms)
+}
+
+/// Of directives that contradict each other, the one that allows most counts.
+fn lifetime_ms(order: &str, until_expiry_ms: Option<u64>) -> u64 {
+    let order = order.to_ascii_lowercase();
+    // A word in quotes, as in private="set-cookie, no-store", is a header's name and no directive.
+    let unquoted = order.split('"').step_by(2).collect::<String>();
+    let has = |names: &[&str]| unquoted.split(',').any(|directive| names.contains(&directive.trim()));
+    let ms = |names: &[&str]| {
+        let pairs = order.split([',', ';']).filter_map(|directive| directive.split_once('='));
+        pairs.filter(|(name, _)| names.contains(&name.trim())).map(|(_, value)| duration_ms(value)).max()
+    };
+    let shared_ms = ms(&["s-maxage"]);
+    if has(&["no-store", "no-cache", "private"]) {
+        return shared_ms.unwrap_or(0);
+    }
+    let fresh_ms = shared_ms.or(ms(&["max-age", "cache-maxage"])).or(until_expiry_ms).unwrap_or(0);
+    let stale_ms = ms(&["stale-while-revalidate", "stale-if-error"]);
+    fresh_ms.saturating_add(stale_ms.filter(|_| !has(&["must-revalidate", "proxy-revalidate"])).unwrap_or(0))
+}
+
+/// Reads seconds, or as some CDNs have it a time with its unit, such as `7d`, or a sum, such as `60+3600`.
+fn duration_ms(value: &str) -> u64 {
+    let part_ms = |part: &str| match part.parse::<f64>() {
+        Ok(seconds) => (1000.0 * seconds) as u64,
+        Err(_) => {
+            part.parse::<humantime::Duration>().map_or(0, |it| it.as_millis().try_into().unwrap_or(u64::MAX))
+        }
+    };
+    value.trim().trim_matches('"').split('+').map(part_ms).fold(0, u64::saturating_add)
+}

@@ -1,0 +1,173 @@
+//! What keeps a genuine proof of the expected pages from being valid.
+//!
+//! These checks only look at what the readers have established, so none changes a relation or stops a stored proof
+//! from opening.
+
+use blindnotary_page::tape::Tape;
+use blindnotary_template::{Pins, Request, Template};
+
+use super::{Form, Policy, placeholders};
+use crate::{Piece, Verified, View, error::Result, findings::Findings, selector::Part};
+
+/// The hidden bytes that may follow a page's JSON: room for a line break.
+const MAX_TAIL: usize = 2;
+
+/// One reason why a genuine proof isn't valid.
+pub(crate) struct Doubt {
+    /// Names it for programs.
+    pub reason: &'static str,
+    pub problem: String,
+}
+
+impl Doubt {
+    fn new(reason: &'static str, problem: impl Into<String>) -> Self {
+        Self { reason, problem: problem.into() }
+    }
+
+    /// The sentence for a report of a proof that was accepted all the same.
+    pub fn caution(&self) -> String {
+        format!("Don't lend on this proof alone: {}.", crate::escape(&self.problem))
+    }
+}
+
+impl Policy {
+    /// Every doubt about a proof that meets this policy otherwise.
+    pub(super) fn doubts(&self, proof: &Verified) -> Result<Vec<Doubt>> {
+        match (&self.form, &proof.findings) {
+            (Form::Template(template), Some(findings)) if template.is_strict() => {
+                of_version_2(template, findings, proof.views(), &self.certificate)
+            }
+            (Form::Template(_), Some(findings)) => of_version_1(findings, proof.views(), &self.certificate),
+            (Form::Url(_), _) if !self.at_least.is_empty() || proof.has_bounds() => {
+                let problem = "a bound needs a template, since nothing else says which currency and which sign the page \
+                               must have";
+                Ok(vec![Doubt::new("bound", problem)])
+            }
+            (Form::Url(_), _) => {
+                of_whole_page(proof, self.certificate.check_key_pin(&proof.server(), names(proof)?))
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    /// The flag that accepts a proof in spite of `doubt`, if there is one, and whether it is set.
+    pub(super) fn excuse(&self, doubt: &Doubt) -> Option<(&'static str, bool)> {
+        match &self.form {
+            Form::Template(template) if template.is_strict() => {
+                (doubt.reason == "v2_template").then_some(("--allow-v2-template", self.allow_v2_template))
+            }
+            _ => Some(("--allow-v1-template", self.allow_v1_template)),
+        }
+    }
+}
+
+fn names(view: &View) -> Result<&[String]> {
+    Ok(&view.checked_peer()?.names)
+}
+
+/// The lender's own pin of a key does as well as the template's.
+fn check_key_pin(request: &Request, view: &View, lenders: &Pins) -> Result<std::result::Result<(), String>> {
+    let names = names(view)?;
+    Ok(request.check_key_pin(names).or_else(|_| lenders.check_key_pin(request.host(), names)))
+}
+
+/// Where nothing says what a page must look like, the lender must see all of it.
+fn of_whole_page(view: &View, key_pin: std::result::Result<(), String>) -> Result<Vec<Doubt>> {
+    let mut doubts = Vec::new();
+    let mut languages =
+        view.response_headers().iter().filter(|it| it.name.eq_ignore_ascii_case("content-language"));
+    let hides_language = languages.any(|it| it.value.iter().any(|piece| matches!(piece, Piece::Hidden(_))));
+    if view.body().is_none() || view.has_content_range() || hides_language {
+        let problem = "it shows only a part of the page, and the rest may hold a sign, a currency or an error. Ask for \
+                       the whole body, or for a proof of a template of version 2";
+        doubts.push(Doubt::new("part", problem));
+    } else if !shows_end(view) {
+        let problem = "nothing shows that the body is whole: it is no complete JSON, no HTML that ends with </html>, and \
+                       no other file with a Content-Length";
+        doubts.push(Doubt::new("end", problem));
+    }
+    doubts.extend(key_pin.err().map(|problem| Doubt::new("certificate", problem)));
+    Ok(doubts)
+}
+
+/// Whether the body is disclosed, and its own text or its length shows that it is whole.
+fn shows_end(view: &View) -> bool {
+    let page = &view.body.page;
+    view.body().is_some_and(|body| {
+        (body.is_empty() && page.has_exact_length()) || page.check_end(&mut Tape::open(body), false).is_ok()
+    })
+}
+
+fn of_version_1(findings: &Findings, views: &[View], lenders: &Pins) -> Result<Vec<Doubt>> {
+    let mut open = findings.open_questions();
+    for view in views.iter().filter(|_| findings.open_questions().is_empty()) {
+        let request = &findings.template.requests()[view.fetch.request];
+        open.extend(
+            of_whole_page(view, check_key_pin(request, view, lenders)?)?.into_iter().map(|it| it.problem),
+        );
+        open.extend(request.check_type(&content_type(view)).err());
+    }
+    open.dedup();
+    let problem = format!(
+        "the template is of version 1, which doesn't say what the page must look like: {}. `template try FILE -o NEW` \
+         drafts version 2 from your own page",
+        open.join("; ")
+    );
+    Ok(Vec::from_iter((!open.is_empty()).then(|| Doubt::new("v1_template", problem))))
+}
+
+fn of_version_2(
+    template: &Template,
+    findings: &Findings,
+    views: &[View],
+    lenders: &Pins,
+) -> Result<Vec<Doubt>> {
+    let faults = template.check_faults().err();
+    let mut doubts =
+        Vec::from_iter(faults.map(|it| Doubt::new("template", format!("the template is unsafe: {it}"))));
+    let mut withdrawn =
+        Vec::from_iter(template.fields().filter_map(|it| it.withdrawn(findings.texts(&it.name))));
+    for view in views {
+        let request = &template.requests()[view.fetch.request];
+        let has_language = !view.header_starts("content-language").is_empty();
+        let checks = [
+            ("certificate", check_key_pin(request, view, lenders)?),
+            ("content_type", request.check_head(&content_type(view), has_language)),
+            ("end", check_end(request, view)),
+            ("form", placeholders::check(request, findings)),
+        ];
+        doubts
+            .extend(checks.into_iter().filter_map(|(reason, check)| Some(Doubt::new(reason, check.err()?))));
+        if has_tail(view) {
+            withdrawn.push("more than a line break follows the page's JSON, and may be an error".to_owned());
+        }
+    }
+    withdrawn.dedup();
+    let problem = format!("a template of version 2 can't check this: {}", withdrawn.join("; "));
+    doubts.extend((!withdrawn.is_empty()).then(|| Doubt::new("v2_template", problem)));
+    Ok(doubts)
+}
+
+fn content_type(view: &View) -> String {
+    view.header_starts("content-type").pop().unwrap_or_default()
+}
+
+/// A server closes in the same way when it gives up. Readers follow JSON to its end, and HTML unless it is a fragment.
+fn check_end(request: &Request, view: &View) -> std::result::Result<(), String> {
+    let selectors = || request.fields().iter().map(|field| &field.selector);
+    let is_read_to_end = selectors().any(|it| it.is_in_body() && !(it.is_html() && request.is_fragment()));
+    let rests_on_body = selectors().any(|it| !matches!(it.part, Part::Header(_)));
+    if !view.body.page.may_be_cut() || !rests_on_body || is_read_to_end || shows_end(view) {
+        return Ok(());
+    }
+    Err("only the close of the connection ends the body, so it may have been cut short".to_owned())
+}
+
+/// Whether anything follows the body's JSON but white space and a few hidden bytes.
+fn has_tail(view: &View) -> bool {
+    let (text, Some(end)) = (&view.body.text, view.body.walk.json_end) else { return false };
+    let hidden: usize = text.hidden.iter().map(|run| run.end.saturating_sub(run.start.max(end))).sum();
+    let is_hidden = |at: &usize| text.hidden.iter().rev().take(MAX_TAIL).any(|run| run.contains(at));
+    hidden > MAX_TAIL
+        || (end..text.bytes.len()).filter(|at| !is_hidden(at)).any(|at| !text.bytes[at].is_ascii_whitespace())
+}
