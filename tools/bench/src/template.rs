@@ -58,7 +58,7 @@ impl TemplateJob {
                 "refuses_others": index > 0,
                 "fields": {
                     format!("link{index}"): {"select": link, "equals": "{{customer}}"},
-                    format!("shown{index}"): {"select": shown},
+                    format!("shown{index}"): {"select": shown, "form": "name"},
                 },
                 "neighbours": Value::from_iter(beside.iter().map(|&place| (place, "any"))),
             })
@@ -95,7 +95,9 @@ impl TemplateJob {
     pub fn check(&self, stage: &Stage, login: &Login, proof: &[u8]) -> Result<()> {
         let policy = Policy::template(stage.trust.clone(), self.template.clone(), BIND);
         let now_ms = crate::report::now_ms() as u64;
-        let verified = verify(proof, &Policy { roots: stage.roots.clone(), ..policy }, now_ms)?;
+        // The later requests take an account by its index.
+        let policy = Policy { roots: stage.roots.clone(), allow_v2_template: true, ..policy };
+        let verified = verify(proof, &policy, now_ms)?;
         ensure!(verified.field("shown0")? == std::slice::from_ref(&login.name), "the name is wrong");
         ensure!(memchr::memmem::find(proof, login.token.as_bytes()).is_none(), "the proof holds the token");
         Ok(())

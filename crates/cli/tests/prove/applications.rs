@@ -38,7 +38,8 @@ fn a_lender_fills_in_the_bound_on_a_total() {
     fill("least=9001").refused(1, "from 100 to 9000");
     fill("least=4000").ok();
     prove().ok();
-    let report = stage.verify_template(&[]).ok();
+    stage.verify_template(&[]).refused(1, "genuine, but not valid");
+    let report = stage.verify_template(&["--allow-v2-template"]).ok();
     assert!(
         report["findings"].to_string().contains("checking is at least 4000 (the total of 1)"),
         "{report}"

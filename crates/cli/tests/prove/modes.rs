@@ -38,7 +38,7 @@ fn a_bank_with_both_versions_is_reached_over_tls13_where_the_lender_requires_it(
     }] });
     stage.write("template.json", &template.to_string());
     stage.prove_template(&["--var", &stage.token_flag()]).ok();
-    assert_eq!(stage.verify_template(&[]).ok()["tls"]["version"], "TLS 1.3");
+    assert_eq!(stage.verify_template(&["--inspect"]).ok()["tls"]["version"], "TLS 1.3");
     assert_eq!(stage.metric("admitted"), 3.0);
 
     stage.change_bank("");

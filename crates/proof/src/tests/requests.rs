@@ -199,7 +199,7 @@ fn options_that_would_skip_a_check_are_errors() {
     for (options, words) in [
         (VerifyOptions { url: None, ..options(&world) }, "three forms"),
         (VerifyOptions { url: None, server, ..options(&world) }, "three forms"),
-        (VerifyOptions { inspect: true, ..options(&world) }, "three forms"),
+        (VerifyOptions { inspect: true, url: None, ..options(&world) }, "three forms"),
         (VerifyOptions { trust: Vec::new(), ..options(&world) }, "trust.json"),
         (VerifyOptions { url: Some("http://harbor.test/".into()), ..options(&world) }, "https://"),
         (
@@ -254,7 +254,7 @@ fn a_bound_is_valid_only_under_a_template() {
             judge(&disclosure, &VerifyOptions { allow_v1_template: true, ..options.clone() }).unwrap();
         assert!(allowed.is_valid() && allowed.cautions().concat().contains("The bound has no template"));
     }
-    let shown = judge(&reveal(&["/name", "/balance"]), &options(&world)).unwrap();
+    let shown = judge(&reveal(&["body", "/balance"]), &options(&world)).unwrap();
     assert!(shown.is_valid() && shown.cautions().is_empty());
 }
 

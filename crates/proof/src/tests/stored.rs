@@ -13,11 +13,13 @@ pub fn sample(name: &str) -> Vec<u8> {
 pub fn stored_policy(folder: &str, name: &str, bind: &str) -> Policy {
     let text = |name: &str| String::from_utf8(sample(&format!("{folder}/{name}"))).unwrap();
     let template = Template::parse(&text(&format!("{name}.json"))).unwrap();
+    // The samples of version 2 declare no forms, so they are only genuine.
+    let is_strict = template.is_strict();
     let policy = Policy::template(Trust::from_json(&text("trust.json")).unwrap(), template, bind);
     Policy {
         roots: Roots::from_pem(text("ca.pem").as_bytes()).unwrap(),
         allow_v1_template: true,
-        allow_v2_template: true,
+        inspect: is_strict,
         ..policy
     }
 }
@@ -75,10 +77,14 @@ fn stored_proofs_of_neighbours_still_meet_their_templates() {
 /// A hidden link's form is a part of the relation, so any change to it needs a new format.
 #[test]
 fn stored_proofs_of_hidden_links_still_meet_their_templates() {
-    for name in ["link-1", "link-2"] {
-        let policy = stored_policy("v4-links", name, "loan 7");
-        assert!(verify(&sample(&format!("v4-links/{name}.proof")), &policy, 0).unwrap().is_valid());
-    }
+    let verdict = |name: &str, inspect| {
+        let policy = Policy { inspect, ..stored_policy("v4-links", name, "loan 7") };
+        verify(&sample(&format!("v4-links/{name}.proof")), &policy, 0)
+    };
+    assert!(verdict("link-1", false).unwrap().is_valid());
+    refused(verdict("link-2", false), Kind::Policy, "genuine, but not valid");
+    let [caution] = &verdict("link-2", true).unwrap().cautions()[..] else { panic!("other faults") };
+    assert!(caution.contains("fields.name: a placeholder"), "{caution}");
 }
 
 /// The notary learns this block's encryption. That of zero or of a counter block would let it forge or read.

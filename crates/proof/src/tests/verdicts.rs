@@ -143,9 +143,8 @@ fn a_shown_body_that_breaks_off_is_genuine_and_not_valid() {
     };
     for (content_type, body, expected) in [
         ("text/html", "<html><body><p>Ann</p></body></html>", [true; 3]),
-        ("text/html", "<p>Ann</p>", [true; 3]),
-        // A length shows that the server meant to leave out the end tags.
-        ("text/html", "<html><body><table><tr><td>100</td></tr>", [true, false, false]),
+        ("text/html", "<p>Ann</p>", [false; 3]),
+        ("text/html", "<html><body><table><tr><td>100</td></tr>", [false; 3]),
         ("application/json", r#"{"loans":[100]}"#, [true; 3]),
         ("application/json", r#"{"loans":[100,"#, [false; 3]),
     ] {

@@ -12,7 +12,7 @@ fn the_page_shows_the_code_that_is_tested() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_borrower_proves_and_a_lender_reads_a_balance() {
+async fn a_borrower_proves_a_balance() {
     let mut stage = Stage::new(1, &[]);
     stage.change_bank("--key p256 --host localhost");
     let read = |name| std::fs::read_to_string(stage.cluster.path(name)).unwrap();
@@ -20,6 +20,20 @@ async fn a_borrower_proves_and_a_lender_reads_a_balance() {
     let roots = stage.roots();
     let url = stage.bank.url("/api/accounts");
     let cookie = async { login.cookie.clone() };
-    let proof = borrower::prove_balance(&read("client.toml"), roots.clone(), &url, cookie).await.unwrap();
-    assert_eq!(lender::read_balance(&proof, &read("trust.json"), roots, &url).unwrap(), login.balance);
+    let proof = borrower::prove_balance(&read("client.toml"), roots, &url, cookie).await.unwrap();
+    std::fs::write(stage.cluster.path("page.proof"), proof).unwrap();
+    stage.assert_balance_proved();
+}
+
+#[test]
+fn a_lender_reads_the_holder() {
+    let stage = Stage::new(1, &[]);
+    let template = stage.write_template(serde_json::json!({})).to_json();
+    stage.prove_template(&["--var", &stage.token_flag()]).ok();
+    let proof = std::fs::read(stage.cluster.path("page.proof")).unwrap();
+    let trust = std::fs::read_to_string(stage.cluster.path("trust.json")).unwrap();
+    assert_eq!(
+        lender::read_holder(&proof, &trust, stage.roots(), &template, "loan 7").unwrap(),
+        stage.login.name
+    );
 }

@@ -6,7 +6,7 @@ use super::{links::*, *};
 use crate::MaxAge;
 
 /// Adds header lines to a response.
-fn with(headers: &str, (request, response): Exchange) -> Exchange {
+pub(super) fn with(headers: &str, (request, response): Exchange) -> Exchange {
     (request, response.replacen("\r\n", &format!("\r\n{headers}\r\n"), 1))
 }
 
@@ -67,7 +67,7 @@ fn a_misspelled_age_or_date_still_counts() {
 }
 
 #[test]
-fn an_unreadable_age_or_date_is_refused_unless_the_lender_knows_the_bank_for_it() {
+fn an_unreadable_age_is_refused_and_so_is_a_date_unless_the_lender_knows_the_bank_for_it() {
     let (mut loan, page) = one_page();
     let request = json!({"url": "https://harbor.test/", "allow_unreadable_date": true, "fields": {"a": {"select": "/a"}}});
     let mut known = Loan::new(json!({"version": 1, "requests": [request]}));
@@ -86,7 +86,13 @@ fn an_unreadable_age_or_date_is_refused_unless_the_lender_knows_the_bank_for_it(
     ] {
         let (proof, now_ms) = (loan.fetch(with(header, page.clone())).lying_proof(), loan.world.now_ms);
         refused(verify(&proof, &loan.policy(), now_ms), Kind::Policy, "can't be read");
-        assert!(verify(&proof, &Policy { allow_unreadable_date: true, ..loan.policy() }, now_ms).is_ok());
+        let allowed = verify(&proof, &Policy { allow_unreadable_date: true, ..loan.policy() }, now_ms);
+        if header.starts_with("Age") {
+            refused(allowed, Kind::Policy, "a cache may have held");
+            refused(known.fetch(with(header, page.clone())).lie(), Kind::Policy, "a cache may have held");
+            continue;
+        }
+        assert!(allowed.unwrap().cautions().concat().contains("Date can't be read"));
         let (proof, now_ms) = (known.fetch(with(header, page.clone())).lying_proof(), known.world.now_ms);
         assert!(verify(&proof, &known.policy(), now_ms).is_ok());
         refused(
@@ -119,7 +125,8 @@ fn a_cache_that_tells_of_itself_but_not_of_the_age_leaves_it_unknown() {
     ] {
         let (proof, now_ms) = (loan.fetch(stale).lying_proof(), loan.world.now_ms);
         refused(verify(&proof, &loan.policy(), now_ms), Kind::Policy, "can't be read");
-        assert!(verify(&proof, &Policy { allow_unreadable_date: true, ..loan.policy() }, now_ms).is_ok());
+        let allowing = Policy { allow_unreadable_date: true, ..loan.policy() };
+        refused(verify(&proof, &allowing, now_ms), Kind::Policy, "a cache may have held");
     }
     for fresh in [
         with("Warning: 299 - \"Deprecated, 1100 days left\"", page.clone()),
@@ -182,9 +189,8 @@ fn a_cache_that_reports_no_visit_to_the_server_leaves_the_age_unknown() {
         refused(loan.fetch(with(held, page.clone())).lie(), Kind::Disclosure, UNPROVED);
         let (proof, now_ms) =
             (loan.fetch(with(held, page.clone())).honest_proof(&Choices::default()), loan.world.now_ms);
-        assert!(
-            verify(&proof.unwrap(), &Policy { allow_unreadable_date: true, ..loan.policy() }, now_ms).is_ok()
-        );
+        let allowing = Policy { allow_unreadable_date: true, ..loan.policy() };
+        refused(verify(&proof.unwrap(), &allowing, now_ms), Kind::Policy, "a cache may have held");
     }
     refused(loan.fetch(with("Age: -2592000", page.clone())).lie(), Kind::Policy, "can't be read");
     for fresh in [
@@ -230,7 +236,7 @@ fn a_report_of_a_hit_stays_hidden_from_a_lender_who_accepts_it() {
         ["Cache-Status: edge; hit; key=secret", "Server-Timing: cdn-cache-hit, user;desc=secret;dur=1"]
     {
         let proof = loan.fetch(with(held, page.clone())).honest_proof(&Choices::default()).unwrap();
-        let policy = Policy { allow_unreadable_date: true, ..loan.policy() };
+        let policy = Policy { max_age: MaxAge::Any, ..loan.policy() };
         assert!(!verify(&proof, &policy, loan.world.now_ms).unwrap().to_string().contains("secret"));
     }
     let admitted = loan.fetch(with("X-Cache: M«ISS»", page)).lie();
@@ -249,8 +255,9 @@ fn a_trial_judges_the_age_as_a_verifier_would() {
     };
     for header in ["X-Cache: HIT", "Warning: 110 - \"Stale\"", "Date: soon"] {
         assert!(problems(header, false).contains("can't be read"), "{header}");
-        assert_eq!(problems(header, true), "");
+        assert_eq!(problems(header, true).is_empty(), header.starts_with("Date"), "{header}");
     }
+    assert!(problems("Cache-Control: max-age=604800", true).contains("lets a cache keep it"));
     assert!(problems("Age: 90000", true).contains("by its Age header"));
     assert_eq!(problems("X-Cache: HIT\r\nAge: 5\r\nDate: Sun, 05 Jan 2020 10:00:00 GMT", false), "");
 }

@@ -3,6 +3,7 @@
 mod caches;
 mod codes;
 mod cuts;
+mod doubts;
 mod effort;
 mod fields;
 mod formats;

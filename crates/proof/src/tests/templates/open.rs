@@ -10,14 +10,14 @@ fn loan(version: u8, field: &Value, neighbours: &Value) -> Loan {
     Loan::new(json!({"version": version, "requests": [request]}))
 }
 
-/// The verdict of a lender who changes no default, on the proof of a borrower who shows the whole page.
+/// The verdict of a lender who doesn't accept version 1, on the proof of a borrower who shows the whole page.
 fn by_default(loan: &mut Loan) -> Result<Verified> {
     let policy = Policy { allow_v1_template: false, ..loan.policy() };
     verify(&loan.lying_proof(), &policy, loan.world.now_ms)
 }
 
 #[test]
-fn only_version_2_gives_a_verdict_on_a_bound_a_list_or_an_absence() {
+fn only_version_2_refuses_a_page_that_misleads_about_a_bound_a_list_or_an_absence() {
     let debts = json!({"select": "$.loans[*].owed", "sum": true, "at_most": "100"});
     let each = json!({"select": "$.loans[*].owed", "all": true});
     let funds = json!({"select": "/funds", "at_least": "5000"});
@@ -53,7 +53,8 @@ fn only_version_2_gives_a_verdict_on_a_bound_a_list_or_an_absence() {
         let allowed = old.fetch(get("/", "", honest)).lie().unwrap();
         assert!(allowed.is_valid() && allowed.cautions().concat().contains("version 1"));
 
-        assert!(by_default(new.fetch(get("/", "", honest))).unwrap().cautions().is_empty(), "{honest}");
+        let cautions = by_default(new.fetch(get("/", "", honest))).unwrap().cautions();
+        assert_eq!(cautions.is_empty(), claim == "bound", "{honest}");
         let refusal = by_default(new.fetch(get("/", "", misleading))).err().unwrap();
         assert_eq!(refusal.reason, Some("neighbours"), "{misleading}");
     }
@@ -75,7 +76,7 @@ fn the_refusal_of_version_1_names_what_html_and_a_link_need() {
 }
 
 #[test]
-fn version_1_still_shows_and_compares_plain_values() {
+fn version_1_still_shows_and_compares_plain_values_of_a_whole_page() {
     let mut plain =
         of_fields(json!({"name": {"select": "/name"}, "kind": {"select": "/kind", "equals": "own"}}));
     let verified = by_default(plain.fetch(get("/", "", r#"{"name":"Ann","kind":"own","more":1}"#))).unwrap();

@@ -108,7 +108,9 @@ fn a_page_shows_its_end_unless_its_author_calls_it_a_fragment() {
 
 #[test]
 fn trying_a_template_proposes_the_patterns_that_it_lacks() {
-    let mut bare = debts();
+    let mut expected = debts();
+    expected["requests"][0]["fields"]["who"]["surroundings"] = json!("<h1 id='who'>{value}</h1>");
+    let mut bare = expected.clone();
     bare["requests"][0]["fields"]["debt"]
         .as_object_mut()
         .unwrap()
@@ -126,7 +128,7 @@ fn trying_a_template_proposes_the_patterns_that_it_lacks() {
     assert!(Template::parse(&read).unwrap_err().to_string().contains("{digits? 4711} is undecided"));
     assert!(!without_undecided(&read).contains("4711"));
     let decided = with_all_marks(&read);
-    assert_eq!(serde_json::from_str::<Value>(&decided).unwrap(), debts());
+    assert_eq!(serde_json::from_str::<Value>(&decided).unwrap(), expected);
     assert!(tried(&decided).patterns.is_empty() && tried(&decided).problems.is_empty());
 }
 

@@ -15,9 +15,12 @@ const ACCOUNTS: &str = "<!doctype html><html><head><meta charset=utf-8><title>Ac
 const SAVINGS: &str =
     "<tr id=r2><td>Savings 20<td><img src='/a1b2c3d4e5f60718293a4b5c6d7e8f90.png'><td class=sum>70.00";
 
+/// The patterns of the holder, whom these tests aren't about.
+const WHO: [&str; 2] = ["<h1 id='who'>{value}</h1>", "<p>{text}<b id='who'>{value}</b></p>"];
+
 /// The template that results from trying each of `pages`, with its patterns undecided.
 fn drafted(field: &Value, pages: &[&str]) -> String {
-    drafted_with(json!({"who": {"select": "#who"}, "a": field}), pages)
+    drafted_with(json!({"who": {"select": "#who", "surroundings": WHO}, "a": field}), pages)
 }
 
 fn drafted_with(fields: Value, pages: &[&str]) -> String {
