@@ -1,4 +1,4 @@
-//! The places that a selector leads to and tests, spelled as a template's `neighbours` spell them.
+//! The places that a selector tests, spelled as a template's `neighbours` spell them.
 
 use serde_json::Value;
 
@@ -22,11 +22,6 @@ pub struct Comparison {
 }
 
 impl Selector {
-    /// The place of its matches in JSON.
-    pub fn place(&self) -> String {
-        self.follow(|_, _| {})
-    }
-
     /// Each comparison of its filters.
     pub fn comparisons(&self) -> Vec<Comparison> {
         let mut comparisons = Vec::new();
@@ -59,8 +54,8 @@ impl Selector {
         self.is_html() && !self.ends_in_html() && self.query().is_some_and(|it| it.attribute.is_none())
     }
 
-    /// Gives `visit` each step with the place that it leads to, and returns the last of those.
-    fn follow(&self, mut visit: impl FnMut(&str, &Step)) -> String {
+    /// Gives `visit` each step with the place that it leads to.
+    fn follow(&self, mut visit: impl FnMut(&str, &Step)) {
         let mut place = if self.is_html() { self.html_part().to_owned() } else { String::new() };
         for (index, path) in self.query().into_iter().flat_map(|query| &query.paths).enumerate() {
             if index > 0 || self.is_html() {
@@ -71,7 +66,6 @@ impl Selector {
                 visit(&place, step);
             }
         }
-        place
     }
 }
 

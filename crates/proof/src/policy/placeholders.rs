@@ -1,29 +1,21 @@
 //! Telling a shown object from what a failed lookup leaves in its place.
 
-use blindnotary_page::neighbours::covers;
 use blindnotary_template::{ANY_MEMBERS, Request, TextForm};
 use serde_json::Value;
 
 use crate::findings::Findings;
 
-/// Fails unless each member that a field of `request` lists has a value, or else a decision of its own.
+/// Fails unless each member that a field of `request` lists has a value. An optional field may lack any of them.
 pub(super) fn check(request: &Request, findings: &Findings) -> Result<(), String> {
-    for field in request.fields().iter().filter(|field| field.selector.is_in_body()) {
-        let is_decided = |member: &str| {
-            let place = field.selector.place() + member;
-            request.neighbours().keys().any(|decided| covers(decided, &place))
-        };
-        let required =
-            Vec::from_iter(field.members.iter().filter(|it| *it != ANY_MEMBERS && !is_decided(it)));
+    for field in request.fields().iter().filter(|field| field.selector.is_in_body() && !field.optional) {
         for text in findings.texts(&field.name).unwrap_or_default() {
             let value = Value::from(text.as_str());
-            let lacks = |member: &&&String| !has_value(&value, &Vec::from_iter(member.split('/').skip(1)));
-            if let Some(member) = required.iter().find(lacks) {
+            let lacks = |member: &&String| !has_value(&value, &Vec::from_iter(member.split('/').skip(1)));
+            if let Some(member) = field.members.iter().filter(|it| *it != ANY_MEMBERS).find(lacks) {
                 return Err(format!(
                     "{} has no value at {member}, as after a failed lookup. If a customer's page may lack it, or have \
-                     null or false there, the template must decide on {}{member} under \"neighbours\"",
-                    field.name,
-                    field.selector.place()
+                     null or false there, the template must say \"optional\": true, or select each value by itself",
+                    field.name
                 ));
             }
         }

@@ -225,8 +225,7 @@ fn a_placeholder_is_no_holder() {
     }
     assert_eq!(verdicts(&mut named, &page(&json!("Ann Lee"))), VALID);
 
-    let field = json!({"select": "/holder", "members": ["/name", "/title"]});
-    let mut listed = holder(field.clone());
+    let mut listed = holder(json!({"select": "/holder", "members": ["/name", "/title"]}));
     for placeholder in [
         json!(null),
         json!({}),
@@ -240,9 +239,10 @@ fn a_placeholder_is_no_holder() {
         assert_eq!(judged(&listed, &proof), ["form"; 2], "{placeholder}");
     }
     assert_eq!(verdicts(&mut listed, &page(&json!({"name": "Ann Lee", "title": "Dr"}))), VALID);
-    let mut decided = strict(json!({"fields": {"holder": field}, "neighbours": {"/holder/title": "any"}}));
-    assert_eq!(verdicts(&mut decided, &page(&json!({"name": "Ann Lee", "title": null}))), VALID);
-    assert_eq!(verdicts(&mut decided, &page(&json!({"name": null, "title": "Dr"}))), ["form"; 2]);
+    let mut optional =
+        holder(json!({"select": "/customer/holder", "members": ["/name", "/title"], "optional": true}));
+    let untitled = json!({"customer": {"holder": {"name": "Ann Lee", "title": null}}});
+    assert_eq!(verdicts(&mut optional, &json_page(&untitled.to_string())), VALID);
 }
 
 #[test]

@@ -484,7 +484,7 @@ fn merging_two_pages_never_hides_how_they_differ() {
         let draft = drafted(&field, &[&of(funds, ""), &of(debt, "")]);
         assert!(draft.contains(sample), "{draft}");
         let draft = drafted(&field, &[&of("", funds), &of("", debt)]);
-        assert!(draft.matches("{value}").count() == 2 && !draft.contains("{markup"), "{draft}");
+        assert!(draft.matches("{value}").count() == 2 + WHO.len() && !draft.contains("{markup"), "{draft}");
     }
 }
 
