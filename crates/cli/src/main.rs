@@ -13,6 +13,7 @@ mod output;
 mod resolve;
 mod service;
 mod tether;
+mod usage;
 mod utc;
 
 use std::{
@@ -38,10 +39,7 @@ struct Cli {
 fn main() -> ExitCode {
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
-        Err(error) if error.use_stderr() && std::env::args_os().any(|arg| arg == "--json") => {
-            return Output::new(true).fail(&Failure::usage(summary(&error)));
-        }
-        Err(error) => error.exit(),
+        Err(error) => return usage::report(error),
     };
     match cli.command {
         commands::Command::Notary(_) => heap::share(),
@@ -63,13 +61,6 @@ fn main() -> ExitCode {
             output.fail(&failure)
         }
     }
-}
-
-/// The first paragraph of a usage error, on one line and without its `error:` label.
-fn summary(error: &clap::Error) -> String {
-    let text = error.to_string();
-    let lines = text.trim_start_matches("error: ").lines().take_while(|line| !line.is_empty());
-    lines.map(str::trim).collect::<Vec<_>>().join(" ")
 }
 
 /// Runs a command's future on a multi-threaded runtime.

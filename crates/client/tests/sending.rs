@@ -95,7 +95,7 @@ fn a_typed_token_goes_only_to_a_site_that_the_borrower_has_named() {
     let mut seen_elsewhere = typed();
     seen_elsewhere.saw(&Observed {
         method: "GET",
-        url: "https://www.bank.example/",
+        url: "https://api.bank.example/",
         headers: &[],
         body: b"",
     });
@@ -130,10 +130,9 @@ fn flags_without_a_url_reach_no_second_site_under_another_name() {
 }
 
 #[test]
-fn within_one_site_a_typed_value_and_the_link_move_and_a_seen_login_stays() {
+fn under_an_allowed_name_a_typed_value_moves_and_a_seen_login_stays() {
     let of = |second| template(json!([with_token("www.bank.co.uk/"), second]), json!({}));
     for (second, moves_login) in [
-        (json!({"url": "api.bank.co.uk/{{id}}"}), false),
         (with_token("www.bank.co.uk/{{id}}"), false),
         (with_token("api.bank.co.uk/"), true),
         (json!({"url": "www.bank.co.uk/?q={{token}}"}), true),
@@ -142,6 +141,92 @@ fn within_one_site_a_typed_value_and_the_link_move_and_a_seen_login_stays() {
         assert!(is_sent(&template, &typed(), &["bank.co.uk"]));
         assert_eq!(is_sent(&template, &observed(&template, "https://www.bank.co.uk/"), &[]), !moves_login);
     }
+}
+
+/// What an extension knows: the token in a GET of each `visited` URL, and the browser's cookies for each request.
+fn in_browser(template: &Template, visited: &[&str]) -> Values {
+    let mut values = observed(template, visited[0]);
+    let (cookies, saved) = ([("Cookie".to_owned(), "lang=en".to_owned())], template.requests().iter());
+    let saved = Vec::from_iter(saved.map(|request| format!("https://{}/", request.host())));
+    visited[1..].iter().for_each(|url| values.saw(&Observed { method: "GET", url, headers: &[], body: b"" }));
+    saved.iter().for_each(|url| values.saw(&Observed { method: "", url, headers: &cookies, body: b"" }));
+    values
+}
+
+#[test]
+fn a_name_covers_what_is_under_it_and_never_a_sibling() {
+    for (host, allowed, is_covered) in [
+        ("acme.payroll.test", "acme.payroll.test", true),
+        ("api.acme.payroll.test", "ACME.payroll.test", true),
+        ("acme.payroll.test", "payroll.test", true),
+        ("lender.payroll.test", "acme.payroll.test", false),
+        ("xacme.payroll.test", "acme.payroll.test", false),
+        ("payroll.test", "acme.payroll.test", false),
+        ("lender.co.uk", "co.uk", false),
+        ("lender.github.io", "github.io", false),
+    ] {
+        let template = template(json!([with_token(host)]), json!({}));
+        assert_eq!(is_sent(&template, &typed(), &[allowed]), is_covered, "{host} {allowed}");
+    }
+}
+
+#[test]
+fn a_request_that_was_pasted_or_seen_vouches_for_no_other_host() {
+    let own = "https://acme.payroll.test/";
+    for second in [with_token("lender.payroll.test/"), json!({"url": "lender.payroll.test/{{id}}"})] {
+        let template = template(json!([with_token(own), second]), json!({}));
+        let mut typed_beside = typed();
+        Request::new(own).unwrap().give_values(&template, &mut typed_beside).unwrap();
+        for values in
+            [typed_beside, pasted(&template, Request::new(own).unwrap()), in_browser(&template, &[own])]
+        {
+            assert!(
+                !is_sent(&template, &values, &[]) && !is_sent(&template, &values, &["acme.payroll.test"])
+            );
+            assert!(is_sent(&template, &values, &["lender.payroll.test"]));
+        }
+    }
+    // The link may go to another host of the site once the bank's own page has called that.
+    let template = template(json!([with_token(own), {"url": "api.payroll.test/{{id}}"}]), json!({}));
+    assert!(is_sent(&template, &in_browser(&template, &[own, "https://api.payroll.test/news"]), &[]));
+}
+
+/// What is sent for a template of one request, with the values of a pasted one. There is nothing if a value is missing.
+fn refilled(request: Value, url: &str, cookies: &str) -> Option<String> {
+    let template = template(json!([request]), json!({}));
+    let values = pasted(&template, Request::new(url).unwrap().header("Cookie", cookies).unwrap());
+    let sent = String::from_utf8(template.fill(0, &values).ok()?.to_vec()).unwrap();
+    assert!(is_sent_with_only(&template, &values, &[]), "{sent}");
+    Some(sent)
+}
+
+#[test]
+fn a_key_that_comes_twice_in_a_query_is_sent_as_it_was_pasted_or_not_at_all() {
+    for (own, pasted, is_sent) in [
+        ("a={{x}}&a={{y}}", "a=1&a=2", true),
+        ("a=1&b=0&a={{y}}", "a=1&b=0&a=2", true),
+        ("a={{x}}&b={{x}}", "a=1&b=1", true),
+        ("a={{x}}&a={{x}}", "a=1&a=2", false),
+        ("a={{x}}&b={{x}}", "a=1&b=2", false),
+        ("a={{x}}&a={{y}}", "a=1", false),
+        ("a={{x}}", "a=1&a=2", false),
+    ] {
+        let sent =
+            refilled(json!({"url": format!("bank.example/?{own}")}), &format!("bank.example/?{pasted}"), "");
+        let target = sent.as_ref().and_then(|sent| sent.split(' ').nth(1));
+        assert_eq!(target, is_sent.then_some(&*format!("/?{pasted}")), "{own}");
+    }
+}
+
+#[test]
+fn a_cookie_that_comes_twice_is_sent_with_both_values_in_their_order() {
+    let with = |own: &str| json!({"url": "bank.example/", "headers": {"Cookie": own}});
+    let optional = json!({"url": "bank.example/", "optional_cookies": ["c"]});
+    for request in [with("c={{x}}; c={{y}}"), with("c=2; c={{y}}"), optional] {
+        let sent = refilled(request, "bank.example/", "c=2; c=1").unwrap();
+        assert!(sent.contains("\r\nCookie: c=2; c=1\r\n"), "{sent}");
+    }
+    assert_eq!(refilled(with("c={{x}}; c={{y}}"), "bank.example/", "c=2"), None);
 }
 
 #[test]
@@ -158,7 +243,7 @@ fn only_a_request_that_reads_or_that_the_borrower_made_is_sent_unasked() {
     };
     let search = post("bank.example/search?a=1", r#"{"b":2}"#);
     assert!(!is_sent(&search, &typed(), &[]) && !is_sent(&search, &typed(), &["bank.example"]));
-    assert!(is_sent(&search, &typed(), &["bank.example", "POST bank.example/search"]));
+    assert!(is_sent(&search, &typed(), &["bank.example", "POST bank.example/search?a=1"]));
     for (query, body, is_same) in
         [("a=1", r#"{"b":2}"#, true), ("a=2", r#"{"b":2}"#, false), ("a=1", r#"{"b":3}"#, false)]
     {
@@ -326,9 +411,12 @@ fn a_get_is_sent_only_if_the_borrower_made_it_or_allows_it() {
     for (values, host) in
         [(typed(), BANK), (made("bank.example/"), &[]), (made("bank.example/transfer"), &[])]
     {
-        let allowing = |what| is_sent_with_only(&get, &values, &[host, &[what]].concat());
+        let allowing = |what: &str| is_sent_with_only(&get, &values, &[host, &[what]].concat());
         assert!(!allowing("bank.example") && !allowing("GET bank.example/"));
-        assert!(allowing("GET bank.example/transfer") && allowing(ALLOW_READS));
+        for other in ["", "?to=lender", "?to=Lender&amount=100", "?to=lender&amount=1000"] {
+            assert!(!allowing(&format!("GET bank.example/transfer{other}")), "{other}");
+        }
+        assert!(allowing("get Bank.example/transfer?to=lender&amount=100") && allowing(ALLOW_READS));
     }
     assert!(is_sent_with_only(&get, &made(url), &[]));
 
@@ -405,7 +493,7 @@ fn a_post_keeps_its_cookies_values_and_what_may_stop_a_second_payment() {
 
 #[test]
 fn a_shell_reads_the_advised_flag_as_it_was_meant() {
-    for path in ["/me", "/Customers('me')", "/me'$(date)'"] {
+    for path in ["/me", "/Customers('me')", "/me'$(date)'", "/me?a=1&b=2"] {
         let template = template(json!([with_token(&format!("bank.example{path}"))]), json!({}));
         let choices = Choices { allow: vec![BANK[0].into()], ..Choices::default() };
         let advice = check_sending(&template, &typed(), &choices).unwrap_err().to_string();

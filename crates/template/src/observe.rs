@@ -1,9 +1,11 @@
 //! Taking the holes' values from a real request: curl's, or one that the bank's own page made.
 
+use std::collections::BTreeMap;
+
 use percent_encoding::percent_decode_str;
 
 use crate::{
-    hole::{Part, Place},
+    hole::Part,
     json::Json,
     request::{Body, Request},
     template::Template,
@@ -72,14 +74,18 @@ fn take_headers(request: &Request, observed: &Observed, values: &mut Values) {
             values.set(hole, value.trim_start());
         }
     }
-    for (hole, place) in request.cookies.holes() {
-        let is_its = |(name, _): &(&str, &str)| matches!(place, Place::Cookie(own) if own == name);
-        if let Some((_, value)) = observed.cookies().find(is_its) {
+    let sent =
+        |name: &str| Vec::from_iter(observed.cookies().filter(|it| it.0 == name).map(|(_, value)| value));
+    let own = request.cookies.to_string();
+    let own = Vec::from_iter(own.split("; ").filter_map(|pair| pair.split_once('=')));
+    for (at, (name, text)) in own.iter().enumerate() {
+        let nth = own[..at].iter().filter(|(other, _)| other == name).count();
+        if let Some((hole, value)) = hole_name(text.trim_matches('"')).zip(sent(name).get(nth)) {
             values.set(hole, value.trim_matches('"'));
         }
     }
-    for (name, value) in observed.cookies().filter(|(name, _)| request.allows_cookie(name)) {
-        values.offer_cookie(request.host(), name, value);
+    for (name, _) in observed.cookies().filter(|(name, _)| request.allows_cookie(name)) {
+        values.offer_cookies(request.host(), name, sent(name));
     }
 }
 
@@ -91,22 +97,36 @@ fn in_url_and_body(request: &Request, observed: &Observed) -> Option<Found> {
     let mut found = Found::new();
     (path.matches('/').count() == own_path.matches('/').count()).then_some(())?;
     own_path.split('/').zip(path.split('/')).try_for_each(|(own, sent)| fit(own, sent, &mut found))?;
-    // A page's query often has a counter or a date, so only its holes matter.
-    for (name, own) in own_query.unwrap_or_default().split(QUERY_SEPARATORS).map(name_and_value) {
-        found.extend(
-            hole_name(own)
-                .map(str::to_owned)
-                .zip(value_in(query.unwrap_or_default(), name).map(str::to_owned)),
-        );
+    fit_query(own_query.unwrap_or_default(), query.unwrap_or_default(), &mut found);
+    request.body.iter().try_for_each(|body| fit_body(body, observed.body, &mut found))?;
+    // One hole can't stand for two values.
+    found.iter().all(|(name, value)| found.iter().all(|it| it.0 != *name || it.1 == *value)).then_some(found)
+}
+
+/// A page's query often has a counter or a date, so only its holes matter. A key that comes several times gives its
+/// values in order, and gives none unless both queries have it equally often.
+fn fit_query(own: &str, sent: &str, found: &mut Found) {
+    let [own, sent] = [own, sent].map(|query| {
+        let mut by_key = BTreeMap::<_, Vec<_>>::new();
+        for (key, value) in query.split(QUERY_SEPARATORS).filter(|it| !it.is_empty()).map(name_and_value) {
+            by_key.entry(key).or_default().push(value);
+        }
+        by_key
+    });
+    for (key, own) in own {
+        let sent = sent.get(key).filter(|sent| sent.len() == own.len()).into_iter().flatten();
+        let holes = own.into_iter().zip(sent).filter_map(|(own, &sent)| Some((hole_name(own)?, sent)));
+        found.extend(holes.map(|(hole, value)| (hole.to_owned(), value.to_owned())));
     }
-    let Some(body) = &request.body else { return Some(found) };
-    let sent = str::from_utf8(observed.body).ok()?;
+}
+
+fn fit_body(body: &Body, sent: &[u8], found: &mut Found) -> Option<()> {
+    let sent = str::from_utf8(sent).ok()?;
     match &body.json {
-        Some(_) if sent == body.text && body.pattern.holes().next().is_none() => {}
-        Some(own) => fit_json(&own.sorted(), &Json::parse(sent).ok()?.sorted(), &mut found)?,
-        None => fit_form(body, sent, &mut found)?,
+        Some(_) if sent == body.text && body.pattern.holes().next().is_none() => Some(()),
+        Some(own) => fit_json(&own.sorted(), &Json::parse(sent).ok()?.sorted(), found),
+        None => fit_form(body, sent, found),
     }
-    Some(found)
 }
 
 /// Parts with different names may stand in any order. Servers differ on whether `;` ends a part, so it must stay.
@@ -126,11 +146,6 @@ fn fit_form(body: &Body, sent: &str, found: &mut Found) -> Option<()> {
         ((own_index, decode(own_name)) == (index, decode(name))).then_some(())?;
         fit(own, value, found).or_else(|| (decode(own) == decode(value)).then_some(()))
     })
-}
-
-/// The first value in a query or a form that follows `name`, which ends in `=`.
-fn value_in<'a>(parts: &'a str, name: &str) -> Option<&'a str> {
-    parts.split(QUERY_SEPARATORS).find_map(|part| part.strip_prefix(name))
 }
 
 /// Succeeds if `sent` is the template's `own` text, or fills the hole that this is.

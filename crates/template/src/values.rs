@@ -10,8 +10,8 @@ use crate::observe::Observed;
 #[derive(Clone, Default)]
 pub struct Values {
     holes: BTreeMap<String, Zeroizing<String>>,
-    /// By host and name.
-    cookies: BTreeMap<(String, String), Zeroizing<String>>,
+    /// By host and name. A browser sends a name twice if two paths or domains each have such a cookie.
+    cookies: BTreeMap<(String, String), Zeroizing<Vec<String>>>,
     seen: Vec<Seen>,
 }
 
@@ -42,7 +42,18 @@ impl Values {
 
     /// Offers a cookie to the requests for `host`. It goes along only where `optional_cookies` lists it.
     pub fn offer_cookie(&mut self, host: &str, name: &str, value: &str) {
-        self.cookies.insert((host.to_owned(), name.to_owned()), value.to_owned().into());
+        self.offer_cookies(host, name, [value]);
+    }
+
+    /// Offers all the cookies with one name, in their order.
+    pub(crate) fn offer_cookies<'v>(
+        &mut self,
+        host: &str,
+        name: &str,
+        values: impl IntoIterator<Item = &'v str>,
+    ) {
+        let values = Vec::from_iter(values.into_iter().map(str::to_owned));
+        self.cookies.insert((host.to_owned(), name.to_owned()), values.into());
     }
 
     /// Notes a request that the borrower made or pasted. It shows where its values belong.
@@ -72,7 +83,7 @@ impl Values {
     /// The name and the value of each cookie that was offered to `host`.
     pub fn cookies_for(&self, host: &str) -> impl Iterator<Item = (&str, &str)> {
         let offered = self.cookies.iter().filter(move |((other, _), _)| other == host);
-        offered.map(|((_, name), value)| (name.as_str(), value.as_str()))
+        offered.flat_map(|((_, name), values)| values.iter().map(|value| (name.as_str(), value.as_str())))
     }
 }
 

@@ -3,14 +3,14 @@
 mod data;
 mod sources;
 
-use std::ffi::OsString;
+use std::{ffi::OsString, path::Path};
 
 use blindnotary_client::{CookieJar, Request, RequestError};
 use clap::ArgAction;
 
 use self::data::{Data, split_at};
 pub use self::sources::Sources;
-use crate::failure::Failure;
+use crate::{failure::Failure, usage::WITHOUT_CURL};
 
 /// The request's flags.
 #[derive(clap::Args)]
@@ -73,6 +73,9 @@ impl RequestArgs {
 
     /// The same, in place of the URL that was or wasn't given.
     pub fn build_for(&self, url: &str, sources: &mut Sources) -> Result<Request, Failure> {
+        if matches!(url.split_whitespace().next(), Some("curl" | "curl.exe")) {
+            return Err(Failure::usage(WITHOUT_CURL));
+        }
         let mut url = url.to_owned();
         if self.globoff == 0 {
             url = ["[", "]", "{", "}"]
@@ -149,6 +152,13 @@ impl RequestArgs {
             // An empty name only turns on the keeping of cookies across redirects.
             let more = match argument.strip_prefix(b"@").unwrap_or(argument) {
                 [] => CookieJar::empty(now),
+                path if path != b"-" && !str::from_utf8(path).is_ok_and(|it| Path::new(it).exists()) => {
+                    return Err(Failure::local(
+                        "file",
+                        "-b takes cookies as 'NAME=VALUE', or a cookie file. It was given no = and no file that \
+                         exists; the text isn't repeated here, since it may be your login",
+                    ));
+                }
                 path => CookieJar::parse(&sources.read_lines(path)?, now)
                     .map_err(|error| Failure::usage(format!("{}: {error}", String::from_utf8_lossy(path))))?,
             };

@@ -26,4 +26,5 @@ mod slow;
 mod spare;
 mod tap;
 mod template;
+mod usage;
 mod waiting;

@@ -452,7 +452,7 @@ fn a_post_is_sent_only_if_the_borrower_allows_it() {
     stage.write("template.json", &json!({"version": 1, "requests": [request]}).to_string());
     stage
         .prove_template(&["--var", &stage.token_flag()])
-        .refused(1, "--allow 'POST api.harbor.test/graphql'");
+        .refused(1, "--allow 'POST api.harbor.test/graphql?a=b'");
     assert_eq!(stage.bank.request_bytes(), 0);
-    stage.prove_template(&["--var", &stage.token_flag(), "--allow", "POST api.harbor.test/graphql"]).ok();
+    stage.prove_template(&["--var", &stage.token_flag(), "--allow", "POST api.harbor.test/graphql?a=b"]).ok();
 }

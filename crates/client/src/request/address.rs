@@ -31,6 +31,12 @@ impl Address {
         if authority.contains('\\') {
             return refuse("the URL has a backslash before its path");
         }
+        // Later errors name the host, so a cookie that slipped into the URL's place must not become one.
+        if authority.rsplit('@').next().is_some_and(|host| host.contains(['=', ';'])) {
+            return refuse(
+                "the URL's host holds = or ;. If that is a cookie, put its whole header in quotes",
+            );
+        }
         let origin = Url::parse(&format!("https://{authority}/"));
         let origin = origin.or_else(|error| refuse(format!("the URL is invalid: {error}")))?;
         Ok(Self { origin, target: clean(target, path_as_is) })

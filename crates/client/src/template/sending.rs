@@ -2,7 +2,7 @@
 //! sent.
 //!
 //! A value is either typed by the borrower or taken from a real request that was [seen](Values::saw). A typed
-//! value goes only to a site that the borrower has named. A taken one goes only where it was seen going. A request
+//! value goes only to a host that the borrower has named, or one under it. A taken one goes only where it was seen going. A request
 //! carries either only if the borrower made it too. The borrower can allow more, and the template's word counts for
 //! nothing.
 
@@ -30,6 +30,8 @@ pub(super) const REQUEST_IDS: [&str; 3] = ["request-id", "x-correlation-id", "x-
 pub fn check_sending(template: &Template, values: &Values, choices: &Choices) -> Result<(), Error> {
     let rules = Rules { template, values, seen: values.seen().collect() };
     let is_allowed = |what: &str| choices.allow.iter().any(|allowed| allowed.eq_ignore_ascii_case(what));
+    let is_action_allowed =
+        |request: &Request| choices.allow.iter().any(|allowed| names_request(allowed, request));
     let is_named = |host: &str| allowed_hosts(choices).any(|allowed| allowed.eq_ignore_ascii_case(host));
     let refuse = |problem: String| Err(Error::new("credential", Party::Local, problem));
     for hole in template.holes().iter().filter(|hole| hole.shown) {
@@ -60,9 +62,9 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
         // Each request that the borrower made or allowed vouches for one of the template's.
         if let Some(seen) = rules.made(index).find(|seen| !spent.contains(seen)) {
             spent.push(seen);
-        } else if let Some(at) = unspent.iter().position(|allowed| allowed.eq_ignore_ascii_case(&action)) {
+        } else if let Some(at) = unspent.iter().position(|allowed| names_request(allowed, request)) {
             unspent.remove(at);
-        } else if is_allowed(&action) || rules.made(index).next().is_some() {
+        } else if is_action_allowed(request) || rules.made(index).next().is_some() {
             return refuse(format!(
                 "the template would send {action} more often than you have made or allowed it, and each may take \
                  effect. If that is harmless, add {flag} once for each further time"
@@ -76,7 +78,7 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
     }
     // A bank may act on a GET too, and only the borrower can vouch that it doesn't.
     let requests = template.requests().iter().enumerate().filter(|&(index, request)| {
-        rules.carries_value(request) && rules.made(index).next().is_none() && !is_allowed(&action_of(request))
+        rules.carries_value(request) && rules.made(index).next().is_none() && !is_action_allowed(request)
     });
     let (asks, flags): (Vec<_>, Vec<_>) =
         requests.map(|(_, it)| (format!("{} {}", it.method(), it.url()), flag_for(it))).unzip();
@@ -123,9 +125,21 @@ fn url_of(request: &Request) -> Url {
     request.url().parse().expect("a template's URL has been parsed once")
 }
 
-/// A request as the borrower names it to allow it.
+/// Whether `name` is `host`, or above it within its registered domain. Many providers give each tenant a host under one
+/// domain, and the list of public suffixes knows few of them, so a name never covers its parent's other children.
+fn covers(name: &str, host: &str) -> bool {
+    name == host || (host.ends_with(&format!(".{name}")) && site_of(name) == site_of(host))
+}
+
+/// A request as the borrower names it to allow it. The query is part of that, since it can change what a request does.
 fn action_of(request: &Request) -> String {
-    format!("{} {}{}", request.method(), request.host(), url_of(request).path_and_query().0)
+    format!("{} {}{}", request.method(), request.host(), url_of(request).target())
+}
+
+/// Whether `allowed` is the [name](action_of) of `request`. Case matters only in the path and the query.
+fn names_request(allowed: &str, request: &Request) -> bool {
+    let server = allowed.strip_suffix(url_of(request).target());
+    server.is_some_and(|it| it.eq_ignore_ascii_case(&format!("{} {}", request.method(), request.host())))
 }
 
 fn flag_for(request: &Request) -> String {
@@ -200,7 +214,7 @@ impl Rules<'_> {
     }
 
     /// Whether `request` goes to the bank: to the server of one of the `evidence`, or, if all requests go to one site,
-    /// to the site of one of those or of a host that the borrower has allowed.
+    /// to a host that an allowed name [`covers`].
     fn is_at_bank(
         &self,
         request: &Request,
@@ -208,9 +222,8 @@ impl Rules<'_> {
         evidence: impl Fn(&&Observed<'_>) -> bool,
     ) -> bool {
         let site = site_of(request.host());
-        let allowed = allowed_hosts(choices);
-        let seen = self.seen.iter().filter(&evidence).map(|seen| seen.url);
-        let is_named = seen.chain(allowed).flat_map(str::parse::<Url>).any(|url| site_of(url.host()) == site);
+        let mut allowed = allowed_hosts(choices).flat_map(str::parse::<Url>);
+        let is_named = allowed.any(|url| covers(url.host(), request.host()));
         (is_named && self.template.requests().iter().all(|request| site_of(request.host()) == site))
             || self.seen_to(request).any(|seen| evidence(&seen))
     }
@@ -229,13 +242,16 @@ impl Rules<'_> {
     fn stray_value(&self, index: usize, choices: &Choices) -> Option<String> {
         let request = &self.template.requests()[index];
         // Saved cookies are seen with no method. A browser has some for any site, so they name no bank. They only let
-        // what a site's own response gives go back there.
+        // what a server's own response gives go back there.
         let is_named = self.is_at_bank(request, choices, |seen| !seen.method.is_empty());
         let is_known = self.is_at_bank(request, choices, |_| true);
         for (name, place) in request.holes() {
             let value = self.values.get(name);
             let is_taken = !self.seen.is_empty() && value.is_none_or(|value| self.values.was_seen(value));
-            let is_banks = if value.is_some() { is_named } else { is_known };
+            let is_own = |other: &Request| url_of(other).authority() == url_of(request).authority();
+            let gives = |other: &&Request| other.fields().iter().any(|field| field.hole() == Some(name));
+            let goes_back = value.is_none() && self.template.requests().iter().filter(gives).all(is_own);
+            let is_banks = if goes_back { is_known } else { is_named };
             let may_move = is_banks && !(is_taken && self.must_stay(name));
             if !may_move && !value.is_some_and(|value| self.was_seen_at(index, name, place, value)) {
                 return Some(format!("{{{{{name}}}}}, as {place},"));
