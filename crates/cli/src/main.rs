@@ -8,6 +8,7 @@ mod disclosure;
 mod failure;
 mod files;
 mod heap;
+mod memory;
 mod operator;
 mod output;
 mod resolve;

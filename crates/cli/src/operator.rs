@@ -31,7 +31,7 @@ impl FleetArgs {
         let unreadable = |error| Failure::local("config", error);
         let dir = FleetDir::load(&self.dir).map_err(unreadable)?;
         let credentials = dir.operator().map_err(unreadable)?;
-        let log = LogClient::connect(&dir.replicas, &credentials);
+        let log = LogClient::connect_with(&dir.replicas, &credentials, crate::memory::fleets_epochs(&dir));
         Ok(Desk { dir, log, operator: Operator::new(&credentials) })
     }
 }

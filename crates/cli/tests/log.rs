@@ -249,19 +249,3 @@ async fn silent_connections_leave_a_replica_files_to_open() {
     })
     .await;
 }
-
-#[tokio::test]
-async fn adopt_says_how_far_the_copy_goes() {
-    let mut cluster =
-        Cluster::start(BINARY, &Options { notaries: 1, replicas: 1, ..Options::default() }).unwrap();
-    cluster.kill("notary-0").unwrap();
-    let (_, receipt) = commit(&cluster).await;
-    cluster.kill("replica-0").unwrap();
-    let config = cluster.node("replica-0").argv.last().unwrap().to_string();
-    let adopted = Ran::new(cluster.dir(), &["replica", "--config", &config, "--adopt", "--json"], "").ok();
-    let entries = adopted["entries"].as_u64().unwrap();
-    assert!(entries > receipt.index && adopted["cut_short"] == false, "{adopted}");
-    assert!(adopted["until"].as_str().unwrap().starts_with("20"), "{adopted}");
-    cluster.restart("replica-0").unwrap();
-    assert_eq!(commit(&cluster).await.1.index, entries);
-}

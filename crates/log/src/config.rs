@@ -6,10 +6,10 @@ use std::{
 };
 
 use blindnotary_net::{Credentials, disk};
-use blindnotary_trust::Role;
+use blindnotary_trust::{Role, RootKey};
 use serde::{Deserialize, Serialize};
 
-use crate::error::ReplicaError;
+use crate::{epochs::EpochMemory, error::ReplicaError};
 
 const VERSION: u32 = 1;
 
@@ -52,6 +52,12 @@ impl ReplicaConfig {
     /// If a path is not UTF-8.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("paths are UTF-8")
+    }
+
+    /// The epochs that the data folder or its host has seen. The host's outlast a folder that is lost or exchanged.
+    pub(crate) fn epoch_memory(&self, root: RootKey) -> EpochMemory {
+        let host = EpochMemory::places_of_node(&self.credentials);
+        EpochMemory::open(root, host.into_iter().chain([self.data_dir.clone()]))
     }
 
     /// Loads the credentials, checks that the file fits them, and returns them with their seat.

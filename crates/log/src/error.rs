@@ -33,10 +33,13 @@ pub enum ReplicaError {
     /// The data folder has lost part of what it held, and no other replicas can give that back.
     #[error(
         "data folder {} is damaged: {}. Put a good copy in its place. If it has only lost its newest entries, \
-         `blindnotary replica --adopt` accepts that, and their proofs are then missing from the log",
+         you can restore the log from it, beginning with `blindnotary replica --describe`. Their proofs are then missing from the log",
         .0.display(), .1
     )]
     Damaged(PathBuf, String),
+    /// The epoch's record doesn't fit the fleet, the copy or the host.
+    #[error("{0}")]
+    Epoch(String),
     /// A read, write or sync failed while running. Nothing was acknowledged that is not on the disk.
     #[error("the replica stopped on a storage failure: {0}")]
     Storage(String),

@@ -8,6 +8,7 @@
 //! | `replica::requests` | decides who may ask what, or forwards the request to the leader |
 //! | `replica::issuer` | batches entries into Raft |
 //! | `consensus` | Raft's network, and the gate that guards a restarted replica |
+//! | `epochs` | keeps every caller from a history that a restore has ended |
 //! | `signatures` | checks a batch's signatures while it is being replicated |
 //! | `judge` | accepts or refuses each entry, alike on every replica |
 //! | `store` | Raft's log, the entries, their index and their Merkle tree |
@@ -17,6 +18,7 @@ mod audit;
 mod client;
 mod config;
 mod consensus;
+mod epochs;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -40,6 +42,7 @@ pub use client::{
     reader::{Located, Reader},
 };
 pub use config::ReplicaConfig;
+pub use epochs::{EpochMemory, read_epoch, write_epoch};
 pub use error::{LogError, ReplicaError};
 pub use judge::{ID_LEAD, ID_LIFETIME, Refusal};
 pub use protocol::{
@@ -49,12 +52,12 @@ pub use protocol::{
 };
 pub use replica::{Replica, clock::WallClock};
 pub use store::{
-    adopt::{Adopted, adopt},
+    adopt::{Description, adopt, describe},
     folder::create,
     lost::read_lost,
 };
 #[cfg(feature = "testing")]
 pub use store::{
-    fill::fill,
+    fill::{fill, take_seat},
     holdings::{Holdings, holdings},
 };

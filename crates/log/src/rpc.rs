@@ -1,19 +1,20 @@
 //! Requests and replies over one TLS connection, many at a time.
 //!
 //! A frame holds a version byte, a call number and a message, in postcard. Frames that are ready together leave
-//! in one write.
+//! in one write. A replica that knows of an epoch opens each connection with a [`Greeting`], so a caller knows the
+//! epoch of every reply.
 
 use std::{
     collections::HashMap,
     io,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use blindnotary_net::{Connector, read_frame, tls};
+use blindnotary_net::{Connector, read_frame, tls, write_frame};
 use blindnotary_trust::{Certificate, Role, RootKey, canonical};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
@@ -26,8 +27,12 @@ use tokio::{
 };
 
 use crate::{
+    epochs::{EpochMemory, Greeting, Known},
     platform,
-    protocol::message::{Reply, Request},
+    protocol::{
+        message::{Reply, Request},
+        status::{State, Status},
+    },
     round_trip::RoundTrip,
 };
 
@@ -90,6 +95,15 @@ async fn send_all(stream: impl AsyncWrite + Unpin, mut queue: mpsc::Receiver<Vec
     Ok(())
 }
 
+/// Sends the frame that comes before all replies. Release 0.4.0 can't read it, and needs none in epoch 0.
+pub(crate) async fn greet(stream: &mut (impl AsyncWrite + Unpin), greeting: &Greeting) -> io::Result<()> {
+    if *greeting == Greeting::default() {
+        return Ok(());
+    }
+    let frame = encode(u64::MAX, &Reply::Greeting(Arc::new(greeting.clone())));
+    timeout(HANDSHAKE_TIME, write_frame(stream, &frame)).await?
+}
+
 /// Answers requests of at most `limit` bytes, `calls` at a time, until the connection fails.
 ///
 /// Each answer runs up to its first wait before the next begins, so Raft gets a leader's appends in order.
@@ -142,12 +156,17 @@ pub(crate) struct Remote {
     addresses: Vec<String>,
     turn: AtomicUsize,
     accepts: Filter,
+    epochs: Option<EpochMemory>,
+    /// Whether a reply from a history that has ended is an error.
+    is_strict: bool,
     /// Whoever holds this drives the attempt. One who gives up leaves it to the next in line: a long line of callers
     /// who each began anew, with little of their patience left, would never get through a handshake.
     dialling: tokio::sync::Mutex<Option<Attempt>>,
     connection: Mutex<Option<Arc<Connection>>>,
     /// Where the latest connection went, and who answered there.
     reached: Mutex<Option<(String, Certificate)>>,
+    /// The greeting on the connection that the latest reply came by.
+    greeting: Mutex<Option<Arc<Greeting>>>,
     round_trip: Mutex<RoundTrip>,
     /// Whether the last attempt to connect found nothing listening.
     pub refused: AtomicBool,
@@ -168,6 +187,8 @@ struct Connection {
     next: AtomicU64,
     /// The level that the replica has shown on this connection.
     level: Mutex<Option<u8>>,
+    /// The epochs that the replica has been told of on this connection.
+    told: Mutex<Known>,
     task: AbortHandle,
 }
 
@@ -175,6 +196,7 @@ struct Calls {
     /// `None` once the connection has ended.
     waiting: Mutex<Option<HashMap<u64, oneshot::Sender<Reply>>>>,
     heard: Mutex<Instant>,
+    greeting: OnceLock<Arc<Greeting>>,
 }
 
 impl Remote {
@@ -185,6 +207,9 @@ impl Remote {
             addresses,
             turn,
             accepts: Arc::new(|_| true),
+            epochs: None,
+            is_strict: false,
+            greeting: Mutex::default(),
             dialling,
             connection,
             reached,
@@ -198,10 +223,26 @@ impl Remote {
         Self { accepts: Arc::new(accepts), ..self }
     }
 
+    /// Adds the epochs that the replica knows to `epochs`, and tells it of those that it lacks.
+    pub fn sharing(self, epochs: EpochMemory) -> Self {
+        Self { epochs: Some(epochs), ..self }
+    }
+
+    /// [Shares](Self::sharing) the epochs, and takes no reply from a history that they have ended.
+    pub fn following(self, epochs: EpochMemory) -> Self {
+        Self { is_strict: true, ..self.sharing(epochs) }
+    }
+
     /// The same replica on a connection of its own, beginning with the address that this one has found to work.
     pub fn another(&self) -> Self {
         let fresh = Self::new(self.connector.clone(), self.addresses.clone());
-        Self { turn: self.turn.load(Relaxed).into(), accepts: self.accepts.clone(), ..fresh }
+        Self {
+            turn: self.turn.load(Relaxed).into(),
+            accepts: self.accepts.clone(),
+            epochs: self.epochs.clone(),
+            is_strict: self.is_strict,
+            ..fresh
+        }
     }
 
     /// Turns to the next address, if there is another.
@@ -215,13 +256,29 @@ impl Remote {
     pub async fn call(&self, request: &Request, patience: Duration) -> io::Result<Reply> {
         let connection = self.connect().await?;
         let begun = Instant::now();
-        timeout(patience, connection.call(request)).await.unwrap_or_else(|_| {
+        let reply = timeout(patience, connection.call(request)).await.unwrap_or_else(|_| {
             // After a partition, a new connection works sooner than TCP's next retransmission.
             if *connection.calls.heard.lock() <= begun {
                 connection.close();
             }
             Err(io::Error::new(io::ErrorKind::TimedOut, "the replica didn't answer in time"))
-        })
+        })?;
+        *self.greeting.lock() = connection.calls.greeting.get().cloned();
+        let Some(epochs) = &self.epochs else { return Ok(reply) };
+        connection.tell(epochs, patience).await;
+        // That a replica waits is no word on the log, and the operator needs to hear it.
+        if self.is_strict
+            && !matches!(reply, Reply::Status(Status { state: State::Recovering, .. }) | Reply::Needs(_))
+        {
+            let epoch = connection.calls.greeting.get().and_then(|greeting| greeting.epoch());
+            epochs.check(epoch).map_err(io::Error::other)?;
+        }
+        Ok(reply)
+    }
+
+    /// What the replica that gave the latest reply had said first.
+    pub fn greeting(&self) -> Option<Arc<Greeting>> {
+        self.greeting.lock().clone()
     }
 
     /// A call that the replica answers at once, and that so measures the way to it.
@@ -286,7 +343,8 @@ impl Remote {
     fn attempt(&self) -> Attempt {
         let turn = self.turn.fetch_add(1, Relaxed);
         let address = self.address(turn);
-        let (connector, accepts) = (self.connector.clone(), self.accepts.clone());
+        let (connector, accepts, epochs) =
+            (self.connector.clone(), self.accepts.clone(), self.epochs.clone());
         let outcome = async move {
             let (stream, certificate) =
                 connector.secure(platform::dial(&address.ok_or_else(closed)?).await?).await?;
@@ -296,7 +354,7 @@ impl Remote {
                     certificate.name()
                 )));
             }
-            Ok(Connection::open(stream, certificate))
+            Ok(Connection::open(stream, certificate, epochs))
         };
         Attempt { turn, begun: Instant::now(), outcome: outcome.boxed() }
     }
@@ -329,15 +387,22 @@ impl Remote {
 }
 
 impl Connection {
-    fn open(stream: impl AsyncRead + AsyncWrite + Send + 'static, certificate: Certificate) -> Self {
+    fn open(
+        stream: impl AsyncRead + AsyncWrite + Send + 'static,
+        certificate: Certificate,
+        epochs: Option<EpochMemory>,
+    ) -> Self {
         let (requests, queue) = mpsc::channel(MAX_CALLS);
-        let calls =
-            Arc::new(Calls { waiting: Mutex::new(Some(HashMap::new())), heard: Mutex::new(Instant::now()) });
+        let calls = Arc::new(Calls {
+            waiting: Mutex::new(Some(HashMap::new())),
+            heard: Mutex::new(Instant::now()),
+            greeting: OnceLock::new(),
+        });
         let shared = calls.clone();
         let task = tokio::spawn(async move {
             let (reader, writer) = tokio::io::split(stream);
             let Err(error) = (tokio::select! {
-                result = shared.deliver(BufReader::with_capacity(BUFFER, reader)) => result,
+                result = shared.deliver(BufReader::with_capacity(BUFFER, reader), epochs) => result,
                 result = send_all(writer, queue) => result,
             }) else {
                 return;
@@ -351,6 +416,7 @@ impl Connection {
             calls,
             next: AtomicU64::new(0),
             level: Mutex::default(),
+            told: Mutex::default(),
             task: task.abort_handle(),
         }
     }
@@ -370,6 +436,20 @@ impl Connection {
         reply.await.map_err(|_| closed())
     }
 
+    /// Tells the replica, once, of epochs that it hasn't shown. It stops if they end its history.
+    async fn tell(&self, epochs: &EpochMemory, patience: Duration) {
+        let is_lacking = self.calls.greeting.get().is_none_or(|greeting| epochs.is_news_to(&greeting.known));
+        let known = {
+            let mut told = self.told.lock();
+            if !(is_lacking && epochs.is_news_to(&told)) {
+                return;
+            }
+            *told = epochs.known();
+            told.clone()
+        };
+        timeout(patience.min(HANDSHAKE_TIME), Box::pin(self.call(&Request::Epochs(known.into())))).await.ok();
+    }
+
     fn close(&self) {
         self.task.abort();
         self.calls.waiting.lock().take();
@@ -387,11 +467,23 @@ impl Calls {
         self.waiting.lock().as_mut()?.remove(&number)
     }
 
-    async fn deliver(&self, mut stream: impl AsyncRead + Unpin) -> io::Result<()> {
+    async fn deliver(
+        &self,
+        mut stream: impl AsyncRead + Unpin,
+        epochs: Option<EpochMemory>,
+    ) -> io::Result<()> {
         loop {
             let (number, reply) = receive(&mut stream, MAX_FRAME).await?;
             *self.heard.lock() = Instant::now();
-            self.take(number).map(|caller| caller.send(reply).is_ok());
+            let Reply::Greeting(greeting) = reply else {
+                self.take(number).map(|caller| caller.send(reply).is_ok());
+                continue;
+            };
+            self.greeting.set(greeting.clone()).map_err(|_| unexpected())?;
+            // No reply is delivered until its epoch is on the disk.
+            if let Some(epochs) = &epochs {
+                epochs.learn(&greeting.records()).await;
+            }
         }
     }
 }

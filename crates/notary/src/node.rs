@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, LogError};
+use blindnotary_log::{EpochMemory, LogClient, LogError};
 use blindnotary_net::web::Front;
 use blindnotary_net::{Credentials, FileError, ListenError, Lobby, http, listen};
 use blindnotary_trust::Role;
@@ -78,7 +78,8 @@ impl Notary {
             max_sessions = capacity.sessions,
             "starting"
         );
-        let log = LogClient::connect(&config.replicas, &credentials);
+        let epochs = EpochMemory::open(credentials.root(), EpochMemory::places_of_node(&config.credentials));
+        let log = LogClient::connect_with(&config.replicas, &credentials, epochs);
         let metrics = Arc::new(Metrics::new());
         let keys = Arc::new(Keys::new(log.clone(), credentials.clone(), metrics.clone()));
         let compute = Arc::new(Compute::start(capacity.threads).map_err(Error::Threads)?);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blindnotary_log::{Load, LogClient, REPORT_INTERVAL};
+use blindnotary_log::{EpochMemory, Load, LogClient, REPORT_INTERVAL};
 use blindnotary_net::control::{self, Command, ControlReply};
 use blindnotary_net::web::Front;
 use blindnotary_net::{Credentials, Endpoint, FileError, ListenError, http, listen};
@@ -38,7 +38,8 @@ pub enum Error {
 /// Serves until `stop` returns or an operator drains the relay, and then until its tunnels have ended.
 pub async fn run(config: RelayConfig, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let credentials = Credentials::load(&config.credentials, Role::Relay)?;
-    let log = LogClient::connect(&config.replicas, &credentials);
+    let epochs = EpochMemory::open(credentials.root(), EpochMemory::places_of_node(&config.credentials));
+    let log = LogClient::connect_with(&config.replicas, &credentials, epochs);
     let tickets = Tickets::Logged(credentials.root(), log.clone());
     let (commands, mut calls) = mpsc::channel(WAITING_OPERATORS);
     let relay = Relay {

@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 use crate::fixed::fixed_bytes;
-use crate::{Checkpoint, Error, Root, RootKey, Signature, canonical};
+use crate::{Certificate, Checkpoint, Error, Identity, Role, Root, RootKey, Signature, canonical};
 
 const LABEL: &str = "log epoch v1";
+const PLEDGE: &str = "epoch pledge v1";
 
 fixed_bytes!(
     /// A hash of an epoch's record, which tells two records with one number apart.
@@ -90,5 +91,60 @@ impl Root {
             signature: Signature::from_bytes([0; 64]),
         };
         Ok(Epoch { signature: self.secret.sign(&unsigned.message()), ..unsigned })
+    }
+}
+
+/// A replica's signature on an epoch's record, which says that it has adopted the epoch's copy and is running.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pledge {
+    replica: Certificate,
+    signature: Signature,
+}
+
+/// An epoch with the pledges that are known for it. It has *begun* once a majority of its seats have pledged.
+///
+/// Only an epoch that has begun ends the earlier ones, so a record that was signed and then abandoned stops nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PledgedEpoch {
+    /// The record.
+    pub epoch: Epoch,
+    /// In ascending order of seat.
+    pub pledges: Vec<Pledge>,
+}
+
+impl Epoch {
+    /// Pledges as `replica`.
+    pub fn pledge(&self, replica: &Identity) -> Pledge {
+        let signature = replica.secret().sign(&canonical::labelled(PLEDGE, &self.id()));
+        Pledge { replica: replica.certificate().clone(), signature }
+    }
+}
+
+impl PledgedEpoch {
+    /// Keeps one of `pledges` for each seat.
+    pub fn new(epoch: Epoch, mut pledges: Vec<Pledge>) -> Self {
+        pledges.sort_by_key(|pledge| pledge.replica.seat());
+        pledges.dedup_by_key(|pledge| pledge.replica.seat());
+        Self { epoch, pledges }
+    }
+
+    /// Whether it has the pledges of a majority. That proves nothing until [`verify`](Self::verify) has passed.
+    pub fn has_begun(&self) -> bool {
+        self.pledges.len() > usize::from(self.epoch.seats) / 2
+    }
+
+    /// Checks that `root` signed the record, and that each pledge comes from another of that root's seats.
+    pub fn verify(&self, root: &RootKey) -> Result<(), Error> {
+        self.epoch.verify(root)?;
+        if !self.pledges.is_sorted_by(|a, b| a.replica.seat() < b.replica.seat()) {
+            return Err(Error::Invalid("an epoch has one pledge for a seat, in order of seat"));
+        }
+        let message = canonical::labelled(PLEDGE, &self.epoch.id());
+        self.pledges.iter().try_for_each(|Pledge { replica, signature }| {
+            replica.verify(root, Role::Replica)?;
+            replica.key().verify("pledge", &message, signature)
+        })
     }
 }

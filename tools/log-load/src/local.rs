@@ -100,7 +100,7 @@ impl Local {
                     false => drop(fs::copy(from, to)?),
                 }
             }
-            blindnotary_log::adopt(&config, Default::default()).await?;
+            blindnotary_log::take_seat(&config)?;
         }
         replicas.iter().try_for_each(|node| self.cluster.restart(&node.name))?;
         self.wait_for(&replicas, &[State::Leader]).await.map(drop)

@@ -59,7 +59,7 @@ struct Args {
     /// Begin by revoking this many former members
     #[arg(long, default_value_t = 0)]
     revocations: u64,
-    /// With --fleet, write that beginning to this replica's empty data folder, and exit. Every seat, this one too, then adopts a copy
+    /// With --fleet, write that beginning to this replica's empty data folder, and exit. Then restore the log from that folder
     #[arg(long, value_name = "FILE", requires = "fleet")]
     found: Option<PathBuf>,
 }

@@ -6,14 +6,14 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use blindnotary_log::{Reader, Replica, ReplicaConfig, ReplicaError, State, Status, WallClock};
 use blindnotary_net::Credentials;
-use blindnotary_trust::{Role, Root, SecretKey};
+use blindnotary_trust::{Epoch, Role, Root, SecretKey};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use testbed::{copy_folder, roll_back_disk};
@@ -31,6 +31,8 @@ pub struct Fleet {
     /// The addresses in every notary's configuration.
     pub addresses: Vec<String>,
     folder: PathBuf,
+    /// How many epochs the root has signed.
+    epochs: AtomicU32,
 }
 
 pub struct Seat {
@@ -69,7 +71,7 @@ impl Fleet {
         let root =
             Root::new(SecretKey::generate(), "simulated", count).expect("the number of seats is valid");
         let addresses: Vec<_> = (0..count).map(|seat| address(seat, 7000).to_string()).collect();
-        let mut fleet = Self { root, seats: Vec::new(), addresses, folder: folder.into() };
+        let mut fleet = Self { root, seats: Vec::new(), addresses, folder: folder.into(), epochs: 0.into() };
         for (number, &site) in (0..).zip(sites) {
             let config = fleet.enroll(number, 7000);
             blindnotary_log::create(&config).expect("the folder is new");
@@ -122,6 +124,17 @@ impl Fleet {
         let port = seat.config.lock().listen.port() + u16::from(moves);
         *seat.config.lock() = self.enroll(seat.number, port);
         seat.insert_disk();
+    }
+
+    /// Has the root sign the next epoch, for a restore from `backup`. The operator's clock is `ahead_ms` ahead.
+    pub async fn sign_restore(&self, backup: &Path, ahead_ms: u64) -> Option<Epoch> {
+        let mut config = self.seats[0].config.lock().clone();
+        config.data_dir.set_file_name("described");
+        copy_folder(backup, &config.data_dir).expect("the folder can be copied");
+        let copy =
+            blindnotary_log::describe(&config).await.map_err(|error| broken(Promise::Sound, error)).ok()?;
+        let restore = copy.to_restore(world(|world| world.true_time_ms()) + ahead_ms);
+        self.root.sign_restore(self.epochs.fetch_add(1, Relaxed) + 1, restore).ok()
     }
 
     pub fn leader(&self) -> Option<&Seat> {
@@ -281,14 +294,12 @@ impl Seat {
         self.backups.lock().last().cloned()
     }
 
-    /// Restores a stopped replica from any seat's backup, as an operator does when most disks are lost. The
-    /// command's clock is `ahead_ms` ahead.
-    pub async fn adopt(&self, backup: &Path, ahead_ms: u64) {
-        event(format_args!("replica {} adopts a copy", self.number));
+    /// Restores a stopped replica from any seat's backup, as an operator does when most disks are lost.
+    pub async fn adopt(&self, backup: &Path, epoch: &Epoch) {
+        event(format_args!("replica {} adopts epoch {}", self.number, epoch.number));
         copy_folder(backup, &self.data_dir()).expect("the folder can be copied");
         let config = self.config.lock().clone();
-        let clock = WallClock::new(move || world(|world| world.true_time_ms()) + ahead_ms);
-        if let Err(error) = blindnotary_log::adopt(&config, clock).await {
+        if let Err(error) = blindnotary_log::adopt(&config, epoch).await {
             broken(Promise::Sound, error);
         }
         self.insert_disk();

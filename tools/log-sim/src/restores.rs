@@ -19,7 +19,7 @@ pub async fn play(run: &mut Run) -> Option<()> {
     run.resume_ms = RESUME_MS;
     let fleet = run.fleet.clone();
     let mut copy = None;
-    for round in 0..draw(1..=3) {
+    for _ in 0..draw(1..=3) {
         let seats = fleet.shuffled(false);
         if chance(25) {
             copy = back_up_in_a_swap(run).await;
@@ -42,16 +42,20 @@ pub async fn play(run: &mut Run) -> Option<()> {
         run.begin_history(&[0, 1], Work { gap_ms: 150, varied: false });
 
         let (restored, stragglers) = seats.split_at(seats.len() - draw(0..=seats.len() / 2));
-        // Every host then knows of this restore when it comes to the next.
-        let ahead_ms = if round == 0 && stragglers.is_empty() { pick(&[0, 7_200_000]) } else { 0 };
+        // An epoch that is signed and never used, and a wrong clock, must make no difference.
+        if chance(25) {
+            fleet.sign_restore(copy.as_ref()?, 7_200_000).await?;
+        }
+        let epoch = fleet.sign_restore(copy.as_ref()?, 0).await?;
         for seat in restored {
             seat.change_volume("lost", None);
-            seat.adopt(copy.as_ref()?, ahead_ms).await;
+            seat.adopt(copy.as_ref()?, &epoch).await;
         }
         stragglers.iter().for_each(|seat| change(seat, |machine| machine.is_harmed = true));
-        // Four of five can begin without the last, which then returns with a power cut.
+        // On the operator's word four of five go on without the last, which then returns with a power cut.
         if restored.len() == 4 && chance(60) {
             start(restored).await;
+            fleet.declare_gone(&[stragglers[0].number]).await?;
             run.await_issuance("the restored log issues").await;
             join_all(restored.iter().map(|seat| seat.stop(Ending::PowerCut))).await;
         }
@@ -86,8 +90,9 @@ pub async fn perhaps_earlier(run: &mut Run, work: Work) {
     let copy = fleet.seats[0].data_dir().with_extension("copy");
     let sites = world(|world| Vec::from_iter(run.notaries.iter().map(|(id, _)| world.machines[*id].site)));
     run.begin_history(&sites, work);
+    let Some(epoch) = fleet.sign_restore(&copy, 0).await else { return };
     for seat in &fleet.seats {
-        seat.adopt(&copy, 0).await;
+        seat.adopt(&copy, &epoch).await;
     }
     fleet.seats.iter().for_each(Seat::start);
     run.await_service().await;

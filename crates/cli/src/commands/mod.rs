@@ -18,6 +18,7 @@ mod probe;
 mod cluster;
 mod enroll;
 mod init;
+mod restore;
 mod revoke;
 mod ticket;
 
@@ -73,6 +74,7 @@ commands! {
     Enroll => enroll,
     Ticket => ticket,
     Revoke => revoke,
+    Restore => restore,
 
     // Notaries
     Notary => notary,

@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use blindnotary_log::{Adopted, Replica, ReplicaConfig, ReplicaError, WallClock};
+use blindnotary_log::{Description, Replica, ReplicaConfig, ReplicaError, WallClock, read_epoch};
 use serde_json::json;
 
-use crate::{failure::Failure, output::Output, service, utc};
+use crate::{failure::Failure, files, output::Output, service, utc};
 
 /// Run a replica of the issuance log
 ///
@@ -18,10 +18,13 @@ pub struct Args {
     /// Found a new log in the empty data folder, and exit. Needed once, on each of a fleet's first replicas
     #[arg(long)]
     create: bool,
-    /// Restore the log from the copy in the data folder: check it, say how far it goes, and exit. Run it on every
-    /// seat, with the same copy. For a log that lost most of its disks
-    #[arg(long, conflicts_with = "create")]
-    adopt: bool,
+    /// Check the copy of the log in the data folder, write how far it goes to FILE, and exit. `restore` signs that
+    #[arg(long, value_name = "FILE", conflicts_with = "create")]
+    describe: Option<PathBuf>,
+    /// Take the copy in the data folder for the start of an epoch, and exit. FILE is from `blindnotary restore`. Run
+    /// it on every seat, with the same copy
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["create", "describe"])]
+    adopt: Option<Option<PathBuf>>,
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
@@ -31,28 +34,21 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         blindnotary_log::create(&config).map_err(failure)?;
         output
             .result(&json!({ "data_dir": folder }), format_args!("{folder} is ready. Now start the replica."))
-    } else if args.adopt {
-        let Adopted { entries, time_ms, is_cut_short, is_noted } = crate::block_on(async {
-            blindnotary_log::adopt(&config, Default::default()).await.map_err(failure)
-        })?;
-        let until = utc::spell(time_ms);
-        let cut = if is_cut_short {
-            " It has lost its own newest entries, so another copy may go further."
-        } else {
-            ""
-        };
-        let unnoted = if is_noted {
-            ""
-        } else {
-            " The folder of the replica's key can't be written, so this host won't know an earlier data folder that returns."
-        };
-        output.result(
-            &json!({ "data_dir": folder, "entries": entries, "until": until, "cut_short": is_cut_short, "noted": is_noted }),
-            format_args!(
-                "This copy holds {entries} entries, up to {until}. The restored log will lack all later ones.{cut}{unnoted}\n\
-                 {folder} is ready. Adopt the same copy on the other seats, and start the replicas."
-            ),
-        )
+    } else if let Some(file) = args.describe {
+        let copy = crate::block_on(async { blindnotary_log::describe(&config).await.map_err(failure) })?;
+        files::write(&file, format!("{:#}\n", json!(copy)).as_bytes())?;
+        let next = format!("To restore the log from it, give {} to `blindnotary restore`.", file.display());
+        report(&folder, &copy, &next, output)
+    } else if let Some(file) = args.adopt {
+        let why = "--adopt needs the file of an epoch that the root has signed. Run `replica --describe FILE` on the \
+                   copy, and `blindnotary restore` with that";
+        let epoch = read_epoch(&file.ok_or_else(|| Failure::usage(why))?)?;
+        let copy = crate::block_on(async { blindnotary_log::adopt(&config, &epoch).await.map_err(failure) })?;
+        let next = format!(
+            "{folder} is ready for epoch {}. Adopt it on the other seats, and start the replicas.",
+            epoch.number
+        );
+        report(&folder, &Description { epoch: epoch.number, ..copy }, &next, output)
     } else {
         // A replica holds a connection for each notary, and its key must not reach a core dump.
         service::harden()?;
@@ -69,11 +65,27 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     }
 }
 
+fn report(folder: &str, copy: &Description, next: &str, output: &Output) -> Result<(), Failure> {
+    let (entries, until, epoch) = (copy.checkpoint.size, utc::spell(copy.ends_ms), copy.epoch);
+    let cut = if copy.is_cut_short {
+        " It has lost its own newest entries, so another copy may go further."
+    } else {
+        ""
+    };
+    output.result(
+        &json!({ "data_dir": folder, "entries": entries, "until": until, "epoch": epoch, "cut_short": copy.is_cut_short }),
+        format_args!(
+            "This copy holds {entries} entries, up to {until}, in epoch {epoch}. The restored log will lack all later ones.{cut}\n{next}"
+        ),
+    )
+}
+
 fn failure(error: ReplicaError) -> Failure {
     let kind = match error {
         ReplicaError::Config(_) | ReplicaError::File(_) => "config",
         ReplicaError::Listen(..) => "listen",
         ReplicaError::Folder(..) | ReplicaError::Damaged(..) | ReplicaError::Storage(_) => "storage",
+        ReplicaError::Epoch(_) => "epoch",
         ReplicaError::Revoked => "revoked",
         ReplicaError::Twin => "twin",
     };

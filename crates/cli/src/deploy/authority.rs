@@ -6,6 +6,7 @@
 //! .published.json         trust.json as it was last published
 //! operator/  issuer/      credentials
 //! certificates/NAME.cert  every certificate issued; a second key of that name is NAME+ID.cert
+//! epochs/NUMBER.toml      every restore of the log that was signed
 //! nodes/NAME/             credentials and node.toml, to be moved to the node's host
 //! ```
 

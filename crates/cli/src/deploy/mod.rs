@@ -81,7 +81,7 @@ pub fn client_config(fleet: &FleetDir, notaries: &[String], ticket: String) -> S
 
 /// Connects to the fleet's log as its operator.
 pub fn operator_log(fleet: &FleetDir) -> Result<LogClient, Failure> {
-    Ok(LogClient::connect(&fleet.replicas, &fleet.operator()?))
+    Ok(LogClient::connect_with(&fleet.replicas, &fleet.operator()?, crate::memory::fleets_epochs(fleet)))
 }
 
 /// Opens a file whose only use is to be locked.

@@ -202,10 +202,7 @@ async fn publish(stage: &Stage) -> Trust {
 fn restore_the_log(stage: &mut Stage) {
     let backup = stage.cluster.path("backup");
     testbed::copy_folder(&stage.cluster.node(REPLICAS[0]).data_dir, &backup).unwrap();
-    for node in REPLICAS.map(|name| stage.cluster.node(name)) {
-        testbed::copy_folder(&backup, &node.data_dir).unwrap();
-        stage.run(&["replica", "--config", node.config().to_str().unwrap(), "--adopt"]).ok();
-    }
+    crate::rig::adopt_everywhere(&stage.cluster, &backup, &[]);
     REPLICAS.iter().for_each(|name| stage.cluster.restart(name).unwrap());
 }
 

@@ -5,8 +5,10 @@
 mod borrowing;
 mod observing;
 mod ran;
+mod restoring;
 mod stage;
 
 pub use borrowing::whole_body;
 pub use ran::{BINARY, Ran, blindnotary};
+pub use restoring::{adopt_everywhere, on_replica};
 pub use stage::{BALANCE, NOTARY, PATIENCE, Stage, until};

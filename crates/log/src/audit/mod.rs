@@ -11,7 +11,7 @@ use self::{
     mirror::Mirror,
     sources::{Source, Sources, seat_count},
 };
-use crate::{error::LogError, protocol::message::MAX_READ};
+use crate::{epochs::EpochMemory, error::LogError, protocol::message::MAX_READ};
 
 /// What an audit found to be in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,17 +57,20 @@ pub async fn audit(
 /// a quorum. Checks that they all hold one order, that each entry obeys the log's rules, and that every tree head and
 /// cosigned checkpoint fits the entries, the earlier ones included.
 ///
-/// `progress` is told how many entries are done, and of how many. An audit that is cut off keeps most of its work.
+/// `fleet` is a root key, or the epochs that were seen under it. `progress` is told how many entries are done, and of how many.
+/// An audit that is cut off keeps most of its work.
 pub async fn audit_from(
     state: &Path,
     addresses: &[String],
-    root: RootKey,
+    fleet: impl Into<EpochMemory>,
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Audit, AuditError> {
+    let epochs = fleet.into();
+    let root = epochs.root();
     let mut mirror = Mirror::open(state, root).await?;
     let remembered = mirror.checkpoint();
     let resumed_at = remembered.size;
-    let sources = Sources::open(addresses, root).await;
+    let sources = Sources::open(addresses, &epochs).await;
     for Source { reader, signed, .. } in sources.answering() {
         if let Some(Err(error)) =
             signed.as_ref().map(|signed| signed.checkpoint.verify(&root, &signed.cosignatures))

@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeSet, sync::OnceLock, time::Duration};
 
-use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, RootKey};
+use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::{AuditError, mirror::Fetch};
 use crate::{
     client::reader::Reader,
+    epochs::EpochMemory,
     error::LogError,
     protocol::{
         message::Request,
@@ -33,8 +34,8 @@ pub(super) struct Source {
 }
 
 impl Source {
-    async fn open(address: &str, root: RootKey) -> Result<Self, LogError> {
-        let reader = Reader::new(address, root);
+    async fn open(address: &str, epochs: &EpochMemory) -> Result<Self, LogError> {
+        let reader = Reader::new(address, epochs);
         let (head, signed) = reader.heads().await?;
         let (status, certificate) = (reader.status().await?, reader.certificate().await?);
         Ok(Self { reader, certificate, status, head, signed, failed: OnceLock::new() })
@@ -60,9 +61,9 @@ pub(super) fn seat_count<'a>(sources: impl Iterator<Item = &'a Source>) -> usize
 pub(super) struct Sources(Vec<Result<Source, LogError>>);
 
 impl Sources {
-    pub async fn open(addresses: &[String], root: RootKey) -> Self {
-        let sources = Self(join_all(addresses.iter().map(|address| Source::open(address, root))).await);
-        let mut revoked = Revoked::new(root);
+    pub async fn open(addresses: &[String], epochs: &EpochMemory) -> Self {
+        let sources = Self(join_all(addresses.iter().map(|address| Source::open(address, epochs))).await);
+        let mut revoked = Revoked::new(epochs.root());
         for Source { status, .. } in sources.answering() {
             revoked.learn(&status.revocations, status.size);
         }

@@ -2,12 +2,15 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use blindnotary_trust::{GoneSeats, GoneWord, RootKey};
+use blindnotary_trust::{GoneSeats, GoneWord};
 use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::reader::Reader;
-use crate::protocol::needs::{Needs, leave_a_quorum, name_seats};
+use crate::{
+    epochs::EpochMemory,
+    protocol::needs::{Needs, leave_a_quorum, name_seats},
+};
 
 /// A word's term counts tenths of a second from this time, the start of 2026. No log elects leaders at that pace, so
 /// the term is also beyond those that every answering disk has forgotten, and beyond any earlier word's.
@@ -43,9 +46,10 @@ pub enum GoneError {
 
 impl Survey {
     /// Asks the replicas at `addresses`. Those that don't answer within `patience`, or run release 0.4.0, are left out.
-    pub async fn take(addresses: &[String], root: RootKey, patience: Duration) -> Self {
+    pub async fn take(addresses: &[String], fleet: impl Into<EpochMemory>, patience: Duration) -> Self {
+        let epochs = fleet.into();
         let ask = async |address: &String| {
-            let reader = Reader::new(address, root);
+            let reader = Reader::new(address, &epochs);
             let needs = timeout(patience, reader.needs()).await.ok()?.ok()?;
             Some((reader, needs))
         };

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use blindnotary_net::{Connector, Credentials};
 use blindnotary_trust::{
     Attestation, Certificate, Digest, Entry, KeyId, LoggedCommitment, Receipt, ReceiptVerifier, Revocation,
-    Role, RootKey, SessionId,
+    Role, SessionId,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -21,6 +21,7 @@ use tracker::{Route, Tracker};
 
 use crate::{
     consensus::peers::ALIVE,
+    epochs::EpochMemory,
     error::LogError,
     judge::Refusal,
     protocol::{
@@ -52,7 +53,6 @@ struct Inner {
     /// Tells this process's reports from those of another with the same key.
     process: u64,
     verifier: Mutex<ReceiptVerifier>,
-    root: RootKey,
     /// The configured addresses.
     replicas: Vec<String>,
 }
@@ -65,24 +65,31 @@ impl Drop for Inner {
 
 impl LogClient {
     /// Starts looking for the leader among `replicas` (`HOST:PORT`), as the node that holds `credentials`.
-    /// Must be called inside a Tokio runtime.
+    /// Must be called inside a Tokio runtime. It knows only of the epochs that it sees while it runs.
     pub fn connect(replicas: &[String], credentials: &Credentials) -> Self {
-        Self::new(replicas, credentials.root(), credentials.connector(Role::Replica))
+        Self::connect_with(replicas, credentials, credentials.root().into())
     }
 
-    /// Like [`connect`](Self::connect), for a caller that only reads.
-    pub fn anonymous(replicas: &[String], root: RootKey) -> Self {
-        Self::new(replicas, root, anonymous(root))
+    /// Like [`connect`](Self::connect), for a caller that remembers the log's epochs.
+    pub fn connect_with(replicas: &[String], credentials: &Credentials, epochs: EpochMemory) -> Self {
+        Self::new(replicas, epochs, credentials.connector(Role::Replica))
     }
 
-    fn new(replicas: &[String], root: RootKey, connector: Connector) -> Self {
-        let tracker = Arc::new(Tracker::new(root));
+    /// A client for a caller that only reads. `fleet` is a root key, or the epochs that were seen under it.
+    pub fn anonymous(replicas: &[String], fleet: impl Into<EpochMemory>) -> Self {
+        let epochs = fleet.into();
+        let connector = anonymous(epochs.root());
+        Self::new(replicas, epochs, connector)
+    }
+
+    fn new(replicas: &[String], epochs: EpochMemory, connector: Connector) -> Self {
+        let root = epochs.root();
+        let tracker = Arc::new(Tracker::new(epochs));
         let tracking = tokio::spawn(tracker.clone().run(connector, replicas.to_vec())).abort_handle();
         Self(Arc::new(Inner {
             tracker,
             tracking,
             process: rand::random(),
-            root,
             replicas: replicas.to_vec(),
             window: Semaphore::new(WINDOW),
             verifier: Mutex::new(ReceiptVerifier::new(root)),
@@ -248,7 +255,7 @@ impl LogClient {
 
     /// What each replica that answers within `patience` needs from the operator. It takes no leader.
     pub async fn survey(&self, patience: Duration) -> gone::Survey {
-        gone::Survey::take(&self.0.replicas, self.0.root, patience).await
+        gone::Survey::take(&self.0.replicas, &self.0.tracker.epochs, patience).await
     }
 
     /// Whether any replica has shown the root's revocation of `node`. `false` is up to date only while the log

@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeSet, io::ErrorKind, time::Duration};
 
-use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, GoneWord, RootKey, SessionId};
+use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, Epoch, GoneWord, SessionId};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
+    epochs::EpochMemory,
     error::LogError,
     judge::Refusal,
     protocol::{
@@ -42,20 +43,23 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// A reader of the replica at `address` (`HOST:PORT`) in the fleet under `root`.
-    pub fn new(address: &str, root: RootKey) -> Self {
-        Self { address: address.into(), remote: Remote::new(anonymous(root), vec![address.into()]) }
+    /// A reader of the replica at `address` (`HOST:PORT`). `fleet` is a root key, or the epochs that were seen under it.
+    pub fn new(address: &str, fleet: impl Into<EpochMemory>) -> Self {
+        let epochs = fleet.into();
+        let remote = Remote::new(anonymous(epochs.root()), vec![address.into()]).following(epochs);
+        Self { address: address.into(), remote }
     }
 
     /// Finds each seat: at the one among `addresses` at which it answers, or else where a replica says it is now.
-    pub async fn follow_moves(addresses: &[String], root: RootKey) -> Located {
+    pub async fn follow_moves(addresses: &[String], fleet: impl Into<EpochMemory>) -> Located {
+        let epochs = fleet.into();
         let ask = async |address: &String| {
-            let reader = Self::new(address, root);
+            let reader = Self::new(address, &epochs);
             let answer = async { Some((reader.status().await.ok()?, reader.certificate().await.ok()?)) };
             timeout(SEARCH, answer).await.ok()?
         };
         let answers = join_all(addresses.iter().map(ask)).await;
-        let mut revoked = Revoked::new(root);
+        let mut revoked = Revoked::new(epochs.root());
         for (status, _) in answers.iter().flatten() {
             revoked.learn(&status.revocations, status.size);
         }
@@ -87,14 +91,18 @@ impl Reader {
     /// A replica among `addresses` that has every entry with a receipt, and the size of its log. A quorum signed each
     /// receipt, so that is the longest of any quorum. One that sees no commits may be left over from before a restore,
     /// and counts only if there is no quorum without it.
-    pub async fn up_to_date(addresses: &[String], root: RootKey) -> Result<(Self, u64), LogError> {
+    pub async fn up_to_date(
+        addresses: &[String],
+        fleet: impl Into<EpochMemory>,
+    ) -> Result<(Self, u64), LogError> {
+        let epochs = fleet.into();
         let open = async |address: &String| {
-            let reader = Self::new(address, root);
+            let reader = Self::new(address, &epochs);
             let (head, _) = reader.heads().await?;
             Ok::<_, LogError>((reader.status().await?, reader.certificate().await?, reader, head.size))
         };
         let mut answers: FuturesUnordered<_> = addresses.iter().map(open).collect();
-        let mut revoked = Revoked::new(root);
+        let mut revoked = Revoked::new(epochs.root());
         let (mut heard, mut failures) = (Vec::new(), String::new());
         let is_quorum = |heard: &[(Status, Certificate, Self, u64)], only_current: bool| {
             let counted = heard.iter().filter(|(status, ..)| !only_current || status.state.is_current());
@@ -157,6 +165,11 @@ impl Reader {
             Reply::Taken(outcome) => outcome,
             _ => Err(unexpected().to_string()),
         }
+    }
+
+    /// The record of the epoch in which the replica gave its last answer. Epoch 0 has none. It is not verified.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.remote.greeting()?.epoch().cloned()
     }
 
     /// The replica's own tree head, and the latest cosigned one that it has. Neither is verified.

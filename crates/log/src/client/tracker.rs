@@ -8,7 +8,7 @@
 //! The search also asks for the leader through each follower, in case only the direct way is broken. Requests
 //! then take that detour, until the leader answers promptly again.
 //!
-//! A replica is not heard once any other has shown its revocation.
+//! A replica is not heard once any other has shown its revocation, or an epoch that has ended its history.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -21,7 +21,7 @@ use std::{
 };
 
 use blindnotary_net::Connector;
-use blindnotary_trust::{Certificate, Revocation, RootKey, canonical};
+use blindnotary_trust::{Certificate, Revocation, canonical};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -31,6 +31,7 @@ use tokio::{
 
 use crate::{
     consensus::peers::FAR_MS,
+    epochs::EpochMemory,
     protocol::{
         level,
         message::{Reply, Request},
@@ -133,6 +134,7 @@ struct Sighting {
 }
 
 pub(super) struct Tracker {
+    pub epochs: EpochMemory,
     revoked: Mutex<Revoked>,
     /// The seats that have answered since the start.
     heard: watch::Sender<BTreeSet<u8>>,
@@ -151,11 +153,23 @@ pub(super) struct Tracker {
 }
 
 impl Tracker {
-    pub fn new(root: RootKey) -> Self {
+    pub fn new(epochs: impl Into<EpochMemory>) -> Self {
+        let epochs = epochs.into();
         let (heard, leader, sightings, contact, troubles, leader_known, newest_term, named) =
             Default::default();
-        let revoked = Mutex::new(Revoked::new(root));
-        Self { revoked, heard, leader, sightings, contact, troubles, leader_known, newest_term, named }
+        let revoked = Mutex::new(Revoked::new(epochs.root()));
+        Self {
+            epochs,
+            revoked,
+            heard,
+            leader,
+            sightings,
+            contact,
+            troubles,
+            leader_known,
+            newest_term,
+            named,
+        }
     }
 
     /// Takes the revocations that are in force in a log of `size` entries.
@@ -200,6 +214,7 @@ impl Tracker {
                 // The tracker holds its remotes.
                 let tracker = Arc::downgrade(&self);
                 let remote = Remote::new(connector.clone(), vec![address.clone()])
+                    .following(self.epochs.clone())
                     .accepting(move |replica| tracker.upgrade().is_some_and(|it| !it.is_revoked(replica)));
                 let remote = Arc::new(remote);
                 polled

@@ -78,9 +78,3 @@ impl<V: PartialOrd, P: PartialOrd> Gate<V, P> {
         admitted
     }
 }
-
-/// How many other voters of `voters` must bear witness, so that every quorum with this replica includes one.
-pub fn witnesses_needed(voters: usize) -> usize {
-    let quorum = voters / 2 + 1;
-    voters + 1 - quorum
-}

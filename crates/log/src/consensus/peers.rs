@@ -3,12 +3,12 @@
 use std::{
     collections::HashMap,
     io,
-    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use blindnotary_net::Connector;
-use blindnotary_trust::Certificate;
+use blindnotary_trust::{Certificate, Epoch};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -19,6 +19,7 @@ use super::{
     starts::{Register, Starts},
 };
 use crate::{
+    epochs::{EpochMemory, Greeting},
     judge::History,
     protocol::{
         level,
@@ -29,7 +30,7 @@ use crate::{
     raft::types::{RaftId, Roster, Vote},
     replica::clock::WallClock,
     rpc::{Remote, unexpected},
-    store::ledger::Ledger,
+    store::{folder::Folder, ledger::Ledger},
 };
 
 /// From this round trip on, it pays to have several exchanges under way.
@@ -42,8 +43,11 @@ const ANSWER: Duration = Duration::from_secs(4);
 pub(crate) struct Peers {
     own: RaftId,
     pub lineage: Lineage,
-    /// A later history that any replica has told of. This one must then never serve again by itself.
-    pub later: Arc<OnceLock<Lineage>>,
+    epoch: Option<Epoch>,
+    /// The epochs that this replica has seen.
+    pub epochs: EpochMemory,
+    /// Whether release 0.4.0 had heard that a restore has ended its history.
+    is_superseded: bool,
     pub register: Arc<Mutex<Register>>,
     connector: Connector,
     /// The configuration file's address for each seat.
@@ -78,9 +82,8 @@ struct Heard {
 pub(crate) struct Peer {
     pub id: RaftId,
     remote: Remote,
-    /// This replica's own, as are the next three.
+    /// This replica's own, as are the next two.
     lineage: Lineage,
-    later: Arc<OnceLock<Lineage>>,
     register: Arc<Mutex<Register>>,
     clock: WallClock,
     /// When it last said that it has another.
@@ -148,6 +151,11 @@ impl Peer {
         self.outsider.lock().clone().filter(|(_, at)| at.elapsed() < ALIVE).map(|(outsider, _)| outsider)
     }
 
+    /// What it said of the epochs, before its latest reply.
+    pub fn greeting(&self) -> Option<Arc<Greeting>> {
+        self.remote.greeting()
+    }
+
     pub fn is_far(&self) -> bool {
         self.round_trip_ms() >= Some(FAR_MS)
     }
@@ -159,16 +167,8 @@ impl Peer {
         match reply {
             Reply::Peer(reply) => match *reply {
                 PeerReply::Declined(why) => Err(io::Error::other(why)),
-                PeerReply::Superseded(later) => {
-                    if later.outdates(&self.lineage) {
-                        self.later.set(later).ok();
-                    }
-                    Err(io::Error::other("it has heard of a later history"))
-                }
+                PeerReply::Superseded(_) => Err(io::Error::other("it has heard of a later history")),
                 PeerReply::Outsider(outsider) => {
-                    if outsider.outdates(&self.lineage) {
-                        self.later.set(outsider.lineage.clone()).ok();
-                    }
                     *self.outsider.lock() = Some((outsider.clone(), Instant::now()));
                     Err(io::Error::other(outsider))
                 }
@@ -190,24 +190,31 @@ impl Peer {
 }
 
 impl Peers {
-    /// `later` is the history that has superseded `lineage`, if the folder knows of one.
     pub fn new(
-        own: RaftId,
-        (lineage, later): (Lineage, Option<Lineage>),
-        starts: Starts,
+        folder: &Folder,
+        epochs: EpochMemory,
         connector: Connector,
         configured: Vec<String>,
-        ledger: Arc<Ledger>,
         clock: WallClock,
     ) -> Self {
-        let register = Arc::new(Mutex::new(Register::new(own, starts)));
-        let later = Arc::new(later.map_or_else(OnceLock::new, OnceLock::from));
-        Self { own, lineage, later, register, connector, configured, ledger, clock, known: Mutex::default() }
+        Self {
+            own: folder.id,
+            lineage: folder.lineage.clone(),
+            epoch: folder.epoch().cloned(),
+            epochs,
+            is_superseded: folder.is_superseded,
+            register: Arc::new(Mutex::new(Register::new(folder.id, folder.starts.clone()))),
+            connector,
+            configured,
+            ledger: folder.ledger.clone(),
+            clock,
+            known: Mutex::default(),
+        }
     }
 
-    /// Whether a restore is known to have given this replica's history up.
+    /// Whether a restore is known to have ended this replica's history. It must then never serve in that again.
     pub fn is_outdated(&self) -> bool {
-        self.later.get().is_some()
+        self.is_superseded || self.epochs.check(self.epoch.as_ref()).is_err()
     }
 
     /// The connection shared by all small messages to `id`.
@@ -231,7 +238,6 @@ impl Peers {
             id,
             remote,
             lineage: self.lineage.clone(),
-            later: self.later.clone(),
             register: self.register.clone(),
             clock: self.clock.clone(),
             outsider: Mutex::default(),
@@ -245,9 +251,9 @@ impl Peers {
         let mut addresses: Vec<_> = configured.into_iter().chain(advertised).chain(moved).collect();
         addresses.dedup();
         let ledger = self.ledger.clone();
-        let remote = Remote::new(self.connector.clone(), addresses).accepting(move |certificate| {
-            certificate.seat() == Some(id.seat()) && !ledger.is_revoked(certificate.key())
-        });
+        let remote = Remote::new(self.connector.clone(), addresses).sharing(self.epochs.clone()).accepting(
+            move |certificate| certificate.seat() == Some(id.seat()) && !ledger.is_revoked(certificate.key()),
+        );
         self.peer(id, remote)
     }
 

@@ -1,5 +1,7 @@
 //! The requests that a replica answers, and its replies.
 
+use std::sync::Arc;
+
 use blindnotary_trust::{
     Certificate, Checkpoint, Digest, Entry, GoneWord, KeyCertificate, KeyId, Receipt, SessionId, Signature,
 };
@@ -15,6 +17,7 @@ use super::{
 };
 use crate::{
     consensus::{lineage::Lineage, starts::Starts},
+    epochs::{Greeting, Known},
     judge::Refusal,
     store::ledger::queries::Listing,
 };
@@ -77,6 +80,8 @@ pub(crate) enum Request {
     Needs,
     /// The root's word that seats are gone, for a replica that waits for them.
     Gone(Box<GoneWord>),
+    /// Tells a replica of epochs that its [`Greeting`] lacked.
+    Epochs(Box<Known>),
 }
 
 impl Request {
@@ -84,7 +89,7 @@ impl Request {
     pub fn level(&self) -> u8 {
         match self {
             Self::Introduced(..) | Self::Peer(PeerRequest::Testify { .. }) => level::STARTS,
-            Self::Needs | Self::Gone(_) => 5,
+            Self::Needs | Self::Gone(_) | Self::Epochs(_) => 5,
             Self::Census
             | Self::Namesakes(_)
             | Self::Root(_)
@@ -128,6 +133,8 @@ pub(crate) enum Reply {
     Needs(Needs),
     /// Whether it has taken the word, or why not.
     Taken(Result<(), String>),
+    /// The first frame on a connection, which answers no request.
+    Greeting(Arc<Greeting>),
 }
 
 /// Why a replica can't serve a request at the moment.

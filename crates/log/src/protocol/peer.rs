@@ -110,7 +110,7 @@ pub(crate) enum PeerReply {
     Outsider(Outsider),
     /// The request was not acted on, since its sender has missed one of these claims.
     Behind(Starts),
-    /// The answer to any request from a replica of the same lineage, once this later one has been heard of.
+    /// What release 0.4.0 answers a replica of the same lineage, once it has heard of another that it takes to be later.
     Superseded(Lineage),
 }
 

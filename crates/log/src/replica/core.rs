@@ -31,6 +31,7 @@ use crate::{
         peers::{FAR_MS, Peers},
         settings::Raft,
     },
+    epochs::EpochMemory,
     error::ReplicaError,
     protocol::{
         level,
@@ -67,7 +68,7 @@ pub(super) enum Halt {
     Exit(ReplicaError),
     /// What its data folder holds must not be used.
     Flawed(Flaw, String),
-    /// Another process has claimed its Raft id, or a restore has given up its history. It recovers anew, if it can.
+    /// Another process has claimed its Raft id, or it has heard of an epoch. It recovers anew, if it can.
     Superseded,
     /// It starts again with this lineage, and under a new Raft id if it `renames`.
     Relabel {
@@ -125,26 +126,19 @@ impl Core {
     pub fn new(
         credentials: Credentials,
         addresses: Vec<String>,
-        folder: &Folder,
+        (folder, epochs): (&Folder, EpochMemory),
         found: Testimony,
         provenance: Provenance,
         clock: WallClock,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let peers = Peers::new(
-            folder.id,
-            (folder.lineage.clone(), folder.superseded.clone()),
-            folder.starts.clone(),
-            credentials.connector(Role::Replica),
-            addresses,
-            folder.ledger.clone(),
-            clock.clone(),
-        );
+        let connector = credentials.connector(Role::Replica);
+        let peers = Peers::new(folder, epochs, connector, addresses, clock.clone());
         peers.learn_roster(&found.roster);
         Self {
             id: folder.id,
             former_id: OnceLock::new(),
-            epoch: folder.epoch.clone(),
+            epoch: folder.epoch().cloned(),
             credentials,
             clock,
             ledger: folder.ledger.clone(),
@@ -160,7 +154,7 @@ impl Core {
             gate: Mutex::new(Gate::new(rand::random())),
             caught_up: OnceLock::new(),
             progress: folder.machine.progress(),
-            checkpoints: Checkpoints::new(Origin::of(folder.epoch.as_ref())),
+            checkpoints: Checkpoints::new(Origin::of(folder.epoch())),
             lag: Mutex::default(),
             fitness: Mutex::default(),
             halted: watch::Sender::default(),
@@ -168,9 +162,9 @@ impl Core {
         }
     }
 
-    /// The number of its epoch: 0 unless the root has signed a restore.
+    /// The number of its epoch: 0 unless the root has signed a restore, and that has begun.
     pub fn epoch_number(&self) -> u32 {
-        self.epoch.as_ref().map_or(0, |epoch| epoch.number)
+        self.epoch.as_ref().filter(|_| self.peers.lineage != Lineage::Pending).map_or(0, |epoch| epoch.number)
     }
 
     pub fn raft(&self) -> Result<&Raft, Obstacle> {
@@ -355,7 +349,6 @@ impl Core {
         match self.provenance {
             _ if self.caught_up.get().is_some() => Standing::Original,
             _ if self.has_set_aside && !self.found.is_voter() => Standing::SetAside,
-            Provenance::Replaced => Standing::SetAside,
             Provenance::Original => Standing::Original,
             Provenance::Copied | Provenance::Unknown => Standing::Doubtful,
         }

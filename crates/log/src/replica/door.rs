@@ -14,6 +14,7 @@ use tokio::{
 
 use super::requests::Desk;
 use crate::{
+    epochs::Greeting,
     error::ReplicaError,
     platform::{Listener, Socket},
     rpc,
@@ -36,6 +37,7 @@ const LEAVING: usize = 32;
 
 struct Door {
     acceptor: Acceptor,
+    greeting: Greeting,
     desk: Arc<Desk>,
     unfinished: Lobby,
     /// Every connection that has finished its handshake.
@@ -53,12 +55,17 @@ pub(super) fn check_file_limit() -> Result<(), ReplicaError> {
 }
 
 /// Callers get half of the process's descriptors at most. A store that can't open a file stops the replica.
-pub(super) async fn accept(mut listener: Listener, credentials: Credentials, desk: Arc<Desk>) {
+pub(super) async fn accept(
+    mut listener: Listener,
+    credentials: Credentials,
+    greeting: Greeting,
+    desk: Arc<Desk>,
+) {
     let acceptor = credentials.acceptor(Clients::Anyone);
     let sockets = MOST_SOCKETS.min(open_file_limit() / 2);
     let unfinished = UNFINISHED.min(sockets / 4);
     let [unfinished, finished] = [unfinished, sockets - unfinished - LEAVING].map(Lobby::new);
-    let door = Arc::new(Door { acceptor, desk, unfinished, finished, callers: Mutex::default() });
+    let door = Arc::new(Door { acceptor, greeting, desk, unfinished, finished, callers: Mutex::default() });
     let sockets = Arc::new(Semaphore::new(sockets));
     let mut connections = JoinSet::new();
     while let Ok(room) = sockets.clone().acquire_owned().await
@@ -82,10 +89,11 @@ fn crowded() -> io::Error {
 impl Door {
     async fn serve(self: Arc<Self>, socket: Socket, origin: Origin) -> io::Result<()> {
         let (place, lost) = self.unfinished.enter(origin);
-        let (stream, caller) = tokio::select! {
+        let (mut stream, caller) = tokio::select! {
             accepted = timeout(rpc::HANDSHAKE_TIME, self.acceptor.secure(socket)) => accepted??,
             () = lost => return Err(crowded()),
         };
+        rpc::greet(&mut stream, &self.greeting).await?;
         drop(place);
         let (limit, calls) = match caller.as_ref().map(Certificate::role) {
             Some(Role::Replica) => (rpc::MAX_FRAME, rpc::MAX_CALLS),

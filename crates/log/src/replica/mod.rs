@@ -95,10 +95,13 @@ impl Replica {
             flaw.inspect(|flaw| metrics.repairs.count(flaw));
             let found = recovery::read_disk(&mut folder).await?;
             let (stamp, is_empty) = (Stamp::of(config, seat), found.last.is_none());
-            let lineage = folder.lineage.clone();
-            Ok((folder, found, blocking(move || stamp.check(is_empty, &lineage)).await?))
+            let (own, root) = (config.clone(), credentials.root());
+            let check = move || Ok((stamp.check(is_empty)?, own.epoch_memory(root)));
+            let (provenance, epochs) = blocking(check).await?;
+            epochs.learn(folder.record.as_slice()).await;
+            Ok((folder, found, provenance, epochs))
         };
-        let (folder, found, provenance) =
+        let (folder, found, provenance, epochs) =
             open.await.map_err(|error| folder::refusal(&config.data_dir, error))?;
         Ok(Self {
             listener: platform::listen(config.listen)?,
@@ -106,7 +109,7 @@ impl Replica {
             core: Arc::new(Core::new(
                 credentials,
                 config.replicas.clone(),
-                &folder,
+                (&folder, epochs),
                 found,
                 provenance,
                 clock,
@@ -199,8 +202,10 @@ impl Replica {
         let desk = Desk::new(core.clone(), issuer, board.clone(), peer_desk, config.data_dir.clone());
         let address = config.replicas[usize::from(core.id.seat())].clone();
 
+        let greeting = restore::greeting(&core, folder.record);
+
         let mut tasks = JoinSet::new();
-        tasks.spawn(door::accept(listener, core.credentials.clone(), Arc::new(desk)));
+        tasks.spawn(door::accept(listener, core.credentials.clone(), greeting.clone(), Arc::new(desk)));
         tasks.spawn(gossip::run(core.clone(), claims.clone()));
         tasks.spawn(agreement::compare(core.clone(), claims));
         tasks.spawn(scrub::run(core.clone(), config.data_dir.clone(), folder.raft_log.clone()));
@@ -208,7 +213,7 @@ impl Replica {
         tasks.spawn(repair::run(core.clone(), config.data_dir.clone(), folder.raft_log.clone(), reports));
         tasks.spawn(salvage::note_commits(core.clone(), config.data_dir.clone()));
         tasks.spawn(salvage.check_kept());
-        tasks.spawn(restore::watch(core.clone(), config.data_dir.clone(), folder.superseded.is_some()));
+        tasks.spawn(restore::watch(core.clone(), greeting));
         let stamp = Stamp::of(&config, core.id.seat());
         tasks.spawn(recovery::await_floor(core.clone(), folder.raft_log.clone(), stamp));
         tasks.spawn(election::run(core.clone(), folder.raft_log.clone()));

@@ -64,8 +64,8 @@ impl PeerDesk {
         if !lineage.is_same(&self.core.peers.lineage) {
             return Ok(PeerReply::Outsider(self.core.to_outsiders()));
         }
-        if let Some(later) = self.core.peers.later.get() {
-            return Ok(PeerReply::Superseded(later.clone()));
+        if self.core.peers.is_outdated() {
+            return Err("a restore has ended its history".into());
         }
         if let Some(starts) = starts.filter(|_| request.bears_on_quorum()) {
             self.core.peers.register.lock().learn(&starts);

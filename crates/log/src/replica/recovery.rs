@@ -150,8 +150,8 @@ pub(super) async fn await_floor(core: Arc<Core>, log: RaftLog, stamp: Stamp) {
         let progress = core.progress.borrow().clone();
         if progress.at.is_some() && core.gate.lock().reaches_floor(&progress.applied) {
             if core.provenance != Provenance::Original {
-                let (stamp, lineage) = (stamp.clone(), core.peers.lineage.clone());
-                let renew = core.ledger.jobs.run(move || stamp.renew(&lineage));
+                let stamp = stamp.clone();
+                let renew = core.ledger.jobs.run(move || stamp.renew());
                 if let Err(error) = log.flush().and_then(|()| renew).await {
                     core.fail(error);
                     return;

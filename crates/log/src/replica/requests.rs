@@ -114,6 +114,14 @@ impl Desk {
                 let reply = Box::pin(self.peers.answer(replica, lineage, starts, request)).await;
                 Ok(Reply::Peer(Box::new(reply.unwrap_or_else(PeerReply::Declined))))
             }
+            Request::Epochs(known) => {
+                self.core.peers.epochs.learn(&Vec::from_iter(known.records())).await;
+                Ok(Reply::Reminded)
+            }
+            Request::Status | Request::StatusUnless(..) => self.answer(caller, request).await,
+            _ if self.core.caught_up.get().is_some() && self.core.peers.is_outdated() => {
+                Err(Obstacle::Stopping.into())
+            }
             Request::Forward(bytes) if self.core.is_elected() => self.answer(caller, unpack(&bytes)?).await,
             Request::Forward(bytes) => Box::pin(self.forward(caller, bytes)).await,
             Request::Forwarded(origin, bytes) => {
@@ -143,9 +151,11 @@ impl Desk {
     async fn answer(&self, caller: Option<&Certificate>, request: Request) -> Result<Reply, No> {
         let core = &self.core;
         match request {
-            Request::Peer(_) | Request::Introduced(..) | Request::Forward(_) | Request::Forwarded(..) => {
-                Err(Refusal::NotYours.into())
-            }
+            Request::Peer(_)
+            | Request::Introduced(..)
+            | Request::Epochs(_)
+            | Request::Forward(_)
+            | Request::Forwarded(..) => Err(Refusal::NotYours.into()),
             Request::Status => Ok(self.with_revocations(core.status(), None)),
             Request::StatusUnless(count, last) => {
                 Ok(self.with_revocations(core.status(), Some((count, last))))

@@ -1,89 +1,123 @@
-//! Finds out whether the log has been restored, from the answers to this replica's greetings. `consensus::lineage` has the rules.
+//! Finds out whether the log has been restored, and begins an epoch once a majority has adopted its copy.
+//! `epochs` and `consensus::lineage` have the rules.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use tokio::time::{Instant, sleep};
+use blindnotary_trust::PledgedEpoch;
+use tokio::time::{Instant, timeout};
 
-use super::{
-    core::{Core, Halt},
-    recovery::GRACE,
-};
+use super::core::{Core, Halt};
 use crate::{
     consensus::lineage::{Change, Lineage, Outsider, change},
-    store::{folder::Flaw, stamp::Provenance, superseded},
+    epochs::{Ended, Greeting, Known},
+    store::folder::Flaw,
 };
 
 const PAUSE: Duration = Duration::from_millis(100);
 const COMPLAIN: Duration = Duration::from_secs(10);
 
-/// `is_recorded` says whether the folder at `path` knows of a later history already.
-pub(super) async fn watch(core: Arc<Core>, path: PathBuf, mut is_recorded: bool) {
-    let seats = usize::from(core.credentials.certificate().cluster().replicas);
-    let begun = Instant::now();
-    let mut complained = begun;
-    let halt = loop {
-        if let Some(later) = core.peers.later.get().cloned() {
-            if !is_recorded {
-                missed(&core).inspect(|why| tracing::warn!("{why}"));
-                let path = path.clone();
-                if let Err(error) = core.ledger.jobs.run(move || superseded::write(&path, &later)).await {
-                    break Halt::storage(error);
-                }
-                is_recorded = true;
-            }
-            if core.raft().is_ok() {
-                break Halt::Superseded;
-            }
+/// What the replica says first on each connection. It starts anew whenever that would change, which ends them all.
+pub(super) fn greeting(core: &Core, record: Option<PledgedEpoch>) -> Greeting {
+    let own = record.map(|record| match record.has_begun() {
+        true => record,
+        false => {
+            let pledge = record.epoch.pledge(core.credentials.identity());
+            PledgedEpoch::new(record.epoch, vec![pledge])
         }
+    });
+    Greeting { own, known: core.peers.epochs.known() }
+}
+
+pub(super) async fn watch(core: Arc<Core>, greeting: Greeting) {
+    let memory = &core.peers.epochs;
+    let mut news = memory.watch();
+    let mut complained = Instant::now();
+    missed(&core).inspect(|why| tracing::warn!("{why}"));
+    let halt = loop {
+        // This also waits until all that has been learned is on the disk.
+        memory.learn(&Vec::from_iter(gather_pledges(&core, &greeting))).await;
         let heard =
             core.peers.others().iter().filter_map(|peer| Some((peer.id.seat(), peer.outsider()?))).collect();
-        match change(&core.to_outsiders(), core.id.seat(), seats, &heard, begun.elapsed() > GRACE) {
-            Some(Change::Begin(lineage)) => {
-                tracing::info!("the restored log begins a new history");
-                break Halt::Relabel { lineage, renames: false };
-            }
-            Some(Change::Join(lineage)) => break Halt::Relabel { lineage, renames: true },
-            Some(Change::Leave) => {
-                let why = "a restore has parted its history from the one that a quorum serves";
-                break Halt::Flawed(Flaw::Forked, why.into());
-            }
-            None if complained.elapsed() > COMPLAIN => {
-                complained = Instant::now();
-                complain(&core, &heard);
-            }
-            None => {}
+        let known = news.borrow_and_update().clone();
+        if let Some(halt) = next_step(&core, &greeting, known, &heard) {
+            memory.learn(&[]).await;
+            break halt;
         }
-        sleep(PAUSE).await;
+        if complained.elapsed() > COMPLAIN {
+            complained = Instant::now();
+            complain(&core, &heard);
+        }
+        timeout(PAUSE, news.changed()).await.ok();
     };
     core.halt(halt);
 }
 
-/// Why a replica waits, if that is because of a restore which its folder has missed.
+/// The epoch that the folder waits for, if a majority of the seats now wait for it too.
+fn gather_pledges(core: &Core, greeting: &Greeting) -> Option<PledgedEpoch> {
+    let own = greeting.own.clone().filter(|_| core.peers.lineage == Lineage::Pending)?;
+    let root = core.credentials.root();
+    let waiting = core.peers.others().into_iter().filter(|peer| peer.outsider().is_some());
+    let theirs = waiting.filter_map(|peer| peer.greeting()?.own.clone());
+    let theirs = theirs.filter(|theirs| theirs.epoch == own.epoch && theirs.verify(&root).is_ok());
+    let pledges = theirs.flat_map(|theirs| theirs.pledges).chain(own.pledges.clone()).collect();
+    Some(PledgedEpoch::new(own.epoch, pledges)).filter(PledgedEpoch::has_begun)
+}
+
+fn next_step(core: &Core, greeting: &Greeting, known: Known, heard: &BTreeMap<u8, Outsider>) -> Option<Halt> {
+    let own = core.to_outsiders();
+    let is_news = known != greeting.known;
+    let is_disputed =
+        known.rival.is_some() || matches!(known.check(core.epoch.as_ref()), Err(Ended::Disputed(_)));
+    let latest = known.latest;
+    // Nothing moves while two records have one number, so that the operator finds every folder as it was.
+    if is_disputed {
+        return is_news.then_some(Halt::Superseded);
+    }
+    let lineage = latest.as_ref().map(Lineage::of);
+    let is_own = |latest: &PledgedEpoch| Some(&latest.epoch) == core.epoch.as_ref();
+    if own.lineage == Lineage::Pending && latest.as_ref().is_some_and(is_own) {
+        tracing::info!(?lineage, "the restored log begins");
+        return Some(Halt::Relabel { lineage: lineage?, renames: false });
+    }
+    match change((&own, core.peers.is_outdated()), lineage.as_ref(), core.quorum(), heard) {
+        Some(Change::Join(lineage)) => Some(Halt::Relabel { lineage, renames: true }),
+        Some(Change::Leave) => {
+            let why = "a restore has parted its history from the one that the log serves";
+            Some(Halt::Flawed(Flaw::Forked, why.into()))
+        }
+        None => is_news.then_some(Halt::Superseded),
+    }
+}
+
+/// Why a replica waits, if that is because of a restore.
 pub(super) fn missed(core: &Core) -> Option<&'static str> {
-    if core.to_outsiders().is_empty {
+    if core.peers.epochs.known().rival.is_some() && core.peers.is_outdated() {
+        Some(
+            "recovering: the root has signed two epochs with one number; stop every replica, and restore the log once more",
+        )
+    } else if core.to_outsiders().is_empty {
         None
     } else if core.peers.is_outdated() {
         Some("recovering: a later restore has ended this folder's history; put the restored folders back")
-    } else if core.provenance == Provenance::Replaced && core.caught_up.get().is_none() {
-        Some("recovering: this folder is from before this host's last --adopt; put the restored one back")
     } else {
-        None
+        match core.peers.lineage {
+            Lineage::Pending => {
+                Some("recovering: waiting for a majority of the seats to adopt the same epoch")
+            }
+            Lineage::Adopted { .. } => {
+                Some("recovering: release 0.4.0 left this folder half restored; restore the log anew")
+            }
+            _ => None,
+        }
     }
 }
 
 fn complain(core: &Core, heard: &BTreeMap<u8, Outsider>) {
-    let own = &core.peers.lineage;
-    let differ = heard.iter().filter(|(_, other)| !other.is_empty && other.lineage.copy() != own.copy());
-    let seats_with_another: Vec<_> = differ.map(|(seat, _)| seat).collect();
-    if matches!(own, Lineage::Adopted { .. }) {
-        tracing::warn!(
-            ?seats_with_another,
-            "waiting for more replicas that have adopted the same copy; if --adopt was a mistake, move this folder away"
-        );
-    } else if let Some(why) = missed(core) {
-        tracing::warn!(?seats_with_another, "{why}");
-    } else if !core.is_fresh() && !core.to_outsiders().is_empty && heard.values().any(Outsider::is_rival) {
-        let seats: Vec<_> = heard.keys().collect();
-        tracing::warn!(?seats, "a restore has parted this replica's history from that of other seats");
+    let seats: Vec<_> = heard.iter().filter(|(_, other)| !other.is_empty).map(|(seat, _)| seat).collect();
+    let (epoch, latest) = (core.epoch_number(), core.peers.epochs.known().number());
+    if let Some(why) = missed(core) {
+        tracing::warn!(epoch, latest, "{why}");
+    } else if !core.is_fresh() && !core.to_outsiders().is_empty && !seats.is_empty() {
+        tracing::warn!(epoch, ?seats, "a restore has parted this replica's history from that of other seats");
     }
 }

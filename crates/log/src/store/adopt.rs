@@ -1,103 +1,168 @@
 //! Restoring a log from one copy of a data folder.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, path::Path};
 
 use blindnotary_net::disk;
-use blindnotary_trust::{RootKey, canonical};
+use blindnotary_trust::{Checkpoint, Epoch, PledgedEpoch, Restore, RootKey, canonical};
 use openraft::{EntryPayload, LogIdOptionExt, StorageHelper, storage::RaftLogStorage};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     archive::Stretch,
     files,
-    folder::{self, Flaw, Folder, MARK},
-    host_note,
+    folder::{self, Flaw, Folder, MARK, SUPERSEDED},
     label::Label,
     mark::Mark,
     seen::SEEN,
     stamp::Stamp,
     starts::STARTS,
-    superseded::SUPERSEDED,
 };
 use crate::{
     config::ReplicaConfig,
     consensus::lineage::Lineage,
     error::ReplicaError,
     raft::types::{LogId, Membership, RaftEntry, Roster},
-    replica::clock::WallClock,
 };
 
-/// How far an adopted copy goes. Whatever the log confirmed after that is given up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Adopted {
-    /// The number of entries.
-    pub entries: u64,
+/// How far a copy of a data folder goes. A restore from it gives up whatever the log confirmed later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Description {
+    /// The fleet's root key.
+    pub root: RootKey,
+    /// The epoch that the copy is in.
+    pub epoch: u32,
+    /// The highest epoch that the copy or its host knows the root to have signed.
+    pub highest_epoch: u32,
+    /// A hash of where its Raft log ends.
+    pub copy: u64,
     /// Log time at its end, in milliseconds since the Unix epoch.
-    pub time_ms: u64,
+    pub ends_ms: u64,
     /// Whether it once went further, or can't tell: it has lost its newest batches, or the file that marks them.
     pub is_cut_short: bool,
-    /// Whether the restore could be noted in the folder of the credentials. Only then does this host know an earlier
-    /// data folder that returns.
-    pub is_noted: bool,
+    /// Its tree.
+    pub checkpoint: Checkpoint,
 }
 
-/// Checks every file of a data folder, and makes it this replica's part in a new history that goes on from it.
+impl Description {
+    /// What the root signs at `signed_ms`, to restore the log from this copy.
+    pub fn to_restore(&self, signed_ms: u64) -> Restore {
+        Restore { checkpoint: self.checkpoint, copy: self.copy, copy_ends_ms: self.ends_ms, signed_ms }
+    }
+}
+
+/// Checks every file of a data folder, and says how far it goes. The folder stays in its history.
+pub async fn describe(config: &ReplicaConfig) -> Result<Description, ReplicaError> {
+    let (credentials, _) = config.identify()?;
+    let copy = Checked::open(config, credentials.root()).await;
+    copy.map(|copy| copy.description).map_err(|error| folder::refusal(&config.data_dir, error))
+}
+
+/// Checks every file of a data folder, and makes it this replica's part in `epoch`, which must name that copy.
 ///
-/// This restores a log that has lost a majority of its disks. That history begins once enough seats have adopted the
-/// same copy and started. Entries that the copy lacks stay lost. `clock` tells this restore from earlier ones.
-pub async fn adopt(config: &ReplicaConfig, clock: WallClock) -> Result<Adopted, ReplicaError> {
+/// This restores a log that has lost a majority of its disks. The epoch begins once a majority of the seats have adopted
+/// it and started. A host takes each epoch once, since doing so again would roll its replica back to the epoch's start.
+pub async fn adopt(config: &ReplicaConfig, epoch: &Epoch) -> Result<Description, ReplicaError> {
     let (credentials, seat) = config.identify()?;
-    claim(config, credentials.root(), seat, clock)
-        .await
-        .map_err(|error| folder::refusal(&config.data_dir, error))
+    let root = credentials.root();
+    epoch
+        .verify(&root)
+        .map_err(|_| ReplicaError::Epoch("this fleet's root didn't sign that epoch".into()))?;
+    let refusal = |error| folder::refusal(&config.data_dir, error);
+    let copy = Checked::open(config, root).await.map_err(refusal)?;
+    let description = copy.description;
+    copy.check_fits(epoch).map_err(ReplicaError::Epoch)?;
+    copy.claim(config, seat, epoch).await.map_err(refusal)?;
+    Ok(description)
 }
 
-async fn claim(config: &ReplicaConfig, root: RootKey, seat: u8, clock: WallClock) -> io::Result<Adopted> {
-    let path = &config.data_dir;
-    let jobs = folder::lock(path)?;
-    let label = Label::read(path, root)?.ok_or_else(|| io::Error::other("it holds no log"))?;
-    files::sync_copy(path)?;
-    let mut folder = Folder::reopen(path, &label, jobs, |_| Ok(()))?;
-    folder.ledger.check_complete()?;
-    folder.ledger.begin_scrub()?.1.into_iter().try_for_each(Stretch::verify)?;
-    let applied = folder.machine.progress().borrow().applied;
-    let last = folder.raft_log.last();
-    if last < applied && last.index() > applied.index() {
-        // The snapshot overrules these batches. The record that removed them was lost.
-        folder.raft_log.truncate_after(applied).await?;
-    }
-    let last = folder.raft_log.last();
-    let rosters = StorageHelper::new(&mut folder.raft_log, &mut folder.machine).get_membership().await;
-    let roster = rosters.map_err(io::Error::other)?.effective().clone();
-    let id = roster.get_joint_config().last().into_iter().flatten().find(|id| id.seat() == seat);
-    let id = *id.ok_or_else(|| io::Error::other("its log has no voter in this seat"))?;
-    let closing = last.max(applied).and_then(|end| end_swap(&roster, end));
-    folder.apply_rest().await?;
-    let head = folder.ledger.head();
-    let is_cut_short =
-        Mark::open(&path.join(MARK), false).map_or(true, |mark| mark.last() > last.max(applied));
+/// An open copy whose files are whole.
+struct Checked {
+    folder: Folder,
+    description: Description,
+    roster: Roster,
+    /// The end of its snapshot.
+    applied: Option<LogId>,
+    closing: Option<RaftEntry>,
+}
 
-    let end = closing.as_ref().map(|entry| entry.log_id).or(last.max(applied));
-    let end = end.map(|id| (id.leader_id.term, id.leader_id.node_id, id.index));
-    let copy = xxh3_64(&canonical::encode(&(end, &head))) >> 1;
-    let heard = folder.superseded.take().filter(|later| later.has_plausible_date(seat));
-    let known = [Some(label.lineage), heard, host_note::read(config)];
-    let (now_ms, random) = (clock.now_ms(), rand::random());
-    let token = known.iter().flatten().map(|known| known.next_token(seat, now_ms, random)).fold(0, u64::max);
-    let lineage = Lineage::Adopted { copy, token };
-    // The label comes first, so that no crash leaves a shortened log in its old history.
-    Label::write(path, root, id, lineage.clone())?;
-    // What the replicas of the earlier history said of each other has no bearing on the new one.
-    [SEEN, STARTS, SUPERSEDED].iter().try_for_each(|name| files::remove(&path.join(name)))?;
-    let is_noted = host_note::write(config, &lineage).is_ok();
-    if let Some(entry) = closing {
-        folder.raft_log.extend(applied, entry).await?;
+impl Checked {
+    async fn open(config: &ReplicaConfig, root: RootKey) -> io::Result<Self> {
+        let path: &Path = &config.data_dir;
+        let jobs = folder::lock(path)?;
+        let label = Label::read(path, root)?.ok_or_else(|| io::Error::other("it holds no log"))?;
+        files::sync_copy(path)?;
+        let mut folder = Folder::reopen(path, &label, jobs, |_| Ok(()))?;
+        folder.ledger.check_complete()?;
+        folder.ledger.begin_scrub()?.1.into_iter().try_for_each(Stretch::verify)?;
+        let applied = folder.machine.progress().borrow().applied;
+        let last = folder.raft_log.last();
+        if last < applied && last.index() > applied.index() {
+            // The snapshot overrules these batches. The record that removed them was lost.
+            folder.raft_log.truncate_after(applied).await?;
+        }
+        let last = folder.raft_log.last().max(applied);
+        let rosters = StorageHelper::new(&mut folder.raft_log, &mut folder.machine).get_membership().await;
+        let roster = Roster::clone(rosters.map_err(io::Error::other)?.effective());
+        let closing = last.and_then(|end| end_swap(&roster, end));
+        folder.apply_rest().await?;
+        let head = folder.ledger.head();
+
+        let end = closing.as_ref().map(|entry| entry.log_id).or(last);
+        let end = end.map(|id| (id.leader_id.term, id.leader_id.node_id, id.index));
+        let epoch = label.record.as_ref().map_or(0, |record| record.epoch.number);
+        let description = Description {
+            root,
+            epoch,
+            highest_epoch: config.epoch_memory(root).highest_number().max(epoch),
+            // It has 63 bits, to fit a TOML integer.
+            copy: xxh3_64(&canonical::encode(&(end, &head))) >> 1,
+            ends_ms: head.time_ms,
+            is_cut_short: Mark::open(&path.join(MARK), false).map_or(true, |mark| mark.last() > last),
+            checkpoint: head.checkpoint,
+        };
+        Ok(Self { folder, description, roster, applied, closing })
     }
-    Mark::create(&path.join(MARK), folder.raft_log.last())?;
-    Stamp::of(config, seat).renew(&lineage)?;
-    Flaw::forget(path)?;
-    disk::sync_folder(path)?;
-    Ok(Adopted { entries: head.checkpoint.size, time_ms: head.time_ms, is_cut_short, is_noted })
+
+    fn check_fits(&self, epoch: &Epoch) -> Result<(), String> {
+        let (number, Description { highest_epoch, checkpoint, .. }) = (epoch.number, self.description);
+        // A run that was cut off may be repeated.
+        let is_repeated = self.folder.lineage == Lineage::Pending && self.folder.epoch() == Some(epoch);
+        if number < highest_epoch || number == highest_epoch && !is_repeated {
+            return Err(format!(
+                "this host has seen epoch {highest_epoch} already, so it can't adopt epoch {number}. If the log \
+                 serves, start this replica with an empty folder. If not, sign a new epoch for every seat"
+            ));
+        }
+        match epoch.restore() {
+            Some(restore) if *restore == self.description.to_restore(restore.signed_ms) => Ok(()),
+            _ => Err(format!(
+                "epoch {number} was signed for another copy than this one, which has {} entries. Every seat needs \
+                 the very copy that was described, and no replica may have run on it since",
+                checkpoint.size
+            )),
+        }
+    }
+
+    async fn claim(mut self, config: &ReplicaConfig, seat: u8, epoch: &Epoch) -> io::Result<()> {
+        let (path, root) = (&config.data_dir, self.description.root);
+        let id = self.roster.get_joint_config().last().into_iter().flatten().find(|id| id.seat() == seat);
+        let id = *id.ok_or_else(|| io::Error::other("its log has no voter in this seat"))?;
+        let record = PledgedEpoch::new(epoch.clone(), Vec::new());
+        // The label comes first, so that no crash leaves a shortened log in its old history.
+        Label::write(path, root, id, Lineage::Pending, Some(record))?;
+        // What the replicas of the earlier history said of each other has no bearing on the new one.
+        [SEEN, STARTS, SUPERSEDED].iter().try_for_each(|name| files::remove(&path.join(name)))?;
+        config.epoch_memory(root).keep_signed(epoch);
+        if let Some(entry) = self.closing {
+            self.folder.raft_log.extend(self.applied, entry).await?;
+        }
+        Mark::create(&path.join(MARK), self.folder.raft_log.last())?;
+        Stamp::of(config, seat).renew()?;
+        Flaw::forget(path)?;
+        disk::sync_folder(path)
+    }
 }
 
 /// The entry after `end` that completes a seat's swap, if the copy stops in the middle of one. Every seat makes the same.

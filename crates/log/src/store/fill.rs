@@ -6,19 +6,23 @@ use blindnotary_trust::{Checkpoint, Entry};
 use openraft::{StorageHelper, storage::RaftLogStorage};
 
 use super::{
-    folder::{self, Folder},
+    folder::{self, Folder, MARK},
+    label::Label,
     leaves::Leaves,
     ledger::Head,
     machine::{Applied, Saved},
+    mark::Mark,
+    stamp::Stamp,
     tree::{self, Tree},
 };
 use crate::{
     config::ReplicaConfig,
+    consensus::lineage::Lineage,
     raft::types::{LogId, RaftId, Vote},
 };
 
 /// Gives a folder that [`create`](crate::create) has just founded a history, as if Raft had committed and purged it.
-/// `entries` is rounded up to whole segments. It is then [adopted](crate::adopt), as each other seat must adopt a copy.
+/// `entries` is rounded up to whole segments. Each other seat then needs a copy, and [`take_seat`].
 ///
 /// `make` is asked for the entries in a range of indexes, on several threads. They aren't judged, and must hold no
 /// revocation. `time_ms` is log time after the last.
@@ -70,5 +74,15 @@ pub async fn fill(
     raft_log.save_vote(&vote).await?;
     drop((raft_log, ledger, machine));
     folder::await_closed(&config.data_dir).await;
-    crate::adopt(config, Default::default()).await.map(drop).map_err(io::Error::other)
+    take_seat(config)
+}
+
+/// Makes a copy of a folder that has just been [filled](fill) this replica's own.
+pub fn take_seat(config: &ReplicaConfig) -> io::Result<()> {
+    let (credentials, seat) = config.identify().map_err(io::Error::other)?;
+    let (path, root) = (&config.data_dir, credentials.root());
+    Label::write(path, root, RaftId::founder(seat), Lineage::Founded, None)?;
+    let folder = Folder::reopen(path, &Label::expect(path, root)?, folder::lock(path)?, |_| Ok(()))?;
+    Mark::create(&path.join(MARK), folder.raft_log.last())?;
+    Stamp::of(config, seat).renew()
 }

@@ -3,10 +3,10 @@
 //! ```text
 //! replica.toml              format version, the fleet's root key, this replica's Raft id, the log's history
 //! stamp                     tells this folder from a copy of it
-//! adoption                  the host's last `--adopt` before this folder was last in use
 //! seen                      the largest tree that was lately seen committed
 //! starts                    which process stands for each Raft id
-//! superseded                a later history that has given this one up
+//! epochs/                   the epochs that its replica has seen
+//! superseded                left by release 0.4.0, if a restore had ended this history
 //! confirmed                 how far Raft's log has been acknowledged
 //! batches/                  Raft's log and vote
 //! entries/                  the ledger
@@ -19,7 +19,7 @@
 use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc, time::Duration};
 
 use blindnotary_net::disk::{self, Existing};
-use blindnotary_trust::{Cluster, Epoch, RootKey};
+use blindnotary_trust::{Cluster, Epoch, PledgedEpoch, RootKey};
 use openraft::{EntryPayload, LogIdOptionExt, Membership, RaftLogReader, storage::RaftStateMachine};
 use tokio::time::{sleep, timeout};
 
@@ -34,9 +34,8 @@ use super::{
     migrate::{self, OLD_PARTS},
     raft_log::{RaftLog, Write},
     seen::{self, SEEN, Seen},
-    stamp::{ADOPTION, STAMP, Stamp},
+    stamp::{STAMP, Stamp},
     starts::{self, STARTS},
-    superseded::{self, SUPERSEDED},
 };
 use crate::{
     config::ReplicaConfig,
@@ -47,6 +46,7 @@ use crate::{
 
 /// Says that the folder is being prepared, and holds nothing yet.
 const DRAFT: &str = "replica.toml.new";
+pub(super) const SUPERSEDED: &str = "superseded";
 pub(super) const MARK: &str = "confirmed";
 pub(super) const BATCHES: &str = "batches";
 pub(super) const ENTRIES: &str = "entries";
@@ -111,9 +111,9 @@ pub(crate) struct Folder {
     pub id: RaftId,
     pub lineage: Lineage,
     /// The record of the epoch that its log is in. Epoch 0 has none.
-    pub epoch: Option<Epoch>,
-    /// A later history that its replica has heard of.
-    pub superseded: Option<Lineage>,
+    pub record: Option<PledgedEpoch>,
+    /// Whether release 0.4.0 had heard that a restore has ended its history.
+    pub is_superseded: bool,
     pub seen: Option<Seen>,
     pub starts: Starts,
     /// Whether damaged contents lie aside in it.
@@ -124,6 +124,10 @@ pub(crate) struct Folder {
 }
 
 impl Folder {
+    pub fn epoch(&self) -> Option<&Epoch> {
+        self.record.as_ref().map(|record| &record.epoch)
+    }
+
     /// Opens the folder of the replica in `seat`, if it is whole. An empty one gets a new Raft id and no log.
     ///
     /// A replica that is `alone` has no other's word on how far the log had come, and so syncs its mark. Any other
@@ -180,6 +184,7 @@ impl Folder {
                 migrate::copy(path, label.root, &jobs)?;
             }
             let folder = Self::open_parts(path, label.root, label.id, label.lineage.clone(), jobs.clone())?;
+            let folder = Self { record: label.record.clone(), ..folder };
             folder.raft_log.check_joins(folder.machine.progress().borrow().applied)?;
             if converts && !label.marked {
                 Mark::create(&path.join(MARK), folder.raft_log.last())?;
@@ -192,7 +197,7 @@ impl Folder {
             }
         })?;
         if converts || !label.has_checksum() {
-            Label::write(path, label.root, label.id, label.lineage.clone())?;
+            Label::write(path, label.root, label.id, label.lineage.clone(), label.record.clone())?;
         }
         // A killed process may not have synced the label's name, and a power cut would bring the old label back.
         disk::sync_folder(path)?;
@@ -214,10 +219,9 @@ impl Folder {
         let (seen, has_set_aside) = (seen::read(path), Flaw::Damaged.is_set_aside(path));
         Ok(Self {
             id,
-            // A crash in `--adopt` may have left it behind.
-            superseded: superseded::read(path)?.filter(|later| later.outdates(&lineage)),
+            is_superseded: path.join(SUPERSEDED).try_exists()?,
             lineage,
-            epoch: None,
+            record: None,
             seen,
             starts: starts::read(path),
             has_set_aside,
@@ -256,7 +260,7 @@ impl Folder {
         Ledger::create(&path.join(ENTRIES), usual_height(), &Applied::default())?;
         let folder = Self::open_parts(path, root, id, Lineage::Founded, jobs)?;
         Mark::create(&path.join(MARK), folder.raft_log.last())?;
-        Label::write(path, root, id, Lineage::Founded)?;
+        Label::write(path, root, id, Lineage::Founded, None)?;
         remove(&path.join(DRAFT))?;
         disk::sync_folder(path)?;
         folder.raft_log.keep(Mark::open(&path.join(MARK), alone)?)?;
@@ -285,13 +289,21 @@ pub(crate) fn relabel(
 ) -> io::Result<()> {
     let path = &config.data_dir;
     let _lock = lock(path)?;
-    let id = Label::expect(path, root)?.id;
-    // An empty folder may be joining the very history that it has heard of.
-    if superseded::read(path)?.is_some_and(|later| !later.outdates(&lineage)) {
-        remove(&path.join(SUPERSEDED))?;
+    let Label { id, lineage: former, mut record, .. } = Label::expect(path, root)?;
+    if former != lineage {
+        record = config.epoch_memory(root).known().latest;
+        // A still later epoch may have been heard of meanwhile. The next start decides anew.
+        if record.as_ref().is_some_and(|latest| Lineage::of(latest) != lineage) {
+            return Ok(());
+        }
+        if record.is_none() && matches!(lineage, Lineage::Epoch { .. }) {
+            return Err(io::Error::other("the record of the log's epoch can't be saved in it"));
+        }
+        // Only an empty or an adopted folder changes its history, and neither has a use for these.
+        [STARTS, SUPERSEDED].iter().try_for_each(|name| remove(&path.join(name)))?;
     }
-    Label::write(path, root, if renames { RaftId::fresh(id.seat()) } else { id }, lineage.clone())?;
-    if renames { Stamp::of(config, id.seat()).renew(&lineage) } else { Ok(()) }
+    Label::write(path, root, if renames { RaftId::fresh(id.seat()) } else { id }, lineage, record)?;
+    if renames { Stamp::of(config, id.seat()).renew() } else { Ok(()) }
 }
 
 /// Makes the folder if it isn't there. Fails with `ResourceBusy` while it is open.
@@ -326,7 +338,7 @@ fn set_aside(path: &Path, flaw: Flaw, why: &str) -> io::Result<()> {
         }
     }
     disk::create_folder(&aside)?;
-    for part in [LABEL, MARK, STAMP, ADOPTION, SEEN, STARTS, SUPERSEDED]
+    for part in [LABEL, MARK, STAMP, SEEN, STARTS, SUPERSEDED]
         .into_iter()
         .chain(PARTS)
         .chain([&note[..]])
@@ -386,7 +398,7 @@ pub fn create(config: &ReplicaConfig) -> Result<(), ReplicaError> {
         let log_id = LogId::new(LeaderId { term: 0, node_id: RaftId::founder(0) }, 0);
         let first = RaftEntry { log_id, payload: EntryPayload::Membership(membership) };
         let _folder = Folder::prepare(path, cluster.root, RaftId::founder(seat), Some(first), false, jobs)?;
-        Stamp::of(config, seat).renew(&Lineage::Founded)
+        Stamp::of(config, seat).renew()
     };
     found().map_err(|error| refusal(path, error))
 }

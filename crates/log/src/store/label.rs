@@ -3,7 +3,7 @@
 use std::{fs, io, path::Path};
 
 use blindnotary_net::disk::{self, Existing};
-use blindnotary_trust::RootKey;
+use blindnotary_trust::{PledgedEpoch, RootKey};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,8 +14,10 @@ pub(super) const LABEL: &str = "replica.toml";
 /// The format of releases 0.1.0 and 0.2.0, which is converted when it is opened.
 const DATABASES: u32 = 1;
 const SEGMENTS: u32 = 2;
-/// The same files after a restore. Release 0.3.0 must refuse them, since it would take them for the first history.
+/// The same files after a restore by release 0.4.0.
 const RESTORED: u32 = 3;
+/// The same files in an epoch that the root has signed. Release 0.4.0 must refuse them.
+const SIGNED: u32 = 4;
 /// Begins the first line, which covers the rest of the text. Releases up to 0.3.0 wrote none, and ignore it.
 const CHECKSUM: &str = "checksum = ";
 
@@ -29,6 +31,9 @@ pub(super) struct Label {
     pub marked: bool,
     #[serde(default, rename = "history")]
     pub lineage: Lineage,
+    /// The record of its epoch, unless that is epoch 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub record: Option<PledgedEpoch>,
     #[serde(default, skip_serializing)]
     checksum: Option<String>,
 }
@@ -48,9 +53,19 @@ impl Label {
     }
 
     /// Replaces the label of the folder at `path`. A crash leaves the old one or the new.
-    pub fn write(path: &Path, root: RootKey, id: RaftId, lineage: Lineage) -> io::Result<()> {
-        let version = if lineage == Lineage::Founded { SEGMENTS } else { RESTORED };
-        let label = Self { version, root, id, marked: true, lineage, checksum: None };
+    pub fn write(
+        path: &Path,
+        root: RootKey,
+        id: RaftId,
+        lineage: Lineage,
+        record: Option<PledgedEpoch>,
+    ) -> io::Result<()> {
+        let version = match lineage {
+            Lineage::Founded => SEGMENTS,
+            Lineage::Adopted { .. } | Lineage::Restored { .. } => RESTORED,
+            Lineage::Pending | Lineage::Epoch { .. } => SIGNED,
+        };
+        let label = Self { version, root, id, marked: true, lineage, record, checksum: None };
         let text = with_checksum(&toml::to_string(&label).map_err(io::Error::other)?);
         disk::write(&path.join(LABEL), text.as_bytes(), 0o644, Existing::Replace)
     }
@@ -71,9 +86,9 @@ impl Label {
         }
         let garbled = |error: toml::de::Error| damaged(format_args!("{LABEL}: {}", error.message()));
         let Versioned { version } = toml::from_str(&text).map_err(garbled)?;
-        if !(DATABASES..=RESTORED).contains(&version) {
+        if !(DATABASES..=SIGNED).contains(&version) {
             return Err(io::Error::other(format!(
-                "it has version {version}, and this program reads {DATABASES} to {RESTORED}; run the release that wrote it, or a later one"
+                "it has version {version}, and this program reads {DATABASES} to {SIGNED}; run the release that wrote it, or a later one"
             )));
         }
         let label: Self = toml::from_str(&text).map_err(garbled)?;

@@ -12,7 +12,6 @@ pub(crate) mod fill;
 pub(crate) mod folder;
 #[cfg(feature = "testing")]
 pub(crate) mod holdings;
-mod host_note;
 pub(crate) mod jobs;
 mod label;
 pub(crate) mod leaves;
@@ -26,7 +25,6 @@ pub(crate) mod seen;
 pub(crate) mod segment;
 pub(crate) mod stamp;
 pub(crate) mod starts;
-pub(crate) mod superseded;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tree;

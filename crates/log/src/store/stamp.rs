@@ -3,10 +3,6 @@
 //! The file `stamp` is made anew at each start. It holds a hash of the replica's address, and of the inode number and
 //! the time of creation of itself and of the mark. No program that copies files can keep those. A copy of the whole
 //! disk does, and so passes for the original at the same address.
-//!
-//! If the host has a [note](super::host_note), the file `adoption` repeats its time. A folder that was away when the
-//! host last adopted a copy lacks that. The file also names the folder's lineage, so that it doesn't vouch for a backup
-//! that is written over the rest. It is no part of the stamp, which operators delete.
 
 use std::{
     fs::{self, File, Metadata},
@@ -15,15 +11,14 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-use blindnotary_net::disk::{self, Existing};
+use blindnotary_net::disk;
 use blindnotary_trust::canonical;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{files, folder::MARK, host_note};
-use crate::{config::ReplicaConfig, consensus::lineage::Lineage};
+use super::{files, folder::MARK};
+use crate::config::ReplicaConfig;
 
 pub(super) const STAMP: &str = "stamp";
-pub(super) const ADOPTION: &str = "adoption";
 
 /// How a data folder came to be where it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,14 +29,12 @@ pub(crate) enum Provenance {
     Copied,
     /// It has no stamp, as when an earlier release wrote it.
     Unknown,
-    /// This host has adopted another folder in its place since, so a restore may have given its history up.
-    Replaced,
 }
 
 impl Provenance {
     /// Whether another folder has had its Raft id, and may have it still.
     pub fn is_copy(self) -> bool {
-        matches!(self, Self::Copied | Self::Replaced)
+        self == Self::Copied
     }
 }
 
@@ -59,12 +52,11 @@ impl Stamp {
 
     /// Reads the stamp at a start, and renews it if the folder is the original, as a new one that `is_empty` is.
     /// Any other is synced, since entries will be acknowledged on top of it.
-    pub fn check(&self, is_empty: bool, lineage: &Lineage) -> io::Result<Provenance> {
+    pub fn check(&self, is_empty: bool) -> io::Result<Provenance> {
         let provenance = match self.read()? {
-            _ if !is_empty && self.is_replaced(lineage) => Provenance::Replaced,
             Provenance::Copied => Provenance::Copied,
             Provenance::Unknown if !is_empty => Provenance::Unknown,
-            _ => return self.renew(lineage).map(|()| Provenance::Original),
+            _ => return self.renew().map(|()| Provenance::Original),
         };
         files::sync_copy(&self.config.data_dir).map(|()| provenance)
     }
@@ -79,26 +71,8 @@ impl Stamp {
         Ok(if fits { Provenance::Original } else { Provenance::Copied })
     }
 
-    /// Whether the host's last `--adopt` came after the folder's own, and the folder hasn't been in use since.
-    fn is_replaced(&self, lineage: &Lineage) -> bool {
-        lineage.adopted_ms(self.seat) < self.adopted_ms() && self.missing_adoption(lineage).is_some()
-    }
-
-    /// What the file `adoption` should hold, if the host has a note and the file doesn't hold that.
-    fn missing_adoption(&self, lineage: &Lineage) -> Option<Vec<u8>> {
-        let wanted = canonical::encode(&(self.adopted_ms()?, lineage));
-        (fs::read(self.config.data_dir.join(ADOPTION)).unwrap_or_default() != wanted).then_some(wanted)
-    }
-
-    fn adopted_ms(&self) -> Option<u64> {
-        host_note::read(&self.config)?.adopted_ms(self.seat)
-    }
-
     /// Declares the folder to be the original. A crash leaves the old stamp or the new.
-    pub fn renew(&self, lineage: &Lineage) -> io::Result<()> {
-        if let Some(adoption) = self.missing_adoption(lineage) {
-            disk::write(&self.config.data_dir.join(ADOPTION), &adoption, 0o644, Existing::Replace)?;
-        }
+    pub fn renew(&self) -> io::Result<()> {
         let path = self.config.data_dir.join(STAMP);
         let draft = path.with_extension("new");
         files::remove(&draft)?;

@@ -99,11 +99,11 @@ async fn a_lone_replica_knows_that_it_has_lost_what_it_confirmed() {
         let refusal = Replica::open(&config, WallClock::default()).await.err().expect("it opened");
         assert!(matches!(refusal, ReplicaError::Damaged(..)), "{refusal}");
         assert!(
-            ["had confirmed", "--adopt"].iter().all(|words| refusal.to_string().contains(words)),
+            ["had confirmed", "--describe"].iter().all(|words| refusal.to_string().contains(words)),
             "{refusal}"
         );
     }
-    blindnotary_log::adopt(&config, Default::default()).await.unwrap();
+    crate::restore::adopt_own(&cluster).await;
     cluster.boot(0);
     cluster.verify(&[&issued[..10], &notary.issue(1).await].concat()).await;
 }

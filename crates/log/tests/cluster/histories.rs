@@ -1,14 +1,15 @@
-//! Folders of a history that a restore has given up come back, and meet the restored one or don't.
+//! Folders and hosts of a history that a restore has ended come back, and meet the restored one or don't.
 
-use std::{fs, sync::atomic::Ordering::Relaxed};
+use std::fs;
 
-use blindnotary_log::{LogClient, State};
-use blindnotary_trust::Attestation;
-use tokio::time::sleep_until;
+use blindnotary_log::{EpochMemory, LogClient, Reader, ReplicaError, State};
+use blindnotary_trust::{Attestation, Epoch, Root, SecretKey};
+use testbed::copy_folder;
 
 use crate::{
     harness::{Cluster, a_while, deadline, until},
-    restore::{adopt, backed_up_log, is_kept_aside, power_cut, restore, run_ahead},
+    peers::stand_in,
+    restore::{adopt, adopt_as, backed_up_log, is_kept_aside, power_cut, restore, run_ahead, sign},
 };
 
 /// Takes away the folders of the first `seats` under the name `out`, and puts those named `back` in their place.
@@ -19,16 +20,14 @@ fn mount(cluster: &Cluster, seats: usize, out: &str, back: Option<&str>) {
     }
 }
 
-/// As if each replica's key had been installed on another host, which knows of no `--adopt`.
+/// As if each replica's key had been installed on another host, which has seen no epoch.
 fn change_hosts(cluster: &Cluster) {
-    let files = cluster.nodes.iter().flat_map(|node| fs::read_dir(&node.config.credentials).unwrap());
-    let notes = files.flatten().filter(|file| file.file_name().to_string_lossy().starts_with("adopted-"));
-    notes.for_each(|note| fs::remove_file(note.path()).unwrap());
+    cluster.nodes.iter().for_each(|node| _ = fs::remove_dir_all(node.config.credentials.join("epochs")));
 }
 
 async fn assert_waits(cluster: &Cluster) {
     let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
-    assert!(log.ready(a_while()).await.is_err(), "the earlier history went on");
+    assert!(log.ready(a_while()).await.is_err(), "a history that has ended went on");
 }
 
 /// A log that has lost the folders of the first `seats` and been restored, and all that it has confirmed and kept.
@@ -50,17 +49,20 @@ fn bring_back(cluster: &mut Cluster, seats: usize) {
     (0..seats).for_each(|seat| cluster.boot(seat));
 }
 
-/// Waits until the first four have stopped serving, and have that on their disks.
-async fn await_superseded(cluster: &Cluster) {
-    let forked = cluster.nodes[4].config.data_dir.join("forked");
-    for seat in 0..4 {
-        until("it stops", async || {
-            assert!(!forked.exists(), "the restored history gave way");
-            (cluster.state(seat).await? == State::Recovering).then_some(())
+/// Waits until each of the first `seats` has stopped serving, and says this in `/readyz`.
+async fn await_halt(cluster: &Cluster, seats: usize, why: &str) {
+    for seat in 0..seats {
+        until("it says why it waits", async || {
+            cluster.state(seat).await.filter(|state| *state == State::Recovering)?;
+            let address = cluster.nodes[seat].config.http?;
+            let reply = testbed::http_get(address, "/readyz", std::time::Duration::from_secs(60)).ok()?;
+            String::from_utf8_lossy(&reply).contains(why).then_some(())
         })
         .await;
     }
 }
+
+const ENDED: &str = "a later restore has ended this folder's history";
 
 /// Three volumes drop away, the log is restored without them, and a reboot mounts them again.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -74,14 +76,16 @@ async fn original_folders_that_return_after_a_restore_do_not_undo_it() {
         (0..5).for_each(|seat| cluster.crash(seat));
         mount(&cluster, 3, "lost", None);
         restore(&mut cluster, 0, 0..5).await;
-        let notary = cluster.notary().await;
-        let issued = [kept, notary.issue(2).await].concat();
+        let issued = [kept, cluster.notary().await.issue(2).await].concat();
         cluster.verify(&issued).await;
 
-        drop(notary);
-        change_hosts(&cluster);
-        power_cut(&mut cluster, |cluster| mount(cluster, 3, "restored", Some("lost")));
-        assert_waits(&cluster).await;
+        power_cut(&mut cluster, |cluster| {
+            change_hosts(cluster);
+            mount(cluster, 3, "restored", Some("lost"));
+        });
+        let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
+        let found = log.attestation(issued.last().unwrap().session, a_while()).await;
+        assert!(!matches!(found, Ok(None)), "the earlier history went on");
         power_cut(&mut cluster, |cluster| mount(cluster, 3, "lost", Some("restored")));
         cluster.verify(&issued).await;
     }
@@ -89,72 +93,140 @@ async fn original_folders_that_return_after_a_restore_do_not_undo_it() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn volumes_that_return_to_the_hosts_of_a_restore_wait_though_no_restored_replica_runs() {
-    for seats in [4, 5] {
-        let (mut cluster, issued) = restored_without(seats).await;
-        bring_back(&mut cluster, seats);
-        assert_waits(&cluster).await;
-        power_cut(&mut cluster, |cluster| mount(cluster, seats, "lost", Some("restored")));
-        cluster.verify(&issued).await;
-    }
-}
-
-/// Release 0.3.0 wrote none, and the guide says to delete it after a rollback.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn volumes_without_a_stamp_undo_no_restore() {
     let (mut cluster, issued) = restored_without(5).await;
-    for node in &cluster.nodes {
-        fs::remove_file(node.config.data_dir.with_extension("lost").join("stamp")).unwrap();
-    }
     bring_back(&mut cluster, 5);
+    await_halt(&cluster, 5, ENDED).await;
     assert_waits(&cluster).await;
-    power_cut(&mut cluster, |cluster| {
-        mount(cluster, 5, "lost", Some("restored"));
-        delete_stamps(cluster);
-    });
+    power_cut(&mut cluster, |cluster| mount(cluster, 5, "lost", Some("restored")));
     cluster.verify(&issued).await;
 }
 
-/// Release 0.3.0 wrote neither `stamp` nor `adoption`, so those of the restored folders stay.
+/// Every host from before the restore is back, so they serve until someone tells them.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn earlier_folders_that_are_written_over_the_restored_ones_undo_no_restore() {
+async fn a_caller_that_has_seen_a_restore_believes_no_earlier_host_and_stops_them_for_good() {
+    let (mut cluster, issued) = restored_without(5).await;
+    let last = issued.last().unwrap();
+    let (root, state) = (cluster.root.key(), cluster.path("caller"));
+    let memory = || EpochMemory::open(root, [state.clone()]);
+    let found =
+        LogClient::anonymous(&cluster.addresses, memory()).attestation(last.session, deadline()).await;
+    assert_eq!(found.unwrap().unwrap().entry(), last.entry());
+
+    (0..5).for_each(|seat| cluster.crash(seat));
+    change_hosts(&cluster);
+    bring_back(&mut cluster, 5);
+    let leader = cluster.await_leader().await;
+    let refusal = Reader::new(&cluster.addresses[leader], memory()).heads().await.unwrap_err().to_string();
+    assert!(refusal.contains("is in epoch 0 of the log, and a restore has since begun epoch 1"), "{refusal}");
+    await_halt(&cluster, 5, ENDED).await;
+    let log = LogClient::anonymous(&cluster.addresses, memory());
+    assert!(log.attestation(last.session, a_while()).await.is_err());
+    drop(log);
+
+    // One that remembers is enough.
+    power_cut(&mut cluster, |cluster| {
+        change_hosts(cluster);
+        cluster.nodes[1..]
+            .iter()
+            .for_each(|node| fs::remove_dir_all(node.config.data_dir.join("epochs")).unwrap());
+    });
+    await_halt(&cluster, 5, ENDED).await;
+    power_cut(&mut cluster, |cluster| mount(cluster, 5, "lost", Some("restored")));
+    cluster.verify(&issued).await;
+    assert!(Reader::up_to_date(&cluster.addresses, memory()).await.is_ok());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_notary_logs_nothing_with_earlier_hosts_and_goes_on_with_the_restored_ones() {
+    let (mut cluster, issued) = restored_without(5).await;
+    let notary = cluster.notary().await;
+    (0..5).for_each(|seat| cluster.crash(seat));
+    change_hosts(&cluster);
+    bring_back(&mut cluster, 5);
+    notary.expect_halt().await;
+    await_halt(&cluster, 5, ENDED).await;
+    power_cut(&mut cluster, |cluster| mount(cluster, 5, "lost", Some("restored")));
+    cluster.verify(&[issued, notary.issue(1).await].concat()).await;
+}
+
+/// Nothing that runs has seen the restore, and every seat has answered.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a confirmed attestation is lost")]
+async fn known_issue_all_earlier_hosts_serve_a_caller_that_has_never_seen_the_restore() {
+    let (mut cluster, issued) = restored_without(5).await;
+    (0..5).for_each(|seat| cluster.crash(seat));
+    change_hosts(&cluster);
+    bring_back(&mut cluster, 5);
+    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
+    let found = log.attestation(issued.last().unwrap().session, deadline()).await;
+    assert!(!matches!(found, Ok(None)), "a confirmed attestation is lost");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn earlier_hosts_that_serve_stop_at_one_restored_replica_and_the_root_can_keep_their_history() {
     let (mut cluster, _) = restored_without(5).await;
-    power_cut(&mut cluster, |cluster| {
-        mount(cluster, 5, "restored", Some("lost"));
-        for folder in cluster.nodes.iter().map(|node| &node.config.data_dir) {
-            fs::copy(folder.with_extension("restored").join("adoption"), folder.join("adoption")).unwrap();
-        }
-        delete_stamps(cluster);
-    });
-    assert_waits(&cluster).await;
-}
-
-fn delete_stamps(cluster: &mut Cluster) {
-    cluster.nodes.iter().for_each(|node| fs::remove_file(node.config.data_dir.join("stamp")).unwrap());
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_seat_that_joined_a_restore_late_knows_its_folder_without_a_stamp() {
-    let (mut cluster, issued) = backed_up_log(5).await;
-    adopt(&mut cluster, 0, 0..5).await;
-    (0..4).for_each(|seat| cluster.boot(seat));
-    cluster.await_leader().await;
+    (0..5).for_each(|seat| cluster.crash(seat));
+    change_hosts(&cluster);
+    bring_back(&mut cluster, 5);
+    let issued = cluster.notary().await.issue(2).await;
+    cluster.verify(&issued).await;
+    cluster.crash(4);
+    let fifth = cluster.nodes[4].config.data_dir.clone();
+    copy_folder(&fifth.with_extension("restored"), &fifth).unwrap();
     cluster.boot(4);
-    cluster.await_leader().await;
-    power_cut(&mut cluster, delete_stamps);
+    await_halt(&cluster, 4, ENDED).await;
+    assert!(!fifth.join("forked").exists(), "the restored history gave way");
+
+    cluster.back_up(0);
+    adopt(&mut cluster, 0, 0..4).await;
+    (0..5).for_each(|seat| cluster.boot(seat));
     cluster.verify(&issued).await;
+    assert!(fifth.join("forked").exists());
 }
 
-/// That host keeps a note of a restore which never began.
+/// The stray's epoch was signed by a clock that was two hours ahead, and no other host has heard of it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_mistaken_adoption_halts_nothing_when_the_stamps_are_deleted_later() {
-    let mut cluster = Cluster::start(3).await;
-    let issued = cluster.notary().await.issue(1).await;
-    cluster.crash(0);
-    blindnotary_log::adopt(&cluster.nodes[0].config, Default::default()).await.unwrap();
-    cluster.boot(0);
+async fn a_host_from_an_abandoned_restore_is_turned_away_by_the_one_that_followed() {
+    let (mut cluster, kept) = backed_up_log(5).await;
+    cluster.nodes.iter().for_each(|node| node.skew.store(7_200_000, std::sync::atomic::Ordering::Relaxed));
+    restore(&mut cluster, 0, 0..5).await;
+    let abandoned = cluster.notary().await.issue(1).await;
+    cluster.verify(&abandoned).await;
+    cluster.back_up(4);
+    (0..4).for_each(|seat| cluster.crash(seat));
+    cluster.nodes.iter().for_each(|node| node.skew.store(0, std::sync::atomic::Ordering::Relaxed));
+    change_hosts(&cluster);
+    restore(&mut cluster, 0, 0..5).await;
+    let notary = cluster.notary().await;
     cluster.await_leader().await;
-    power_cut(&mut cluster, delete_stamps);
+    cluster.roll_back(4);
+    change_hosts(&cluster);
+    cluster.boot(4);
+    until("the stray gives way", async || is_kept_aside(&cluster, 4, &abandoned[0]).then_some(())).await;
+    cluster.verify(&[kept, notary.issue(1).await].concat()).await;
+}
+
+/// Two seats of five adopt an epoch, and the operator thinks better of it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_epoch_that_never_began_stops_no_replica_and_no_caller() {
+    let (mut cluster, kept) = backed_up_log(5).await;
+    let notary = cluster.notary().await;
+    let issued = [kept, notary.issue(1).await].concat();
     cluster.verify(&issued).await;
+    for seat in [0, 1] {
+        cluster.crash(seat);
+        copy_folder(&cluster.path("backup-0"), &cluster.nodes[seat].config.data_dir).unwrap();
+    }
+    let epoch = sign(&cluster, 0).await;
+    for seat in [0, 1] {
+        blindnotary_log::adopt(&cluster.nodes[seat].config, &epoch).await.unwrap();
+    }
+    (0..2).for_each(|seat| cluster.boot(seat));
+    let issued = [issued, notary.issue(1).await].concat();
+    cluster.verify(&issued).await;
+    assert!(is_kept_aside(&cluster, 0, &issued[0]));
+    power_cut(&mut cluster, |_| ());
+    cluster.verify(&[issued, notary.issue(1).await].concat()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -165,137 +237,110 @@ async fn volumes_of_an_attempt_that_was_never_started_undo_no_restore() {
     restore(&mut cluster, 0, 0..5).await;
     cluster.await_leader().await;
     bring_back(&mut cluster, 5);
+    await_halt(&cluster, 5, ENDED).await;
     assert_waits(&cluster).await;
 }
 
-/// Neither leaves a note that holds up a later power cut with one dead host.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_mistaken_adoption_and_the_trial_of_a_backup_cost_nothing_later() {
-    let (mut cluster, issued) = backed_up_log(5).await;
-    cluster.await_leader().await;
-    cluster.crash(0);
-    blindnotary_log::adopt(&cluster.nodes[0].config, Default::default()).await.unwrap();
-    cluster.boot(0);
-    cluster.await_leader().await;
-    let issued = [issued, cluster.notary().await.issue(1).await].concat();
-    for node in &cluster.nodes {
-        let mut trial = node.config.clone();
-        trial.data_dir.set_file_name("trial");
-        testbed::copy_folder(&cluster.path("backup-0"), &trial.data_dir).unwrap();
-        assert!(blindnotary_log::adopt(&trial, Default::default()).await.unwrap().is_noted);
-    }
-    (0..5).for_each(|seat| cluster.crash(seat));
-    (0..4).for_each(|seat| cluster.boot(seat));
-    cluster.verify(&issued).await;
+/// The same number as `epoch` has, signed a moment later.
+fn sign_again(cluster: &Cluster, epoch: &Epoch) -> Epoch {
+    let mut restore = *epoch.restore().unwrap();
+    restore.signed_ms += 1;
+    cluster.root.sign_restore(epoch.number, restore).unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn earlier_hosts_wait_while_a_notary_runs_that_has_seen_the_restored_log() {
-    let (mut cluster, _) = restored_without(4).await;
+async fn two_records_with_one_number_halt_the_log_until_a_higher_one_is_signed() {
+    let (mut cluster, kept) = backed_up_log(3).await;
+    let first = adopt(&mut cluster, 0, 0..3).await;
+    (0..3).for_each(|seat| cluster.boot(seat));
     let notary = cluster.notary().await;
-    sleep_until(a_while()).await;
-    change_hosts(&cluster);
-    (0..5).for_each(|seat| cluster.crash(seat));
-    mount(&cluster, 4, "restored", Some("lost"));
-    // The notary has 2 s to reach them in any case, which a loaded machine may not allow.
-    (0..2).for_each(|seat| cluster.boot(seat));
-    sleep_until(a_while()).await;
-    (2..4).for_each(|seat| cluster.boot(seat));
+    let issued = [kept, notary.issue(1).await].concat();
+    cluster.verify(&issued).await;
+    cluster.crash(2);
+    fs::remove_dir_all(cluster.nodes[2].config.credentials.join("epochs")).unwrap();
+    adopt_as(&cluster, 0, 2, &sign_again(&cluster, &first)).await.unwrap();
+    cluster.boot(2);
+    let why = "the root has signed two epochs with one number";
+    await_halt(&cluster, 3, why).await;
     notary.expect_halt().await;
-}
 
-/// Nothing that runs has seen the restore, so this is a power cut with one dead host.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a confirmed attestation is lost")]
-async fn known_issue_four_earlier_hosts_that_hear_nothing_of_a_restore_serve_without_its_entries() {
-    let (mut cluster, issued) = restored_without(4).await;
-    change_hosts(&cluster);
-    bring_back(&mut cluster, 4);
-    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
-    let found = log.attestation(issued.last().unwrap().session, deadline()).await;
-    assert!(!matches!(found, Ok(None)), "a confirmed attestation is lost");
+    // It lasts without the second record's host, and nothing was set aside.
+    (0..3).for_each(|seat| cluster.crash(seat));
+    (0..2).for_each(|seat| cluster.boot(seat));
+    await_halt(&cluster, 2, why).await;
+    assert!(cluster.nodes.iter().all(|node| !node.config.data_dir.join("forked").exists()));
+    cluster.back_up(1);
+    restore(&mut cluster, 1, 0..3).await;
+    cluster.verify(&[issued, notary.issue(1).await].concat()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_earlier_history_that_has_resumed_stops_for_good_once_it_hears_of_the_restore() {
-    let (mut cluster, issued) = restored_without(4).await;
-    change_hosts(&cluster);
-    bring_back(&mut cluster, 4);
+async fn a_host_adopts_an_epoch_once_and_only_with_its_copy_and_never_an_earlier_one() {
+    let (mut cluster, kept) = backed_up_log(1).await;
+    cluster.notary().await;
+    let config = cluster.nodes[0].config.clone();
+    cluster.crash(0);
+    let of_a_longer_copy = sign(&cluster, 0).await;
+    let refusal = |outcome: Result<_, ReplicaError>| match outcome {
+        Err(ReplicaError::Epoch(why)) => why,
+        other => panic!("{other:?}"),
+    };
+    assert!(refusal(adopt_as(&cluster, 0, 0, &of_a_longer_copy).await).contains("signed for another copy"));
+    let [earlier, epoch] = [sign(&cluster, 0).await, sign(&cluster, 0).await];
+    let stranger = Root::new(SecretKey::generate(), "test", 1).unwrap();
+    let foreign = stranger.sign_restore(9, *epoch.restore().unwrap()).unwrap();
+    assert!(refusal(adopt_as(&cluster, 0, 0, &foreign).await).contains("root didn't sign"));
+
+    adopt_as(&cluster, 0, 0, &epoch).await.unwrap();
+    blindnotary_log::adopt(&config, &epoch).await.expect("a run that was cut off may be repeated");
+    cluster.boot(0);
+    let issued = [kept, cluster.notary().await.issue(1).await].concat();
+    cluster.crash(0);
+    mount(&cluster, 1, "restored", None);
+    for spent in [&epoch, &earlier, &sign_again(&cluster, &epoch)] {
+        assert!(refusal(adopt_as(&cluster, 0, 0, spent).await).contains("has seen epoch 3 already"));
+    }
+    mount(&cluster, 1, "refused", Some("restored"));
+    cluster.boot(0);
+    cluster.verify(&issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_that_was_only_described_serves_on() {
+    let (mut cluster, issued) = backed_up_log(3).await;
     cluster.await_leader().await;
-    cluster.boot(4);
-    await_superseded(&cluster).await;
-    assert_waits(&cluster).await;
-
-    cluster.crash(4);
-    assert_waits(&cluster).await;
-    // One that remembers is enough.
-    (0..4).for_each(|seat| cluster.crash(seat));
-    (1..4).for_each(|seat| fs::remove_file(cluster.nodes[seat].config.data_dir.join("superseded")).unwrap());
-    (0..4).for_each(|seat| cluster.boot(seat));
-    assert_waits(&cluster).await;
-    power_cut(&mut cluster, |cluster| mount(cluster, 4, "lost", Some("restored")));
+    (0..3).for_each(|seat| cluster.crash(seat));
+    for seat in 0..3 {
+        sign(&cluster, seat).await;
+        cluster.boot(seat);
+    }
     cluster.verify(&issued).await;
+    assert!(cluster.nodes.iter().all(|node| !node.config.data_dir.join("forked").exists()));
 }
 
-/// The clocks are behind that restore's, so only what the copy has heard makes a new restore the later one.
+/// The thief answers greetings as a replica of a later history would, and then leaves the seat to its true holder.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_operator_can_keep_a_history_that_has_heard_of_a_later_one() {
-    let (mut cluster, _) = restored_without(4).await;
-    change_hosts(&cluster);
-    bring_back(&mut cluster, 4);
-    let issued = cluster.notary().await.issue(2).await;
-    cluster.verify(&issued).await;
-    cluster.back_up(4);
-    cluster.boot(4);
-    await_superseded(&cluster).await;
-    cluster.back_up(0);
-    set_clocks(&cluster, -TWO_HOURS_MS);
-    adopt(&mut cluster, 0, 0..4).await;
-    set_clocks(&cluster, 0);
-    (0..5).for_each(|seat| cluster.boot(seat));
-    cluster.verify(&issued).await;
-
-    // A backup of the history that was dropped has no say from now on.
-    cluster.roll_back(4);
-    cluster.boot(4);
-    cluster.verify(&issued).await;
-}
-
-const TWO_HOURS_MS: i64 = 2 * 3600 * 1000;
-
-fn set_clocks(cluster: &Cluster, skew_ms: i64) {
-    cluster.nodes.iter().for_each(|node| node.skew.store(skew_ms, Relaxed));
-}
-
-/// Restores the log under clocks that are ahead, and then again under right ones on four seats. Then the fifth returns.
-async fn abandon_a_restore(between: fn(&Cluster)) {
-    let (mut cluster, kept) = backed_up_log(5).await;
-    set_clocks(&cluster, TWO_HOURS_MS);
-    restore(&mut cluster, 0, 0..5).await;
-    let abandoned = cluster.notary().await.issue(1).await;
-    cluster.verify(&abandoned).await;
-    set_clocks(&cluster, 0);
-    between(&cluster);
-    restore(&mut cluster, 0, 0..4).await;
+async fn a_restore_that_a_stolen_key_makes_up_halts_nothing() {
+    let mut cluster = Cluster::start(3).await;
     let notary = cluster.notary().await;
-    cluster.boot(4);
-    until("one side gives way", async || {
-        let has_stopped = cluster.nodes[0].config.data_dir.join("superseded").exists();
-        assert!(!has_stopped, "an abandoned restore halts the log");
-        is_kept_aside(&cluster, 4, &abandoned[0]).then_some(())
-    })
-    .await;
-    cluster.verify(&[kept, notary.issue(1).await].concat()).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_folder_of_an_abandoned_restore_halts_nothing_though_its_clocks_were_ahead() {
-    abandon_a_restore(|_| ()).await;
-}
-
-/// To the four, this is a later restore that they have missed.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "an abandoned restore halts the log")]
-async fn known_issue_an_abandoned_restore_whose_clocks_were_ahead_halts_a_log_on_other_hosts() {
-    abandon_a_restore(change_hosts).await;
+    cluster.crash(2);
+    let token = cluster.nodes[0].clock().now_ms() << 20;
+    let (peer, outsider, superseded, restored, epoch) = (9u8, 14u8, 16u8, 2u8, 4u8);
+    for names_an_epoch in [false, true] {
+        let (mut thief, mut asked) = match names_an_epoch {
+            false => {
+                stand_in(&cluster, 2, (peer, superseded, restored, 0u64, 2u8, [(1u8, token), (2, token)]))
+            }
+            true => stand_in(&cluster, 2, (peer, outsider, epoch, 7u32, [1u8; 16], true, false, false)),
+        };
+        let mut greetings = [0; 2];
+        while greetings.iter().any(|count| *count < 4) {
+            let seat = tokio::time::timeout_at(deadline(), asked.recv()).await.expect("a replica has ended");
+            greetings[usize::from(seat.unwrap())] += 1;
+        }
+        notary.issue(1).await;
+        thief.shutdown().await;
+    }
+    power_cut(&mut cluster, |_| ());
+    cluster.verify(&notary.issue(1).await).await;
 }

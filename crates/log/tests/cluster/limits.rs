@@ -1,12 +1,9 @@
 //! Promises that the log is known to break. Each test fails on the line that states its promise.
 
-use blindnotary_log::{LogClient, WallClock};
+use blindnotary_log::LogClient;
 use blindnotary_trust::{Entry, Role, canonical};
 
-use crate::{
-    harness::{Cluster, a_while, ask_raw, deadline, until},
-    peers::stand_in,
-};
+use crate::harness::{Cluster, a_while, ask_raw, deadline, until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "only a notary commits its sessions")]
@@ -51,24 +48,4 @@ async fn known_issue_one_dead_replica_and_one_restart_halt_a_log_of_three() {
     let (_, log) = cluster.node("operator", Role::Operator);
     let answer = log.attestation(blindnotary_trust::SessionId::earliest(0), a_while()).await;
     assert!(answer.is_ok(), "a majority of the replicas is enough");
-}
-
-/// The thief answers greetings as a replica of a later history would, and then leaves the seat to its true holder.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "no halt outlasts the thief")]
-async fn known_issue_a_restore_that_a_stolen_key_makes_up_halts_the_log_for_good() {
-    let mut cluster = Cluster::start(3).await;
-    cluster.notary().await;
-    cluster.crash(2);
-    // A peer's reply that it has heard of a restored history, with its copy and the tokens of two seats.
-    let token = WallClock::default().now_ms() << 20;
-    let (mut thief, _) = stand_in(&cluster, 2, (9u8, 16u8, 2u8, 0u64, 2u8, [(1u8, token), (2, token)]));
-    let has_heard = |seat: usize| cluster.nodes[seat].config.data_dir.join("superseded").exists();
-    until("both have believed it", async || (has_heard(0) && has_heard(1)).then_some(())).await;
-    thief.shutdown().await;
-
-    (0..2).for_each(|seat| cluster.crash(seat));
-    (0..3).for_each(|seat| cluster.boot(seat));
-    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
-    assert!(log.ready(a_while()).await.is_ok(), "no halt outlasts the thief");
 }

@@ -236,9 +236,8 @@ async fn emptied_disks_start_no_second_history_and_a_copy_restores_the_first() {
         testbed::copy_folder(&cluster.path("backup-2"), &config.data_dir).unwrap();
         assert_eq!(Replica::open(config, WallClock::default()).await.is_ok(), seat == 2);
         assert!(blindnotary_log::create(config).is_err());
-        blindnotary_log::adopt(config, Default::default()).await.unwrap();
     }
-    (0..3).for_each(|seat| cluster.boot(seat));
+    crate::restore::restore(&mut cluster, 2, 0..3).await;
     cluster.verify(&[issued, notary.issue(1).await].concat()).await;
 }
 

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     damage::{edit_snapshot, issue_past_a_snapshot, probe_verdicts},
     harness::{Cluster, Notary, until},
-    restore::restore,
+    restore::{restore, sign},
 };
 
 /// A log with segments of 16 entries, and dozens of them sealed.
@@ -169,14 +169,15 @@ async fn a_copy_with_a_flipped_bit_in_any_sealed_file_is_not_adopted() {
     let (mut cluster, _, issued) = sealed_log(1).await;
     cluster.crash(0);
     let config = cluster.nodes[0].config.clone();
+    let epoch = sign(&cluster, 0).await;
     for name in ["entries/segments/000001", "entries/keys/1-000000"] {
         flip(&cluster, 0, name);
-        let refusal = blindnotary_log::adopt(&config, Default::default()).await.unwrap_err();
+        let refusal = blindnotary_log::adopt(&config, &epoch).await.unwrap_err();
         assert!(matches!(&refusal, ReplicaError::Damaged(_, why) if why.contains(name)), "{refusal}");
         flip(&cluster, 0, name);
     }
-    let adopted = blindnotary_log::adopt(&config, Default::default()).await.unwrap();
-    assert_eq!((adopted.entries, adopted.is_cut_short), (601, false));
+    let adopted = blindnotary_log::adopt(&config, &epoch).await.unwrap();
+    assert_eq!((adopted.checkpoint.size, adopted.is_cut_short), (601, false));
     cluster.boot(0);
     cluster.verify(&issued).await;
 }

@@ -2,8 +2,8 @@
 
 use std::{fs, ops::Range, time::Duration};
 
-use blindnotary_log::{Reader, State};
-use blindnotary_trust::Attestation;
+use blindnotary_log::{Description, EpochMemory, Reader, ReplicaError, State};
+use blindnotary_trust::{Attestation, Epoch};
 use testbed::copy_folder;
 
 use crate::{
@@ -11,14 +11,44 @@ use crate::{
     harness::{CLIENTS, Cluster, free_address, until},
 };
 
-/// Stops every replica, and has `seats` adopt the backup of seat `from`.
-pub async fn adopt(cluster: &mut Cluster, from: usize, seats: Range<usize>) {
+/// Signs the next epoch, for the copy in the data folder of a stopped `seat`.
+pub async fn sign(cluster: &Cluster, seat: usize) -> Epoch {
+    let node = &cluster.nodes[seat];
+    let copy = blindnotary_log::describe(&node.config).await.unwrap();
+    let operator = EpochMemory::open(copy.root, [cluster.path("operator")]);
+    let restore = copy.to_restore(node.clock().now_ms());
+    let epoch = cluster.root.sign_restore(operator.highest_number() + 1, restore).unwrap();
+    operator.keep_signed(&epoch);
+    epoch
+}
+
+/// Restores a stopped log of one seat from its own folder.
+pub async fn adopt_own(cluster: &Cluster) -> Description {
+    blindnotary_log::adopt(&cluster.nodes[0].config, &sign(cluster, 0).await).await.unwrap()
+}
+
+/// Has a stopped `seat` adopt the backup of seat `from` for `epoch`.
+pub async fn adopt_as(
+    cluster: &Cluster,
+    from: usize,
+    seat: usize,
+    epoch: &Epoch,
+) -> Result<Description, ReplicaError> {
+    let config = &cluster.nodes[seat].config;
+    copy_folder(&cluster.path(&format!("backup-{from}")), &config.data_dir).unwrap();
+    blindnotary_log::adopt(config, epoch).await
+}
+
+/// Stops every replica, and has `seats` adopt the backup of seat `from` for a new epoch.
+pub async fn adopt(cluster: &mut Cluster, from: usize, seats: Range<usize>) -> Epoch {
     (0..cluster.nodes.len()).for_each(|seat| cluster.crash(seat));
+    copy_folder(&cluster.path(&format!("backup-{from}")), &cluster.nodes[seats.start].config.data_dir)
+        .unwrap();
+    let epoch = sign(cluster, seats.start).await;
     for seat in seats {
-        let node = &cluster.nodes[seat];
-        copy_folder(&cluster.path(&format!("backup-{from}")), &node.config.data_dir).unwrap();
-        blindnotary_log::adopt(&node.config, node.clock()).await.unwrap();
+        adopt_as(cluster, from, seat, &epoch).await.unwrap();
     }
+    epoch
 }
 
 pub async fn restore(cluster: &mut Cluster, from: usize, seats: Range<usize>) {
@@ -84,6 +114,7 @@ async fn a_replica_that_missed_a_restore_erases_nothing_even_if_an_earlier_one_u
     restore(&mut cluster, 0, 0..5).await;
     let lost = run_ahead(&mut cluster).await;
     restore(&mut cluster, 0, 0..4).await;
+    cluster.declare_gone(&[4]).await;
     let issued = [kept, cluster.notary().await.issue(10).await].concat();
     power_cut(&mut cluster, |_| ());
     cluster.verify(&issued).await;
@@ -110,6 +141,7 @@ async fn one_mistaken_adoption_displaces_nothing_even_in_a_power_cut() {
     cluster.verify(&issued).await;
     adopt(&mut cluster, 0, 0..1).await;
     (0..3).for_each(|seat| cluster.boot(seat));
+    cluster.declare_gone(&[0]).await;
     cluster.verify(&issued).await;
     assert!(is_kept_aside(&cluster, 0, &issued[0]));
 }
@@ -119,11 +151,13 @@ async fn a_seat_that_starts_late_after_a_restore_keeps_its_copy_and_an_empty_one
     let (mut cluster, kept) = backed_up_log(5).await;
     adopt(&mut cluster, 0, 0..5).await;
     (0..4).for_each(|seat| cluster.boot(seat));
+    cluster.declare_gone(&[4]).await;
     let issued = [kept, cluster.notary().await.issue(2).await].concat();
     cluster.boot(4);
     cluster.verify(&issued).await;
     assert!(!cluster.nodes[4].config.data_dir.join("forked").exists());
     power_cut(&mut cluster, |cluster| cluster.wipe(1));
+    cluster.declare_gone(&[1]).await;
     cluster.verify(&issued).await;
 }
 
@@ -164,7 +198,7 @@ async fn a_copy_that_has_lost_its_later_votes_serves_once_it_is_adopted() {
     bytes[at] ^= 1;
     fs::write(&journal, bytes).unwrap();
 
-    assert!(blindnotary_log::adopt(&config, Default::default()).await.unwrap().is_cut_short);
+    assert!(adopt_own(&cluster).await.is_cut_short);
     cluster.boot(0);
     let issued = [&first, &issued[..50], &notary.issue(1).await].concat();
     power_cut(&mut cluster, |_| ());
@@ -192,11 +226,18 @@ async fn a_replica_that_runs_on_through_a_restore_is_not_read_for_the_log() {
     let (mut cluster, _) = backed_up_log(5).await;
     cluster.verify(&cluster.notary().await.issue(20).await).await;
     cluster.isolate(4);
+    // The notary would tell it of the restore.
+    let from_clients = |cluster: &Cluster, is_cut| {
+        cluster.route(CLIENTS, 4).link().block(testbed::link::Direction::Up, is_cut)
+    };
+    from_clients(&cluster, true);
     let straggler = cluster.nodes[4].process.take();
     restore(&mut cluster, 0, 0..4).await;
+    cluster.declare_gone(&[4]).await;
     let size = cluster.notary().await.issue(1).await[0].receipt.index + 1;
     until("it sees no commits", async || (cluster.state(4).await? == State::Stalled).then_some(())).await;
     // It answers first.
+    from_clients(&cluster, false);
     (0..4).for_each(|seat| cluster.route(CLIENTS, seat).reroute(Duration::from_millis(100)).unwrap());
     until("the restored log is read", async || {
         let read = Reader::up_to_date(&cluster.addresses, cluster.root.key()).await;

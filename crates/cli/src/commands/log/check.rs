@@ -2,8 +2,8 @@
 
 use std::{path::Path, time::Duration};
 
-use blindnotary_log::LogClient;
-use blindnotary_trust::{RootKey, Trust};
+use blindnotary_log::{EpochMemory, LogClient};
+use blindnotary_trust::Trust;
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -15,11 +15,16 @@ use crate::{
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
-pub async fn run(path: &Path, root: RootKey, replicas: &[String], output: &Output) -> Result<(), Failure> {
+pub async fn run(
+    path: &Path,
+    epochs: &EpochMemory,
+    replicas: &[String],
+    output: &Output,
+) -> Result<(), Failure> {
     let proof = files::read(path, blindnotary_proof::MAX_FILE)?;
-    let log = LogClient::anonymous(replicas, root);
+    let log = LogClient::anonymous(replicas, epochs);
     let deadline = Instant::now() + PATIENCE;
-    let mut trust = Trust::new(root);
+    let mut trust = Trust::new(epochs.root());
     let revocations = log.status(deadline).await.map_err(Failure::log_unavailable)?.revocations;
     trust.add_revocations(revocations).map_err(|error| Failure::new("log_invalid", Party::Log, error))?;
     let attestations = blindnotary_proof::attestations(&proof, &[trust]);

@@ -51,9 +51,10 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     }
     let fleet = FleetDir::load(&args.location.dir)?;
     let signed: Option<GoneWord> = args.deliver.as_deref().map(read).transpose()?;
+    let epochs = crate::memory::fleets_epochs(&fleet);
     crate::block_on(async {
-        let replicas = Reader::follow_moves(&fleet.replicas, fleet.root).await.seats;
-        let survey = Survey::take(&replicas, fleet.root, PATIENCE).await;
+        let replicas = Reader::follow_moves(&fleet.replicas, &epochs).await.seats;
+        let survey = Survey::take(&replicas, &epochs, PATIENCE).await;
         let propose = || survey.propose(&args.seat, crate::now().as_millis() as u64).map_err(refused);
         let word = match signed {
             Some(word) => word,
@@ -61,7 +62,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             None => Authority::open(&args.location)?.root().declare_gone(propose()?),
         };
         let taken_by = survey.deliver(&word).await.map_err(refused)?;
-        let log = LogClient::anonymous(&replicas, fleet.root);
+        let log = LogClient::anonymous(&replicas, &epochs);
         let status = log.status(Instant::now() + RESUMING).await.map_err(|error| {
             Failure::log_unavailable(format_args!(
                 "seats {taken_by:?} took the word, and the log hasn't resumed; see `blindnotary status`: {error}"

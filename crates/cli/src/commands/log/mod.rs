@@ -12,14 +12,14 @@ use std::{
 };
 
 use blindnotary_client::Config;
-use blindnotary_log::{AuditError, Located, LogClient, LogError, Reader};
+use blindnotary_log::{AuditError, EpochMemory, Located, LogClient, LogError, Reader};
 use blindnotary_trust::{Entry, Origin, RootKey, SessionId, Trust};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
 use crate::{
     failure::{Failure, Party},
-    files,
+    files, memory,
     operator::{FleetArgs, log_failure},
     output::{Output, escape},
     utc,
@@ -118,17 +118,17 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             crate::block_on(async { dump(open_reader(&config, replica, output).await?, from, output).await })
         }
         Command::Audit { config, replica, state } => crate::block_on(async {
-            let (root, Located { seats, .. }) = locate_now(&config, replica).await?;
-            let state = state.map_or_else(|| usual_audit_state(root), Ok)?;
-            audit(root, &seats, &state, output).await
+            let (epochs, Located { seats, .. }) = locate_now(&config, replica).await?;
+            let state = state.map_or_else(|| usual_audit_state(epochs.root()), Ok)?;
+            audit(&epochs, &seats, &state, output).await
         }),
         Command::Keys { config, replica } => crate::block_on(async {
-            let (root, Located { seats, .. }) = locate_now(&config, replica).await?;
-            keys(root, &seats, output).await
+            let (epochs, Located { seats, .. }) = locate_now(&config, replica).await?;
+            keys(&epochs, &seats, output).await
         }),
         Command::Check { proof, config } => crate::block_on(async {
-            let (root, replicas) = locate_unrevoked(&config).await?;
-            check::run(&proof, root, &replicas, output).await
+            let (epochs, replicas) = locate_unrevoked(&config).await?;
+            check::run(&proof, &epochs, &replicas, output).await
         }),
         Command::List { config, notary, since, until, replica } => {
             let period_ms = since.unwrap_or(0)..until.unwrap_or(u64::MAX);
@@ -140,8 +140,8 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             })
         }
         Command::SafeToStop { config, seat } => crate::block_on(async {
-            let (root, replicas) = locate_unrevoked(&config).await?;
-            operate::safe_to_stop(&LogClient::anonymous(&replicas, root), seat, output).await
+            let (epochs, replicas) = locate_unrevoked(&config).await?;
+            operate::safe_to_stop(&LogClient::anonymous(&replicas, epochs), seat, output).await
         }),
         Command::DeclareGone(args) => gone::run(args, output),
         Command::ResetTime { fleet } => {
@@ -150,8 +150,8 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     }
 }
 
-/// The root key, and the `chosen` replicas or else the file's.
-fn locate(path: &Path, chosen: Vec<String>) -> Result<(RootKey, Vec<String>), Failure> {
+/// The epochs seen under the root key, and the `chosen` replicas or else the file's.
+fn locate(path: &Path, chosen: Vec<String>) -> Result<(EpochMemory, Vec<String>), Failure> {
     let invalid = |why: String| Failure::local("config", format!("{}: {why}", path.display()));
     let config = files::parse(path, "config", Config::from_toml)?;
     let root = config.root.parse().map_err(|why| invalid(format!("root: {why}")))?;
@@ -159,25 +159,26 @@ fn locate(path: &Path, chosen: Vec<String>) -> Result<(RootKey, Vec<String>), Fa
     if replicas.is_empty() {
         return Err(invalid("it lists no replicas; name one with --replica".into()));
     }
-    Ok((root, replicas))
+    Ok((memory::epochs(root), replicas))
 }
 
 /// Like [`locate`], for a command that reads each replica itself. The file may be from before a seat moved.
-async fn locate_now(path: &Path, chosen: Vec<String>) -> Result<(RootKey, Located), Failure> {
+async fn locate_now(path: &Path, chosen: Vec<String>) -> Result<(EpochMemory, Located), Failure> {
     let is_chosen = !chosen.is_empty();
-    let (root, replicas) = locate(path, chosen)?;
+    let (epochs, replicas) = locate(path, chosen)?;
     if is_chosen {
-        return Ok((root, Located { seats: replicas, revoked: Vec::new() }));
+        return Ok((epochs, Located { seats: replicas, revoked: Vec::new() }));
     }
-    Ok((root, Reader::follow_moves(&replicas, root).await))
+    let located = Reader::follow_moves(&replicas, &epochs).await;
+    Ok((epochs, located))
 }
 
-/// The root key, and the file's addresses without those of revoked replicas, for a client that finds the leader.
-async fn locate_unrevoked(path: &Path) -> Result<(RootKey, Vec<String>), Failure> {
-    let (root, mut replicas) = locate(path, Vec::new())?;
-    let Located { revoked, .. } = Reader::follow_moves(&replicas, root).await;
+/// The epochs, and the file's addresses without those of revoked replicas, for a client that finds the leader.
+async fn locate_unrevoked(path: &Path) -> Result<(EpochMemory, Vec<String>), Failure> {
+    let (epochs, mut replicas) = locate(path, Vec::new())?;
+    let Located { revoked, .. } = Reader::follow_moves(&replicas, &epochs).await;
     replicas.retain(|address| !revoked.contains(address));
-    Ok((root, replicas))
+    Ok((epochs, replicas))
 }
 
 /// The `chosen` replica or else one that is up to date, and the size of its log.
@@ -186,16 +187,17 @@ async fn open_reader(
     chosen: Option<String>,
     output: &Output,
 ) -> Result<(Reader, u64), Failure> {
-    let (root, Located { mut seats, revoked }) = locate_now(config, chosen.iter().cloned().collect()).await?;
+    let (epochs, Located { mut seats, revoked }) =
+        locate_now(config, chosen.iter().cloned().collect()).await?;
     let Some(address) = chosen else {
         seats.retain(|address| !revoked.contains(address));
-        return Reader::up_to_date(&seats, root).await.map_err(|error| {
+        return Reader::up_to_date(&seats, epochs).await.map_err(|error| {
             Failure::log_unavailable(format_args!(
                 "{error}; to read one as it stands, name it with --replica"
             ))
         });
     };
-    let reader = Reader::new(&address, root);
+    let reader = Reader::new(&address, epochs);
     let (head, _) = reader.heads().await.map_err(log_failure)?;
     if !reader.status().await.map_err(log_failure)?.state.serves() {
         output.note("This replica doesn't serve, and may lack the newest entries.");
@@ -247,16 +249,16 @@ fn describe(index: u64, entry: &Entry) -> Value {
 }
 
 /// All or nothing: a monitor that lacked one key would refuse some checkpoints and not others.
-async fn keys(root: RootKey, replicas: &[String], output: &Output) -> Result<(), Failure> {
+async fn keys(epochs: &EpochMemory, replicas: &[String], output: &Output) -> Result<(), Failure> {
     let ask = async |address: &String| {
-        let reader = Reader::new(address, root);
+        let reader = Reader::new(address, epochs);
         Ok((reader.certificate().await?, reader.status().await?.revocations))
     };
     let answers = try_join_all(replicas.iter().map(ask)).await.map_err(|error: LogError| {
         Failure::log_unavailable(format_args!("{error}; to leave it out, name the others with --replica"))
     })?;
     let invalid = |error| Failure::new("log_invalid", Party::Log, error);
-    let mut trust = Trust::new(root);
+    let mut trust = Trust::new(epochs.root());
     trust
         .add_revocations(answers.iter().flat_map(|(_, revocations)| revocations.clone()))
         .map_err(invalid)?;
@@ -282,13 +284,16 @@ async fn keys(root: RootKey, replicas: &[String], output: &Output) -> Result<(),
 
 /// The folder in which this user's audits of one fleet remember their work.
 fn usual_audit_state(root: RootKey) -> Result<PathBuf, Failure> {
-    let given = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
-    let base = given.or_else(|| Some(std::env::home_dir()?.join(".local/state")));
     let why = "this user has no home folder; name a folder for the audit with --state";
-    Ok(base.ok_or_else(|| Failure::local("audit_state", why))?.join(format!("blindnotary/audits/{root}")))
+    Ok(memory::user_state().ok_or_else(|| Failure::local("audit_state", why))?.join(format!("audits/{root}")))
 }
 
-async fn audit(root: RootKey, replicas: &[String], state: &Path, output: &Output) -> Result<(), Failure> {
+async fn audit(
+    epochs: &EpochMemory,
+    replicas: &[String],
+    state: &Path,
+    output: &Output,
+) -> Result<(), Failure> {
     let mut reported = Instant::now();
     let progress = |done, total| {
         if reported.elapsed() > Duration::from_secs(5) && std::io::stderr().is_terminal() {
@@ -296,7 +301,7 @@ async fn audit(root: RootKey, replicas: &[String], state: &Path, output: &Output
             output.note(format_args!("Checked {done} of {total} entries"));
         }
     };
-    let audit = blindnotary_log::audit_from(state, replicas, root, progress).await;
+    let audit = blindnotary_log::audit_from(state, replicas, epochs, progress).await;
     let audit = audit.map_err(|error| match error {
         AuditError::State(why) => Failure::local("audit_state", why),
         AuditError::Incomplete(error) => Failure::log_unavailable(error),

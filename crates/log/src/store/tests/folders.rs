@@ -36,8 +36,8 @@ async fn a_folder_of_the_first_release_is_converted() {
     drop((raft_log, ledger, machine));
     FIRST.replay(dir.path()).await.unwrap();
 
-    fs::write(dir.path().join("replica.toml"), "version = 4").unwrap();
-    assert!(refusal(root, 0).contains("it has version 4"));
+    fs::write(dir.path().join("replica.toml"), "version = 5").unwrap();
+    assert!(refusal(root, 0).contains("it has version 5"));
     fs::remove_file(dir.path().join("replica.toml")).unwrap();
     assert!(refusal(root, 0).contains("replica.toml is missing"));
 }
@@ -100,7 +100,7 @@ async fn the_labels_of_a_restore_keep_their_form() {
     for (lineage, sample) in lineages.into_iter().zip(samples) {
         let dir = SEALED.copy();
         let file = dir.path().join("replica.toml");
-        Label::write(dir.path(), SEALED.root(), RaftId::founder(0), lineage.clone()).unwrap();
+        Label::write(dir.path(), SEALED.root(), RaftId::founder(0), lineage.clone(), None).unwrap();
         assert_eq!(fs::read_to_string(file).unwrap(), sample);
         SEALED.replay(dir.path()).await.unwrap();
         assert_eq!(reopen(dir.path(), SEALED.root()).unwrap().lineage, lineage);

@@ -1,0 +1,107 @@
+//! `blindnotary restore`
+
+use std::{path::PathBuf, time::Duration};
+
+use blindnotary_log::{Description, EpochMemory, Reader, write_epoch};
+use blindnotary_net::disk;
+use futures::future::join_all;
+use serde_json::json;
+use tokio::time::timeout;
+
+use crate::{
+    deploy::authority::{Authority, Location},
+    failure::{Failure, Party},
+    files, memory,
+    output::Output,
+    utc,
+};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How far beyond its own knowledge the root follows a number that it is told. A mistyped one mustn't use them all up.
+const MAX_LEAP: u32 = 100;
+
+/// Sign a restore of the log from one copy, as its next epoch. For a log that lost most of its disks
+///
+/// Describe the copy with `replica --describe` first. Afterwards run `replica --adopt` on every seat.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    location: Location,
+    /// The file that `replica --describe` wrote
+    description: PathBuf,
+    /// Give up this epoch, the highest that was ever signed, though the copy is from an earlier one
+    #[arg(long, value_name = "NUMBER")]
+    abandon: Option<u32>,
+    /// Don't ask the replicas whether they have stopped, or which epochs they have seen
+    #[arg(long)]
+    offline: bool,
+}
+
+pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
+    let copy: Description =
+        files::parse(&args.description, "description", |text| serde_json::from_str(text))?;
+    let authority = Authority::open(&args.location)?;
+    let fleet = &authority.fleet;
+    if copy.root != fleet.root {
+        return Err(Failure::local("description", "that is a copy of another fleet's log"));
+    }
+    // The folder may be from a backup, so the root key's own folder and the user's keep count too.
+    let others = [disk::parent(&args.location.root_key()).to_owned()].into_iter().chain(memory::user_state());
+    let others: Vec<_> = others.filter(|place| place != fleet.path()).collect();
+    let seen = EpochMemory::open(fleet.root, others.iter().cloned().chain([fleet.path().to_owned()]));
+    if !args.offline {
+        crate::block_on(check_stopped(&fleet.replicas, &seen))?;
+    }
+    let number = next_number(seen.highest_number(), &copy, args.abandon)?;
+    let epoch = authority
+        .root()
+        .sign_restore(number, copy.to_restore(crate::now().as_millis() as u64))
+        .map_err(Failure::usage)?;
+    let path = fleet.path().join(format!("epochs/{number}.toml"));
+    // Nobody sees the record before it is counted, so a crash wastes a number at worst.
+    EpochMemory::open(fleet.root, others).keep_signed(&epoch);
+    write_epoch(&path, &epoch)?;
+    let (entries, until, file) = (copy.checkpoint.size, utc::spell(copy.ends_ms), path.display().to_string());
+    output.result(
+        &json!({ "epoch": number, "id": epoch.id(), "file": file, "entries": entries, "until": until }),
+        format_args!(
+            "Epoch {number} goes on from {entries} entries, up to {until}.\n\
+             Put the copy on every seat, and there run `blindnotary replica --config FILE --adopt` with {file}."
+        ),
+    )
+}
+
+/// Asking also adds the replicas' epochs to `seen`.
+async fn check_stopped(replicas: &[String], seen: &EpochMemory) -> Result<(), Failure> {
+    let serves = async |address: &String| {
+        let status = timeout(PATIENCE, Reader::new(address, seen).status()).await;
+        matches!(status, Ok(Ok(status)) if status.state.serves())
+    };
+    let serving =
+        replicas.iter().zip(join_all(replicas.iter().map(serves)).await).find(|(_, serves)| *serves);
+    let Some((address, _)) = serving else { return Ok(()) };
+    let why = format!(
+        "the log still serves at {address}, and a restore would lose what it confirms; stop every replica, and \
+         describe the copy that goes furthest"
+    );
+    Err(Failure::new("log_serves", Party::Log, why))
+}
+
+/// The number after all that are known. `signed` is the highest for which a record is at hand.
+fn next_number(signed: u32, copy: &Description, abandon: Option<u32>) -> Result<u32, Failure> {
+    let highest = signed.max(copy.highest_epoch).max(copy.epoch).max(abandon.unwrap_or(0));
+    if highest - signed > MAX_LEAP {
+        return Err(Failure::usage(format!(
+            "epoch {highest} is far beyond {signed}, the last that is known here; put its file into DIR/epochs"
+        )));
+    }
+    if copy.epoch < highest && abandon != Some(highest) {
+        let why = format!(
+            "epoch {highest} has been signed, and this copy is from epoch {}. If you only lack its file, use that \
+             from DIR/epochs. To give up all that was logged in it, pass --abandon {highest}",
+            copy.epoch
+        );
+        return Err(Failure::local("later_epoch", why));
+    }
+    highest.checked_add(1).ok_or_else(|| Failure::usage("there is no higher epoch"))
+}

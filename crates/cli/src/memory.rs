@@ -1,0 +1,23 @@
+//! What the commands remember between runs.
+
+use std::path::PathBuf;
+
+use blindnotary_log::EpochMemory;
+use blindnotary_net::FleetDir;
+use blindnotary_trust::RootKey;
+
+/// `blindnotary` in `$XDG_STATE_HOME`, or else in `~/.local/state`.
+pub fn user_state() -> Option<PathBuf> {
+    let given = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    Some(given.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("blindnotary"))
+}
+
+/// The epochs of one fleet's log that this user's commands have seen.
+pub fn epochs(root: RootKey) -> EpochMemory {
+    EpochMemory::open(root, user_state())
+}
+
+/// The epochs that this user has seen, and whoever else has used the operator's folder.
+pub fn fleets_epochs(fleet: &FleetDir) -> EpochMemory {
+    EpochMemory::open(fleet.root, user_state().into_iter().chain([fleet.path().to_owned()]))
+}

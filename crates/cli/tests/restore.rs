@@ -1,0 +1,151 @@
+//! `replica --describe`, `restore` and `replica --adopt`, and what the other programs remember of a restore.
+
+mod rig;
+
+use std::fs;
+
+use rig::{NOTARY, Ran, Stage, adopt_everywhere, on_replica, until};
+use testbed::{Node, copy_folder};
+
+const RELAY: &str = "relay-0";
+
+fn log(stage: &Stage, args: &[&str]) -> Ran {
+    stage.run(&[&["log"], args, &["--config", "client.toml"]].concat())
+}
+
+fn restore(stage: &Stage, flags: &[&str]) -> Ran {
+    stage.run(&[&["restore", "--dir", ".", "copy.json"], flags].concat())
+}
+
+fn replicas(stage: &Stage) -> Vec<Node> {
+    stage.cluster.nodes().filter(|node| node.role == "replica").cloned().collect()
+}
+
+fn stop(stage: &mut Stage) {
+    replicas(stage).iter().for_each(|node| stage.cluster.kill(&node.name).unwrap());
+}
+
+async fn start(stage: &mut Stage) {
+    replicas(stage).iter().for_each(|node| stage.cluster.restart(&node.name).unwrap());
+    for node in replicas(stage) {
+        stage.until_ready(&node.name).await;
+    }
+}
+
+/// Copies each stopped replica's whole host, its key's folder included, from one name to another.
+fn copy_hosts(stage: &Stage, from: &str, to: &str) {
+    for node in replicas(stage) {
+        for folder in [&stage.cluster.path(&format!("nodes/{}", node.name)), &node.data_dir] {
+            copy_folder(&folder.with_extension(from), &folder.with_extension(to)).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restore_says_how_far_its_copy_goes_and_no_number_is_signed_twice() {
+    let mut stage = Stage::new(1, &[]);
+    let proved = stage.proved().await;
+    fs::write(stage.cluster.path("kept.proof"), &proved.proof).unwrap();
+    let holder =
+        stage.cluster.node(proved.capture.attestation.receipt.cosignatures[0].replica.name()).clone();
+    stage.cluster.kill(&holder.name).unwrap();
+    let backup = stage.cluster.path("backup");
+    copy_folder(&holder.data_dir, &backup).unwrap();
+    let copy = on_replica(&stage.cluster, &holder, "--describe", "copy.json").ok();
+    assert!(
+        copy["entries"].as_u64() > Some(proved.verified.log_index()) && copy["cut_short"] == false,
+        "{copy}"
+    );
+    assert!(copy["until"].as_str().unwrap().starts_with("20"), "{copy}");
+    let usage = stage.run(&["replica", "--config", holder.config().to_str().unwrap(), "--adopt"]);
+    usage.refused(2, "blindnotary restore");
+
+    // The other two serve, though perhaps only after an election.
+    until("it is refused", async || {
+        let outcome = restore(&stage, &["--root-key", "root.key", "--abandon", "500"]);
+        assert_ne!(outcome.code, 0);
+        outcome.stdout.contains("log_serves")
+    })
+    .await;
+    stop(&mut stage);
+    restore(&stage, &["--abandon", "500"]).refused(2, "far beyond");
+    assert_eq!(restore(&stage, &[]).ok()["epoch"], 1);
+    assert!(restore(&stage, &[]).stdout.contains("pass --abandon 1"));
+    // The operator's folder is from a backup.
+    fs::remove_dir_all(stage.cluster.path("epochs")).unwrap();
+    assert!(restore(&stage, &[]).stdout.contains("pass --abandon 1"));
+
+    let signed = adopt_everywhere(&stage.cluster, &backup, &["--abandon", "1"]);
+    assert_eq!((&signed["epoch"], &signed["entries"]), (&2.into(), &copy["entries"]));
+    start(&mut stage).await;
+    log(&stage, &["check", "kept.proof"]).ok();
+
+    // Only the replicas know of epoch 2 now.
+    stop(&mut stage);
+    copy_folder(&holder.data_dir, &backup).unwrap();
+    ["epochs", "blindnotary"].iter().for_each(|it| fs::remove_dir_all(stage.cluster.path(it)).unwrap());
+    assert_eq!(adopt_everywhere(&stage.cluster, &backup, &[])["epoch"], 3);
+}
+
+/// Every host from before the restore returns, with its key, and each witness of the restore has restarted since.
+#[tokio::test]
+async fn no_command_notary_or_relay_that_has_seen_a_restore_follows_the_hosts_from_before_it() {
+    let mut stage = Stage::with_relays(1, &[], 1);
+    fs::write(stage.cluster.path("before.proof"), stage.proved().await.proof).unwrap();
+    until("all hold it", async || {
+        let audit = log(&stage, &["audit", "--state", "audit"]);
+        let sizes = audit
+            .lines()
+            .pop()
+            .filter(|_| audit.code == 0)
+            .map(|audit| (audit["replicas"][0]["entries"].clone(), audit));
+        sizes.is_some_and(|(first, audit)| first == audit["entries"])
+    })
+    .await;
+    stop(&mut stage);
+    copy_hosts(&stage, "", "old");
+    adopt_everywhere(&stage.cluster, &replicas(&stage)[0].data_dir.with_extension("old"), &[]);
+    start(&mut stage).await;
+    stage.cluster.kill(NOTARY).unwrap();
+    stage.cluster.restart(NOTARY).unwrap();
+    stage.until_ready(NOTARY).await;
+    fs::write(stage.cluster.path("page.proof"), stage.proved().await.proof).unwrap();
+    log(&stage, &["check", "page.proof"]).ok();
+    until("the relay has seen it", async || stage.cluster.path("nodes/relay-0/epochs").exists()).await;
+    until("the relay has saved it", async || {
+        let files = fs::read_dir(stage.cluster.path("nodes/relay-0/epochs")).unwrap();
+        files.flatten().any(|file| file.path().extension().is_some_and(|it| it == "toml"))
+    })
+    .await;
+    [NOTARY, RELAY].iter().for_each(|name| stage.cluster.kill(name).unwrap());
+    stop(&mut stage);
+    copy_hosts(&stage, "", "restored");
+
+    for witness in ["check", "dump", "audit", NOTARY, RELAY] {
+        copy_hosts(&stage, "old", "");
+        start(&mut stage).await;
+        match witness {
+            "check" => _ = log(&stage, &["check", "page.proof"]).failed(75, "log"),
+            "dump" | "audit" => _ = log(&stage, &[witness]).failed(75, "log"),
+            node => stage.cluster.restart(node).unwrap(),
+        }
+        for node in replicas(&stage) {
+            let has_stopped = async || {
+                let reply = testbed::http_get(node.http, "/readyz", rig::PATIENCE).unwrap_or_default();
+                String::from_utf8_lossy(&reply).contains("a later restore has ended")
+            };
+            until("the old host has stopped", has_stopped).await;
+        }
+        if [NOTARY, RELAY].contains(&witness) {
+            stage.cluster.kill(witness).unwrap();
+        }
+        stop(&mut stage);
+    }
+
+    copy_hosts(&stage, "restored", "");
+    start(&mut stage).await;
+    stage.cluster.restart(NOTARY).unwrap();
+    stage.until_ready(NOTARY).await;
+    stage.proved().await;
+    ["before.proof", "page.proof"].iter().for_each(|proof| _ = log(&stage, &["check", proof]).ok());
+}

@@ -1,0 +1,58 @@
+//! The file that holds one epoch's record, and the folder `epochs` of such files.
+//!
+//! A file is written once, under a name that no other contents get. So processes may share a folder without a lock,
+//! and none can take back what another has written.
+
+use std::{fs, io, path::Path};
+
+use blindnotary_net::disk::{self, Existing, FileError};
+use blindnotary_trust::{Epoch, PledgedEpoch};
+use serde::{Deserialize, Serialize};
+
+const VERSION: u32 = 1;
+pub(super) const FOLDER: &str = "epochs";
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    version: u32,
+    record: PledgedEpoch,
+}
+
+/// Reads the record in an epoch's file. It is not verified.
+pub fn read_epoch(path: &Path) -> Result<Epoch, FileError> {
+    read(path).map(|record| record.epoch)
+}
+
+fn read(path: &Path) -> Result<PledgedEpoch, FileError> {
+    disk::read_toml(path, VERSION).map(|file: File| file.record)
+}
+
+/// Writes a new file with a record that the root has just signed. An existing file is never replaced.
+pub fn write_epoch(path: &Path, epoch: &Epoch) -> Result<(), FileError> {
+    write(path, PledgedEpoch::new(epoch.clone(), Vec::new()), Existing::Keep).map_err(FileError::at(path))
+}
+
+fn write(path: &Path, record: PledgedEpoch, existing: Existing) -> io::Result<()> {
+    let title = format!("# Epoch {} of a blindnotary log, {}\n", record.epoch.number, record.epoch.id());
+    let text = toml::to_string(&File { version: VERSION, record }).map_err(io::Error::other)?;
+    disk::create_folder(disk::parent(path))?;
+    disk::write(path, (title + &text).as_bytes(), 0o644, existing)
+}
+
+/// Adds `record` to the folder in `place`. A crash leaves the whole file or none.
+pub(super) fn add(place: &Path, record: &PledgedEpoch) -> io::Result<()> {
+    let stage = if record.has_begun() { "begun" } else { "signed" };
+    let name = format!("{}-{}-{stage}.toml", record.epoch.number, record.epoch.id());
+    write(&place.join(FOLDER).join(name), record.clone(), Existing::Replace)
+}
+
+/// The records in the folder in `place`, unverified. A file that can't be read mustn't hide the others.
+pub(super) fn list(place: &Path) -> Vec<PledgedEpoch> {
+    let paths = fs::read_dir(place.join(FOLDER)).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut paths: Vec<_> = paths.filter(|path| path.extension().is_some_and(|it| it == "toml")).collect();
+    paths.sort();
+    let read =
+        |path| read(path).inspect_err(|error| tracing::warn!(%error, "an epoch's file is skipped")).ok();
+    paths.iter().map(|path| path.as_path()).filter_map(read).collect()
+}

@@ -1,0 +1,173 @@
+//! Keeps what a program has learned of the epochs, across its restarts.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use blindnotary_trust::{Epoch, PledgedEpoch, RootKey};
+use tokio::sync::{Mutex, watch};
+
+use super::{
+    files,
+    known::{Ended, Known},
+};
+use crate::platform::blocking;
+
+/// The epochs of one fleet's log that a program has seen. It follows no replica of an earlier one. Clones share it.
+///
+/// One that is made [from](From) a root key has no place on a disk, and lasts as long as its clones.
+#[derive(Clone)]
+pub struct EpochMemory(Arc<Inner>);
+
+struct Inner {
+    root: RootKey,
+    places: Vec<PathBuf>,
+    known: watch::Sender<Known>,
+    /// The highest number in any genuine record, whether its epoch has begun or not.
+    highest: parking_lot::Mutex<u32>,
+    /// Held until what was learned is on the disk.
+    writing: Arc<Mutex<()>>,
+}
+
+impl From<RootKey> for EpochMemory {
+    fn from(root: RootKey) -> Self {
+        Self::open(root, [])
+    }
+}
+
+impl From<&Self> for EpochMemory {
+    fn from(memory: &Self) -> Self {
+        memory.clone()
+    }
+}
+
+impl EpochMemory {
+    /// Reads the folder `epochs` in each of `places`. What it learns goes to each of them that can be written.
+    pub fn open(root: RootKey, places: impl IntoIterator<Item = PathBuf>) -> Self {
+        let places: Vec<_> = places.into_iter().collect();
+        let mut records: Vec<_> = places.iter().flat_map(|place| files::list(place)).collect();
+        // A rival counts only beside an epoch that has begun.
+        records.sort_by_key(|record| !record.has_begun());
+        let (known, highest, writing) = Default::default();
+        let memory = Self(Arc::new(Inner { root, places, known, highest, writing }));
+        memory.take(&records);
+        memory
+    }
+
+    /// The places of a node: the folder of its key, and the one that systemd gives a service for its state.
+    pub fn places_of_node(credentials: &Path) -> Vec<PathBuf> {
+        let state = std::env::var_os("STATE_DIRECTORY");
+        let state = state.as_ref().and_then(|list| std::env::split_paths(list).next());
+        state.filter(|path| path.is_absolute()).into_iter().chain([credentials.to_owned()]).collect()
+    }
+
+    /// The fleet's root key.
+    pub fn root(&self) -> RootKey {
+        self.0.root
+    }
+
+    /// The highest epoch that is known to have begun, unless that is epoch 0.
+    pub fn latest(&self) -> Option<Epoch> {
+        self.0.known.borrow().latest.as_ref().map(|latest| latest.epoch.clone())
+    }
+
+    /// The highest number that the root is known to have signed, whether that epoch began or not.
+    pub fn highest_number(&self) -> u32 {
+        *self.0.highest.lock()
+    }
+
+    /// Writes down a record that was signed or adopted, so that its number counts as used. It ends no epoch.
+    pub fn keep_signed(&self, epoch: &Epoch) {
+        self.keep(&PledgedEpoch::new(epoch.clone(), Vec::new()));
+    }
+
+    pub(crate) fn known(&self) -> Known {
+        self.0.known.borrow().clone()
+    }
+
+    pub(crate) fn watch(&self) -> watch::Receiver<Known> {
+        self.0.known.subscribe()
+    }
+
+    pub(crate) fn is_news_to(&self, other: &Known) -> bool {
+        self.0.known.borrow().is_news_to(other)
+    }
+
+    /// Checks that the history of `epoch` may go on. `None` is epoch 0.
+    pub(crate) fn check(&self, epoch: Option<&Epoch>) -> Result<(), Ended> {
+        self.0.known.borrow().check(epoch)
+    }
+
+    /// Takes the genuine ones among `records`. When it returns, all that is known has been written.
+    pub(crate) async fn learn(&self, records: &[PledgedEpoch]) {
+        let writing = self.0.writing.clone().lock_owned().await;
+        let (news, memory) = (self.take(records), self.clone());
+        if !news.is_empty() {
+            let write = move || {
+                let _writing = writing;
+                news.iter().for_each(|record| memory.keep(record));
+                Ok(())
+            };
+            blocking(write).await.ok();
+        }
+    }
+
+    /// Writes `record` down. A program that can't must still follow the later epoch, which is better than the earlier.
+    fn keep(&self, record: &PledgedEpoch) {
+        let places = &self.0.places;
+        let errors: Vec<_> = places.iter().filter_map(|place| files::add(place, record).err()).collect();
+        if !places.is_empty() && errors.len() == places.len() {
+            let epoch = record.epoch.number;
+            tracing::error!(
+                epoch,
+                ?places,
+                ?errors,
+                "the log's epoch can't be saved, so a restart forgets it"
+            );
+        }
+    }
+
+    /// Returns the records that have changed what may be followed.
+    fn take(&self, records: &[PledgedEpoch]) -> Vec<PledgedEpoch> {
+        let Inner { root, known, highest, .. } = &*self.0;
+        let mut news = Vec::new();
+        for record in records {
+            let mut highest = highest.lock();
+            if record.epoch.number > *highest && record.epoch.verify(root).is_ok() {
+                *highest = record.epoch.number;
+            }
+            if known.send_if_modified(|known| known.learn(record, root)) {
+                news.push(record.clone());
+            }
+        }
+        news
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use blindnotary_trust::testing::Fleet;
+
+    use super::{super::known::tests::record, *};
+
+    #[tokio::test]
+    async fn one_place_that_works_is_enough_and_other_files_there_change_nothing() {
+        let (fleet, other, dir) = (Fleet::new(), Fleet::new(), tempfile::tempdir().unwrap());
+        let [blocked, shared] = ["blocked", "shared"].map(|name| dir.path().join(name));
+        fs::write(&blocked, "").unwrap();
+        let open = |fleet: &Fleet| EpochMemory::open(fleet.root.key(), [blocked.clone(), shared.clone()]);
+        let (ahead, behind) = (open(&fleet), open(&fleet));
+        let second = record(&fleet, 2, 0, &[0, 1]);
+        ahead.learn(std::slice::from_ref(&second)).await;
+        behind.learn(&[record(&fleet, 1, 0, &[0, 1])]).await;
+        open(&other).learn(&[record(&other, 7, 0, &[0, 1])]).await;
+        fs::write(shared.join("epochs/0.toml"), "torn").unwrap();
+        assert_eq!((open(&fleet).latest(), open(&fleet).highest_number()), (Some(second.epoch.clone()), 2));
+
+        ahead.learn(&[record(&fleet, 2, 1, &[])]).await;
+        assert_eq!(open(&fleet).check(Some(&second.epoch)), Err(Ended::Disputed(2)));
+    }
+}

@@ -1,0 +1,12 @@
+//! What a program knows of the log's epochs, and so which replicas it may follow.
+//!
+//! A replica opens each connection with a [`Greeting`], and a caller that knows more answers with its own [`Known`].
+//! Both carry the root's signature, so anyone may pass them on, and nobody can make them up.
+
+mod files;
+mod known;
+mod memory;
+
+pub use files::{read_epoch, write_epoch};
+pub(crate) use known::{Ended, Greeting, Known};
+pub use memory::EpochMemory;
