@@ -52,7 +52,9 @@ fun main() {
         val page = PageRequest(url, mapOf("Authorization" to "Bearer ${read("ann")}"))
         check(read("ann") !in "$page" && "ticket" !in "$settings")
         val name = prover.prove(page, Disclosure(reveal = listOf("/name"))).file
-        check(verify(name, Expected(trust, url = url, cacert = ca)).fields == mapOf("/name" to read("ann.name")))
+        val ofPage = Expected(trust, url = url, cacert = ca)
+        check(thrown { verify(name, ofPage) }.reason() == "part")
+        check(verify(name, ofPage.copy(inspect = true)).fields == mapOf("/name" to read("ann.name")))
 
         val pdf = PageRequest("https://harbor.test:$port/terms.pdf", mapOf("Authorization" to "Bearer ${read("eve")}"))
         val whole = Disclosure(reveal = listOf("body"))

@@ -115,6 +115,25 @@ class Package(unittest.TestCase):
         expected.allow_v1_template = True
         self.assertTrue(verify(proof, expected).valid)
 
+    def test_an_absence_of_version_2_is_valid_only_if_that_is_allowed(self) -> None:
+        absent = {"select": "/overdraft", "optional": True, "form": "number"}
+        request = {
+            "url": URL,
+            "headers": {"Authorization": "Bearer {{token}}"},
+            "fields": {"debt": absent, "name": {"select": "/name", "form": "name"}},
+            "neighbours": {"/id": "any", "/email": "any", "/visit": "any"},
+        }
+        template = json.dumps({"version": 2, "requests": [request]})
+        proof = PROVER.prove_template(
+            template, {"token": read("ann")}, "loan 6", allow=ALLOW
+        ).file
+        expected = Expected(trust=TRUST, cacert=CA, template=template, bind="loan 6")
+        self.assertEqual(self.refusal(proof, expected), ("policy", "v2_template"))
+        expected.allow_v2_template = True
+        verdict = verify(proof, expected)
+        self.assertTrue(verdict.valid)
+        self.assertIn("debt rests on an absence", verdict.cautions[0])
+
     def test_a_login_is_shown_only_if_it_is_named(self) -> None:
         headers = {"Authorization": "Bearer {{token}}"}
         request = {"url": URL, "headers": headers, "fields": {"n": {"select": "/name"}}}
@@ -149,7 +168,11 @@ class Package(unittest.TestCase):
     def test_a_page_has_the_commands_forms_and_defaults(self) -> None:
         page = PageRequest(url=URL, headers={"Authorization": f"Bearer {read('ann')}"})
         proof = PROVER.prove(page, Disclosure(reveal=["/name"])).file
-        verdict = verify(proof, Expected(trust=TRUST, cacert=CA, url=URL))
+        expected = Expected(trust=TRUST, cacert=CA, url=URL)
+        self.assertEqual(self.refusal(proof, expected), ("policy", "part"))
+        expected.inspect = True
+        verdict = verify(proof, expected)
+        self.assertFalse(verdict.valid)
         self.assertEqual(verdict.fields, {"/name": read("ann.name")})
         self.assertIsNone(verdict.body)
 

@@ -28,7 +28,12 @@ const UNMET: Record<string, string> = {
   tls_ticket: "it asked for a TLS ticket",
   v1_session: "it was made by release 0.1.0",
   v1_template: "your template doesn't say what the page must look like",
+  v2_template: "a true page can get this wrong",
   bound: "an amount needs a template",
+  part: "it shows only a part of the page",
+  end: "the page may have been cut short",
+  form: "a detail has no value",
+  content_type: "the bank sent another kind of page",
   notaries: "it lacks an independent check",
   fleets: "it lacks an independent check",
   link: "its pages may be of two people",
@@ -87,6 +92,8 @@ export function verdict(
 /** What to do about a refusal that a new proof of the same kind wouldn't mend. */
 const INSTEAD: Record<string, string> = {
   v1_template: "Get a template of version 2 from whoever wrote yours, and ask for a new proof that is made with it.",
+  v2_template: "A new proof won't help. Check this another way, or accept the risk under “More settings”.",
+  part: "Get a template for this bank, and ask for a new proof that is made with it.",
   bound: "Get a template for this bank and amount, and ask for a new proof that is made with it.",
 };
 

@@ -57,6 +57,10 @@ const MOVABLE_CLOCK = `{
   };
 }`;
 
+/** The decisions that a claim about every checking account needs, up to the key `~others`. */
+const KINDS =
+  '"/accounts/*/type": ["CHECKING", "SAVINGS"], "/accounts/*/currency": ["USD", "EUR"], "/accounts/~others"';
+
 let demo: Demo;
 let account: string;
 
@@ -95,6 +99,7 @@ before(async () => {
   const { notary } = demo.run<Verified>(
     "verify",
     "ann.proof",
+    "--inspect",
     "--url",
     account,
     "--trust",
@@ -119,7 +124,10 @@ before(async () => {
   const { key } = demo.run<{ key: string }>("template", "sign", "open.json", "--key", "key.pem");
   demo.run("template", "fill", "open.json", "--value", "least=1", "-o", "filled.json");
   prove("filled", "--template", "filled.json", ...bob);
-  const own = ["harbor-app", "stricter", "other-bank", "each", "first", "bobs"].flatMap((it) => [
+  const all = demo.read("harbor-app.json").replace('"any": true', '"all": true');
+  writeFileSync(demo.file("all.json"), all.replace('"/accounts/~others"', KINDS));
+  prove("all", "--template", "all.json", "--var", `token=${token}`, ...api);
+  const own = ["harbor-app", "all", "stricter", "other-bank", "each", "first", "bobs"].flatMap((it) => [
     "--template",
     `${it}.json`,
   ]);
@@ -190,8 +198,10 @@ for (const brand of BRANDS) {
       return page;
     }
 
-    async function openAccount(proof = "ann"): Promise<Page> {
+    /** Most of these proofs show a part of the page, which the officer accepts unless `isStrict`. */
+    async function openAccount(proof = "ann", isStrict = false): Promise<Page> {
       const page = await open("url", proof);
+      if (!isStrict) await page.$eval("#allowV1Template", (box) => (box as HTMLElement).click());
       await type(page, "#url", account);
       await type(page, "#details", "#name\n");
       return page;
@@ -258,7 +268,8 @@ for (const brand of BRANDS) {
     });
 
     test("one address has the command's defaults, and each unmet one is named", async () => {
-      const page = await openAccount();
+      const page = await openAccount("ann", true);
+      await acceptAsStored(page, "it shows only a part of the page");
       assert.match(await verdict(page, "Met"), /For testing only[^]*Ann Archer[^]*loan-1042/);
       await look(page, `${brand}-lender-url`);
       for (const [input, wrong, why] of [
@@ -276,6 +287,17 @@ for (const brand of BRANDS) {
         await type(page, input, right);
         await verdict(page, "Met");
       }
+    });
+
+    test("a whole list is met only if the officer takes the risk, and then with a caution", async () => {
+      const page = await open("template", "all");
+      await choose(page, "#template", demo.file("all.json"));
+      const text = await verdict(page, "Not met: a true page can get this wrong");
+      assert.match(text, /genuine, but not valid[^]*rests on a whole list/);
+      assert.doesNotMatch(text, /--\w/);
+      await pressByKeyboard(page, "More settings");
+      await press(page, "Accept totals");
+      assert.match(await verdict(page, "Met"), /Don't lend on this proof alone/);
     });
 
     test("a bound on each of several amounts doesn't read as one on their total", async () => {
@@ -595,7 +617,7 @@ for (const brand of BRANDS) {
     });
 
     test("only what was asked for stands under Met", async () => {
-      const page = await openAccount("boast");
+      const page = await openAccount("boast", true);
       await type(page, "#headers", "Accept-Language");
       await type(page, "#details", "#balance >= 100");
       await acceptAsStored(page, "an amount needs a template");

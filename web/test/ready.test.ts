@@ -327,7 +327,7 @@ for (const brand of BRANDS) {
       assert.equal(await page.evaluate("window.answer"), undefined);
       await press(flow, "Share");
       const lender = { trust: demo.read("trust.json"), template, bind: LOAN, cacert: demo.read("ca.pem") };
-      assert.deepEqual((await verify((await answer()).proof!, lender)).fields, { name: "Anna" });
+      assert.deepEqual((await verify((await answer()).proof!, { ...lender, inspect: true })).fields, { name: "Anna" });
     });
   });
 }

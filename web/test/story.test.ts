@@ -119,9 +119,12 @@ for (const brand of BRANDS) {
       await decide(flow, "Share");
       const { proof } = await answer();
       const lender = { trust: demo.read("trust.json"), bind: LOAN, cacert: demo.read("ca.pem") };
-      assert.deepEqual((await verify(proof!, { ...lender, template })).at_least, { balance: "9010" });
+      await assert.rejects(verify(proof!, { ...lender, template }), { kind: "policy", reason: "v2_template" });
+      const allowed = await verify(proof!, { ...lender, template, allowV2Template: true });
+      assert.deepEqual([allowed.valid, allowed.at_least], [true, { balance: "9010" }]);
+      assert.match(allowed.cautions.join(), /balance rests on a sum/);
       const other = await fillTemplate(signed, { least: "9011" });
-      await assert.rejects(verify(proof!, { ...lender, template: other }), { kind: "policy" });
+      await assert.rejects(verify(proof!, { ...lender, template: other }), { kind: "policy", reason: "template" });
     });
 
     test("of asks that come at once, the last is the one that the borrower sees", async () => {

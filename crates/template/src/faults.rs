@@ -40,6 +40,21 @@ impl Template {
         if mistakes.0.is_empty() { Ok(()) } else { Err(mistakes) }
     }
 
+    /// Each reason why a lender with default settings may find its proofs only genuine, as far as it tells by itself.
+    pub fn obstacles(&self) -> Vec<String> {
+        if !self.is_strict {
+            let shows_pages = self
+                .requests
+                .iter()
+                .all(|request| request.fields.iter().any(|it| it.selector.part == Part::Body));
+            let part =
+                (!shows_pages).then(|| "it is of version 1, and shows only a part of a page".to_owned());
+            return part.into_iter().chain(self.open_questions()).collect();
+        }
+        let faults = [self.check_faults(), self.check_pins()].into_iter().filter_map(Result::err);
+        faults.map(|it| it.to_string()).chain(self.withdrawn()).collect()
+    }
+
     /// For each field on which version 2 can't give a verdict of valid, the reason. A field that may be absent is
     /// among them, though a proof in which it is there can be valid.
     pub fn withdrawn(&self) -> Vec<String> {

@@ -22,7 +22,7 @@ pub struct Template<'a> {
     /// What the lender supplies for each application, under the template's key `values`.
     pub inputs: Vec<TemplateInput<'a>>,
     pub shown_holes: Vec<&'a str>,
-    /// What a template of version 1 must add before `verify` finds any proof of it valid.
+    /// Each reason why `verify` finds its proofs only genuine by default, and not valid.
     pub open_questions: Vec<String>,
     pub requests: Vec<TemplateRequest<'a>>,
 }

@@ -57,7 +57,7 @@ pub fn read_template(text: &str) -> Result<String, Failure> {
         sessions: template.requests().len() * template.fetches(),
         inputs: inputs.collect(),
         shown_holes: shown.collect(),
-        open_questions: template.open_questions(),
+        open_questions: template.obstacles(),
         requests: template.requests().iter().map(describe_request).collect(),
     };
     Ok(json!(described).to_string())

@@ -119,13 +119,15 @@ test("proves a balance that the package and the command both verify", async () =
   assert.deepEqual([...new Set(steps)], expected);
   assert.ok(!Buffer.from(proof).includes(bank.cookie));
 
-  const verified = await api.verify(proof, { ...lender, bind: "loan 7", maxAgeSeconds: 3600 });
+  await assert.rejects(api.verify(proof, { ...lender, bind: "loan 7" }), { kind: "policy", reason: "part" });
+  const verified = await api.verify(proof, { ...lender, bind: "loan 7", maxAgeSeconds: 3600, inspect: true });
   assert.deepEqual(verified.fields, { [BALANCE]: bank.balance });
   assert.deepEqual(verified.response, view.response);
   writeFileSync(join(dir, "page.proof"), proof);
   const command = [
     "verify",
     "page.proof",
+    "--inspect",
     "--trust",
     "trust.json",
     "--url",
@@ -183,7 +185,7 @@ test("a whole body comes as its exact bytes, and also as a field only if it is t
   const latin = await whole(`${request.url}&charset=latin1`, ["size", "charset"]);
   assert.equal(latin.fields.body, Buffer.from(latin.body!).toString("latin1"));
   const part = await api.prove(request, { ...borrower, reveal: [BALANCE] });
-  assert.equal((await api.verify(part.proof, lender)).body, undefined);
+  assert.equal((await api.verify(part.proof, { ...lender, inspect: true })).body, undefined);
 });
 
 test("a mistyped selector costs no second session", async () => {
@@ -406,7 +408,9 @@ test("no option of verify is switched off by a variable that was never set, unle
   for (const name of ["templateKeys", "crl", "certificateKeys", "certificateNames"]) {
     await assert.rejects(api.verify(proof, { ...lender, [name]: [] }), { kind: "usage", message: /is empty/ });
   }
-  assert.ok((await api.verify(proof, { ...lender, allowNoAlpn: undefined, requireTls13: false })).valid);
+  assert.ok(
+    (await api.verify(proof, { ...lender, inspect: true, allowNoAlpn: undefined, requireTls13: false })).genuine,
+  );
 });
 
 test("an option of the wrong type is named, and its value is never quoted", async () => {

@@ -129,22 +129,16 @@ fn read_checked(path: &Path) -> Result<Template, Failure> {
 
 /// Why `verify` may refuse proofs of a template that has no mistakes.
 fn advice(template: &Template, path: &Path) -> String {
-    let withdrawn = template.withdrawn();
-    if !template.is_strict() {
-        let open = String::from_iter(template.open_questions().iter().map(|it| format!("; {it}")));
-        format!(
-            " But it is of version 1, so `verify` refuses its proofs unless they show whole pages{open}. To move to \
-             version 2, run `template try {} -o NEW.json` with your own login.",
+    let obstacles = template.obstacles().join("; ");
+    let remedy = match template.is_strict() {
+        _ if obstacles.is_empty() => return String::new(),
+        true => "A lender who takes that risk needs --allow-v2-template".to_owned(),
+        false => format!(
+            "To move to version 2, run `template try {} -o NEW.json` with your own login",
             path.display()
-        )
-    } else if !withdrawn.is_empty() {
-        format!(
-            " But its proofs may be only genuine, and valid only with --allow-v2-template: {}.",
-            withdrawn.join("; ")
-        )
-    } else {
-        String::new()
-    }
+        ),
+    };
+    format!(" But `verify` finds its proofs only genuine, and not valid: {obstacles}. {remedy}.")
 }
 
 fn parse_checked(path: &Path, text: &str) -> Result<Template, Failure> {
@@ -185,7 +179,7 @@ fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), 
         "holes": given,
         "chosen": template.chosen(),
         "fields": fields,
-        "only_genuine": template.withdrawn(),
+        "only_genuine": template.obstacles(),
         "key": signer.map(|key| key.to_string()),
     });
     output.result(&report, lines.iter().map(|line| escape(line)).collect::<Vec<_>>().join("\n"))
