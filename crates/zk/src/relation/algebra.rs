@@ -9,8 +9,12 @@ use std::ops::{BitXor, Mul};
 use blindnotary_crypto::Gf128;
 use zeroize::{DefaultIsZeroes, Zeroize};
 
-/// The highest degree of any constraint: the bits of a byte, and of the number of an automaton's state.
-pub const MAX_DEGREE: usize = 8 + super::MAX_STATES.ilog2() as usize;
+/// The highest degree of any constraint: a slot's content times the bits of its position. End symbols can
+/// take the longest text past a power of two.
+pub const MAX_DEGREE: usize = 1 + (super::reading::MAX_TEXT.ilog2() as usize + 1);
+
+// A step of an automaton has the bits of a byte, and of a state's number.
+const _: () = assert!(8 + super::MAX_STATES.ilog2() as usize <= MAX_DEGREE);
 
 /// A commutative ring of characteristic 2, in which `^` adds.
 pub trait Ring: Copy + BitXor<Output = Self> + Mul<Output = Self> {

@@ -12,7 +12,7 @@ pub const MAX_STATES: usize = 1 << 12;
 const MAX_EXPLORED: usize = 4 * MAX_STATES;
 
 /// How many of a state's successors are remembered while it is explored.
-const RECENT: usize = 4;
+pub(super) const RECENT: usize = 4;
 
 /// Stands for refusal among the numbers of explored states, which stay below it.
 const REFUSED: u16 = u16::MAX;
@@ -125,17 +125,17 @@ impl fmt::Debug for Automaton {
 }
 
 /// Numbers distinct values from 0, in the order in which they first appear.
-struct Numbering<T> {
+pub(super) struct Numbering<T> {
     numbers: HashMap<T, usize>,
-    values: Vec<T>,
+    pub values: Vec<T>,
 }
 
 impl<T: Clone + Eq + Hash> Numbering<T> {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { numbers: HashMap::new(), values: Vec::new() }
     }
 
-    fn number(&mut self, value: T) -> usize {
+    pub fn number(&mut self, value: T) -> usize {
         *self.numbers.entry(value).or_insert_with_key(|value| {
             self.values.push(value.clone());
             self.values.len() - 1
@@ -144,7 +144,7 @@ impl<T: Clone + Eq + Hash> Numbering<T> {
 
     /// Like [`Self::number`], but first tries the numbers in `recent`, and keeps those up to date. Most bytes
     /// lead where a neighbour led, and comparing is far cheaper than hashing.
-    fn number_near(&mut self, value: T, recent: &mut [usize; RECENT]) -> usize {
+    pub fn number_near(&mut self, value: T, recent: &mut [usize; RECENT]) -> usize {
         if let Some(&number) = recent.iter().find(|&&number| self.values[number] == value) {
             return number;
         }

@@ -34,7 +34,7 @@ pub fn state_code<V: Algebra>(bits: impl IntoIterator<Item = V>) -> V {
     (1..).zip(bits).fold(V::bit(true), |code, (place, bit)| code ^ (bit * Gf128(1 << place)))
 }
 
-fn code_of(state: Option<usize>) -> Gf128 {
+pub fn code_of(state: Option<usize>) -> Gf128 {
     Gf128(state.map_or(0, |state| 1 | (state as u128) << 1))
 }
 
@@ -64,6 +64,19 @@ impl Circuit {
     /// Its one input.
     pub fn identity() -> Self {
         Self { gates: vec![Gate::Input(0)], degree: 1 }
+    }
+
+    /// eq(`point`, inputs).
+    pub fn equality(point: &[Gf128]) -> Self {
+        let mut builder = Builder::default();
+        let one = builder.gate(Gate::Constant(1));
+        let output =
+            builder.inputs(0..point.len()).into_iter().zip(point).fold(one, |product, (input, &at)| {
+                let offset = builder.gate(Gate::Constant((at ^ Gf128::ONE).0));
+                let factor = builder.add(input, offset);
+                builder.multiply(factor, product)
+            });
+        builder.finish(output, point.len())
     }
 
     /// From the `bits` bits of a number, lowest first, to `entry` of that number.

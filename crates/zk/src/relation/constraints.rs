@@ -12,7 +12,7 @@ use super::commitments::Commitments;
 use super::layout::Layout;
 use super::shape::{Checker, Shape};
 use super::transcript::Challenge;
-use super::{Automaton, Plain, Relation, Version, rounds, scan};
+use super::{Automaton, Plain, Relation, Version, reading, rounds, scan};
 use crate::parallel;
 
 /// A run that is checked byte by byte is cut into pieces this long, to spread it over cores.
@@ -69,6 +69,11 @@ pub fn combine<V: Algebra>(
 
     for index in layout.padding..8 * layout.messages {
         batch.require_zero(commitments.bit(index));
+    }
+
+    if let Some(plan) = &relation.reading {
+        batch.next_hint = layout.reading + plan.first_hint();
+        reading::constrain(plan, &|index| commitments.bit(layout.reading + index), &mut batch);
     }
 
     let pieces = pieces(relation, layout);

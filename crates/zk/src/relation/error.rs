@@ -1,6 +1,7 @@
 //! Why a proof was not made, or not accepted.
 
 use super::Run;
+use super::reading::Mismatch;
 
 /// Why no proof was made. Retrying does not help.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,6 +24,9 @@ pub enum ProveError {
         /// The first such run.
         run: Run,
     },
+    /// The pages fail the relation's reading.
+    #[error(transparent)]
+    Mismatch(#[from] Mismatch),
     /// The relation holds, but the proof failed the prover's own check. That is a bug, or faulty hardware.
     #[error("the zero-knowledge proof that was made does not hold")]
     Faulty,

@@ -20,8 +20,8 @@ const MIN_DEGREE: usize = 9;
 pub const SEGMENT_BLOCKS: usize = 512;
 
 /// Byte offsets into the committed string. It holds, in order: each key's witness, the committed output
-/// bytes, the hint bits of the runs that aren't scanned and then of the pools, zeros up to a multiple of 16
-/// bytes, the scan's messages, the AES sumcheck's, and the QuickSilver masks.
+/// bytes, the hint bits of the runs that aren't scanned and then of the pools, the reading's bits, zeros up
+/// to a multiple of 16 bytes, the scan's messages, the AES sumcheck's, and the QuickSilver masks.
 pub struct Layout {
     pub plan: Pools,
     /// The runs that are proved on committed bytes.
@@ -32,6 +32,8 @@ pub struct Layout {
     pub hints: usize,
     /// Counted in bits.
     pool_hints: usize,
+    /// Counted in bits.
+    pub reading: usize,
     /// Counted in bits.
     pub padding: usize,
     pub messages: usize,
@@ -64,7 +66,8 @@ impl Layout {
         let bytes: usize = relation.ciphers.iter().map(|cipher| cipher.witness_len()).sum();
         let hints = bytes + committed.len();
         let pool_hints = 8 * hints + direct().map(|run| run.shape.hints(run.bytes.len())).sum::<usize>();
-        let padding = pool_hints + plan.stateful.iter().map(Pool::hints).sum::<usize>();
+        let reading = pool_hints + plan.stateful.iter().map(Pool::hints).sum::<usize>();
+        let padding = reading + relation.reading.as_ref().map_or(0, |reading| reading.committed_bits());
         let messages = padding.next_multiple_of(128) / 8;
         let scan_lens = if scans { plan.message_lens(relation) } else { Vec::new() };
         let round_messages = messages + 16 * scan_lens.iter().sum::<usize>();
@@ -75,7 +78,9 @@ impl Layout {
         // A layer's closing constraint lacks the weights' degree, so the state layer's has 9.
         let degrees =
             direct().map(|run| run.shape.degree()).chain(plan.class_layer().map(|layer| layer.degree - 1));
-        let degree = degrees.fold(MIN_DEGREE, usize::max);
+        let degree = degrees
+            .chain(relation.reading.as_ref().map(|reading| reading.degree()))
+            .fold(MIN_DEGREE, usize::max);
         let vole_blocks = masks / 16 + degree - 1;
         let forest = if scans && vole_blocks >= LARGE { FOREST_IF_LARGE } else { FOREST };
         Self {
@@ -85,6 +90,7 @@ impl Layout {
             bytes,
             hints,
             pool_hints,
+            reading,
             padding,
             messages,
             round_messages,

@@ -39,6 +39,7 @@ mod head_start;
 mod languages;
 mod layout;
 mod prover;
+pub mod reading;
 mod rounds;
 mod scan;
 mod scratch;
@@ -52,6 +53,7 @@ mod verifier;
 mod witness;
 
 use std::borrow::Borrow;
+use std::sync::Arc;
 
 use blindnotary_crypto::Prg;
 
@@ -62,6 +64,7 @@ pub use error::{ProveError, VerifyError};
 pub use head_start::HeadStart;
 pub use languages::{Container, JSON_REST_DEPTH};
 use layout::Layout;
+use reading::{Pick, Plan, Reading, ReadingError};
 pub use shape::{ByteSet, Shape};
 pub use total::{Term, Total};
 
@@ -157,6 +160,7 @@ pub struct Relation {
     runs: Vec<Text>,
     /// Pairs of equal bytes.
     equal: Vec<[Plain; 2]>,
+    reading: Option<Arc<Plan>>,
 }
 
 #[derive(Clone, Debug)]
@@ -288,6 +292,14 @@ impl Relation {
         self.equal.extend(left.into_iter().zip(right).map(<[Plain; 2]>::from));
     }
 
+    /// Claims that `reading` holds of `pages`, which are as many as its readers. A page may mix hidden and
+    /// known bytes, from any blocks under any keys. Panics if the relation already has a reading.
+    pub fn read(&mut self, reading: Reading, pages: Vec<Vec<Plain>>) -> Result<(), ReadingError> {
+        assert!(self.version == Version::Two && self.reading.is_none());
+        self.reading = Some(Arc::new(Plan::new(reading, pages)?));
+        Ok(())
+    }
+
     /// How many blocks the proof covers.
     pub fn blocks(&self) -> usize {
         self.blocks.len()
@@ -332,6 +344,17 @@ impl Relation {
         keys: &[&[u8]],
         context: &[u8; 32],
     ) -> Result<Vec<u8>, ProveError> {
+        self.prove_picking(head_start, keys, &[], context)
+    }
+
+    /// [`Relation::prove_from`], with the secret `picks` under which the relation's [`Reading`] holds.
+    pub fn prove_picking(
+        &self,
+        head_start: &mut HeadStart,
+        keys: &[&[u8]],
+        picks: &[Pick],
+        context: &[u8; 32],
+    ) -> Result<Vec<u8>, ProveError> {
         if self.blocks() > self.max_blocks() {
             return Err(ProveError::TooLarge { blocks: self.blocks(), limit: self.max_blocks() });
         }
@@ -339,7 +362,7 @@ impl Relation {
             return Err(ProveError::WrongKeys);
         }
         let layout = Layout::of(self);
-        let (witness, broken) = witness::Witness::new(self, &layout, keys);
+        let (witness, broken) = witness::Witness::new(self, &layout, keys, picks);
         if let Some(error) = broken {
             return Err(error);
         }

@@ -176,9 +176,9 @@ pub trait Checker {
 }
 
 /// Runs constraints on plain bits.
-struct Trace<'a> {
-    hints: &'a mut Vec<Bit>,
-    broken: bool,
+pub struct Trace<'a> {
+    pub hints: &'a mut Vec<Bit>,
+    pub broken: bool,
 }
 
 impl Checker for Trace<'_> {

@@ -9,6 +9,7 @@ pub fn digest(relation: &Relation, context: &[u8; 32]) -> [u8; 32] {
     // Version 1 has a byte for a key's number, and numbers a hidden byte among those that aren't stated.
     let (label, key_len, secret) = match relation.version {
         Version::One => ("blindnotary zk relation v1", 1, Some(relation.secret_positions())),
+        Version::Two if relation.reading.is_some() => ("blindnotary zk relation v2 with a reading", 4, None),
         Version::Two => ("blindnotary zk relation v2", 4, None),
     };
     let plain = |bytes: &mut Vec<u8>, plain: &Plain| {
@@ -18,6 +19,9 @@ pub fn digest(relation: &Relation, context: &[u8; 32]) -> [u8; 32] {
         bytes.push(plain.offset);
     };
 
+    if let Some(reading) = &relation.reading {
+        reading.encode(&mut bytes, plain);
+    }
     if relation.version == Version::Two {
         count(&mut bytes, relation.ciphers.len());
         bytes.extend(relation.ciphers.iter().map(|cipher| cipher.key_len() as u8));

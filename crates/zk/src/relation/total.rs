@@ -113,12 +113,12 @@ fn as_term(bound: &Amount) -> (Term, String) {
 }
 
 /// How many bits hold any number of so many digits. Three digits fit in ten bits.
-fn bits_of(digits: usize) -> usize {
+pub fn bits_of(digits: usize) -> usize {
     (10 * digits).div_ceil(3)
 }
 
 /// The whole number that the digits among `text` spell, lowest bit first.
-fn magnitude<C: Checker>(text: &[Octet<C::Bit>], checker: &mut C) -> Vec<C::Bit> {
+pub fn magnitude<C: Checker>(text: &[Octet<C::Bit>], checker: &mut C) -> Vec<C::Bit> {
     let mut value: Vec<C::Bit> = Vec::new();
     for (index, byte) in text.iter().enumerate() {
         let is_digit = checker.commit(is_among(byte, b"0123456789"));
@@ -139,7 +139,7 @@ fn magnitude<C: Checker>(text: &[Octet<C::Bit>], checker: &mut C) -> Vec<C::Bit>
 }
 
 /// `left` plus `right`, or minus it if `subtract` is one, in two's complement of the width of `left`.
-fn add_signed<C: Checker>(
+pub fn add_signed<C: Checker>(
     left: &[C::Bit],
     right: &[C::Bit],
     subtract: C::Bit,
@@ -164,7 +164,7 @@ fn add<C: Checker>(
 }
 
 /// Counts the bits that are committed.
-struct Counter(usize);
+pub struct Counter(pub usize);
 
 impl Checker for Counter {
     type Bit = Bit;

@@ -6,6 +6,7 @@ use zeroize::Zeroizing;
 use super::algebra::{Bit, octet};
 use super::cipher::{self, State};
 use super::layout::Layout;
+use super::reading::{Mismatch, Pick, Plan, Trace};
 use super::{Plain, ProveError, Relation, Run};
 
 pub struct Witness {
@@ -16,11 +17,18 @@ pub struct Witness {
     pub states: Vec<Zeroizing<Vec<State>>>,
     /// The blocks' outputs, end to end.
     pub outputs: Zeroizing<Vec<u8>>,
+    /// Empty unless the relation has a reading.
+    pub trace: Trace,
 }
 
 impl Witness {
     /// Also returns the first way in which the keys fail the relation, if they do.
-    pub fn new(relation: &Relation, layout: &Layout, keys: &[&[u8]]) -> (Self, Option<ProveError>) {
+    pub fn new(
+        relation: &Relation,
+        layout: &Layout,
+        keys: &[&[u8]],
+        picks: &[Pick],
+    ) -> (Self, Option<ProveError>) {
         // Exact capacities, so that no copy is left behind by growth.
         let mut witness = Self {
             bytes: Zeroizing::new(Vec::with_capacity(layout.messages)),
@@ -28,6 +36,7 @@ impl Witness {
                 .map(|_| Zeroizing::new(vec![[0; 16]; relation.blocks()]))
                 .collect(),
             outputs: Zeroizing::new(Vec::with_capacity(16 * relation.blocks())),
+            trace: Trace::default(),
         };
         let round_keys: Vec<_> = keys.iter().map(|key| expand(key, &mut witness.bytes)).collect();
         for (index, block) in relation.blocks.iter().enumerate() {
@@ -38,12 +47,16 @@ impl Witness {
             });
             witness.outputs.extend(output);
         }
+        if let Some(plan) = &relation.reading {
+            witness.trace = Trace::new(plan, |plain| witness.value(plain), picks);
+        }
         witness.commit_text(relation, layout);
-        let broken = witness.fault(relation);
+        let mismatch = || Some(witness.mismatch(relation.reading.as_deref()?, picks)?.into());
+        let broken = witness.fault(relation).or_else(mismatch);
         (witness, broken)
     }
 
-    /// Derives from the outputs all that is committed after the keys.
+    /// Derives from the outputs and the trace all that is committed after the keys.
     pub fn commit_text(&mut self, relation: &Relation, layout: &Layout) {
         let mut hints = Zeroizing::new(Vec::with_capacity(8 * (layout.messages - layout.hints)));
         for run in layout.direct_runs.iter().map(|&run| &relation.runs[run]) {
@@ -51,6 +64,9 @@ impl Witness {
         }
         for pool in &layout.plan.stateful {
             pool.trace(relation, |plain| self.value(plain), &mut hints);
+        }
+        if let Some(plan) = &relation.reading {
+            hints.extend(self.trace.committed(plan).iter());
         }
         self.bytes.truncate(layout.bytes);
         self.bytes.extend(layout.committed.iter().map(|&at| self.outputs[at as usize]));
@@ -69,6 +85,12 @@ impl Witness {
         }
         let differences = relation.equal.iter().map(|&[left, right]| self.value(left) ^ self.value(right));
         (differences.fold(0, |any, difference| any | difference) != 0).then_some(ProveError::Unequal)
+    }
+
+    fn mismatch(&self, plan: &Plan, picks: &[Pick]) -> Option<Mismatch> {
+        let pages: Vec<_> = plan.pages.iter().map(|page| self.text(&page.bytes)).collect();
+        let pages: Vec<&[u8]> = pages.iter().map(|page| &page[..]).collect();
+        plan.reading.interpret(&pages, picks).map(Zeroizing::new).err()
     }
 
     pub fn value(&self, plain: Plain) -> u8 {

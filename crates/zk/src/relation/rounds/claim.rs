@@ -68,6 +68,19 @@ pub fn equality_table(point: &[Gf128], len: usize) -> Vec<Gf128> {
     table
 }
 
+/// [`equality_table`] times `factor`, for about as many products.
+pub fn scaled_equality_table(factor: Gf128, point: &[Gf128], len: usize) -> Vec<Gf128> {
+    let (low, high) = point.split_at(point.len() / 2);
+    let within = equality_table(low, 1 << low.len());
+    let mut table = vec![Gf128::ZERO; len];
+    for (chunk, weight) in
+        table.chunks_mut(within.len()).zip(equality_table(high, len.div_ceil(within.len())))
+    {
+        scale(&within[..chunk.len()], weight * factor, chunk);
+    }
+    table
+}
+
 /// The multilinear extension of `values` at `point`, without a table as long as they are.
 pub fn extension(values: &[Gf128], point: &[Gf128]) -> Gf128 {
     let (low, high) = point.split_at(point.len() / 2);

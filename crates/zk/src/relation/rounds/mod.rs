@@ -11,7 +11,7 @@ mod table;
 
 use blindnotary_crypto::Gf128;
 
-pub use self::claim::{Claim, PLACE_VARIABLES, equality_table, extension};
+pub use self::claim::{Claim, PLACE_VARIABLES, equality_table, extension, scaled_equality_table};
 use self::claim::{blend, on_conjugates};
 pub use self::layer::prove;
 use super::algebra::{Algebra, Octet, powers, sum, weigh};

@@ -5,6 +5,8 @@
 //! 2. The class layer ties what that read, and alphabets, to the bits of the plaintext and of the states.
 //! 3. The output layer ties those bits, stated and committed bytes and equalities to the outputs.
 //!
+//! A relation's [reading](super::reading) comes before these, and leaves a claim for the class layer.
+//!
 //! [`run`] is the protocol. It is written once, and a [`Party`] either makes its messages or checks them.
 
 mod checker;
@@ -20,12 +22,14 @@ use std::array::from_fn;
 use blindnotary_crypto::Gf128;
 
 pub use self::checker::Checker;
+pub use self::interpolation::node;
 pub use self::plan::{Layer, Pool, Pools};
 pub use self::prover::Prover;
 use super::algebra::{Algebra, sum, weigh};
 use super::circuit::{Circuit, ROW_LEN, state_code};
 use super::layout::Layout;
-use super::rounds::{Claim, PLACE_VARIABLES, equality_table};
+use super::reading::{self, Plan, SYMBOL_COLUMNS, SymbolClaim};
+use super::rounds::{Claim, PLACE_VARIABLES, equality_table, scaled_equality_table};
 use super::transcript::Challenge;
 use super::{Plain, Relation};
 
@@ -46,6 +50,8 @@ enum Source<'a> {
     States(&'a Pool, usize),
     /// For each slot of a pool, the bits of its byte.
     Slots(&'a Pool),
+    /// For each position of the reading's text, its symbol's hidden bits.
+    Symbols,
     /// For each place of each block, the sum of its output byte's bits with these weights.
     Outputs(&'a [Gf128; 8]),
 }
@@ -56,6 +62,7 @@ impl Source<'_> {
             Self::Rows(pool, _) => pool.row_columns(),
             Self::States(pool, _) => pool.automaton.state_bits(),
             Self::Slots(_) => 8,
+            Self::Symbols => SYMBOL_COLUMNS,
             Self::Outputs(_) => 1,
         }
     }
@@ -77,6 +84,14 @@ pub trait Party {
     /// Runs the sumcheck of the claim that the terms add up to `claim`.
     fn sumcheck(&mut self, layer: Layer, terms: Vec<Term>, claim: Self::Value) -> Reduced<Self::Value>;
 
+    /// Runs the table scan of a reading whose committed bits start at `first_bit`.
+    fn read(
+        &mut self,
+        plan: &Plan,
+        first_bit: usize,
+        challenge: Challenge,
+    ) -> (SymbolClaim<Self::Value>, Challenge);
+
     /// A bit of the witness.
     fn bit(&self, index: usize) -> Self::Value;
 
@@ -90,12 +105,19 @@ pub fn run<P: Party>(
     challenge: Challenge,
     party: &mut P,
 ) -> (Claim, P::Value) {
+    let (symbols, challenge) = match &relation.reading {
+        Some(plan) => {
+            let (symbols, challenge) = party.read(plan, layout.reading, challenge);
+            (Some(symbols), challenge)
+        }
+        None => (None, challenge),
+    };
     let mut reduced = Reduced { point: Vec::new(), values: Vec::new(), challenge };
     if let Some(layer) = layout.plan.state_layer() {
         reduced = states(layout, layer, reduced.challenge, party);
     }
     if let Some(layer) = layout.plan.class_layer() {
-        reduced = classes(relation, layout, layer, reduced, party);
+        reduced = classes(relation, layout, layer, reduced, symbols, party);
     }
     outputs(relation, layout, reduced, party)
 }
@@ -134,12 +156,14 @@ fn weighed_states<P: Party>(party: &P, pool: &Pool, first_hint: usize, weights: 
     (0..bits).map(|bit| sum(column(bit))).collect()
 }
 
-/// Claims that the flags are those of the slots' bytes and of the committed states, and that no byte leaves its alphabet.
+/// Claims that the flags are those of the slots' bytes and of the committed states, that no byte leaves its
+/// alphabet, and what the reading left about its symbols.
 fn classes<P: Party>(
     relation: &Relation,
     layout: &Layout,
     layer: Layer,
     Reduced { point, values, mut challenge }: Reduced<P::Value>,
+    symbols: Option<SymbolClaim<P::Value>>,
     party: &mut P,
 ) -> Reduced<P::Value> {
     let mut terms = Vec::new();
@@ -163,6 +187,11 @@ fn classes<P: Party>(
         let refused = |class: usize| Gf128(u128::from(pool.automaton.next(0, class).is_none()));
         add(pool, challenge.elements(ROW_LEN * pool.rows()), &refused);
     }
+    // Every other term has fresh weights, so this one needs none.
+    if let Some(SymbolClaim { weights, point, value }) = symbols {
+        claim = claim ^ value;
+        terms.push(Term { source: Source::Symbols, weights, circuit: Circuit::equality(&point) });
+    }
     let first_states = terms.len();
     for ((pool, first_hint), values) in layout.pools_with_hints().zip(&values) {
         let of_state = challenge.elements(pool.automaton.states());
@@ -183,6 +212,10 @@ fn classes<P: Party>(
             .into_iter()
             .zip(values)
             .for_each(|(committed, &claimed)| party.require_zero(committed ^ claimed));
+    }
+    if let Some(plan) = &relation.reading {
+        let picked = reading::picked(plan, &|index| party.bit(layout.reading + index), &reduced.point);
+        party.require_zero(picked ^ reduced.values[first_states - 1][SYMBOL_COLUMNS - 1]);
     }
     reduced
 }
@@ -213,12 +246,19 @@ fn outputs<P: Party>(
     let mut gathered =
         Gathered { outputs: vec![Gf128::ZERO; 16 * relation.blocks()], constants: [Gf128::ZERO; 256] };
     let mut claim = sum([]);
-    for (pool, values) in layout.plan.pools().zip(&values) {
-        let of_pool = challenge.element();
-        claim = claim ^ (weigh(values, &of_bit) * of_pool);
-        for (slot, weight) in pool.slots(relation).zip(equality_table(&point, ROW_LEN * pool.rows())) {
-            gathered.add(slot.unwrap_or(Plain::known(0)), weight * of_pool);
+    let mut values = values.iter();
+    let mut add_text = |slots: &mut dyn Iterator<Item = Option<Plain>>, len: usize| {
+        let of_text = challenge.element();
+        claim = claim ^ (weigh(values.next().expect("the class layer had a term for it"), &of_bit) * of_text);
+        for (slot, weight) in slots.zip(scaled_equality_table(of_text, &point, len)) {
+            gathered.add(slot.unwrap_or(Plain::known(0)), weight);
         }
+    };
+    for pool in layout.plan.pools() {
+        add_text(&mut pool.slots(relation), ROW_LEN * pool.rows());
+    }
+    if let Some(plan) = &relation.reading {
+        add_text(&mut plan.text(), plan.len());
     }
 
     let weights = challenge.elements(layout.committed.len());

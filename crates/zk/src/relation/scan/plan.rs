@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use crate::relation::algebra::Bit;
 use crate::relation::circuit::ROW_LEN;
+use crate::relation::reading::SYMBOL_COLUMNS;
 use crate::relation::rounds::{PLACE_VARIABLES, block_variables};
 use crate::relation::{Automaton, Plain, Relation, Shape};
 
@@ -85,11 +86,17 @@ pub struct Pools {
     /// Those whose shape needs more than an alphabet.
     pub stateful: Vec<Pool>,
     pub alphabets: Vec<Pool>,
+    /// How many symbols the relation's reading has, if there is one. The class layer takes them too.
+    symbols: Option<usize>,
 }
 
 impl Pools {
-    /// Scans whatever takes fewer bits so than if its bytes were committed.
     pub fn of(relation: &Relation) -> Self {
+        Self { symbols: relation.reading.as_ref().map(|reading| reading.len()), ..Self::of_runs(relation) }
+    }
+
+    /// Scans whatever takes fewer bits so than if its bytes were committed.
+    fn of_runs(relation: &Relation) -> Self {
         let mut pools: Vec<Pool> = Vec::new();
         let mut pool_of: HashMap<&Shape, Option<usize>> = HashMap::new();
         for (index, run) in relation.runs.iter().enumerate().filter(|(_, run)| !run.bytes.is_empty()) {
@@ -104,7 +111,7 @@ impl Pools {
         }
         pools.retain(|pool| pool.saving() > 0);
         let (alphabets, stateful) = pools.into_iter().partition(|pool| pool.automaton.is_alphabet());
-        let mut plan = Self { stateful, alphabets };
+        let mut plan = Self { stateful, alphabets, symbols: None };
 
         let mut saving: usize = plan.stateful.iter().map(Pool::saving).sum();
         saving = saving.saturating_sub(plan.state_layer().map_or(0, Layer::bits));
@@ -136,12 +143,13 @@ impl Pools {
     }
 
     pub fn class_layer(&self) -> Option<Layer> {
-        let slots = ROW_LEN * self.pools().map(Pool::rows).max()?;
+        let slots = self.pools().map(|pool| ROW_LEN * pool.rows()).chain(self.symbols).max()?;
         let state_bits = self.stateful.iter().map(|pool| pool.automaton.state_bits());
+        let other_columns = state_bits.chain(self.symbols.map(|_| SYMBOL_COLUMNS));
         Some(Layer {
             variables: variables(slots),
-            degree: 1 + state_bits.clone().fold(8, usize::max),
-            columns: 8 * self.pools().count() + state_bits.sum::<usize>(),
+            degree: 1 + other_columns.clone().fold(8, usize::max),
+            columns: 8 * self.pools().count() + other_columns.sum::<usize>(),
         })
     }
 
@@ -153,7 +161,8 @@ impl Pools {
     pub fn message_lens(&self, relation: &Relation) -> Vec<usize> {
         let layers = [self.state_layer(), self.class_layer(), Some(Self::output_layer(relation))];
         let lens = |layer: Layer| std::iter::repeat_n(layer.degree, layer.variables).chain([layer.columns]);
-        layers.into_iter().flatten().flat_map(lens).collect()
+        let reading = relation.reading.iter().flat_map(|reading| reading.message_lens());
+        reading.chain(layers.into_iter().flatten().flat_map(lens)).collect()
     }
 }
 

@@ -9,6 +9,7 @@ use super::{Layer, Party, Pool, Reduced, Source, Term, interpolation};
 use crate::relation::Relation;
 use crate::relation::algebra::{Ring, sum};
 use crate::relation::circuit::ROW_LEN;
+use crate::relation::reading::{self, Plan, SYMBOL_COLUMNS, SymbolClaim};
 use crate::relation::transcript::Challenge;
 use crate::relation::witness::Witness;
 
@@ -33,7 +34,7 @@ impl<F> Prover<'_, F> {
         let method = match term.source {
             Source::Rows(..) => Method::Sparse,
             Source::Slots(pool) if pool.automaton.is_alphabet() => Method::Oblivious,
-            Source::Slots(_) | Source::States(..) => Method::Merging,
+            Source::Slots(_) | Source::States(..) | Source::Symbols => Method::Merging,
             Source::Outputs(_) => Method::Oblivious,
         };
         Summation { columns: self.table(&term), weights: term.weights, circuit: term.circuit, method }
@@ -75,6 +76,13 @@ impl<F> Prover<'_, F> {
                 }
                 Columns::of_bits(bits)
             }
+            Source::Symbols => {
+                let mut bits = zeroed();
+                for (row, symbol) in self.witness.trace.symbols.iter().enumerate() {
+                    (0..SYMBOL_COLUMNS).for_each(|bit| bits.set(bit, row, symbol >> bit & 1 == 1));
+                }
+                Columns::of_bits(bits)
+            }
             Source::Outputs(weights) => {
                 let weigh = |byte: &u8| sum((0..8).map(|bit| weights[bit].mask(byte >> bit & 1 == 1)));
                 Columns::Dense(vec![Zeroizing::new(self.witness.outputs.iter().map(weigh).collect())])
@@ -105,6 +113,16 @@ impl<F: FnMut(&[Gf128]) -> Challenge> Party for Prover<'_, F> {
         let values: Vec<Vec<Gf128>> = summations.iter().map(Summation::first_row).collect();
         let challenge = (self.exchange)(&Zeroizing::new(values.concat()));
         Reduced { point, values, challenge }
+    }
+
+    fn read(
+        &mut self,
+        plan: &Plan,
+        first_bit: usize,
+        challenge: Challenge,
+    ) -> (SymbolClaim<Gf128>, Challenge) {
+        let bit = |index: usize| Ring::bit(self.witness.bit(first_bit + index));
+        reading::prove(plan, &self.witness.trace, &bit, challenge, &mut self.exchange)
     }
 
     fn bit(&self, index: usize) -> Gf128 {

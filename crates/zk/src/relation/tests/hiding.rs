@@ -11,7 +11,7 @@ use crate::relation::verifier::Transcript;
 
 /// Finds random bits under which a prover with `witness` would have sent the same, and returns the
 /// coefficients that it would then send. Only the masks are free: the rest follow from the transcript.
-fn explain(
+pub fn explain(
     relation: &Relation,
     transcript: &Transcript,
     challenges: &[Challenge],
@@ -45,7 +45,7 @@ fn explain(
 }
 
 /// The challenge after each message of the sumchecks.
-fn challenges(layout: &Layout, statement: &[u8; 32], proof: &[u8]) -> Vec<Challenge> {
+pub fn challenges(layout: &Layout, statement: &[u8; 32], proof: &[u8]) -> Vec<Challenge> {
     let mut reader = Reader::new(statement, proof);
     let mut after = |len: usize, work: u32| reader.read(len).and_then(|_| reader.challenge(work)).unwrap();
     let segments = layout.segments();
@@ -72,7 +72,7 @@ fn other_keys_and_other_hidden_text_explain_the_same_proof() {
 
     let layout = case.layout();
     let challenges = challenges(&layout, &statement, &proof);
-    let others = (0..=u8::MAX).map(|byte| Witness::new(relation, &layout, &[&[byte; 16], &[!byte; 16]]));
+    let others = (0..=u8::MAX).map(|byte| Witness::new(relation, &layout, &[&[byte; 16], &[!byte; 16]], &[]));
     let others: Vec<_> = others.filter(|(_, broken)| broken.is_none()).take(3).collect();
     assert_eq!(others.len(), 3);
     for witness in others.into_iter().map(|(witness, _)| witness).chain([case.witness()]) {

@@ -3,7 +3,7 @@
 mod automata;
 mod encoding;
 mod head_start;
-mod hiding;
+pub mod hiding;
 mod honest;
 mod keys;
 mod lying;
@@ -19,19 +19,19 @@ use super::statement::digest;
 use super::witness::Witness;
 use super::*;
 
-const CONTEXT: [u8; 32] = [9; 32];
+pub const CONTEXT: [u8; 32] = [9; 32];
 
-const LINE: Shape = Shape::Without(ByteSet::of(b"\r\n"));
+pub const LINE: Shape = Shape::Without(ByteSet::of(b"\r\n"));
 
 fn at_least(amount: &str) -> Shape {
     Shape::AtLeast(amount.parse().unwrap())
 }
 
-const REFUSED: Result<(), VerifyError> = Err(VerifyError::Invalid);
+pub const REFUSED: Result<(), VerifyError> = Err(VerifyError::Invalid);
 
 const VERSIONS: [Version; 2] = [Version::One, Version::Two];
 
-fn encrypt(key: &[u8], input: [u8; 16]) -> [u8; 16] {
+pub fn encrypt(key: &[u8], input: [u8; 16]) -> [u8; 16] {
     let mut block = input.into();
     match aes::Aes128::new_from_slice(key) {
         Ok(cipher) => cipher.encrypt_block(&mut block),
@@ -49,15 +49,15 @@ fn texts(alphabet: &str, len: usize) -> Vec<String> {
 }
 
 /// A relation under construction, with its keys.
-struct Case {
-    relation: Relation,
-    keys: Vec<Vec<u8>>,
-    prg: Prg,
+pub struct Case {
+    pub relation: Relation,
+    pub keys: Vec<Vec<u8>>,
+    pub prg: Prg,
 }
 
 impl Case {
     /// With two keys of AES-128.
-    fn new(seed: u128) -> Self {
+    pub fn new(seed: u128) -> Self {
         let mut case = Self { relation: Relation::new(), keys: Vec::new(), prg: Prg::new(Gf128(seed)) };
         case.key(Cipher::Aes128);
         case.key(Cipher::Aes128);
@@ -69,14 +69,14 @@ impl Case {
         self
     }
 
-    fn key(&mut self, cipher: Cipher) -> Key {
+    pub fn key(&mut self, cipher: Cipher) -> Key {
         let blocks = std::iter::repeat_with(|| self.prg.block().to_bytes());
         self.keys.push(blocks.take(cipher.key_len() / 16).flatten().collect());
         self.relation.key(cipher)
     }
 
     /// Adds blocks that decrypt to `text`, and claims nothing about it.
-    fn text(&mut self, key: Key, text: &[u8]) -> Vec<Plain> {
+    pub fn text(&mut self, key: Key, text: &[u8]) -> Vec<Plain> {
         let mut bytes = Vec::new();
         for piece in text.chunks(16) {
             let input = self.prg.block().to_bytes();
@@ -87,7 +87,7 @@ impl Case {
         bytes
     }
 
-    fn layout(&self) -> Layout {
+    pub fn layout(&self) -> Layout {
         Layout::of(&self.relation)
     }
 
@@ -108,7 +108,7 @@ impl Case {
         case
     }
 
-    fn below(&mut self, bound: usize) -> usize {
+    pub fn below(&mut self, bound: usize) -> usize {
         (self.prg.block().0 % bound as u128) as usize
     }
 
@@ -140,12 +140,16 @@ impl Case {
     }
 
     fn witness(&self) -> Witness {
-        Witness::new(&self.relation, &self.layout(), &self.keys.iter().map(Vec::as_slice).collect::<Vec<_>>())
-            .0
+        self.witness_picking(&[]).0
+    }
+
+    pub fn witness_picking(&self, picks: &[Pick]) -> (Witness, Option<ProveError>) {
+        let keys: Vec<&[u8]> = self.keys.iter().map(Vec::as_slice).collect();
+        Witness::new(&self.relation, &self.layout(), &keys, picks)
     }
 
     /// Proves with seeded randomness, whether or not `witness` is good.
-    fn force(&mut self, witness: &Witness) -> Vec<u8> {
+    pub fn force(&mut self, witness: &Witness) -> Vec<u8> {
         self.make(witness).proof
     }
 
@@ -160,7 +164,7 @@ impl Case {
     }
 
     /// The verifier's verdict, with which the prover's own check must agree.
-    fn verdict_on(&mut self, witness: &Witness) -> Result<(), VerifyError> {
+    pub fn verdict_on(&mut self, witness: &Witness) -> Result<(), VerifyError> {
         let made = self.make(witness);
         let verdict = self.relation.verify(&CONTEXT, &made.proof);
         let checked = made.checked(&self.relation, &self.layout(), &digest(&self.relation, &CONTEXT));

@@ -122,6 +122,15 @@ impl<F: FnMut(&[Gf128]) -> transcript::Challenge> scan::Party for Liar<'_, F> {
         self.prover.sumcheck(layer, terms, claim)
     }
 
+    fn read(
+        &mut self,
+        _: &Plan,
+        _: usize,
+        _: transcript::Challenge,
+    ) -> (reading::SymbolClaim<Gf128>, transcript::Challenge) {
+        unreachable!("these relations have no reading")
+    }
+
     fn bit(&self, index: usize) -> Gf128 {
         self.prover.bit(index)
     }

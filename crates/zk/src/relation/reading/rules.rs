@@ -1,0 +1,243 @@
+//! The constraints on the slots' bits. All have degree 9 at most, and every hint is a function of the slots.
+
+use std::ops::RangeInclusive;
+
+use super::slot::Slot;
+use super::{Alternative, Check, Date, DatePart, Field, Plan};
+use crate::relation::algebra::{Octet, Ring, octet};
+use crate::relation::shape::{Checker, is_among};
+use crate::relation::total::{add_signed, bits_of, magnitude};
+
+/// A running value whose degree grows by one with each step is committed after this many steps.
+const STEPS: usize = 7;
+
+/// A group of constraints.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// No flag is set after one that isn't, so a slot has one unbroken value with one end.
+    Whole(Field),
+    /// The bytes after a value are zero.
+    Padded(Field),
+    /// The used slots come first.
+    Packed(Field),
+    /// Each used slot starts later than the one before.
+    Ordered(Field),
+    /// The least number of slots are used.
+    Enough(Field),
+    /// The check of this index holds.
+    Check(usize),
+}
+
+/// Every rule of a plan. `bit` gives its committed bits, and `checker` takes its hints next.
+pub fn constrain<C: Checker>(plan: &Plan, bit: &impl Fn(usize) -> C::Bit, checker: &mut C) {
+    Rule::all(plan).for_each(|rule| rule.constrain(plan, bit, checker));
+}
+
+impl Rule {
+    pub fn all(plan: &Plan) -> impl Iterator<Item = Self> {
+        let kinds = [Self::Whole, Self::Padded, Self::Packed, Self::Ordered, Self::Enough];
+        let of_fields = plan.fields().flat_map(move |field| kinds.map(|kind| kind(field)));
+        of_fields.chain((0..plan.reading.checks.len()).map(Self::Check))
+    }
+
+    pub fn constrain<C: Checker>(self, plan: &Plan, bit: &impl Fn(usize) -> C::Bit, checker: &mut C) {
+        let slots = |field: Field| plan.slots(field, bit);
+        match self {
+            Self::Whole(field) => slots(field).for_each(|slot| descending(&slot.flags, checker)),
+            Self::Padded(field) => {
+                for slot in slots(field) {
+                    for (at, byte) in slot.bytes.iter().enumerate() {
+                        byte.iter().for_each(|&bit| checker.require_zero(bit * slot.has_byte(at).not()));
+                    }
+                }
+            }
+            Self::Packed(field) => {
+                descending(&slots(field).map(|slot| slot.is_used()).collect::<Vec<_>>(), checker);
+            }
+            Self::Ordered(field) => {
+                let starts: Vec<_> = slots(field).map(|slot| (slot.is_used(), slot.position)).collect();
+                for [(_, before), (is_used, position)] in starts.array_windows() {
+                    let is_later = is_less(before, position, checker);
+                    checker.require_zero(*is_used * is_later.not());
+                }
+            }
+            Self::Enough(field) => {
+                let least = *plan.reading.fields[field.index()].values.start();
+                slots(field).take(least).for_each(|slot| checker.require_zero(slot.is_used().not()));
+            }
+            Self::Check(index) => match &plan.reading.checks[index] {
+                Check::Are { field, values } => are(slots(*field), values, checker),
+                Check::OneOf { field, alternatives } => {
+                    slots(*field).for_each(|slot| one_of(&slot, alternatives, checker));
+                }
+                Check::Same(left, right) => same([slots(*left), slots(*right)], checker),
+                // It needs a challenge, so it is proved with the messages.
+                Check::Distinct(_) => {}
+                Check::Amounts { field, decimals, each, total } => {
+                    let room = &plan.reading.fields[field.index()];
+                    // No sum of these amounts reaches the top bit but one, so none wraps around.
+                    let bits = bits_of(room.width + usize::from(*decimals))
+                        + room.slots().next_power_of_two().ilog2() as usize
+                        + 2;
+                    amounts(slots(*field), (*decimals).into(), bits, [each, total], checker);
+                }
+                Check::Dates { field, within } => slots(*field).for_each(|slot| date(&slot, within, checker)),
+            },
+        }
+    }
+}
+
+/// No bit is set after one that isn't.
+fn descending<C: Checker>(bits: &[C::Bit], checker: &mut C) {
+    bits.array_windows().for_each(|&[before, bit]| checker.require_zero(bit * before.not()));
+}
+
+/// Folds `items` with a `step` that raises the degree by one. The result is committed, so it has degree 1.
+fn running<C: Checker, T: Copy>(
+    start: C::Bit,
+    items: &[T],
+    checker: &mut C,
+    step: impl Fn(C::Bit, T) -> C::Bit,
+) -> C::Bit {
+    items.chunks(STEPS).fold(start, |value, items| checker.commit(items.iter().copied().fold(value, &step)))
+}
+
+/// Compares numbers of one length, lowest bit first. The highest bit in which they differ decides.
+fn is_less<C: Checker>(left: &[C::Bit], right: &[C::Bit], checker: &mut C) -> C::Bit {
+    let pairs: Vec<_> = left.iter().copied().zip(right.iter().copied()).collect();
+    running(C::Bit::zero(), &pairs, checker, |less, (left, right)| less ^ ((left ^ right) * (right ^ less)))
+}
+
+/// If `applies`, then `number` is neither below the first bound nor above the second.
+fn bounded<C: Checker>(applies: C::Bit, number: &[C::Bit], bounds: [u128; 2], checker: &mut C) {
+    let spell = |bound: u128| (0..number.len()).map(|at| Ring::bit(bound >> at & 1 == 1)).collect::<Vec<_>>();
+    let [least, most] = bounds.map(spell);
+    for (left, right) in [(number, &least[..]), (&most[..], number)] {
+        let is_outside = is_less(left, right, checker);
+        checker.require_zero(applies * is_outside);
+    }
+}
+
+fn are<C: Checker>(slots: impl Iterator<Item = Slot<C::Bit>>, values: &[Vec<u8>], checker: &mut C) {
+    let mut values = values.iter().map(Vec::as_slice);
+    for slot in slots {
+        let value = values.next();
+        let width = slot.bytes.len().max(value.map_or(0, <[u8]>::len));
+        let expected: Slot<C::Bit> = Slot::holding(Vec::new(), width, value);
+        for (bit, expected) in slot.content(width).zip(expected.content(width)) {
+            checker.require_zero(bit ^ expected);
+        }
+    }
+    checker.require_zero(Ring::bit(values.next().is_some()));
+}
+
+fn one_of<C: Checker>(slot: &Slot<C::Bit>, alternatives: &[Alternative], checker: &mut C) {
+    let mut misses = Vec::new();
+    for alternative in alternatives {
+        let text = alternative.text();
+        let mut needs = vec![match alternative {
+            Alternative::Exactly(_) => slot.ends_at(text.len()),
+            Alternative::Prefix(_) => slot.flag(text.len()),
+        }];
+        for (byte, &expected) in slot.bytes.iter().zip(text) {
+            needs.extend(byte.iter().zip(octet::<C::Bit>(!expected)).map(|(&bit, other)| bit ^ other));
+        }
+        misses.push(running(Ring::bit(true), &needs, checker, |all, need| all * need).not());
+    }
+    let fits_none = running(slot.is_used(), &misses, checker, |all, miss| all * miss);
+    checker.require_zero(fits_none);
+}
+
+fn same<C: Checker>(fields: [impl Iterator<Item = Slot<C::Bit>>; 2], checker: &mut C) {
+    let mut first: Option<Slot<C::Bit>> = None;
+    for (index, slot) in fields.into_iter().flat_map(Iterator::enumerate) {
+        if index == 0 {
+            checker.require_zero(slot.is_used().not());
+        }
+        let first = first.get_or_insert_with(|| slot.clone());
+        let width = first.bytes.len().max(slot.bytes.len());
+        for (bit, expected) in slot.content(width).zip(first.content(width)) {
+            checker.require_zero(slot.is_used() * (bit ^ expected));
+        }
+    }
+}
+
+/// Adds in two's complement of `bits` bits. An unused slot has no digits, and adds zero.
+fn amounts<C: Checker>(
+    slots: impl Iterator<Item = Slot<C::Bit>>,
+    decimals: usize,
+    bits: usize,
+    [each, total]: [&RangeInclusive<i128>; 2],
+    checker: &mut C,
+) {
+    let zero = vec![C::Bit::zero(); bits];
+    let mut sum = zero.clone();
+    for slot in slots {
+        let mut is_negative = C::Bit::zero();
+        for byte in &slot.bytes {
+            is_negative = checker.commit(is_negative ^ (is_negative.not() * is_among(byte, b"-")));
+        }
+        let digits = [&slot.bytes[..], &missing_decimals(&slot.bytes, decimals, checker)].concat();
+        let amount = add_signed(&zero, &magnitude(&digits, checker), is_negative, checker);
+        bounded_signed(slot.is_used(), amount.clone(), each, checker);
+        sum = add_signed(&sum, &amount, C::Bit::zero(), checker);
+    }
+    bounded_signed(Ring::bit(true), sum, total, checker);
+}
+
+/// For each decimal, a `0` if `text` lacks it, and otherwise a byte that is no digit. Refuses more decimals.
+fn missing_decimals<C: Checker>(
+    text: &[Octet<C::Bit>],
+    decimals: usize,
+    checker: &mut C,
+) -> Vec<Octet<C::Bit>> {
+    // Whether the point has come, and then whether each decimal has.
+    let mut seen = vec![C::Bit::zero(); 1 + decimals];
+    for byte in text {
+        let is_digit = is_among(byte, b"0123456789");
+        checker.require_zero(is_digit * seen[decimals]);
+        for at in (1..=decimals).rev() {
+            seen[at] = checker.commit(seen[at] ^ (is_digit * (seen[at - 1] ^ seen[at])));
+        }
+        seen[0] = checker.commit(seen[0] ^ (seen[0].not() * is_among(byte, b".")));
+    }
+    let zero_if = |missing: C::Bit| {
+        std::array::from_fn(|place| if b'0' >> place & 1 == 1 { missing } else { C::Bit::zero() })
+    };
+    seen[1..].iter().map(|seen| zero_if(seen.not())).collect()
+}
+
+/// Like [`bounded`], in two's complement. The number's magnitude is below the top bit but one.
+fn bounded_signed<C: Checker>(
+    applies: C::Bit,
+    mut number: Vec<C::Bit>,
+    bounds: &RangeInclusive<i128>,
+    checker: &mut C,
+) {
+    // Flipping the sign bit orders signed numbers as unsigned ones. A bound that no number reaches is moved
+    // to the nearest that none reaches either.
+    let sign = number.len() - 1;
+    number[sign] = number[sign].not();
+    let reach = 1_i128 << (sign - 1);
+    let bounds = [bounds.start(), bounds.end()].map(|&bound| bound.clamp(-reach, reach) as u128 ^ 1 << sign);
+    bounded(applies, &number, bounds, checker);
+}
+
+fn date<C: Checker>(slot: &Slot<C::Bit>, within: &RangeInclusive<Date>, checker: &mut C) {
+    let mut packed = Vec::new();
+    for (part, len) in DatePart::ALL {
+        // Each of the part's digits is shifted in from below.
+        let mut digits = vec![C::Bit::zero(); 4 * len];
+        for bytes in slot.bytes.chunks(STEPS) {
+            for byte in bytes {
+                let is_digit = checker.commit(is_among(&byte[4..], &[part.tag()]));
+                let shifted = byte[..4].iter().chain(&digits);
+                digits =
+                    digits.iter().zip(shifted).map(|(&old, &new)| old ^ (is_digit * (old ^ new))).collect();
+            }
+            digits = digits.into_iter().map(|bit| checker.commit(bit)).collect();
+        }
+        packed.extend(digits);
+    }
+    bounded(slot.is_used(), &packed, [within.start(), within.end()].map(|at| at.packed().into()), checker);
+}

@@ -1,0 +1,148 @@
+//! The checks' constraints, on plain bits, against their meaning in the clear.
+
+use super::*;
+use crate::relation::algebra::Bit;
+use crate::relation::reading::rules::Rule;
+use crate::relation::shape;
+
+/// Whether the check holds of two fields' values, on which the interpreter and the constraints must agree.
+fn holds(check: &Check, widths: [usize; 2], slots: usize, fields: [Vec<Vec<u8>>; 2]) -> bool {
+    static READER: std::sync::LazyLock<Reader> = std::sync::LazyLock::new(lines);
+    let rooms = widths.map(|width| Room { width, values: 0..=slots }).to_vec();
+    let reading =
+        Reading { readers: vec![READER.clone()], fields: rooms, most_picks: 0, checks: vec![check.clone()] };
+    let plan = Plan::new(reading, vec![Vec::new()]).unwrap();
+    let mut trace = Trace::new(&plan, |_| 0, &[]);
+    trace.values =
+        fields.iter().map(|values| values.iter().map(|it| (0, it.clone().into())).collect()).collect();
+    let bits: Vec<Bit> = trace.committed(&plan).to_vec();
+    let mut checker = shape::Trace { hints: &mut Vec::new(), broken: false };
+    Rule::Check(0).constrain(&plan, &|index| bits[index], &mut checker);
+    assert_eq!(!checker.broken, check.holds(&fields), "{check:?} of {fields:?}");
+    !checker.broken
+}
+
+fn text(case: &mut Case, alphabet: &[u8], most: usize) -> Vec<u8> {
+    (0..case.below(most + 1)).map(|_| alphabet[case.below(alphabet.len())]).collect()
+}
+
+fn texts(case: &mut Case, alphabet: &[u8], width: usize, most: usize) -> Vec<Vec<u8>> {
+    (0..case.below(most + 1)).map(|_| text(case, alphabet, width)).collect()
+}
+
+/// Runs `trial` on many seeds, and makes sure that both outcomes are common.
+fn both_ways(trial: impl Fn(&mut Case) -> bool) {
+    let held = (0..2000).filter(|&seed| trial(&mut Case::new(seed))).count();
+    assert!((30..1970).contains(&held), "{held}");
+}
+
+/// A zero byte looks like padding, and the others differ in one bit.
+const FEW: &[u8] = b"\0a\xe1";
+
+#[test]
+fn shown_values_are_exactly_the_slots() {
+    both_ways(|case| {
+        let check = Check::Are { field: FIRST, values: texts(case, FEW, 2, 3) };
+        holds(&check, [1, 0], 2, [texts(case, FEW, 1, 2), Vec::new()])
+    });
+}
+
+#[test]
+fn alternatives_and_prefixes_match_as_in_the_clear() {
+    both_ways(|case| {
+        let kinds = [Alternative::Exactly, Alternative::Prefix];
+        let alternatives =
+            texts(case, FEW, 4, 9).into_iter().map(|it| kinds[case.below(4) / 3](it)).collect();
+        holds(&Check::OneOf { field: FIRST, alternatives }, [3, 0], 2, [texts(case, FEW, 3, 2), Vec::new()])
+    });
+}
+
+#[test]
+fn links_hold_as_in_the_clear_whatever_the_widths() {
+    both_ways(|case| {
+        let check = Check::Same(Field(case.below(2) as u8), Field(case.below(2) as u8));
+        holds(&check, [1, 2], 3, [texts(case, FEW, 1, 3), texts(case, FEW, 2, 3)])
+    });
+}
+
+#[test]
+fn amounts_of_any_bytes_add_up_as_in_the_clear() {
+    both_ways(|case| {
+        let mut bounds = || {
+            let mut bound = |far: i128| match case.below(4) {
+                0 => case.below(2000) as i128 - 1000,
+                1 => case.below(5) as i128 - 2,
+                _ => far,
+            };
+            bound(i128::MIN)..=bound(i128::MAX)
+        };
+        let (each, total) = (bounds(), bounds());
+        let check = Check::Amounts { field: FIRST, decimals: case.below(4) as u8, each, total };
+        holds(&check, [6, 0], 3, [texts(case, b"00123456789..-,/:\0", 6, 3), Vec::new()])
+    });
+}
+
+#[test]
+fn a_total_is_exact_to_the_last_decimal() {
+    let exactly = |values: &[&str], width: usize, decimals: u8, sum: i128| {
+        let values: Vec<Vec<u8>> = values.iter().map(|&value| value.into()).collect();
+        let within = |total| {
+            let check = Check::Amounts { field: FIRST, decimals, each: ANY, total };
+            holds(&check, [width, 0], values.len(), [values.clone(), Vec::new()])
+        };
+        assert!(
+            within(sum..=sum) && !within(sum + 1..=i128::MAX) && !within(i128::MIN..=sum - 1),
+            "{values:?}"
+        );
+    };
+    exactly(&["$1,234.56", "0.5", "7", "12.", "3.10-"], 9, 2, 123_456 + 50 + 700 + 1200 - 310);
+    exactly(&["-0", "0"], 2, 0, 0);
+    exactly(&["999"; 4], 3, 0, 3996);
+    exactly(&["9".repeat(36).as_str(); MAX_COUNT], 36, 0, 64 * (10_i128.pow(36) - 1));
+    exactly(&[format!("-{}", "9".repeat(31)).as_str(); MAX_COUNT], 32, 4, -640_000 * (10_i128.pow(31) - 1));
+}
+
+/// Marks digits as `pattern` says, and leaves the other bytes.
+pub fn spell_date(pattern: &str, text: &str) -> Vec<u8> {
+    let mark = |(part, byte): (u8, u8)| match part {
+        b'y' => DatePart::Year.digit(byte - b'0'),
+        b'm' => DatePart::Month.digit(byte - b'0'),
+        b'd' => DatePart::Day.digit(byte - b'0'),
+        _ => byte,
+    };
+    pattern.bytes().zip(text.bytes()).map(mark).collect()
+}
+
+#[test]
+fn dates_are_compared_in_any_spelling() {
+    let within = Date { year: 2026, month: 9, day: 30 }..=Date { year: 2027, month: 1, day: 2 };
+    let check = Check::Dates { field: FIRST, within };
+    for (pattern, text, is_within) in [
+        ("yyyy-mm-dd", "2026-09-29", false),
+        ("yyyy-mm-dd", "2026-09-30", true),
+        ("yyyymmdd", "20261001", true),
+        ("m/d/yyyy", "1/2/2027", true),
+        ("d/m/yyyy", "1/2/2027", false),
+        ("dd.mm.yyyy", "31.12.2026", true),
+        ("dd.mm.yyyy", "31.12.2025", false),
+        ("yyyy-mm-dd       ", "2027-01-02T23:59Z", true),
+        ("yyyy-mm-dd       ", "2027-01-03T00:00Z", false),
+    ] {
+        let values = vec![spell_date(pattern, text)];
+        assert_eq!(holds(&check, [17, 0], 2, [values, Vec::new()]), is_within, "{text}");
+    }
+}
+
+#[test]
+fn dates_of_any_bytes_are_compared_as_in_the_clear() {
+    both_ways(|case| {
+        let mut date = || Date {
+            year: [0, 1, 9, 11, 9999][case.below(5)],
+            month: case.below(12) as u8,
+            day: case.below(12) as u8,
+        };
+        let check = Check::Dates { field: FIRST, within: date()..=date() };
+        let alphabet = b"\x90\x91\x99\xa0\xa1\xa9\xaf\xb0\xb1\xb9\x81\xd11";
+        holds(&check, [16, 0], 2, [texts(case, alphabet, 16, 2), Vec::new()])
+    });
+}
