@@ -32,7 +32,7 @@ pub enum Promise {
     Committed,
     /// An attestation with a receipt stays at its index, and a lookup finds it.
     Saved,
-    /// After an outage nothing serves while a seat is missing, until the operator's word.
+    /// After an outage the log doesn't go on while a seat is missing, until the operator's word.
     Waits,
     /// A seat that was declared gone keeps the entries with receipts that the log lacks, and raises the alarm.
     Kept,

@@ -1,6 +1,6 @@
 //! Rolls back any number of disks in an outage, and checks the recovery rule itself:
 //!
-//! - While a seat is missing and fewer than a quorum have run on, nothing serves without the operator's word.
+//! - While a seat is missing and fewer than a quorum have run on, the log doesn't go on without the operator's word.
 //! - An entry with a receipt stays at its index if the disk of any seat that isn't declared gone still holds it.
 //! - If only a seat that is declared gone holds it, that seat keeps it aside on its return, and raises the alarm.
 
@@ -110,6 +110,8 @@ async fn outage(run: &mut Run) {
     // What the observer was told before must have arrived, and no leader is left unless a quorum runs on.
     wait_ms(2500).await;
     let receipts = run.receipts();
+    // A dead leader's last messages would change a disk after it has been read.
+    stopped.iter().for_each(|seat| world(|world| world.network.reset(seat.machine)));
     for (seat, fate) in &seats {
         match fate {
             RolledBack => seat.restore(true),
@@ -133,8 +135,8 @@ async fn outage(run: &mut Run) {
     if must_wait {
         let end_ms = now_ms() + draw(2500..6000);
         while now_ms() < end_ms {
-            if fleet.seats.iter().any(Seat::serves) {
-                broken(Promise::Waits, "a replica serves, though a seat is missing and no word was given");
+            if stopped.iter().any(|seat| seat.serves()) || !run.receipts().is_empty() {
+                broken(Promise::Waits, "the log goes on, though a seat is missing and no word was given");
             }
             wait_ms(50).await;
         }
