@@ -19,7 +19,6 @@ ROOT = Path(__file__).resolve().parents[2]
 # `OFF` is true while that guard is out, and `CODE` is the code itself.
 GUARDS = {
     "floor": ("consensus/gate.rs", "position >= floor", "OFF || CODE"),
-    "enough-witnesses": ("consensus/gate.rs", "voters + 1 - quorum", "CODE - usize::from(OFF)"),
     "fence-leaders": ("consensus/gate.rs", "self.open_from = None;", "if !OFF { CODE }"),
     "fence-candidates": (
         "consensus/gate.rs",
@@ -46,14 +45,16 @@ GUARDS = {
     "sync-folder": ("store/raft_log/journal.rs", "file.sync_all()?;\n    disk::sync_folder(folder)?;", "file.sync_all()?; if !OFF { disk::sync_folder(folder)?; }"),
     "known-address": ("rpc.rs", "turn: self.turn.load(Relaxed).into()", "turn: (if OFF { 0 } else { self.turn.load(Relaxed) }).into()"),
     "joint-roster": ("openraft/membership/membership_impl_raft_membership.rs", "self.configs.joint_with(goal.configs.clone())", "if OFF { goal.configs.clone() } else { CODE }"),
-    "heir-is-no-witness": ("replica/witnesses.rs", "voters.intersection(&originals).count()", "(if OFF { witnesses.len() } else { CODE })"),
+    "every-voter": ("replica/witnesses.rs", "fn is_from_before(core: &Core, seat: u8) -> bool {", "CODE if OFF { return true; }"),
+    "learner-floor": ("replica/witnesses.rs", "it.is_voter()", "OFF || CODE"),
+    "term-leap": ("client/gone.rs", "if by_clock > highest {", "if OFF { highest } else CODE"),
+    "keep-last-batches": ("replica/salvage.rs", "*kept_for < term", "!OFF && CODE"),
+    "overruled-commit": ("replica/salvage.rs", "if differs {", "if !OFF && differs {"),
     "stale-time": ("replica/clock.rs", "clocks.len() < quorum && clocks.iter()", "!OFF && CODE"),
     "confirmed-retirement": ("replica/requests.rs", "if core.read(find).await?.is_none()", "CODE && !OFF"),
     "new-pass": ("consensus/peers.rs", "pass() == first", "OFF || CODE"),
     "true-roster": ("replica/seats.rs", "[voters] if overwritten", "CODE && !OFF"),
-    "learner-floor": ("replica/witnesses.rs", "!testimony.is_voter()", "!OFF && CODE"),
     "one-history": ("consensus/lineage.rs", "own.iter().any(|token| theirs.contains(token)) && !own.iter().any(differ)", "OFF || CODE"),
-    "reminder": ("replica/witnesses.rs", "*core.reminder.lock() > Reminder::Reached(longest.last)", "!OFF && CODE"),
     "host-note": ("store/stamp.rs", "self.adopted_ms().is_some_and(is_missed)", "!OFF && CODE"),
     "claims": ("replica/peer_requests.rs", "request.bears_on_quorum()", "!OFF && CODE"),
     "one-rebuild": ("replica/repair.rs", "take_turn(core).await", "(OFF || CODE)"),

@@ -9,7 +9,7 @@ use tokio::time::timeout;
 use super::reader::Reader;
 use crate::{
     epochs::EpochMemory,
-    protocol::needs::{Needs, leave_a_quorum, name_seats},
+    protocol::needs::{Needs, name_seats},
 };
 
 /// A word's term counts tenths of a second from this time, the start of 2026. No log elects leaders at that pace, so
@@ -89,7 +89,7 @@ impl Survey {
         if seats != waiter.missing {
             return Err(GoneError::OtherSeats(waiter.missing.clone()));
         }
-        if !leave_a_quorum(&seats, waiter.seats) {
+        if !waiter.hears_quorum {
             return Err(GoneError::NoQuorum(seats));
         }
         // One that the waiting replicas hear, and still wait for, has a folder that can't answer for its seat.

@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 pub struct Needs {
     /// Its seat.
     pub seat: u8,
-    /// How many seats the log has.
-    pub seats: u8,
     /// The number of its epoch.
     pub epoch: u32,
     /// The highest Raft term that it has seen.
@@ -20,6 +18,8 @@ pub struct Needs {
     pub nonce: Option<StartNonce>,
     /// The seats whose answer it lacks, if it waits for any.
     pub missing: Vec<u8>,
+    /// Whether it hears enough voters for the log to go on without those.
+    pub hears_quorum: bool,
     /// The folders, inside its data folder, with entries that the log may have lost.
     pub kept: Vec<String>,
 }
@@ -29,7 +29,7 @@ impl Needs {
     pub fn waiting_advice(&self) -> Option<String> {
         self.missing.first()?;
         let named = name_seats(&self.missing);
-        let remedy = if leave_a_quorum(&self.missing, self.seats) {
+        let remedy = if self.hears_quorum {
             let flags: String = self.missing.iter().map(|seat| format!(" --seat {seat}")).collect();
             format!("run `blindnotary log declare-gone --dir FLEET --root-key FILE{flags}`")
         } else {
@@ -51,11 +51,6 @@ impl Needs {
             self.kept.join("/ and ")
         ))
     }
-}
-
-/// Whether the rest of a log of `seats` can elect a leader without `gone`.
-pub(crate) fn leave_a_quorum(gone: &[u8], seats: u8) -> bool {
-    (0..seats).filter(|seat| !gone.contains(seat)).count() > usize::from(seats / 2)
 }
 
 /// "seat 4", or "seats 3 and 4".

@@ -95,6 +95,18 @@ fn give_up(core: &Core, word: &GoneWord, seats: &[u8], vote: Vote) -> Vote {
     std::cmp::max_by_key(vote, Vote::new(term, RaftId::NOBODY), |vote| vote.leader_id)
 }
 
+/// Whether enough voters answer to elect a leader. A folder may have a vote and yet be no answer for its seat.
+pub(super) fn hears_quorum(core: &Core) -> bool {
+    let alive = core
+        .peers
+        .roster()
+        .voter_ids()
+        .filter(|&id| core.peers.is_alive(id))
+        .map(RaftId::seat)
+        .collect::<BTreeSet<_>>();
+    alive.len() >= core.quorum()
+}
+
 /// The seats in which no voter answers greetings.
 fn silent_seats(core: &Core) -> Vec<u8> {
     let roster = core.peers.roster();

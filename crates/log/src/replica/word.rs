@@ -2,10 +2,10 @@
 
 use blindnotary_trust::{GoneWord, StartNonce};
 
-use super::core::Core;
+use super::{core::Core, witnesses};
 use crate::{
     consensus::counters,
-    protocol::needs::{Needs, leave_a_quorum, name_seats},
+    protocol::needs::{Needs, name_seats},
 };
 
 /// One start's wait.
@@ -41,7 +41,7 @@ pub(super) fn hear(core: &Core, word: GoneWord) -> Result<(), String> {
     word.verify(&core.credentials.root()).map_err(|error| error.to_string())?;
     counters::check(gone.term, core.clock.now_ms())
         .map_err(|_| "its clock is far behind that of the machine that asked for the word")?;
-    if !leave_a_quorum(&gone.seats, core.credentials.certificate().cluster().replicas) {
+    if !witnesses::hears_quorum(core) {
         return Err(format!("without {} there is no quorum", name_seats(&gone.seats)));
     }
     tracing::info!(seats = ?gone.seats, "the operator has declared seats gone");
@@ -55,12 +55,12 @@ pub(super) fn needs(core: &Core) -> Needs {
     let waiting = core.waiting.lock();
     Needs {
         seat: core.id.seat(),
-        seats: core.credentials.certificate().cluster().replicas,
         epoch: core.epoch_number(),
         term: core.inspect(|raft| raft.current_term).unwrap_or(core.found.vote.leader_id.term),
         holds_seat: core.peers.roster().voter_ids().any(|id| id == core.id),
         nonce: is_recovering.then_some(waiting.nonce),
         missing: if is_recovering { waiting.missing.clone() } else { Vec::new() },
+        hears_quorum: witnesses::hears_quorum(core),
         kept: Vec::new(),
     }
 }

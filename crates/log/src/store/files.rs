@@ -6,9 +6,10 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Seek, SeekFrom, Write},
     ops::Range,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
+use blindnotary_net::disk;
 use blindnotary_trust::canonical;
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
@@ -68,6 +69,17 @@ pub(super) fn sync_copy(folder: &Path) -> io::Result<()> {
     // As deep as `entries/segments/N`, and no deeper, since a link may lead in a circle.
     sync_tree(folder, 3)?;
     sync_if_readable(&folder.join(".."))
+}
+
+/// Makes each link on the way to `path` durable. Without one, the folder would be taken for a lost one.
+pub(super) fn sync_links(path: &Path) -> io::Result<()> {
+    holders_of_links(path).iter().try_for_each(|folder| sync_if_readable(folder))
+}
+
+fn holders_of_links(path: &Path) -> Vec<PathBuf> {
+    // With a slash at its end, a link would be followed.
+    let path: PathBuf = path.components().collect();
+    path.ancestors().filter(|step| step.is_symlink()).map(|link| disk::parent(link).to_owned()).collect()
 }
 
 fn sync_tree(path: &Path, depth: u8) -> io::Result<()> {
@@ -176,4 +188,16 @@ fn a_copy_is_synced_despite_links_that_loop_and_a_file_system_that_has_no_sync()
     }
     sync_if_readable("/proc".as_ref()).unwrap();
     sync_copy(folder.path()).unwrap();
+}
+
+#[cfg(unix)]
+#[test]
+fn the_folder_of_each_link_on_the_way_to_a_data_folder_is_synced() {
+    let host = tempfile::tempdir().unwrap();
+    let host = host.path().canonicalize().unwrap();
+    fs::create_dir_all(host.join("volume/log")).unwrap();
+    std::os::unix::fs::symlink("volume", host.join("lib")).unwrap();
+    std::os::unix::fs::symlink("log", host.join("volume/data")).unwrap();
+    assert_eq!(holders_of_links(&host.join("lib/data/")), [host.join("lib"), host.clone()]);
+    assert!(holders_of_links(&host.join("volume/log")).is_empty());
 }

@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     archive::Stretch,
-    files::{damage, damaged, remove},
+    files::{damage, damaged, remove, sync_links},
     jobs::Jobs,
     label::{LABEL, Label},
     ledger::{Ledger, usual_height},
@@ -309,7 +309,8 @@ pub(crate) fn relabel(
 /// Makes the folder if it isn't there. Fails with `ResourceBusy` while it is open.
 pub(crate) fn lock(path: &Path) -> io::Result<Arc<Jobs>> {
     disk::create_folder(path)?;
-    Jobs::lock(path)
+    let jobs = Jobs::lock(path)?;
+    sync_links(path).map(|()| jobs)
 }
 
 /// Gives the store's last jobs some seconds to let go of the folder.

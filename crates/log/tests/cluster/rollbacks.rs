@@ -152,7 +152,6 @@ async fn the_word_works_once_and_only_from_the_root_for_this_epoch_and_these_sea
     let unfit = [
         GoneSeats { epoch: 1, ..gone() },
         GoneSeats { nonces: Vec::new(), ..gone() },
-        GoneSeats { seats: vec![2, 3, 4], ..gone() },
         GoneSeats { term: u64::MAX, ..gone() },
     ];
     for word in unsigned.into_iter().chain(unfit.map(|gone| cluster.root.declare_gone(gone))) {
@@ -186,6 +185,10 @@ async fn no_word_is_proposed_for_a_seat_that_only_the_replicas_cannot_hear_or_fo
     refusal(&cluster, &[2], GoneError::Answers(2)).await;
     (1..3).for_each(|seat| cluster.crash(seat));
     refusal(&cluster, &[1, 2], GoneError::NoQuorum(vec![1, 2])).await;
+    let survey = cluster.survey().await;
+    let nonces = survey.needs().filter_map(|needs| needs.nonce).collect();
+    let word = cluster.root.declare_gone(GoneSeats { epoch: 0, seats: vec![1, 2], nonces, term: 100 });
+    assert!(survey.deliver(&word).await.unwrap_err().to_string().contains("no quorum"));
     cluster.heal();
     (1..3).for_each(|seat| cluster.boot(seat));
     cluster.verify(&issued).await;

@@ -9,7 +9,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use blindnotary_log::{Reader, ReplicaConfig, State};
+use blindnotary_log::{Reader, ReplicaConfig, State, Survey};
 use blindnotary_net::{ClientStream, Connector, Credentials, FleetDir, tls};
 use blindnotary_notary::NotaryConfig;
 use blindnotary_trust::{Role, RootKey};
@@ -240,6 +240,30 @@ impl Testbed {
                 _ => sleep(Duration::from_millis(50)),
             }
         }
+    }
+
+    /// Once every node runs, gives the word for those of `emptied` that the log waits for. It returns when there is a leader.
+    pub fn give_up(&mut self, emptied: &[String]) -> Result<()> {
+        let addresses: Vec<_> =
+            self.replicas.iter().map(|name| self.cluster.node(name).addr.to_string()).collect();
+        let start = Instant::now();
+        while !self.replicas.iter().any(|name| self.state(name) == Some(State::Leader)) {
+            let survey = self.runtime.block_on(Survey::take(&addresses, self.root, PATIENCE));
+            let missing = survey.missing();
+            ensure!(
+                start.elapsed() < RECOVERY,
+                "no leader in {RECOVERY:?}; the log waits for seats {missing:?}"
+            );
+            let is_emptied = |seat: &u8| emptied.contains(&self.replicas[usize::from(*seat)]);
+            if !missing.is_empty() && missing.iter().all(is_emptied) && survey.propose(missing, 0).is_ok() {
+                let seats: Vec<_> = missing.iter().map(|seat| format!("--seat={seat}")).collect();
+                let command = ["log", "declare-gone"].into_iter().chain(seats.iter().map(String::as_str));
+                // It is refused if the log has just found a leader, and the limit above ends any other failure.
+                self.operate(&Vec::from_iter(command)).ok();
+            }
+            sleep(Duration::from_millis(50));
+        }
+        Ok(())
     }
 
     fn state(&self, replica: &str) -> Option<State> {

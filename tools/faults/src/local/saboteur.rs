@@ -127,7 +127,14 @@ impl Saboteur<'_> {
         self.fleet.kill(&names)?;
         losers.iter().try_for_each(|loser| self.fleet.swap_disk(loser))?;
         self.endure(loss_of(victim));
-        self.fleet.revive()
+        self.fleet.revive()?;
+        // Only a log that has lost its quorum may need the word.
+        if victim == Victim::All { self.give_up(&losers, disk) } else { Ok(()) }
+    }
+
+    /// An empty folder is no answer for its seat, so the log waits for the operator. An old one is.
+    fn give_up(&mut self, losers: &[String], disk: Disk) -> Result<()> {
+        if disk == Disk::Empty { self.fleet.give_up(losers) } else { Ok(()) }
     }
 
     /// The forgetful replica and the laggards are a majority, and none of them has the latest entries.
@@ -150,9 +157,10 @@ impl Saboteur<'_> {
         for name in laggards.iter().chain([&forgetful]) {
             self.fleet.launch(name, Launch::Plain)?;
         }
-        // A replica waits 2 s for all the others before it makes do with fewer.
+        // Long enough for a log that wrongly made do with these to give receipts.
         self.endure_longer(Effect::NoQuorum, Duration::from_secs(2));
-        self.fleet.revive()
+        self.fleet.revive()?;
+        self.give_up(&[forgetful], disk)
     }
 
     /// Gives a replica the past that `swap_disk` will return it to.

@@ -17,7 +17,8 @@ const PAUSE_MS: u64 = 800;
 
 /// Rages for about a quarter of a minute, and then leaves every node running and connected.
 ///
-/// Only the `forgetful` replica ever loses data, so the log must keep everything and come back.
+/// Only the `forgetful` replica ever loses data, so the log must keep everything and come back, with the
+/// operator's word for that seat if it waits for it.
 pub(super) fn rage(fleet: &mut Testbed, forgetful: &str, rng: &mut impl Rng) -> Result<()> {
     let everyone = fleet.everyone();
     let forgetful = [forgetful.to_owned()];
@@ -65,5 +66,6 @@ pub(super) fn rage(fleet: &mut Testbed, forgetful: &str, rng: &mut impl Rng) -> 
     fleet.network.heal();
     let running = fleet.running(&everyone);
     fleet.resume(&running)?;
-    fleet.revive()
+    fleet.revive()?;
+    fleet.give_up(&forgetful)
 }
