@@ -12,7 +12,7 @@ pub struct Needs {
     pub epoch: u32,
     /// The highest Raft term that it has seen.
     pub term: u64,
-    /// Whether its data folder is its seat's, as far as it knows, and so could answer for the seat.
+    /// Whether its data folder is its seat's one voter, as far as it knows, and so could answer for the seat.
     pub holds_seat: bool,
     /// Its nonce, until it has caught up after its start.
     pub nonce: Option<StartNonce>,

@@ -163,6 +163,7 @@ impl PeerDesk {
         match message {
             RaftRequest::Append(mut request) => {
                 let leader = request.vote;
+                request.leader_commit = self.salvage.held_commit(&request);
                 for entry in &mut request.entries {
                     if let EntryPayload::Normal(batch) = &mut entry.payload {
                         batch.check(|id| self.core.ledger.recent_key(id));

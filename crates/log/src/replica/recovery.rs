@@ -77,7 +77,9 @@ pub(super) async fn recover(core: Arc<Core>, log: RaftLog, machine: Machine) {
     loop {
         let gate = core.gate.lock().clone();
         let (mut finding, mut missing) = (None, Vec::new());
-        if !gate.is_open() && core.state() != State::Leader && !core.peers.is_outdated() {
+        // While it waits for a seat, no replica that it hears has a leader.
+        let waits = !core.waiting.lock().missing.is_empty();
+        if !gate.is_open() && !waits && core.state() != State::Leader && !core.peers.is_outdated() {
             finding = ask_leader(&core).await.map(|committed| Finding::Leader(committed, gate.pass()));
         }
         let recovering = core.caught_up.get().is_none();

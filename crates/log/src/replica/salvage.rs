@@ -7,7 +7,7 @@
 use std::{collections::HashSet, io, path::PathBuf, sync::Arc, time::Duration};
 
 use blindnotary_trust::Entry;
-use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader, raft::AppendEntriesRequest};
 use tokio::{
     sync::{Mutex, Notify},
     time::sleep,
@@ -20,7 +20,7 @@ use crate::{
         message::{Reply, Request},
         peer::RaftRequest,
     },
-    raft::types::{LogId, RaftEntry, RaftId},
+    raft::types::{LogId, RaftEntry, RaftId, Types},
     store::{
         files::damage,
         folder::Flaw,
@@ -81,6 +81,14 @@ impl Salvage {
             Some(term) => self.keep_last_batches(term).await.map_err(|error| core.fail(error).to_string()),
             None => Ok(()),
         }
+    }
+
+    /// How much of what `request` calls committed this log holds. Raft would remember the rest, and if those batches
+    /// were then lost, it would take the ones that get their places for committed.
+    pub fn held_commit(&self, request: &AppendEntriesRequest<Types>) -> Option<LogId> {
+        let is_leaders =
+            |last: &LogId| last.leader_id == request.vote.leader_id || Some(*last) == request.prev_log_id;
+        request.leader_commit.min(self.log.last().filter(is_leaders))
     }
 
     async fn keep_last_batches(&self, term: u64) -> io::Result<()> {
