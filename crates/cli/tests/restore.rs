@@ -22,7 +22,11 @@ fn replicas(stage: &Stage) -> Vec<Node> {
 }
 
 fn stop(stage: &mut Stage) {
-    replicas(stage).iter().for_each(|node| stage.cluster.kill(&node.name).unwrap());
+    for node in replicas(stage) {
+        if stage.cluster.is_running(&node.name) {
+            stage.cluster.kill(&node.name).unwrap();
+        }
+    }
 }
 
 async fn start(stage: &mut Stage) {

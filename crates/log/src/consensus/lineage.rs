@@ -70,12 +70,17 @@ impl Lineage {
         }
     }
 
+    /// Whether it is a history at all. An adopted folder has none until its restore begins.
+    pub fn has_begun(&self) -> bool {
+        self.rank().is_some()
+    }
+
     /// Whether it is known to have come after `other`. Two restores of release 0.4.0 have no order.
     pub fn outdates(&self, other: &Self) -> bool {
         self.rank().zip(other.rank()).is_some_and(|(own, other)| own > other)
     }
 
-    /// Its epoch, and whether a restore began it, if it is a history at all.
+    /// Its epoch, and whether a restore began it.
     fn rank(&self) -> Option<(u32, bool)> {
         match *self {
             Self::Founded => Some((0, false)),

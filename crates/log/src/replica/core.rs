@@ -164,7 +164,7 @@ impl Core {
 
     /// The number of its epoch: 0 unless the root has signed a restore, and that has begun.
     pub fn epoch_number(&self) -> u32 {
-        self.epoch.as_ref().filter(|_| self.peers.lineage != Lineage::Pending).map_or(0, |epoch| epoch.number)
+        self.epoch.as_ref().filter(|_| self.peers.lineage.has_begun()).map_or(0, |epoch| epoch.number)
     }
 
     pub fn raft(&self) -> Result<&Raft, Obstacle> {

@@ -33,6 +33,8 @@ pub(super) async fn ask(core: &Core) -> Heard {
 async fn ask_all(core: &Core) -> Option<Heard> {
     // An empty disk has a new id, which is no voter: it can only wait for a leader.
     core.found.last?;
+    // An adopted folder waits for its epoch to begin, and no word helps it.
+    core.peers.lineage.has_begun().then_some(())?;
     // A claim unseats any other process under this id. So it waits while the log goes on, perhaps with that process, and
     // while too few seats answer for this recovery to succeed.
     let others = core.peers.others();
