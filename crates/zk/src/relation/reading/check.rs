@@ -32,6 +32,8 @@ pub enum Check {
     },
     /// Both fields have a value, and all their values are the same. They may be one field.
     Same(Field, Field),
+    /// Both fields have the same values in the same order, such as pages' cursors and the requests' holes.
+    SameLists(Field, Field),
     /// No two of the field's values are the same.
     Distinct(Field),
     /// Every value is an amount within bounds, and so is their sum.
@@ -133,7 +135,7 @@ impl DatePart {
 impl Check {
     pub(super) fn fields(&self) -> Vec<Field> {
         match *self {
-            Self::Same(left, right) => vec![left, right],
+            Self::Same(left, right) | Self::SameLists(left, right) => vec![left, right],
             Self::Are { field, .. }
             | Self::OneOf { field, .. }
             | Self::Distinct(field)
@@ -154,7 +156,7 @@ impl Check {
             Self::OneOf { alternatives, .. } => {
                 texts(alternatives.iter().map(|one| one.text().len()).collect())
             }
-            Self::Same(..) | Self::Distinct(_) => Ok(()),
+            Self::Same(..) | Self::SameLists(..) | Self::Distinct(_) => Ok(()),
             Self::Amounts { field, decimals, .. } => {
                 let digits = rooms[field.index()].width + usize::from(*decimals);
                 limit("bytes and decimals in an amount", digits, MAX_DIGITS)
@@ -181,6 +183,7 @@ impl Check {
                 (Some(first), Some(_)) => of(left).iter().chain(of(right)).all(|value| value == first),
                 _ => false,
             },
+            Self::SameLists(left, right) => of(left) == of(right),
             Self::Distinct(field) => of(field).iter().collect::<HashSet<_>>().len() == of(field).len(),
             Self::Amounts { field, decimals, each, total } => {
                 let bounded = |value: &Vec<u8>| amount(value, *decimals).filter(|units| each.contains(units));
@@ -212,14 +215,15 @@ impl Check {
                 }
             }
             Self::Same(left, right) => out.extend([2, left.0, right.0]),
-            Self::Distinct(field) => out.extend([3, field.0]),
+            Self::SameLists(left, right) => out.extend([3, left.0, right.0]),
+            Self::Distinct(field) => out.extend([4, field.0]),
             Self::Amounts { field, decimals, each, total } => {
-                out.extend([4, field.0, *decimals]);
+                out.extend([5, field.0, *decimals]);
                 let bounds = [each.start(), each.end(), total.start(), total.end()];
                 out.extend(bounds.into_iter().flat_map(|bound| bound.to_le_bytes()));
             }
             Self::Dates { field, within } => {
-                out.extend([5, field.0]);
+                out.extend([6, field.0]);
                 out.extend(
                     [within.start(), within.end()].into_iter().flat_map(|at| at.packed().to_le_bytes()),
                 );

@@ -173,7 +173,7 @@ impl Reading {
         }
     }
 
-    /// Checks the limits, and that every field that is named has room.
+    /// Checks that every field that is named has room, and the limits that don't depend on the pages' sizes.
     pub fn validate(&self) -> Result<(), ReadingError> {
         if self.readers.is_empty() {
             return Err(ReadingError::Pages);

@@ -13,6 +13,9 @@ use crate::relation::total::Counter;
 /// The lengths that a stretch may have.
 const STRETCH_LENS: [usize; 7] = [1, 2, 4, 8, 16, 32, 64];
 
+/// The most bits that the slots' rules may commit. They take 3.4 MB of proof.
+const MAX_HINTS: usize = 1 << 21;
+
 /// The *text* is the pages end to end, each followed by end symbols that fill its last stretch.
 pub struct Plan {
     pub reading: Reading,
@@ -59,6 +62,7 @@ impl Plan {
         let mut plan = Self { pages: pages.collect(), reading, machine, stretch_len, hints: 0 };
         let mut counter = Counter(0);
         rules::constrain(&plan, &|_| Bit(false), &mut counter);
+        ReadingError::limit("bits to check values", counter.0, MAX_HINTS)?;
         plan.hints = counter.0;
         Ok(plan)
     }

@@ -66,11 +66,16 @@ impl Rule {
                 slots(field).take(least).for_each(|slot| checker.require_zero(slot.is_used().not()));
             }
             Self::Check(index) => match &plan.reading.checks[index] {
-                Check::Are { field, values } => are(slots(*field), values, checker),
+                Check::Are { field, values } => {
+                    let shown =
+                        values.iter().map(|value| Slot::holding(Vec::new(), value.len(), Some(value)));
+                    same_lists(slots(*field), shown, checker);
+                }
                 Check::OneOf { field, alternatives } => {
                     slots(*field).for_each(|slot| one_of(&slot, alternatives, checker));
                 }
                 Check::Same(left, right) => same([slots(*left), slots(*right)], checker),
+                Check::SameLists(left, right) => same_lists(slots(*left), slots(*right), checker),
                 // It needs a challenge, so it is proved with the messages.
                 Check::Distinct(_) => {}
                 Check::Amounts { field, decimals, each, total } => {
@@ -118,17 +123,24 @@ fn bounded<C: Checker>(applies: C::Bit, number: &[C::Bit], bounds: [u128; 2], ch
     }
 }
 
-fn are<C: Checker>(slots: impl Iterator<Item = Slot<C::Bit>>, values: &[Vec<u8>], checker: &mut C) {
-    let mut values = values.iter().map(Vec::as_slice);
-    for slot in slots {
-        let value = values.next();
-        let width = slot.bytes.len().max(value.map_or(0, <[u8]>::len));
-        let expected: Slot<C::Bit> = Slot::holding(Vec::new(), width, value);
-        for (bit, expected) in slot.content(width).zip(expected.content(width)) {
-            checker.require_zero(bit ^ expected);
-        }
+/// If `applies`, then both slots hold the same value, or none.
+fn alike<C: Checker>(applies: C::Bit, left: &Slot<C::Bit>, right: &Slot<C::Bit>, checker: &mut C) {
+    let width = left.bytes.len().max(right.bytes.len());
+    for (left, right) in left.content(width).zip(right.content(width)) {
+        checker.require_zero(applies * (left ^ right));
     }
-    checker.require_zero(Ring::bit(values.next().is_some()));
+}
+
+/// The shorter list goes on with unused slots.
+fn same_lists<C: Checker>(
+    mut left: impl Iterator<Item = Slot<C::Bit>>,
+    mut right: impl Iterator<Item = Slot<C::Bit>>,
+    checker: &mut C,
+) {
+    while let pair @ ([Some(_), _] | [_, Some(_)]) = [left.next(), right.next()] {
+        let [left, right] = pair.map(|slot| slot.unwrap_or_else(|| Slot::holding(Vec::new(), 0, None)));
+        alike(Ring::bit(true), &left, &right, checker);
+    }
 }
 
 fn one_of<C: Checker>(slot: &Slot<C::Bit>, alternatives: &[Alternative], checker: &mut C) {
@@ -154,11 +166,7 @@ fn same<C: Checker>(fields: [impl Iterator<Item = Slot<C::Bit>>; 2], checker: &m
         if index == 0 {
             checker.require_zero(slot.is_used().not());
         }
-        let first = first.get_or_insert_with(|| slot.clone());
-        let width = first.bytes.len().max(slot.bytes.len());
-        for (bit, expected) in slot.content(width).zip(first.content(width)) {
-            checker.require_zero(slot.is_used() * (bit ^ expected));
-        }
+        alike(slot.is_used(), &slot, first.get_or_insert_with(|| slot.clone()), checker);
     }
 }
 

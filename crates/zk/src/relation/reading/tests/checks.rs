@@ -66,6 +66,20 @@ fn links_hold_as_in_the_clear_whatever_the_widths() {
 }
 
 #[test]
+fn lists_are_compared_as_in_the_clear_whatever_the_widths() {
+    both_ways(|case| {
+        let mut fields = [FIRST, SECOND];
+        fields.rotate_left(case.below(2));
+        holds(
+            &Check::SameLists(fields[0], fields[1]),
+            [1, 2],
+            2,
+            [texts(case, FEW, 1, 2), texts(case, FEW, 2, 2)],
+        )
+    });
+}
+
+#[test]
 fn amounts_of_any_bytes_add_up_as_in_the_clear() {
     both_ways(|case| {
         let mut bounds = || {

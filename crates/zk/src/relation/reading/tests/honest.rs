@@ -103,6 +103,17 @@ fn a_reading_shares_a_proof_with_scanned_and_committed_runs() {
 }
 
 #[test]
+fn the_least_reader_reads_the_empty_page_and_no_other() {
+    let reader = Reader::explore(|_| 0, (), |(), _, _| None, |()| Some(Label::None)).unwrap();
+    let reading = Reading { readers: vec![reader], fields: Vec::new(), most_picks: 0, checks: Vec::new() };
+    for (page, verdict) in [(&b""[..], Ok(())), (b"\0", REFUSED)] {
+        let mut case = hidden(&reading, &[page]);
+        assert_eq!(plan(&case).state_bits(), 0);
+        assert_eq!(case.verdict_on(&case.witness_picking(&[]).0), verdict);
+    }
+}
+
+#[test]
 fn the_most_states_read_the_longest_text() {
     let step = |&at: &usize, _, picked: bool| {
         let label = if picked { Label::End(FIRST) } else { Label::None };
@@ -163,4 +174,27 @@ fn a_proof_is_of_no_other_reading() {
         assert!(hidden(&other, &[&page]).relation.verify(&CONTEXT, &proof).is_err());
     }
     assert_eq!(hidden(&reading, &[&page]).relation.verify(&CONTEXT, &proof), Ok(()));
+}
+
+/// Proofs outlive releases and move between processors, so a change here needs a new statement label.
+#[test]
+fn a_seeded_proof_is_the_same_everywhere() {
+    let date = Date { year: 0, month: 0, day: 0 };
+    let reading = of_lines(vec![
+        Check::Are { field: FIRST, values: vec![b"12.5".into(), b"-3".into()] },
+        Check::OneOf {
+            field: FIRST,
+            alternatives: vec![Alternative::Prefix(b"1".into()), Alternative::Exactly(b"-3".into())],
+        },
+        Check::Same(SECOND, SECOND),
+        Check::SameLists(FIRST, FIRST),
+        Check::Distinct(FIRST),
+        Check::Amounts { field: FIRST, decimals: 2, each: ANY, total: 950..=950 },
+        Check::Dates { field: SECOND, within: date..=date },
+    ]);
+    let (page, picks) = unmark(0, format!("^12.5,a\n{}\n^-3,a\n", "x".repeat(24_000)).as_bytes());
+    let mut case = hidden(&reading, &[&page]);
+    let proof = case.force(&case.witness_picking(&picks).0);
+    assert_eq!(case.relation.verify(&CONTEXT, &proof), Ok(()));
+    assert_eq!(&blake3::hash(&proof).to_hex()[..32], "6302ef316bdad91a9677a494e0760ab1");
 }

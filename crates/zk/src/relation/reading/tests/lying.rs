@@ -187,6 +187,8 @@ fn each_check_refuses_a_near_miss_and_passes_its_twin() {
         (one_of, "^PA\n", "^PAYROLL\n"),
         (Check::Same(FIRST, SECOND), "^a,a\n^a,b\n", "^a,a\n^a,a\n"),
         (Check::Same(FIRST, SECOND), "^a\n", "^a,a\n"),
+        (Check::SameLists(FIRST, SECOND), "^a,b\n^b,a\n", "^a,a\n^b,b\n"),
+        (Check::SameLists(FIRST, SECOND), "^a,a\n^\n", "^a,a\n^,\n"),
         (Check::Same(FIRST, FIRST), "^a\n^a\0\n", "^a\n^a\n"),
         (amounts(2, 500..=900, ANY), "^9\n^4.99\n", "^9\n^5\n"),
         (amounts(2, 500..=900, ANY), "^9.01\n", "^9.0\n"),

@@ -140,6 +140,11 @@ fn readings_have_limits() {
     };
     assert_eq!(too_many(shown(vec![Vec::new(); 256])), "texts in a check");
     assert_eq!(too_many(shown(vec![vec![0; 1 << 16]])), "bytes in a value");
+    let costly = |it: &mut Reading| {
+        it.fields[0] = Room { width: 32, values: 0..=MAX_COUNT };
+        it.checks = vec![amounts(4); 8];
+    };
+    assert_eq!(too_many(changed(&costly)), "bits to check values");
     assert_eq!(changed(&|it| it.fields.truncate(1)), Err(ReadingError::NoRoom(SECOND)));
     assert_eq!(changed(&|it| it.fields[1].values = 0..=0), Err(ReadingError::NoRoom(SECOND)));
     assert_eq!(
