@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 
 use crate::{
     fleet::{Ending, Fleet, Seat},
-    network,
+    network, restores,
     world::{Machine, MachineId, chance, draw, event, now_ms, pick, wait_ms, world},
 };
 
@@ -45,6 +45,8 @@ pub enum Fault {
     Freeze,
     HungDisk,
     WrongClock,
+    /// All stop, and a majority adopts the folder that goes furthest for a new epoch. So no entry may be lost.
+    Restore,
 }
 
 use Fault::*;
@@ -184,6 +186,7 @@ impl Faults {
                 join_all(some.iter().map(|seat| restart(seat, an_ending(), a_while(), || ()))).await;
                 return;
             }
+            Restore => return self.restore().await.unwrap_or(()),
             Outage => return self.outage().await,
             OldDisk => {
                 seat.back_up();
@@ -250,6 +253,22 @@ impl Faults {
             seat.start();
         }))
         .await;
+    }
+
+    async fn restore(&self) -> Option<()> {
+        let seats = self.fleet.shuffled(false);
+        let _in_hand: Vec<_> =
+            seats.iter().map(|seat| seat.in_hand.try_lock().ok()).collect::<Option<_>>()?;
+        self.no_disk_is_old().then_some(())?;
+        join_all(seats.iter().map(|seat| seat.stop(an_ending()))).await;
+        self.forgetful.lock().extend(seats.iter().map(|seat| seat.number));
+        restores::from_the_furthest(&self.fleet, &seats).await;
+        join_all(seats.iter().map(async |seat| {
+            wait_ms(a_while()).await;
+            seat.start();
+        }))
+        .await;
+        Some(())
     }
 
     async fn interrupted_swap(&self) {

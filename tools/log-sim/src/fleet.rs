@@ -127,14 +127,14 @@ impl Fleet {
     }
 
     /// Has the root sign the next epoch, for a restore from `backup`. The operator's clock is `ahead_ms` ahead.
-    pub async fn sign_restore(&self, backup: &Path, ahead_ms: u64) -> Option<Epoch> {
+    pub async fn sign_restore(&self, backup: &Path, ahead_ms: u64) -> Epoch {
         let mut config = self.seats[0].config.lock().clone();
         config.data_dir.set_file_name("described");
         copy_folder(backup, &config.data_dir).expect("the folder can be copied");
         let copy =
-            blindnotary_log::describe(&config).await.map_err(|error| broken(Promise::Sound, error)).ok()?;
+            blindnotary_log::describe(&config).await.unwrap_or_else(|error| broken(Promise::Sound, error));
         let restore = copy.to_restore(world(|world| world.true_time_ms()) + ahead_ms);
-        self.root.sign_restore(self.epochs.fetch_add(1, Relaxed) + 1, restore).ok()
+        self.root.sign_restore(self.epochs.fetch_add(1, Relaxed) + 1, restore).expect("the number is not 0")
     }
 
     pub fn leader(&self) -> Option<&Seat> {

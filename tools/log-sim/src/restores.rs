@@ -3,12 +3,14 @@
 
 use std::path::PathBuf;
 
+use blindnotary_log::holdings;
 use futures::future::join_all;
+use testbed::copy_folder;
 
 use crate::{
     cases::make_learner,
     faults::{change, cut, machines},
-    fleet::{Ending, Seat},
+    fleet::{Ending, Fleet, Seat},
     notary::Work,
     promises::{Promise, broken},
     scenario::{RESUME_MS, Run},
@@ -44,9 +46,9 @@ pub async fn play(run: &mut Run) -> Option<()> {
         let (restored, stragglers) = seats.split_at(seats.len() - draw(0..=seats.len() / 2));
         // An epoch that is signed and never used, and a wrong clock, must make no difference.
         if chance(25) {
-            fleet.sign_restore(copy.as_ref()?, 7_200_000).await?;
+            fleet.sign_restore(copy.as_ref()?, 7_200_000).await;
         }
-        let epoch = fleet.sign_restore(copy.as_ref()?, 0).await?;
+        let epoch = fleet.sign_restore(copy.as_ref()?, 0).await;
         for seat in restored {
             seat.change_volume("lost", None);
             seat.adopt(copy.as_ref()?, &epoch).await;
@@ -90,12 +92,39 @@ pub async fn perhaps_earlier(run: &mut Run, work: Work) {
     let copy = fleet.seats[0].data_dir().with_extension("copy");
     let sites = world(|world| Vec::from_iter(run.notaries.iter().map(|(id, _)| world.machines[*id].site)));
     run.begin_history(&sites, work);
-    let Some(epoch) = fleet.sign_restore(&copy, 0).await else { return };
+    let epoch = fleet.sign_restore(&copy, 0).await;
     for seat in &fleet.seats {
         seat.adopt(&copy, &epoch).await;
     }
     fleet.seats.iter().for_each(Seat::start);
     run.await_service().await;
+}
+
+/// Has a majority of the stopped `seats`, or more, adopt the folder whose log goes furthest.
+pub async fn from_the_furthest(fleet: &Fleet, seats: &[&Seat]) {
+    let mut folders = Vec::new();
+    for seat in seats {
+        let [read, kept] = ["read", "furthest"].map(|name| seat.data_dir().with_extension(name));
+        [&read, &kept]
+            .iter()
+            .for_each(|to| copy_folder(&seat.data_dir(), to).expect("the folder can be copied"));
+        match holdings(&read, fleet.root.key(), seat.number).await {
+            Ok(held) => folders.push((held.term, held.entries.len(), seat.number, kept)),
+            Err(error) => broken(Promise::Sound, error),
+        }
+    }
+    let (.., copy) = folders.into_iter().max().expect("a log has seats");
+    let epoch = fleet.sign_restore(&copy, 0).await;
+    let stragglers = draw(0..=seats.len() / 2);
+    for (place, seat) in seats.iter().enumerate() {
+        // Its folder, or a backup that a later fault puts back, is of a history that has ended.
+        if place < stragglers || seat.latest_backup().is_some() {
+            change(seat, |machine| machine.is_harmed = true);
+        }
+        if place >= stragglers {
+            seat.adopt(&copy, &epoch).await;
+        }
+    }
 }
 
 /// The leader's folder, once it has logged the first step of a swap and can't commit that.
