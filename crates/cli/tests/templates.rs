@@ -110,7 +110,8 @@ fn a_trial_takes_a_template_to_version_2_and_writes_none_of_the_authors_values()
     write("page", page);
     assert!(run("template check t.json").stdout.contains("template try t.json -o"));
 
-    let tried = run("template try t.json --response page -o t.json");
+    write("other", &page.replace("Ann", "Bo"));
+    let tried = run("template try t.json --response page -o t.json --next --response other");
     assert!(
         tried.code == 0 && tried.stdout.contains(r#"/loans/*/state = "OPEN", "PAID""#),
         "{}",
@@ -119,10 +120,11 @@ fn a_trial_takes_a_template_to_version_2_and_writes_none_of_the_authors_values()
     let text = fs::read_to_string(dir.path().join("t.json")).unwrap();
     assert_eq!(
         serde_json::from_str::<serde_json::Value>(&text).unwrap()["requests"][0]["neighbours"],
-        json!({"/who": "?", "/loans/*/state": "?", "/loans/~others": "?", "/p/more": [false], "/p/n": {"count": "/loans"}})
+        json!({"/who": "?", "/loans/*/state": "?", "/loans/~others": "?", "/p/more": [false], "/p/n": "?"})
     );
     run("template check t.json --json").refused(1, "neighbours./who: this is undecided");
-    run("template try t.json --response page --json").refused(1, "/loans/*/state, /loans/~others, /who");
+    run("template try t.json --response page --json")
+        .refused(1, "/loans/*/state, /loans/~others, /p/n, /who");
 
     write("t.json", &text.replacen(r#""?""#, r#"["OPEN", "PAID"]"#, 1).replace(r#""?""#, r#""any""#));
     assert_eq!(run("template try t.json --response page").code, 0);
@@ -135,7 +137,7 @@ fn a_trial_takes_a_template_to_version_2_and_writes_none_of_the_authors_values()
 #[test]
 fn a_trial_overwrites_neither_earlier_decisions_nor_an_input() {
     let dir = tempfile::tempdir().unwrap();
-    let run = |line: &str| rig::blindnotary(&dir, &format!("template {line} --json"));
+    let run = |line: &str| rig::blindnotary(&dir, &format!("template --json {line}"));
     let request = json!({"url": "https://bank.test/", "headers": {"Cookie": "S={{s}}"}, "fields": {"a": {"select": "/a"}}});
     let template = json!({"version": 1, "requests": [request]}).to_string();
     for (name, text) in
@@ -143,7 +145,10 @@ fn a_trial_overwrites_neither_earlier_decisions_nor_an_input() {
     {
         fs::write(dir.path().join(name), text).unwrap();
     }
-    run("try old.json --response page -o new.json").ok();
+    fs::write(dir.path().join("other"), r#"{"a":3,"b":4}"#).unwrap();
+    run("try old.json --response page -o new.json --next --response other").ok();
+    run("try old.json --response page -o other --next --response other").refused(2, "overwritten");
+    run("try old.json --response page --next --response page").refused(2, "different customer");
     let read = |name: &str| fs::read_to_string(dir.path().join(name)).unwrap();
     let decided = read("new.json").replace(r#""?""#, r#""any""#);
     fs::write(dir.path().join("new.json"), &decided).unwrap();

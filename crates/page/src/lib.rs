@@ -26,7 +26,8 @@ pub use coding::inflate;
 pub use edition::Edition;
 pub use found::{Pick, Quantity};
 pub use html::pattern::{
-    Description, Mask, PatternKind, Patterns, merge_numbers, merge_patterns, open_questions, with_all_marks,
+    Description, PatternKind, Patterns, merge_numbers, merge_patterns, numbered, open_questions,
+    with_all_marks, without_samples,
 };
 pub use raw::{Markup, Raw};
 pub use reader::{Match, Reader, Value};

@@ -124,11 +124,6 @@ impl Selector {
         self.steps().filter_map(Step::index)
     }
 
-    /// Those of its indices that take a cell of each row, after a wildcard or a filter.
-    pub fn columns(&self) -> impl Iterator<Item = i64> {
-        self.steps().skip_while(|step| step.is_single()).filter_map(Step::index)
-    }
-
     /// The place of the rows of its last wildcard or filter, as in `/accounts/*`, within the JSON text that has them.
     pub fn rows_place(&self) -> Option<String> {
         let steps = &self.query()?.paths.iter().rfind(|path| path.searches_list())?.steps;

@@ -79,6 +79,7 @@ pub use disclosure::{DiscloseOptions, Disclosure};
 pub use draft::{
     Checked, Draft,
     patterns::ProposedPattern,
+    questions::{PatternQuestion, Questions},
     template::{Choices, learn},
     trial::{TriedField, TriedMatch, TriedPage},
 };

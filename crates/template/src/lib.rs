@@ -59,7 +59,7 @@ pub use mistakes::{Mistake, Mistakes};
 pub use observe::Observed;
 pub use open::list_len;
 pub use pins::Pins;
-pub use recording::{UNDECIDED, is_inside, with_neighbours, with_patterns, without_undecided};
+pub use recording::{UNDECIDED, is_inside, with_forms, with_neighbours, with_pattern, without_undecided};
 pub use request::Request;
 pub use template::Template;
 pub use url::{QUERY_SEPARATORS, Url, hole_name, name_and_value};

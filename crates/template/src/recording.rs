@@ -1,6 +1,6 @@
 //! Editing the text of a template or a draft, to put a page's neighbours and patterns before its author.
 
-use blindnotary_page::{merge_patterns, open_questions};
+use blindnotary_page::open_questions;
 use serde_json::Value;
 
 use crate::{MAX_TEMPLATE, json::Json};
@@ -54,52 +54,34 @@ pub fn is_inside(inner: &str, outer: &str) -> bool {
     inner.strip_prefix(outer).is_some_and(|rest| rest.starts_with('/'))
 }
 
-/// `text` with each of one page's `proposed` patterns as an undecided one, under its field's name and its key.
-///
-/// A pattern that resembles one from an earlier page is merged with it, and replaces it if that is undecided too.
-pub fn with_patterns<'p>(
-    text: &str,
-    proposed: impl IntoIterator<Item = (&'p str, &'p str, &'p str)>,
-) -> String {
-    let mut by_place = Vec::<(_, Vec<_>)>::new();
-    for (name, key, pattern) in proposed {
-        match by_place.iter_mut().find(|(place, _)| *place == (name, key)) {
-            Some((_, patterns)) => patterns.push(pattern),
-            None => by_place.push(((name, key), vec![pattern])),
-        }
-    }
-    edit(text, true, |_, request| {
-        edit_object(request, "fields", |fields| {
-            for ((name, key), new) in &by_place {
-                if let Some((_, Json::Object(field))) = fields.iter_mut().find(|(other, _)| other == name) {
-                    edit_list(field, key, |patterns| add_patterns(patterns, new));
-                }
+/// `text` with `pattern` under this key of the field with this name, in place of the one that it `replaces`.
+pub fn with_pattern(text: &str, (name, key): (&str, &str), replaces: Option<&str>, pattern: &str) -> String {
+    edit_field(text, name, |field| {
+        edit_list(field, key, |patterns| {
+            let place = |text: &str| patterns.iter().position(|it| *it == Json::String(text.to_owned()));
+            match place(pattern).or(replaces.and_then(place)) {
+                Some(at) => patterns[at] = Json::String(pattern.to_owned()),
+                None => patterns.push(Json::String(pattern.to_owned())),
             }
         })
     })
 }
 
-fn add_patterns(patterns: &mut Vec<Json>, proposed: &[&str]) {
-    let earlier = patterns.len();
-    for &new in proposed {
-        let merged = patterns[..earlier].iter().enumerate().filter_map(|(at, old)| {
-            let Json::String(old) = old else { return None };
-            let old = old.strip_prefix(UNDECIDED).unwrap_or(old);
-            merge_patterns(old, new).map(|merged| (merged == old, at, merged))
-        });
-        let freedom = |pattern: &str| pattern.matches("{text").count() + pattern.matches("{markup").count();
-        let (place, pattern) = match merged.min_by_key(|(is_same, _, merged)| (!is_same, freedom(merged))) {
-            Some((true, ..)) => continue,
-            Some((_, at, merged)) => (Some(at), merged),
-            None => (None, new.to_owned()),
-        };
-        let pattern = Json::String(format!("{UNDECIDED}{pattern}"));
-        match place.filter(|&at| matches!(&patterns[at], Json::String(old) if old.starts_with(UNDECIDED))) {
-            Some(at) => patterns[at] = pattern,
-            None if patterns.contains(&pattern) => {}
-            None => patterns.push(pattern),
-        }
-    }
+/// `text` with each of `forms` for the field whose name stands before it.
+pub fn with_forms(text: &str, forms: &[(String, String)]) -> String {
+    forms.iter().fold(text.to_owned(), |text, (name, form)| {
+        edit_field(&text, name, |field| field.push(("form".to_owned(), Json::String(form.clone()))))
+    })
+}
+
+fn edit_field(text: &str, name: &str, change: impl Fn(&mut Members)) -> String {
+    edit(text, true, |_, request| {
+        edit_object(request, "fields", |fields| {
+            if let Some((_, Json::Object(field))) = fields.iter_mut().find(|(other, _)| other == name) {
+                change(field);
+            }
+        })
+    })
 }
 
 fn has_questions(pattern: &Json) -> bool {

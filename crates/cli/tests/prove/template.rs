@@ -323,9 +323,12 @@ fn a_draft_holds_no_secret_and_proves_another_customers_page() {
         &["--reveal", "/data/customer/name", "--hole=customer", "--constant=query", "--omit=headers"],
     ];
     let author = harbor::Login::of("carla");
-    for ((authors, borrowers), fields) in curls(&author).iter().zip(&curls(&stage.login)).zip(fields) {
-        let [authors, borrowers] =
-            [authors, borrowers].map(|curl| Vec::from_iter(curl.iter().map(String::as_str)));
+    let customers = [&author, &harbor::Login::of("bob"), &stage.login].map(curls);
+    for (at, fields) in fields.into_iter().enumerate() {
+        let [authors, seconds, borrowers] = customers
+            .each_ref()
+            .map(|curls| &curls[at])
+            .map(|curl| Vec::from_iter(curl.iter().map(String::as_str)));
         let resolve = format!("*:{}:127.0.0.1", stage.bank.addr().port());
         let new = ["template", "new", "-o", "template.json", "--cacert", "ca.pem", "--resolve", &resolve];
         stage.run(&[&new[..], &["--constant=path"], fields, &authors].concat()).ok();
@@ -351,12 +354,24 @@ fn a_draft_holds_no_secret_and_proves_another_customers_page() {
             "--resolve",
             &resolve,
         ];
-        stage.run(&[&trial[..], &authors].concat()).ok();
+        let trial = [&trial[..], &["--json"], &authors, &["--next"], &seconds].concat();
+        crate::rig::Ran::new(stage.cluster.dir(), &trial, "").ok();
         let tried = fs::read_to_string(stage.cluster.path("template.json")).unwrap();
-        stage.write("template.json", &tried.replace(r#""?""#, r#""any""#));
+        stage.write("template.json", &all_free(&tried));
         stage.prove_template(&borrowers).ok();
         stage.verify_template(&[]).ok();
     }
+}
+
+/// A draft as it is if its author leaves free all that it asks about.
+fn all_free(draft: &str) -> String {
+    let text = draft.replace(r#""?""#, r#""any""#).replace("\"?", "\"");
+    let mut pieces = text.split("? #");
+    let first = pieces.next().unwrap_or_default();
+    [first]
+        .into_iter()
+        .chain(pieces.map(|it| it.trim_start_matches(|it: char| it.is_ascii_digit())))
+        .collect()
 }
 
 #[test]

@@ -25,7 +25,7 @@ use crate::{
 /// The most places, values at each, and bytes of each value that a survey lists.
 const MAX_PLACES: usize = 256;
 const MAX_VALUES: usize = 16;
-const MAX_VALUE_LEN: usize = 4096;
+const MAX_VALUE_LEN: usize = 64 << 10;
 const MAX_PLACE_DEPTH: usize = 32;
 
 /// Goes through what `trail` passed by. `body` is the page's JSON, unless the page is HTML.

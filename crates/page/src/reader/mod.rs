@@ -23,7 +23,7 @@ use crate::{
     found::{Pick, Quantity},
     html::{
         self, Document, NodeId, Segment,
-        pattern::{Mask, Matched, Selected},
+        pattern::{Matched, Selected},
     },
     json::{self, Ends, Json, Node, Stop, Trail},
     raw::{Markup, Raw},
@@ -93,7 +93,6 @@ pub struct Reader<'r, 'a> {
     sources: Selected,
     /// For describing patterns, the parents of rows that each hold some JSON of a whole list.
     lists_of_json: Vec<NodeId>,
-    mask: Option<Mask>,
     /// Where patterns have disclosed a digit, and where the amounts with a bound lie.
     shown_digits: BTreeSet<usize>,
     bounded: Vec<Range<usize>>,
@@ -131,7 +130,6 @@ impl<'r, 'a> Reader<'r, 'a> {
             containers: Vec::new(),
             sources: Selected::new(),
             lists_of_json: Vec::new(),
-            mask: None,
             shown_digits: BTreeSet::new(),
             bounded: Vec::new(),
         }

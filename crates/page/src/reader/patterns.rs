@@ -6,7 +6,7 @@ use super::{Match, Place, Reader};
 use crate::{
     Edition, Patterns,
     error::{Kind, Result},
-    html::pattern::{Description, Mask, Matched, Subject, Varying},
+    html::pattern::{Description, Matched, Subject, Varying},
     selector::{Query, Selector},
 };
 
@@ -138,11 +138,6 @@ impl Reader<'_, '_> {
         )
     }
 
-    /// Makes each text pass through `mask` before it is described in a pattern.
-    pub fn set_mask(&mut self, mask: Mask) {
-        self.mask = Some(mask);
-    }
-
     /// The patterns around `found`, which is one of a field's `candidates` in HTML. `selected` are the matches of the
     /// page's fields whose texts vary, which they leave free.
     pub fn describe_surroundings(
@@ -176,10 +171,6 @@ impl Reader<'_, '_> {
             listed.iter().map(|&element| page.list_around(self.tape, element, (&listed, &[])))
         });
         let lists = lists.chain(self.lists_of_json.iter().copied());
-        Varying {
-            texts: places.chain(self.sources.iter().copied()).collect(),
-            lists: lists.collect(),
-            mask: self.mask.clone(),
-        }
+        Varying { texts: places.chain(self.sources.iter().copied()).collect(), lists: lists.collect() }
     }
 }

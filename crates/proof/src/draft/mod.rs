@@ -1,7 +1,7 @@
 //! Making a proof, which can be done before its attestations exist.
 
 pub(crate) mod patterns;
-mod secrets;
+pub(crate) mod questions;
 pub(crate) mod template;
 pub(crate) mod trial;
 

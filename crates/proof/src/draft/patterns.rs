@@ -35,7 +35,7 @@ pub(super) fn propose(request: &Request, reader: &mut Reader) -> Vec<ProposedPat
     let selected =
         Vec::from_iter(fields().filter(|field| !matches!(field.test, Test::Equals(_))).flat_map(&mut all));
     let mut proposed: Vec<ProposedPattern> = Vec::new();
-    for field in fields().filter(|field| field.hole().is_none()) {
+    for field in fields() {
         let Ok(matches) = answers::matches(field, Quantity::Candidates, reader) else { continue };
         let mut add = |key, pattern: String| {
             let mut earlier = proposed.iter_mut().filter(|it| it.field == field.name && it.key == key);

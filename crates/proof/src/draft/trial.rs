@@ -1,15 +1,12 @@
 //! Reading a response by a template without making a proof, to show its author what each field is.
 
-use std::sync::Arc;
-
 use blindnotary_page::{Edition, Match, Quantity, Reader};
-use blindnotary_template::{Field, MaxAge, Request, Template, Values, is_inside};
+use blindnotary_template::{Field, MaxAge, Request, Template, Test, TextForm, Values, is_inside};
 use serde::{Serialize, de::IgnoredAny};
 use serde_json::Value;
 
 use super::{
     patterns::{self, ProposedPattern},
-    secrets::{self, IsCredential},
     template::{Page, picks, read_openly},
 };
 use crate::{
@@ -48,6 +45,8 @@ pub struct TriedPage {
     /// The markup around those fields in HTML, as far as the template's patterns don't fit it, and the members
     /// that its shown fields don't list.
     pub patterns: Vec<ProposedPattern>,
+    /// The shown fields that declare no form, each with the first that all its texts have.
+    pub forms: Vec<(String, String)>,
     /// Why no proof could be made of this response.
     pub problems: Vec<String>,
     /// Whether it has the expected status and kind, and every required field.
@@ -108,13 +107,7 @@ impl TriedPage {
         let mut credentials = Credentials::default();
         credentials.add_holes(template, values);
         credentials.add_response(&layout, response, request.fields().iter().map(|it| &it.selector));
-        let is_credential = match credentials.finder() {
-            Ok(finder) => Arc::new(finder),
-            Err(error) => return Self { problems: vec![error.to_string()], ..Self::default() },
-        };
         let _ = read_openly(request, (&layout, response), &mut |reader| {
-            let is_credential = is_credential.clone();
-            reader.set_mask(Arc::new(move |text| secrets::masked(text, &*is_credential)));
             page.patterns = patterns::propose(request, reader);
             page.undecided = undecided(request, (&layout, response), reader)?;
             Ok(())
@@ -122,9 +115,11 @@ impl TriedPage {
         for field in request.fields() {
             let tried = page.texts(field, &layout, response);
             let proposed = |pattern| ProposedPattern { field: field.name.clone(), key: "members", pattern };
-            page.patterns.extend(members::unlisted(field, &tried).into_iter().map(proposed));
+            let unlisted = members::unlisted(field, &tried);
+            let form = form_for(field, &tried).filter(|_| unlisted.is_empty());
+            page.forms.extend(form.map(|form| (field.name.clone(), form.to_string())));
+            page.patterns.extend(unlisted.into_iter().map(proposed));
         }
-        page.keep_out(&*is_credential);
         page.set_aside_other_shapes(request);
         match picks.and_then(|picks| judge(template, index, response, closed, &picks)) {
             Ok(findings) => {
@@ -135,19 +130,6 @@ impl TriedPage {
         page.problems
             .extend(check_age(template, request, (&layout, response)).err().map(|it| it.to_string()));
         page
-    }
-
-    /// Takes the author's own secrets out of all that is proposed.
-    fn keep_out(&mut self, is_credential: IsCredential) {
-        for ProposedPattern { key, pattern, .. } in &mut self.patterns {
-            *pattern = match *key {
-                "members" => secrets::out_of_place(pattern, is_credential),
-                _ => secrets::out_of_pattern(pattern),
-            };
-        }
-        for Proposal { place, .. } in &mut self.undecided {
-            *place = secrets::out_of_place(place, is_credential);
-        }
     }
 
     /// A place with decisions inside it can't have one of its own, so only the author can choose between them.
@@ -216,13 +198,16 @@ fn undecided(request: &Request, (response, stream): Page, reader: &mut Reader) -
         Ok(survey)
     });
     let surveys = surveys.collect::<Result<Vec<_>>>()?;
-    // An index before any wildcard mostly opens a wrapper. If its array has other items, those may be whole columns.
-    let is_item = |place: &str| place.rsplit('/').next().is_some_and(|step| step.parse::<usize>().is_ok());
-    let has_items = surveys.iter().flat_map(|survey| &survey.unrecorded).any(|it| is_item(&it.place));
-    let whole = request.fields().iter().filter(|field| has_items && field.selector.searches_list());
-    let mut columns = Vec::from_iter(whole.flat_map(|field| field.selector.indices()));
-    columns.extend(request.fields().iter().flat_map(|field| field.selector.columns()));
-    Ok(proposals(&surveys, &columns))
+    let indices = Vec::from_iter(request.fields().iter().flat_map(|field| field.selector.indices()));
+    Ok(proposals(&surveys, &indices))
+}
+
+/// The narrow form that `field` must declare to show these `texts`, if it declares nothing yet.
+fn form_for(field: &Field, texts: &[String]) -> Option<TextForm> {
+    let is_declared = field.form.is_some() || field.shown_amount.is_some() || !field.members.is_empty();
+    let is_open = matches!(field.test, Test::Show) && !is_declared && !texts.is_empty();
+    let fits = |form: &TextForm| texts.iter().all(|text| form.is_met_by(text, false));
+    TextForm::NARROW.into_iter().find(fits).filter(|_| is_open)
 }
 
 /// Makes the checks of the fields that a prover and a verifier would.

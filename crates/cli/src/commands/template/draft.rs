@@ -127,8 +127,8 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     }
     let path = args.template.display();
     let next_step = format!(
-        "Set `login` to the login page. Then run `template try {path}` with the same request, which shows what your \
-         page has beside each field, for you to decide. Until then `prove` refuses any page that has more than the \
+        "Set `login` to the login page. Then run `template try {path} -o {path}` with the same request, and after \
+         --next with a second customer's. It shows what their pages have beside each field, for you to decide. Until then `prove` refuses any page that has more than the \
          fields."
     );
     let Err(mistakes) = template.check_rules().and_then(|()| template.check_patterns()) else {

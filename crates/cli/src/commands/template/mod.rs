@@ -1,6 +1,7 @@
 //! `blindnotary template`
 
 mod draft;
+mod questions;
 mod trial;
 
 use std::path::{Path, PathBuf};

@@ -1,14 +1,19 @@
 //! `blindnotary template try`
 
-use std::path::PathBuf;
+use std::{
+    ffi::OsString,
+    path::{Path, PathBuf},
+};
 
 use blindnotary_client::{Choices, Effects, TriedRequest, try_template};
 use blindnotary_proof::{
-    MAX_BODY, Proposal, Template, TriedPage, Values,
-    template::{Request, with_neighbours, with_patterns, without_undecided},
+    MAX_BODY, Questions, Template, TriedPage, Values,
+    template::{Request, without_undecided},
 };
+use clap::Parser;
 use serde_json::json;
 
+use super::questions;
 use crate::{
     curl::{RequestArgs, Sources},
     failure::Failure,
@@ -17,20 +22,17 @@ use crate::{
     resolve::ServerArgs,
 };
 
+/// The fewest bytes of a hole's value that doesn't stand in a template by chance.
+const DISTINCT_LEN: usize = 8;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The template or the draft
     file: PathBuf,
-    /// Write it here as version 2, with each neighbour in JSON and each pattern of HTML that it lacks, for you to
-    /// decide. This may be FILE itself, but no other file that exists
+    /// Write it here as version 2, with each neighbour and each pattern that it lacks and that two customers' pages
+    /// share, for you to decide. This may be FILE itself, but no other file that exists
     #[arg(short = 'o', long = "output", value_name = "FILE")]
     recorded: Option<PathBuf>,
-    /// Read a saved page in place of the bank's: a body, or a whole HTTP/1.1 response. Give one for each request
-    #[arg(long, value_name = "FILE")]
-    response: Vec<PathBuf>,
-    /// The value of one of the template's holes, or NAME=@FILE to read it
-    #[arg(long, value_name = "NAME=VALUE")]
-    var: Vec<String>,
     /// Let the template send your values to this host, or make this request, as in 'GET bank.example/me'. `reads` allows every GET
     #[arg(long, value_name = "HOST or REQUEST")]
     allow: Vec<String>,
@@ -40,80 +42,69 @@ pub struct Args {
     #[command(flatten)]
     server: ServerArgs,
     #[command(flatten)]
+    customer: Customer,
+    /// Another customer's request, --var or --response, as the last arguments. Repeat it for further customers
+    #[arg(long, value_name = "URL AND FLAGS", num_args = 1.., allow_hyphen_values = true)]
+    next: Vec<OsString>,
+}
+
+// Where one customer's pages come from.
+#[derive(Parser)]
+#[command(no_binary_name = true)]
+struct Customer {
+    /// Read a saved page in place of the bank's: a body, or a whole HTTP/1.1 response. Give one for each request
+    #[arg(long, value_name = "FILE")]
+    response: Vec<PathBuf>,
+    /// The value of one of the template's holes, or NAME=@FILE to read it
+    #[arg(long, value_name = "NAME=VALUE")]
+    var: Vec<String>,
+    #[command(flatten)]
     request: RequestArgs,
 }
 
-const HOW_TO_DECIDE: &str = "Replace each \"?\" with \"any\" if no value there could change what a field means, with \
-    a list of the values that are fine, such as [\"USD\"], or with {\"count\": \"/loans\"} for the length of a list. \
-    Then try that file.";
+/// A customer's login, or their saved responses.
+enum Sample {
+    Login(Values),
+    Saved(Vec<Vec<u8>>),
+}
 
-const HOW_TO_DECIDE_PATTERNS: &str = "Try that file on another customer's page, with itself as -o, to learn what varies. Then read \
-    each pattern that starts with \"?\": a page that fits it will be accepted. Delete one that shows a debt or a list \
-    that goes on. In the others, answer each question such as {digits? 1000}: write {digits} if no value there could \
-    change what the field means, or else the value. Replace what is your own with {text}, and remove the \"?\". \
-    Under \"members\", remove the \"?\" of each value that the lender needs and that can hold no token; if there is \
-    any other, select less. Then try that file.";
+/// What came of each request for one customer, by the request's index.
+type Tried = Vec<(usize, TriedRequest)>;
 
 pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
-    let mut sources = Sources::default();
     let draft = files::read_text(&args.file, files::SMALL)?;
-    let text = without_undecided(&draft);
-    let pasted = args.request.url().map(|_| args.request.build(&mut sources)).transpose()?;
-    let template = super::parse_checked(&args.file, &text)?;
-    let values = args
-        .response
-        .is_empty()
-        .then(|| super::values(&template, pasted, &args.request, &args.var, &mut sources));
-    let values = values.transpose()?;
-    check_output(args, &sources)?;
-    let tried = if let Some(values) = values {
-        // Nothing is shown to a lender here.
-        let show_credentials = template.holes().iter().map(|hole| hole.name.clone()).collect();
-        let choices = Choices { allow: args.allow.clone(), show_credentials, ..Choices::default() };
-        let roots = args.server.roots()?;
-        crate::block_on(async {
-            Ok(try_template(&args.server.platform(), &roots, &template, values, &choices).await?)
-        })?
-    } else {
-        read_saved(&template, &args.response)?
-    };
+    let template = super::parse_checked(&args.file, &without_undecided(&draft))?;
+    let samples = samples(args, &template)?;
+    for name in samples.iter().flat_map(|sample| sample.holes_in(&template, &draft)) {
+        output.note(format_args!(
+            "warning: the file has your own value of {{{{{name}}}}}, and every borrower will get the file"
+        ));
+    }
+    let customers = samples.into_iter().map(|sample| sample.run(args, &template));
+    let customers = customers.collect::<Result<Vec<Tried>, _>>()?;
+    let tried = Vec::from_iter(customers.iter().flatten());
 
-    let lists_undecided = template.is_strict() || args.recorded.is_some();
-    let lines = tried.iter().flat_map(|(index, tried)| {
-        let undecided = tried.page.undecided.iter().filter(|_| lists_undecided);
-        let patterns = tried.page.patterns.iter().filter(|_| lists_undecided);
-        let patterns = patterns.map(|it| format!("  Undecided: {} of {} = {}", it.key, it.field, it.pattern));
-        let lines = describe(&template.requests()[*index], tried).into_iter();
-        lines.chain(undecided.map(describe_undecided)).chain(patterns)
-    });
+    let lines = tried.iter().flat_map(|(index, tried)| describe(&template.requests()[*index], tried));
     let mut text = lines.map(|line| escape(&line) + "\n").collect::<String>();
-    let requests = json!(Vec::from_iter(tried.iter().map(|(_, tried)| tried)));
     let wrote = args.recorded.as_ref().filter(|_| tried.iter().all(|(_, it)| it.page.is_found()));
+    let asked = (0..template.requests().len()).map(|request| {
+        let pages = tried.iter().filter(|(index, _)| *index == request).map(|(_, it)| &it.page);
+        Questions::new(&draft, request, &Vec::from_iter(pages))
+    });
+    let asked = Vec::from_iter(asked.filter(|_| template.is_strict() || args.recorded.is_some()));
+    let requests = json!(Vec::from_iter(tried.iter().map(|(_, tried)| tried)));
+    let to_copy = json!(Vec::from_iter(asked.iter().map(|it| it.to_copy(wrote.is_some()))));
+    text += &questions::describe(&asked, wrote.is_some());
     if let Some(path) = wrote {
-        let proposed = Vec::from_iter(tried.iter().flat_map(|(index, tried)| {
-            tried.page.undecided.iter().map(|it| (*index, it.place.clone(), it.decision.clone()))
-        }));
-        let patterns = Vec::from_iter(tried.iter().flat_map(|(_, tried)| &tried.page.patterns));
-        let recorded = with_patterns(
-            &with_neighbours(&draft, &proposed),
-            patterns.iter().map(|it| (&*it.field, it.key, &*it.pattern)),
-        );
-        files::write(path, recorded.as_bytes())?;
+        files::write(path, asked.iter().fold(draft.clone(), |draft, it| it.record(&draft)).as_bytes())?;
         text += &format!("Wrote {}. ", path.display());
         // With nothing left to decide, whatever still refuses the page is the author's to hear.
-        if !proposed.is_empty() || !patterns.is_empty() {
-            let advice = if patterns.is_empty() { HOW_TO_DECIDE } else { HOW_TO_DECIDE_PATTERNS };
-            return output.result(&json!({ "wrote": path, "requests": requests }), text + advice);
+        if !asked.iter().all(Questions::is_empty) {
+            let report = json!({ "wrote": path, "requests": requests, "to_copy": to_copy });
+            return output.result(&report, text + "Once you have decided everything, try that file.");
         }
     }
-    let mut problems =
-        Vec::from_iter(tried.iter().flat_map(|(_, tried)| &tried.page.problems).map(String::as_str));
-    let choices = Choices { show_credentials: args.show_credential.clone(), ..Choices::default() };
-    let objections = Vec::from_iter(tried.iter().filter_map(|(_, tried)| tried.page.objection(&choices)));
-    problems.extend(objections.iter().map(String::as_str));
-    if tried.len() < template.requests().len() {
-        problems.push("no response gave the value that a later request needs");
-    }
+    let problems = problems(args, &template, &customers);
     if problems.is_empty() {
         let report = json!({ "met": true, "wrote": wrote, "requests": requests });
         return output.result(&report, text + "The template is met.");
@@ -128,13 +119,47 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     if delivered.is_some() {
         failure = failure.after(&Effects { delivered, ..Effects::default() });
     }
-    Err(failure.with("met", false).with("requests", requests))
+    Err(failure.with("met", false).with("requests", requests).with("to_copy", to_copy))
 }
 
-/// Fails if the output would take the place of an input other than the template, or of an author's earlier decisions.
-fn check_output(args: &Args, sources: &Sources) -> Result<(), Failure> {
+/// Each customer's sample. Nothing is sent yet.
+fn samples(args: &Args, template: &Template) -> Result<Vec<Sample>, Failure> {
+    let others = args.next.split(|word| word == "--next").filter(|_| !args.next.is_empty());
+    let others = others.map(Customer::try_parse_from).collect::<Result<Vec<_>, _>>().map_err(|error| {
+        Failure::usage(format!("after --next, give only a request, --var or --response: {}", error.kind()))
+    })?;
+    let customers = || std::iter::once(&args.customer).chain(&others);
+    let mut sources = Sources::default();
+    let samples = customers().map(|it| it.sample(template, &mut sources)).collect::<Result<Vec<_>, _>>()?;
+    let saved = customers().flat_map(|it| &it.response).map(PathBuf::as_path);
+    check_output(args, sources.paths().chain(args.server.files()).chain(saved))?;
+    if (1..samples.len()).any(|at| samples[..at].iter().any(|it| it.is_like(&samples[at], template))) {
+        return Err(Failure::usage(
+            "after --next, give a different customer's login or page. What two have in common counts as the bank's",
+        ));
+    }
+    Ok(samples)
+}
+
+/// Why some customer could make no proof.
+fn problems(args: &Args, template: &Template, customers: &[Tried]) -> Vec<String> {
+    let choices = Choices { show_credentials: args.show_credential.clone(), ..Choices::default() };
+    let mut all = Vec::new();
+    for (number, tried) in (1..).zip(customers) {
+        let mut problems = Vec::from_iter(tried.iter().flat_map(|(_, it)| it.page.problems.clone()));
+        problems.extend(tried.iter().filter_map(|(_, it)| it.page.objection(&choices)));
+        if tried.len() < template.requests().len() {
+            problems.push("no response gave the value that a later request needs".to_owned());
+        }
+        let whose = if customers.len() > 1 { format!("customer {number}: ") } else { String::new() };
+        all.extend(problems.iter().map(|problem| format!("{whose}{problem}")));
+    }
+    all
+}
+
+/// Fails if the output would take the place of one of the `inputs`, or of an author's earlier decisions.
+fn check_output<'p>(args: &Args, inputs: impl Iterator<Item = &'p Path>) -> Result<(), Failure> {
     let Some(output) = &args.recorded else { return Ok(()) };
-    let inputs = sources.paths().chain(args.server.files()).chain(args.response.iter().map(PathBuf::as_path));
     files::check_outputs(inputs, [output])?;
     if output.is_file() && output.canonicalize().ok() != args.file.canonicalize().ok() {
         let path = output.display();
@@ -145,16 +170,61 @@ fn check_output(args: &Args, sources: &Sources) -> Result<(), Failure> {
     Ok(())
 }
 
-fn read_saved(template: &Template, paths: &[PathBuf]) -> Result<Vec<(usize, TriedRequest)>, Failure> {
-    let count = template.requests().len();
-    if paths.len() != count {
-        return Err(Failure::usage(format!(
-            "the template has {count} requests, so give --response {count} times"
-        )));
+impl Customer {
+    fn sample(&self, template: &Template, sources: &mut Sources) -> Result<Sample, Failure> {
+        let pasted = self.request.url().map(|_| self.request.build(sources)).transpose()?;
+        let count = template.requests().len();
+        match self.response.len() {
+            0 => super::values(template, pasted, &self.request, &self.var, sources).map(Sample::Login),
+            given if given == count => {
+                let responses = self.response.iter().map(|path| files::read(path, 2 * MAX_BODY));
+                responses.collect::<Result<_, _>>().map(Sample::Saved)
+            }
+            _ => Err(Failure::usage(format!(
+                "the template has {count} requests, so give --response {count} times"
+            ))),
+        }
     }
+}
+
+impl Sample {
+    /// Whether both are plainly one customer's.
+    fn is_like(&self, other: &Self, template: &Template) -> bool {
+        match (self, other) {
+            (Self::Login(own), Self::Login(other)) => {
+                template.holes().iter().all(|hole| own.get(&hole.name) == other.get(&hole.name))
+            }
+            (Self::Saved(own), Self::Saved(other)) => own == other,
+            _ => false,
+        }
+    }
+
+    /// The names of the holes whose values stand in the `draft`.
+    fn holes_in<'t>(&self, template: &'t Template, draft: &str) -> Vec<&'t str> {
+        let Self::Login(values) = self else { return Vec::new() };
+        let is_in =
+            |name: &&str| values.get(name).is_some_and(|it| it.len() >= DISTINCT_LEN && draft.contains(it));
+        template.holes().iter().map(|hole| hole.name.as_str()).filter(is_in).collect()
+    }
+
+    fn run(self, args: &Args, template: &Template) -> Result<Tried, Failure> {
+        let values = match self {
+            Self::Login(values) => values,
+            Self::Saved(responses) => return Ok(read_saved(template, responses)),
+        };
+        // Nothing is shown to a lender here.
+        let show_credentials = template.holes().iter().map(|hole| hole.name.clone()).collect();
+        let choices = Choices { allow: args.allow.clone(), show_credentials, ..Choices::default() };
+        let roots = args.server.roots()?;
+        crate::block_on(async {
+            Ok(try_template(&args.server.platform(), &roots, template, values, &choices).await?)
+        })
+    }
+}
+
+fn read_saved(template: &Template, responses: Vec<Vec<u8>>) -> Tried {
     let mut values = Values::default();
-    let read = |(index, path): (usize, &PathBuf)| {
-        let mut response = files::read(path, 2 * MAX_BODY)?;
+    let read = |(index, mut response): (usize, Vec<u8>)| {
         if !response.starts_with(b"HTTP/") {
             let request = &template.requests()[index];
             let media_type = request.page_type().unwrap_or("application/octet-stream");
@@ -166,29 +236,9 @@ fn read_saved(template: &Template, paths: &[PathBuf]) -> Result<Vec<(usize, Trie
             response.splice(..0, head.bytes());
         }
         let page = TriedPage::new(template, index, &response, true, &mut values);
-        Ok((index, TriedRequest { page, server: None, needs: None }))
+        (index, TriedRequest { page, server: None, needs: None })
     };
-    paths.iter().enumerate().map(read).collect()
-}
-
-fn describe_undecided(Proposal { place, values, tested, decision }: &Proposal) -> String {
-    const MAX_SHOWN: usize = 200;
-    let values = values.join(", ");
-    let end = values.floor_char_boundary(MAX_SHOWN);
-    let advice = match decision.as_str() {
-        None => format!(". Suggested: {decision}"),
-        Some(_) if place.ends_with("/~others") => ". These are the rows that no field means. Write \"any\" if each is a \
-             thing of its own, such as another account. If one may hold a unit or a flag, test it with a field, and \
-             write [null]".to_owned(),
-        Some(_) if place.ends_with("/~empty") => ". Write \"any\" if a real page may have nothing there".to_owned(),
-        Some(_) if *tested => ". A filter tests it, so list every value that it may have".to_owned(),
-        Some(_) => String::new(),
-    };
-    format!(
-        "  Undecided: {place} = {}{}{advice}",
-        &values[..end],
-        if end < values.len() { "..." } else { "" }
-    )
+    responses.into_iter().enumerate().map(read).collect()
 }
 
 fn describe(request: &Request, TriedRequest { page, server, needs }: &TriedRequest) -> Vec<String> {

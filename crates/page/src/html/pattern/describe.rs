@@ -2,10 +2,7 @@
 //!
 //! A pattern is of the whole page. Only the fields' own texts are left free: any other mark is a question.
 
-use std::{
-    collections::{BTreeSet, HashSet},
-    sync::Arc,
-};
+use std::collections::{BTreeSet, HashSet};
 
 use ego_tree::NodeId;
 
@@ -46,11 +43,7 @@ pub(crate) struct Varying {
     pub texts: Selected,
     /// The parents of the rows of each field that has a `list` of its own.
     pub lists: HashSet<NodeId>,
-    pub mask: Option<Mask>,
 }
-
-/// Takes an author's secrets out of a text of the page, before any of it is cut or replaced for a pattern.
-pub type Mask = Arc<dyn Fn(&str) -> String + Send + Sync>;
 
 /// A page's pattern, and one for each kind of its `{rows}`.
 pub type Description = (String, Vec<String>);
@@ -298,7 +291,7 @@ impl<'w, 'a> Writer<'w, 'a> {
         let is_drawn = self.page.tree().node(id).value().element().is_some_and(|it| !it.is_html);
         let mut pattern = format!("<{name}");
         for (key, text) in self.page.attributes(self.tape, id) {
-            let words = self.words(&[text]);
+            let words = words(self.tape, &[text]);
             let written = match &*key {
                 _ if let Some(mark) = own_mark(Some(text.start)) => mark.to_owned(),
                 // These are the design's, and a colour or a picture is the sign on some pages.
@@ -310,7 +303,7 @@ impl<'w, 'a> Writer<'w, 'a> {
                 }
                 "href" | "action" | "src" => self.without_tokens(&words, 0, true),
                 _ if is_name(&key, &words) => self.without_numbers(&words, true),
-                _ if is_encoded(&words, name == "input" && key == "value") => ask_about_token("text", &words),
+                _ if is_encoded(&words, name == "input" && key == "value") => question("text", [&*words]),
                 _ => self.without_tokens(&words, 0, true),
             };
             pattern += &format!(" {key}='{}'", written.replace('\'', "&#39;"));
@@ -340,17 +333,12 @@ impl<'w, 'a> Writer<'w, 'a> {
         let inner = match () {
             _ if is_left_out && !self.must_keep(id) => self.ask_about_markup(&[id]),
             _ if name == "script" => own_mark(None).map_or_else(
-                || ask_by_words("text", "a script", &self.words(&self.page.all_texts(id))),
+                || question("text", [&*words(self.tape, &self.page.all_texts(id))]),
                 str::to_owned,
             ),
             _ => self.children(id, Within { is_left_out: within.is_left_out || is_left_out, ..within }),
         };
         format!("{pattern}>{inner}</{name}>")
-    }
-
-    fn words(&self, texts: &[Text]) -> String {
-        let text = words(self.tape, texts);
-        self.selected.mask.as_ref().map(|mask| mask(&text)).unwrap_or(text)
     }
 
     /// Whether no `{markup}` can stand for `id`.
@@ -370,7 +358,7 @@ impl<'w, 'a> Writer<'w, 'a> {
     /// The question about a run of `elements`. Its answer frees them all, so it has a sample of each.
     fn ask_about_markup(&self, elements: &[NodeId]) -> String {
         let sample = |&id: &NodeId| {
-            let text = self.words(&self.page.all_texts(id));
+            let text = words(self.tape, &self.page.all_texts(id));
             let is_code = text.is_empty() || self.page.is_one_of(id, &["style", "textarea"]);
             if is_code { self.page.name_of(id) } else { text }
         };
@@ -449,7 +437,7 @@ impl<'w, 'a> Writer<'w, 'a> {
     fn items(&self, items: &[Item], within: Within) -> String {
         let written = items.iter().map(|item| match item {
             Item::Element(id) => self.element(*id, within),
-            Item::Text(texts) => match self.words(texts) {
+            Item::Text(texts) => match words(self.tape, texts) {
                 text if text.is_empty() => text,
                 text => within
                     .mark
@@ -475,7 +463,7 @@ impl<'w, 'a> Writer<'w, 'a> {
             }
             pattern += &self.without_numbers(before, keeps_short);
             let Some(token) = token else { return pattern };
-            pattern += &ask_about_token(if len == LEAST_IN_TEXT { "token" } else { "text" }, token);
+            pattern += &question(if len == LEAST_IN_TEXT { "token" } else { "text" }, [token]);
             text = after;
         }
     }
@@ -492,8 +480,7 @@ impl<'w, 'a> Writer<'w, 'a> {
             pattern += &escaped(&rest[..start]);
             pattern += &match self.count {
                 _ if is_in_date(text, text.len() - rest.len() + start) => question("digits", [number]),
-                Some(count @ 2..) if number == count.to_string() && !is_in_word => "{count}".to_owned(),
-                // A page's number or an offset is often 0 or 1 as well.
+                // A period, a page's number or an offset may be as great by chance.
                 Some(count) if number == count.to_string() && !is_in_word => question("count", [number]),
                 _ if keeps_short && number.len() <= MAX_SHORT && !dates::has_year(text) => number.to_owned(),
                 _ => question("digits", [number]),
@@ -502,18 +489,6 @@ impl<'w, 'a> Writer<'w, 'a> {
         }
         pattern + &escaped(rest)
     }
-}
-
-fn ask_about_token(mark: &str, token: &str) -> String {
-    ask_by_words(mark, "a token", token)
-}
-
-/// The question about a `text` of some `kind`, which may be or hold a login. So it quotes only the plain words in it.
-fn ask_by_words(mark: &str, kind: &str, text: &str) -> String {
-    let is_plain = |it: &&str| is_word(it) && it[1..].bytes().all(|it| it.is_ascii_lowercase());
-    let words = text.split(|it: char| !it.is_ascii_alphanumeric()).filter(is_plain);
-    let words = Vec::from_iter(words.map(|word| format!("with {word}")));
-    question(mark, [kind].into_iter().chain(words.iter().map(String::as_str)))
 }
 
 /// Whether `piece` has four letters or more, and nothing else, and is no number in hexadecimal.

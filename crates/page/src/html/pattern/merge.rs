@@ -271,8 +271,10 @@ fn number(token: &str) -> Option<&str> {
 fn token(old: &str, new: &str) -> Option<String> {
     match (old, new) {
         _ if old == new => Some(old.to_owned()),
-        // Each was the number of its own page's rows.
-        _ if [old, new].iter().all(|it| matches!(mark(it), Some(("count", _)))) => Some("{count}".to_owned()),
+        // Each was the number of its own page's rows, but so may a period be.
+        _ if let (Some(("count", _)), Some(("count", samples))) = (mark(old), mark(new)) => {
+            Some(with_samples(old, samples))
+        }
         // It stayed the same on a page with another number of rows.
         _ if mark(old) == Some(("count", Some(new))) => Some(new.to_owned()),
         _ if let (Some((name @ ("text" | "word" | "token"), _)), Some((other, samples @ Some(_)))) =
@@ -281,7 +283,7 @@ fn token(old: &str, new: &str) -> Option<String> {
         {
             Some(with_samples(old, samples))
         }
-        ("{digits}", _) => (number(new).is_some() || new == "{count}").then(|| old.to_owned()),
+        ("{digits}", _) => (number(new).is_some()).then(|| old.to_owned()),
         // The author has decided on this constant.
         _ if number(new) == Some(old) => Some(old.to_owned()),
         _ => Some(question("digits", [number(old)?, number(new)?])),

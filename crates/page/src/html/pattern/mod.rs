@@ -19,9 +19,9 @@ use encoding_rs::UTF_8;
 
 pub(crate) use self::describe::{Selected, Varying};
 pub use self::{
-    describe::{Description, Mask},
+    describe::Description,
     merge::{merge_numbers, merge_patterns},
-    questions::{open_questions, with_all_marks},
+    questions::{numbered, open_questions, with_all_marks, without_samples},
 };
 use super::{
     shown::{is_set_apart, is_void},
@@ -307,7 +307,7 @@ impl Parser<'_> {
                 _ if let Some((mark, _)) = name.split_once('?') => {
                     return Err(Kind::Selector.error(format!(
                         "{{{name}}} is undecided. Write {{{mark}}} if nothing there could change what the field means, \
-                         or else what the page must have there. Where a sample has …, look at the page itself"
+                         or else what the page must have there. `template try` shows what that is"
                     )));
                 }
                 _ => {

@@ -1,4 +1,5 @@
 //! Marks that an author has yet to decide on, such as `{digits? 4711}`. Each holds what the author's pages had there.
+//! Those samples are for the screen. In a draft a question has only its number, as in `{digits? #1}`.
 
 /// The most samples in a question about digits, the most in another, and the most characters of each.
 const MAX_NUMBERS: usize = 3;
@@ -46,7 +47,29 @@ pub fn open_questions(pattern: &str) -> usize {
 
 /// `pattern` as it is if its author leaves free all that it asks about.
 pub fn with_all_marks(pattern: &str) -> String {
-    pieces(pattern)
-        .map(|piece| mark(piece).map_or(piece.to_owned(), |(name, _)| format!("{{{name}}}")))
-        .collect()
+    with_questions(pattern, |name, _| format!("{{{name}}}"))
+}
+
+/// `pattern` with the same placeholder for the samples of each question.
+pub fn without_samples(pattern: &str) -> String {
+    with_questions(pattern, |name, _| question(name, ["…"]))
+}
+
+/// `pattern` with a number for the samples of each question, from 1, and those samples.
+pub fn numbered(pattern: &str) -> (String, Vec<&str>) {
+    let mut all = Vec::new();
+    let pattern = with_questions(pattern, |name, samples| {
+        all.push(samples);
+        format!("{{{name}? #{}}}", all.len())
+    });
+    (pattern, all)
+}
+
+/// `pattern` with what `replace` makes of the mark's name and the samples of each question.
+fn with_questions<'p>(pattern: &'p str, mut replace: impl FnMut(&str, &'p str) -> String) -> String {
+    let piece = |piece| match mark(piece) {
+        Some((name, Some(samples))) => replace(name, samples),
+        _ => piece.to_owned(),
+    };
+    pieces(pattern).map(piece).collect()
 }

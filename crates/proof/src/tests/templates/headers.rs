@@ -79,7 +79,7 @@ fn paging_in_headers_is_put_before_the_author_and_held() {
     let loan = with(&json!({}), &format!("{honest}\r\nX-More: False\r\nX-Paging: total=2"));
     assert_eq!(
         proposed(loan),
-        json!({"header:x-total": "?", "header:x-next": [""], "header:x-more": ["False"], "header:x-paging >> /total": "?", "header:link >> /rel": ["first"]})
+        json!({"header:x-total": "?", "header:x-next": [""], "header:x-more": ["False"], "header:x-paging >> /total": "?", "header:link >> /rel": "?"})
     );
     let decided = json!({"header:x-total": {"count": "/loans"}, "header:x-next": [""], "header:link >> /rel": ["first"]});
     assert!(with(&decided, honest).prove().is_ok());
@@ -177,7 +177,7 @@ fn each_relation_of_a_link_is_known() {
     refused(with(&none, "Link: </a>; rel=icon; «a, </2>; rel=more»").lie(), Kind::Disclosure, UNPROVED);
     let help = "Link: </secret>; rel=\"help\", </a.js>; as=script; rel=preload";
     let decided = json!({"header:link >> /rel": ["help"]});
-    assert_eq!(proposed(with(&none, help)), decided);
+    assert_eq!(proposed(with(&none, help)), json!({"header:link >> /rel": "?"}));
     assert!(!with(&decided, help).prove().unwrap().to_string().contains("secret"));
     assert!(!with(&none, "Link: </a;rel=secret>; rel=icon").prove().unwrap().to_string().contains("secret"));
     assert!(with(&decided, "Server: nginx").prove().is_ok());

@@ -23,6 +23,7 @@ mod patterns;
 mod picks;
 mod pipelines;
 mod proposals;
+mod questions;
 mod readings;
 mod responses;
 mod samples;

@@ -320,18 +320,7 @@ fn a_column_that_is_taken_by_its_position_is_asked_about_in_that_position() {
     }
     let wrapped = json!({"a": {"select": "$[0].loans[*]", "sum": true, "at_most": "900"}});
     let asked = proposed(fetched(2, &wrapped, &json!({}), r#"[{"tags":["a","b"],"loans":[5]}]"#));
-    assert_eq!(asked, json!({"/*/tags/*": "?"}));
-}
-
-#[test]
-fn only_a_name_that_tells_columns_apart_is_asked_about_at_its_index() {
-    let debt = json!({"select": "$.rows[*][1]", "sum": true, "at_most": "900"});
-    let fields = json!({"a": debt, "b": {"select": "/holders/0"}});
-    let body = r#"{"cards":[{"lost":true,"note":"a"},{"lost":false,"note":""}],"sources":["ok","ok"],"tags":["a"],
-                   "holders":["Ann"],"rows":[[1,5]]}"#;
-    let asked = proposed(fetched(2, &fields, &json!({}), body));
-    let by_index = asked.as_object().unwrap().keys().filter(|it| it.contains(['0', '1']));
-    assert_eq!(Vec::from_iter(by_index), ["/rows/*/0"]);
+    assert_eq!(asked, json!({"/*/tags/*": "?", "/*/tags/0": "?"}));
 }
 
 fn second_column() -> Value {
@@ -339,16 +328,9 @@ fn second_column() -> Value {
 }
 
 #[test]
-fn a_name_at_an_index_is_not_taken_for_the_number_of_rows() {
-    let body = r#"{"cards":[{"id":"1"},{"id":"2"}],"rows":[[1,5],[2,5]]}"#;
-    assert_eq!(proposed(fetched(2, &second_column(), &json!({}), body))["/cards/1/id"], "?");
-}
-
-#[test]
-#[should_panic(expected = "the columns may move")]
-fn known_issue_a_column_that_is_named_by_a_number_is_asked_about_at_its_index() {
+fn a_column_that_is_named_by_a_number_is_asked_about_at_its_index() {
     let asked = proposed(fetched(2, &second_column(), &json!({}), r#"{"columns":[7,8],"rows":[[1,5]]}"#));
-    assert_eq!(asked["/columns/1"], "?", "the columns may move");
+    assert_eq!(asked["/columns/1"], "?");
 }
 
 #[test]
@@ -472,11 +454,11 @@ fn a_last_item_a_missing_one_and_a_lone_row_need_the_whole_list() {
 }
 
 #[test]
-fn a_trial_holds_a_flag_of_success_and_asks_about_any_other() {
-    let body = r#"{"loans":[],"success":true,"page":{"isLast":true},"paperless":true}"#;
+fn a_trial_holds_a_lowered_flag_and_asks_about_a_raised_one() {
+    let body = r#"{"loans":[],"success":true,"page":{"isLast":true,"more":false}}"#;
     assert_eq!(
         proposed(fetched(2, &debt(), &json!({}), body)),
-        json!({"/success": [true], "/page/isLast": [true], "/paperless": "?"})
+        json!({"/success": "?", "/page/isLast": "?", "/page/more": [false]})
     );
 }
 
@@ -498,17 +480,6 @@ fn a_trial_lists_no_field_beside_itself() {
         crate::TriedPage::new(&template, 0, json_page(body).as_bytes(), true, &mut Default::default());
     let beside = Vec::from_iter(tried.fields.iter().map(|field| field.matches[0].neighbours.join(", ")));
     assert_eq!(beside, ["b = 9, c.d = 9", "a = \"9\", b = 9"]);
-}
-
-#[test]
-fn a_total_is_proposed_as_the_count_of_its_own_list() {
-    let each = |select: &str| json!({"select": select, "all": true, "at_most": "9"});
-    let fields = json!({"cards": each("$.cards.items[*]"), "loans": each("$.loans.items[*]")});
-    let body = r#"{"cards":{"items":[1,2],"total":2},"loans":{"items":[3,4],"total":2},"n":2}"#;
-    assert_eq!(
-        proposed(fetched(2, &fields, &json!({}), body)),
-        json!({"/cards/total": {"count": "/cards/items"}, "/loans/total": {"count": "/loans/items"}, "/n": "?"})
-    );
 }
 
 #[test]
@@ -723,19 +694,4 @@ fn a_header_counts_no_list_that_has_several_lengths() {
     };
     prove(&["[5,6]"]).unwrap();
     refused(prove(&["[5]", "[5,6]"]), Kind::Selector, "header:x-total");
-}
-
-#[test]
-fn a_draft_takes_no_count_in_a_row_for_that_of_the_outer_list() {
-    let fields = json!({"a": {"select": "$.cards[*].items[*]", "sum": true, "at_most": "99"}});
-    let request = json!({"url": "https://harbor.test/", "fields": fields});
-    let template = Template::parse(&json!({"version": 2, "requests": [request]}).to_string()).unwrap();
-    let decisions = |count: usize| {
-        let cards = vec![json!({"total": count, "items": [5, 6]}); count];
-        let response = json_page(&json!({"total": count, "cards": cards}).to_string());
-        let tried = crate::TriedPage::new(&template, 0, response.as_bytes(), true, &mut Default::default());
-        Value::from_iter(tried.undecided.into_iter().map(|it| (it.place, it.decision)))
-    };
-    assert_eq!(decisions(2)["/cards/*/total"], "?");
-    assert_eq!(decisions(3), json!({"/total": {"count": "/cards"}, "/cards/*/total": "?"}));
 }

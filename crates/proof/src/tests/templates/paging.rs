@@ -6,7 +6,7 @@
 use blindnotary_template::{UNDECIDED, Values, with_neighbours};
 
 use super::*;
-use crate::TriedPage;
+use crate::{Proposal, TriedPage};
 
 fn tried(template: &str, api: &Value, page: &Value, rows: usize) -> TriedPage {
     let list = Value::from(vec![api["row"].clone(); rows]).to_string();
@@ -35,11 +35,18 @@ fn misjudged(finish: impl Fn(String, &Value) -> String) -> Vec<String> {
 }
 
 #[test]
-fn version_2_mostly_holds_for_an_author_who_answers_any_to_every_question() {
+fn version_2_mostly_holds_for_an_author_who_follows_the_advice_and_else_answers_any() {
     let stamped = |template: String, api: &Value| {
         let undecided = tried(&template, api, &api["pages"]["whole"], 2).undecided.into_iter();
-        let decided = undecided
-            .map(|it| (0, it.place, if it.decision == UNDECIDED { json!("any") } else { it.decision }));
+        let answer = |it: &Proposal| match it.advice.as_deref().and_then(|advice| advice.split_once("write "))
+        {
+            _ if it.decision != UNDECIDED => it.decision.clone(),
+            Some((_, rest)) if !it.place.contains('~') => {
+                serde_json::Deserializer::from_str(rest).into_iter().next().unwrap().unwrap()
+            }
+            _ => json!("any"),
+        };
+        let decided = undecided.map(|it| (0, it.place.clone(), answer(&it)));
         with_neighbours(&template, &Vec::from_iter(decided))
     };
     // The first has links that the author never saw. The other needs `["self"]`.

@@ -1,10 +1,10 @@
 //! Strict templates of HTML, whose verifier holds a page to the markup that its author recorded.
 
 use blindnotary_page::with_all_marks;
-use blindnotary_template::{Values, with_patterns, without_undecided};
+use blindnotary_template::{Values, without_undecided};
 
 use super::*;
-use crate::TriedPage;
+use crate::{Questions, TriedPage};
 
 const PAGE: &str = "<html><body><h1 id=who>Ann</h1><table id=t><tr><td>Loan «4711»<td class=owed>«100»<td>CR\
                     <tr><td>Card<td>«7»</table><nav></nav></body></html>";
@@ -119,14 +119,14 @@ fn trying_a_template_proposes_the_patterns_that_it_lacks() {
     let tried = |text: &str| {
         TriedPage::new(&Template::parse(text).unwrap(), 0, &response, true, &mut Values::default())
     };
-    let proposed = tried(&bare.to_string()).patterns;
-    let draft =
-        with_patterns(&bare.to_string(), proposed.iter().map(|it| (&*it.field, it.key, &*it.pattern)));
+    let mut page = tried(&bare.to_string());
+    page.forms.clear();
+    let draft = Questions::new(&bare.to_string(), 0, &[&page, &page]).record(&bare.to_string());
     assert!(Template::parse(&draft).unwrap_err().to_string().contains("undecided"));
     assert_eq!(serde_json::from_str::<Value>(&without_undecided(&draft)).unwrap(), bare);
     let read = draft.replace("\"?", "\"");
-    assert!(Template::parse(&read).unwrap_err().to_string().contains("{digits? 4711} is undecided"));
-    assert!(!without_undecided(&read).contains("4711"));
+    assert!(Template::parse(&read).unwrap_err().to_string().contains("? #1} is undecided"));
+    assert!(!without_undecided(&read).contains("#1"));
     let decided = with_all_marks(&read);
     assert_eq!(serde_json::from_str::<Value>(&decided).unwrap(), expected);
     assert!(tried(&decided).patterns.is_empty() && tried(&decided).problems.is_empty());

@@ -1,10 +1,10 @@
 //! Patterns as they are proposed from an author's pages, against other customers' pages and changed ones.
 
 use blindnotary_page::with_all_marks;
-use blindnotary_template::{Values, with_patterns, without_undecided};
+use blindnotary_template::{Values, with_forms, with_pattern, without_undecided};
 
 use super::*;
-use crate::TriedPage;
+use crate::{Questions, TriedPage};
 
 const ACCOUNTS: &str = "<!doctype html><html><head><meta charset=utf-8><title>Accounts, USD</title></head>\
     <body class=personal><header><a href='/out?t=9f3a7c1e'>Log out</a><p>Hello, <b id=who>Ann</b></p>\
@@ -18,18 +18,21 @@ const SAVINGS: &str =
 /// The patterns of the holder, whom these tests aren't about.
 const WHO: [&str; 2] = ["<h1 id='who'>{value}</h1>", "<p>{text}<b id='who'>{value}</b></p>"];
 
-/// The template that results from trying each of `pages`, with its patterns undecided.
+/// The template of an author who tries `pages`, and copies every pattern from the screen with its samples.
 fn drafted(field: &Value, pages: &[&str]) -> String {
     drafted_with(json!({"who": {"select": "#who", "surroundings": WHO}, "a": field}), pages)
 }
 
 fn drafted_with(fields: Value, pages: &[&str]) -> String {
     let bare = json!({"version": 2, "requests": [{"url": "https://harbor.test/", "fields": fields}]});
-    pages.iter().fold(bare.to_string(), |draft, body| {
-        let template = Template::parse(&without_undecided(&draft)).unwrap();
-        let response = page("text/html", body);
-        let tried = TriedPage::new(&template, 0, response.as_bytes(), true, &mut Values::default());
-        with_patterns(&draft, tried.patterns.iter().map(|it| (&*it.field, it.key, &*it.pattern)))
+    let draft = bare.to_string();
+    let template = Template::parse(&without_undecided(&draft)).unwrap();
+    let tried = Vec::from_iter(pages.iter().map(|body| {
+        TriedPage::new(&template, 0, page("text/html", body).as_bytes(), true, &mut Values::default())
+    }));
+    let asked = Questions::new(&draft, 0, &Vec::from_iter(&tried));
+    asked.patterns.iter().fold(with_forms(&draft, &asked.forms), |draft, it| {
+        with_pattern(&draft, (&it.field, it.key), None, &format!("?{}", it.sampled))
     })
 }
 
@@ -436,14 +439,13 @@ fn a_total_among_a_lists_matches_is_asked_about() {
 }
 
 #[test]
-fn a_token_in_the_form_of_a_name_is_not_written_down() {
+fn a_token_in_the_form_of_a_name_is_asked_about() {
     for markup in
         ["<a href='/out?s=#'>Out</a>", "<p data-csrf=#></p>", "<input type=hidden value=#>", "<p>#</p>"]
     {
         let markup = markup.replace('#', "sess_QZKWMVR83_PTLXN41");
         let page = format!("<html><h1 id=who>Ann</h1><div>{markup}</div><p><b id=b>6</b></p></html>");
         let draft = drafted(&json!({"select": "#b", "at_least": "5"}), &[&page]);
-        assert!(!draft.contains("QZKW"), "{draft}");
         judge(&draft, &[&page, &page.replace("QZKWMVR83", "a7-b")], &[]);
     }
 }
@@ -458,13 +460,13 @@ fn a_question_shows_each_difference_or_says_that_it_has_no_room() {
         (vec!["<p class=up>Ann</p>".into(), "<p class=down>Bo</p>".into()], "Bo | p class=up | p class=down"),
         (vec![table("In credit"), table("Overdrawn")], "{markup? In credit | Overdrawn}"),
         (vec![table(long)], "since your…}"),
-        (vec!["<p id=acct-9f3a7c1e55-credit></p>".into()], "{text? a token | with acct | with credit}"),
+        (vec!["<p id=acct-9f3a7c1e55-credit></p>".into()], "{text? acct-9f3a7c1e55-credit}"),
     ] {
         let of = |it| format!("<html><h1 id=who>Ann</h1><div>{it}</div><p><b id=b>6</b></p></html>");
         let pages = Vec::from_iter(notices.iter().map(of));
         let pages = Vec::from_iter(pages.iter().map(String::as_str));
         let draft = drafted(&json!({"select": "#b", "at_least": "5"}), &pages);
-        assert!(draft.contains(sample) && !draft.contains("9f3a"), "{draft}");
+        assert!(draft.contains(sample), "{draft}");
         judge(&draft, &pages, &[]);
     }
 }
@@ -520,7 +522,7 @@ fn a_template_outlives_the_day_and_the_tokens_of_its_authors_page() {
 }
 
 #[test]
-fn a_number_that_was_the_count_on_each_page_stays_a_count() {
+fn a_number_that_was_the_count_on_each_page_is_asked_about_as_a_count() {
     let loans = |rows: usize, all: usize| {
         let list = "<li class=n>5</li>".repeat(rows);
         format!(
@@ -550,27 +552,6 @@ fn an_abridged_pattern_keeps_what_is_near_and_asks_about_each_block_that_it_leav
     let draft = drafted(&json!({"select": "#n", "at_least": "5000"}), &[&body]);
     assert!(draft.contains("{markup? Our cards | Sample data}"), "{draft}");
     judge(&draft, &[&body], &[("In credit", "Overdrawn")]);
-}
-
-#[test]
-fn a_pattern_has_neither_the_authors_login_nor_a_token_of_letters() {
-    let fields = json!({"a": {"select": "#n", "at_least": "5"}});
-    let request =
-        json!({"url": "https://harbor.test/", "headers": {"Cookie": "sid={{s}}"}, "fields": fields});
-    let template = Template::parse(&json!({"version": 2, "requests": [request]}).to_string()).unwrap();
-    let proposed = |login: &str| {
-        let body = "<html><body><a href='/out?t=kqzvxmwpnrtbjhgfdslcaeiy'>Log out</a><p>Key @</p><img src='/a.png;s=@'>\
-                    <p id=n style='background:url(/b?s=@)'>6</p></body></html>";
-        let mut values = Values::default();
-        values.set("s", login);
-        let response = page("text/html", &body.replace('@', login));
-        TriedPage::new(&template, 0, response.as_bytes(), true, &mut values).patterns.remove(0).pattern
-    };
-    for login in ["sesame", "9F86D081884C7D659A2F", "open.sesame.now"] {
-        let pattern = proposed(login);
-        assert!(!["kqzv", "sesame", "9F86"].iter().any(|part| pattern.contains(part)), "{pattern}");
-        assert!(pattern.contains("Log out</a><p>Key {") && pattern.contains("src='/a.png;"), "{pattern}");
-    }
 }
 
 #[test]
@@ -774,7 +755,7 @@ fn a_list_in_json_misses_no_further_script() {
              <ul>{menu}</ul>{holder}<footer><script src=/app.js></script></footer></body></html>"
         );
         let draft = drafted(&json!({"select": select, "sum": true, "at_most": "900"}), &[&body]);
-        assert!(draft.contains("<script>{text? a script | with track | with visit}</script>"), "{draft}");
+        assert!(draft.contains("<script>{text? track(visit 1)}</script>"), "{draft}");
         let files = ("<script src=/app.js>", "<script src=/b.js></script><script src=/c.js>");
         let other = changed(&body, &[("100", "200"), ("visit 1", "visit 2"), files]);
         judge(&draft, &[&body, &other], &[]);
@@ -824,34 +805,6 @@ fn the_rows_of_json_in_one_list_are_free_in_the_pattern_of_another() {
         &[(2, 2), (2, 3), (4, 1)].map(of).each_ref().map(String::as_str),
         &[("</div><div>", &format!("{late}</div><div>")), ("</div></html>", &format!("{late}</div></html>"))],
     );
-}
-
-#[test]
-fn a_trial_keeps_no_piece_of_the_authors_login() {
-    let tried = |login: &str, select: &str, response: String| {
-        let fields = json!({"a": {"select": select, "at_least": "5"}});
-        let request =
-            json!({"url": "https://harbor.test/", "headers": {"Cookie": "sid={{s}}"}, "fields": fields});
-        let draft = json!({"version": 2, "requests": [request]}).to_string();
-        let mut values = Values::default();
-        values.set("s", login);
-        TriedPage::new(&Template::parse(&draft).unwrap(), 0, response.as_bytes(), true, &mut values)
-    };
-    let body = r#"<html><p>Funds <b id=n>6</b></p><p>Key @ here</p><div data-p='{"s":"@"}'></div>
-                  <table><tr><td>This is your secret key: @</table></html>"#;
-    for login in ["o4u7Gim/HfBLMXyq/AHbYw==", "o4u7Gim+HfBLMXyq.AHbYw", "o4u7GimxHfBLMXyqxAHbYw"] {
-        let pattern =
-            tried(login, "#n", page("text/html", &body.replace('@', login))).patterns.remove(0).pattern;
-        let in_key = tried(login, "/n", json_page(&json!({"n": 6, login: true}).to_string()))
-            .undecided
-            .remove(0)
-            .place;
-        assert_eq!(in_key, "/*");
-        assert!(!["o4u", "Gim", "HfB", "AHb"].iter().any(|piece| pattern.contains(piece)), "{pattern}");
-        let field = json!({"select": "#n", "at_least": "5", "surroundings": pattern});
-        let other = body.replace('@', &login.replace("o4u7", "Zq9k").replace("HfB", "x2y"));
-        judge(&drafted_with(json!({"a": field}), &[]), &[&other], &[("Funds", "Debts")]);
-    }
 }
 
 #[test]
