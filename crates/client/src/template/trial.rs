@@ -85,7 +85,7 @@ pub async fn try_template<P: Platform>(
         };
         let (mut page, server) = fetch(&bytes, &mut values).await.map_err(advise)?;
         page.problems.extend(objections(request, &server));
-        page.problems.extend(template.check_wildcard(request, &server.names).err().map(str::to_owned));
+        page.problems.extend(request.check_key_pin(&server.names).err().filter(|_| template.is_strict()));
         let again = async |bytes: &[u8]| Ok(fetch(bytes, &mut known.clone()).await?.0);
         let needs = match request.repeatable() && page.is_found() {
             true => find_needs(&String::from_utf8_lossy(&bytes), &page, again).await.map_err(advise)?,

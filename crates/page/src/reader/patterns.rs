@@ -150,6 +150,11 @@ impl Reader<'_, '_> {
         Some(self.document.as_ref()?.describe_surroundings(self.tape, subject, &self.places_of(selected)))
     }
 
+    /// The pattern of only the line or the row of `found`, unless that is very long.
+    pub fn describe_line(&self, found: &Match, selected: &[Match]) -> Option<String> {
+        self.document.as_ref()?.describe_line(self.tape, found.in_html()?, &self.places_of(selected))
+    }
+
     /// The patterns of the list of `matches`, which the last selector gave.
     pub fn describe_list(&self, matches: &[Match], selected: &[Match]) -> Option<Description> {
         self.document.as_ref()?.describe_list(self.tape, &self.subject(matches), &self.places_of(selected))

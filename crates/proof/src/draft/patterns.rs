@@ -26,7 +26,7 @@ pub(super) fn propose(request: &Request, reader: &mut Reader) -> Vec<ProposedPat
     let fields = || request.fields().iter().filter(|field| field.selector.is_html());
     let mut all = |field| {
         let mut matches = answers::matches(field, Quantity::Candidates, reader).unwrap_or_default();
-        matches.iter_mut().for_each(|found| found.in_recorded_list = field.is_whole_list());
+        matches.iter_mut().for_each(|found| found.in_recorded_list = field.is_whole_list() || field.any);
         if field.is_whole_list() {
             reader.leave_rows_free();
         }
@@ -34,6 +34,13 @@ pub(super) fn propose(request: &Request, reader: &mut Reader) -> Vec<ProposedPat
     };
     let selected =
         Vec::from_iter(fields().filter(|field| !matches!(field.test, Test::Equals(_))).flat_map(&mut all));
+    // One pattern of the whole page is enough, so beside it a plain text gets only its line.
+    let is_plain = |field: &Field| {
+        let is_amount = matches!(field.test, Test::Within(_)) || field.shown_amount.is_some();
+        !(is_amount || field.any || field.all || field.needs_list())
+    };
+    let holds_page =
+        fields().filter(|field| !field.may_be_absent() || field.needs_list()).min_by_key(|it| is_plain(it));
     let mut proposed: Vec<ProposedPattern> = Vec::new();
     for field in fields() {
         let Ok(matches) = answers::matches(field, Quantity::Candidates, reader) else { continue };
@@ -48,9 +55,11 @@ pub(super) fn propose(request: &Request, reader: &mut Reader) -> Vec<ProposedPat
             field.selector.ends_in_html() && (!field.is_whole_list() || !field.surroundings.is_empty());
         let lacking = matches.iter().filter(|found| has_own && lacks_surroundings(field, found, reader));
         for found in Vec::from_iter(lacking.take(MAX_SURROUNDINGS)) {
-            let Some((around, rows)) = reader.describe_surroundings(found, &matches, &selected) else {
-                continue;
-            };
+            let is_held = is_plain(field) && holds_page.is_some_and(|other| other.name != field.name);
+            let line = is_held.then(|| reader.describe_line(found, &selected)).flatten();
+            let described = line.map(|line| (line, Vec::new()));
+            let described = described.or_else(|| reader.describe_surroundings(found, &matches, &selected));
+            let Some((around, rows)) = described else { continue };
             let mut among_seen = found.clone();
             among_seen.rows = seen(&rows);
             if lacks_surroundings(field, &among_seen, reader) {

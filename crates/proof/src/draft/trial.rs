@@ -1,6 +1,9 @@
 //! Reading a response by a template without making a proof, to show its author what each field is.
 
-use blindnotary_page::{Edition, Match, Quantity, Reader};
+use blindnotary_page::{
+    Edition, Match, Quantity, Reader,
+    neighbours::{HeaderPlace, Survey, Unrecorded},
+};
 use blindnotary_template::{Field, MaxAge, Request, Template, Test, TextForm, Values, is_inside};
 use serde::{Serialize, de::IgnoredAny};
 use serde_json::Value;
@@ -28,6 +31,8 @@ use crate::{
 const MAX_NEIGHBOURS: usize = 40;
 /// The most rows of a field with `any` whose neighbours are put before the author.
 const MAX_PICKS: usize = 32;
+/// A header that any server may send, but that a valid proof needs a decision on.
+const LANGUAGE: &str = "content-language";
 /// How many bytes of a page's source count as beside a match, on each side.
 const NEARBY: usize = 160;
 
@@ -127,6 +132,14 @@ impl TriedPage {
             }
             Err(error) => page.problems.push(error.to_string()),
         }
+        if page.is_found {
+            page.undecided.extend(language(request, (&layout, response)));
+        }
+        if page.is_found && template.is_strict() {
+            let has_language = layout.head.headers.iter().any(|header| header.is(LANGUAGE));
+            let content_type = page.content_type.as_deref().unwrap_or_default();
+            page.problems.extend(request.check_head(content_type, has_language).err());
+        }
         page.problems
             .extend(check_age(template, request, (&layout, response)).err().map(|it| it.to_string()));
         page
@@ -200,6 +213,21 @@ fn undecided(request: &Request, (response, stream): Page, reader: &mut Reader) -
     let surveys = surveys.collect::<Result<Vec<_>>>()?;
     let indices = Vec::from_iter(request.fields().iter().flat_map(|field| field.selector.indices()));
     Ok(proposals(&surveys, &indices))
+}
+
+/// The question about the page's language, which may choose its currency, if `request` hasn't decided on that.
+fn language(request: &Request, (layout, response): Page) -> Vec<Proposal> {
+    let text = layout.header(LANGUAGE, &mut Tape::open(response)).ok().flatten();
+    let is_open = request.check_head(request.page_type().unwrap_or_default(), true).is_err();
+    let asked = text.filter(|_| is_open).map(|text| {
+        Unrecorded::at(
+            HeaderPlace { name: LANGUAGE, member: None }.to_string(),
+            vec![Value::from(text).to_string()],
+        )
+    });
+    let mut survey = Survey::default();
+    survey.unrecorded.extend(asked);
+    proposals(&[survey], &[])
 }
 
 /// The narrow form that `field` must declare to show these `texts`, if it declares nothing yet.

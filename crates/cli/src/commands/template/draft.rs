@@ -131,7 +131,11 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
          --next with a second customer's. It shows what their pages have beside each field, for you to decide. Until then `prove` refuses any page that has more than the \
          fields."
     );
-    let Err(mistakes) = template.check_rules().and_then(|()| template.check_patterns()) else {
+    let Err(mistakes) = template
+        .check_rules()
+        .and_then(|()| template.check_patterns())
+        .and_then(|()| template.check_faults())
+    else {
         return super::describe(&template, &format!("Wrote {path}. {next_step}"), output);
     };
     let text =

@@ -144,7 +144,7 @@ fn samples(args: &Args, template: &Template) -> Result<Vec<Sample>, Failure> {
 /// Why some customer could make no proof.
 fn problems(args: &Args, template: &Template, customers: &[Tried]) -> Vec<String> {
     let choices = Choices { show_credentials: args.show_credential.clone(), ..Choices::default() };
-    let mut all = Vec::new();
+    let mut all = Vec::from_iter(template.check_faults().err().map(|mistakes| mistakes.to_string()));
     for (number, tried) in (1..).zip(customers) {
         let mut problems = Vec::from_iter(tried.iter().flat_map(|(_, it)| it.page.problems.clone()));
         problems.extend(tried.iter().filter_map(|(_, it)| it.page.objection(&choices)));

@@ -136,6 +136,15 @@ impl Document {
         (writer.page(found.0, MAX_LEN / 4), kinds)
     }
 
+    /// Only the line or the row of `found`.
+    pub fn describe_line(&self, tape: &Tape, found: Matched, selected: &Varying) -> Option<String> {
+        let lineage = self.lineage(found.0);
+        let line = lineage.iter().copied().find(|&id| is_line_or_row(&self.name_of(id)))?;
+        let (matches, holders) = ([found], lineage.into_iter().collect());
+        let writer = Writer { holders, own: Some(line), ..Writer::new(self, tape, &matches, selected) };
+        Some(writer.element(line, Within::default())).filter(|pattern| pattern.len() <= MAX_LEN / 4)
+    }
+
     /// The page around a list, or around JSON that is no list of rows.
     pub fn describe_list(&self, tape: &Tape, subject: &Subject, selected: &Varying) -> Option<Description> {
         let Subject { matches, sources, containers } = subject;

@@ -212,3 +212,68 @@ fn a_number_that_says_where_the_value_stands_is_held() {
         refused(prove(&template, &broke), Kind::Selector, "/0/balance");
     }
 }
+
+#[test]
+fn a_text_in_html_is_held_to_its_line_and_some_field_holds_the_page() {
+    let of = |status: &str, rows: usize| {
+        let rows = "<tr><td>Checking<td class=sum>6000".repeat(rows);
+        format!("<html><h2>Now</h2><p>Status: <b id=f>{status}</b></p><table id=t>{rows}</table></html>")
+    };
+    let funds = json!({"select": "css:#t .sum", "any": true, "at_least": "5000"});
+    for fact in [json!({"select": "#f", "equals": "employed"}), json!({"select": "#f"})] {
+        for (fields, rows) in [(json!({"fact": fact}), 2), (json!({"fact": fact, "funds": funds}), 3)] {
+            let own = of("employed", 2);
+            let template =
+                answered(&recorded(&bare(fields), &[&own, &own.replace("6000", "7000")]), json!({}));
+            prove(&template, &of("employed", rows)).unwrap();
+            for (old, new) in [("Status:", "Status: no longer"), ("Now", "Formerly")] {
+                refused(prove(&template, &own.replace(old, new)), Kind::Selector, "surroundings");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_shown_text_gets_the_form_that_it_has_for_every_customer() {
+    let draft = bare(json!({"holder": {"select": "/holder"}}));
+    let of = |holder: Value| json!({"holder": holder}).to_string();
+    let form = |holders: [&str; 2]| {
+        answered(
+            &recorded(&draft, &holders.map(|it| of(json!(it))).each_ref().map(String::as_str)),
+            json!({}),
+        )
+    };
+    let template = form(["Ann Lee", "Bo Ek"]);
+    prove(&template, &of(json!("Cy Dam"))).unwrap();
+    for placeholder in [json!(false), json!(0), json!("-"), json!("\u{200b}")] {
+        assert_eq!(prove(&template, &of(placeholder)).err().and_then(|it| it.reason), Some("form"));
+    }
+    for holders in [["Ann Lee", "4711"], ["Suite 4711 West", "Suite 815 East"]] {
+        assert!(form(holders)["requests"][0]["fields"]["holder"]["form"].is_null());
+    }
+}
+
+#[test]
+fn the_language_and_the_exact_type_are_put_before_the_author() {
+    let of = |headers: &str, funds: u32| {
+        format!("HTTP/1.1 200 OK\r\n{headers}\r\nContent-Length: 10\r\n\r\n{{\"a\":{funds}}}")
+    };
+    let in_language = |language, funds| {
+        of(&format!("Content-Type: application/json\r\nContent-Language: {language}"), funds)
+    };
+    let draft = bare(json!({"a": {"select": "/a", "at_least": "5000"}}));
+    let file = recorded(&draft, &[&in_language("en-US", 6000), &in_language("en-US", 7000)]);
+    let template = answered(&file, json!({"header:content-language": ["en-US"]}));
+    prove(&template, &in_language("en-US", 8000)).unwrap();
+    refused(prove(&template, &in_language("es-MX", 8000)), Kind::Selector, "content-language");
+
+    let template = Template::parse(&draft).unwrap();
+    for (content_type, is_met) in
+        [("application/vnd.bank.v1+json", false), ("application/json; charset=utf-8", true)]
+    {
+        let response = of(&format!("Content-Type: {content_type}"), 6000);
+        let problems =
+            TriedPage::new(&template, 0, response.as_bytes(), true, &mut Values::default()).problems;
+        assert_eq!((problems.is_empty(), problems.concat().contains(content_type)), (is_met, !is_met));
+    }
+}
