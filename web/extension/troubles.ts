@@ -36,8 +36,9 @@ export type OwnKind =
   | "tied_to_address";
 
 export function troubleOf(failure: Failure, names: Names, template?: Template): Trouble {
-  const field = template?.requests.flatMap(({ fields }) => fields).find(({ name }) => name === failure.field);
-  const { whose, title, text, buttons, ...words } = wordsFor(failure, names, field);
+  const fields = template?.requests.flatMap(({ fields }) => fields) ?? [];
+  const field = fields.find(({ name }) => name === failure.field);
+  const { whose, title, text, buttons, ...words } = aboutAList(failure, names, fields) ?? wordsFor(failure, names, field);
   // Which field's failure comes first after the fetching depends on the bounds, so even its kind could tell of one.
   const report = template && !failure.isAfterFetching ? words.report : undefined;
   const telling = report && { report: `Tell ${names.market}` };
@@ -67,6 +68,19 @@ function wordsFor(failure: Failure, names: Names, field?: TemplateField): Words 
       "and log in again. If that doesn't help, try tomorrow.",
     buttons: { another: "Go to my bank" },
     report: words.report,
+  };
+}
+
+/** A page that isn't as expected around a list may be only the first of several, so the borrower may well qualify. */
+function aboutAList({ reason = "" }: Failure, { market, bank }: Names, fields: TemplateField[]): Words | undefined {
+  const mayGoOn = ["neighbours", "changed"].includes(reason) && fields.some(({ sum, all }) => sum || all);
+  if (reason !== "next_page" && !mayGoOn) return undefined;
+  return {
+    whose: "At your bank",
+    title: "Your list may go on to another page",
+    text:
+      `${market}'s check reads only one page of it${mayGoOn ? `, or ${bank} may have changed its site` : ""}. So this ` +
+      `doesn't show whether you qualify. Nothing was shared. Ask ${market} for another way to confirm your details.`,
   };
 }
 

@@ -7,7 +7,7 @@ use blindnotary_template::{Alphabet, Field, Hole, Request, Template, Test, TextF
 
 use crate::{
     claim::Fields,
-    error::{Kind, Result},
+    error::{Error, Kind, Result},
     fields::Body,
     http::Response,
     neighbours,
@@ -82,6 +82,8 @@ pub(crate) fn walk(
     let mut whole_lists = Vec::new();
     let mut counts = vec![1; answers.len()];
     let mut doubt = None;
+    // A bound that fails says nothing about the borrower unless the page is as expected, so that error comes last.
+    let mut unmet = None;
     let mut in_body = |reader: &mut Reader| {
         reader.set_strict(template.is_strict());
         if is_strict {
@@ -116,13 +118,19 @@ pub(crate) fn walk(
                 pick.map_or(Ok(()), |pick| check_row(field, pick, &mut picked, reader))?;
                 answer(template, field, &matches, reader)
             };
-            answers[index] = read().map_err(|error| error.of_field(&field.name))?;
+            match read() {
+                Err(error) if error.reason == Some("unmet") => {
+                    unmet.get_or_insert(of_one_page(field, error).of_field(&field.name));
+                }
+                answer => answers[index] = answer.map_err(|error| error.of_field(&field.name))?,
+            }
         }
         reader.check_absences()?;
         doubt = sharing::doubt((request, earlier), (response, edition), Some(reader))?;
         if template.is_strict() {
             reader.check_end(request.is_fragment())?;
-            whole_lists.extend(reader.check_neighbours(request.neighbours())?);
+            let checked = reader.check_neighbours(request.neighbours());
+            whole_lists.extend(checked.map_err(|error| beside_lists(&whole_lists, error))?);
         }
         Ok(())
     };
@@ -137,7 +145,9 @@ pub(crate) fn walk(
         }
         whole_lists.push((field.name.clone(), len));
     }
-    neighbours::headers::check((request, is_strict), &whole_lists, response, tape)?;
+    neighbours::headers::check((request, is_strict), &whole_lists, response, tape)
+        .map_err(|error| beside_lists(&whole_lists, error))?;
+    unmet.map_or(Ok(()), Err)?;
     let shows_body = request.fields().iter().any(|field| field.selector.part == Part::Body);
     let whole = &mut tape.open_other(&body.text.bytes);
     if template.is_strict() && shows_body {
@@ -157,6 +167,24 @@ pub(crate) fn walk(
     let problem = "the server compressed the body, so no field of it can equal a hidden hole";
     Kind::Selector.unless(!is_tied || response.codings.is_empty(), problem)?;
     Ok(Walked { outside, body, answers, counts })
+}
+
+/// The `error` of a bound, as it is if `field` reads only one page of a list and a further one could meet it.
+fn of_one_page(field: &Field, error: Error) -> Error {
+    if !(field.partial && field.sum) || field.has_upper_bound() {
+        return error;
+    }
+    let problem = format!("{error} on this page. The list may go on, and the template reads no further page");
+    Kind::Selector.error(problem).because("next_page")
+}
+
+/// The `error` of a neighbour, which beside `whole_lists` may be how the bank says that there is more.
+fn beside_lists(whole_lists: &[(String, usize)], error: Error) -> Error {
+    if whole_lists.is_empty() || error.reason != Some("neighbours") {
+        return error;
+    }
+    let problem = format!("{error}. The list may go on, and the template can't add a further page");
+    Kind::Selector.error(problem).because("neighbours")
 }
 
 /// Whether `field` says of some page that a list has no other matches.

@@ -53,3 +53,40 @@ fn version_2_mostly_holds_for_an_author_who_follows_the_advice_and_else_answers_
     let known = ["Open Banking UK: whole_with_ends", "a list of links: more"];
     assert_eq!(misjudged(stamped), known);
 }
+
+#[test]
+fn a_borrower_whose_list_goes_on_is_told_so_and_not_that_they_have_too_little() {
+    let refusal = |partial: bool, neighbours: Value, headers: &str, rest: Value| {
+        let pay = json!({"select": "$.rows[?@.type=='PAY'].amount", "sum": true, "item": "/type", "at_least": "9000"});
+        let mut request =
+            json!({"url": "https://harbor.test/", "fields": {"pay": pay}, "neighbours": neighbours});
+        request["fields"]["pay"]["partial"] = json!(partial);
+        request["neighbours"]["/rows/*/type"] = json!(["PAY", "CARD"]);
+        let mut body = rest;
+        body["rows"] = json!([{"type": "PAY", "amount": 4000}]);
+        let response = json_page(&body.to_string()).replacen("\r\n", &format!("\r\n{headers}"), 1);
+        let mut loan = Loan::new(json!({"version": 2, "requests": [request]}));
+        let error = loan.fetch((get("/", "", "").0, response)).prove().err().unwrap();
+        (error.reason.unwrap(), error.to_string())
+    };
+    let count = json!({"count": "/rows"});
+    for (neighbours, [paged, whole], cause) in [
+        (
+            json!({"/next": [null]}),
+            [("", json!({"next": "/2"})), ("", json!({"next": null}))],
+            "/next is none of",
+        ),
+        (json!({"/n": count}), [("", json!({"n": 3})), ("", json!({"n": 1}))], "/n isn't 1"),
+        (json!({"header:x-n": count}), [("X-N: 3\r\n", json!({})), ("X-N: 1\r\n", json!({}))], "header:x-n"),
+    ] {
+        let (reason, words) = refusal(false, neighbours.clone(), paged.0, paged.1);
+        assert!(reason == "neighbours" && words.contains(cause) && words.contains("may go on"), "{words}");
+        let (reason, words) = refusal(false, neighbours, whole.0, whole.1);
+        assert_eq!((reason, &*words), ("unmet", "pay: in total: the amount is less than 9000"));
+    }
+    let (reason, words) = refusal(true, json!({}), "", json!({}));
+    assert!(
+        reason == "next_page" && words.contains("on this page") && words.contains("may go on"),
+        "{words}"
+    );
+}
