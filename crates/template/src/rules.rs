@@ -62,13 +62,13 @@ impl Template {
                     !(field.needs_surroundings() && field.is_amount()) || !field.surroundings.is_empty(),
                     &at,
                     "a sign or a unit may stand beside an amount in HTML, so it needs \"surroundings\". `template \
-                     try -o` writes them from your own page, if that has the amount",
+                     try` proposes them from your own page, if that has the amount",
                 );
                 mistakes.unless(
                     !field.is_read_with_list() || !field.list.is_empty(),
                     &at,
                     "HTML may have a sign, rows that the selector misses, or a further page, so it needs \"list\", which \
-                     `template try -o` writes from your own page. For one page of a list, say \"partial\": true",
+                     `template try` proposes from your own page. For one page of a list, say \"partial\": true",
                 );
                 mistakes.note(&at, field.check_items(request.neighbours()));
             }

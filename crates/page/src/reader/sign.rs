@@ -129,7 +129,7 @@ impl Reader<'_, '_> {
             return Ok(());
         }
         let problem = "its text is a number, whose sign or unit may stand beside it, so the field needs \
-                       \"surroundings\". `template try -o` writes them";
+                       \"surroundings\". `template try` proposes them";
         self.object("sign", problem)
     }
 

@@ -85,18 +85,17 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
         options.server = Some(handshake(&request, &args.server)?);
     }
     let Drafted { text, undecided, shared, left_out, wider_alphabets } = draft_template(&request, &options)?;
-    for (what, values) in
-        [("Left out unless you name them", left_out), ("Equal in both logins, so constants", shared)]
-    {
+    for (what, values) in [
+        ("Left out unless you name them", &left_out),
+        ("Equal in both logins, so constants", &shared),
+        ("Undecided", &undecided),
+    ] {
         if !values.is_empty() {
-            output.note(format_args!("{what}:{}", listed(&values)));
+            output.note(format_args!("{what}:{}", listed(values)));
         }
     }
     let Some(text) = text else {
-        let problem = format!(
-            "nothing is written until you decide these values:{}\n{HOW_TO_DECIDE}",
-            listed(&undecided)
-        );
+        let problem = format!("nothing is written while a value is undecided. {HOW_TO_DECIDE}");
         let undecided = Map::from_iter(undecided.into_iter().map(|(name, place)| (name, place.into())));
         return Err(Failure::usage(problem).with("undecided", undecided));
     };

@@ -27,8 +27,8 @@ pub fn describe(asked: &[Questions], was_recorded: bool) -> String {
         let request = if asked.len() > 1 { format!("request {number}") } else { "the request".to_owned() };
         lines.push(format!("Undecided in {request}:"));
         lines.extend(questions.places.iter().map(|(place, _)| describe_place(place)));
-        lines.extend(questions.forms.iter().map(|(field, form)| format!("  {field} is a {form}")));
-        lines.extend(questions.patterns.iter().flat_map(describe_pattern));
+        lines.extend(questions.forms.iter().map(|(field, form)| format!("  {field} has the form {form}")));
+        lines.extend(questions.patterns.iter().flat_map(|it| describe_pattern(it, was_recorded)));
         let to_copy = questions.to_copy(was_recorded);
         let (places, fields) = (to_copy.get("neighbours"), to_copy["fields"].as_object());
         lines.extend((places.is_some() || fields.is_some()).then(|| format!("{HOW_TO_COPY}:")));
@@ -55,9 +55,11 @@ fn describe_place(Proposal { place, values, advice, decision, .. }: &Proposal) -
     escape(&line)
 }
 
-fn describe_pattern(question: &PatternQuestion) -> Vec<String> {
+fn describe_pattern(question: &PatternQuestion, was_recorded: bool) -> Vec<String> {
     let (pattern, samples) = question.numbered();
     let samples = (1..).zip(samples).map(|(number, samples)| format!("      #{number}: {samples}"));
+    let is_written = was_recorded && question.is_shared;
+    let pattern = if is_written { &pattern } else { "(the next of those below)" };
     let first = format!("  {} of {} = {pattern}", question.key, question.field);
     [first].into_iter().chain(samples).map(|line| escape(&line)).collect()
 }
