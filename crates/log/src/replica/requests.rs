@@ -167,6 +167,14 @@ impl Desk {
                 Ok(Reply::Needs(Needs { kept, ..word::needs(core) }))
             }
             Request::Gone(word) => Ok(Reply::Taken(word::hear(core, *word))),
+            // A new leader's snapshot may be all that tells a follower that its own tree differs.
+            Request::Root(size)
+                if size <= core.ledger.size()
+                    && core.is_elected()
+                    && self.in_role(caller, &[Role::Replica]).is_ok() =>
+            {
+                Ok(Reply::Root(Some(core.root_at(size).await?)))
+            }
             _ if core.caught_up.get().is_none() => Err(Obstacle::Recovering.into()),
             Request::Bookmark => {
                 let committed = core.progress.borrow().applied;
