@@ -1,6 +1,6 @@
 # A replica that can't trust its own disk
 
-The hand-written models below were replaced by [a simulation of the real replicas](log-simulation.md).
+The rule for a log without a leader has since become [every seat, or the operator's word](wait-for-every-seat.md). The hand-written models below were replaced by [a simulation of the real replicas](log-simulation.md).
 
 ## The problem
 
