@@ -35,6 +35,8 @@ stricter rule spares every honest receipt.
 
 ## What remains
 
+- A proof that was dated further ahead than the hour, and lost before `revoke` saw it, is refused until
+  [`log recover`](recovering-entries.md) moves the dates.
 - Old keys add up with one that is in use, or that has no date yet. `--compromised-since` ends that for a key that
   wasn't erased. `known_issue_retired_keys_and_one_in_use_add_up_to_a_quorum` in `crates/trust/tests/evidence.rs` shows it.
 - Old keys can sign for a session up to an hour after the last of them left. A lender's limit on age ends that a day

@@ -14,6 +14,7 @@ tests:
       # A replica that starts while it is cut off waits, and the log doesn't.
       - { series: 'blindnotary_log_waiting_for{seat="4"}', values: 1x30 }
       - { series: blindnotary_log_keeps_lost_entries, values: 0x30 }
+      - { series: blindnotary_log_recovery_conflicts_total, values: 0x30 }
       - { series: blindnotary_log_clock_offset_seconds, values: 1x30 }
       - { series: blindnotary_log_disk_days_left, values: 400x30 }
       - { series: blindnotary_log_disk_free_bytes, values: 1e11x30 }
@@ -32,6 +33,7 @@ tests:
       - { series: blindnotary_log_disk_days_left, values: 2x1500 }
       - { series: blindnotary_log_set_aside, values: 1x1500 }
       - { series: blindnotary_log_keeps_lost_entries, values: 1x1500 }
+      - { series: blindnotary_log_recovery_conflicts_total, values: 1x1500 }
       - { series: 'blindnotary_log_waiting_for{seat="4"}', values: 1x1500 }
       - { series: blindnotary_log_clock_offset_seconds, values: -60x1500 }
       - { series: blindnotary_relay_connections, values: 4000x1500 }
@@ -41,7 +43,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1500m
-        exp_samples: [{ labels: "{}", value: 15 }]
+        exp_samples: [{ labels: "{}", value: 16 }]
   - name: a rebuild that is over between two scrapes
     interval: 1m
     input_series:

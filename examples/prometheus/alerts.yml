@@ -29,6 +29,11 @@ groups:
           summary: >-
             The replica keeps entries that the log may have lost, in lost/ or forked/ in its data folder. Log them again with
             `blindnotary log recover`, and then move that away.
+      - alert: LostEntryConflicts
+        expr: blindnotary_log_recovery_conflicts_total > 0
+        labels: { severity: page }
+        annotations:
+          summary: A notary has signed twice for one session, as `log recover` has shown. Revoke it as compromised.
       - alert: IdentityUsedTwice
         expr: blindnotary_notary_foreign_keys_total > 0 or blindnotary_log_twins > 0
         labels: { severity: page }

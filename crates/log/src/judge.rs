@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use blindnotary_trust::{Entry, KeyCertificate, KeyId, PublicKey, Revocation, RootKey, Scope, SessionId};
+use blindnotary_trust::{
+    Entry, KeyCertificate, KeyId, LossCause, LostEntry, PublicKey, Revocation, RootKey, Scope, SessionId,
+};
 use serde::{Deserialize, Serialize};
 
 /// How long after its admission a session may still be logged.
@@ -25,7 +27,7 @@ pub enum Refusal {
     /// A signature or certificate in the entry is invalid.
     #[error("a signature in the entry is invalid")]
     BadSignature,
-    /// The session id is older than [`ID_LIFETIME`], or further ahead than [`ID_LEAD`].
+    /// The session id is older than [`ID_LIFETIME`] or than the log's last loss, or further ahead than [`ID_LEAD`].
     #[error("the session id's time is outside the log's window")]
     OutsideWindow,
     /// The root has revoked the node.
@@ -60,7 +62,7 @@ impl Refusal {
     ];
 }
 
-/// What an entry is about. The log holds at most one entry for each subject.
+/// What an entry is about. The log holds at most one entry for each subject, be it recovered or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Subject {
     Commitment(SessionId),
@@ -69,6 +71,7 @@ pub(crate) enum Subject {
     Retirement(KeyId),
     Revocation(PublicKey, Scope),
     TimeReset(u64, u64),
+    Loss(LossCause),
 }
 
 impl Subject {
@@ -80,6 +83,8 @@ impl Subject {
             Entry::KeyRetired { key_id } => Self::Retirement(*key_id),
             Entry::Revocation(revocation) => Self::Revocation(revocation.key, revocation.scope),
             Entry::TimeReset { from_ms, to_ms } => Self::TimeReset(*from_ms, *to_ms),
+            Entry::Loss(loss) => Self::Loss(loss.cause),
+            Entry::Recovered(recovered) => Self::of(&recovered.lost.original()),
         }
     }
 
@@ -107,6 +112,12 @@ pub(crate) trait History {
 
     /// Whether the next entry is beyond what `node` may sign.
     fn is_revoked(&self, node: PublicKey) -> bool;
+
+    /// Whether a revocation voids `lost`.
+    fn voids(&self, lost: &LostEntry) -> bool;
+
+    /// The earliest date of a session that can have no lost entry.
+    fn floor_ms(&self) -> Result<u64, Self::Error>;
 }
 
 /// The key that `entry` registers.
@@ -151,11 +162,18 @@ pub(crate) fn judge<'a, H: History>(
     let Case { entry, signature_holds } = case.into();
     let refuse = |refusal| Ok(Verdict::Refuse(refusal));
     if let Some((index, logged)) = history.find(Subject::of(entry))? {
-        return if logged == *entry { Ok(Verdict::Repeat(index)) } else { refuse(Refusal::Conflict) };
+        return match (entry, &logged) {
+            _ if entry.original() != logged.original() => refuse(Refusal::Conflict),
+            // The recovered entry's receipt wouldn't cover this one.
+            (Entry::Commitment { .. } | Entry::Attestation { .. }, Entry::Recovered(_)) => {
+                refuse(Refusal::OutsideWindow)
+            }
+            _ => Ok(Verdict::Repeat(index)),
+        };
     }
     let signed = match entry {
         Entry::Commitment { session, .. } | Entry::Attestation { session, .. }
-            if !in_window(session, time_ms) =>
+            if !in_window(session, time_ms) || session.time_ms() < history.floor_ms()? =>
         {
             return refuse(Refusal::OutsideWindow);
         }
@@ -180,6 +198,22 @@ pub(crate) fn judge<'a, H: History>(
             None => return refuse(Refusal::KeyNotActive),
         },
         Entry::Revocation(revocation) => revocation.verify(root),
+        Entry::Loss(loss) if loss.from_ms <= loss.to_ms && loss.to_ms <= time_ms => Ok(()),
+        Entry::Loss(_) => return refuse(Refusal::OutsideWindow),
+        Entry::Recovered(recovered) => {
+            let lost @ &LostEntry { session, digest, .. } = &recovered.lost;
+            if lost.signed.is_some() {
+                match history.find(Subject::Commitment(session))? {
+                    Some((_, logged)) if *logged.original() == (Entry::Commitment { session, digest }) => {}
+                    Some(_) => return refuse(Refusal::Conflict),
+                    None => return refuse(Refusal::NoCommitment),
+                }
+            }
+            if history.voids(lost) {
+                return refuse(Refusal::Revoked);
+            }
+            recovered.verify(root)
+        }
     };
     if signed.is_ok() { Ok(Verdict::Append) } else { refuse(Refusal::BadSignature) }
 }
@@ -191,7 +225,7 @@ fn in_window(session: &SessionId, time_ms: u64) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use blindnotary_trust::{Role, SigningKey, testing::Fleet};
+    use blindnotary_trust::{BACKDATING_MS, Loss, Role, Root, SigningKey, testing::Fleet};
 
     use super::*;
     use crate::signatures::Checks;
@@ -209,6 +243,15 @@ mod tests {
         fn is_revoked(&self, node: PublicKey) -> bool {
             self.iter()
                 .any(|entry| matches!(entry, Entry::Revocation(it) if it.bars(node, self.len() as u64)))
+        }
+
+        fn voids(&self, lost: &LostEntry) -> bool {
+            self.iter().any(|entry| matches!(entry, Entry::Revocation(it) if lost.is_voided_by(it)))
+        }
+
+        /// The ledger's own is tested with the ledger.
+        fn floor_ms(&self) -> Result<u64, Self::Error> {
+            Ok(0)
         }
     }
 
@@ -269,6 +312,57 @@ mod tests {
         for (case, (history, entry, expected)) in cases.into_iter().enumerate() {
             assert_eq!(verdict(&fleet, history, NOW, entry), expected, "case {case}");
         }
+    }
+
+    #[test]
+    fn a_recovered_entry_needs_the_roots_approval_and_leaves_a_session_one_commitment() {
+        let fleet = Fleet::new();
+        let session = fleet.session(NOW - 86_400_000);
+        let recovered =
+            |root: &Root, lost: &LostEntry| Entry::Recovered(Box::new(root.recover(lost.clone())));
+        let lost = LostEntry::both_of(&fleet.attest(session, [1; 32]));
+        let [commitment, attestation] = &lost.each_ref().map(|it| recovered(&fleet.root, it));
+        let [committed, attested] = &lost.each_ref().map(LostEntry::original);
+        let other = &Entry::Commitment { session, digest: [2; 32] };
+        let forged = &recovered(&fleet.root, &LostEntry { digest: [2; 32], ..lost[1].clone() });
+        let revoked =
+            |scope| Entry::Revocation(Box::new(fleet.root.revoke(fleet.notary.certificate(), scope)));
+        let stolen = |ms| revoked(Scope::CompromisedSince(session.time_ms() + BACKDATING_MS + ms));
+        let no = Verdict::Refuse;
+        let cases: [(&[&Entry], &Entry, Verdict); 18] = [
+            (&[], commitment, Verdict::Append),
+            (&[commitment], attestation, Verdict::Append),
+            (&[committed], attestation, Verdict::Append),
+            (&[commitment, attestation], attestation, Verdict::Repeat(1)),
+            (&[committed, attested], attestation, Verdict::Repeat(1)),
+            (&[commitment], committed, no(Refusal::OutsideWindow)),
+            (&[commitment], other, no(Refusal::Conflict)),
+            (&[other], commitment, no(Refusal::Conflict)),
+            (&[other], attestation, no(Refusal::Conflict)),
+            (&[], attestation, no(Refusal::NoCommitment)),
+            (&[], &recovered(&Fleet::new().root, &lost[0]), no(Refusal::BadSignature)),
+            (&[other], forged, no(Refusal::BadSignature)),
+            (&[commitment, &revoked(Scope::Retired)], attestation, Verdict::Append),
+            (&[commitment, &stolen(1)], attestation, Verdict::Append),
+            (&[commitment, &stolen(0)], attestation, no(Refusal::Revoked)),
+            (&[&stolen(0)], commitment, no(Refusal::Revoked)),
+            // The index that counts is the one in the lost receipt, which is 1.
+            (&[commitment, &revoked(Scope::FromIndex(2))], attestation, Verdict::Append),
+            (&[commitment, &revoked(Scope::FromIndex(1))], attestation, no(Refusal::Revoked)),
+        ];
+        for (case, (history, entry, expected)) in cases.into_iter().enumerate() {
+            assert_eq!(verdict(&fleet, history, NOW, entry), expected, "case {case}");
+        }
+    }
+
+    #[test]
+    fn a_loss_ends_no_later_than_log_time() {
+        let fleet = Fleet::new();
+        let judged = |(from_ms, to_ms)| {
+            let loss = Loss { cause: LossCause::Restore { epoch: 1 }, from_ms, to_ms };
+            verdict(&fleet, &[], NOW, &Entry::Loss(loss)) == Verdict::Append
+        };
+        assert_eq!([(0, NOW), (NOW, NOW), (0, NOW + 1), (NOW, 0)].map(judged), [true, true, false, false]);
     }
 
     #[test]

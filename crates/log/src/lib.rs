@@ -54,7 +54,9 @@ pub use replica::{Replica, clock::WallClock};
 pub use store::{
     adopt::{Description, adopt, describe},
     folder::create,
+    ledger::losses::LostInterval,
     lost::read_lost,
+    lost_source::{LostPart, LostSource, LostSourceError},
 };
 #[cfg(feature = "testing")]
 pub use store::{

@@ -1,8 +1,13 @@
 //! What the issuance log records.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Error, KeyCertificate, KeyId, Revocation, SessionId, Signature, SigningKey, canonical};
+use crate::{
+    Digest, Error, KeyCertificate, KeyId, Loss, Recovered, Revocation, SessionId, Signature, SigningKey,
+    canonical,
+};
 
 const VERSION: u8 = 1;
 
@@ -43,6 +48,10 @@ pub enum Entry {
         /// It goes back no further than this.
         to_ms: u64,
     },
+    /// The log goes on without entries that it may have had. It takes no ordinary entry of an earlier session after this.
+    Loss(Loss),
+    /// A commitment or an attestation that was lost, and that the root has had logged again.
+    Recovered(Box<Recovered>),
 }
 
 impl Entry {
@@ -61,6 +70,14 @@ impl Entry {
         tlog_tiles::record_hash(&self.to_leaf()).0
     }
 
+    /// A recovered entry as it was first logged, and any other as it is.
+    pub fn original(&self) -> Cow<'_, Self> {
+        match self {
+            Self::Recovered(recovered) => Cow::Owned(recovered.lost.original()),
+            _ => Cow::Borrowed(self),
+        }
+    }
+
     /// The entry's kind, as `log dump` prints it.
     pub fn kind(&self) -> &'static str {
         match self {
@@ -70,6 +87,9 @@ impl Entry {
             Self::KeyRetired { .. } => "key_retired",
             Self::Revocation(_) => "revocation",
             Self::TimeReset { .. } => "time_reset",
+            Self::Loss(_) => "loss",
+            Self::Recovered(recovered) if recovered.lost.signed.is_some() => "recovered_attestation",
+            Self::Recovered(_) => "recovered_commitment",
         }
     }
 }

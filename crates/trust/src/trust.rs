@@ -148,6 +148,16 @@ impl Trust {
         }
     }
 
+    /// Moves the date of each replica that `may_have_signed` for a recovered `session`, if it would count against that
+    /// session's proof. Says whether any has moved.
+    pub fn allow_for(&mut self, session: SessionId, may_have_signed: impl Fn(PublicKey) -> bool) -> bool {
+        let early = self
+            .shut_out
+            .iter_mut()
+            .filter(|(key, date)| had_left(**date, session) && may_have_signed(**key));
+        early.map(|(_, date)| *date = Rfc3339(session.time_ms())).count() > 0
+    }
+
     /// Takes the dates that another of the fleet's files has, for keys that are revoked here. Of two dates the later
     /// stays, since a restore may have let the key sign in between.
     pub fn regain_dates(&mut self, other: &Self) {
@@ -169,12 +179,8 @@ impl Trust {
     /// It can't be asked of every signer: after a restore, a retired replica may sign beside the others until the log
     /// has its retirement again.
     pub(crate) fn check_seats(&self, receipt: &Receipt, session: SessionId) -> Result<(), Error> {
-        let had_left = |key| {
-            self.shut_out
-                .get(&key)
-                .is_some_and(|time| session.time_ms() > time.0.saturating_add(CLOCK_LEAD_MS))
-        };
-        let all_had_left = receipt.cosignatures.iter().all(|signer| had_left(signer.replica.key()));
+        let is_former = |key| self.shut_out.get(&key).is_some_and(|date| had_left(*date, session));
+        let all_had_left = receipt.cosignatures.iter().all(|signer| is_former(signer.replica.key()));
         if all_had_left { Err(Error::FormerReplicas) } else { Ok(()) }
     }
 
@@ -194,4 +200,9 @@ impl Trust {
             None => Ok(()),
         }
     }
+}
+
+/// Whether a replica that was shut out at `date` can't have signed for `session`.
+fn had_left(date: Rfc3339, session: SessionId) -> bool {
+    session.time_ms() > date.0.saturating_add(CLOCK_LEAD_MS)
 }

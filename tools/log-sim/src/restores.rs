@@ -29,6 +29,8 @@ pub async fn play(run: &mut Run) -> Option<()> {
             seats[0].back_up();
             copy = seats[0].latest_backup();
         }
+        // A swap that couldn't be staged gives no copy, and the case must end while the replicas run.
+        let copy = copy.as_ref()?;
         // The folders that are left behind get a higher term than the restored log has.
         for _ in 0..draw(0..4) {
             let leader = fleet.shuffled(true)[0];
@@ -46,12 +48,12 @@ pub async fn play(run: &mut Run) -> Option<()> {
         let (restored, stragglers) = seats.split_at(seats.len() - draw(0..=seats.len() / 2));
         // An epoch that is signed and never used, and a wrong clock, must make no difference.
         if chance(25) {
-            fleet.sign_restore(copy.as_ref()?, 7_200_000).await;
+            fleet.sign_restore(copy, 7_200_000).await;
         }
-        let epoch = fleet.sign_restore(copy.as_ref()?, 0).await;
+        let epoch = fleet.sign_restore(copy, 0).await;
         for seat in restored {
             seat.change_volume("lost", None);
-            seat.adopt(copy.as_ref()?, &epoch).await;
+            seat.adopt(copy, &epoch).await;
         }
         stragglers.iter().for_each(|seat| change(seat, |machine| machine.is_harmed = true));
         // On the operator's word four of five go on without the last, which then returns with a power cut.

@@ -91,7 +91,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     )
 }
 
-fn deadline() -> Instant {
+pub(super) fn deadline() -> Instant {
     Instant::now() + PATIENCE
 }
 
@@ -184,7 +184,7 @@ async fn recover_members(fleet: &FleetDir, log: &LogClient, name: &str) -> Resul
 }
 
 /// Either side may be from a backup, so each gets what only the other has.
-async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
+pub(super) async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
     let unpublished =
         |error| unfinished(error, &format!("{TRUST_FILE} has the revocations, but the log may not"));
     let mut trust = read_trust(fleet)?;
@@ -217,8 +217,8 @@ async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
         let undated = |error| {
             unfinished(error, &format!("the log has the revocations, but {TRUST_FILE} lacks their dates"))
         };
-        if let Some(latest) = log.latest_attestation(deadline()).await.map_err(undated)? {
-            trust.note_session(latest.session);
+        if let Some(latest) = log.latest_session(deadline()).await.map_err(undated)? {
+            trust.note_session(latest);
         }
         // A session's time follows the log's, but that is one replica's word.
         trust.date_shut_out(&former, time_ms.max(crate::now().as_millis() as u64));
@@ -316,7 +316,7 @@ fn unfinished(error: LogError, state: &str) -> Failure {
     failure
 }
 
-fn invalid(error: blindnotary_trust::Error) -> Failure {
+pub(super) fn invalid(error: blindnotary_trust::Error) -> Failure {
     Failure::new("log_invalid", Party::Log, error)
 }
 

@@ -102,10 +102,9 @@ async fn former_replicas_stay_dated_by_a_proof_that_the_log_has_lost_since() {
     publish_after_a_proof_dated_ahead(Lost::Proof { was_seen: true }).await;
 }
 
-/// Nothing that the fleet still has shows that its clocks were ever ahead.
+/// Nothing that the fleet still has shows that its clocks were ever ahead, so the root's holder must say so.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[should_panic(expected = "not dated by the proof")]
-async fn known_issue_former_replicas_are_dated_before_a_proof_that_the_log_has_lost() {
+async fn recovering_a_proof_that_the_log_lost_unseen_moves_the_dates_of_former_replicas() {
     publish_after_a_proof_dated_ahead(Lost::Proof { was_seen: false }).await;
 }
 
@@ -185,12 +184,32 @@ async fn publish_after_a_proof_dated_ahead(lost: Lost) {
             restore_the_log(&mut stage);
             let log = LogClient::connect(&stage.config.replicas, &notary);
             assert!(log.attestation(session, Instant::now() + PATIENCE).await.unwrap().is_none());
+            if !was_seen {
+                recover_ahead(&stage, session).await;
+            }
         }
     }
     let [published, expected] = [publish(&stage).await, dated(&[session.time_ms(); 2])]
         .map(|trust| serde_json::from_str::<serde_json::Value>(&trust.to_json()).unwrap());
     assert_eq!(published["revocations"], expected["revocations"]);
     assert_eq!(published["shut_out"], expected["shut_out"], "not dated by the proof");
+}
+
+/// Recovers `session`, which is dated after the restore, from the folders that the replicas had run on.
+async fn recover_ahead(stage: &Stage, session: SessionId) {
+    let folders = REPLICAS.map(|name| stage.cluster.node(name).data_dir.with_extension("copy"));
+    let folders = folders.each_ref().map(|folder| folder.to_str().unwrap());
+    let recover =
+        |flags: &[&str]| stage.run(&[&["log", "recover", "--dir", "."], &folders[..], flags].concat());
+    let dates = async || {
+        serde_json::from_str::<serde_json::Value>(&publish(stage).await.to_json()).unwrap()["shut_out"].take()
+    };
+    let early = dates().await;
+    recover(&[]).refused(1, "--until");
+    assert_eq!(dates().await, early);
+    let until = blindnotary_notary::status::spell_time(session.time_ms() + 1000);
+    assert_eq!(recover(&["--until", &until]).ok()["dates_moved"], true);
+    stage.run(&["log", "audit", "--config", "client.toml"]).ok();
 }
 
 async fn publish(stage: &Stage) -> Trust {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::AuditError;
 use crate::{
-    judge::{History, ID_LEAD, Subject},
+    judge::{History, ID_LEAD},
     platform::{blocking, sized},
     signatures::Checks,
     store::{
@@ -184,8 +184,13 @@ fn first_violation(ledger: &Ledger, entries: Arc<Vec<Entry>>) -> io::Result<Opti
     });
     for case in checks.cases() {
         // Entries carry no log time, but it can't have been less than this.
-        let admitted_ms = Subject::of(case.entry).session_key().map_or(0, |(session, _)| session.time_ms());
-        ledger.advance(admitted_ms.saturating_sub(ID_LEAD.as_millis() as u64));
+        ledger.advance(match case.entry {
+            Entry::Commitment { session, .. } | Entry::Attestation { session, .. } => {
+                session.time_ms().saturating_sub(ID_LEAD.as_millis() as u64)
+            }
+            Entry::Loss(loss) => loss.to_ms,
+            _ => 0,
+        });
         let index = ledger.size();
         let why = match ledger.apply(case)? {
             Ok(first) if first == index => continue,
@@ -204,6 +209,7 @@ mod tests {
     use blindnotary_trust::testing::Fleet;
 
     use super::*;
+    use crate::judge::Subject;
 
     const NOW: u64 = 1 << 40;
 

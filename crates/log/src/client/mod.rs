@@ -1,6 +1,7 @@
 //! The log as notaries and commands use it.
 
 pub(crate) mod gone;
+mod lost;
 pub(crate) mod reader;
 mod tracker;
 
@@ -131,10 +132,15 @@ impl LogClient {
         .await
     }
 
-    /// The logged attestation whose session has the latest date, with a verified receipt. That none is later is the
-    /// leader's word.
-    pub async fn latest_attestation(&self, deadline: Instant) -> Result<Option<Attestation>, LogError> {
-        self.ask(Request::LookupLatest, deadline, |reply| self.found(reply)).await
+    /// The attested session with the latest date, by a verified receipt. That none is later is the leader's word.
+    pub async fn latest_session(&self, deadline: Instant) -> Result<Option<SessionId>, LogError> {
+        self.ask(Request::LookupLatest, deadline, |reply| {
+            let Reply::Found(found) = reply else { return None };
+            let Some((entry, _, receipt)) = found.as_deref() else { return Some(None) };
+            let Entry::Attestation { session, .. } = *entry.original() else { return None };
+            self.covers(receipt, entry).then_some(Some(session))
+        })
+        .await
     }
 
     /// The answer to a lookup, unless it is invalid.

@@ -6,7 +6,7 @@
 
 use std::{convert::Infallible, fmt};
 
-use blindnotary_trust::{Entry, PublicKey, RootKey, testing::Fleet};
+use blindnotary_trust::{Entry, LostEntry, PublicKey, RootKey, testing::Fleet};
 use stateright::{Model, Property};
 
 use super::checker::{breaks, holds};
@@ -118,6 +118,14 @@ impl History for View<'_> {
 
     fn is_revoked(&self, _: PublicKey) -> bool {
         false
+    }
+
+    fn voids(&self, _: &LostEntry) -> bool {
+        false
+    }
+
+    fn floor_ms(&self) -> Result<u64, Infallible> {
+        Ok(0)
     }
 }
 

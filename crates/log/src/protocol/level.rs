@@ -9,6 +9,8 @@ pub(crate) const OLDEST: u8 = 2;
 pub(crate) const STARTS: u8 = 4;
 /// From this level on, a list of a notary's attestations skips no segment.
 pub(crate) const WHOLE_LISTS: u8 = 4;
+/// From this level on, a replica reads the entries that note a loss or recover what was lost.
+pub(crate) const LOSSES: u8 = 5;
 /// This release's level. Release 0.4.0 has level 4.
 pub(crate) const CURRENT: u8 = 5;
 

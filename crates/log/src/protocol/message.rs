@@ -11,6 +11,7 @@ use super::{
     bookmark::Bookmark,
     level::{self, present},
     load::{self, Load, NotaryLoad, Pool, Sampled, Sender},
+    lost::{LostReply, LostRequest},
     needs::Needs,
     peer::{PeerReply, PeerRequest},
     status::{self, Signed, Status},
@@ -29,6 +30,7 @@ pub(crate) const MAX_READ: u64 = 4096;
 pub(crate) enum Request {
     Status,
     Append(Entry),
+    /// A session's attestation, unless it was recovered: no proof can carry that entry's receipt.
     Lookup(SessionId),
     /// The load of a node in no [`Pool`]: a relay, or a notary of release 0.2.0.
     Report(Load, #[serde(with = "present")] Sender),
@@ -74,7 +76,7 @@ pub(crate) enum Request {
     Bookmark,
     /// How far a client of release 0.4.0 has seen the log go. It is ignored.
     Remind(Bookmark),
-    /// [`Self::Lookup`] for the attested session with the latest date.
+    /// [`Self::Lookup`] for the attested session with the latest date, be it recovered or not.
     LookupLatest,
     /// What the replica needs from the operator.
     Needs,
@@ -82,6 +84,8 @@ pub(crate) enum Request {
     Gone(Box<GoneWord>),
     /// Tells a replica of epochs that its [`Greeting`] lacked.
     Epochs(Box<Known>),
+    /// About entries that the log has lost.
+    Lost(LostRequest),
 }
 
 impl Request {
@@ -90,6 +94,7 @@ impl Request {
         match self {
             Self::Introduced(..) | Self::Peer(PeerRequest::Testify { .. }) => level::STARTS,
             Self::Needs | Self::Gone(_) | Self::Epochs(_) => 5,
+            Self::Lost(_) => level::LOSSES,
             Self::Census
             | Self::Namesakes(_)
             | Self::Root(_)
@@ -135,6 +140,7 @@ pub(crate) enum Reply {
     Taken(Result<(), String>),
     /// The first frame on a connection, which answers no request.
     Greeting(Arc<Greeting>),
+    Lost(LostReply),
 }
 
 /// Why a replica can't serve a request at the moment.

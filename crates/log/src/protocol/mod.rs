@@ -3,6 +3,7 @@
 pub(crate) mod bookmark;
 pub(crate) mod level;
 pub(crate) mod load;
+pub(crate) mod lost;
 pub(crate) mod message;
 pub(crate) mod needs;
 pub(crate) mod peer;

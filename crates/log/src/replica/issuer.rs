@@ -9,10 +9,13 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::core::{Core, LEADER_FRESH, PATIENCE};
+use super::{
+    core::{Core, LEADER_FRESH, PATIENCE},
+    losses::Recorder,
+};
 use crate::{
     consensus::settings::{LEASE, Raft},
-    judge::Refusal,
+    judge::{History, Refusal, Subject},
     protocol::message::Obstacle,
     raft::types::{Batch, LogId, MAX_BATCH},
 };
@@ -59,12 +62,26 @@ impl Issuer {
         self.queue.try_send(Submission { entry, outcome }).map_err(|_| Obstacle::Busy)?;
         committed.await.map_err(|_| Obstacle::NoQuorum)
     }
+
+    /// The entry about `subject`, with its index.
+    ///
+    /// Only a leader that can still commit can say that there is none. Raft's own check would not do: it takes the answer
+    /// to a snapshot for a new heartbeat's, however long ago that snapshot was sent.
+    pub async fn find(&self, subject: Subject) -> Result<Option<(u64, Entry)>, Obstacle> {
+        let find = async || self.core.read(move |ledger| ledger.find(subject)).await;
+        if let Some(found) = find().await? {
+            return Ok(Some(found));
+        }
+        self.submit(None).await?;
+        find().await
+    }
 }
 
 pub(super) async fn run(core: Arc<Core>, mut queue: mpsc::Receiver<Submission>) {
     let mut batches = JoinSet::new();
     let mut last = Instant::now();
     let mut early_since = None;
+    let mut losses = Recorder::default();
     loop {
         while batches.try_join_next().is_some() {}
         let far_quorum = core.far_quorum();
@@ -95,6 +112,7 @@ pub(super) async fn run(core: Arc<Core>, mut queue: mpsc::Receiver<Submission>) 
         submissions.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
         // A leader that can't tell the time commits nothing, and hands over.
         if let Some(raft) = core.raft.get().filter(|raft| raft.is_leader())
+            && losses.record(&core).await.is_some()
             && let Some(time_ms) = core.batch_time()
         {
             let entries = submissions.iter().filter_map(|submission| submission.entry.clone()).collect();

@@ -72,6 +72,7 @@ pub(super) struct Metrics {
     pub disk_free: Fraction,
     pub days_left: Fraction,
     pub forwarded: Counter,
+    pub recovery_conflicts: Counter,
 }
 
 impl Default for Metrics {
@@ -96,6 +97,7 @@ impl Default for Metrics {
             disk_free: unknown(),
             days_left: unknown(),
             forwarded: Counter::default(),
+            recovery_conflicts: Counter::default(),
         }
     }
 }
@@ -140,6 +142,11 @@ impl Metrics {
             "disk_days_left",
             "Days until the log fills that, at its recent pace",
             self.days_left.clone(),
+        );
+        registry.register(
+            "recovery_conflicts",
+            "Lost entries for whose sessions the log holds others",
+            self.recovery_conflicts.clone(),
         );
         registry.register("forwarded_requests", "Requests passed on to the leader", self.forwarded.clone());
         registry

@@ -14,6 +14,7 @@ mod http;
 mod issuer;
 mod lag;
 mod leadership;
+mod losses;
 mod metrics;
 mod peer_requests;
 mod recovery;

@@ -14,6 +14,7 @@ use super::{
     core::{Core, PATIENCE},
     cosigning, gossip,
     issuer::Issuer,
+    losses,
     peer_requests::PeerDesk,
     word,
 };
@@ -41,7 +42,7 @@ const AWAIT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Why a request gets no result.
 #[derive(Debug, thiserror::Error)]
-enum No {
+pub(super) enum No {
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
@@ -211,10 +212,13 @@ impl Desk {
                 }
                 reply
             }
-            Request::Lookup(session) => Box::pin(self.look_up(session)).await,
+            Request::Lookup(session) => Box::pin(self.look_up(session, false)).await,
+            Request::Lost(request) => Ok(Reply::Lost(
+                Box::pin(losses::answer(core, &self.issuer, self.member(caller), request)).await?,
+            )),
             Request::LookupLatest => {
                 let session = core.read(Ledger::latest_attested).await?;
-                Box::pin(self.look_up(session)).await
+                Box::pin(self.look_up(session, true)).await
             }
             Request::Census => Ok(self.with_revocations(Box::pin(gossip::census(core)).await, None)),
             Request::Namesakes(_) if caller.is_none() => Err(Refusal::NotYours.into()),
@@ -311,6 +315,8 @@ impl Desk {
             // The root's signature is the authority, so even an operator who has just been revoked may bring one.
             Entry::Revocation(_) => caller.is_some(),
             Entry::TimeReset { .. } => member?.role() == Role::Operator,
+            // The leader makes the one, and the other has a request of its own.
+            Entry::Loss(_) | Entry::Recovered(_) => false,
         };
         if !allowed {
             return Err(Refusal::NotYours.into());
@@ -347,35 +353,32 @@ impl Desk {
         Ok(Reply::Receipt(cosigning::receipt(core, index).await?))
     }
 
-    async fn look_up(&self, session: SessionId) -> Result<Reply, No> {
+    async fn look_up(&self, session: SessionId, with_recovered: bool) -> Result<Reply, No> {
         let core = &self.core;
-        let find = move |ledger: &Ledger| {
-            let Some((index, entry @ Entry::Attestation { key_id, .. })) =
-                ledger.find(Subject::Attestation(session))?
-            else {
-                return Ok(None);
-            };
-            Ok(ledger.key(key_id)?.map(|key| (index, entry, *key)))
+        let Some((index, entry)) = self.issuer.find(Subject::Attestation(session)).await? else {
+            return Ok(Reply::Found(None));
         };
-        let mut found = core.read(find).await?;
-        if found.is_none() {
-            // Only a leader that can still commit can say that there is none. Raft's own check would not do: it takes
-            // the answer to a snapshot for a new heartbeat's, however long ago that snapshot was sent.
-            self.issuer.submit(None).await?;
-            found = core.read(find).await?;
-        }
-        let Some((index, entry, key)) = found else { return Ok(Reply::Found(None)) };
+        let key = match entry {
+            Entry::Attestation { key_id, .. } => {
+                core.read(move |ledger| ledger.key(key_id)).await?.map(|key| *key)
+            }
+            Entry::Recovered(ref it) if with_recovered => it.lost.signed.clone().map(|signed| signed.key),
+            _ => None,
+        };
+        let Some(key) = key else { return Ok(Reply::Found(None)) };
         Ok(Reply::Found(Some(Box::new((entry, key, cosigning::receipt(core, index).await?)))))
     }
 }
 
 /// Every replica must store a batch before it judges the entries. So those of no fixed form need their signatures first,
 /// which bounds their size and rules out any value that couldn't be read back.
-fn check_form(entry: &Entry, root: &RootKey) -> Result<(), Refusal> {
+pub(super) fn check_form(entry: &Entry, root: &RootKey) -> Result<(), Refusal> {
     let signed = match entry {
         Entry::KeyRegistered(key) => key.verify(root),
         Entry::Revocation(revocation) => revocation.verify(root),
-        Entry::Commitment { .. }
+        Entry::Recovered(recovered) => recovered.verify(root),
+        Entry::Loss(_)
+        | Entry::Commitment { .. }
         | Entry::Attestation { .. }
         | Entry::KeyRetired { .. }
         | Entry::TimeReset { .. } => Ok(()),

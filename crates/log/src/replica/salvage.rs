@@ -181,7 +181,7 @@ impl Salvage {
 fn not_in(ledger: &Ledger, entries: &[Entry]) -> io::Result<Vec<Entry>> {
     let (mut lacking, mut keys) = (Vec::new(), HashSet::new());
     for entry in entries {
-        if ledger.find(Subject::of(entry))?.is_some_and(|(_, logged)| logged == *entry) {
+        if ledger.find(Subject::of(entry))?.is_some_and(|(_, logged)| logged.original() == entry.original()) {
             continue;
         }
         if let Entry::Attestation { key_id, .. } = *entry

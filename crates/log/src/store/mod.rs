@@ -17,6 +17,7 @@ mod label;
 pub(crate) mod leaves;
 pub(crate) mod ledger;
 pub(crate) mod lost;
+pub(crate) mod lost_source;
 pub(crate) mod machine;
 mod mark;
 mod migrate;

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, io};
 
-use blindnotary_trust::{Digest, Entry, NodeId, SessionId, canonical};
+use blindnotary_trust::{Certificate, Digest, Entry, NodeId, SessionId, canonical};
 use tlog_tiles::record_hash;
 
 use super::{
@@ -56,6 +56,20 @@ pub(super) fn name_term(name: &str, node: NodeId) -> KeyTerm {
 
 pub(super) const NAME: usize = 9;
 
+/// The kind of a time reset's term, which has its two times.
+pub(super) const TIME_RESET: u8 = 3;
+/// The kind of the term that has a loss's index and its end. Its value is the loss's start.
+pub(super) const LOSS_TIMES: u8 = 7;
+
+fn numbers_term(kind: u8, numbers: [u64; 2]) -> KeyTerm {
+    key_term(kind, numbers.map(u64::to_be_bytes).as_flattened())
+}
+
+/// The two numbers in a term of one of those kinds.
+pub(super) fn numbers_of(term: &KeyTerm) -> [u64; 2] {
+    [1, 9].map(|first| u64::from_be_bytes(std::array::from_fn(|at| term[first + at])))
+}
+
 impl From<Subject> for Term {
     fn from(subject: Subject) -> Self {
         match subject {
@@ -66,10 +80,18 @@ impl From<Subject> for Term {
             Subject::Revocation(node, scope) => {
                 Self::Key(key_term(2, &record_hash(&canonical::encode(&(node, scope))).0))
             }
-            Subject::TimeReset(from, to) => {
-                Self::Key(key_term(3, &[from, to].map(u64::to_be_bytes).concat()))
-            }
+            Subject::TimeReset(from, to) => Self::Key(numbers_term(TIME_RESET, [from, to])),
+            Subject::Loss(cause) => Self::Key(key_term(6, &canonical::encode(&cause))),
         }
+    }
+}
+
+/// The notary whose certificate `entry` carries. A recovered attestation may be all that the log has of one.
+pub(super) fn notary_in(entry: &Entry) -> Option<&Certificate> {
+    match entry {
+        Entry::KeyRegistered(key) => Some(key.node()),
+        Entry::Recovered(recovered) => Some(recovered.lost.signed.as_ref()?.key.node()),
+        _ => None,
     }
 }
 
@@ -126,11 +148,15 @@ impl Segment {
                 self.key_entries.push((index, entry.clone()));
             }
         }
-        if let Entry::KeyRegistered(key) = entry {
-            let node = key.node().node_id();
-            for term in [count_term(node), name_term(key.node().name(), node)] {
-                *self.keys.entry(term).or_default() += 1;
+        if let Some(notary) = notary_in(entry) {
+            *self.keys.entry(name_term(notary.name(), notary.node_id())).or_default() += 1;
+        }
+        match entry {
+            Entry::KeyRegistered(key) => *self.keys.entry(count_term(key.node().node_id())).or_default() += 1,
+            Entry::Loss(loss) => {
+                _ = self.keys.insert(numbers_term(LOSS_TIMES, [index, loss.to_ms]), loss.from_ms)
             }
+            _ => {}
         }
         Ok(())
     }

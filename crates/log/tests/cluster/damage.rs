@@ -105,7 +105,7 @@ async fn a_lone_replica_knows_that_it_has_lost_what_it_confirmed() {
     }
     crate::restore::adopt_own(&cluster).await;
     cluster.boot(0);
-    cluster.verify(&[&issued[..10], &notary.issue(1).await].concat()).await;
+    cluster.verify(&[&issued[..10], &notary.in_touch().await.issue(1).await].concat()).await;
 }
 
 /// Gives a replica a later log time, which no check of its folder can find. It then refuses sessions that the

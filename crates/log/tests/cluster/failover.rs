@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use blindnotary_log::State;
+use blindnotary_log::{LogError, Refusal, State};
 use blindnotary_trust::Attestation;
 use futures::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -18,14 +18,25 @@ pub struct Traffic(Arc<AtomicBool>, Vec<JoinHandle<Vec<Attestation>>>);
 
 impl Traffic {
     pub fn start(notary: &Notary) -> Self {
+        Self::across_losses(notary, 0)
+    }
+
+    /// Each of the `losses` that the log notes ends the one session that a lane has under way.
+    pub fn across_losses(notary: &Notary, losses: usize) -> Self {
         let stop = Arc::new(AtomicBool::new(false));
         let lane = |_| {
             let notary = notary.clone();
             let stop = stop.clone();
             tokio::spawn(async move {
-                let mut issued = Vec::new();
+                let (mut issued, mut left) = (Vec::new(), losses);
                 while !stop.load(Relaxed) {
-                    issued.extend(notary.issue(1).await);
+                    match notary.try_issue(deadline()).await {
+                        Err(LogError::Refused(Refusal::OutsideWindow)) if left > 0 => {
+                            left -= 1;
+                            notary.in_touch().await;
+                        }
+                        outcome => issued.push(outcome.unwrap()),
+                    }
                     tokio::time::sleep(Duration::from_millis(10)).await;
                 }
                 issued

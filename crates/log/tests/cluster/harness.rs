@@ -467,6 +467,16 @@ impl Notary {
         issued
     }
 
+    /// Waits until the log serves and this notary knows its time, as a real one does before it admits a session. After a
+    /// loss, the log takes no earlier one.
+    pub async fn in_touch(&self) -> &Self {
+        let time_ms = self.log.status(deadline()).await.unwrap().time_ms;
+        while self.log.now_ms() < Some(time_ms) {
+            sleep(Duration::from_millis(5)).await;
+        }
+        self
+    }
+
     /// Checks that nothing gets logged for a while.
     pub async fn expect_halt(&self) {
         let outcome = self.try_issue(a_while()).await;

@@ -271,7 +271,7 @@ async fn two_records_with_one_number_halt_the_log_until_a_higher_one_is_signed()
     assert!(cluster.nodes.iter().all(|node| !node.config.data_dir.join("forked").exists()));
     cluster.back_up(1);
     restore(&mut cluster, 1, 0..3).await;
-    cluster.verify(&[issued, notary.issue(1).await].concat()).await;
+    cluster.verify(&[issued, notary.in_touch().await.issue(1).await].concat()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -8,6 +8,7 @@ mod grey;
 mod harness;
 mod histories;
 mod limits;
+mod losses;
 mod monitor;
 mod peers;
 mod recovery;

@@ -19,7 +19,7 @@ use crate::{
 async fn the_log_returns_after_a_power_cut_and_without_one_of_five_on_the_operators_word() {
     let mut cluster = Cluster::start(5).await;
     let notary = cluster.notary().await;
-    let traffic = Traffic::start(&notary);
+    let traffic = Traffic::across_losses(&notary, 1);
     for lose_leader in [false, true] {
         notary.issue(5).await;
         let seats = cluster.seats().await;
@@ -30,7 +30,7 @@ async fn the_log_returns_after_a_power_cut_and_without_one_of_five_on_the_operat
             cluster.declare_gone(&seats[..1]).await;
         }
     }
-    notary.issue(1).await;
+    notary.in_touch().await.issue(1).await;
     cluster.verify(&traffic.finish().await).await;
 }
 
@@ -238,7 +238,7 @@ async fn emptied_disks_start_no_second_history_and_a_copy_restores_the_first() {
         assert!(blindnotary_log::create(config).is_err());
     }
     crate::restore::restore(&mut cluster, 2, 0..3).await;
-    cluster.verify(&[issued, notary.issue(1).await].concat()).await;
+    cluster.verify(&[issued, notary.in_touch().await.issue(1).await].concat()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

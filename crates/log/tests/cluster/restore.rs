@@ -130,7 +130,8 @@ async fn a_replica_that_runs_through_a_restore_has_no_say_in_it() {
     cluster.nodes[2].process = straggler;
     until("it sets its folder aside", async || is_kept_aside(&cluster, 2, &lost[0]).then_some(())).await;
     let issued = cluster.notary().await.issue(1).await;
-    assert!(issued[0].receipt.index <= lost[0].receipt.index);
+    // Only the entry that notes the loss has come between.
+    assert!(issued[0].receipt.index <= lost[0].receipt.index + 1);
     cluster.verify(&[kept, issued].concat()).await;
 }
 
@@ -200,7 +201,7 @@ async fn a_copy_that_has_lost_its_later_votes_serves_once_it_is_adopted() {
 
     assert!(adopt_own(&cluster).await.is_cut_short);
     cluster.boot(0);
-    let issued = [&first, &issued[..50], &notary.issue(1).await].concat();
+    let issued = [&first, &issued[..50], &notary.in_touch().await.issue(1).await].concat();
     power_cut(&mut cluster, |_| ());
     cluster.verify(&issued).await;
 }

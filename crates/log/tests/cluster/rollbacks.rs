@@ -168,7 +168,7 @@ async fn the_word_works_once_and_only_from_the_root_for_this_epoch_and_these_sea
     assert!(matches!(survey.deliver(&word).await, Err(GoneError::Unheeded(_))));
     notary.expect_halt().await;
     survey.deliver(&next).await.unwrap();
-    cluster.verify(&[issued, notary.issue(1).await].concat()).await;
+    cluster.verify(&[issued, notary.in_touch().await.issue(1).await].concat()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -279,7 +279,7 @@ async fn a_seat_that_was_declared_gone_does_not_pass_for_the_longest_log_in_a_la
     log.cluster.crash(log.forgetful[0]);
     log.cluster.boot(log.forgetful[0]);
     log.cluster.declare_gone(&stopped).await;
-    log.cluster.verify(&log.notary.issue(1).await).await;
+    log.cluster.verify(&log.notary.in_touch().await.issue(1).await).await;
     log.cluster.crash(log.keeper);
     log.forget(roll_back_disk);
     let issued = log.give_up_the_keeper().await;

@@ -3,7 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use blindnotary_log::{EpochMemory, LogClient};
-use blindnotary_trust::Trust;
+use blindnotary_trust::{Entry, Trust};
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -35,20 +35,27 @@ pub async fn run(
     {
         let session = attestation.session;
         let index = attestation.receipt.index;
-        let live = log.attestation(session, deadline).await.map_err(Failure::log_unavailable)?;
-        let Some(live) =
-            live.filter(|live| live.entry() == attestation.entry() && live.receipt.index == index)
-        else {
+        let live = log.find(session, true, deadline).await.map_err(Failure::log_unavailable)?;
+        let is_recovered = matches!(live, Some((Entry::Recovered(_), _)));
+        let Some((_, receipt)) = live.filter(|(entry, receipt)| {
+            *entry.original() == attestation.entry() && (is_recovered || receipt.index == index)
+        }) else {
             let why = format!(
                 "the proof has a receipt for entry {index}, but the log doesn't hold that attestation there; \
-                 the log has lost entries, or has two histories"
+                 the log has lost entries, or has two histories. If it is lost, the operator's `log recover` takes it back"
             );
             return Err(Failure::new("not_logged", Party::Log, why).with("logged", false));
         };
         let notary = attestation.key.node().name();
-        let size = live.receipt.checkpoint.size;
-        lines.push(format!("Session {session} of {} is entry {index} of {size} in the log", escape(notary)));
-        sessions.push(json!({ "session": session, "notary": notary, "index": index, "entries": size }));
+        let (now_at, size) = (receipt.index, receipt.checkpoint.size);
+        let how = if is_recovered { "was lost, and has been recovered as" } else { "is" };
+        lines.push(format!(
+            "Session {session} of {} {how} entry {now_at} of {size} in the log",
+            escape(notary)
+        ));
+        sessions.push(json!({
+            "session": session, "notary": notary, "index": now_at, "entries": size, "recovered": is_recovered,
+        }));
     }
     lines.push(
         "No revocation in the log voids it. To check what the proof says, use `blindnotary verify`.".into(),

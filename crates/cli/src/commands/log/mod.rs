@@ -3,6 +3,7 @@
 mod check;
 mod gone;
 mod operate;
+mod recover;
 
 use std::{
     io::IsTerminal,
@@ -105,6 +106,8 @@ enum Command {
     },
     /// Let a log that waits for a seat go on without it. Entries that only that seat's disk holds are lost
     DeclareGone(gone::Args),
+    /// Log lost entries again, marked as recovered, from proofs or from folders that were set aside. Needs the root key
+    Recover(recover::Args),
     /// Bring log time back to the replicas' clocks, after most of those jumped ahead and were set right
     ResetTime {
         #[command(flatten)]
@@ -144,6 +147,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             operate::safe_to_stop(&LogClient::anonymous(&replicas, epochs), seat, output).await
         }),
         Command::DeclareGone(args) => gone::run(args, output),
+        Command::Recover(args) => recover::run(args, output),
         Command::ResetTime { fleet } => {
             crate::block_on(async { operate::reset_time(&fleet.open()?.log, output).await })
         }
@@ -211,7 +215,7 @@ async fn list(reader: &Reader, notary: &str, period_ms: Range<u64>, output: &Out
         let (found, rest) = reader.attested(notary, first, period_ms.end).await.map_err(log_failure)?;
         for (index, entry) in &found {
             let mut line = describe(*index, entry);
-            if let Entry::Attestation { session, .. } = entry {
+            if let Entry::Attestation { session, .. } = *entry.original() {
                 line["admitted"] = utc::spell(session.time_ms()).into();
             }
             output.json_line(&line)?;
@@ -242,6 +246,14 @@ fn describe(index: u64, entry: &Entry) -> Value {
         Entry::KeyRetired { key_id } => json!({ "key_id": key_id }),
         Entry::Revocation(revocation) => json!(revocation),
         Entry::TimeReset { from_ms, to_ms } => json!({ "from_ms": from_ms, "to_ms": to_ms }),
+        Entry::Loss(loss) => json!(loss),
+        Entry::Recovered(recovered) => {
+            let mut line = describe(index, &recovered.lost.original());
+            if let Some(former_index) = recovered.lost.signed.as_ref().and_then(|it| it.former_index) {
+                line["former_index"] = former_index.into();
+            }
+            line
+        }
     };
     line["index"] = index.into();
     line["kind"] = entry.kind().into();
@@ -252,7 +264,7 @@ fn describe(index: u64, entry: &Entry) -> Value {
 async fn keys(epochs: &EpochMemory, replicas: &[String], output: &Output) -> Result<(), Failure> {
     let ask = async |address: &String| {
         let reader = Reader::new(address, epochs);
-        Ok((reader.certificate().await?, reader.status().await?.revocations))
+        Ok((reader.certificate().await?, reader.status().await?.revocations, reader.epoch()))
     };
     let answers = try_join_all(replicas.iter().map(ask)).await.map_err(|error: LogError| {
         Failure::log_unavailable(format_args!("{error}; to leave it out, name the others with --replica"))
@@ -260,26 +272,33 @@ async fn keys(epochs: &EpochMemory, replicas: &[String], output: &Output) -> Res
     let invalid = |error| Failure::new("log_invalid", Party::Log, error);
     let mut trust = Trust::new(epochs.root());
     trust
-        .add_revocations(answers.iter().flat_map(|(_, revocations)| revocations.clone()))
+        .add_revocations(answers.iter().flat_map(|(_, revocations, _)| revocations.clone()))
         .map_err(invalid)?;
+    // A replica that has missed a restore will sign for the restored tree once it has caught up.
+    let epoch = answers.iter().filter_map(|(.., epoch)| epoch.as_ref()).max_by_key(|epoch| epoch.number);
+    epoch.map_or(Ok(()), |epoch| epoch.verify(&trust.root())).map_err(invalid)?;
+    let tree = Origin::of(epoch);
     let mut lines = Vec::new();
     let mut keys = Vec::new();
-    for (address, (replica, _)) in replicas.iter().zip(&answers) {
+    for (address, (replica, ..)) in replicas.iter().zip(&answers) {
         trust.check_standing(replica).map_err(invalid)?;
-        let key = replica.note_verifier_key(Origin::Founded);
+        let key = replica.note_verifier_key(tree);
         keys.push(json!({ "addr": address, "name": replica.name(), "seat": replica.seat(), "key": key }));
         lines.push(key);
     }
     let cluster = answers[0].0.cluster();
-    let origin = Origin::Founded.line(cluster);
+    let (origin, prefix) = (tree.line(cluster), tree.prefix());
     let quorum = cluster.quorum();
     if !output.is_json() {
         output.note(format_args!(
-            "A checkpoint of {origin} needs signatures from {quorum} of {} seats.",
+            "A checkpoint of {origin} needs signatures from {quorum} of {} seats. It is served at {prefix}/checkpoint.",
             cluster.replicas
         ));
     }
-    output.result(&json!({ "origin": origin, "quorum": quorum, "keys": keys }), lines.join("\n"))
+    output.result(
+        &json!({ "origin": origin, "prefix": prefix, "quorum": quorum, "keys": keys }),
+        lines.join("\n"),
+    )
 }
 
 /// The folder in which this user's audits of one fleet remember their work.

@@ -3,6 +3,7 @@
 //! Applying an entry changes memory only. A snapshot seals the full segments and saves the rest. After a crash the head
 //! is the last snapshot's, and Raft applies the later entries again, to the same effect.
 
+pub(crate) mod losses;
 pub(crate) mod queries;
 mod snapshot;
 mod staging;
@@ -12,7 +13,8 @@ use std::{collections::HashMap, fs, io, ops::Range, path::Path, sync::Arc};
 
 use blindnotary_net::disk;
 use blindnotary_trust::{
-    Checkpoint, Digest, Entry, KeyCertificate, KeyId, NodeId, PublicKey, Revocation, RootKey, canonical,
+    Checkpoint, Digest, Entry, KeyCertificate, KeyId, LostEntry, NodeId, PublicKey, Revocation, RootKey,
+    canonical,
 };
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -306,6 +308,15 @@ impl History for Ledger {
     fn is_revoked(&self, node: PublicKey) -> bool {
         self.tip.read().is_revoked(node)
     }
+
+    fn voids(&self, lost: &LostEntry) -> bool {
+        self.tip.read().voids(lost)
+    }
+
+    fn floor_ms(&self) -> io::Result<u64> {
+        let known = self.tip.read().floor_ms;
+        known.map_or_else(|| self.find_floor_ms(), Ok)
+    }
 }
 
 /// The ledger as the applying thread reads it. Nobody else adds entries, so what it learns about keys can be kept.
@@ -324,5 +335,18 @@ impl History for Applying<'_> {
 
     fn is_revoked(&self, node: PublicKey) -> bool {
         self.0.is_revoked(node)
+    }
+
+    fn voids(&self, lost: &LostEntry) -> bool {
+        self.0.voids(lost)
+    }
+
+    fn floor_ms(&self) -> io::Result<u64> {
+        if let Some(known) = self.0.tip.read().floor_ms {
+            return Ok(known);
+        }
+        let floor_ms = self.0.floor_ms()?;
+        self.0.tip.write().floor_ms = Some(floor_ms);
+        Ok(floor_ms)
     }
 }

@@ -10,7 +10,7 @@ use blindnotary_trust::{Certificate, Entry, KeyId, NodeId, PublicKey, SessionId}
 use super::Ledger;
 use crate::{
     judge::History,
-    store::segment::{NAME, SessionTerm, count_term, name_term, session_of, session_term},
+    store::segment::{NAME, SessionTerm, count_term, name_term, notary_in, session_of, session_term},
 };
 
 /// How many attestations one call gives at most.
@@ -143,12 +143,9 @@ impl Ledger {
         nodes.into_iter().filter_map(|node| self.certificate(name, node).transpose()).collect()
     }
 
-    /// The certificate in a registration by `node`. For one that has long stopped, this reads a whole segment.
+    /// The certificate of `node` in one of its entries. For one that has long stopped, this reads a whole segment.
     fn certificate(&self, name: &str, node: NodeId) -> io::Result<Option<Certificate>> {
-        let of_node = |entry: &Entry| match entry {
-            Entry::KeyRegistered(key) if key.node().node_id() == node => Some(key.node().clone()),
-            _ => None,
-        };
+        let of_node = |entry: &Entry| notary_in(entry).filter(|notary| notary.node_id() == node).cloned();
         let active = {
             let active = &self.tip.read().active;
             let holder = active.holders().find(|(key, own)| *own == name && key.node_id() == node);
@@ -161,7 +158,9 @@ impl Ledger {
         let archived = {
             let tip = self.tip.read();
             if let Some(segment) = tip.segments().find(|segment| segment.keys.contains_key(&term)) {
-                return Ok(segment.key_entries.iter().find_map(|(_, entry)| of_node(entry)));
+                let registered = segment.key_entries.iter().find_map(|(_, entry)| of_node(entry));
+                let mut all = segment.leaves.iter().filter_map(|leaf| Entry::from_leaf(leaf).ok());
+                return Ok(registered.or_else(|| all.find_map(|entry| of_node(&entry))));
             }
             tip.archived()
         };

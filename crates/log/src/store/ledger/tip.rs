@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use blindnotary_trust::{Checkpoint, Digest, Entry, PublicKey, Revocation};
+use blindnotary_trust::{Checkpoint, Digest, Entry, LostEntry, NodeId, PublicKey, Revocation};
 
 use super::Head;
 use crate::{
@@ -37,10 +37,12 @@ pub(super) struct Tip {
     /// The time in the batch that is being applied.
     pub clock_ms: u64,
     revocations: Arc<Vec<Revocation>>,
-    /// The same revocations, by the key that they withdraw.
-    revoked: BTreeMap<PublicKey, Vec<Revocation>>,
+    /// The same revocations, by the node whose key they withdraw.
+    revoked: BTreeMap<NodeId, Vec<Revocation>>,
     pub active: ActiveKeys,
     pub key_answers: HashMap<Subject, Found>,
+    /// The log's [floor](crate::judge::History::floor_ms), once it has been looked up.
+    pub floor_ms: Option<u64>,
 }
 
 impl Tip {
@@ -59,10 +61,11 @@ impl Tip {
             revocations: head.revocations.clone(),
             revoked: BTreeMap::new(),
             key_answers: HashMap::new(),
+            floor_ms: None,
         };
         tip.open.key_entries.iter().for_each(|(index, entry)| tip.active.apply(*index, entry));
         for revocation in head.revocations.iter() {
-            tip.revoked.entry(revocation.key).or_default().push(revocation.clone());
+            tip.revoked.entry(revocation.key.node_id()).or_default().push(revocation.clone());
         }
         if tip.root(size) != Some(head.checkpoint.root) {
             return Err(damaged(format_args!("the first {size} entries have the wrong tree hash")));
@@ -94,9 +97,13 @@ impl Tip {
         match entry {
             Entry::Revocation(revocation) => {
                 Arc::make_mut(&mut self.revocations).push(Revocation::clone(revocation));
-                self.revoked.entry(revocation.key).or_default().push(Revocation::clone(revocation));
+                self.revoked.entry(revocation.key.node_id()).or_default().push(Revocation::clone(revocation));
             }
-            Entry::TimeReset { to_ms, .. } => self.time_ms = self.time_ms.min(self.clock_ms.max(*to_ms)),
+            Entry::TimeReset { to_ms, .. } => {
+                self.time_ms = self.time_ms.min(self.clock_ms.max(*to_ms));
+                self.floor_ms = self.floor_ms.map(|floor_ms| floor_ms.min(*to_ms));
+            }
+            Entry::Loss(loss) => self.floor_ms = Some(loss.to_ms),
             _ => {}
         }
         Ok(index)
@@ -149,7 +156,12 @@ impl Tip {
 
     /// Whether the next entry is beyond what `node` may sign.
     pub fn is_revoked(&self, node: PublicKey) -> bool {
-        self.revoked.get(&node).is_some_and(|revocations| bars(revocations, node, self.open.end()))
+        self.revoked.get(&node.node_id()).is_some_and(|revocations| bars(revocations, node, self.open.end()))
+    }
+
+    /// Whether a revocation voids `lost`.
+    pub fn voids(&self, lost: &LostEntry) -> bool {
+        self.revoked.get(&lost.session.node()).into_iter().flatten().any(|it| lost.is_voided_by(it))
     }
 }
 

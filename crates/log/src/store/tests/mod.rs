@@ -3,6 +3,7 @@
 mod damage;
 mod folders;
 mod ledger;
+mod losses;
 mod raft_log;
 mod raft_suite;
 

@@ -1,0 +1,127 @@
+//! Decides which lost entries the root approves, and logs those.
+
+use blindnotary_log::{LogClient, LogError, LostInterval, Refusal, Status};
+use blindnotary_trust::{Entry, KeyId, LostEntry, PublicKey, Receipt, Revocation, Root, Trust};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::tally::{Outcome, Tally};
+use crate::{commands::revoke::deadline, failure::Failure, operator::log_failure};
+
+/// How many entries are under way at once. Every replica checks four signatures of each, ahead of borrowers' entries.
+const AT_ONCE: usize = 32;
+
+pub struct Intake<'a> {
+    log: &'a LogClient,
+    root: &'a Root,
+    intervals: Vec<LostInterval>,
+    /// The log's revocations, in its order.
+    logged: Vec<Revocation>,
+    /// The log's size before this run.
+    size: u64,
+    /// Every revocation that is known, with the dates of former replicas.
+    trust: Trust,
+    pub tally: Tally,
+}
+
+impl<'a> Intake<'a> {
+    pub fn new(
+        log: &'a LogClient,
+        root: &'a Root,
+        intervals: Vec<LostInterval>,
+        status: Status,
+        trust: Trust,
+    ) -> Self {
+        let tally = Tally::new(&intervals);
+        Self { log, root, intervals, logged: status.revocations, size: status.size, trust, tally }
+    }
+
+    /// Logs those of `entries` that may be, commitments first. `receipt` is that of the proof which they come from.
+    pub async fn take(&mut self, entries: Vec<LostEntry>, receipt: Option<&Receipt>) -> Result<(), Failure> {
+        let (commitments, attestations): (Vec<_>, Vec<_>) =
+            entries.into_iter().partition(|it| it.signed.is_none());
+        for kind in [commitments, attestations] {
+            let outcomes = stream::iter(&kind).map(|lost| self.settle(lost, receipt)).buffered(AT_ONCE);
+            let outcomes: Vec<_> = outcomes.try_collect().await.map_err(log_failure)?;
+            for (lost, outcome) in kind.iter().zip(outcomes) {
+                if lost.signed.is_some() && matches!(outcome, Outcome::Recovered | Outcome::RecoveredBefore) {
+                    self.move_dates(lost, receipt);
+                }
+                self.tally.count(lost, outcome);
+            }
+        }
+        Ok(())
+    }
+
+    /// Retires signing keys again. One whose registration was lost too needs nothing.
+    pub async fn retire(&self, keys: &[KeyId]) -> Result<(), Failure> {
+        let retire = async |&key_id| match self.log.append(&Entry::KeyRetired { key_id }, deadline()).await {
+            Ok(_) | Err(LogError::Refused(Refusal::KeyNotActive)) => Ok(()),
+            Err(error) => Err(log_failure(error)),
+        };
+        stream::iter(keys).map(retire).buffer_unordered(AT_ONCE).try_collect().await
+    }
+
+    pub fn finish(self) -> (Trust, Tally) {
+        (self.trust, self.tally)
+    }
+
+    async fn settle(&self, lost: &LostEntry, receipt: Option<&Receipt>) -> Result<Outcome, LogError> {
+        let held = match self.objection(lost, receipt) {
+            None => self.log.recover(&self.root.recover(lost.clone()), deadline()).await,
+            Some(objection) => {
+                return Ok(match self.log.find(lost.session, lost.signed.is_some(), deadline()).await? {
+                    None => objection,
+                    Some((entry, _)) if *entry.original() == lost.original() => Outcome::Held,
+                    Some(_) => Outcome::Conflict,
+                });
+            }
+        };
+        match held {
+            Ok((Entry::Recovered(_), receipt)) if receipt.index >= self.size => Ok(Outcome::Recovered),
+            Ok((Entry::Recovered(_), _)) => Ok(Outcome::RecoveredBefore),
+            Ok(_) => Ok(Outcome::Held),
+            Err(LogError::Refused(Refusal::Conflict)) => Ok(Outcome::Conflict),
+            Err(LogError::Refused(Refusal::Revoked)) => Ok(Outcome::Revoked),
+            Err(LogError::Refused(Refusal::BadSignature | Refusal::NoCommitment)) => Ok(Outcome::Invalid),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Why the root mustn't approve `lost`, if it mustn't.
+    fn objection(&self, lost: &LostEntry, receipt: Option<&Receipt>) -> Option<Outcome> {
+        let Some(earlier) = self.revoked_before(lost) else { return Some(Outcome::Outside) };
+        let index = receipt.map(|receipt| receipt.index);
+        let index = index.or(lost.signed.as_ref().and_then(|it| it.former_index)).unwrap_or(u64::MAX);
+        let replicas =
+            || receipt.into_iter().flat_map(|it| it.cosignatures.iter()).map(|it| it.replica.key());
+        let is_void = self
+            .trust
+            .revocations()
+            .iter()
+            .any(|it| lost.is_voided_by(it) || replicas().any(|key| it.voids(key, lost.session, index)));
+        // The lost history held these revocations too, so it took nothing from their members, even retired ones.
+        let is_forged = earlier.iter().any(|it| {
+            let is_signer = it.key.node_id() == lost.session.node() || replicas().any(|key| key == it.key);
+            is_signer && it.bars(it.key, index)
+        });
+        (is_void || is_forged).then_some(Outcome::Revoked)
+    }
+
+    /// The revocations that the log had before the first loss that `lost` may be from. `None` if there is no such loss.
+    fn revoked_before(&self, lost: &LostEntry) -> Option<&[Revocation]> {
+        let is_within = |it: &&LostInterval| (it.since_ms..=it.until_ms).contains(&lost.session.time_ms());
+        let count = self.intervals.iter().find(is_within)?.revocations;
+        Some(self.logged.get(..count as usize).unwrap_or(&self.logged))
+    }
+
+    /// A folder doesn't tell who signed a receipt, so it may have been any replica that wasn't shut out before the loss.
+    fn move_dates(&mut self, lost: &LostEntry, receipt: Option<&Receipt>) {
+        let earlier = self.revoked_before(lost).unwrap_or_default();
+        let earlier = Vec::from_iter(earlier.iter().filter(|it| it.bars(it.key, self.size)).map(|it| it.key));
+        let may_have_signed = |key: PublicKey| match receipt {
+            Some(receipt) => receipt.cosignatures.iter().any(|signer| signer.replica.key() == key),
+            None => !earlier.contains(&key),
+        };
+        self.tally.has_moved_dates |= self.trust.allow_for(lost.session, may_have_signed);
+    }
+}

@@ -1,0 +1,146 @@
+//! `blindnotary log recover`
+
+mod intake;
+mod tally;
+
+use std::path::{Path, PathBuf};
+
+use blindnotary_log::{LostInterval, LostSource, LostSourceError, Reader};
+use blindnotary_net::FleetDir;
+use blindnotary_trust::{LostEntry, Trust};
+
+use self::intake::Intake;
+use crate::{
+    commands::revoke::{deadline, invalid, publish},
+    deploy::{
+        self,
+        authority::{Authority, Location, read_published, read_trust, write_published},
+    },
+    failure::{Failure, Party},
+    files,
+    operator::log_failure,
+    output::Output,
+    utc,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Proofs, and folders: a replica's forked/ or lost/, or a data folder that no replica runs on
+    #[arg(required = true, value_name = "PATH")]
+    sources: Vec<PathBuf>,
+    #[command(flatten)]
+    location: Location,
+    /// Take sessions from this UTC date or time on too [default: those of the losses that the log has noted]
+    #[arg(long, value_name = "TIME", value_parser = utc::parse)]
+    since: Option<u64>,
+    /// Take sessions up to this UTC date or time too, if the lost history went on that long or its clocks were ahead
+    #[arg(long, value_name = "TIME", value_parser = utc::parse_end)]
+    until: Option<u64>,
+}
+
+/// Something that may hold lost entries.
+enum Source {
+    Proof(Vec<u8>),
+    Folder(LostSource),
+}
+
+pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
+    let authority = Authority::open(&args.location)?;
+    crate::block_on(recover(&args, &authority, output))
+}
+
+/// Every step can be repeated, so a run that is cut off is finished by the next.
+async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<(), Failure> {
+    let fleet = &authority.fleet;
+    let log = deploy::operator_log(fleet)?;
+    let noted = log.lost_intervals(deadline()).await.map_err(log_failure)?;
+    let status = log.status(deadline()).await.map_err(log_failure)?;
+    let mut trust = read_trust(fleet)?;
+    trust.add_revocations(status.revocations.clone()).map_err(invalid)?;
+    read_published(fleet).inspect(|published| trust.regain_dates(published));
+
+    // A revocation in any source holds for all of them, so each is opened before any entry is logged.
+    let mut sources = Vec::new();
+    for path in args.sources.iter().flat_map(|path| LostSource::layers(path)) {
+        let source = open(&path, fleet).await?;
+        if let Source::Folder(folder) = &source {
+            trust.add_revocations(folder.revocations()).map_err(|error| unreadable(&path, error))?;
+        }
+        sources.push((path, source));
+    }
+    let intervals = with_declared(noted, args.since, args.until.map(|end_ms| end_ms - 1))?;
+    let mut intake = Intake::new(&log, authority.root(), intervals, status, trust);
+    for (path, source) in sources {
+        match source {
+            Source::Proof(proof) => {
+                // Revocations are left to the intake, and the dates of retirements are what may have to move.
+                for attestation in blindnotary_proof::attestations(&proof, &[Trust::new(fleet.root)])
+                    .map_err(|error| unreadable(&path, error))?
+                {
+                    let entries = LostEntry::both_of(&attestation).into();
+                    intake.take(entries, Some(&attestation.receipt)).await?;
+                }
+            }
+            Source::Folder(mut folder) => {
+                while let Some(found) = folder.next().await.map_err(|error| source_failure(&path, error))? {
+                    intake.tally.invalid += found.keyless;
+                    intake.take(found.entries, None).await?;
+                    intake.retire(&found.retired).await?;
+                }
+            }
+        }
+    }
+    let (trust, tally) = intake.finish();
+    let published = if trust.revocations().is_empty() {
+        Ok(())
+    } else {
+        write_published(fleet, &trust)?;
+        publish(fleet).await
+    };
+    tally.report(published, output)
+}
+
+async fn open(path: &Path, fleet: &FleetDir) -> Result<Source, Failure> {
+    if !path.is_dir() {
+        return files::read(path, blindnotary_proof::MAX_FILE).map(Source::Proof);
+    }
+    let epochs = crate::memory::fleets_epochs(fleet);
+    let (live, _) = Reader::up_to_date(&fleet.replicas, epochs).await.map_err(log_failure)?;
+    let folder = LostSource::open(path, fleet.root, &live).await;
+    folder.map(Source::Folder).map_err(|error| source_failure(path, error))
+}
+
+/// The losses that the log has noted, and any that the root's holder has declared. An end that is left out is the last
+/// loss's.
+fn with_declared(
+    mut intervals: Vec<LostInterval>,
+    since_ms: Option<u64>,
+    until_ms: Option<u64>,
+) -> Result<Vec<LostInterval>, Failure> {
+    if since_ms.or(until_ms).is_some() {
+        let last = intervals.last();
+        let ends = since_ms.or(last.map(|it| it.since_ms)).zip(until_ms.or(last.map(|it| it.until_ms)));
+        let (since_ms, until_ms) = ends
+            .ok_or_else(|| Failure::usage("the log has noted no loss, so give both --since and --until"))?;
+        if until_ms < since_ms {
+            let [since, until] = [since_ms, until_ms].map(utc::spell);
+            return Err(Failure::usage(format!(
+                "the time would end at {until}, before it begins at {since}"
+            )));
+        }
+        let revocations = intervals.iter().rfind(|it| it.since_ms <= since_ms).map_or(0, |it| it.revocations);
+        intervals.push(LostInterval { since_ms, until_ms, revocations });
+    }
+    Ok(intervals)
+}
+
+fn source_failure(path: &Path, error: LostSourceError) -> Failure {
+    match error {
+        LostSourceError::Log(error) => log_failure(error),
+        LostSourceError::Folder(_) => unreadable(path, error),
+    }
+}
+
+fn unreadable(path: &Path, why: impl std::fmt::Display) -> Failure {
+    Failure::new("source", Party::Local, format!("{}: {why}", path.display()))
+}

@@ -1,0 +1,127 @@
+//! What became of the lost entries, and how that is reported.
+
+use std::collections::BTreeSet;
+
+use blindnotary_log::LostInterval;
+use blindnotary_trust::{LostEntry, SessionId};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::{
+    deploy::authority::TRUST_FILE,
+    failure::{Failure, Party},
+    output::Output,
+    utc,
+};
+
+/// What became of one entry.
+#[derive(Clone, Copy)]
+pub enum Outcome {
+    Recovered,
+    /// An earlier run recovered it.
+    RecoveredBefore,
+    /// The log has it.
+    Held,
+    /// The log has another entry for its session.
+    Conflict,
+    /// Its session is from no time in which the log lost entries.
+    Outside,
+    Revoked,
+    /// The lost history would have refused it too.
+    Invalid,
+}
+
+/// Every count is of entries, of which a proof's session has two.
+#[derive(Default, Serialize)]
+pub struct Tally {
+    recovered_commitments: u64,
+    recovered_attestations: u64,
+    already_logged: u64,
+    outside: u64,
+    revoked: u64,
+    pub invalid: u64,
+    conflicts: BTreeSet<SessionId>,
+    #[serde(rename = "dates_moved")]
+    pub has_moved_dates: bool,
+    /// The dates of the first and the last session that was outside.
+    #[serde(skip)]
+    outside_ms: Option<(u64, u64)>,
+    /// The times that are taken, for people.
+    #[serde(skip)]
+    intervals: Vec<String>,
+}
+
+impl Tally {
+    pub fn new(intervals: &[LostInterval]) -> Self {
+        let spell = |it: &LostInterval| format!("{} to {}", utc::spell(it.since_ms), utc::spell(it.until_ms));
+        Self { intervals: intervals.iter().map(spell).collect(), ..Self::default() }
+    }
+
+    pub fn count(&mut self, lost: &LostEntry, outcome: Outcome) {
+        match outcome {
+            Outcome::Recovered if lost.signed.is_some() => self.recovered_attestations += 1,
+            Outcome::Recovered => self.recovered_commitments += 1,
+            Outcome::RecoveredBefore | Outcome::Held => self.already_logged += 1,
+            Outcome::Conflict => _ = self.conflicts.insert(lost.session),
+            Outcome::Outside => {
+                let time_ms = lost.session.time_ms();
+                let (first, last) = self.outside_ms.unwrap_or((time_ms, time_ms));
+                self.outside_ms = Some((first.min(time_ms), last.max(time_ms)));
+                self.outside += 1;
+            }
+            Outcome::Revoked => self.revoked += 1,
+            Outcome::Invalid => self.invalid += 1,
+        }
+    }
+
+    /// Fails unless the log now holds every entry, and the revocations were `published`. A conflict comes before all else.
+    pub fn report(&self, published: Result<(), Failure>, output: &Output) -> Result<(), Failure> {
+        let mut done = format!(
+            "Recovered {} attestations and {} commitments. The log already held {} of the entries.",
+            self.recovered_attestations, self.recovered_commitments, self.already_logged
+        );
+        if self.has_moved_dates {
+            done += &format!(" Dates of retirements have moved: give lenders the new {TRUST_FILE}.");
+        }
+        let failures = [self.conflict(), published.err(), self.left_out()];
+        let mut failures = failures.into_iter().flatten();
+        let Some(mut failure) = failures.next() else { return output.result(self, done) };
+        let others: String = failures.map(|other| format!(" Also, {}.", other.message)).collect();
+        failure.message = format!("{}.{others} {done}", failure.message);
+        failure.beside.extend(json!(self).as_object().cloned().unwrap_or_default());
+        Err(failure)
+    }
+
+    fn conflict(&self) -> Option<Failure> {
+        let first = self.conflicts.first()?;
+        let why = format!(
+            "the log holds another digest or signature for {} of the sessions, the first being {first}. Their notary, \
+             node {}, has signed twice for one session: keep the evidence, and revoke it as compromised",
+            self.conflicts.len(),
+            first.node()
+        );
+        Some(Failure::new("conflict", Party::Notary, why))
+    }
+
+    fn left_out(&self) -> Option<Failure> {
+        let outside = self.outside_ms.map(|(first, last)| {
+            let noted = match &self.intervals[..] {
+                [] => "the log has noted no loss".to_owned(),
+                intervals => format!("the log lost sessions only from {}", intervals.join(", and from ")),
+            };
+            format!(
+                "{} are dated {} to {}, and {noted}. A forger would date one so. If you know that the lost history \
+                 held them, say how far it went with --since or --until",
+                self.outside,
+                utc::spell(first),
+                utc::spell(last)
+            )
+        });
+        let revoked = (self.revoked > 0).then(|| format!("{} have a signer that is revoked", self.revoked));
+        let invalid =
+            (self.invalid > 0).then(|| format!("{} lack a valid signature or a commitment", self.invalid));
+        let reasons = Vec::from_iter([revoked, invalid, outside].into_iter().flatten());
+        let why = format!("some entries were left out: {}", reasons.join("; "));
+        (!reasons.is_empty()).then(|| Failure::local("not_recovered", why))
+    }
+}

@@ -1,0 +1,290 @@
+//! `log recover`, and what the other commands make of a log that has lost entries.
+
+mod rig;
+
+use std::fs;
+
+use blindnotary_log::{LogClient, WallClock};
+use blindnotary_net::Credentials;
+use blindnotary_trust::{Attestation, Role};
+use rig::{NOTARY, PATIENCE, Ran, Stage, adopt_everywhere, blindnotary, until};
+use serde_json::{Value, json};
+use testbed::copy_folder;
+
+const REPLICAS: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
+
+fn run(stage: &Stage, line: &str) -> Ran {
+    blindnotary(stage.cluster.dir(), &format!("{line} --json"))
+}
+
+fn log(stage: &Stage, line: &str) -> Ran {
+    run(stage, &format!("log {line} --config client.toml"))
+}
+
+fn recover(stage: &Stage, line: &str) -> Ran {
+    run(stage, &format!("log recover --dir . {line}"))
+}
+
+/// The numbers of commitments and of attestations that a run has recovered.
+fn counts(report: &Value) -> [u64; 2] {
+    ["recovered_commitments", "recovered_attestations"].map(|name| report[name].as_u64().unwrap())
+}
+
+fn now() -> String {
+    blindnotary_notary::status::spell_time(WallClock::default().now_ms() + 1000)
+}
+
+async fn prove(stage: &Stage, file: &str) -> Attestation {
+    let proved = stage.proved().await;
+    fs::write(stage.cluster.path(file), &proved.proof).unwrap();
+    proved.capture.attestation
+}
+
+/// Stops the fleet once each replica has every entry, and copies their folders to `NAME-0` and so on.
+async fn stop_and_copy(stage: &mut Stage, name: &str) {
+    stage.cluster.kill(NOTARY).unwrap();
+    until("all hold every entry", async || {
+        let audit = log(stage, &format!("audit --state audit-{name}"));
+        let Some(audit) = audit.lines().pop().filter(|_| audit.code == 0) else { return false };
+        audit["replicas"].as_array().unwrap().iter().all(|it| it["entries"] == audit["entries"])
+    })
+    .await;
+    REPLICAS.iter().for_each(|replica| stage.cluster.kill(replica).unwrap());
+    for (seat, replica) in REPLICAS.iter().enumerate() {
+        let copy = stage.cluster.path(&format!("{name}-{seat}"));
+        copy_folder(&stage.cluster.node(replica).data_dir, &copy).unwrap();
+    }
+}
+
+fn roll_back(stage: &Stage, name: &str, seats: std::ops::Range<usize>) {
+    for seat in seats {
+        let copy = stage.cluster.path(&format!("{name}-{seat}"));
+        copy_folder(&copy, &stage.cluster.node(REPLICAS[seat]).data_dir).unwrap();
+    }
+}
+
+async fn start_log(stage: &mut Stage) {
+    REPLICAS.iter().for_each(|replica| stage.cluster.restart(replica).unwrap());
+    for replica in REPLICAS {
+        stage.until_ready(replica).await;
+    }
+}
+
+async fn start_notary(stage: &mut Stage) {
+    stage.cluster.restart(NOTARY).unwrap();
+    stage.until_ready(NOTARY).await;
+}
+
+/// A fleet that runs, with the copies `backup-N` of its log.
+async fn backed_up() -> Stage {
+    let mut stage = Stage::new(1, &[]);
+    stage.until_ready(NOTARY).await;
+    stop_and_copy(&mut stage, "backup").await;
+    start_log(&mut stage).await;
+    start_notary(&mut stage).await;
+    stage
+}
+
+/// Restores the log from a copy, and leaves the notary stopped. What the log held is then in `lost-N`.
+async fn restore(stage: &mut Stage, copy: &str) {
+    stop_and_copy(stage, "lost").await;
+    adopt_everywhere(&stage.cluster, &stage.cluster.path(copy), &[]);
+    start_log(stage).await;
+}
+
+/// Every disk goes back at once, which no replica can notice. The notary stays stopped.
+async fn lose_unnoticed(stage: &mut Stage, copies: &str) {
+    stop_and_copy(stage, "unnoticed").await;
+    roll_back(stage, copies, 0..3);
+    start_log(stage).await;
+}
+
+#[tokio::test]
+async fn a_lenders_proof_brings_its_entries_back_and_every_command_says_so() {
+    let mut stage = backed_up().await;
+    let lost = prove(&stage, "page.proof").await;
+    assert_eq!(log(&stage, "check page.proof").ok()["sessions"][0]["recovered"], false);
+    restore(&mut stage, "backup-0").await;
+    log(&stage, "check page.proof").refused(1, "log recover");
+
+    recover(&stage, "page.proof --root-key elsewhere.key").refused(1, "the root key is not here");
+    let report = recover(&stage, "page.proof").ok();
+    assert_eq!((counts(&report), &report["dates_moved"]), ([1, 1], &json!(false)));
+    let again = recover(&stage, "page.proof").ok();
+    assert_eq!((counts(&again), &again["already_logged"]), ([0, 0], &json!(2)));
+
+    let checked = log(&stage, "check page.proof").ok()["sessions"][0].take();
+    assert_eq!(checked["recovered"], true);
+    let said = blindnotary(stage.cluster.dir(), "log check page.proof --config client.toml").stdout;
+    assert!(said.contains("was lost, and has been recovered"), "{said}");
+    assert_eq!(stage.kinds(lost.session), ["recovered_commitment", "recovered_attestation"]);
+    let listed = log(&stage, "list --notary notary-0").ok();
+    assert_eq!([&listed["kind"], &listed["index"]], [&json!("recovered_attestation"), &checked["index"]]);
+    assert!(listed["admitted"].is_string() && listed["former_index"] == lost.receipt.index, "{listed}");
+    let kinds = log(&stage, "audit").ok()["kinds"].take();
+    assert_eq!(
+        ["loss", "recovered_commitment", "recovered_attestation"].map(|kind| kinds[kind] == 1),
+        [true; 3]
+    );
+    stage.verify(&[]).ok();
+}
+
+#[tokio::test]
+async fn a_folder_brings_back_its_sessions_and_its_revocations() {
+    let mut stage = backed_up().await;
+    let first_day = fs::read_to_string(stage.cluster.path("trust.json")).unwrap();
+    for file in ["one.proof", "two.proof"] {
+        prove(&stage, file).await;
+    }
+    run(&stage, "revoke --dir . --name notary-0 --retired").ok();
+    restore(&mut stage, "backup-0").await;
+    stage.write("trust.json", &first_day);
+
+    recover(&stage, "lost-0 certificates").refused(1, "certificates: it holds no log");
+    let running = stage.cluster.node(REPLICAS[0]).data_dir.clone();
+    recover(&stage, running.to_str().unwrap()).refused(1, "another process");
+    recover(&stage, "client.toml").refused(1, "client.toml");
+    assert_eq!(counts(&recover(&stage, "backup-1").ok()), [0, 0]);
+    assert_eq!(counts(&recover(&stage, "lost-0").ok()), [2, 2]);
+    assert_eq!(counts(&recover(&stage, "lost-1 one.proof").ok()), [0, 0]);
+    ["one", "two"].iter().for_each(|name| _ = log(&stage, &format!("check {name}.proof")).ok());
+    assert!(fs::read_to_string(stage.cluster.path("trust.json")).unwrap().contains(NOTARY));
+    assert_eq!(log(&stage, "audit").ok()["kinds"]["revocation"], 1);
+}
+
+#[tokio::test]
+async fn a_session_from_outside_the_lost_interval_is_taken_only_if_the_root_declares_its_time() {
+    let mut stage = backed_up().await;
+    prove(&stage, "inside.proof").await;
+    restore(&mut stage, "backup-0").await;
+    start_notary(&mut stage).await;
+    stop_and_copy(&mut stage, "restored").await;
+    start_log(&mut stage).await;
+    start_notary(&mut stage).await;
+    prove(&stage, "after.proof").await;
+    // While the log holds it, its date doesn't matter.
+    assert_eq!(recover(&stage, "after.proof").ok()["already_logged"], 2);
+    lose_unnoticed(&mut stage, "restored").await;
+
+    let both = recover(&stage, "after.proof inside.proof");
+    both.refused(1, "--until");
+    assert_eq!((counts(&both.json(1)), &both.json(1)["outside"]), ([1, 1], &json!(2)));
+    recover(&stage, "unnoticed-0").refused(1, "--until");
+    log(&stage, "check after.proof").failed(1, "log");
+    recover(&stage, "after.proof --until 2001-01-01").refused(2, "before it begins");
+    assert_eq!(counts(&recover(&stage, &format!("after.proof --until {}", now())).ok()), [1, 1]);
+    log(&stage, "check after.proof").ok();
+}
+
+#[tokio::test]
+async fn a_revocation_that_voids_a_proof_keeps_it_out() {
+    let mut stage = backed_up().await;
+    let lost = prove(&stage, "page.proof").await;
+    restore(&mut stage, "backup-0").await;
+    let first_day = fs::read_to_string(stage.cluster.path("trust.json")).unwrap();
+    // A replica's revocation counts too, and so does one that the log lacks.
+    let signer = lost.receipt.cosignatures[0].replica.name();
+    run(&stage, &format!("revoke --dir . --name {signer} --compromised-since always --offline")).ok();
+    assert_eq!(recover(&stage, "page.proof").json(1)["revoked"], 2);
+    assert!(stage.kinds(lost.session).is_empty());
+
+    stage.write("trust.json", &first_day);
+    run(&stage, "revoke --dir . --name notary-0 --compromised-since always --offline").ok();
+    assert_eq!(recover(&stage, "lost-0").json(1)["revoked"], 2);
+    assert!(stage.kinds(lost.session).is_empty());
+}
+
+/// The notary plays a thief who has its old key, and a log of their own. The folder's test has the honest twin, whose
+/// notary is retired after the proof.
+#[tokio::test]
+async fn a_proof_by_a_key_that_was_retired_before_the_loss_is_refused() {
+    let mut stage = backed_up().await;
+    run(&stage, "revoke --dir . --name notary-0 --retired").ok();
+    lose_unnoticed(&mut stage, "backup").await;
+    start_notary(&mut stage).await;
+    let forged = prove(&stage, "page.proof").await;
+    restore(&mut stage, "unnoticed-0").await;
+    recover(&stage, "page.proof").refused(1, "revoked");
+    recover(&stage, &format!("lost-0 --until {}", now())).refused(1, "revoked");
+    assert!(stage.kinds(forged.session).is_empty());
+}
+
+/// Only a loss that nobody noted lets a notary commit twice.
+#[tokio::test]
+async fn a_second_digest_raises_an_alarm_and_holds_up_no_other_proof() {
+    let mut stage = backed_up().await;
+    let twice = prove(&stage, "twice.proof").await;
+    prove(&stage, "once.proof").await;
+    lose_unnoticed(&mut stage, "backup").await;
+    let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
+    let client = LogClient::connect(&stage.config.replicas, &notary);
+    client.commit(twice.session, [9; 32], tokio::time::Instant::now() + PATIENCE).await.unwrap();
+
+    recover(&stage, "once.proof").refused(1, "the log has noted no loss");
+    recover(&stage, "once.proof --since 2001-01-01").refused(2, "both --since and --until");
+    let both = recover(&stage, &format!("twice.proof once.proof --since 2001-01-01 --until {}", now()));
+    assert_eq!(both.failed(1, "notary")["kind"], "conflict");
+    assert_eq!((counts(&both.json(1)), &both.json(1)["conflicts"]), ([1, 1], &json!([twice.session])));
+    assert_eq!(stage.kinds(twice.session), ["commitment"]);
+    let is_alarmed =
+        |replica: &&str| !stage.get(replica, "/metrics").contains("recovery_conflicts_total 0\n");
+    assert!(REPLICAS.iter().any(is_alarmed));
+    log(&stage, "check once.proof").ok();
+}
+
+#[tokio::test]
+async fn what_only_a_seat_that_was_declared_gone_held_is_recovered_when_it_returns() {
+    let mut stage = backed_up().await;
+    let lost = prove(&stage, "page.proof").await;
+    stop_and_copy(&mut stage, "outage").await;
+    roll_back(&stage, "backup", 0..2);
+    REPLICAS[..2].iter().for_each(|replica| stage.cluster.restart(replica).unwrap());
+    until("the word is taken", async || run(&stage, "log declare-gone --dir . --seat 2").code == 0).await;
+    start_notary(&mut stage).await;
+    prove(&stage, "later.proof").await;
+    log(&stage, "check page.proof").failed(1, "log");
+    let losses = Vec::from_iter(stage.entries().into_iter().filter(|entry| entry["kind"] == "loss"));
+    assert!(losses.len() == 1 && losses[0]["cause"]["seat_gone"]["seat"] == 2, "{losses:?}");
+
+    stage.cluster.restart(REPLICAS[2]).unwrap();
+    stage.until_ready(REPLICAS[2]).await;
+    let keeps =
+        async || stage.get(REPLICAS[2], "/metrics").contains("\nblindnotary_log_keeps_lost_entries 1");
+    until("it has set the entries aside", keeps).await;
+    let kept = ["forked", "lost"].map(|name| stage.cluster.node(REPLICAS[2]).data_dir.join(name));
+    let kept = kept.iter().find(|folder| folder.exists()).unwrap();
+    assert_eq!(counts(&recover(&stage, kept.to_str().unwrap()).ok()), [1, 1]);
+    assert_eq!(stage.kinds(lost.session), ["recovered_commitment", "recovered_attestation"]);
+    log(&stage, "check page.proof").ok();
+    log(&stage, "audit").ok();
+}
+
+#[tokio::test]
+async fn a_restored_log_has_a_new_origin_and_new_addresses_and_the_first_days_trust_verifies_its_proofs() {
+    let mut stage = backed_up().await;
+    let get = |stage: &Stage, path: &str| {
+        let reply = testbed::http_get(stage.cluster.node(REPLICAS[0]).http, path, PATIENCE);
+        String::from_utf8_lossy(&reply.unwrap()).into_owned()
+    };
+    let first = log(&stage, "keys").ok();
+    assert_eq!(first["prefix"], "");
+    until("it has a tile", async || get(&stage, "/tile/0/000.p/1").contains("immutable")).await;
+    restore(&mut stage, "backup-0").await;
+    start_notary(&mut stage).await;
+    assert_eq!(prove(&stage, "page.proof").await.receipt.cosignatures.origin.epoch(), 1);
+    stage.verify(&[]).ok();
+
+    let second = log(&stage, "keys").ok();
+    let [before, origin, prefix] =
+        [&first["origin"], &second["origin"], &second["prefix"]].map(|it| it.as_str().unwrap());
+    assert!(prefix.starts_with("/epoch/1-") && origin == format!("{before}{prefix}"), "{second}");
+    assert!(second["keys"][0]["key"].as_str().unwrap().starts_with(&format!("{origin}+")));
+    let is_served =
+        async || get(&stage, &format!("{prefix}/checkpoint")).contains(&format!("\r\n\r\n{origin}\n"));
+    until("it has a checkpoint", is_served).await;
+    for other in ["/checkpoint", "/tile/0/000.p/1", "/epoch/1-00/tile/0/000.p/1"] {
+        let reply = get(&stage, other);
+        assert!(reply.contains(" 404 ") && reply.contains("no-store") && reply.contains(prefix), "{reply}");
+    }
+    assert!(get(&stage, &format!("{prefix}/tile/0/000.p/1")).contains("immutable"));
+}

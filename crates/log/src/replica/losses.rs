@@ -1,0 +1,122 @@
+//! The leader notes in the log that entries may be lost, and takes back those that the root has approved.
+
+use blindnotary_trust::{Certificate, Entry, Loss, LossCause, Recovered, Role};
+use tokio::time::timeout;
+
+use super::{
+    core::{Core, PATIENCE},
+    cosigning,
+    issuer::Issuer,
+    requests::{No, check_form},
+};
+use crate::{
+    judge::{History, Refusal, Subject},
+    protocol::{
+        level,
+        lost::{LostReply, LostRequest},
+        message::Obstacle,
+    },
+    raft::types::Batch,
+    store::ledger::Ledger,
+};
+
+/// Sees to it that no batch of a leader comes between a loss and its entry.
+#[derive(Default)]
+pub(super) struct Recorder {
+    /// The causes that the log is known to hold.
+    logged: Vec<LossCause>,
+}
+
+impl Recorder {
+    /// Logs each loss that this leader knows of and the log lacks. Unless it succeeds, no other batch may be made.
+    ///
+    /// A crash before the commit leaves the cause on the disks, where the next leader finds it.
+    pub async fn record(&mut self, core: &Core) -> Option<()> {
+        for cause in causes(core) {
+            if !self.logged.contains(&cause) {
+                timeout(PATIENCE, Box::pin(record(core, cause))).await.ok()??;
+                self.logged.push(cause);
+            }
+        }
+        Some(())
+    }
+}
+
+/// Why this log has gone on without entries that it may have had. Release 0.4.0 takes no part in a later epoch, but
+/// may run beside a seat that was given up. That loss is logged once no such replica answers.
+fn causes(core: &Core) -> impl Iterator<Item = LossCause> {
+    let restore = core.epoch.as_ref().filter(|epoch| epoch.restore().is_some());
+    let given_up =
+        |seat| Some(LossCause::SeatGone { seat, term: core.peers.register.lock().given_up_at(seat)? });
+    let mut gone =
+        Vec::from_iter((0..core.credentials.certificate().cluster().replicas).filter_map(given_up));
+    let is_older = |id| core.peers.health(id).is_some_and(|health| health.level < level::LOSSES);
+    if !gone.is_empty() && core.peers.others().iter().any(|peer| is_older(peer.id)) {
+        gone.clear();
+    }
+    restore.map(|epoch| LossCause::Restore { epoch: epoch.number }).into_iter().chain(gone)
+}
+
+async fn record(core: &Core, cause: LossCause) -> Option<()> {
+    let find = async || core.read(move |ledger| ledger.find(Subject::Loss(cause))).await.ok();
+    if find().await?.is_some() {
+        return Some(());
+    }
+    // What survived ends where this leader's first entry stands, which Raft commits by itself.
+    let leader = core.inspect(|raft| raft.vote.leader_id)?;
+    let mut progress = core.progress.clone();
+    let is_applied = progress.wait_for(|progress| progress.applied.is_some_and(|id| id.leader_id >= leader));
+    let from_ms = is_applied.await.ok()?.head.time_ms;
+    if find().await?.is_none() {
+        // With fewer clocks, a batch's time may be that of the copy's end.
+        let time_ms = core.batch_time().filter(|_| core.peers.clocks().len() + 1 >= core.quorum())?;
+        let loss = Loss { cause, from_ms, to_ms: time_ms.max(from_ms) };
+        core.raft().ok()?.client_write(Batch::new(time_ms, vec![Entry::Loss(loss)])).await.ok()?;
+        find().await??;
+        tracing::warn!(
+            ?cause,
+            from_ms,
+            loss.to_ms,
+            "entries may be lost; `blindnotary log recover` takes them back"
+        );
+    }
+    Some(())
+}
+
+/// Answers as the leader. `member` is the caller, if it is in good standing.
+pub(super) async fn answer(
+    core: &Core,
+    issuer: &Issuer,
+    member: Result<&Certificate, Refusal>,
+    request: LostRequest,
+) -> Result<LostReply, No> {
+    let index = match request {
+        LostRequest::Intervals => return Ok(LostReply::Intervals(core.read(Ledger::lost_intervals).await?)),
+        LostRequest::Find { session, is_attestation } => {
+            let subject = if is_attestation { Subject::Attestation } else { Subject::Commitment }(session);
+            let Some((index, _)) = issuer.find(subject).await? else { return Ok(LostReply::Logged(None)) };
+            index
+        }
+        LostRequest::Recover(_) if member?.role() != Role::Operator => return Err(Refusal::NotYours.into()),
+        LostRequest::Recover(recovered) => recover(core, issuer, recovered).await?,
+    };
+    let entry = core.read(move |ledger| ledger.leaves(index..index + 1)?.entry(0)).await?;
+    Ok(LostReply::Logged(Some(Box::new((entry, cosigning::receipt(core, index).await?)))))
+}
+
+async fn recover(core: &Core, issuer: &Issuer, recovered: Box<Recovered>) -> Result<u64, No> {
+    let (session, entry) = (recovered.lost.session, Entry::Recovered(recovered));
+    check_form(&entry, &core.credentials.root())?;
+    // A log that has noted a loss is beyond release 0.4.0 already, and needn't wait for a seat that is silent.
+    let is_read_by_all = core.peers.others().iter().all(|peer| core.peers.level(peer.id) >= level::LOSSES);
+    if !is_read_by_all && core.read(Ledger::lost_intervals).await?.is_empty() {
+        return Err(Refusal::Outdated.into());
+    }
+    let (_, verdict) = issuer.submit(Some(entry)).await?;
+    let verdict = verdict.ok_or(Obstacle::NoQuorum)?;
+    if verdict == Err(Refusal::Conflict) {
+        tracing::error!(%session, "a lost entry conflicts with the log: its notary has signed for one session twice");
+        core.metrics.recovery_conflicts.inc();
+    }
+    Ok(verdict?)
+}

@@ -1,0 +1,65 @@
+//! The losses that the log has noted. They are read from the index of keys, so a snapshot needn't hold them.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use super::Ledger;
+use crate::{
+    judge::{History, ID_LIFETIME, Subject},
+    store::segment::{LOSS_TIMES, TIME_RESET, numbers_of},
+};
+
+/// A time in which the log may have lost entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostInterval {
+    /// The date of the earliest session that may have had an entry in it, in milliseconds since 1970.
+    pub since_ms: u64,
+    /// Log time when the log went on.
+    pub until_ms: u64,
+    /// How many of the log's revocations came before it. Their members can't have signed what was lost.
+    pub revocations: u64,
+}
+
+impl Ledger {
+    /// Every loss, oldest first.
+    pub fn lost_intervals(&self) -> io::Result<Vec<LostInterval>> {
+        let mut losses = self.rows(LOSS_TIMES)?;
+        losses.sort_unstable();
+        let revocations = self.head().revocations;
+        let interval = |([index, to_ms], from_ms): ([u64; 2], u64)| {
+            let mut failure = None;
+            let earlier = revocations.partition_point(|it| {
+                let found = self.find(Subject::Revocation(it.key, it.scope));
+                found
+                    .map_err(|error| failure = Some(error))
+                    .is_ok_and(|it| it.is_some_and(|(at, _)| at < index))
+            });
+            let since_ms = from_ms.saturating_sub(ID_LIFETIME.as_millis() as u64);
+            failure.map_or(Ok(LostInterval { since_ms, until_ms: to_ms, revocations: earlier as u64 }), Err)
+        };
+        losses.into_iter().map(interval).collect()
+    }
+
+    /// When the log last went on after a loss, or the time that log time was reset to since, if that is earlier.
+    pub(super) fn find_floor_ms(&self) -> io::Result<u64> {
+        let Some([loss, floor_ms]) = self.rows(LOSS_TIMES)?.into_iter().map(|(numbers, _)| numbers).max()
+        else {
+            return Ok(0);
+        };
+        let later = self.rows(TIME_RESET)?.into_iter().filter(|(_, index)| *index > loss);
+        Ok(later.map(|([_, to_ms], _)| to_ms).fold(floor_ms, u64::min))
+    }
+
+    /// The two numbers of each term of one kind, with its value.
+    fn rows(&self, kind: u8) -> io::Result<Vec<([u64; 2], u64)>> {
+        let (archived, recent) = {
+            let tip = self.tip.read();
+            let rows = tip.segments().flat_map(|segment| &segment.keys).filter(|(term, _)| term[0] == kind);
+            (tip.archived(), Vec::from_iter(rows.map(|(term, value)| Ok((*term, *value)))))
+        };
+        let prefix = [kind];
+        let rows = self.archive.key_values(archived, &prefix).chain(recent);
+        rows.map(|row| row.map(|(term, value)| (numbers_of(&term), value))).collect()
+    }
+}

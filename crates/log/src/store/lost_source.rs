@@ -1,0 +1,149 @@
+//! Reads what a replica has set aside, for the entries that the log has lost.
+
+use std::{
+    collections::HashMap,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use blindnotary_trust::{Entry, KeyCertificate, KeyId, LostEntry, LostSignature, Revocation, RootKey};
+
+use super::{
+    files::damage,
+    folder::{self, Folder},
+    label::Label,
+    ledger::Ledger,
+    lost::read_lost,
+};
+use crate::{
+    client::reader::Reader,
+    error::LogError,
+    judge::{History, registered},
+    protocol::message::MAX_READ,
+};
+
+/// Why a folder's entries can't be had.
+#[derive(Debug, thiserror::Error)]
+pub enum LostSourceError {
+    /// The folder can't be read, or isn't this fleet's.
+    #[error("{}", damage(.0).map_or_else(|| .0.to_string(), |why| format!("it is damaged: {why}")))]
+    Folder(#[from] io::Error),
+    /// The log that it is compared with doesn't answer.
+    #[error(transparent)]
+    Log(#[from] LogError),
+}
+
+/// Some of what a set-aside folder holds beyond the log.
+#[derive(Debug, Default)]
+pub struct LostPart {
+    /// Commitments and attestations, in the order in which they were logged.
+    pub entries: Vec<LostEntry>,
+    /// Signing keys that were retired.
+    pub retired: Vec<KeyId>,
+    /// How many attestations name a key that the folder doesn't know.
+    pub keyless: u64,
+}
+
+impl LostPart {
+    /// Sorts out `entries`, each with its index if that is known. `key` finds the key that an attestation names.
+    fn of(
+        entries: impl IntoIterator<Item = (Option<u64>, Entry)>,
+        key: impl Fn(KeyId) -> io::Result<Option<Box<KeyCertificate>>>,
+    ) -> io::Result<Self> {
+        let mut found = Self::default();
+        for (former_index, entry) in entries {
+            match entry {
+                Entry::Commitment { session, digest } => {
+                    found.entries.push(LostEntry { session, digest, signed: None });
+                }
+                Entry::Attestation { session, digest, key_id, signature } => {
+                    let Some(key) = key(key_id)? else {
+                        found.keyless += 1;
+                        continue;
+                    };
+                    let signed = Some(LostSignature { key: *key, signature, former_index });
+                    found.entries.push(LostEntry { session, digest, signed });
+                }
+                Entry::Recovered(recovered) => found.entries.push(recovered.lost),
+                Entry::KeyRetired { key_id } => found.retired.push(key_id),
+                Entry::KeyRegistered(_) | Entry::Revocation(_) | Entry::TimeReset { .. } | Entry::Loss(_) => {
+                }
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// A folder that may hold entries which the log has lost.
+pub struct LostSource(Contents);
+
+enum Contents {
+    /// A data folder, with the first index that hasn't been read and that the log doesn't share.
+    Ledger(Arc<Ledger>, u64),
+    /// A replica's `lost/`, until it has been read.
+    List(Vec<Entry>),
+}
+
+impl LostSource {
+    /// `path`, and the contents that were set aside into it later.
+    pub fn layers(path: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+        std::iter::successors(Some(path.to_owned()), |path| Some(path.join("again")).filter(|it| it.is_dir()))
+    }
+
+    /// Opens a replica's `lost/`, or a data folder on which no replica runs. That is opened as at a replica's start, and
+    /// compared with the `live` replica's log.
+    ///
+    /// Batches count even if the folder doesn't know them to be committed: their receipts may have come from others.
+    pub async fn open(path: &Path, root: RootKey, live: &Reader) -> Result<Self, LostSourceError> {
+        let Some(label) = Label::read(path, root)? else {
+            let entries = Some(read_lost(path)?).filter(|entries| !entries.is_empty());
+            return Ok(Self(Contents::List(entries.ok_or_else(|| io::Error::other("it holds no log"))?)));
+        };
+        let mut folder = Folder::reopen(path, &label, folder::lock(path)?, |it| it.ledger.check_complete())?;
+        folder.apply_rest().await?;
+        let ledger = folder.ledger.clone();
+        let (mut shared, mut differing) = (0, ledger.size() + 1);
+        while differing - shared > 1 {
+            let size = shared.midpoint(differing);
+            if live.root(size).await? == Some(ledger.run(move |ledger| ledger.root_at(size)).await?) {
+                shared = size;
+            } else {
+                differing = size;
+            }
+        }
+        Ok(Self(Contents::Ledger(ledger, shared)))
+    }
+
+    /// Every revocation that it holds. Call this before [`next`](Self::next).
+    pub fn revocations(&self) -> Vec<Revocation> {
+        let revocation =
+            |entry: &Entry| if let Entry::Revocation(it) = entry { Some(*it.clone()) } else { None };
+        match &self.0 {
+            Contents::Ledger(ledger, _) => ledger.head().revocations.to_vec(),
+            Contents::List(entries) => entries.iter().filter_map(revocation).collect(),
+        }
+    }
+
+    /// The next few thousand entries, or `None` after the last.
+    pub async fn next(&mut self) -> Result<Option<LostPart>, LostSourceError> {
+        match &mut self.0 {
+            Contents::Ledger(ledger, next) if *next < ledger.size() => {
+                let range = *next..ledger.size().min(*next + MAX_READ);
+                *next = range.end;
+                let read = move |ledger: &Ledger| {
+                    LostPart::of(range.clone().map(Some).zip(ledger.entries(range)?), |id| ledger.key(id))
+                };
+                Ok(Some(ledger.run(read).await?))
+            }
+            Contents::List(entries) if !entries.is_empty() => {
+                let keys = entries.iter().cloned().filter_map(registered);
+                let keys: HashMap<_, _> = keys.map(|key| (key.id(), key)).collect();
+                Ok(Some(LostPart::of(entries.drain(..).map(|it| (None, it)), |id| {
+                    Ok(keys.get(&id).cloned())
+                })?))
+            }
+            _ => Ok(None),
+        }
+    }
+}

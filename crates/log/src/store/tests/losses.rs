@@ -1,0 +1,88 @@
+//! What a ledger makes of losses and recovered entries, in memory and once they are sealed.
+
+use blindnotary_trust::{Entry, Loss, LossCause, LostEntry, Role, Scope, SessionId, testing::Fleet};
+
+use super::ledger::open;
+use crate::{
+    judge::{ID_LIFETIME, Refusal},
+    store::ledger::{Ledger, losses::LostInterval},
+};
+
+const NOW: u64 = 1 << 40;
+
+fn loss(epoch: u32, from_ms: u64, to_ms: u64) -> Entry {
+    Entry::Loss(Loss { cause: LossCause::Restore { epoch }, from_ms, to_ms })
+}
+
+fn commit(fleet: &Fleet, ledger: &Ledger, time_ms: u64) -> Result<(), Refusal> {
+    ledger.apply(&Entry::Commitment { session: fleet.session(time_ms), digest: [1; 32] }).unwrap().map(drop)
+}
+
+/// Runs `check` at once, after a restart, and after another at which all entries so far are in a merged index.
+fn at_every_age(fleet: &Fleet, entries: &[Entry], check: impl Fn(&Ledger)) {
+    let dir = tempfile::tempdir().unwrap();
+    let mut ledger = open(fleet, dir.path(), 4);
+    ledger.advance(NOW);
+    commit(fleet, &ledger, NOW - 9_000).unwrap();
+    entries.iter().for_each(|entry| _ = ledger.apply(entry).unwrap().unwrap());
+    check(&ledger);
+    for later in [0, 300] {
+        (0..later).for_each(|_| commit(fleet, &ledger, NOW).unwrap());
+        ledger.save(&ledger.head(), &()).unwrap();
+        drop(ledger);
+        ledger = open(fleet, dir.path(), 4);
+        check(&ledger);
+    }
+}
+
+#[test]
+fn no_ordinary_entry_is_taken_for_a_session_older_than_the_last_loss() {
+    let fleet = Fleet::new();
+    let reset = |to_ms| Entry::TimeReset { from_ms: NOW, to_ms };
+    let (first, second) = (loss(1, NOW - 9_000, NOW - 6_000), loss(2, NOW - 4_000, NOW - 2_000));
+    for (entries, floor_ms) in [
+        (vec![first.clone()], NOW - 6_000),
+        (vec![first.clone(), second.clone()], NOW - 2_000),
+        (vec![reset(NOW - 8_000), first.clone()], NOW - 6_000),
+        (vec![first.clone(), reset(NOW - 8_000)], NOW - 8_000),
+        (vec![first.clone(), reset(NOW - 1_000)], NOW - 6_000),
+        (vec![first, reset(NOW - 8_000), second], NOW - 2_000),
+    ] {
+        at_every_age(&fleet, &entries, |ledger| {
+            assert_eq!(commit(&fleet, ledger, floor_ms - 1), Err(Refusal::OutsideWindow), "{entries:?}");
+            assert_eq!(commit(&fleet, ledger, floor_ms), Ok(()), "{entries:?}");
+        });
+    }
+}
+
+#[test]
+fn each_loss_knows_the_revocations_before_it() {
+    let fleet = Fleet::new();
+    let revoked = || {
+        let member = fleet.root.enroll("former", Role::Notary, None).unwrap();
+        Entry::Revocation(Box::new(fleet.root.revoke(member.certificate(), Scope::Retired)))
+    };
+    let entries = [revoked(), loss(1, NOW - 5, NOW), revoked(), revoked(), loss(2, NOW - 5, NOW), revoked()];
+    let since_ms = NOW - 5 - ID_LIFETIME.as_millis() as u64;
+    let expected = [1, 3].map(|revocations| LostInterval { since_ms, until_ms: NOW, revocations });
+    at_every_age(&fleet, &entries, |ledger| assert_eq!(ledger.lost_intervals().unwrap(), expected));
+}
+
+#[test]
+fn a_notary_that_only_a_recovered_attestation_names_is_listed_and_has_no_active_key() {
+    let fleet = Fleet::new();
+    let session = fleet.session(NOW + 86_400_000);
+    let lost = LostEntry::both_of(&fleet.attest(session, [1; 32]));
+    let entries = lost.map(|it| Entry::Recovered(Box::new(fleet.root.recover(it))));
+    let notary = fleet.notary.certificate();
+    at_every_age(&fleet, &entries, |ledger| {
+        let (listed, _) =
+            ledger.attested(notary.name(), SessionId::earliest(NOW), u64::MAX).unwrap().unwrap();
+        assert_eq!(listed, [(2, entries[1].clone())]);
+        assert_eq!(ledger.latest_attested().unwrap(), session);
+        assert_eq!(ledger.notaries_called(notary.name()).unwrap(), std::slice::from_ref(notary));
+        assert!(ledger.active_keys(notary.key()).is_empty());
+        let other = Entry::Commitment { session, digest: [2; 32] };
+        assert_eq!(ledger.apply(&other).unwrap(), Err(Refusal::Conflict));
+    });
+}
