@@ -1,6 +1,6 @@
 # Codes, consent, and evidence in place of guesses
 
-Honest pages were measured later, and changed the rules on codes, links and dates; see [references.md](references.md).
+[consent.md](consent.md) has replaced the rules on tokens below. Honest pages were measured later, and changed the rules on codes, links and dates; see [references.md](references.md).
 
 [A review](reviews/misleading-proofs.md) left several ways open to mislead a lender or leak a login. For each, the first question was who the adversary is. A rule that only version 2 of templates has can protect a lender, who chooses the version. It can't protect a borrower, since a hostile author would write version 1.
 

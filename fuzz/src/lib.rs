@@ -77,7 +77,7 @@ impl Fixture {
 pub fn disclosure(wishes: &str) -> Disclosure {
     // The test bank has these cookies, which some seeds show.
     let show_credentials = vec!["session".into(), "visit".into()];
-    let mut disclosure = Disclosure { show_credentials, ..Disclosure::default() };
+    let mut disclosure = Disclosure { show_credentials, will_review: true, ..Disclosure::default() };
     for wish in wishes.lines().take(8) {
         if let Some(name) = wish.strip_prefix('?') {
             disclosure.reveal_query.push(name.into());

@@ -15,3 +15,5 @@
 **Attributes and nested JSON** came later. Their parts between escapes were compared one by one, and each that matched was shown, so `AT&amp;T Mobile` showed its start against `AT&T Wallet`. The parts are now compared together, once the escapes have matched. The cost is that a value may show a later escape which the first difference used to hide. An automaton for HTML's references would hide those too, but would put every longer attribute of every tested element through the proof. `an_attribute_or_nested_json_that_fails_shows_no_text_before_an_escape` was seen to fail, and `an_attribute_is_compared_through_references` holds honest and lying provers to `scraper`.
 
 **Still open: `:text-is`.** We weighed two small fixes and built neither. Comparing a label's parts together, as an attribute's are, needs the place of each blank first, so every label that fails would show the lengths of its words. Letting the automaton step over a reference as any one character is unsound, since a reference may stand for a blank or for two characters, or lack its semicolon: a label that matches could be proved to differ, and its row be left out of a total. What leaks today is a start of the template's own constant, and the start of the reference after it.
+
+**Since then** a value that is partly disclosed [needs the borrower's consent](../consent.md). The format still shows it.

@@ -1,6 +1,6 @@
 // What the borrower sees. The machinery's words stay under "Details".
 
-import type { Template, TemplateField, Verified } from "blindnotary";
+import type { ConsentItem, Template, TemplateField, Verified } from "blindnotary";
 
 import { arm, busy, byId, type Child, fill, h, notice } from "../ui/dom.js";
 import { alsoShown, boundsInWords, provedValues } from "../ui/fields.js";
@@ -170,22 +170,25 @@ export function proving({ market, bank }: Names) {
  * one of them. `vouch` adds the certificates and the notaries to the details of a preview.
  */
 export function review({ market, bank }: Names, view: Verified, open: TemplateField[], isRepeated: boolean) {
-  const agreed = h("input", { type: "checkbox", required: view.codes.length > 0 });
+  const mayBeLogin = ({ kind }: ConsentItem) => kind === "code" || kind === "sent";
+  const row = ({ about, text }: ConsentItem): [Child, Child] => [foreign(about.charAt(0).toUpperCase() + about.slice(1)), foreign(text)];
+  const codes = view.needs_consent.filter(mayBeLogin);
+  const others = view.needs_consent.filter((item) => !mayBeLogin(item));
+  const agreed = h("input", { type: "checkbox", required: codes.length > 0 });
   const content = [
     isRepeated && notice("plain", "The check had to be repeated", "Please look at the details again."),
     h("p", {}, h("strong", {}, bank), ` has confirmed these details. Nothing has been shared yet.`),
     rows("shown values", provedValues(view)),
     view.also_shown.length > 0 && h("p", "also", "To find them, it also shows ", alsoShown(view.also_shown), "."),
+    others.length > 0 &&
+      notice("plain", `By sharing, you agree that ${market} also learns`, rows("shown extras", others.map(row))),
     agreed.required &&
       notice(
         "warn",
         "Check these codes",
         "A code is often a reference or an account's number. But it could also be a key with which someone can " +
           "log in as you, and we can't tell which. If you don't recognise one, don't share.",
-        rows(
-          "shown codes",
-          view.codes.map(({ field, text }) => [foreign(view.labels[field] ?? "Also shown"), foreign(text)]),
-        ),
+        rows("shown codes", codes.map(row)),
         h("label", {}, agreed, ` I agree to show these codes to ${market}`),
       ),
     h(

@@ -11,8 +11,8 @@ import type { Marketplace } from "./marketplace.js";
 
 export type Shared = blindnotary.Disclosed;
 
-/** The review lists each code, and shares nothing until the borrower has agreed to them. */
-const REVIEWED = { reviewsCodes: true };
+/** The review lists all that needs consent, and shares nothing until the borrower presses Share. */
+const REVIEWED = { willReview: true };
 /** Only templates that the marketplace has signed are run, and it vouches for their GETs. */
 const ALLOW = ["reads"];
 

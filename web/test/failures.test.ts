@@ -70,9 +70,8 @@ for (const brand of BRANDS) {
       await press(flow, "I agree to show these codes");
       await press(flow, "Share");
       const expected = { trust: demo.read("trust.json"), template, bind: LOAN, cacert: demo.read("ca.pem") };
-      assert.deepEqual((await verify((await answer()).proof!, { ...expected, inspect: true })).codes, [
-        { field: "name", text: code },
-      ]);
+      const { fields } = await verify((await answer()).proof!, { ...expected, inspect: true });
+      assert.deepEqual(fields, { name: code });
     });
 
     test("a bank's text stays text in the review", async () => {

@@ -1,6 +1,8 @@
 //! Choosing what a proof shows, and showing that to the borrower.
 
-use blindnotary_proof::{Choices, Contents, DiscloseOptions, Disclosure};
+use std::io::{self, IsTerminal};
+
+use blindnotary_proof::{Choices, Contents, DiscloseOptions, Disclosure, Error};
 
 use crate::{failure::Failure, output::Output};
 
@@ -30,9 +32,15 @@ pub struct Flags {
     /// Show the request's body. Lenders refuse a hidden one unless they choose otherwise
     #[arg(long)]
     reveal_request_body: bool,
-    /// Let the value of this cookie, header or part of the query or the request's body appear in what is shown, or let this field of a template show a code. `path` allows a login in the URL's path
+    /// The cookie, header, hole or other value of the request with this name is no secret, so it may be shown. `path` names a code in the URL's path
     #[arg(long, value_name = "NAME")]
     show_credential: Vec<String>,
+    /// Consent to showing this very text, or all the items of the refusal that gave this digest [default: ask at a terminal]
+    #[arg(long, value_name = "TEXT or DIGEST", allow_hyphen_values = true)]
+    agree: Vec<String>,
+    /// Write the proof without asking. You will show the borrower the result's `needs_consent`, and pass the proof on only if they agree
+    #[arg(long)]
+    will_review: bool,
     /// For a template's field with `any`, take match number N, from 1 [default: the first that serves]
     #[arg(long, value_name = "FIELD=N", value_parser = pick)]
     pick: Vec<(String, usize)>,
@@ -60,7 +68,8 @@ impl Flags {
             picks: self.pick.iter().cloned().collect(),
             show_credentials: self.show_credential.clone(),
             allow: self.allow.clone(),
-            reviews_codes: false,
+            agree: Vec::new(),
+            will_review: true,
         })
     }
 
@@ -81,13 +90,37 @@ impl Flags {
             hide_query: self.hide_query.clone(),
             reveal_request_body: self.reveal_request_body,
             show_credentials: self.show_credential.clone(),
+            agree: Vec::new(),
+            will_review: true,
         }
     }
+
+    /// Fails unless the borrower consents to all that needs it, by a flag or at a terminal. The library leaves this
+    /// to us, so that an answer costs no second fetch. `variables` are those of `--var`.
+    pub fn get_consent(&self, output: &Output, view: &Contents, variables: &[String]) -> Result<(), Error> {
+        // Typing a date for the lender is consent to it. Any other value may be a login that the template shows.
+        let typed = variables.iter().filter_map(|variable| Some(variable.split_once('=')?.1));
+        let dates = typed.filter(|value| humantime::parse_rfc3339(&format!("{value}T00:00:00Z")).is_ok());
+        let agree = Vec::from_iter(self.agree.iter().cloned().chain(dates.map(str::to_owned)));
+        let Err(refusal) = view.check_consent(&agree) else { return Ok(()) };
+        let can_ask = io::stdin().is_terminal() && io::stderr().is_terminal();
+        if self.will_review || (can_ask && asks(output, view, &agree)) { Ok(()) } else { Err(refusal) }
+    }
+}
+
+/// Whether the borrower says yes to the items that `agree` doesn't cover.
+fn asks(output: &Output, view: &Contents, agree: &[String]) -> bool {
+    output.note("The proof would show these only with your consent:");
+    view.unagreed(agree).iter().for_each(|item| output.note(format_args!("  - {item}")));
+    output.note("Write the proof? [y/N]");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer).is_ok() && ["y", "yes"].contains(&&*answer.trim().to_lowercase())
 }
 
 /// Shows the borrower what a lender will see in a proof of `proof_len` bytes.
 pub fn preview(output: &Output, view: &Contents, proof_len: usize) {
     output.note(format_args!("The lender will see:\n\n{view}\n"));
+    view.needs_consent().iter().for_each(|item| output.note(format_args!("Needs consent: {item}")));
     if view.template().is_none() && view.hides_request_body() {
         output.note(
             "warning: the request's body is hidden, which a lender refuses by default. \

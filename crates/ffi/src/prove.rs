@@ -1,6 +1,6 @@
 //! The borrower's side.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -99,9 +99,26 @@ pub struct Disclosure {
     /// Whether the request's body is shown.
     #[uniffi(default = false)]
     pub reveal_request_body: bool,
-    /// The credentials that may appear in what is shown.
+    /// The names of the request's values that are no secrets, and so may be shown.
     #[uniffi(default = [])]
     pub show_credentials: Vec<String>,
+    /// The borrower's consent: the very text of each item, or the digest that a refusal has given.
+    #[uniffi(default = [])]
+    pub agree: Vec<String>,
+    /// Your promise to show the borrower the proof's `needs_consent`, and to pass it on only if they agree.
+    #[uniffi(default = false)]
+    pub will_review: bool,
+}
+
+/// Something that a proof shows only if the borrower agrees. Its texts aren't escaped.
+#[derive(uniffi::Record)]
+pub struct ConsentItem {
+    /// `sent`, `code`, `text`, `hole`, `test` or `extra`.
+    pub kind: String,
+    /// What it is, in words for the borrower.
+    pub about: String,
+    /// What the lender learns.
+    pub text: String,
 }
 
 /// A proof, and what it shows.
@@ -114,6 +131,8 @@ pub struct Proof {
     /// `log_in_again` if this login has lost a session and you gave no [`Budget`], or that is spent.
     /// The proof is good, but make the next one with a new login.
     pub advice: Option<String>,
+    /// What it shows only with the borrower's consent.
+    pub needs_consent: Vec<ConsentItem>,
 }
 
 /// A borrower's way to a fleet.
@@ -152,10 +171,10 @@ impl Prover {
     /// Proves what a template asks. `values` fills its holes, and `picks` chooses among the matches of
     /// its `any` fields, from 0. `allow` permits what is otherwise refused: a host that may get the values, and a
     /// request that may carry them, as in `GET bank.example/me`, or `reads` for every GET. So it needs at least
-    /// `["bank.example", "reads"]`. `show_credentials` names the fields that may show a code, and the holes that may
-    /// be shown. `budget` is the login's count of lost sessions. `secrets` declares them `random`, so that three sessions
+    /// `["bank.example", "reads"]`. `show_credentials`, `agree` and `will_review` are as in a `Disclosure`.
+    /// `budget` is the login's count of lost sessions. `secrets` declares them `random`, so that three sessions
     /// may fail, or `guessable`, so that one may.
-    #[uniffi::method(default(picks = None, allow = [], show_credentials = [], budget = None, secrets = None))]
+    #[uniffi::method(default(picks = None, allow = [], show_credentials = [], budget = None, secrets = None, agree = [], will_review = false))]
     #[expect(clippy::too_many_arguments, reason = "other languages name them")]
     pub fn prove_template(
         &self,
@@ -167,15 +186,17 @@ impl Prover {
         show_credentials: Vec<String>,
         budget: Option<Arc<Budget>>,
         secrets: Option<String>,
+        agree: Vec<String>,
+        will_review: bool,
     ) -> Result<Proof, Failure> {
-        let (template, options) =
-            self.template_and_options(&template, bind, picks, allow, show_credentials, secrets)?;
+        let choices = Choices { picks: indexes(picks), allow, show_credentials, agree, will_review };
+        let (template, options) = self.template_and_options(&template, bind, choices, secrets)?;
         on_own_stack(|| self.run_template(&template, &options, budget, async { Ok(values) }))
     }
 
     /// Starts on a template's proof before the borrower logs in, which takes most of the wait out of the way.
     /// It returns at once. The arguments are those of `prove_template`.
-    #[uniffi::method(default(picks = None, allow = [], show_credentials = [], budget = None, secrets = None))]
+    #[uniffi::method(default(picks = None, allow = [], show_credentials = [], budget = None, secrets = None, agree = [], will_review = false))]
     #[expect(clippy::too_many_arguments, reason = "other languages name them")]
     pub fn start_template(
         self: Arc<Self>,
@@ -186,9 +207,11 @@ impl Prover {
         show_credentials: Vec<String>,
         budget: Option<Arc<Budget>>,
         secrets: Option<String>,
+        agree: Vec<String>,
+        will_review: bool,
     ) -> Result<PendingProof, Failure> {
-        let (template, options) =
-            self.template_and_options(&template, bind, picks, allow, show_credentials, secrets)?;
+        let choices = Choices { picks: indexes(picks), allow, show_credentials, agree, will_review };
+        let (template, options) = self.template_and_options(&template, bind, choices, secrets)?;
         Ok(PendingProof::start(options.signal.clone(), move |values| {
             let values = async { values.await.map_err(|_| Error::usage("the proof was cancelled")) };
             self.run_template(&template, &options, budget, values)
@@ -227,6 +250,8 @@ impl Prover {
             reveal_query: disclosure.reveal_query,
             reveal_request_body: disclosure.reveal_request_body,
             show_credentials: disclosure.show_credentials,
+            agree: disclosure.agree,
+            will_review: disclosure.will_review,
             ..DiscloseOptions::default()
         };
         let disclosure = disclosure.disclosure().map_err(Error::usage)?;
@@ -270,13 +295,9 @@ impl Prover {
         &self,
         template: &str,
         bind: String,
-        picks: Option<HashMap<String, u32>>,
-        allow: Vec<String>,
-        show_credentials: Vec<String>,
+        choices: Choices,
         secrets: Option<String>,
     ) -> Result<(Template, TemplateOptions), Failure> {
-        let picks = picks.into_iter().flatten().map(|(field, index)| (field, index as usize)).collect();
-        let choices = Choices { picks, allow, show_credentials, ..Choices::default() };
         let template = Template::parse(template).map_err(Error::usage)?;
         // One loan may need logins at several banks.
         let signal = self.client.signal_for(&format!("{} {bind}", template.requests()[0].host()));
@@ -284,8 +305,17 @@ impl Prover {
     }
 }
 
+fn indexes(picks: Option<HashMap<String, u32>>) -> BTreeMap<String, usize> {
+    picks.into_iter().flatten().map(|(field, index)| (field, index as usize)).collect()
+}
+
 fn proof<Kept>(proved: Proved<Kept>) -> Result<Proof, Failure> {
     let advice = proved.stats.effects.needs_new_login.then(|| Advice::LogInAgain.name().to_owned());
     let shown = Verdict::of(&proved.verified).map_err(|error| proved.stats.effects.advise(error.into()))?;
-    Ok(Proof { shown, file: proved.proof, advice })
+    let items = proved.verified.needs_consent().iter().map(|item| ConsentItem {
+        kind: serde_json::json!(item.kind).as_str().unwrap_or_default().into(),
+        about: item.about.clone(),
+        text: item.text.clone(),
+    });
+    Ok(Proof { shown, needs_consent: items.collect(), file: proved.proof, advice })
 }

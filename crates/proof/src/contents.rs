@@ -10,8 +10,7 @@ use blindnotary_template::Template;
 use blindnotary_tls::Roots;
 
 use crate::{
-    CertificateReport, Code, Report, Selector, View, codes, consent,
-    credentials::Shown,
+    CertificateReport, ConsentItem, Report, Selector, View,
     error::{Kind, Result},
     evidence::Transcript,
     findings::Findings,
@@ -24,9 +23,14 @@ pub struct Contents {
     /// Never empty.
     pub(crate) views: Vec<View>,
     pub(crate) findings: Option<Findings>,
+    pub(crate) needs_consent: Vec<ConsentItem>,
 }
 
 impl Contents {
+    pub(crate) fn new(views: Vec<View>, findings: Option<Findings>) -> Self {
+        Self { views, findings, needs_consent: Vec::new() }
+    }
+
     /// Each fetch of each request. Several may share a session.
     pub fn views(&self) -> &[View] {
         &self.views
@@ -65,39 +69,6 @@ impl Contents {
         self.page_of_body().ok()?.body()
     }
 
-    /// Every text that a lender can read.
-    pub(crate) fn shown_texts(&self, part: Shown) -> impl Iterator<Item = Vec<u8>> {
-        self.views
-            .iter()
-            .flat_map(move |view| view.shown_texts(part))
-            .chain(self.findings.iter().flat_map(consent::texts_of))
-    }
-
-    /// Each code that a template shows, and each fragment of one if there are several.
-    pub(crate) fn codes(&self) -> BTreeSet<Code> {
-        let Some(findings) = &self.findings else { return BTreeSet::new() };
-        let mut also = Vec::from_iter(
-            self.views.iter().flat_map(View::also_shown).map(|shown| codes::unescaped(&shown.text)),
-        );
-        for name in findings
-            .template
-            .requests()
-            .iter()
-            .flat_map(|it| crate::neighbours::headers::packed_headers(it.neighbours()))
-        {
-            also.extend(self.views.iter().flat_map(|view| view.header_starts(name)));
-        }
-        // The way to a field discloses headers, keys, names of attributes and styles, and an author can choose that way.
-        let texts = Vec::from_iter(findings.all_texts().chain(&also).map(|text| codes::unescaped(text)));
-        let on_the_way =
-            self.views.iter().flat_map(|view| [view.shown_of_head(), view.shown_of_body()]).flatten();
-        let on_the_way = BTreeSet::from_iter(on_the_way.flat_map(|it| codes::in_source(&it)));
-        let in_fields = BTreeSet::from_iter(texts.iter().flat_map(|text| codes::in_source(text)));
-        let is_new = |code: &&String| !texts.iter().any(|text| text.contains(*code));
-        also.extend(on_the_way.difference(&in_fields).filter(is_new).cloned());
-        consent::codes(findings, also)
-    }
-
     /// The servers' own certificates, each once. A preview has none.
     pub fn certificates(&self) -> BTreeSet<CertificateReport> {
         self.views.iter().filter_map(View::certificate).collect()
@@ -128,10 +99,10 @@ impl Contents {
 
     pub(crate) fn report_of(&self, get: &[Selector]) -> Result<Report> {
         let mut report = self.views[0].report_of(get)?;
+        report.needs_consent = self.needs_consent.clone();
         if let Some(findings) = &self.findings {
             report.also_shown = self.views.iter().flat_map(View::also_shown).collect();
             findings.fill(&mut report);
-            report.codes = self.codes().into_iter().collect();
             report.sessions = self.views.iter().map(View::session_report).collect();
         }
         Ok(report)

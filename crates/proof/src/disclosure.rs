@@ -8,9 +8,9 @@ use serde::Deserialize;
 use crate::{
     MAX_SELECTORS, Redirected, Selector, Threshold,
     claim::Fields,
-    credentials::Credentials,
+    consent::{Given, SentValues},
     error::{Error, Kind, Result},
-    headers::{show_harmless_in_request, show_harmless_in_response, show_listed},
+    headers::{show_harmless_in_request, show_harmless_in_response, show_without_code},
     http::{Pipeline, Request, Response},
     tape::Tape,
 };
@@ -26,8 +26,12 @@ pub struct Disclosure {
     pub reveal_query: Vec<String>,
     /// Whether to show the request's body.
     pub reveal_request_body: bool,
-    /// The cookies, headers and values in the query that may appear in what is shown.
+    /// The names of the cookies, headers and other values of the request that are no secrets, and so may be shown.
     pub show_credentials: Vec<String>,
+    /// See [`Choices::agree`](crate::Choices::agree).
+    pub agree: Vec<String>,
+    /// See [`Choices::will_review`](crate::Choices::will_review).
+    pub will_review: bool,
     /// The requests that redirected to this one, in order. See [`Disclosure::after_redirect`].
     pub earlier: Vec<Redirected>,
 }
@@ -51,6 +55,10 @@ pub struct DiscloseOptions {
     pub reveal_request_body: bool,
     /// See [`Disclosure::show_credentials`].
     pub show_credentials: Vec<String>,
+    /// See [`Disclosure::agree`].
+    pub agree: Vec<String>,
+    /// See [`Disclosure::will_review`].
+    pub will_review: bool,
 }
 
 impl DiscloseOptions {
@@ -65,6 +73,8 @@ impl DiscloseOptions {
             reveal_query: self.reveal_query.clone(),
             reveal_request_body: self.reveal_request_body,
             show_credentials: self.show_credentials.clone(),
+            agree: self.agree.clone(),
+            will_review: self.will_review,
             earlier: Vec::new(),
         };
         disclosure.fields().map_err(|error| Kind::Usage.error(error))?;
@@ -100,7 +110,7 @@ impl Disclosure {
 
     /// The runs of `request` that a proof would hide.
     pub fn hidden_in(&self, request: &[u8]) -> Result<Vec<Range<usize>>> {
-        Ok(self.plan_request(request, &mut Credentials::default())?.1)
+        Ok(self.plan_request(request, &mut SentValues::default())?.1)
     }
 
     /// Fails if `reveal_query` names a value that this request's query lacks. Where a redirect may
@@ -122,9 +132,13 @@ impl Disclosure {
         Ok(next)
     }
 
-    /// The credentials that the way to `request` has given, and that it may not carry itself.
-    pub(crate) fn earlier_credentials(&self, request: &[u8]) -> Result<Credentials> {
-        let mut credentials = Credentials::default();
+    pub(crate) fn given(&self) -> Given<'_> {
+        Given { no_secrets: &self.show_credentials, agree: &self.agree, will_review: self.will_review }
+    }
+
+    /// The values of the requests that redirected to this one, and the cookies that those redirects set.
+    pub(crate) fn earlier_secrets(&self) -> Result<SentValues> {
+        let mut secrets = SentValues::default();
         // A part that is to be shown of the last request may be missing in an earlier one.
         let hiding = Self {
             reveal_query: self.reveal_query.clone(),
@@ -132,13 +146,10 @@ impl Disclosure {
             ..Self::body()
         };
         for earlier in &self.earlier {
-            hiding.plan_request(&earlier.request, &mut credentials)?;
-            earlier.set_cookies.iter().for_each(|value| credentials.add_set_cookie(value));
+            hiding.plan_request(&earlier.request, &mut secrets)?;
+            earlier.set_cookies.iter().for_each(|value| secrets.add_cookie(value));
         }
-        self.earlier
-            .first()
-            .map_or(Ok(()), |typed| credentials.add_redirected_path(request, &typed.request))?;
-        Ok(credentials)
+        Ok(secrets)
     }
 
     pub(crate) fn fields(&self) -> Result<Fields> {
@@ -152,11 +163,11 @@ impl Disclosure {
         Ok(Fields { reveal: self.reveal.clone(), at_least: self.at_least.clone(), ..Fields::default() })
     }
 
-    /// What the request asks of the server, and what stays hidden of it. Its credentials join `credentials`.
+    /// What the request asks of the server, and what stays hidden of it. Its values join `secrets`.
     pub(crate) fn plan_request(
         &self,
         text: &[u8],
-        credentials: &mut Credentials,
+        secrets: &mut SentValues,
     ) -> Result<(Pipeline, Vec<Range<usize>>)> {
         let mut tape = Tape::planning(text);
         let request = Request::walk(&mut tape)?;
@@ -170,7 +181,7 @@ impl Disclosure {
                 tape.show(part.1.clone())?;
             }
         }
-        credentials.add_request(&request, &tape);
+        secrets.add_request(&request, &tape);
         Ok((request.pipeline(), tape.hidden()))
     }
 }
@@ -189,7 +200,7 @@ pub(crate) fn show_harmless(response: &Response, tape: &mut Tape) -> Result<()> 
     }
     // An ETag may be a hash of the body, against which a lender could test guesses.
     if response.body.iter().all(|piece| tape.is_shown(piece.clone())) {
-        show_listed(&response.head.headers, &["etag"], tape)?;
+        show_without_code(&response.head.headers, &["etag"], tape)?;
     }
     Ok(())
 }

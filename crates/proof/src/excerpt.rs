@@ -24,6 +24,15 @@ pub(crate) struct Redacted {
     pub hidden: Vec<Range<usize>>,
 }
 
+impl Redacted {
+    /// The longest runs of disclosed bytes, in order.
+    pub fn shown(&self) -> impl Iterator<Item = Range<usize>> {
+        let starts = [0].into_iter().chain(self.hidden.iter().map(|run| run.end));
+        let ends = self.hidden.iter().map(|run| run.start).chain([self.bytes.len()]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|run| !run.is_empty())
+    }
+}
+
 impl Excerpt {
     /// All of `text` but the `hidden` runs.
     pub fn new(text: &[u8], hidden: &[Range<usize>]) -> Self {

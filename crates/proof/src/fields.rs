@@ -32,7 +32,7 @@ pub(crate) struct Walk {
     pub values: Vec<(Selector, Value)>,
     /// The checks that it fails, for which a lender refuses it and an auditor doesn't.
     pub objections: Vec<Error>,
-    /// The values that selectors compared with constants, and that are disclosed in whole or in part.
+    /// The values that selectors compared with constants, whether or not they are disclosed.
     pub tested: Vec<Range<usize>>,
     /// Where its JSON ends, unless only white space is known to follow.
     pub json_end: Option<usize>,
@@ -130,7 +130,7 @@ impl Fields {
         reader.finish()?;
         let objections = reader.objections().to_vec();
         let json_end = reader.json_end();
-        Ok(Walk { values, objections, json_end, tested: body.tested_and_shown() })
+        Ok(Walk { values, objections, json_end, tested: body.tested() })
     }
 }
 

@@ -201,6 +201,16 @@ impl Findings {
         self.texts(&field.name).into_iter().flatten().chain(hole)
     }
 
+    /// How many matches `field` has, in each fetch.
+    pub fn counts(&self, field: &Field) -> impl Iterator<Item = usize> {
+        self.counts.get(&field.name).into_iter().flatten().copied()
+    }
+
+    /// The name and each value of every shown hole, fresh ones included.
+    pub fn all_holes(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.holes.iter().map(|((name, _), value)| (name, value))
+    }
+
     /// The matches of all shown fields, in the template's order.
     pub fn all_texts(&self) -> impl Iterator<Item = &String> {
         self.template.fields().filter_map(|field| self.texts(&field.name)).flatten()

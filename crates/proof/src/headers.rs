@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use blindnotary_template::{Alphabet, is_login_cookie};
 use blindnotary_zk::relation::{Automaton, Shape};
 
-use crate::{codes, error::Result, http::Header, tape::Tape};
+use crate::{consent::has_code_in_source, error::Result, http::Header, tape::Tape};
 
 /// Request headers that browsers send of their own accord, besides those that start with `Sec-`.
 const ORDINARY: &[&str] = &[
@@ -158,19 +158,25 @@ pub(crate) fn show_harmless_in_request(headers: &[Header], tape: &mut Tape) -> R
 
 /// Discloses those headers of a response that tell nothing of the customer. A code in one may, and stays hidden if it can.
 pub(crate) fn show_harmless_in_response(headers: &[Header], tape: &mut Tape) -> Result<()> {
-    for header in headers.iter().filter(|header| HARMLESS_IN_RESPONSE.iter().any(|name| header.is(name))) {
-        if codes::in_source(&String::from_utf8_lossy(&tape.bytes()[header.value.clone()])).is_empty() {
-            tape.show(header.value.clone())?;
-        }
-    }
+    show_without_code(headers, HARMLESS_IN_RESPONSE, tape)?;
     for header in headers.iter().filter(|header| is_order_to_cdn(&header.name)) {
         tape.show(header.value.clone())?;
     }
     show_listed(headers, ABOUT_AGE, tape)
 }
 
+/// Like [`show_listed`], but for a value that has a code.
+pub(crate) fn show_without_code(headers: &[Header], names: &[&str], tape: &mut Tape) -> Result<()> {
+    for header in headers.iter().filter(|header| names.iter().any(|name| header.is(name))) {
+        if !has_code_in_source(&tape.bytes()[header.value.clone()]) {
+            tape.show(header.value.clone())?;
+        }
+    }
+    Ok(())
+}
+
 /// Discloses the value of each header that has one of these `names`.
-pub(crate) fn show_listed(headers: &[Header], names: &[&str], tape: &mut Tape) -> Result<()> {
+fn show_listed(headers: &[Header], names: &[&str], tape: &mut Tape) -> Result<()> {
     for header in headers.iter().filter(|header| names.iter().any(|name| header.is(name))) {
         tape.show(header.value.clone())?;
     }

@@ -11,6 +11,7 @@ import type { VerifyOptions as AllVerifyOptions } from "./generated/VerifyOption
 
 export type { Advice } from "./generated/Advice.js";
 export type { AlsoShown } from "./generated/AlsoShown.js";
+export type { ConsentItem } from "./generated/ConsentItem.js";
 export type { FailureFacts } from "./generated/FailureFacts.js";
 export type { Finding } from "./generated/Finding.js";
 export type { HeaderReport as Header } from "./generated/HeaderReport.js";

@@ -35,6 +35,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     };
     let (proof, view) = made.map_err(failure)?;
     preview(output, &view, proof.len());
+    args.disclosure.get_consent(output, &view, &[]).map_err(blindnotary_client::Error::from)?;
     files::write(&args.proof, &proof)?;
     let path = args.proof.display().to_string();
     let result = json!({
@@ -43,6 +44,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         "status": view.status(),
         "proof": path,
         "proof_bytes": proof.len(),
+        "needs_consent": view.needs_consent(),
     });
     output.result(&result, format_args!("Wrote {}", escape(&path)))
 }

@@ -107,6 +107,19 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
     if !args.silent {
         disclosure::preview(output, verified, proof.len());
     }
+    if let Err(refusal) = args.disclosure.get_consent(output, verified, &args.var) {
+        let mut failure = Failure::from(Error::from(refusal));
+        failure.message += &match (&args.keep, args.keep(capture, output)) {
+            (_, Err(unkept)) => format!("; {}", unkept.message),
+            (Some(path), _) => {
+                format!(" to `blindnotary disclose {}`, which fetches nothing", path.display())
+            }
+            (None, _) => {
+                ". If that changes with each fetch, add --keep FILE and give `disclose` the flag".into()
+            }
+        };
+        return Err(failure);
+    }
     // Either file can stand in for the other, so each is tried.
     let (written, kept) = (files::write(&args.proof, proof), args.keep(capture, output));
     written?;
@@ -129,6 +142,7 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
         "log_index": log_index,
         "status": verified.status(),
         "proof_bytes": proof.len(),
+        "needs_consent": verified.needs_consent(),
         "attempts": stats.attempts,
         "setbacks": setbacks,
         "sessions_lost": stats.sessions_lost,

@@ -108,7 +108,8 @@ fn a_token_that_a_redirect_puts_in_the_path_is_not_shown() {
     }
     prove("/", &format!("/s/{token}"), &["--show-credential", "path"]).ok();
     assert!(prove("/", &format!("/accounts?ticket={token}"), &[]).code == 0 && !stage.proof_holds(token));
-    prove(&format!("/old/{token}"), &format!("/online-banking-accounts/{token}"), &["-b", "sid=hush"]).ok();
+    prove(&format!("/old/{token}"), &format!("/online-banking-accounts/{token}"), &["-b", "sid=hush"])
+        .refused(1, "--show-credential path");
 }
 
 #[test]

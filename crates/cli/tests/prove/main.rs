@@ -7,6 +7,7 @@ mod budget_file;
 mod cheater;
 mod choice;
 mod command;
+mod consent;
 mod curl;
 mod examples;
 mod failover;

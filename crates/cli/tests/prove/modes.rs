@@ -54,7 +54,7 @@ fn sessions_of_tls13_that_were_asked_for_a_certificate_are_not_linked_by_a_crede
         let url = stage.bank.api_url("/v2/me");
         let request = |field: &str| json!({ "url": url, "headers": { "Authorization": "Bearer {{token}}" }, "fields": { field: { "select": format!("/{field}") } } });
         stage.write_template(json!({ "version": 1, "link": "token", "link_by_login": true, "holes": {}, "requests": [request("name"), request("email")] }));
-        let ran = stage.prove_template(&["--var", &stage.token_flag()]);
+        let ran = stage.prove_template(&["--var", &stage.token_flag(), "--will-review"]);
         let ran = if ran.code == 0 { stage.verify_template(&["--allow-v1-template"]) } else { ran };
         assert_eq!(ran.code == 0, is_linked, "{}", ran.stderr);
         assert_eq!(ran.stderr.contains("asked for a certificate"), !is_linked, "{}", ran.stderr);

@@ -7,7 +7,7 @@
 //! nothing.
 
 use blindnotary_proof::{
-    Choices, Credentials, Template, Values, shell_word,
+    Choices, Template, Values, shell_word,
     template::{Observed, Place, Request, Url},
 };
 use percent_encoding::percent_decode_str;
@@ -25,7 +25,7 @@ const CHANGING_METHODS: [&str; 5] = ["delete", "merge", "patch", "post", "put"];
 /// Headers that a tracing library adds too, but by which some banks know a payment that they have already made.
 pub(super) const REQUEST_IDS: [&str; 3] = ["request-id", "x-correlation-id", "x-request-id"];
 
-/// Fails if running `template` with `values` could show the login, send a value of the borrower's to a stranger,
+/// Fails if running `template` with `values` could send a value of the borrower's to a stranger,
 /// or act in the borrower's name. [`Client::prove_template`](crate::Client::prove_template) makes this check.
 pub fn check_sending(template: &Template, values: &Values, choices: &Choices) -> Result<(), Error> {
     let rules = Rules { template, values, seen: values.seen().collect() };
@@ -34,17 +34,6 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
         |request: &Request| choices.allow.iter().any(|allowed| names_request(allowed, request));
     let is_named = |host: &str| allowed_hosts(choices).any(|allowed| allowed.eq_ignore_ascii_case(host));
     let refuse = |problem: String| Err(Error::new("credential", Party::Local, problem));
-    for hole in template.holes().iter().filter(|hole| hole.shown) {
-        if !choices.show_credentials.contains(&hole.name)
-            && Credentials::may_be_login(template, values, &hole.name)
-        {
-            return refuse(format!(
-                "the template shows {hole} to the lender, and it may be your login. If it is no secret, add \
-                 --show-credential {}",
-                hole.name
-            ));
-        }
-    }
     let (mut spent, mut unspent) = (Vec::new(), Vec::from_iter(&choices.allow));
     for (index, request) in template.requests().iter().enumerate() {
         let host = request.host();

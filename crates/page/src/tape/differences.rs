@@ -208,10 +208,9 @@ impl Tape<'_> {
         }
     }
 
-    /// The values that selectors compared with constants, and of which more than blanks is disclosed.
-    pub fn tested_and_shown(&self) -> Vec<Range<usize>> {
-        let shows = |at: usize| self.mark(at) == SHOWN && !self.bytes[at].is_ascii_whitespace();
-        self.tested.iter().map(|&(start, end)| start..end).filter(|range| range.clone().any(shows)).collect()
+    /// The values that selectors compared with constants, whether or not they are disclosed.
+    pub fn tested(&self) -> Vec<Range<usize>> {
+        self.tested.iter().map(|&(start, end)| start..end).collect()
     }
 
     /// Whether `text`, which isn't empty, stands anywhere in `range`.

@@ -9,9 +9,17 @@ use blindnotary_tls::Roots;
 use blindnotary_trust::{Attestation, Trust};
 
 use crate::{
-    Contents, Disclosure, HandshakeRules, HeadStart, Recording, Verified, claim::Claim,
-    credentials::Credentials, disclosure::show_harmless, error::Result, evidence::Transcript,
-    format::Unsigned, http::Responses, policy::check_sessions, reading::Reading, tape::Tape,
+    Contents, Disclosure, HandshakeRules, HeadStart, Recording, Verified,
+    claim::Claim,
+    consent::{self, Private},
+    disclosure::show_harmless,
+    error::Result,
+    evidence::Transcript,
+    format::Unsigned,
+    http::Responses,
+    policy::check_sessions,
+    reading::Reading,
+    tape::Tape,
     verified::check_attestations,
 };
 
@@ -23,25 +31,25 @@ impl Recording {
 
     /// [`Recording::disclose`], with some of its work already done.
     pub fn disclose_from(&self, head_start: HeadStart, disclosure: &Disclosure) -> Result<Draft> {
-        let (claim, credentials) = self.plan(disclosure)?;
-        let reading = claim.read()?;
-        credentials.check(|part| reading.contents.shown_texts(part), &disclosure.show_credentials)?;
+        let (claim, private) = self.plan(disclosure)?;
+        let mut reading = claim.read()?;
+        consent::check(&mut reading.contents, &private, disclosure.given())?;
         Draft::new(head_start, claim, reading, &[self])
     }
 
     /// The claim that shows what `disclosure` asks for, and no more than a verifier needs besides.
-    pub(crate) fn plan(&self, disclosure: &Disclosure) -> Result<(Claim, Credentials)> {
+    pub(crate) fn plan(&self, disclosure: &Disclosure) -> Result<(Claim, Private)> {
         let texts = self.decrypt()?;
         let fields = disclosure.fields()?;
-        let mut credentials = disclosure.earlier_credentials(&texts.request)?;
-        let (pipeline, in_request) = disclosure.plan_request(&texts.request, &mut credentials)?;
+        let mut private = Private { secrets: disclosure.earlier_secrets()?, ..Private::default() };
+        let (pipeline, in_request) = disclosure.plan_request(&texts.request, &mut private.secrets)?;
         let mut tape = Tape::planning(texts.data());
         let Responses { pages, marker } = pipeline.walk(&mut tape, texts.closed)?;
         fields.walk_response(&pages[0], &mut tape)?;
         pages.iter().chain(&marker).try_for_each(|response| show_harmless(response, &mut tape))?;
-        credentials.add_response(&pages[0], texts.data(), &disclosure.reveal);
+        private.add_response((0, 0), &pages[0], texts.data());
         let evidence = Box::new(self.evidence(&texts, &in_request, &tape.hidden())?);
-        Ok((Claim::Page { evidence, fields }, credentials))
+        Ok((Claim::Page { evidence, fields }, private))
     }
 }
 

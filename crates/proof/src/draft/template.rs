@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 
 use blindnotary_page::{Edition, Match, Quantity, Reader};
-use blindnotary_template::{Field, Place, Request, Standing, Template, Test, Values};
+use blindnotary_template::{Field, Request, Template, Test, Values};
 use blindnotary_tls::Plaintext;
 use serde::Deserialize;
+use zeroize::Zeroizing;
 
 use super::Draft;
 use crate::{
     Contents, Disclosure, HeadStart, Recording, TemplateCapture, answers,
     claim::{Claim, TemplateClaim, for_sessions},
-    consent,
-    credentials::{Credentials, Sent},
+    consent::{self, Given, Private},
     disclosure::show_harmless,
     error::{Kind, Result},
     evidence::{Evidence, Texts},
@@ -32,17 +32,24 @@ pub struct Choices {
     /// For a field with `any`, the index of the match that is meant, from 0. The default is the first
     /// with which the page meets the template.
     pub picks: BTreeMap<String, usize>,
-    /// The holes and cookies whose values may appear in what is shown, and the fields that may show a code.
+    /// The names of the holes and cookies that are no secrets, and so may be shown or tested.
     pub show_credentials: Vec<String>,
-    /// The caller's promise to show the borrower the report's `codes`, and to pass the proof on only if they agree
-    /// to each. A code is otherwise refused.
-    pub reviews_codes: bool,
+    /// The borrower's consent to what needs it. Each entry is the very text of one item, or the digest of all items
+    /// that a refusal has given.
+    pub agree: Vec<String>,
+    /// The caller's promise to show the borrower every item of the report's `needs_consent`, and to pass the proof on
+    /// only if they agree. It never lets a secret through.
+    pub will_review: bool,
     /// What the borrower permits that is otherwise refused: a host that may get their values, a request that they
     /// haven't made, as in `GET bank.example/me`, or `reads` for every request that only reads.
     pub allow: Vec<String>,
 }
 
 impl Choices {
+    fn given(&self) -> Given<'_> {
+        Given { no_secrets: &self.show_credentials, agree: &self.agree, will_review: self.will_review }
+    }
+
     /// Fails unless each pick names a field of the template that has `any`.
     pub fn check_picks(&self, template: &Template) -> Result<()> {
         self.picks.keys().try_for_each(|name| {
@@ -140,9 +147,9 @@ impl Draft {
         choices: &Choices,
         preview: impl FnOnce(&Contents),
     ) -> Result<Self> {
-        let (claim, credentials) = plan(template, recordings, groups, choices)?;
-        let reading = claim.read()?;
-        consent::check_proof(credentials, &reading.contents, choices)?;
+        let (claim, private) = plan(template, recordings, groups, choices)?;
+        let mut reading = claim.read()?;
+        consent::check(&mut reading.contents, &private, choices.given())?;
         preview(&reading.contents);
         Draft::new(head_start, claim, reading, recordings)
     }
@@ -153,7 +160,7 @@ pub(crate) fn plan(
     recordings: &[&Recording],
     groups: &[Vec<usize>],
     choices: &Choices,
-) -> Result<(Claim, Credentials)> {
+) -> Result<(Claim, Private)> {
     let fetches = groups::fetches(template, groups, recordings.len(), Kind::Usage)?;
     let template = &for_sessions(template.clone(), recordings.iter().map(|recording| &recording.statement));
     choices.check_picks(template)?;
@@ -175,10 +182,10 @@ pub(crate) fn plan(
         let page = (&layouts[session][position], texts[session].data());
         by_position[session][position] = picks(template, request, page, choices, &mut values)?;
     }
-    let mut credentials = Credentials::default();
+    let mut private = Private::default();
     let sessions = groups.iter().zip(recordings).zip(&texts).zip(&by_position);
-    let sessions = sessions.map(|(((group, recording), texts), picks)| {
-        evidence(template, group, recording, texts, picks, &mut credentials)
+    let sessions = sessions.enumerate().map(|(session, (((group, recording), texts), picks))| {
+        evidence(template, (session, group), recording, texts, picks, &mut private)
     });
     let claim = TemplateClaim {
         template: template.to_json(),
@@ -186,41 +193,33 @@ pub(crate) fn plan(
         picks: fetches.iter().map(|fetch| by_position[fetch.session][fetch.position].clone()).collect(),
         edition: Edition::LATEST,
     };
-    credentials.add_holes(template, &values);
+    private.secrets.add_holes(template, &values);
     let is_separate = groups == template.separate_groups();
-    Ok((
-        if is_separate { Claim::Template(claim) } else { Claim::Pipelined(claim, groups.to_vec()) },
-        credentials,
-    ))
+    Ok((if is_separate { Claim::Template(claim) } else { Claim::Pipelined(claim, groups.to_vec()) }, private))
 }
 
 /// Hides all of one session that a verifier can do without.
 fn evidence(
     template: &Template,
-    group: &[usize],
+    (session, group): (usize, &[usize]),
     recording: &Recording,
     texts: &Texts,
     picks: &[Vec<u32>],
-    credentials: &mut Credentials,
+    private: &mut Private,
 ) -> Result<Evidence> {
     let requests = groups::requests(template, group);
     let located = template.locate(group, &texts.request, None)?;
     let mut in_request = Vec::new();
-    for (request, fillings) in requests.iter().zip(located.fillings) {
-        let mut sent = Vec::new();
-        for filling in fillings {
-            let is_hidden = filling.hole.is_none_or(|hole| !hole.shown);
-            let (what, standing) = match filling.hole {
-                Some(hole) => ("hole", request.standing_of(&hole.name)),
-                None => ("cookie", Standing::of(&Place::Cookie(filling.name.to_string()))),
-            };
-            // That the lender wants to see a login doesn't make it safe to show.
-            if is_hidden || standing > Standing::Plain {
-                sent.push(Sent::new(what, &filling.name, &texts.request[filling.range.clone()], standing));
+    for filling in located.fillings.concat() {
+        let value = &texts.request[filling.range.clone()];
+        match filling.hole {
+            Some(hole) if hole.fresh => private.secrets.add_hole(template, &hole.name, value),
+            Some(_) => {}
+            None => {
+                private.secrets.add_cookie(&Zeroizing::new([filling.name.as_bytes(), b"=", value].concat()))
             }
-            in_request.extend(is_hidden.then_some(filling.range));
         }
-        credentials.add_sent(sent);
+        in_request.extend(filling.hole.is_none_or(|hole| !hole.shown).then_some(filling.range));
     }
     let mut tape = Tape::planning(texts.data());
     let pipeline = groups::pipeline(template, group, located.has_marker);
@@ -239,11 +238,7 @@ fn evidence(
             let len = texts.data()[value.clone()].iter().take_while(|&&byte| byte != b';').count();
             tape.show(value.start..value.start + len)?;
         }
-        credentials.add_response(
-            response,
-            texts.data(),
-            request.fields().iter().map(|field| &field.selector),
-        );
+        private.add_response((session, position), response, texts.data());
     }
     marker.iter().try_for_each(|response| show_harmless(response, &mut tape))?;
     recording.evidence(texts, &in_request, &tape.hidden())

@@ -13,13 +13,12 @@ use super::{
     template::{Page, picks, read_openly},
 };
 use crate::{
-    Choices, Credentials, HeaderReport, Piece,
+    Choices, HeaderReport, Piece,
     answers::{self, Answer},
-    consent,
+    consent::{self, SentValues, members},
     error::Result,
     findings::Findings,
     http::{Header, Response},
-    members,
     neighbours::{Proposal, headers, proposals},
     policy::Stamps,
     selector::Part,
@@ -59,7 +58,7 @@ pub struct TriedPage {
     is_found: bool,
     /// What a proof would show of it, and the secrets that go with it.
     #[serde(skip)]
-    shown: Option<(Findings, Credentials)>,
+    shown: Option<(Findings, SentValues)>,
 }
 
 /// One field of a template, in a response.
@@ -109,9 +108,9 @@ impl TriedPage {
         });
         let picks = picks(template, index, (&layout, response), &Choices::default(), values);
         page.is_found = picks.is_ok();
-        let mut credentials = Credentials::default();
+        let mut credentials = SentValues::default();
         credentials.add_holes(template, values);
-        credentials.add_response(&layout, response, request.fields().iter().map(|it| &it.selector));
+        credentials.add_response(&layout, response);
         let _ = read_openly(request, (&layout, response), &mut |reader| {
             page.patterns = patterns::propose(request, reader);
             page.undecided = undecided(request, (&layout, response), reader)?;
@@ -168,7 +167,7 @@ impl TriedPage {
     /// Why a prover would keep this page's fields back from a lender, given a borrower's `choices`.
     pub fn objection(&self, choices: &Choices) -> Option<String> {
         let (findings, credentials) = self.shown.as_ref()?;
-        let checked = consent::check_fields(credentials.clone(), findings, choices);
+        let checked = consent::check_fields(credentials, findings, &choices.show_credentials);
         checked.err().map(|error| error.to_string())
     }
 

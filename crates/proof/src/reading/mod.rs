@@ -83,6 +83,6 @@ impl Claim {
         let mut view =
             View::new(evidence, fields, (&opened.sent, request), (&opened.received, response), body);
         view.has_lone_login = has_lone_login;
-        Ok(Reading { relations, contents: Contents { views: vec![view], findings: None } })
+        Ok(Reading { relations, contents: Contents::new(vec![view], None) })
     }
 }

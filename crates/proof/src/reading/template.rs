@@ -65,10 +65,7 @@ impl TemplateClaim {
             compares_every_fetch: self.sessions.iter().any(|it| it.transcript.statement.version() >= 3),
         };
         let views = (0..fetches.len()).map(|number| linker.fetch(number)).collect::<Result<_>>()?;
-        Ok(Reading {
-            relations: linker.relations,
-            contents: Contents { views, findings: Some(linker.findings) },
-        })
+        Ok(Reading { relations: linker.relations, contents: Contents::new(views, Some(linker.findings)) })
     }
 
     /// Checks that the sessions are distinct, and were all made for this template and one purpose.

@@ -87,10 +87,3 @@ fn a_login_is_found_as_a_number_and_with_its_plus_read_as_a_space() {
         refused(capture.disclose(&Disclosure::body()), Kind::Credential, "might log in");
     }
 }
-
-#[test]
-fn a_requests_logins_are_its_tickets_and_no_other_segment() {
-    let request = GET.replace("/page", "/(S(0123456789abcdefghij))/(annual-statement-2026/page");
-    let credentials = Credentials::of_request(request.as_bytes()).unwrap();
-    assert_eq!(Vec::from_iter(credentials.values()), [b"0123456789abcdefghij"]);
-}

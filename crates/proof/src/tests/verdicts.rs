@@ -17,7 +17,7 @@ fn framed(world: &World, content_type: &str, body: &str) -> [Capture; 3] {
 
 /// For each framing: whether `threshold` is met if the amount stays hidden, if it is shown, and if all the body is.
 fn verdicts(world: &World, (content_type, body): (&str, &str), threshold: &Threshold) -> [[bool; 3]; 3] {
-    let hidden = Disclosure { at_least: vec![threshold.clone()], ..Disclosure::default() };
+    let hidden = Disclosure { at_least: vec![threshold.clone()], will_review: true, ..Disclosure::default() };
     let ways = [hidden, reveal(&[&threshold.selector.to_string()]), Disclosure::body()];
     let policy = Policy { at_least: vec![threshold.clone()], ..world.policy() };
     framed(world, content_type, body).map(|capture| {

@@ -20,6 +20,7 @@ pub use report::{
     CertificateReport, HeaderReport, Piece, Report, RequestReport, ResponseReport, SessionReport,
     TemplateReport, TrustReport,
 };
+pub(crate) use shown::with_gaps;
 pub use wording::{AlsoShown, Finding, FindingKind};
 pub(crate) use wording::{Scope, in_quotes};
 

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::{AlsoShown, Finding, TlsReport, View};
-use crate::{Code, Selector, Threshold, error::Result, selector::Part};
+use crate::{ConsentItem, Selector, Threshold, error::Result, selector::Part};
 
 /// A stretch of text, or a gap: `{"text": "…"}` or `{"hidden": 12}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -35,8 +35,8 @@ pub struct Report {
     pub findings: Vec<Finding>,
     /// The values that selectors tested, as far as the proof discloses them.
     pub also_shown: Vec<AlsoShown>,
-    /// What a template shows that reads as no word, amount, date or account number, and so may be a token.
-    pub codes: Vec<Code>,
+    /// For the borrower who made the proof, what it shows only with their consent. A lender's report has none.
+    pub needs_consent: Vec<ConsentItem>,
     /// The text of each selector, or of each shown field of a template: a list for `all`, null if absent.
     /// A `body` that isn't text is left out.
     #[cfg_attr(feature = "typescript", ts(type = "Record<string, string | string[] | null>"))]
@@ -202,7 +202,7 @@ impl View {
             bind: self.bind.clone(),
             findings,
             also_shown: self.also_shown(),
-            codes: Vec::new(),
+            needs_consent: Vec::new(),
             fields: fields.into_iter().map(|(selector, text)| (selector.to_string(), text.into())).collect(),
             at_least: at_least.collect(),
             at_most: BTreeMap::new(),

@@ -1,7 +1,7 @@
-//! Every text that a lender can read in a session, to be searched.
+//! Every text that a lender can read in a session, for the prover to judge.
 
 use super::{HeaderReport, Piece, ResponseReport, View};
-use crate::{credentials::Shown, selector::Part};
+use crate::{Selector, selector::Part};
 
 impl View {
     /// Of each of the response's headers with this name, the text before its first gap.
@@ -14,46 +14,81 @@ impl View {
         named.map(start).collect()
     }
 
-    /// Each disclosed stretch of the body, unless a field is the body.
-    pub(crate) fn shown_of_body(&self) -> Vec<String> {
-        let mut texts = Vec::new();
-        if !self.fields.reveal.iter().any(|selector| selector.part == Part::Body) {
-            add_pieces(&mut texts, &self.body.text.pieces(0..self.body.text.bytes.len(), self.body_encoding));
-        }
-        texts
-    }
-
-    /// What is disclosed of the response around its body, but for the ETag.
-    pub(crate) fn shown_of_head(&self) -> Vec<String> {
-        let mut texts = Vec::new();
-        for mut response in self.response.interim.iter().chain([&self.response]).cloned() {
-            response.headers.retain(|header| !header.name.eq_ignore_ascii_case("etag"));
-            add_head(&mut texts, &response);
-        }
-        texts
-    }
-
-    /// Each stretch of disclosed text. The body comes both as bytes and decoded.
-    pub(crate) fn shown_texts(&self, part: Shown) -> impl Iterator<Item = Vec<u8>> {
+    /// The request's target, and each disclosed stretch of its body.
+    pub(crate) fn shown_of_request(&self) -> Vec<String> {
         let mut texts = vec![self.request.target.clone()];
         add_pieces(&mut texts, &self.request.body);
-        if part == Shown::All || self.fields.reveal.iter().any(|selector| selector.part == Part::Response) {
-            add_headers(&mut texts, &self.request.headers);
-            for response in self.response.interim.iter().chain([&self.response]) {
-                add_head(&mut texts, response);
-            }
-        }
-        let body = &self.body.text;
-        if !self.body_encoding.is_ascii_compatible() {
-            add_pieces(&mut texts, &body.pieces(0..body.bytes.len(), self.body_encoding));
-        }
-        // Tags may split a field's text, which then stands whole only here.
-        texts.extend(self.asked_or_chosen(&[]).filter_map(|selector| self.get(selector).ok()));
-        let starts = [0].into_iter().chain(body.hidden.iter().map(|run| run.end));
-        let ends = body.hidden.iter().map(|run| run.start).chain([body.bytes.len()]);
-        let runs = starts.zip(ends).map(|(start, end)| body.bytes[start..end].to_vec());
-        texts.into_iter().map(String::into_bytes).chain(runs)
+        texts
     }
+
+    /// Each disclosed stretch of the request's headers, but for the host that the proof is about.
+    pub(crate) fn shown_of_request_headers(&self) -> Vec<String> {
+        let mut texts = Vec::new();
+        add_headers(
+            &mut texts,
+            self.request.headers.iter().filter(|it| !it.name.eq_ignore_ascii_case("host")),
+        );
+        texts
+    }
+
+    /// Each disclosed stretch of the response around its body.
+    pub(crate) fn shown_of_head(&self) -> Vec<String> {
+        let mut texts = Vec::new();
+        self.response.interim.iter().chain([&self.response]).for_each(|it| add_head(&mut texts, it));
+        texts
+    }
+
+    /// Each disclosed stretch of the body, decoded.
+    pub(crate) fn shown_of_body(&self) -> Vec<String> {
+        let mut texts = Vec::new();
+        add_pieces(&mut texts, &self.body.text.pieces(0..self.body.text.bytes.len(), self.body_encoding));
+        texts
+    }
+
+    /// The text of each part that was asked for, but for those of a template's fields that lie in JSON or HTML.
+    pub(crate) fn chosen_texts(&self) -> Vec<String> {
+        let text = |selector: &Selector| match selector.part {
+            Part::Response => [self.shown_of_head(), self.shown_of_body()].concat(),
+            Part::Body => self.shown_of_body(),
+            _ => Vec::from_iter(self.get(selector)),
+        };
+        self.fields.reveal.iter().flat_map(text).collect()
+    }
+
+    /// The selectors and the spellings of amounts that the proof has without a template, one to a line.
+    pub(crate) fn constants(&self) -> String {
+        let bounds = self.fields.at_least.iter();
+        let bounds =
+            bounds.map(|it| format!("{}\n{}\n", it.selector, it.spelling().example().unwrap_or_default()));
+        self.fields.reveal.iter().map(|selector| format!("{selector}\n")).chain(bounds).collect()
+    }
+
+    /// Whether all of the body was asked for.
+    pub(crate) fn reveals_body(&self) -> bool {
+        self.fields.reveal.iter().any(|selector| matches!(selector.part, Part::Body | Part::Response))
+    }
+
+    /// Whether the body spells ASCII's characters as ASCII does.
+    pub(crate) fn is_like_ascii(&self) -> bool {
+        self.body_encoding.is_ascii_compatible()
+    }
+
+    /// Each value that a selector or a pattern tested, if more of it than blanks is disclosed.
+    pub(crate) fn tested_values(&self) -> impl Iterator<Item = Vec<Piece>> {
+        let is_shown = |piece: &Piece| matches!(piece, Piece::Text(text) if !text.trim_ascii().is_empty());
+        let all =
+            self.body.walk.tested.iter().map(|it| self.body.text.pieces(it.clone(), self.body_encoding));
+        all.filter(move |pieces| pieces.iter().any(is_shown))
+    }
+}
+
+/// The text of `pieces`, with its gaps marked. It isn't escaped.
+pub(crate) fn with_gaps(pieces: &[Piece]) -> String {
+    let text = |piece: &Piece| match piece {
+        Piece::Text(text) => text.clone(),
+        Piece::Hidden(len) => format!("[{len} hidden]"),
+    };
+    pieces.iter().map(text).collect()
 }
 
 fn add_head(texts: &mut Vec<String>, response: &ResponseReport) {
@@ -63,7 +98,7 @@ fn add_head(texts: &mut Vec<String>, response: &ResponseReport) {
     response.chunk_extensions.iter().for_each(|pieces| add_pieces(texts, pieces));
 }
 
-fn add_headers(texts: &mut Vec<String>, headers: &[HeaderReport]) {
+fn add_headers<'h>(texts: &mut Vec<String>, headers: impl IntoIterator<Item = &'h HeaderReport>) {
     for header in headers {
         texts.push(header.name.clone());
         add_pieces(texts, &header.value);

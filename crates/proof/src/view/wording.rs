@@ -152,8 +152,7 @@ impl View {
     /// What the proof discloses of the values that its selectors tested. It is read from the proof's own bytes.
     pub fn also_shown(&self) -> Vec<AlsoShown> {
         let mut counts = BTreeMap::new();
-        for range in &self.body.walk.tested {
-            let pieces = self.body.text.pieces(range.clone(), self.body_encoding);
+        for pieces in self.tested_values() {
             let text = String::from_iter(pieces.iter().map(|piece| render(piece, quotable)));
             *counts.entry(format!("\"{text}\"")).or_default() += 1;
         }

@@ -134,7 +134,7 @@ fn a_request_body_is_hidden_unless_it_is_revealed() {
     let capture = world.exchange(request, ok("", b"12"));
     let (proof, _) = capture.disclose(&Disclosure::body()).unwrap();
     assert!(!contains(&proof, "hush") && world.verify(&proof).unwrap().hides_request_body());
-    let shown = world.prove(&capture, &Disclosure { reveal_request_body: true, ..Disclosure::body() });
+    let shown = world.prove(&capture, &Disclosure { reveal_request_body: true, ..reveal(&["body"]) });
     assert!(shown.unwrap().to_string().contains("  | pin=hush\n"));
 }
 

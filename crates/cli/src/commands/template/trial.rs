@@ -212,9 +212,7 @@ impl Sample {
             Self::Login(values) => values,
             Self::Saved(responses) => return Ok(read_saved(template, responses)),
         };
-        // Nothing is shown to a lender here.
-        let show_credentials = template.holes().iter().map(|hole| hole.name.clone()).collect();
-        let choices = Choices { allow: args.allow.clone(), show_credentials, ..Choices::default() };
+        let choices = Choices { allow: args.allow.clone(), ..Choices::default() };
         let roots = args.server.roots()?;
         crate::block_on(async {
             Ok(try_template(&args.server.platform(), &roots, template, values, &choices).await?)

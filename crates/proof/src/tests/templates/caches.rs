@@ -188,7 +188,7 @@ fn a_cache_that_reports_no_visit_to_the_server_leaves_the_age_unknown() {
         refused(loan.fetch(with(held, page.clone())).prove(), Kind::Policy, "a cache may have held");
         refused(loan.fetch(with(held, page.clone())).lie(), Kind::Disclosure, UNPROVED);
         let (proof, now_ms) =
-            (loan.fetch(with(held, page.clone())).honest_proof(&Choices::default()), loan.world.now_ms);
+            (loan.fetch(with(held, page.clone())).honest_proof(&reviewed()), loan.world.now_ms);
         let allowing = Policy { allow_unreadable_date: true, ..loan.policy() };
         refused(verify(&proof.unwrap(), &allowing, now_ms), Kind::Policy, "a cache may have held");
     }
@@ -235,7 +235,7 @@ fn a_report_of_a_hit_stays_hidden_from_a_lender_who_accepts_it() {
     for held in
         ["Cache-Status: edge; hit; key=secret", "Server-Timing: cdn-cache-hit, user;desc=secret;dur=1"]
     {
-        let proof = loan.fetch(with(held, page.clone())).honest_proof(&Choices::default()).unwrap();
+        let proof = loan.fetch(with(held, page.clone())).honest_proof(&reviewed()).unwrap();
         let policy = Policy { max_age: MaxAge::Any, ..loan.policy() };
         assert!(!verify(&proof, &policy, loan.world.now_ms).unwrap().to_string().contains("secret"));
     }

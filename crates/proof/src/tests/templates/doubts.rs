@@ -32,7 +32,7 @@ fn lenders(loan: &Loan) -> Policy {
 /// The verdicts on the library's own proof of `response`.
 #[track_caller]
 fn verdicts(loan: &mut Loan, response: &str) -> Verdicts {
-    let proof = loan.fetch((get("/", "", "").0, response.to_owned())).honest_proof(&Choices::default());
+    let proof = loan.fetch((get("/", "", "").0, response.to_owned())).honest_proof(&reviewed());
     judged(loan, &proof.unwrap())
 }
 
@@ -201,7 +201,7 @@ fn a_field_of_html_that_equals_a_hole_has_a_pattern_and_stays_hidden() {
     };
     let proof = |loan: &mut Loan, words: &str| {
         let exchange = (get("/c-47110", "", "").0, html(&format!("<p>{words} <b id=f>c-47110</b></p>")));
-        loan.fetch(exchange).honest_proof(&Choices::default())
+        loan.fetch(exchange).honest_proof(&reviewed())
     };
     let mut bare = loan(json!({}));
     let of_payee = proof(&mut bare, "Paying to").unwrap();
@@ -256,7 +256,7 @@ fn a_host_that_only_a_wildcard_names_needs_its_key_pinned() {
             json!({"url": "https://www.harbor.test/", "certificate": certificate, "fields": funds()});
         let mut loan = Loan { world, ..Loan::new(json!({"version": 2, "requests": [pinned]})) };
         let page = json_page(r#"{"balance":6000}"#);
-        let proof = loan.fetch((request.clone(), page)).honest_proof(&Choices::default()).unwrap();
+        let proof = loan.fetch((request.clone(), page)).honest_proof(&reviewed()).unwrap();
         let auditor = Policy {
             form: crate::Form::Inspect {
                 server: "www.harbor.test".parse().unwrap(),

@@ -22,7 +22,7 @@ fn a_bound_is_proved_with_the_amount_hidden() {
     let mut loan = checking(json!({"at_most": "20000", "label": "In checking"}));
     let proof = loan
         .fetch(accounts(&[("SAVINGS", "$1.00"), ("CHECKING", "$12,345.67")]))
-        .honest_proof(&Choices::default())
+        .honest_proof(&reviewed())
         .unwrap();
     assert!(!contains(&proof, "12,345") && !contains(&proof, "SAVINGS"));
     let verified = verify(&proof, &loan.policy(), loan.world.now_ms);
@@ -97,8 +97,7 @@ fn any_takes_one_match_and_all_takes_every_one() {
     );
     shown.fetch(page_of(r#"{"a":["first","second"],"b":[1,2]}"#));
     assert_eq!(shown.capture().candidates("one").unwrap(), ["first", "second"]);
-    let proof =
-        shown.honest_proof(&Choices { picks: [("one".to_owned(), 1)].into(), ..Choices::default() }).unwrap();
+    let proof = shown.honest_proof(&Choices { picks: [("one".to_owned(), 1)].into(), ..reviewed() }).unwrap();
     assert!(!contains(&proof, "first"));
     assert_eq!(
         report(verify(&proof, &shown.policy(), shown.world.now_ms))["fields"],
@@ -160,7 +159,7 @@ fn an_html_page_gives_a_bound_and_a_hidden_hole() {
             page("text/html", &format!("<input name=owner value=\"«{owner}»\">{row}")),
         )
     };
-    let proof = loan.fetch(html("c-4711", "$6,000.00")).honest_proof(&Choices::default()).unwrap();
+    let proof = loan.fetch(html("c-4711", "$6,000.00")).honest_proof(&reviewed()).unwrap();
     assert!(
         verify(&proof, &loan.policy(), loan.world.now_ms).is_ok()
             && !contains(&proof, "4711")

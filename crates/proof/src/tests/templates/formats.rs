@@ -68,7 +68,7 @@ fn a_proof_under_one_version_of_a_template_does_not_meet_the_other() {
 #[test]
 fn a_change_to_any_byte_fails_a_proof_of_a_strict_template() {
     let mut loan = of_version(2);
-    let mut proof = loan.fetch(me("47110")).fetch(money("47110")).honest_proof(&Choices::default()).unwrap();
+    let mut proof = loan.fetch(me("47110")).fetch(money("47110")).honest_proof(&reviewed()).unwrap();
     let Parsed { zero_knowledge, attestations, .. } = Parsed::new(&proof).unwrap();
     let end = proof.len() - blindnotary_trust::canonical::encode(&attestations).len();
     let (sampled, policy) = (end - zero_knowledge.len()..end, loan.policy());

@@ -77,8 +77,7 @@ fn pages_that_inflate_beyond_the_limit_together_are_refused() {
                 &vec![b'1'; len],
             );
         }
-        let show_credentials = Vec::from_iter((0..lens.len()).map(|number| number.to_string()));
-        let proof = loan.honest_proof(&Choices { show_credentials, ..Choices::default() })?;
+        let proof = loan.honest_proof(&reviewed())?;
         verify(&proof, &loan.policy(), loan.world.now_ms)
     };
     assert!(prove(&[9, MAX_BODY]).is_ok());

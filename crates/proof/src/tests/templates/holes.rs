@@ -30,7 +30,7 @@ fn exchange(from: &str, to: &str) -> Exchange {
 fn the_templates_request_passes_with_its_holes_hidden() {
     let mut loan = loan();
     assert!(loan.fetch(exchange("; bot_1=«human»", "")).lie().is_ok());
-    let proof = loan.fetch(exchange("ann", "ann-7")).honest_proof(&Choices::default()).unwrap();
+    let proof = loan.fetch(exchange("ann", "ann-7")).honest_proof(&reviewed()).unwrap();
     assert!(["ann-7", "e.y.J", "human"].iter().all(|secret| !contains(&proof, secret)));
     let report = report(verify(&proof, &loan.policy(), loan.world.now_ms));
     assert_eq!((&report["valid"], &report["fields"]), (&json!(true), &json!({"balance": "12"})));
@@ -161,13 +161,12 @@ fn a_field_that_echoes_a_hole_is_refused() {
     let mut loan = loan();
     let echo = || (exchange("e.y.J", "0123456789abcdef").0, json_page(r#"{"balance":"0123456789abcdef"}"#));
     refused(loan.fetch(echo()).prove(), Kind::Credential, "--show-credential token");
-    let choices = Choices { show_credentials: vec!["token".to_owned()], ..Choices::default() };
+    let choices = Choices { show_credentials: vec!["token".to_owned()], ..reviewed() };
     assert!(loan.fetch(echo()).honest_proof(&choices).is_ok());
 }
 
 #[test]
 fn a_template_cannot_have_a_login_shown() {
-    let login = "0123456789abcdef";
     for (query, header, value, is_login) in [
         ("", "Authorization", "Bearer {{v}}", true),
         ("", "Cookie", "S={{v}}", true),
@@ -178,6 +177,7 @@ fn a_template_cannot_have_a_login_shown() {
         let mut loan = Loan::new(json!({"version": 1, "holes": {"v": {"shown": true}}, "requests": [{
             "url": format!("https://harbor.test/{query}"), "headers": {header: value}, "fields": {"a": {"select": "/a"}}
         }]}));
+        let login = if is_login { "q7Hx2LmZ9vKp4RtW" } else { "2026-10-01" };
         let filled = |text: String| text.replace("{{v}}", login);
         let exchange =
             get(&filled(format!("/{query}")), &filled(format!("{header}: {value}\r\n")), r#"{"a":1}"#);
@@ -186,20 +186,4 @@ fn a_template_cannot_have_a_login_shown() {
             proved => assert_eq!(report(proved)["holes"]["v"], login),
         }
     }
-}
-
-#[test]
-fn a_short_value_that_is_the_only_login_may_be_guessed_whatever_its_name() {
-    let is_guessable = |target: &str| {
-        let request = json!({"url": format!("harbor.test{target}"), "fields": {"a": {"select": "/a"}}});
-        let holes = if target.contains("day") { json!({"day": {"shown": true}}) } else { json!({}) };
-        let template = json!({"version": 1, "holes": holes, "requests": [request]});
-        let mut values = crate::Values::default();
-        for (name, value) in [("c", "4829"), ("day", "17"), ("t", "q7Hx2LmZ9vKp4RtW8nYc3BdF")] {
-            values.set(name, value);
-        }
-        crate::Credentials::are_all_short(&Template::parse(&template.to_string()).unwrap(), 0, &values)
-    };
-    assert!(is_guessable("/?code={{c}}") && is_guessable("/{{c}}/{{day}}"));
-    assert!(!is_guessable("/") && !is_guessable("/{{day}}") && !is_guessable("/{{c}}?t={{t}}"));
 }

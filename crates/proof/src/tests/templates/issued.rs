@@ -34,7 +34,7 @@ fn visit([token, csrf, session]: [&str; 3]) -> Loan {
 fn each_credential_must_be_the_one_that_the_bank_gave() {
     let own = ["t-ann", "c-ann", "s-ann"];
     let mut loan = visit(own);
-    let proof = loan.honest_proof(&Choices::default()).unwrap();
+    let proof = loan.honest_proof(&reviewed()).unwrap();
     assert!(!own.iter().any(|secret| contains(&proof, secret)));
     assert_eq!(report(verify(&proof, &loan.policy(), loan.world.now_ms))["fields"]["name"], "Ann");
     assert!(visit(own).lie().is_ok());

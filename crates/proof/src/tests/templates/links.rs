@@ -53,7 +53,7 @@ fn one_persons_pages_are_linked_unseen() {
     let mut values = Values::default();
     loan.sessions[0].0.recording.learn(&loan.template, &[0], &mut values).unwrap();
     assert_eq!(values.get("customer"), Some("customer-7"));
-    let proof = loan.honest_proof(&Choices::default()).unwrap();
+    let proof = loan.honest_proof(&reviewed()).unwrap();
     assert!(!contains(&proof, "omer-7"));
     let report = report(verify(&proof, &loan.policy(), loan.world.now_ms));
     assert_eq!(
@@ -203,8 +203,7 @@ fn a_number_on_an_indented_line_of_html_links_pages() {
         (request, page("text/html", &format!("<html><b id=i>{text}</b></html>")))
     };
     let own = || html(me(""), "\n    «1234567»\n  ");
-    let proof =
-        loan.fetch(own()).fetch(html(money(""), "1234567")).honest_proof(&Choices::default()).unwrap();
+    let proof = loan.fetch(own()).fetch(html(money(""), "1234567")).honest_proof(&reviewed()).unwrap();
     assert!(verify(&proof, &loan.policy(), loan.world.now_ms).is_ok() && !contains(&proof, "1234567"));
     refused(loan.fetch(own()).fetch(html(money(""), " «1234568» ")).lie(), Kind::Disclosure, UNPROVED);
 }

@@ -2,6 +2,7 @@
 
 mod caches;
 mod codes;
+mod consent;
 mod cuts;
 mod doubts;
 mod effort;
@@ -144,14 +145,23 @@ impl Loan {
 
     /// What the library's own prover makes of the sessions. It uses them up.
     fn honest_proof(&mut self, choices: &Choices) -> Result<Vec<u8>> {
+        Ok(self.disclose(choices)?.0)
+    }
+
+    fn disclose(&mut self, choices: &Choices) -> Result<(Vec<u8>, crate::Contents)> {
         let bytes = self.capture().to_bytes();
         self.sessions.clear();
         let Kept::Template(kept) = Kept::from_bytes(&bytes)? else { panic!("another kind of capture") };
-        Ok(kept.disclose(choices)?.0)
+        kept.disclose(choices)
     }
 
+    /// The proof of a borrower who agrees to all but what may be a login.
     fn prove(&mut self) -> Result<Verified> {
-        verify(&self.honest_proof(&Choices::default())?, &self.policy(), self.world.now_ms)
+        let (proof, contents) = self.disclose(&reviewed())?;
+        if contents.needs_consent().iter().any(|item| item.kind <= crate::ConsentKind::Code) {
+            contents.check_consent(&[])?;
+        }
+        verify(&proof, &self.policy(), self.world.now_ms)
     }
 }
 

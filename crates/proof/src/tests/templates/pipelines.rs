@@ -65,7 +65,7 @@ fn one_session_proves_a_templates_requests_in_any_order() {
         assert!(record.len() <= loan.template.group_len(&group, has_marker));
         assert_eq!(loan.capture().candidates("balance").unwrap(), ["9000"]);
 
-        let proof = loan.honest_proof(&Choices::default()).unwrap();
+        let proof = loan.honest_proof(&reviewed()).unwrap();
         assert!(!contains(&proof, "9000") && !contains(&proof, "visit=1"));
         let verified = verify(&proof, &loan.policy(), loan.world.now_ms).unwrap();
         assert_eq!(verified.attested().count(), 1);

@@ -230,7 +230,7 @@ fn two_fetches_must_agree_on_bytes_that_are_not_text() {
         });
         let capture =
             TemplateCapture { captures: captures.into(), groups: template.separate_groups(), template };
-        let choices = Choices { show_credentials: vec!["file".to_owned()], ..Choices::default() };
+        let choices = reviewed();
         world.verify(&capture.disclose(&choices).unwrap().0).unwrap()
     };
     for select in ["body", "bytes:0-2", "header:x-name"] {

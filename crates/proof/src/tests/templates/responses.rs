@@ -99,12 +99,11 @@ fn a_code_is_shown_only_with_the_borrowers_consent() {
         let request =
             json!({"url": "https://harbor.test/", "headers": {"Cookie": "S={{s}}"}, "fields": {"a": field}});
         let mut loan = Loan::new(json!({"version": 1, "requests": [request]}));
-        loan.fetch(get("/", "Cookie: S=s%3A00000000-e89b-12d3-a456-426614174000.sig\r\n", &body.to_string()));
-        verify(&loan.honest_proof(choices)?, &loan.policy(), loan.world.now_ms)
+        loan.fetch(get("/", "Cookie: S=s%3A00000000-7c1f-49d2-b803-95ae6d21f4c7.sig\r\n", &body.to_string()));
+        loan.disclose(choices).map(|(_, contents)| contents)
     };
     let unasked = Choices::default();
-    let named = Choices { show_credentials: vec!["a".to_owned()], ..Choices::default() };
-    let reviewed = Choices { reviews_codes: true, ..Choices::default() };
+    let reviewed = reviewed();
     for code in [
         UUID,
         "kqzvxmwpnrtbjhgfdslcaeiy",
@@ -117,27 +116,27 @@ fn a_code_is_shown_only_with_the_borrowers_consent() {
             (json!({"select": "/u"}), json!({"u": code})),
             (rows, json!({"rows": ["Rent", format!("Payout {code} today")]})),
         ] {
-            refused(prove(field.clone(), &body, &unasked), Kind::Credential, "--show-credential a");
-            assert!(prove(field.clone(), &body, &named).is_ok());
-            assert_eq!(
-                report(prove(field, &body, &reviewed))["codes"],
-                json!([{"field": "a", "text": code}])
-            );
+            refused(prove(field.clone(), &body, &unasked), Kind::Credential, code);
+            let shown = prove(field, &body, &reviewed).unwrap();
+            let first = &shown.needs_consent()[0];
+            assert_eq!((first.kind, &*first.text), (crate::ConsentKind::Code, code));
         }
     }
     let skipping = json!({"select": "$[?@.t != 'x'].n", "all": true, "partial": true, "shows_skipped": true});
     let skipping = |kept: &str| {
         let mut field = skipping.clone();
         field["select"] = json!(format!("$[?@.t != '{kept}'].n"));
-        prove(field, &json!([{"t": UUID, "n": 1}, {"t": "x", "n": 2}]), &unasked)
+        prove(field, &json!([{"t": UUID, "n": 1}, {"t": "x", "n": 2}]), &reviewed)
     };
-    assert!(skipping(UUID).is_ok(), "the lender wrote that one");
+    let is_code = |item: &crate::ConsentItem| item.kind == crate::ConsentKind::Code;
+    assert!(!skipping(UUID).unwrap().needs_consent().iter().any(is_code), "the lender wrote that one");
 
     let by_path = |path: &str, body: Value, choices| prove(json!({"select": path}), &body, choices);
     for name in ["Alexandra.Richardson", "alexandra.richardson77@example.com"] {
-        assert!(by_path("/user", json!({"sessionUser": name, "user": name}), &unasked).is_ok());
+        let shown = by_path("/user", json!({"sessionUser": name, "user": name}), &reviewed).unwrap();
+        assert!(!shown.needs_consent().iter().any(is_code));
     }
-    let in_cookie = json!({"id": UUID.replace("123e4567", "00000000")});
+    let in_cookie = json!({"id": "00000000-7c1f-49d2-b803-95ae6d21f4c7"});
     refused(by_path("/id", in_cookie, &reviewed), Kind::Credential, "--show-credential s");
 }
 
@@ -147,13 +146,13 @@ fn a_shown_hole_takes_no_token_from_the_page() {
         json!({"url": "https://harbor.test/", "fields": {"a": {"select": "/a", "equals": "{{h}}"}}});
     let mut loan = Loan::new(json!({"version": 1, "holes": {"h": {"shown": true}}, "requests": [request]}));
     let mut prove = |text: &str| loan.fetch(get("/", "", &json!({"a": text}).to_string())).prove();
-    refused(prove("q7Xk2LmZp9Rt4VwYb8Nc3"), Kind::Credential, "--show-credential a");
+    refused(prove("q7Xk2LmZp9Rt4VwYb8Nc3"), Kind::Credential, "a code");
     assert!(prove("customer-0123456789").is_ok());
 }
 
 #[test]
 fn a_token_that_the_page_hands_out_is_not_shown() {
-    let prove = |selectors: &[&str], body: &str| {
+    let loan = |selectors: &[&str], body: &str| {
         let field = |select| json!({"select": select, "members": "any"});
         let fields = selectors.iter().enumerate().map(|(name, it)| (name.to_string(), field(it)));
         let request = json!({
@@ -161,7 +160,8 @@ fn a_token_that_the_page_hands_out_is_not_shown() {
             "fields": serde_json::Map::from_iter(fields), "fragment": true, "neighbours": {"/*": "any"}
         });
         let mut loan = Loan::new(json!({"version": 2, "requests": [request]}));
-        loan.fetch(get("/", "Authorization: Bearer ann-token-0123456789\r\n", body)).prove()
+        loan.fetch(get("/", "Authorization: Bearer ann-token-0123456789\r\n", body));
+        loan
     };
     for (selectors, body) in [
         (&["/u"][..], r#"{"u":{"refresh_token":"refresh-0123456789"}}"#),
@@ -179,10 +179,9 @@ fn a_token_that_the_page_hands_out_is_not_shown() {
         (&["bytes:0-16", "bytes:17-28"], r#"{"t":"ann-token-0123456789"}"#),
         (&["bytes:6-15", "bytes:16-26"], r#"{"t":"9f86d081884c7d659a2f"}"#),
     ] {
-        refused(prove(selectors, body), Kind::Credential, "--show-credential");
+        refused(loan(selectors, body).honest_proof(&Choices::default()), Kind::Credential, "the proof");
     }
-    let signed = r#"{"token":"eyJhbGciOiJIUzI1NiJ9.eyJiIjoyfQ.c2ln"}"#;
-    refused(prove(&["/token"], signed), Kind::Credential, "the page's field token");
+    let prove = |selectors: &[&str], body: &str| loan(selectors, body).prove();
     let honest = r#"{"name":"Ann","token":"ann-token-0123456789","u":{"iban":"GB29NWBK60161331926819",
         "sessionExpires":"2027-01-05T13:26:33.000Z","id":"4711",
         "token":null,"availableBalanceAmount":5}}"#;

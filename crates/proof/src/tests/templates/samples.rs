@@ -79,8 +79,7 @@ fn each_samples_template_proves_its_pages() {
         });
         let capture =
             TemplateCapture { captures: captures.collect(), groups: template.separate_groups(), template };
-        let (proof, _) =
-            capture.disclose(&Choices::default()).unwrap_or_else(|error| panic!("{name}: {error}"));
+        let (proof, _) = capture.disclose(&reviewed()).unwrap_or_else(|error| panic!("{name}: {error}"));
         assert_eq!(world.verify(&proof).err(), None, "{name}");
         let (folder, _) = name.split_once('/').unwrap();
         store(&format!("{name}.proof"), &proof);

@@ -12,7 +12,7 @@ fn summed(mut field: Value, values: &str) -> Loan {
 #[test]
 fn two_small_accounts_meet_a_bound_unseen() {
     let mut loan = summed(json!({"at_least": "5000"}), "3141.59,2718");
-    let proof = loan.honest_proof(&Choices::default()).unwrap();
+    let proof = loan.honest_proof(&reviewed()).unwrap();
     assert!(!contains(&proof, "3141") && !contains(&proof, "2718"));
     let report = report(verify(&proof, &loan.policy(), loan.world.now_ms));
     assert_eq!(report["findings"][0]["text"], "a is at least 5000 (the total of 2 on this page)");
@@ -172,7 +172,7 @@ fn a_script_is_read_if_it_is_one_assignment() {
         [r#"window.STATE = {"holder":"Mira","mail":"m@example"};"#, "\n const $s={\"holder\":\"Mira\"}\n"]
     {
         let mut loan = of(script);
-        let proof = loan.honest_proof(&Choices::default()).unwrap();
+        let proof = loan.honest_proof(&reviewed()).unwrap();
         assert!(!contains(&proof, "m@example"));
         assert_eq!(report(verify(&proof, &loan.policy(), loan.world.now_ms))["fields"]["a"], "Mira");
     }

@@ -1,8 +1,8 @@
 //! Holding what a template shows to the form or the members that its author has declared.
 //!
 //! No form tells a token from an identifier, and a bank may add one to an object at any time. So a template of
-//! version 2 names each value that it shows, and a page with any other gives no proof. One of version 1 shows only
-//! plain values. This protects the borrower, so only a prover checks it.
+//! version 2 names each value that it shows, and a page with any other gives no proof. One of version 1 names none,
+//! and so needs consent to an object's text. This protects the borrower, so only a prover checks it.
 
 use std::{collections::BTreeSet, fmt};
 
@@ -19,41 +19,27 @@ use crate::{
 /// JSON inside a string is followed only this deep.
 const MAX_DEPTH: usize = 32;
 
-/// Fails if a field would show more than it declares. In version 1 the borrower may have `allowed` that by its name.
-pub(crate) fn check(findings: &Findings, allowed: &[String]) -> Result<()> {
-    let template = &findings.template;
-    for field in template.fields() {
-        let name = &field.name;
-        let texts = findings.texts(name).unwrap_or_default();
-        let refuse = |problem: String| Err(Kind::Credential.error(problem).of_field(name));
-        let Some(place) = unlisted(field, texts).pop_first() else {
-            if template.is_strict() && !texts.iter().all(|text| has_form(field, text)) {
-                return refuse(
-                    "it would show a text that is no name, date or number, and so may hold a token. If any text may \
+/// Fails if a field of version 2 would show more than it declares.
+pub(crate) fn check(findings: &Findings) -> Result<()> {
+    for field in findings.template.fields().filter(|_| findings.template.is_strict()) {
+        let texts = findings.texts(&field.name).unwrap_or_default();
+        let problem = match unlisted(field, texts).pop_first().as_deref() {
+            None if texts.iter().all(|text| has_form(field, text)) => continue,
+            None => "it would show a text that is no name, date or number, and so may hold a token. If any text may \
                      stand there, the template must say \"form\": \"text\""
-                        .to_owned(),
-                );
-            }
-            continue;
-        };
-        return refuse(match &*place {
-            _ if !template.is_strict() && allowed.contains(name) => continue,
-            _ if !template.is_strict() => format!(
-                "it would show more than one plain value, and a token may be among them. The template must select \
-                 the values that it needs, or list them in version 2. To show all of it, add --show-credential {}",
-                crate::shell_word(name)
-            ),
-            ANY_MEMBERS => {
+                .to_owned(),
+            Some(ANY_MEMBERS) => {
                 "it would show a text whose parts nobody has listed, and a token may be among them. \
                 The template must select the values that it needs, or say \"members\": \"any\""
                     .to_owned()
             }
-            _ => format!(
+            Some(place) => format!(
                 "it would show {}, which the template doesn't list under \"members\", and which may be a token. \
                  The template must list it, or select only the values that it needs",
-                escape(&place)
+                escape(place)
             ),
-        });
+        };
+        return Err(Kind::Credential.error(problem).of_field(&field.name));
     }
     Ok(())
 }

@@ -5,21 +5,20 @@
 
 use std::ops::Range;
 
-use blindnotary_template::{LOGIN_DIGITS, LOGIN_LEN};
-use serde::{Serialize, de::IgnoredAny};
+use serde::de::IgnoredAny;
 
-use crate::credentials::unescape_script;
+use super::search::unescape_script;
 
-/// A code has as many unexplained characters as a login, or as many digits.
-const CODE_WEIGHT: usize = LOGIN_LEN * LOGIN_DIGITS;
-const DIGIT_WEIGHT: usize = CODE_WEIGHT / LOGIN_DIGITS;
-const OTHER_WEIGHT: usize = CODE_WEIGHT / LOGIN_LEN;
+/// A code has this many unexplained characters, or as many digits as hold 64 bits. A shorter text turns up by chance.
+pub(super) const CODE_LEN: usize = 16;
+const CODE_DIGITS: usize = 20;
+const CODE_WEIGHT: usize = CODE_LEN * CODE_DIGITS;
+const DIGIT_WEIGHT: usize = CODE_WEIGHT / CODE_DIGITS;
+const OTHER_WEIGHT: usize = CODE_WEIGHT / CODE_LEN;
 /// A shorter run of letters is taken for a word, whatever its letters.
 const LONG_WORD: usize = 16;
 /// A shorter run of letters is taken for a name if it can be pronounced.
 const LONG_NAME: usize = 20;
-/// The shortest piece that may be half of a code.
-const LEAST_FRAGMENT: usize = 8;
 /// Fewer bytes are too few for a token.
 const LEAST_BYTES: usize = 16;
 /// The longest filler that a padding may repeat.
@@ -33,30 +32,19 @@ const UUID: [usize; 5] = [8, 4, 4, 4, 12];
 /// What may stand between the pieces of one token.
 const JOINERS: &str = "-_./+%~\\";
 
-/// A text that a template shows, and that only the borrower can tell from a login.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
-pub struct Code {
-    /// The field that shows it, or `also_shown` if a selector's test does.
-    pub field: String,
-    /// The code itself.
-    pub text: String,
-}
-
 /// Whether `text` has anything that is long enough to be a login, and reads as nothing harmless.
 pub fn has_code(text: &str) -> bool {
     !find(text).is_empty()
 }
 
 /// Each code in `text`, with its escapes undone.
-pub(crate) fn find(text: &str) -> Vec<String> {
-    [in_plain_texts(text, in_text), Vec::from_iter(byte_lists(text).map(|list| text[list].to_owned()))]
-        .concat()
+pub(super) fn find(text: &str) -> Vec<String> {
+    [in_plain_texts(text), Vec::from_iter(byte_lists(text).map(|list| text[list].to_owned()))].concat()
 }
 
 /// Each code in a stretch of a page's source, which may break off anywhere. Its words are judged apart, since
 /// markup is full of groups of numbers, and only if they have a digit, since it is full of odd names.
-pub(crate) fn in_source(text: &str) -> Vec<String> {
+pub(super) fn in_source(text: &str) -> Vec<String> {
     if OTHER_WEIGHT * text.len() < CODE_WEIGHT {
         return Vec::new();
     }
@@ -66,45 +54,25 @@ pub(crate) fn in_source(text: &str) -> Vec<String> {
     words.flat_map(|word| in_text(word).into_iter().map(|found| word[found].to_owned())).collect()
 }
 
+/// Whether [`in_source`] finds any.
+pub(crate) fn has_code_in_source(text: &[u8]) -> bool {
+    !in_source(&String::from_utf8_lossy(text)).is_empty()
+}
+
+/// Each code in a URL's path, where some servers keep the login. A path has few long words, so any with a digit counts.
+pub(super) fn in_path(path: &str) -> Vec<String> {
+    let is_long = |word: &&str| word.len() >= CODE_LEN && word.contains(|it: char| it.is_ascii_digit());
+    let long = path.split(|it: char| !it.is_ascii_alphanumeric()).filter(is_long).map(str::to_owned);
+    path.split('/').flat_map(find).chain(long).collect()
+}
+
 /// `text` without the escapes of JSON and of HTML.
-pub(crate) fn unescaped(text: &str) -> String {
+pub(super) fn unescaped(text: &str) -> String {
     htmlize::unescape(String::from_utf8_lossy(&unescape_script(text.as_bytes()))).into_owned()
 }
 
-/// Each *fragment* in `text`: a piece that looks random, but is no code by itself. Two may be a token's halves.
-/// Banks write short references in capitals and abbreviate keys, so it has a small letter and an inner digit.
-pub(crate) fn fragments(text: &str) -> Vec<String> {
-    in_plain_texts(text, |text| {
-        let codes = in_text(text);
-        let is_fragment = |range: &Range<usize>| {
-            let piece = &text.as_bytes()[range.clone()];
-            piece.len() >= LEAST_FRAGMENT
-                && piece.iter().any(u8::is_ascii_lowercase)
-                && piece.windows(2).any(|two| two[0].is_ascii_digit() && !two[1].is_ascii_digit())
-                && weight(piece) == OTHER_WEIGHT * piece.len()
-                && codes
-                    .get(codes.partition_point(|it| it.end <= range.start))
-                    .is_none_or(|it| it.start > range.start)
-        };
-        pieces(text).into_iter().filter(is_fragment).collect()
-    })
-}
-
-/// Each code of `page` of which `range` has any part.
-pub(crate) fn touched_by<'p>(page: &'p [u8], range: &Range<usize>) -> Vec<&'p [u8]> {
-    const REACH: usize = 256;
-    let start = range.start.saturating_sub(REACH);
-    let near = page.get(start..page.len().min(range.end.saturating_add(REACH))).unwrap_or_default();
-    let text = String::from_iter(near.iter().map(|&byte| if byte.is_ascii() { byte as char } else { '?' }));
-    let codes = in_text(&text).into_iter().chain(byte_lists(&text));
-    codes
-        .filter(|it| start + it.start < range.end && range.start < start + it.end)
-        .map(|it| &near[it])
-        .collect()
-}
-
 /// Each list of numbers that spells a code, or that is spread over all values of a byte as random ones are.
-pub(crate) fn byte_lists(text: &str) -> impl Iterator<Item = Range<usize>> {
+fn byte_lists(text: &str) -> impl Iterator<Item = Range<usize>> {
     let is_token = |list: &Range<usize>| {
         let numbers = text[list.clone()].split(',').map(str::trim).filter(|it| !it.is_empty());
         let signed = numbers.clone().map(|it| it.parse().map(i8::cast_unsigned));
@@ -123,11 +91,11 @@ pub(crate) fn byte_lists(text: &str) -> impl Iterator<Item = Range<usize>> {
     lists.into_iter().filter(is_token)
 }
 
-/// What `search` finds in `text` with its escapes undone, or in each of its keys and values if it is JSON.
-fn in_plain_texts(text: &str, search: fn(&str) -> Vec<Range<usize>>) -> Vec<String> {
+/// Each code in `text` with its escapes undone, or in each of its keys and values if it is JSON.
+fn in_plain_texts(text: &str) -> Vec<String> {
     if !(text.trim_start().starts_with(['{', '[']) && serde_json::from_str::<IgnoredAny>(text).is_ok()) {
         let text = htmlize::unescape(text);
-        return search(&text).into_iter().map(|found| text[found].to_owned()).collect();
+        return in_text(&text).into_iter().map(|found| text[found].to_owned()).collect();
     }
     // A parsed value would lose the first of two members with one key, and a long number's digits.
     let (mut codes, mut rest) = (Vec::new(), text);
@@ -145,10 +113,7 @@ fn in_plain_texts(text: &str, search: fn(&str) -> Vec<Range<usize>>) -> Vec<Stri
             rest.find([',', '}', ']'])
         };
         let (literal, after) = rest.split_at(len.unwrap_or(rest.len()));
-        codes.extend(in_plain_texts(
-            serde_json::from_str::<String>(literal).as_deref().unwrap_or(literal),
-            search,
-        ));
+        codes.extend(in_plain_texts(serde_json::from_str::<String>(literal).as_deref().unwrap_or(literal)));
         rest = after;
     }
     codes

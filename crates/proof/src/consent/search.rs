@@ -1,13 +1,13 @@
 //! Finding secrets in a text, however a server has escaped, encoded or spaced them.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet};
 
-use aho_corasick::{AhoCorasick, AhoCorasickKind};
+use aho_corasick::{AhoCorasick, AhoCorasickKind, Match};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use blindnotary_template::LOGIN_LEN;
 use percent_encoding::percent_decode;
 use zeroize::Zeroizing;
 
+use super::codes::CODE_LEN;
 use crate::error::{Kind, Result};
 
 /// A secret with this many letters and digits counts wherever they stand, whatever marks come between them.
@@ -15,7 +15,7 @@ const LEAST_ANYWHERE: usize = 8;
 /// The same for its hex or Base64, which no word resembles.
 const LEAST_ENCODED: usize = 6;
 /// A secret of this many bytes counts as a word of a text, and a shorter one only as all of it.
-pub(super) const LEAST_WORD: usize = 4;
+const LEAST_WORD: usize = 4;
 /// How often a text may have been escaped, and still be searched.
 const LAYERS: u8 = 2;
 
@@ -42,7 +42,7 @@ impl Search {
         for (owner, (secret, may_be_encoded)) in secrets.enumerate() {
             let mut plain = spellings(secret);
             if may_be_encoded {
-                plain.extend(decodings(secret).filter(|_| secret.len() >= LOGIN_LEN));
+                plain.extend(decodings(secret).filter(|_| secret.len() >= CODE_LEN));
                 let encoded = plain.iter().flat_map(|it| encodings(it)).map(|it| squeezed(&it));
                 anywhere.extend(encoded.filter(|it| it.len() >= LEAST_ENCODED).map(|it| (owner, it)));
                 let whole = plain.iter().filter(|it| it.len() < LEAST_ANYWHERE);
@@ -60,27 +60,32 @@ impl Search {
         Ok(Self { anywhere: Needles::new(&anywhere)?, words: Needles::new(&words)?, wholes })
     }
 
-    /// Which secret `text` has, if any.
-    pub fn find(&self, text: &[u8]) -> Option<usize> {
-        let whole = self.wholes.iter().find(|(_, secret)| secret[..] == *text);
-        whole.map(|(owner, _)| *owner).or_else(|| self.find_under(text, LAYERS))
+    /// Each secret that `text` has.
+    pub fn find(&self, text: &[u8]) -> BTreeSet<usize> {
+        let wholes = self.wholes.iter().filter(|(_, secret)| secret[..] == *text);
+        let mut found = wholes.map(|(owner, _)| *owner).collect();
+        self.find_under(text, LAYERS, &mut found);
+        found
     }
 
     /// Decoding the text, rather than escaping the needle, covers every choice that an encoder has.
-    fn find_under(&self, text: &[u8], layers: u8) -> Option<usize> {
+    fn find_under(&self, text: &[u8], layers: u8, found: &mut BTreeSet<usize>) {
         type Decoder = fn(&[u8]) -> Cow<'_, [u8]>;
         const DECODERS: [(u8, Decoder); 3] = [
             (b'%', |text| percent_decode(text).into()),
             (b'\\', unescape_script),
             (b'&', |text| htmlize::unescape_bytes_in(text, htmlize::Context::General)),
         ];
-        self.anywhere.find(text).or_else(|| self.words.find_word(text)).or_else(|| {
-            let decoders = DECODERS.iter().filter(|(mark, _)| layers > 0 && text.contains(mark));
-            decoders
-                .map(|(_, decode)| decode(text))
-                .filter(|decoded| decoded.len() < text.len())
-                .find_map(|decoded| self.find_under(&decoded, layers - 1))
-        })
+        self.anywhere.find(&squeezed(text), |_| true, found);
+        let splits_word = |at: usize| {
+            let edge = text.get(at.wrapping_sub(1)..at + 1);
+            edge.is_some_and(|both| both.iter().all(u8::is_ascii_alphanumeric))
+        };
+        self.words.find(text, |it| !splits_word(it.start()) && !splits_word(it.end()), found);
+        let decoders = DECODERS.iter().filter(|(mark, _)| layers > 0 && text.contains(mark));
+        for decoded in decoders.map(|(_, decode)| decode(text)).filter(|decoded| decoded.len() < text.len()) {
+            self.find_under(&decoded, layers - 1, found);
+        }
     }
 }
 
@@ -95,20 +100,12 @@ impl Needles {
         Ok(Self { searcher, owners: needles.iter().map(|(owner, _)| *owner).collect() })
     }
 
-    fn find(&self, text: &[u8]) -> Option<usize> {
-        self.owners.first()?;
-        self.searcher.find(&squeezed(text)[..]).map(|found| self.owners[found.pattern()])
-    }
-
-    fn find_word(&self, text: &[u8]) -> Option<usize> {
-        self.owners.first()?;
-        let splits_word = |at: usize| {
-            let edge = text.get(at.wrapping_sub(1)..at + 1);
-            edge.is_some_and(|both| both.iter().all(u8::is_ascii_alphanumeric))
-        };
-        let mut all = self.searcher.find_overlapping_iter(text);
-        let found = all.find(|it| !splits_word(it.start()) && !splits_word(it.end()));
-        found.map(|found| self.owners[found.pattern()])
+    fn find(&self, text: &[u8], counts: impl Fn(&Match) -> bool, found: &mut BTreeSet<usize>) {
+        if !self.owners.is_empty() {
+            found.extend(
+                self.searcher.find_overlapping_iter(text).filter(counts).map(|it| self.owners[it.pattern()]),
+            );
+        }
     }
 }
 
@@ -132,7 +129,7 @@ fn spellings(sent: &[u8]) -> Vec<Secret> {
 }
 
 /// The bytes that `text` spells in hex, as a UUID does, or in either alphabet of Base64.
-pub(super) fn decodings(text: &[u8]) -> impl Iterator<Item = Secret> + use<> {
+fn decodings(text: &[u8]) -> impl Iterator<Item = Secret> + use<> {
     let text = Zeroizing::new(percent_decode(text).decode_utf8_lossy().into_owned());
     let base64 =
         BASE64_URL_SAFE_NO_PAD.decode(text.trim_end_matches('=').replace('+', "-").replace('/', "_"));
@@ -153,7 +150,7 @@ fn encodings(secret: &[u8]) -> impl Iterator<Item = Secret> {
 
 /// Undoes the escapes of JSON and JavaScript strings, in text that need be neither. A line break or a tab becomes a
 /// space.
-pub(crate) fn unescape_script(mut text: &[u8]) -> Cow<'_, [u8]> {
+pub(super) fn unescape_script(mut text: &[u8]) -> Cow<'_, [u8]> {
     let mut plain = Vec::with_capacity(text.len());
     while let Some(at) = text.iter().position(|&byte| byte == b'\\') {
         plain.extend_from_slice(&text[..at]);

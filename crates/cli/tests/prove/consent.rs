@@ -1,0 +1,66 @@
+//! How a borrower agrees to what a proof shows, with the command.
+
+use serde_json::json;
+
+use crate::rig::Stage;
+
+const TOKEN: &str = "4be0643f1d98573b97cdca98a65347dd";
+
+/// A stage that has kept the capture of a page with a token, and the refusal to prove it.
+fn refused() -> (Stage, String) {
+    let stage = Stage::new(1, &[]);
+    let page = format!("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n{{\"ref\":\"{TOKEN}\"}}");
+    let url = stage.canned(&[page.as_bytes()]);
+    let error = stage.prove_url(&url, &["--reveal", "/ref", "--keep", "page.capture"], "").refused(1, TOKEN);
+    assert_eq!(error["kind"], "credential");
+    (stage, error["message"].as_str().unwrap().to_owned())
+}
+
+#[test]
+fn a_refusal_says_how_to_agree_without_another_fetch() {
+    let (stage, message) = refused();
+    let (digest, rest) = message.split_once("--agree ").unwrap().1.split_once(' ').unwrap();
+    assert!(rest.starts_with("to `blindnotary disclose page.capture`"), "{message}");
+    let disclose = |flags: &[&str]| {
+        stage.run(&[&["disclose", "page.capture", "--reveal", "/ref", "-o", "page.proof"], flags].concat())
+    };
+    disclose(&["--agree", "0123456789abcdef"]).refused(1, digest);
+    assert!(!stage.cluster.path("page.proof").exists());
+    for flags in [&["--agree", digest][..], &["--agree", TOKEN], &["--will-review"]] {
+        assert_eq!(disclose(flags).ok()["needs_consent"][0]["text"], TOKEN);
+    }
+    assert_eq!(stage.field("/ref"), TOKEN);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn at_a_terminal_only_a_yes_is_consent() {
+    let (stage, _) = refused();
+    for (answer, agrees) in [("", false), ("no", false), ("y", true)] {
+        let line = format!(
+            "{} disclose page.capture --reveal /ref -o page.proof",
+            env!("CARGO_BIN_EXE_blindnotary")
+        );
+        stage.write("answer", &format!("{answer}\n"));
+        // `script` gives the command a terminal.
+        let mut script = std::process::Command::new("script");
+        script.args(["-qec", &line, "/dev/null"]).current_dir(stage.cluster.path(""));
+        let ran = script.stdin(std::fs::File::open(stage.cluster.path("answer")).unwrap()).output().unwrap();
+        assert!(String::from_utf8_lossy(&ran.stdout).contains("Write the proof?"));
+        assert_eq!([ran.status.success(), stage.cluster.path("page.proof").exists()], [agrees; 2]);
+    }
+}
+
+#[test]
+fn typing_a_date_is_consent_to_show_it_and_typing_anything_else_is_not() {
+    let stage = Stage::new(1, &[]);
+    let url = format!("https://api.harbor.test:{}/v2/me?since={{{{since}}}}", stage.bank.addr().port());
+    let request = json!({"url": url, "headers": {"Authorization": "Bearer {{token}}"}, "fields": {"n": {"select": "/name"}}});
+    let template = json!({"version": 1, "holes": {"since": {"shown": true}}, "requests": [request]});
+    stage.write("template.json", &template.to_string());
+    let token = stage.token_flag();
+    stage.prove_template(&["--var", &token, "--var", "since=2026-10-01"]).ok();
+    stage
+        .prove_template(&["--var", &token, "--var", "since=482156"])
+        .refused(1, "value for since: \"482156\"");
+}

@@ -1,0 +1,77 @@
+//! Listing what a proof shows that needs consent, but for the values that were sent.
+
+use std::collections::BTreeSet;
+
+use blindnotary_template::{Field, Test, TextForm};
+
+use super::{
+    ConsentItem, ConsentKind, Private, codes,
+    layout::{self, Known},
+};
+use crate::{Contents, View, findings::Findings};
+
+pub(super) fn list(contents: &Contents, private: &Private) -> BTreeSet<ConsentItem> {
+    let findings = contents.findings.as_ref();
+    let mut items = BTreeSet::new();
+    // The lender has the template and the selectors, and so whatever they compare with.
+    let mut constants = String::from_iter(contents.views.iter().map(View::constants));
+    let mut texts = Vec::from_iter(contents.views.iter().flat_map(View::chosen_texts));
+    if let Some(findings) = findings {
+        constants.extend(findings.template.fields().map(|it| format!("{}\n", it.selector)));
+        constants += &findings.template.to_json();
+        texts.extend(findings.all_texts().chain(findings.all_holes().map(|(_, value)| value)).cloned());
+        items.extend(findings.template.fields().flat_map(|field| of_field(findings, field)));
+        items.extend(findings.all_holes().map(|(name, value)| {
+            ConsentItem::new(ConsentKind::Hole, format!("your request's value for {name}"), value)
+        }));
+    }
+
+    let mut codes = BTreeSet::from_iter(texts.iter().flat_map(|text| codes::find(text)));
+    for view in &contents.views {
+        let mut source = view.shown_of_head();
+        if findings.is_none() {
+            source.extend([view.shown_of_request(), view.shown_of_request_headers()].concat());
+        }
+        source.extend((!view.reveals_body()).then(|| view.shown_of_body()).into_iter().flatten());
+        codes.extend(source.iter().flat_map(|text| codes::in_source(text)));
+    }
+    codes.retain(|code| !constants.contains(code));
+    // A field that is one code is listed as that.
+    items.retain(|item| item.kind != ConsentKind::Text || !codes.contains(&item.text));
+
+    texts.extend(codes.iter().cloned());
+    let (constants, texts) = (Known::new(constants), Known::new(texts.join("\n")));
+    for view in &contents.views {
+        items.extend(layout::extras(view, private.body(view), &constants, &texts));
+    }
+    let about = "a code, which may be a reference or a login";
+    items.extend(codes.into_iter().map(|code| ConsentItem::new(ConsentKind::Code, about, code)));
+    items
+}
+
+/// A field's free texts, and how many matches it has if a valid proof could have had another number.
+fn of_field(findings: &Findings, field: &Field) -> Vec<ConsentItem> {
+    let Field { label, selector, .. } = field;
+    let is_free = |text: &&String| {
+        let is_plain = field.shown_amount.is_some()
+            || (field.form != Some(TextForm::Text) && field.members.is_empty() && is_narrow(text));
+        matches!(field.test, Test::Show) && !text.is_empty() && !is_plain
+    };
+    let free = findings.texts(&field.name).unwrap_or_default().iter().filter(is_free);
+    let mut items = Vec::from_iter(
+        free.map(|text| ConsentItem::new(ConsentKind::Text, format!("the text of {label}"), text)),
+    );
+    for count in findings.counts(field).filter(|&count| field.may_be_absent() || count > 1) {
+        let about = format!("how many matches your page has for {label}");
+        items.push(ConsentItem::new(ConsentKind::Test, about, format!("{count} for {selector}")));
+    }
+    items
+}
+
+/// Whether `text` is a name, a date, or a number with letters in one place at most, as for a currency.
+fn is_narrow(text: &str) -> bool {
+    let words = text.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty());
+    TextForm::Name.admits(text)
+        || TextForm::Date.admits(text)
+        || (TextForm::Number.admits(text) && words.count() <= 1 && !text.starts_with(['[', '{']))
+}

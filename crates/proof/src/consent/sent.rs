@@ -1,0 +1,283 @@
+//! The values that a session sent or was handed as cookies, and the search for them in what a proof discloses.
+//!
+//! No name is taken to say anything. A value is a *secret* by its place and its length, and a proof then neither shows
+//! nor tests it. Any other value may be a password or a setting that the page has by chance, so the borrower is asked.
+
+use std::collections::BTreeSet;
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use blindnotary_template::{Place, Template, Values};
+use percent_encoding::percent_decode;
+use zeroize::Zeroizing;
+
+use super::{
+    ConsentItem, ConsentKind, Private,
+    codes::{self, CODE_LEN},
+    packed,
+    search::Search,
+    texts,
+};
+use crate::{
+    Contents,
+    error::{Error, Kind, Result},
+    headers::is_ordinary,
+    http::{Request, Response},
+    tape::Tape,
+};
+
+/// The length of the pieces by which a part of a login is known, and how far apart they start.
+const PIECE_LEN: usize = 12;
+const PIECE_STEP: usize = 4;
+
+const COOKIE: &str = "cookie";
+const HEADER: &str = "header";
+const HOLE: &str = "hole";
+const IN_BODY: &str = "request body's field";
+
+/// Every value to look for.
+#[derive(Clone, Default)]
+pub(crate) struct SentValues(Vec<Sent>);
+
+#[derive(Clone)]
+struct Sent {
+    /// What kind of thing has this name, in words.
+    what: &'static str,
+    name: String,
+    value: Zeroizing<Vec<u8>>,
+    is_secret: bool,
+    /// Whether it is only a piece of a value.
+    is_piece: bool,
+    /// Whether it is a template's link, which a page may well have in an attribute that a selector tests.
+    may_be_tested: bool,
+}
+
+/// Which values of a place are secrets.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Secrecy {
+    /// All, since HTTP or the template has put the login there.
+    Always,
+    /// Those of a code's length.
+    IfLong,
+    /// Only the codes in them, since a body has long queries too.
+    IfCode,
+}
+
+impl SentValues {
+    /// Adds the values of a request on the prover's tape. A header or a body counts even if it was chosen to be shown,
+    /// since that says nothing of each value in it.
+    pub fn add_request(&mut self, request: &Request, tape: &Tape) {
+        let text = tape.bytes();
+        let target = String::from_utf8_lossy(&text[request.target.clone()]);
+        for code in codes::in_path(target.split('?').next().unwrap_or_default()) {
+            self.push("parameter in the", "path", code.as_bytes(), true);
+        }
+        for (name, value) in request.query.iter().filter(|(_, value)| !tape.is_shown(value.clone())) {
+            let (name, value) = (if name.is_empty() { "?" } else { name }, &text[value.clone()]);
+            let decoded = Zeroizing::new(percent_decode(value).decode_utf8_lossy().into_owned());
+            // A redirect to the path that a query names shows nothing but where the borrower was going.
+            if decoded.starts_with('/') {
+                self.add_codes("query value", name, &decoded);
+            } else {
+                self.add("query value", name, value, Secrecy::IfLong);
+            }
+        }
+        for header in &request.headers {
+            let (name, value) = (&header.name, text[header.value.clone()].trim_ascii());
+            if header.is("cookie") {
+                value.split(|&byte| byte == b';').for_each(|pair| self.add_cookie(pair));
+            } else if header.is("authorization") {
+                self.add(HEADER, name, after_scheme(value), Secrecy::Always);
+            } else if !is_ordinary(name) {
+                self.add(HEADER, name, value, Secrecy::IfLong);
+                self.add(HEADER, name, after_scheme(value), Secrecy::IfLong);
+            } else if !tape.is_shown(header.value.clone()) {
+                self.add_codes(HEADER, name, &String::from_utf8_lossy(value));
+            }
+        }
+        for (name, value) in packed::in_body(&text[request.body.clone()]) {
+            self.add(IN_BODY, &name, &value, Secrecy::IfCode);
+        }
+    }
+
+    /// Adds the value of each hole that has one.
+    pub fn add_holes(&mut self, template: &Template, values: &Values) {
+        for hole in template.holes() {
+            values.get(&hole.name).inspect(|value| self.add_hole(template, &hole.name, value.as_bytes()));
+        }
+    }
+
+    /// Adds one value of a hole. That a template shows a cookie, a header or a code of the borrower's own doesn't make
+    /// it safe to show.
+    pub fn add_hole(&mut self, template: &Template, name: &str, value: &[u8]) {
+        let is_link = template.link() == Some(name);
+        let mut places = template.requests().iter().flat_map(|request| request.holes());
+        let is_login = places
+            .any(|(other, place)| other == name && matches!(place, Place::Cookie(_) | Place::Header(_)));
+        let start = self.0.len();
+        if is_login {
+            self.add(HOLE, name, value, Secrecy::Always);
+            self.add(HOLE, name, after_scheme(value), Secrecy::Always);
+        } else if !template.hole(name).shown {
+            self.add(HOLE, name, value, Secrecy::IfLong);
+        } else if template.fields().all(|field| field.hole() != Some(name)) {
+            self.add_codes(HOLE, name, &String::from_utf8_lossy(value));
+        }
+        self.0[start..].iter_mut().for_each(|sent| sent.may_be_tested = is_link && !is_login);
+    }
+
+    /// Adds the cookies that the response in `text` sets.
+    pub fn add_response(&mut self, response: &Response, text: &[u8]) {
+        let headers = response.interim.iter().chain([&response.head]).flat_map(|head| &head.headers);
+        for header in headers.chain(&response.trailers).filter(|header| header.is("set-cookie")) {
+            self.add_cookie(&text[header.value.clone()]);
+        }
+    }
+
+    /// Adds the cookie in `NAME=VALUE`, which attributes may follow.
+    pub fn add_cookie(&mut self, pair: &[u8]) {
+        let pair = pair.split(|&byte| byte == b';').next().unwrap_or_default();
+        let (name, value) = match pair.iter().position(|&byte| byte == b'=') {
+            Some(at) => (pair[..at].trim_ascii(), &pair[at + 1..]),
+            None => (&b"Cookie"[..], pair),
+        };
+        self.add(COOKIE, &String::from_utf8_lossy(name), value, Secrecy::IfLong);
+    }
+
+    /// Adds a value, and all that is packed inside it.
+    fn add(&mut self, what: &'static str, name: &str, value: &[u8], secrecy: Secrecy) {
+        let value = value.trim_ascii();
+        let value = value.strip_prefix(b"\"").and_then(|rest| rest.strip_suffix(b"\"")).unwrap_or(value);
+        let is_secret = secrecy == Secrecy::Always || (secrecy == Secrecy::IfLong && value.len() >= CODE_LEN);
+        self.push(what, name, value, is_secret);
+        let text = Zeroizing::new(percent_decode(value).decode_utf8_lossy().into_owned());
+        self.add_codes(what, name, &text);
+        if secrecy == Secrecy::Always && !codes::has_code(&text) {
+            self.add_pieces(what, name, value);
+        }
+        packed::in_value(&text).for_each(|inner| self.push(what, name, inner.as_bytes(), false));
+        let pair = Zeroizing::new(BASE64_STANDARD.decode(value).unwrap_or_default());
+        if let Some((user, password)) = str::from_utf8(&pair).ok().and_then(|pair| pair.split_once(':')) {
+            // In basic authentication, an API's key is sent as the user, with no password or with `x`.
+            let login = if password.len() > 1 { password } else { user };
+            self.push(what, name, login.as_bytes(), secrecy == Secrecy::Always);
+        }
+    }
+
+    /// Adds each code in `text`.
+    fn add_codes(&mut self, what: &'static str, name: &str, text: &str) {
+        for code in codes::find(text).into_iter().map(Zeroizing::new) {
+            self.push(what, name, code.as_bytes(), true);
+            self.add_pieces(what, name, code.as_bytes());
+        }
+    }
+
+    /// A page may repeat only a part of a login, so its pieces count too. Identifiers in a URL or a body often share
+    /// one, and have none.
+    fn add_pieces(&mut self, what: &'static str, name: &str, secret: &[u8]) {
+        let plain = Zeroizing::new(Vec::from_iter(secret.iter().copied().filter(u8::is_ascii_alphanumeric)));
+        let pieces = plain.windows(PIECE_LEN).filter(|_| [COOKIE, HEADER, HOLE].contains(&what));
+        let is_varied = |piece: &&[u8]| BTreeSet::from_iter(*piece).len() > PIECE_LEN / 2;
+        let start = self.0.len();
+        for piece in pieces.clone().step_by(PIECE_STEP).chain(pieces.last()).filter(is_varied) {
+            self.push(what, name, piece, true);
+        }
+        self.0[start..].iter_mut().for_each(|sent| sent.is_piece = true);
+    }
+
+    fn push(&mut self, what: &'static str, name: &str, value: &[u8], is_secret: bool) {
+        // These hold too little to log in with. Three digits may be a card's code.
+        let is_trivial = match value {
+            b"true" | b"false" | b"null" | [] | [_] | [_, _] => true,
+            [_, _, _] => !is_secret && value.iter().all(u8::is_ascii_alphabetic),
+            _ => false,
+        };
+        if !is_trivial {
+            let (name, value) = (name.to_owned(), value.to_vec().into());
+            self.0.push(Sent { what, name, value, is_secret, is_piece: false, may_be_tested: false });
+        }
+    }
+
+    /// Whether `item` is a value with one of these names, or a code only because it has one.
+    pub(super) fn is_released(&self, item: &ConsentItem, no_secrets: &[String]) -> bool {
+        let released = self.0.iter().filter(|sent| sent.is_among(no_secrets) && !sent.is_piece);
+        let rest = released
+            .fold(item.text.clone(), |rest, sent| rest.replace(&*String::from_utf8_lossy(&sent.value), " "));
+        rest != item.text && (rest == " " || (item.kind == ConsentKind::Code && !codes::has_code(&rest)))
+    }
+
+    /// The values, without those that the borrower has named and those that are the same as one of them.
+    fn kept(&self, no_secrets: &[String]) -> Vec<&Sent> {
+        let released = self.0.iter().filter(|sent| sent.is_among(no_secrets));
+        let released = BTreeSet::from_iter(released.map(|sent| &sent.value[..]));
+        self.0.iter().filter(|sent| !released.contains(&sent.value[..])).collect()
+    }
+
+    /// Fails if one of `texts` has a secret.
+    pub(super) fn check_texts(&self, texts: Vec<Vec<u8>>, no_secrets: &[String]) -> Result<()> {
+        let kept = self.kept(no_secrets);
+        let search = search_for(&kept)?;
+        let mut found = texts.iter().flat_map(|text| search.find(text)).map(|index| kept[index]);
+        found.find(|sent| sent.is_secret).map_or(Ok(()), |secret| Err(secret.refusal("show")))
+    }
+
+    /// Fails if the proof would show or test a secret. Gives an item for each other value that it would.
+    pub(super) fn find_in(
+        &self,
+        contents: &Contents,
+        private: &Private,
+        no_secrets: &[String],
+    ) -> Result<Vec<ConsentItem>> {
+        let kept = self.kept(no_secrets);
+        if kept.is_empty() {
+            return Ok(Vec::new());
+        }
+        let search = search_for(&kept)?;
+        let find = |texts: Vec<Vec<u8>>| {
+            BTreeSet::from_iter(texts.iter().flat_map(|text| search.find(text)))
+                .into_iter()
+                .map(|at| kept[at])
+        };
+        // A short value, such as a locale or a year, is in the usual headers by chance.
+        let in_heads =
+            find(texts::in_heads(contents)).filter(|sent| sent.value.len() >= CODE_LEN / 2 && sent.is_secret);
+        let shown = find(texts::shown(contents, private)).chain(in_heads).map(|sent| (sent, "show"));
+        let tested = find(texts::tested(contents, private)).filter(|sent| !sent.may_be_tested);
+        let mut items = Vec::new();
+        for (sent @ Sent { what, name, value, .. }, verb) in shown.chain(tested.map(|sent| (sent, "test"))) {
+            if sent.is_secret {
+                return Err(sent.refusal(verb));
+            }
+            let about = format!("what your request has in the {what} {name}");
+            items.push(ConsentItem::new(ConsentKind::Sent, about, String::from_utf8_lossy(value)));
+        }
+        Ok(items)
+    }
+}
+
+impl Sent {
+    fn is_among(&self, names: &[String]) -> bool {
+        names.iter().any(|name| match self.what {
+            HEADER => name.eq_ignore_ascii_case(&self.name),
+            COOKIE if ["cookie", "set-cookie"].contains(&name.to_ascii_lowercase().as_str()) => true,
+            _ => *name == self.name,
+        })
+    }
+
+    fn refusal(&self, verb: &str) -> Error {
+        let Self { what, name, .. } = self;
+        Kind::Credential.error(format!(
+            "the proof would {verb} the value of the {what} {name}, with which someone might log in as you. \
+             Show less, or if that value is no secret, add --show-credential {}",
+            crate::shell_word(name)
+        ))
+    }
+}
+
+fn search_for(values: &[&Sent]) -> Result<Search> {
+    Search::new(values.iter().map(|sent| (&sent.value[..], !sent.is_piece)))
+}
+
+/// A header's value without a first word such as `Bearer`.
+fn after_scheme(value: &[u8]) -> &[u8] {
+    value.splitn(2, |&byte| byte == b' ').last().unwrap_or_default()
+}
