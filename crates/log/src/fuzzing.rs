@@ -23,7 +23,7 @@ pub fn decode(frame: &[u8]) -> (bool, bool) {
 pub fn frames(entry: &Entry, receipt: &Receipt) -> [Vec<u8>; 5] {
     [
         rpc::encode(1, &Request::Append(entry.clone())),
-        rpc::encode(2, &Request::Report(Load::default(), Default::default())),
+        rpc::encode(2, &Request::Report(Load::default(), true, Default::default())),
         rpc::encode(3, &Request::Peer(PeerRequest::Stage(7, vec![entry.clone()]))),
         rpc::encode(1, &Reply::Receipt(receipt.clone())),
         rpc::encode(4, &Reply::Entries(vec![entry.clone()])),

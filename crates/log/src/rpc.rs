@@ -185,8 +185,6 @@ struct Connection {
     requests: mpsc::Sender<Vec<u8>>,
     calls: Arc<Calls>,
     next: AtomicU64,
-    /// The level that the replica has shown on this connection.
-    level: Mutex<Option<u8>>,
     /// The epochs that the replica has been told of on this connection.
     told: Mutex<Known>,
     task: AbortHandle,
@@ -291,23 +289,6 @@ impl Remote {
             Ok(reply)
         };
         timed.await.inspect_err(|_| *self.round_trip.lock() = RoundTrip::default())
-    }
-
-    /// The level of the replica that answers now. One of an earlier release hangs up on a request that it can't read.
-    pub async fn level(&self, patience: Duration) -> io::Result<u8> {
-        if let Some(level) = *self.connect().await?.level.lock() {
-            return Ok(level);
-        }
-        let Reply::Status(status) = self.call(&Request::Status, patience).await? else {
-            return Err(unexpected());
-        };
-        self.note_level(status.level);
-        Ok(status.level)
-    }
-
-    /// Notes the level that the replica has just shown.
-    pub fn note_level(&self, level: u8) {
-        self.current().inspect(|connection| *connection.level.lock() = Some(level));
     }
 
     /// `None` if the last [`probe`](Self::probe) failed.
@@ -415,7 +396,6 @@ impl Connection {
             requests,
             calls,
             next: AtomicU64::new(0),
-            level: Mutex::default(),
             told: Mutex::default(),
             task: task.abort_handle(),
         }

@@ -11,10 +11,7 @@ use crate::{
     client::reader::Reader,
     epochs::EpochMemory,
     error::LogError,
-    protocol::{
-        message::Request,
-        status::{Signed, Status},
-    },
+    protocol::status::{Signed, Status},
     revoked::Revoked,
 };
 
@@ -76,8 +73,7 @@ impl Sources {
 
     /// Each replica that can give the hash of its first `size` entries, with that hash.
     async fn roots_at(&self, size: u64) -> impl Iterator<Item = (&Source, Digest)> {
-        let level = Request::Root(size).level();
-        let asked: Vec<_> = self.answering().filter(|source| source.status.level >= level).collect();
+        let asked: Vec<_> = self.answering().collect();
         let roots = join_all(asked.iter().map(|source| source.reader.root(size))).await;
         asked.into_iter().zip(roots).filter_map(|(source, root)| Some((source, root.ok()??)))
     }

@@ -21,7 +21,6 @@ use tokio::{
 use tracker::{Route, Tracker};
 
 use crate::{
-    consensus::peers::ALIVE,
     epochs::EpochMemory,
     error::LogError,
     judge::Refusal,
@@ -178,10 +177,9 @@ impl LogClient {
         .await
     }
 
-    /// Reports the load of a caller that serves no pool of borrowers, such as a relay. It returns a random sample of
-    /// up to 16 notaries that accept sessions and report in this way too, as those of release 0.2.0 do.
-    pub async fn report(&self, load: Load, deadline: Instant) -> Result<Vec<NotaryLoad>, LogError> {
-        self.ask(Request::Report(load, self.sender()), deadline, notaries).await
+    /// Reports the load of a caller that serves no pool of borrowers, such as a relay.
+    pub async fn report(&self, load: Load, deadline: Instant) -> Result<(), LogError> {
+        self.ask(Request::Report(load, true, self.sender()), deadline, notaries).await.map(drop)
     }
 
     /// Reports the calling notary's load. It returns a random sample of up to 16 notaries that accept sessions and
@@ -215,14 +213,7 @@ impl LogClient {
     /// The leader's status, in which a seat is alive only if it has answered since this call. That takes a second
     /// if a replica is silent.
     pub async fn census(&self, deadline: Instant) -> Result<Status, LogError> {
-        match self.ask(Request::Census, deadline, |reply| self.leaders_status(reply)).await {
-            // An older leader is left to forget what it has heard, and what was on its way to it.
-            Err(LogError::Refused(Refusal::Outdated)) => {
-                sleep(ALIVE + ALIVE / 4).await;
-                self.status(deadline).await
-            }
-            outcome => outcome,
-        }
+        self.ask(Request::Census, deadline, |reply| self.leaders_status(reply)).await
     }
 
     fn leaders_status(&self, reply: Reply) -> Option<Status> {

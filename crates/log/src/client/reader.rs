@@ -140,9 +140,10 @@ impl Reader {
         self.remote.certificate().await.map_err(|error| self.failed(error))
     }
 
-    /// The replica's status, which even a recovering one gives.
+    /// The replica's status, which even a recovering one gives. One of a release before 0.4.0 is refused.
     pub async fn status(&self) -> Result<Status, LogError> {
         match self.ask(Request::Status).await? {
+            Reply::Status(status) if status.level < level::OLDEST => Err(Refusal::Outdated.into()),
             Reply::Status(status) => Ok(status),
             _ => Err(self.failed(unexpected())),
         }
@@ -180,7 +181,7 @@ impl Reader {
         }
     }
 
-    /// The hash of the replica's first `size` entries, if it has that many. The replica must be of level 4.
+    /// The hash of the replica's first `size` entries, if it has that many.
     pub(crate) async fn root(&self, size: u64) -> Result<Option<Digest>, LogError> {
         match self.ask(Request::Root(size)).await? {
             Reply::Root(root) => Ok(root),
@@ -201,11 +202,7 @@ impl Reader {
 
     /// The attestations of the notary called `name`, with their indexes, for the sessions from `first` on that were
     /// admitted before `end_ms`. They come on this replica's word, some at a time, with the session to go on from.
-    /// A replica of release 0.3.0 may leave some out, and isn't asked.
     pub async fn attested(&self, name: &str, first: SessionId, end_ms: u64) -> Result<Listing, LogError> {
-        if self.status().await?.level < level::WHOLE_LISTS {
-            return Err(Refusal::Outdated.into());
-        }
         let request = Request::Attested { notary: name.into(), first, end_ms };
         match self.ask(request).await? {
             Reply::Attested(listing) => Ok(listing),

@@ -33,7 +33,6 @@ use crate::{
     consensus::peers::FAR_MS,
     epochs::EpochMemory,
     protocol::{
-        level,
         message::{Reply, Request},
         status::{State, Status},
     },
@@ -88,7 +87,7 @@ pub(super) struct Route {
     remote: Arc<Remote>,
     /// Whether the replica passes requests on.
     detour: bool,
-    /// Those in its last status, if it can leave them out of the next.
+    /// Those in its last status, which it can leave out of the next.
     revocations: Mutex<Vec<Revocation>>,
 }
 
@@ -102,7 +101,7 @@ impl Route {
     }
 
     async fn status(&self) -> io::Result<Status> {
-        // After a failure the replica may be another, or of an older release.
+        // After a failure the replica may be another.
         let known = std::mem::take(&mut *self.revocations.lock());
         let unless = |last: &Revocation| Request::StatusUnless(known.len() as u64, last.signature);
         let reply = if self.detour {
@@ -116,9 +115,7 @@ impl Route {
             Reply::Retry(obstacle) => return Err(io::Error::other(obstacle)),
             _ => return Err(unexpected()),
         };
-        if status.level > level::OLDEST {
-            self.revocations.lock().clone_from(&status.revocations);
-        }
+        self.revocations.lock().clone_from(&status.revocations);
         Ok(status)
     }
 }
@@ -282,7 +279,7 @@ impl Tracker {
                         seat: status.seat,
                         round_trip_ms: route.remote.round_trip_ms(),
                         forwards,
-                        gives_receipts: status.state == State::Follower && status.level > level::OLDEST,
+                        gives_receipts: status.state == State::Follower,
                         remote: route.remote.clone(),
                     };
                     self.sightings.lock().insert(address.into(), seen)

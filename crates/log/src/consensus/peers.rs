@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     epochs::{EpochMemory, Greeting},
-    judge::History,
+    judge::{History, Refusal},
     protocol::{
         level,
         message::{Reply, Request},
@@ -97,37 +97,31 @@ impl Peer {
     }
 
     pub async fn call(&self, request: PeerRequest, patience: Duration) -> io::Result<PeerReply> {
-        let request = self.introduce(request, patience).await?;
-        self.unwrap(self.ask(request, patience).await?)
+        self.unwrap(self.ask(self.introduce(request), patience).await?)
     }
 
-    /// Puts `request` in the form that the replica reads.
-    async fn introduce(&self, request: PeerRequest, patience: Duration) -> io::Result<Request> {
-        let is_plain = self.lineage == Lineage::Founded
-            && (!request.bears_on_quorum() || self.remote.level(patience).await? < level::STARTS);
+    /// Adds this replica's lineage and the claims that it knows, if either says anything.
+    fn introduce(&self, request: PeerRequest) -> Request {
         let starts = match &request {
-            &PeerRequest::Testify { start } if is_plain => {
-                return Ok(Request::Peer(PeerRequest::Witness { start }));
-            }
-            _ if is_plain => return Ok(Request::Peer(request)),
             PeerRequest::Raft { message, .. } => match &**message {
                 RaftRequest::Vote(request) => self.register.lock().shown_for(&request.vote),
                 _ => self.register.lock().shown(),
             },
             _ if request.bears_on_quorum() => self.register.lock().shown(),
+            _ if self.lineage == Lineage::Founded => return Request::Peer(request),
             _ => Starts::default(),
         };
-        Ok(Request::Introduced(self.lineage.clone(), starts, request))
+        Request::Introduced(self.lineage.clone(), starts, request)
     }
 
     /// Asks for its [`Hello`], which also measures the way to it.
     pub async fn greet(&self, patience: Duration) -> io::Result<Hello> {
-        let request = self.introduce(PeerRequest::Hello, patience).await?;
+        let request = self.introduce(PeerRequest::Hello);
         match self.unwrap(self.remote.probe(&request, patience).await?)? {
-            PeerReply::Hello(hello) if hello.id.seat() == self.id.seat() => {
-                self.remote.note_level(hello.health.level);
-                Ok(hello)
+            PeerReply::Hello(hello) if hello.health.level < level::OLDEST => {
+                Err(io::Error::other(Refusal::Outdated))
             }
+            PeerReply::Hello(hello) if hello.id.seat() == self.id.seat() => Ok(hello),
             _ => Err(unexpected()),
         }
     }

@@ -24,7 +24,7 @@ pub fn read_epoch(path: &Path) -> Result<Epoch, FileError> {
     read(path).map(|record| record.epoch)
 }
 
-fn read(path: &Path) -> Result<PledgedEpoch, FileError> {
+pub(crate) fn read(path: &Path) -> Result<PledgedEpoch, FileError> {
     disk::read_toml(path, VERSION).map(|file: File| file.record)
 }
 

@@ -3,7 +3,7 @@
 //! A replica opens each connection with a [`Greeting`], and a caller that knows more answers with its own [`Known`].
 //! Both carry the root's signature, so anyone may pass them on, and nobody can make them up.
 
-mod files;
+pub(crate) mod files;
 mod known;
 mod memory;
 

@@ -71,24 +71,23 @@ pub struct NotaryLoad {
     pub twin: Option<String>,
 }
 
-/// A list of [`NotaryLoad`] on the wire: every name, load and age, and then every role and twin.
+/// A list of [`NotaryLoad`] on the wire: every name, load and age, the byte 1, and every role and twin.
 pub(super) mod wire {
     use serde::{Deserializer, Serializer};
 
     use super::*;
-    use crate::protocol::level::present;
 
     #[derive(Serialize, Deserialize)]
-    struct Form(Vec<(String, Load, u32)>, #[serde(with = "present")] Vec<(Role, Option<String>)>);
+    struct Form(Vec<(String, Load, u32)>, bool, Vec<(Role, Option<String>)>);
 
     pub fn serialize<S: Serializer>(all: &[NotaryLoad], to: S) -> Result<S::Ok, S::Error> {
         let split = |NotaryLoad { name, load, age_ms, role, twin }| ((name, load, age_ms), (role, twin));
         let (reports, more) = all.iter().cloned().map(split).unzip();
-        Form(reports, more).serialize(to)
+        Form(reports, true, more).serialize(to)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<NotaryLoad>, D::Error> {
-        let Form(reports, more) = Form::deserialize(from)?;
+        let Form(reports, _, more) = Form::deserialize(from)?;
         let join = |((name, load, age_ms), (role, twin))| NotaryLoad { name, load, age_ms, role, twin };
         Ok(reports.into_iter().zip(more).map(join).collect())
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     bookmark::Bookmark,
-    level::{self, present},
+    level,
     load::{self, Load, NotaryLoad, Pool, Sampled, Sender},
     lost::{LostReply, LostRequest},
     needs::Needs,
@@ -32,8 +32,8 @@ pub(crate) enum Request {
     Append(Entry),
     /// A session's attestation, unless it was recovered: no proof can carry that entry's receipt.
     Lookup(SessionId),
-    /// The load of a node in no [`Pool`]: a relay, or a notary of release 0.2.0.
-    Report(Load, #[serde(with = "present")] Sender),
+    /// The load of a node in no [`Pool`], such as a relay. The `bool` is always `true`, and keeps the message's bytes.
+    Report(Load, bool, Sender),
     Notaries,
     /// The calling notary's keys that are not retired.
     ActiveKeys,
@@ -92,21 +92,8 @@ impl Request {
     /// The level that a replica needs to read it.
     pub fn level(&self) -> u8 {
         match self {
-            Self::Introduced(..) | Self::Peer(PeerRequest::Testify { .. }) => level::STARTS,
             Self::Needs | Self::Gone(_) | Self::Epochs(_) => 5,
             Self::Lost(_) => level::LOSSES,
-            Self::Census
-            | Self::Namesakes(_)
-            | Self::Root(_)
-            | Self::Bookmark
-            | Self::Remind(_)
-            | Self::LookupLatest => 4,
-            // Release 0.2.0 reads this one, but its list lacks every notary that reports in a pool.
-            Self::Notaries
-            | Self::ReportInPool(..)
-            | Self::AwaitReceipt(_)
-            | Self::StatusUnless(..)
-            | Self::Peer(PeerRequest::Leaves(_)) => 3,
             _ => level::OLDEST,
         }
     }

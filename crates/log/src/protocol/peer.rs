@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     bookmark::Sighting,
-    level::present,
     status::{Signed, State},
 };
 use crate::{
@@ -33,15 +32,15 @@ pub(crate) enum PeerRequest {
     Cosign(Checkpoint),
     /// Asks the leader to commit a new entry.
     Barrier,
-    /// Asks for a [`Testimony`] on behalf of one start of the sender.
-    Witness { start: u64 },
+    /// Never sent. It keeps the numbers of the variants below.
+    Unused,
     /// Asks the leader for the sender's seat. Repeated until granted.
     Join { id: RaftId, address: String },
-    /// The sender's signature on a checkpoint, for a follower of level 3 or higher.
+    /// The sender's signature on a checkpoint, for a follower.
     Signed(Checkpoint, Signature),
     /// Asks for committed entries from this index on, as they are stored.
     Leaves(u64),
-    /// [`Self::Witness`] for a replica of level 4 or higher, which answers with [`PeerReply::Testified`].
+    /// Asks for [`PeerReply::Testified`] on behalf of one start of the sender.
     Testify { start: u64 },
 }
 
@@ -101,7 +100,8 @@ pub(crate) enum PeerReply {
     Staged(u64),
     Cosigned(Cosignature),
     Committed(#[serde(with = "format")] LogId),
-    Testimony(Testimony),
+    /// Never sent. It keeps the numbers of the variants below.
+    Unused,
     Done,
     Leaves(Leaves),
     /// A testimony, what it is worth, a list that only release 0.4.0 fills, and the claims that it knows.
@@ -118,9 +118,9 @@ impl PeerReply {
     /// The highest term or number of a claim that it would have its receiver take, or 0.
     pub fn highest_count(&self) -> u64 {
         match self {
-            Self::OwnVote(vote)
-            | Self::Voted { response: VoteResponse { vote, .. }, .. }
-            | Self::Testimony(Testimony { vote, .. }) => vote.leader_id.term,
+            Self::OwnVote(vote) | Self::Voted { response: VoteResponse { vote, .. }, .. } => {
+                vote.leader_id.term
+            }
             Self::Testified(Testimony { vote, .. }, _, _, starts) => {
                 vote.leader_id.term.max(starts.highest_number())
             }
@@ -140,7 +140,8 @@ pub(crate) struct Hello {
     #[serde(with = "format")]
     pub roster: Roster,
     pub signed: Option<Signed>,
-    #[serde(with = "present")]
+    /// Always `true`. It means nothing, and keeps the message's bytes.
+    pub spacer: bool,
     pub health: Health,
 }
 

@@ -1,6 +1,5 @@
-//! Pins the bytes that replicas exchange and store. In `tests/fixtures`, release 0.1.0 wrote
-//! `messages-v1.txt`, and release 0.2.0 wrote those that had changed by then to `messages-v2.txt`.
-//! `messages-v4.txt` has the copying of entries as in release 0.3.0, and what level 4 added between replicas.
+//! Pins the bytes that replicas exchange and store. Each sample is in `tests/fixtures`, in the file of the level
+//! that last changed it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +21,7 @@ use crate::{
         lineage::{Lineage, Outsider},
         starts::{Claim, Starts},
     },
+    epochs::{Greeting, Known},
     raft::types::{Batch, LogId, Member, Membership, RaftEntry, RaftId, Roster, Vote},
     rpc,
     store::{leaves::Leaves, ledger::Head, machine::Saved},
@@ -108,7 +108,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
         ("vote", raft(RaftRequest::Vote(sponsored))),
         ("install", raft(RaftRequest::Install(leader, saved))),
         ("transfer", raft(RaftRequest::Transfer(TransferLeaderRequest::new(leader, b, Some(id(13)))))),
-        ("report", Request::Report(load, Sender { process: 8, round_trips_ms: vec![(1, 40)] })),
+        ("report", Request::Report(load, true, Sender { process: 8, round_trips_ms: vec![(1, 40)] })),
     ];
     let replies = vec![
         ("appended", peer(PeerReply::Appended(Some(id(13))))),
@@ -119,7 +119,6 @@ fn messages() -> (Named<Request>, Named<Reply>) {
             peer(PeerReply::Voted { response: VoteResponse::new(candidate, Some(id(12)), true), pass: 4 }),
         ),
         ("committed", peer(PeerReply::Committed(id(13)))),
-        ("testimony", peer(PeerReply::Testimony(testimony.clone()))),
         ("testified", peer(PeerReply::Testified(testimony, Standing::Original, sightings, starts.clone()))),
         ("behind", peer(PeerReply::Behind(starts))),
         ("bookmark", Reply::Bookmark(bookmark)),
@@ -135,6 +134,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
                 clock_ms: 5,
                 roster,
                 signed: None,
+                spacer: true,
                 health: health.clone(),
             })),
         ),
@@ -146,6 +146,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
                 clock_ms: 5,
                 roster: Roster::default(),
                 signed: None,
+                spacer: true,
                 health,
             })),
         ),
@@ -157,7 +158,8 @@ fn messages() -> (Named<Request>, Named<Reply>) {
 
 /// The sample reads as `message`, and `message` is written as the sample.
 fn check<T: serde::Serialize + serde::de::DeserializeOwned>(name: &str, message: &T) {
-    let newest = include_str!("../../tests/fixtures/messages-v4.txt").lines();
+    let newest = include_str!("../../tests/fixtures/messages-v5.txt").lines();
+    let newest = newest.chain(include_str!("../../tests/fixtures/messages-v4.txt").lines());
     let newer = newest.chain(include_str!("../../tests/fixtures/messages-v2.txt").lines());
     let mut samples = newer.chain(include_str!("../../tests/fixtures/messages-v1.txt").lines());
     let sample =
@@ -173,4 +175,19 @@ fn messages_keep_the_bytes_of_the_last_release() {
     let (requests, replies) = messages();
     requests.iter().for_each(|(name, request)| check(name, request));
     replies.iter().for_each(|(name, reply)| check(name, reply));
+}
+
+/// The signatures are genuine, so these also pin what the root and a replica sign.
+#[test]
+fn messages_about_epochs_keep_their_bytes() {
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/epoch-v1.toml");
+    let record = crate::epochs::files::read(file.as_ref()).unwrap();
+    let root = "2b501cff5100973cb327be46a593531f6426b1d07488c42d6e00f3f8778bf269".parse().unwrap();
+    let mut known = Known::default();
+    assert!(known.learn(&record, &root));
+    let lineage = Lineage::of(&record);
+    check("epochs", &Request::Epochs(known.clone().into()));
+    check("greeting", &Reply::Greeting(Greeting { own: Some(record), known }.into()));
+    check("epoch-hello", &Request::Introduced(lineage, Starts::default(), PeerRequest::Hello));
+    check("pending-hello", &Request::Introduced(Lineage::Pending, Starts::default(), PeerRequest::Hello));
 }

@@ -122,7 +122,6 @@ pub(super) mod wire {
     use serde::{Deserializer, Serializer};
 
     use super::*;
-    use crate::protocol::level::present;
 
     #[derive(Serialize, Deserialize)]
     struct Form {
@@ -135,7 +134,8 @@ pub(super) mod wire {
         term: u64,
         members: Vec<(String, bool)>,
         revocations: Vec<Revocation>,
-        #[serde(with = "present")]
+        /// Always `true`. It means nothing, and keeps the message's bytes.
+        spacer: bool,
         more: More,
     }
 
@@ -168,7 +168,8 @@ pub(super) mod wire {
             .unzip();
         let more = More { level, state, clock_ms, members: details, taking_over };
         let state = if state == State::Lagging { State::Stalled } else { state };
-        Form { name, seat, state, size, time_ms, term, members, revocations, more }.serialize(to)
+        Form { name, seat, state, size, time_ms, term, members, revocations, spacer: true, more }
+            .serialize(to)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Status, D::Error> {

@@ -30,7 +30,7 @@ const OUT_OF_REACH_MS: u32 = 500;
 struct Report {
     load: Load,
     sender: Sender,
-    /// Relays name none. Nor do notaries of release 0.2.0, which thereby form a pool of their own.
+    /// Relays name none.
     pool: Option<Pool>,
     at: Instant,
 }
@@ -88,9 +88,8 @@ impl Reporter {
     }
 
     /// The pool whose samples it belongs in, if it takes sessions.
-    fn listing(&self) -> Option<Option<Pool>> {
-        (self.certificate.role() == Role::Notary && self.latest.load.accepting)
-            .then(|| self.latest.pool.clone())
+    fn listing(&self) -> Option<Pool> {
+        self.latest.pool.clone().filter(|_| self.latest.load.accepting)
     }
 }
 
@@ -98,21 +97,15 @@ impl Reporter {
 pub(super) struct Board {
     reporters: HashMap<NodeId, Reporter>,
     /// The notaries that take sessions, in order of pool. It spares each report a walk over all the others.
-    listed: Vec<(Option<Pool>, NodeId)>,
+    listed: Vec<(Pool, NodeId)>,
     /// When that list was made.
     listed_at: Option<Instant>,
 }
 
 impl Board {
-    /// Notes a report that names no pool, and draws a sample of the notaries that name none either.
-    pub fn report(
-        &mut self,
-        node: &Certificate,
-        load: Load,
-        sender: Sender,
-    ) -> Result<Vec<NotaryLoad>, Refusal> {
-        self.note(node, Report { load, sender, pool: None, at: Instant::now() })?;
-        Ok(self.draw(&None).map(|notary| NotaryLoad { load: notary.brief(), ..notary.shown() }).collect())
+    /// Notes a report that names no pool. Its node is in no sample.
+    pub fn report(&mut self, node: &Certificate, load: Load, sender: Sender) -> Result<(), Refusal> {
+        self.note(node, Report { load, sender, pool: None, at: Instant::now() })
     }
 
     /// Notes a notary's report, and draws a sample for its pool.
@@ -124,8 +117,7 @@ impl Board {
         sender: Sender,
     ) -> Result<Vec<Sampled>, Refusal> {
         pool.region.as_deref().map_or(Ok(()), check_region).map_err(|_| Refusal::TooLarge)?;
-        let pool = Some(pool);
-        self.note(node, Report { load, sender, pool: pool.clone(), at: Instant::now() })?;
+        self.note(node, Report { load, sender, pool: Some(pool.clone()), at: Instant::now() })?;
         let sampled = |notary: &Reporter| Sampled {
             name: notary.certificate.name().into(),
             region: notary.latest.pool.as_ref().and_then(|pool| pool.region.clone()),
@@ -158,10 +150,9 @@ impl Board {
     }
 
     /// Notaries of the pool's protocol. Those of its region and those of others each fill what the rest leave.
-    fn draw(&self, pool: &Option<Pool>) -> impl Iterator<Item = &Reporter> {
-        let protocol = |pool: &Option<Pool>| pool.as_ref().map(|pool| pool.protocol);
-        let from = self.listed.partition_point(|(other, _)| protocol(other) < protocol(pool));
-        let to = self.listed.partition_point(|(other, _)| protocol(other) <= protocol(pool));
+    fn draw(&self, pool: &Pool) -> impl Iterator<Item = &Reporter> {
+        let from = self.listed.partition_point(|(other, _)| other.protocol < pool.protocol);
+        let to = self.listed.partition_point(|(other, _)| other.protocol <= pool.protocol);
         let matching = &self.listed[from..to];
         let (before, rest) = matching.split_at(matching.partition_point(|(other, _)| other < pool));
         let (near, after) = rest.split_at(rest.partition_point(|(other, _)| other == pool));
@@ -232,8 +223,6 @@ mod tests {
         let mut board = Board::default();
         let load = || Load { accepting: true, ..Load::default() };
         let node = |name: &str| fleet.root.enroll(name, Role::Notary, None).unwrap().certificate().clone();
-        let old = node("old");
-        board.report(&old, load(), Sender::default()).unwrap();
         let mut report = |name: &str, protocol, region: &str| {
             let pool = Pool { protocol, region: Some(region.into()) };
             board.report_in(pool, &node(name), load(), Sender::default())
@@ -250,18 +239,11 @@ mod tests {
         }
         assert_eq!(report("v8-asker", 8, "b").unwrap().len(), 16);
         assert_eq!(report("v7-asker", 7, &"x".repeat(33)), Err(Refusal::TooLarge));
-        let sample = board.report(&old, load(), Sender::default()).unwrap();
-        assert_eq!(sample.iter().map(|notary| &notary.name).collect::<Vec<_>>(), ["old"]);
 
         // The same identity, upgraded, leaves its old pool's samples at once.
-        board.report_in(Pool { protocol: 7, region: None }, &old, load(), Sender::default()).unwrap();
-        assert!(
-            board
-                .report(&node("older"), load(), Sender::default())
-                .unwrap()
-                .iter()
-                .all(|it| it.name == "older")
-        );
+        report("upgraded", 4, "a").unwrap();
+        report("upgraded", 5, "a").unwrap();
+        assert!(report("older", 4, "a").unwrap().iter().all(|it| it.name == "older"));
     }
 
     #[tokio::test(start_paused = true)]

@@ -12,7 +12,6 @@ use crate::{
     consensus::peers::Peer,
     platform::{blocking, sized},
     protocol::{
-        level,
         message::{MAX_READ, Reply, Request},
         peer::{PeerReply, PeerRequest},
         status::State,
@@ -77,7 +76,7 @@ async fn copy_from(core: &Core, source: &Peer) -> io::Result<()> {
                     .map_err(|_| unexpected())?;
                 core.read(move |ledger| ledger.stage(from, &leaves)).await.map(drop).map_err(io::Error::other)
             };
-            return fetch(core, source, first..size, MAX_READ).try_for_each(stage).await;
+            return fetch(source, first..size, MAX_READ).try_for_each(stage).await;
         }
         copy_segments(core, source, &missing, whole.min(STRETCH)).await?;
         if reported.elapsed() > REPORT {
@@ -147,32 +146,18 @@ fn segments(
             Ok(segment)
         })
     };
-    let parts = fetch(core, source, first.start()..first.start() + count * first.room(), step);
+    let parts = fetch(source, first.start()..first.start() + count * first.room(), step);
     let fetched = parts.try_chunks((first.room() / step) as usize).map_err(|failed| failed.1);
     fetched.map_ok(index).try_buffered(INDEXED)
 }
 
 /// The leaves in `range`, `step` at a time, each lot with the index of its first.
-fn fetch(
-    core: &Core,
-    source: &Peer,
-    range: Range<u64>,
-    step: u64,
-) -> impl Stream<Item = io::Result<(u64, Leaves)>> {
-    let level = core.peers.level(source.id);
+fn fetch(source: &Peer, range: Range<u64>, step: u64) -> impl Stream<Item = io::Result<(u64, Leaves)>> {
     let end = range.end;
     let read = move |from: u64| async move {
         let patience = PATIENCE * READ_AHEAD as u32;
-        let given = if level > level::OLDEST {
-            let PeerReply::Leaves(leaves) = source.call(PeerRequest::Leaves(from), patience).await? else {
-                return Err(unexpected());
-            };
-            leaves
-        } else {
-            let Reply::Entries(entries) = source.ask(Request::Read(from), patience).await? else {
-                return Err(unexpected());
-            };
-            Leaves::of(&entries)?
+        let PeerReply::Leaves(given) = source.call(PeerRequest::Leaves(from), patience).await? else {
+            return Err(unexpected());
         };
         let mut leaves = Leaves::default();
         leaves.extend(&given, 0..step.min(end - from)).map_err(|_| unexpected())?;

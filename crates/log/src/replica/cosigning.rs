@@ -17,7 +17,6 @@ use super::core::{Core, PATIENCE};
 use crate::{
     consensus::peers::{FAR_MS, Peer},
     protocol::{
-        level,
         message::Obstacle,
         peer::{PeerReply, PeerRequest},
         status::Signed,
@@ -132,7 +131,7 @@ impl Signer {
     }
 }
 
-/// Sends this replica's signatures to each live follower that can read them. The leader gets them as replies.
+/// Sends this replica's signatures to each live follower. The leader gets them as replies.
 pub(super) async fn share(core: Arc<Core>, mut signatures: mpsc::Receiver<PeerRequest>) {
     let mut calls = FuturesUnordered::new();
     loop {
@@ -141,8 +140,7 @@ pub(super) async fn share(core: Arc<Core>, mut signatures: mpsc::Receiver<PeerRe
                 let Some(signature) = signature else { return };
                 let leader = core.leader();
                 for peer in core.peers.others() {
-                    let reads = core.peers.health(peer.id).is_some_and(|health| health.level > level::OLDEST);
-                    if reads && Some(peer.id) != leader {
+                    if core.peers.health(peer.id).is_some() && Some(peer.id) != leader {
                         let signature = signature.clone();
                         calls.push(async move { peer.call(signature, PATIENCE).await });
                     }

@@ -36,6 +36,7 @@ pub(super) fn hello(core: &Core) -> Hello {
         clock_ms: core.clock.now_ms(),
         roster: core.peers.roster(),
         signed,
+        spacer: true,
         health: core.health(),
     }
 }

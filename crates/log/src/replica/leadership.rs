@@ -15,7 +15,7 @@ use super::{
     metrics::Handover,
 };
 use crate::{
-    protocol::{level, peer::Health, status::State},
+    protocol::{peer::Health, status::State},
     raft::types::{RaftId, Vote},
 };
 
@@ -208,8 +208,7 @@ fn nearer(core: &Core, board: &Board) -> Option<(RaftId, u32)> {
     let own = cost(core.id, &Some(core.health()).filter(|own| own.state == State::Leader)?)?;
     let candidates = core.other_voters().into_iter().filter_map(|id| {
         let health = core.peers.health(id).filter(|health| health.fit && health.state == State::Follower)?;
-        // An older release measures otherwise, and might hand straight back.
-        (health.level == level::CURRENT).then_some((cost(id, &health)?, id))
+        Some((cost(id, &health)?, id))
     });
     let (best, id) = candidates.min()?;
     (own.saturating_sub(best) > GAIN_MS + own / 20).then(|| (id, own - best))

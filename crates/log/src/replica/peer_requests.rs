@@ -14,6 +14,7 @@ use super::{
 };
 use crate::{
     consensus::{counters, lineage::Lineage, starts::Starts},
+    judge::Refusal,
     protocol::{
         message::{MAX_READ, Obstacle},
         peer::{PeerReply, PeerRequest, RaftRequest, Testimony},
@@ -47,7 +48,7 @@ impl PeerDesk {
         Self { core, issuer, seating, signer, keeper, salvage, witnessed: Mutex::default() }
     }
 
-    /// `starts` are the claims that the caller knows. An earlier release sends none.
+    /// `starts` are the claims that the caller knows. A request that bears on a quorum needs them.
     pub async fn answer(
         &self,
         caller: &Certificate,
@@ -67,7 +68,8 @@ impl PeerDesk {
         if self.core.peers.is_outdated() {
             return Err("a restore has ended its history".into());
         }
-        if let Some(starts) = starts.filter(|_| request.bears_on_quorum()) {
+        if request.bears_on_quorum() {
+            let starts = starts.ok_or_else(|| text(Refusal::Outdated))?;
             self.core.peers.register.lock().learn(&starts);
             self.keeper.keep(&self.core, &starts).await.map_err(text)?;
             let register = self.core.peers.register.lock();
@@ -109,7 +111,7 @@ impl PeerDesk {
             PeerRequest::Barrier => {
                 self.issuer.submit(None).await.map(|(id, _)| PeerReply::Committed(id)).map_err(text)
             }
-            PeerRequest::Witness { start } => self.bear_witness(seat, start).await.map(PeerReply::Testimony),
+            PeerRequest::Unused => Err(text(Refusal::Outdated)),
             PeerRequest::Testify { start } => {
                 // Read first, so that the testimony is no older.
                 let standing = self.core.standing();

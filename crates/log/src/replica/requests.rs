@@ -234,9 +234,10 @@ impl Desk {
                 self.member(caller)?;
                 Ok(Reply::Names(core.ledger.keyholders()))
             }
-            Request::Report(load, sender) => {
+            Request::Report(load, _, sender) => {
                 let node = self.in_role(caller, &[Role::Notary, Role::Relay])?;
-                Ok(Reply::Notaries(self.board.lock().report(node, load, sender)?))
+                self.board.lock().report(node, load, sender)?;
+                Ok(Reply::Notaries(Vec::new()))
             }
             Request::ReportInPool(load, sender, pool) => {
                 let node = self.in_role(caller, &[Role::Notary])?;

@@ -5,7 +5,7 @@ use std::{
     sync::atomic::Ordering::Relaxed,
 };
 
-use blindnotary_log::{Load, LogClient, LogError, MAX_DETAIL_LEN, Refusal, WallClock};
+use blindnotary_log::{Load, LogClient, LogError, MAX_DETAIL_LEN, Pool, Refusal, WallClock};
 use blindnotary_trust::{Entry, Role, SigningKey, Trust};
 use futures::future::join_all;
 use testbed::Call;
@@ -166,8 +166,13 @@ async fn notaries_are_sampled_while_they_report() {
     };
     let mut seen = BTreeSet::new();
     until("every accepting notary has been sampled", async || {
-        for sample in
-            join_all(notaries.iter().enumerate().map(|(n, log)| log.report(load(n), deadline()))).await
+        for sample in join_all(
+            notaries
+                .iter()
+                .enumerate()
+                .map(|(n, log)| log.report_in(Pool { protocol: 1, region: None }, load(n), deadline())),
+        )
+        .await
         {
             let sample = sample.unwrap();
             assert!(sample.len() <= 16 && sample.iter().all(|notary| notary.load.accepting));

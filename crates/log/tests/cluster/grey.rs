@@ -239,8 +239,7 @@ async fn the_log_tells_of_keys_twins_and_relays() {
     let all = until("the twin shows", async || {
         notary.log.report(load("home:1"), deadline()).await.unwrap();
         thief.report(load("away:1"), deadline()).await.unwrap();
-        let sample = relay.report(load("relay:1"), deadline()).await.unwrap();
-        assert!(sample.iter().all(|node| node.role == Role::Notary));
+        relay.report(load("relay:1"), deadline()).await.unwrap();
         Some(relay.notaries(deadline()).await.unwrap()).filter(|all| all.len() == 2 && all[0].twin.is_some())
     })
     .await;

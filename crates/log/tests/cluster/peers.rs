@@ -114,14 +114,13 @@ async fn a_peers_word_that_a_replica_is_revoked_ends_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_replica_whose_release_skips_segments_is_not_asked_for_a_list() {
+async fn a_replica_from_before_the_last_release_is_not_read() {
     let cluster = Cluster::enroll(1).await;
     // A leader's status, with level 3.
     let (leader, none) = (4u8, 0u8);
     let more = Some((3u8, leader, 0u64, none, false));
     let _stand_in = stand_in(&cluster, 0, (2u8, "replica-0", 0u8, leader, [0u64; 3], none, none, more));
-    let list = cluster.reader(0).attested("notary", SessionId::earliest(0), u64::MAX).await;
-    assert_eq!(list, Err(blindnotary_log::Refusal::Outdated.into()));
+    assert_eq!(cluster.reader(0).status().await, Err(blindnotary_log::Refusal::Outdated.into()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -299,8 +298,8 @@ async fn no_claim_or_term_of_a_stolen_key_outlasts_the_thief() {
         cluster.boot(4);
         cluster.verify(&issued).await;
 
-        // A leader's heartbeat, with no pass, batches or position.
-        let heartbeat = |to: u64| (8u8, 1u8, to, 0u8, 0u8, (count, 4u64, true), [0u8; 3]);
+        // A leader's heartbeat, with no claims, pass, batches or position.
+        let heartbeat = |to: u64| ([20u8, 0, 0], 1u8, to, 0u8, 0u8, (count, 4u64, true), [0u8; 3]);
         steal_and_ask(&mut cluster, heartbeat).await;
         (0..4).for_each(|seat| cluster.crash(seat));
         (0..5).for_each(|seat| cluster.boot(seat));

@@ -106,3 +106,17 @@ async fn the_labels_of_a_restore_keep_their_form() {
         assert_eq!(reopen(dir.path(), SEALED.root()).unwrap().lineage, lineage);
     }
 }
+
+#[test]
+fn the_label_of_an_epoch_keeps_its_form() {
+    let (dir, sample) = (tempfile::tempdir().unwrap(), include_str!("../../../tests/fixtures/label-v4.toml"));
+    let (file, root) =
+        (dir.path().join("replica.toml"), "2b501cff5100973cb327be46a593531f6426b1d07488c42d6e00f3f8778bf269");
+    fs::write(&file, sample).unwrap();
+    let Label { root, id, lineage, record, .. } = Label::expect(dir.path(), root.parse().unwrap()).unwrap();
+    assert!(
+        record.as_ref().is_some_and(|record| record.verify(&root).is_ok() && Lineage::of(record) == lineage)
+    );
+    Label::write(dir.path(), root, id, lineage, record).unwrap();
+    assert_eq!(fs::read_to_string(file).unwrap(), sample);
+}
