@@ -150,7 +150,7 @@ impl Cluster {
     /// `blindnotary`, to be run in the cluster's folder.
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.binary);
-        command.current_dir(self.dir());
+        command.current_dir(self.dir()).env("XDG_STATE_HOME", self.dir());
         command
     }
 

@@ -151,6 +151,8 @@ pub enum Plain {
     Skew(Victim),
     /// A replica's seat goes to a new key, and the old key is revoked.
     Replace,
+    /// Every replica is killed, and the log is restored from the folder that goes furthest.
+    Restore,
     /// `keys rotate`.
     Rotate,
     /// Five times as many borrowers as there is room for.
@@ -193,6 +195,7 @@ impl Plain {
             all.extend([Handshake, Commit, Release, Proof, Reply].map(|point| CrashAt(victim, point)));
             all.extend([Commit, Proof].map(|point| CrashAfter(victim, point)));
         }
+        all.push(Restore);
         all
     }
 
@@ -237,7 +240,13 @@ impl fmt::Display for Plain {
             Self::Swap(victim, disk) => format!("{disk:?}-disk-{victim:?}"),
             Self::Amnesia(disk) => format!("amnesia-{disk:?}"),
             Self::Skew(victim) => format!("skew-{victim:?}"),
-            Self::Replace | Self::Rotate | Self::Crowd | Self::Halt | Self::Strand | Self::Storm => {
+            Self::Replace
+            | Self::Restore
+            | Self::Rotate
+            | Self::Crowd
+            | Self::Halt
+            | Self::Strand
+            | Self::Storm => {
                 format!("{self:?}")
             }
             Self::CrashAt(victim, point) => format!("kill-{victim:?}-at-{point:?}"),

@@ -5,6 +5,7 @@ mod fleet;
 mod grey;
 mod pools;
 mod reach;
+mod restore;
 mod saboteur;
 mod storm;
 

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::fault::{Cut, Disk, Plain, Victim};
 use super::fleet::{Launch, Testbed};
-use super::storm;
+use super::{restore, storm};
 use crate::load::{Held, Load, Point, RECEIPT_DEADLINE};
 use crate::record::{Effect, Kind};
 
@@ -66,6 +66,7 @@ impl Saboteur<'_> {
             Plain::Amnesia(disk) => self.amnesia(disk)?,
             Plain::Skew(victim) => self.skew(victim)?,
             Plain::Replace => self.replace()?,
+            Plain::Restore => restore::from_the_furthest(self)?,
             Plain::Rotate => {
                 let from = self.load.now();
                 self.fleet.operate(&["keys", "rotate"])?;

@@ -1,0 +1,47 @@
+//! A restore of the log under load.
+
+use anyhow::{Context, Result};
+use serde_json::Value;
+use testbed::copy_folder;
+
+use super::fleet::{Testbed, run};
+use super::saboteur::Saboteur;
+use crate::record::Effect;
+
+/// Kills every replica, and restores the log from the folder that goes furthest. So no confirmed entry may be lost. A
+/// minority keeps its folders, and comes back with a history that has ended.
+pub(super) fn from_the_furthest(saboteur: &mut Saboteur<'_>) -> Result<()> {
+    let replicas = saboteur.fleet.replicas.clone();
+    let mut stragglers = saboteur.followers();
+    stragglers.truncate(saboteur.spare());
+    saboteur.fleet.kill(&replicas)?;
+    let fleet = &*saboteur.fleet;
+    let mut sizes = Vec::new();
+    for name in &replicas {
+        sizes.push((
+            on_replica(fleet, name, "--describe", &format!("{name}.json"))?["entries"].as_u64(),
+            name,
+        ));
+    }
+    let (_, furthest) = sizes.into_iter().max().context("there is no replica")?;
+    let copy = fleet.cluster.path("furthest");
+    copy_folder(&fleet.cluster.node(furthest).data_dir, &copy)?;
+    let signed = json(fleet, &["restore", "--dir", ".", &format!("{furthest}.json")])?;
+    let epoch = signed["file"].as_str().context("`restore` names no file")?;
+    for name in replicas.iter().filter(|name| !stragglers.contains(name)) {
+        copy_folder(&copy, &fleet.cluster.node(name).data_dir)?;
+        on_replica(fleet, name, "--adopt", epoch)?;
+    }
+    saboteur.what += &format!(" from {furthest}");
+    saboteur.endure(Effect::NoQuorum);
+    saboteur.fleet.revive()
+}
+
+fn on_replica(fleet: &Testbed, name: &str, flag: &str, file: &str) -> Result<Value> {
+    json(fleet, &["replica", "--config", &fleet.cluster.node(name).config().to_string_lossy(), flag, file])
+}
+
+/// What the command prints.
+fn json(fleet: &Testbed, arguments: &[&str]) -> Result<Value> {
+    Ok(serde_json::from_slice(&run(fleet.cluster.command().args(arguments).arg("--json"))?)?)
+}
