@@ -4,7 +4,7 @@ use std::{fs, time::Duration};
 
 use blindnotary_log::{Reader, ReplicaError, State};
 use blindnotary_net::{read_frame, tls::Clients, write_frame};
-use blindnotary_trust::{Entry, Revocation, Role, Scope, SessionId};
+use blindnotary_trust::{Entry, Revocation, Role, Scope};
 use futures::future::join_all;
 use testbed::{Call, link::Direction};
 use tokio::{sync::mpsc, task::JoinSet};
