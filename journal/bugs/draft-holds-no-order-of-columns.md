@@ -1,4 +1,4 @@
-# A draft summed the wrong column once the columns had moved (open)
+# A draft summed the wrong column once the columns had moved
 
 **Found by** a model that tested drafted templates.
 
@@ -12,8 +12,7 @@
 
 **A second tester** still got a decided place, where an id happened to be the number of rows. `a_name_at_an_index_is_not_taken_for_the_number_of_rows` was seen to fail before we mended that.
 
-**Still open,** from the same tester, and we had no time to try either. Columns that are named by numbers or pairs get no question. And `"any"` at such an index still
-lifts the decision at `*`, since the most exact place counts; deleting the place is right. Each has a `known_issue_` test beside the others.
+**That tester also found** that columns which are named by numbers or pairs got no question, and that `"any"` at such an index lifted the decision at `*`. A field with an index is now [only genuine](../only-genuine.md), and a template with such an `"any"` is never valid.
 
 **Cost.** One more question for each short list of different texts beside such a field. A longer list is still asked about as a whole, where the only short answer is `"any"`, so the author must write the column's place.
 

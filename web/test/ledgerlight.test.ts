@@ -271,12 +271,16 @@ test("Ledgerlight doesn't start with a template that no borrower could use, or w
   const settings = JSON.parse(demo.read("ledgerlight.json")) as object;
   const template = demo.read("harbor-classic.json");
   writeFileSync(demo.file("renamed.json"), template.replace('"holder"', '"name"'));
-  writeFileSync(demo.file("constant.json"), template.replace('"label": "Account holder"', '"equals": "Ann"'));
+  writeFileSync(demo.file("constant.json"), template.replace('"form": "name"', '"equals": "Ann"'));
   writeFileSync(demo.file("unsigned.json"), JSON.stringify({ ...JSON.parse(template), signature: undefined }));
   writeFileSync(demo.file("edited.json"), template.replace('"5000"', '"6000"'));
   const fields = { holder: { select: "/name" }, balance: { select: "/balance", at_least: "5000" } };
   writeFileSync(demo.file("open.json"), JSON.stringify({ version: 1, requests: [{ url: demo.bank, fields }] }));
+  writeFileSync(demo.file("formless.json"), template.replace('"form": "name",', ""));
+  writeFileSync(demo.file("first.json"), demo.read("harbor-app.json").replace(/\[\?[^\]]*\]/, "[0]"));
   for (const [change, words] of [
+    [{ templates: ["formless.json"] }, /no proof of formless\.json would be valid, .*needs "form"/],
+    [{ templates: ["first.json"] }, /no proof of first\.json would be valid, since balance rests on an index/],
     [{ templates: ["open.json"] }, /no proof of open\.json would be valid/],
     [{ templates: ["unsigned.json"] }, /unsigned\.json: an extension runs only signed templates/],
     [{ templates: ["edited.json"] }, /edited\.json: .*changed since it was signed/],

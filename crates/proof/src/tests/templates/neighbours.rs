@@ -334,14 +334,6 @@ fn a_column_that_is_named_by_a_number_is_asked_about_at_its_index() {
 }
 
 #[test]
-#[should_panic(expected = "accepted, but expected")]
-fn known_issue_any_at_an_index_leaves_the_decision_for_the_whole_list_in_force() {
-    let page = |source: &str| format!(r#"{{"sources":["live","{source}"],"rows":[[1,5]]}}"#);
-    let neighbours = json!({"/sources/*": ["live", "cached"], "/sources/1": "any", "/rows/*/0": "any"});
-    judge(second_column(), neighbours, &[&page("cached")], &[(&page("failed"), "/sources")]);
-}
-
-#[test]
 fn a_row_that_no_field_means_needs_the_authors_word() {
     let row = |name, value| format!(r#"{{"name":"{name}","value":"{value}"}}"#);
     let [balance, dollars, pesos, debit] =
