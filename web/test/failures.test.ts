@@ -363,7 +363,7 @@ for (const brand of BRANDS) {
       // Each template fails for Ann, who meets the balance's bound, and for Bob, who doesn't.
       for (const [trap, isOffered] of [
         [{ select: "css:main > h1", at_least: "1", surroundings: "<h1>{value}</h1>" }, false],
-        [{ select: "#gone" }, true],
+        [{ select: "#gone", form: "name", surroundings: "<p>{value}</p>" }, true],
       ] as const) {
         template.requests[0].fields = { ...fields, trap };
         for (const user of ["ann", "bob"]) {
