@@ -13,6 +13,7 @@
 
 use std::collections::BTreeMap;
 
+use blindnotary_trust::MAX_REPLICAS;
 use serde::{Deserialize, Serialize};
 
 use crate::raft::types::{RaftId, Vote};
@@ -87,6 +88,11 @@ impl Register {
     /// The term of the latest word that gave `seat` up.
     pub fn given_up_at(&self, seat: u8) -> Option<u64> {
         self.known.given_up_at(seat)
+    }
+
+    /// Whether a word has been used since `term`, so that the log may have lost that term's batches.
+    pub fn has_word_since(&self, term: u64) -> bool {
+        (0..MAX_REPLICAS).any(|seat| self.given_up_at(seat) >= Some(term))
     }
 
     /// This process's claim, unless it has made none or is superseded.

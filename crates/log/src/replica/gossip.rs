@@ -87,8 +87,11 @@ async fn greet(core: &Core, peer: &Peer) -> Option<Hello> {
 fn hear(core: &Core, claims: &Claims, hello: Hello) {
     core.peers.learn(&hello);
     // A replica that sees no commits may have been left over from before the log was restored.
-    if hello.health.state.is_current() {
-        let applied = hello.health.applied;
+    // And a quorum may have signed what one from before the operator's word shows, though the log has lost that.
+    let applied = hello.health.applied;
+    let is_from_before =
+        applied.is_some_and(|id| core.peers.register.lock().has_word_since(id.leader_id.term));
+    if hello.health.state.is_current() && !is_from_before {
         core.lag.lock().hear(applied.next_index());
         hello.signed.into_iter().for_each(|signed| claims.offer(signed, applied));
     }

@@ -19,7 +19,7 @@ use crate::{
         message::{MAX_READ, Obstacle},
         peer::{PeerReply, PeerRequest, RaftRequest, Testimony},
     },
-    raft::types::Vote,
+    raft::types::{RaftId, Vote},
     store::leaves::Leaves,
 };
 
@@ -93,6 +93,12 @@ impl PeerDesk {
                 .map(PeerReply::Staged)
                 .map_err(text),
             PeerRequest::Cosign(_) if self.core.caught_up.get().is_none() => Err(text(Obstacle::Recovering)),
+            // It may be a late request from a leader that was declared gone, for a tree that the log has lost.
+            PeerRequest::Cosign(_)
+                if self.is_given_up(seat) && self.core.leader().map(RaftId::seat) != Some(seat) =>
+            {
+                Err("it follows another leader".into())
+            }
             PeerRequest::Cosign(checkpoint) => self.signer.cosign(checkpoint).await.map(PeerReply::Cosigned),
             PeerRequest::Signed(checkpoint, signature) => {
                 self.signer.receive(checkpoint, Cosignature { replica: caller.clone(), signature });
@@ -123,6 +129,10 @@ impl PeerDesk {
                 self.seating.seat(id, address).await.map(|()| PeerReply::Done)
             }
         }
+    }
+
+    fn is_given_up(&self, seat: u8) -> bool {
+        self.core.peers.register.lock().given_up_at(seat).is_some()
     }
 
     /// Bears witness for one start of another replica. The fence comes first, so the testimony covers every reply

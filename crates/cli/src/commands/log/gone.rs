@@ -5,12 +5,12 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_log::{GoneError, LogClient, Reader, Survey};
+use blindnotary_log::{GoneError, LogClient, Needs, Reader, Survey};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{GoneSeats, GoneWord};
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     deploy::authority::{Authority, Location},
@@ -21,6 +21,8 @@ use crate::{
 
 /// How long each replica has to answer.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a replica may take to act on the word.
+const HEEDING: Duration = Duration::from_secs(5);
 /// How long the log has to resume. Its replicas may have many entries to apply first.
 const RESUMING: Duration = Duration::from_secs(30);
 
@@ -63,9 +65,13 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         };
         let taken_by = survey.deliver(&word).await.map_err(refused)?;
         let log = LogClient::anonymous(&replicas, &epochs);
-        let status = log.status(Instant::now() + RESUMING).await.map_err(|error| {
+        let outcome = tokio::select! {
+            status = log.status(Instant::now() + RESUMING) => status.map_err(|error| error.to_string()),
+            advice = await_another_wait(&log) => Err(advice),
+        };
+        let status = outcome.map_err(|why| {
             Failure::log_unavailable(format_args!(
-                "seats {taken_by:?} took the word, and the log hasn't resumed; see `blindnotary status`: {error}"
+                "seats {taken_by:?} took the word, and it wasn't enough: {why}"
             ))
         })?;
         let text = format!(
@@ -75,6 +81,19 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         );
         output.result(&json!({ "gone": word.gone.seats, "taken_by": taken_by, "entries": status.size }), text)
     })
+}
+
+/// Returns if the log still waits, as when a replica has restarted since the word, or another folder proves no answer.
+async fn await_another_wait(log: &LogClient) -> String {
+    loop {
+        sleep(HEEDING).await;
+        let survey = log.survey(PATIENCE).await;
+        if let Some(advice) =
+            survey.needs().filter(|needs| needs.hears_quorum).find_map(Needs::waiting_advice)
+        {
+            return advice;
+        }
+    }
 }
 
 fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Failure> {
