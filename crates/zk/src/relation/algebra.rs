@@ -40,6 +40,9 @@ pub trait Algebra: Ring + Mul<Gf128, Output = Self> + Zeroize + Send + Sync {
     /// `constant + slope·X`.
     fn line(constant: Gf128, slope: Gf128, x: Self::X) -> Self;
 
+    /// The product with the field's generator x, which takes only shifts.
+    fn shifted(self) -> Self;
+
     /// Large values gain from doing this in place.
     fn set_sum(&mut self, left: &Self, right: &Self) {
         *self = *left ^ *right;
@@ -68,6 +71,11 @@ pub fn xor<R: Ring>(left: Octet<R>, right: Octet<R>) -> Octet<R> {
 /// The sum of `values[i]·weights[i]`.
 pub fn weigh<V: Algebra>(values: &[V], weights: &[Gf128]) -> V {
     sum(values.iter().zip(weights).map(|(&value, &weight)| value * weight))
+}
+
+/// The element whose coefficients are `bits`, lowest first.
+pub fn spelled<V: Algebra>(bits: impl DoubleEndedIterator<Item = V>) -> V {
+    bits.rfold(V::zero(), |higher, bit| higher.shifted() ^ bit)
 }
 
 /// `1, base, base^2, ...`
@@ -134,6 +142,10 @@ impl Algebra for Gf128 {
 
     fn line(constant: Gf128, slope: Gf128, x: Gf128) -> Self {
         constant ^ (slope * x)
+    }
+
+    fn shifted(self) -> Self {
+        self.mul_x()
     }
 }
 
@@ -206,6 +218,14 @@ impl Algebra for Poly {
         Self { coefficients, degree: 1 }
     }
 
+    #[inline]
+    fn shifted(mut self) -> Self {
+        self.coefficients[..=self.degree]
+            .iter_mut()
+            .for_each(|coefficient| *coefficient = coefficient.mul_x());
+        self
+    }
+
     // Coefficients beyond the degree are zero, so those of the old value are overwritten too.
 
     #[inline]
@@ -221,6 +241,21 @@ impl Algebra for Poly {
     fn set_product(&mut self, left: &Self, right: &Self) {
         self.coefficients[..=self.degree].fill(Gf128::ZERO);
         self.degree = left.degree + right.degree;
+        if let [start, slope] = right.coefficients[..=right.degree] {
+            // Karatsuba's method, on two coefficients at a time.
+            for (pair, out) in left.coefficients[..=left.degree].chunks(2).zip((0..).step_by(2)) {
+                let low = pair[0] * start;
+                self.coefficients[out] ^= low;
+                if let [first, second] = *pair {
+                    let high = second * slope;
+                    self.coefficients[out + 1] = ((first ^ second) * (start ^ slope)) ^ low ^ high;
+                    self.coefficients[out + 2] = high;
+                } else {
+                    self.coefficients[out + 1] = pair[0] * slope;
+                }
+            }
+            return;
+        }
         for (i, &left) in left.coefficients[..=left.degree].iter().enumerate() {
             for (j, &right) in right.coefficients[..=right.degree].iter().enumerate() {
                 self.coefficients[i + j] ^= left * right;

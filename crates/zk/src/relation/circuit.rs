@@ -6,7 +6,7 @@ use blindnotary_crypto::Gf128;
 use zeroize::Zeroizing;
 
 use super::Automaton;
-use super::algebra::Algebra;
+use super::algebra::{Algebra, spelled};
 
 /// The bytes that one row of the scan's state layer spans.
 pub const ROW_LEN: usize = 8;
@@ -30,8 +30,8 @@ pub struct Circuit {
 }
 
 /// How circuits spell a state: never zero, and affine in the state's bits. Zero stands for refusal.
-pub fn state_code<V: Algebra>(bits: impl IntoIterator<Item = V>) -> V {
-    (1..).zip(bits).fold(V::bit(true), |code, (place, bit)| code ^ (bit * Gf128(1 << place)))
+pub fn state_code<V: Algebra>(bits: impl IntoIterator<Item = V, IntoIter: DoubleEndedIterator>) -> V {
+    spelled(bits.into_iter()).shifted().not()
 }
 
 pub fn code_of(state: Option<usize>) -> Gf128 {

@@ -7,7 +7,7 @@ use blindnotary_crypto::Gf128;
 
 use super::Plan;
 use super::slot::Slot;
-use crate::relation::algebra::{Algebra, sum};
+use crate::relation::algebra::{Algebra, spelled, sum};
 use crate::relation::transcript::Challenge;
 
 /// The code of a value's byte, or of its end. No code is zero, or the sum of two codes.
@@ -18,8 +18,7 @@ pub fn label_code(byte: Option<u8>) -> Gf128 {
 /// The code of what a slot has `at` bytes after its start, or zero.
 fn slot_code<V: Algebra>(slot: &Slot<V>, at: usize) -> V {
     let bits = [slot.has_byte(at), slot.ends_at(at)].into_iter();
-    let bits = bits.chain(slot.bytes.get(at).into_iter().flatten().copied());
-    sum(bits.enumerate().map(|(place, bit)| bit * Gf128(1 << place)))
+    spelled(bits.chain(slot.bytes.get(at).into_iter().flatten().copied()))
 }
 
 /// The sequence whose term `i` is the sum of `factors[k]·ratios[k]^i` for both `k`.

@@ -109,7 +109,7 @@ impl Plan {
         page: usize,
         stretch: usize,
         bit: &impl Fn(usize) -> R,
-    ) -> impl Iterator<Item = R> {
+    ) -> impl DoubleEndedIterator<Item = R> {
         let Page { stretches, ends, .. } = &self.pages[page];
         let known =
             [stretches.start, stretches.end].iter().position(|&end| end == stretch).map(|at| ends[at]);
@@ -141,10 +141,24 @@ impl Plan {
     }
 
     pub fn slots<R: Ring>(&self, field: Field, bit: &impl Fn(usize) -> R) -> impl Iterator<Item = Slot<R>> {
+        self.slots_cut_to(self.reading.fields[field.index()].width, field, bit)
+    }
+
+    /// The slots with only their positions and first flags, since the verifier pays for each bit it reads.
+    pub fn heads<R: Ring>(&self, field: Field, bit: &impl Fn(usize) -> R) -> impl Iterator<Item = Slot<R>> {
+        self.slots_cut_to(0, field, bit)
+    }
+
+    fn slots_cut_to<R: Ring>(
+        &self,
+        width: usize,
+        field: Field,
+        bit: &impl Fn(usize) -> R,
+    ) -> impl Iterator<Item = Slot<R>> {
         let room = &self.reading.fields[field.index()];
-        let mut next = self.first_slot(field.index());
-        (0..room.slots()).map(move |_| {
-            Slot::read(self.position_bits(), room.width, || {
+        let starts = (self.first_slot(field.index())..).step_by(slot_bits(self.position_bits(), room.width));
+        starts.take(room.slots()).map(move |mut next| {
+            Slot::read(self.position_bits(), width, || {
                 next += 1;
                 bit(next - 1)
             })

@@ -52,10 +52,11 @@ impl Rule {
                 }
             }
             Self::Packed(field) => {
-                descending(&slots(field).map(|slot| slot.is_used()).collect::<Vec<_>>(), checker);
+                descending(&plan.heads(field, bit).map(|slot| slot.is_used()).collect::<Vec<_>>(), checker);
             }
             Self::Ordered(field) => {
-                let starts: Vec<_> = slots(field).map(|slot| (slot.is_used(), slot.position)).collect();
+                let starts: Vec<_> =
+                    plan.heads(field, bit).map(|slot| (slot.is_used(), slot.position)).collect();
                 for [(_, before), (is_used, position)] in starts.array_windows() {
                     let is_later = is_less(before, position, checker);
                     checker.require_zero(*is_used * is_later.not());
@@ -63,7 +64,9 @@ impl Rule {
             }
             Self::Enough(field) => {
                 let least = *plan.reading.fields[field.index()].values.start();
-                slots(field).take(least).for_each(|slot| checker.require_zero(slot.is_used().not()));
+                plan.heads(field, bit)
+                    .take(least)
+                    .for_each(|slot| checker.require_zero(slot.is_used().not()));
             }
             Self::Check(index) => match &plan.reading.checks[index] {
                 Check::Are { field, values } => {
