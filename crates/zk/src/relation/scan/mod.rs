@@ -5,7 +5,7 @@
 //! 2. The class layer ties what that read, and alphabets, to the bits of the plaintext and of the states.
 //! 3. The output layer ties those bits, stated and committed bytes and equalities to the outputs.
 //!
-//! A relation's [reading](super::reading) comes before these, and leaves a claim for the class layer.
+//! A relation's [`reading`] comes before these, and leaves a claim for the class layer.
 //!
 //! [`run`] is the protocol. It is written once, and a [`Party`] either makes its messages or checks them.
 
