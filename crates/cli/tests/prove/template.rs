@@ -358,7 +358,7 @@ fn a_draft_holds_no_secret_and_proves_another_customers_page() {
         crate::rig::Ran::new(stage.cluster.dir(), &trial, "").ok();
         let tried = fs::read_to_string(stage.cluster.path("template.json")).unwrap();
         stage.write("template.json", &all_free(&tried));
-        stage.prove_template(&[&borrowers[..], &["--will-review"]].concat()).ok();
+        stage.prove_template(&borrowers).ok();
         stage.verify_template(&[]).ok();
     }
 }

@@ -8,7 +8,7 @@ use super::{
     ConsentItem, ConsentKind, Private, codes,
     layout::{self, Known},
 };
-use crate::{Contents, View, findings::Findings};
+use crate::{Contents, View, findings::Findings, view::with_gaps};
 
 pub(super) fn list(contents: &Contents, private: &Private) -> BTreeSet<ConsentItem> {
     let findings = contents.findings.as_ref();
@@ -21,6 +21,7 @@ pub(super) fn list(contents: &Contents, private: &Private) -> BTreeSet<ConsentIt
         constants += &findings.template.to_json();
         texts.extend(findings.all_texts().chain(findings.all_holes().map(|(_, value)| value)).cloned());
         items.extend(findings.template.fields().flat_map(|field| of_field(findings, field)));
+        items.extend(of_alternatives(contents, findings));
         items.extend(findings.all_holes().map(|(name, value)| {
             ConsentItem::new(ConsentKind::Hole, format!("your request's value for {name}"), value)
         }));
@@ -66,6 +67,17 @@ fn of_field(findings: &Findings, field: &Field) -> Vec<ConsentItem> {
         items.push(ConsentItem::new(ConsentKind::Test, about, format!("{count} for {selector}")));
     }
     items
+}
+
+/// Where a page may fit one of several patterns, the texts that are disclosed tell which it does.
+fn of_alternatives(contents: &Contents, findings: &Findings) -> Option<ConsentItem> {
+    let mut patterns = findings.template.fields().flat_map(|it| [&it.surroundings, &it.list, &it.rows]);
+    patterns.find(|patterns| patterns.has_alternatives())?;
+    let texts = contents.views.iter().flat_map(View::tested_values).map(|pieces| with_gaps(&pieces));
+    // No tests are noted in a body that has nothing hidden.
+    let whole = contents.views.iter().filter(|view| view.body().is_some()).flat_map(View::shown_of_body);
+    let text = Vec::from_iter(BTreeSet::from_iter(texts.chain(whole))).join(", ");
+    Some(ConsentItem::new(ConsentKind::Test, "which of the template's layouts your page has", text))
 }
 
 /// Whether `text` is a name, a date, or a number with letters in one place at most, as for a currency.

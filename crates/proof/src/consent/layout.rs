@@ -3,7 +3,7 @@
 //! A verifier walks the page, and so sees names of tags, attributes, keys and headers, some styles, the values that
 //! selectors test, and the length of every hidden value. Most of that is the same for every customer.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use super::{ConsentItem, ConsentKind, codes::unescaped};
 use crate::{Piece, View, view::with_gaps};
@@ -28,6 +28,19 @@ impl Known {
     fn has(&self, word: &str) -> bool {
         self.words.contains(word) || self.text.contains(word)
     }
+
+    /// Whether it has each disclosed piece beside a pattern's mark, as `Account {digits}` has the start of a number.
+    fn has_pattern_for(&self, pieces: &[Piece]) -> bool {
+        pieces.iter().enumerate().all(|(index, piece)| {
+            let Piece::Text(text) = piece else { return true };
+            let text = Vec::from_iter(unescaped(text).split_whitespace().map(str::to_owned)).join(" ");
+            self.text.match_indices(&text).any(|(at, _)| {
+                (index == 0 || self.text[..at].trim_end().ends_with('}'))
+                    && (index + 1 == pieces.len()
+                        || self.text[at + text.len()..].trim_start().starts_with('{'))
+            })
+        })
+    }
 }
 
 /// What `view` tells of the customer unasked. `body` is all of its body, and `texts` are those of its fields.
@@ -35,11 +48,12 @@ pub(super) fn extras(view: &View, body: &[u8], constants: &Known, texts: &Known)
     let extra = |about: &str, text: String| ConsentItem::new(ConsentKind::Extra, about, text);
     let is_new = |word: &str| !constants.has(word) && !texts.has(word);
     let (mut items, mut in_tests) = (Vec::new(), HashSet::new());
-    for pieces in view.tested_values() {
-        let text = with_gaps(&pieces);
+    for (text, pieces) in BTreeMap::from_iter(view.tested_values().map(|it| (with_gaps(&it), it))) {
         in_tests.extend(words(&unescaped(&text)).map(|(_, word)| word.to_owned()));
-        let is_asked =
-            matches!(&pieces[..], [Piece::Text(text)] if !words(&unescaped(text)).any(|(_, it)| is_new(it)));
+        let is_asked = match &pieces[..] {
+            [Piece::Text(text)] => !words(&unescaped(text)).any(|(_, word)| is_new(word)),
+            _ => constants.has_pattern_for(&pieces),
+        };
         if !is_asked {
             items.push(extra("a value that was looked at on the way", text));
         }

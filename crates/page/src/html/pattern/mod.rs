@@ -132,6 +132,11 @@ impl Element {
 }
 
 impl Patterns {
+    /// Whether there are several, so that a proof tells which one fits.
+    pub fn has_alternatives(&self) -> bool {
+        self.0.len() > 1
+    }
+
     /// Reads each of `spellings`.
     pub fn parse<'s>(kind: PatternKind, spellings: impl IntoIterator<Item = &'s str>) -> Result<Self> {
         // A pattern without `{digits}`, `{word}` or `{token}` is told from one with them by what is disclosed anyway.

@@ -157,3 +157,18 @@ fn a_second_account_that_a_class_gives_away_needs_consent() {
     asks(with("checking eur"), &[(Extra, "checking [3 hidden]")]);
     asks(with("savings eur"), &[]);
 }
+
+#[test]
+fn which_of_several_patterns_fits_needs_consent() {
+    let with = |surroundings: Value| {
+        let fields = json!({"n": {"select": "#n", "form": "name", "surroundings": surroundings}});
+        let request = json!({"url": "https://harbor.test/", "content_type": "text/html; charset=utf-8", "fields": fields});
+        let mut loan = Loan::new(json!({"version": 2, "requests": [request]}));
+        let body = "<!DOCTYPE html><html><head><title>A</title></head><body><p>Card 0042: <b id=n>Ann Lee</b></p></body></html>";
+        loan.fetch((get("/", "", "").0, page("text/html; charset=utf-8", body)));
+        loan
+    };
+    let [guess, any] = ["0042", "{digits}"].map(|it| format!("<p>Card {it}: <b id='n'>{{value}}</b></p>"));
+    asks(with(json!([guess, any])), &[(Test, "Card 0042: , n")]);
+    asks(with(json!(any)), &[]);
+}
