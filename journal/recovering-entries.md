@@ -2,7 +2,7 @@
 
 Until 0.4.0 a lost entry stayed lost. `log check` called its honest proof `not_logged` for good, and nothing kept a session whose
 commitment was lost from getting a second one in the next 15 minutes. With clocks that had been ahead, a lost proof
-[could even be refused](dated-retirements.md). [The specification](../docs/spec/losses.md) has the rules that replace this.
+[could even be refused](dated-retirements.md). [The specification](../docs/spec/log-losses.md) has the rules that replace this.
 
 ## Where the lost interval is kept
 

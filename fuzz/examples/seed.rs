@@ -15,7 +15,7 @@ use blindnotary_client::Config;
 use blindnotary_fuzz::{CLIENT_RANDOMNESS, HOST, SEPARATOR, corpus, disclosure};
 use blindnotary_proof::{Binding, Capture, Recording, Roots, fuzzing};
 use blindnotary_tls::{Alone, Collector, Keys, Mode};
-use blindnotary_trust::{Entry, Ticket, canonical, testing::Fleet};
+use blindnotary_trust::{Entry, LostEntry, Ticket, canonical, testing::Fleet};
 use blindnotary_wire::{self as wire, Frame, Message};
 use harbor::{Bank, Options};
 
@@ -231,7 +231,11 @@ fn seed_fleet(fleet: &Fleet, Capture { attestation, .. }: &Capture) -> Result {
     seed("log_evidence", canonical::encode(attestation))?;
     seed("log_evidence", &ticket)?;
     seed("log_evidence", fleet.notary.certificate().to_string())?;
-    for entry in [commitment, attestation.entry(), Entry::KeyRegistered(attestation.key.clone().into())] {
+    let [_, recovered] =
+        LostEntry::both_of(attestation).map(|lost| Entry::Recovered(fleet.root.recover(lost).into()));
+    for entry in
+        [commitment, attestation.entry(), Entry::KeyRegistered(attestation.key.clone().into()), recovered]
+    {
         seed("log_evidence", entry.to_leaf())?;
         for frame in blindnotary_log::fuzzing::frames(&entry, &fleet.receipt(&entry)) {
             seed("log_rpc", frame)?;

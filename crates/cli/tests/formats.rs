@@ -220,3 +220,19 @@ fn a_trust_file_of_version_3_keeps_its_dates() {
     assert_eq!((&file["version"], file["shut_out"].as_object().unwrap().len()), (&json!(3), 2));
     assert_eq!(Trust::from_json(stored).unwrap().to_json(), stored);
 }
+
+#[test]
+fn a_restored_logs_proof_and_capture_verify_under_the_first_days_trust_file() {
+    let dir = copy("v4-restored");
+    succeed(&dir, "disclose page.capture --reveal /name -o new.proof");
+    for proof in ["page.proof", "new.proof"] {
+        let lender = "--trust trust.json --cacert ca.pem --server bank.test --inspect";
+        assert_eq!(
+            succeed(&dir, &format!("verify {proof} {lender}"))["fields"],
+            json!({"/name": "Ann Archer"})
+        );
+        let attestations =
+            blindnotary_proof::attestations(&fs::read(dir.path().join(proof)).unwrap(), &[trust(&dir)]);
+        assert_eq!(attestations.unwrap()[0].receipt.cosignatures.origin.epoch(), 1);
+    }
+}

@@ -42,7 +42,9 @@ async fn prove(stage: &Stage, file: &str) -> Attestation {
 
 /// Stops the fleet once each replica has every entry, and copies their folders to `NAME-0` and so on.
 async fn stop_and_copy(stage: &mut Stage, name: &str) {
-    stage.cluster.kill(NOTARY).unwrap();
+    if stage.cluster.is_running(NOTARY) {
+        stage.cluster.kill(NOTARY).unwrap();
+    }
     until("all hold every entry", async || {
         let audit = log(stage, &format!("audit --state audit-{name}"));
         let Some(audit) = audit.lines().pop().filter(|_| audit.code == 0) else { return false };
@@ -127,6 +129,13 @@ async fn a_lenders_proof_brings_its_entries_back_and_every_command_says_so() {
         [true; 3]
     );
     stage.verify(&[]).ok();
+
+    // What was recovered can be lost, and recovered, once more.
+    stop_and_copy(&mut stage, "twice").await;
+    adopt_everywhere(&stage.cluster, &stage.cluster.path("backup-0"), &["--abandon", "1"]);
+    start_log(&mut stage).await;
+    assert_eq!(counts(&recover(&stage, "twice-0").ok()), [1, 1]);
+    assert_eq!(log(&stage, "list --notary notary-0").ok()["former_index"], lost.receipt.index);
 }
 
 #[tokio::test]

@@ -330,7 +330,7 @@ async fn audit(
     let hash = hex::encode(audit.head.root);
     let mut text =
         format!("The log is in order: {size} entries, {} of them cosigned\nTree hash {hash}", audit.cosigned);
-    text.extend(audit.kinds.iter().map(|(kind, count)| format!("\n  {kind:<16}{count}")));
+    text.extend(audit.kinds.iter().map(|(kind, count)| format!("\n  {kind:<24}{count}")));
     if audit.resumed_at > 0 {
         text += &format!(
             "\nThe first {} were checked by earlier audits, and are still in the tree (see {})",

@@ -1,11 +1,19 @@
 //! What a ledger makes of losses and recovered entries, in memory and once they are sealed.
 
+use std::{fs, path::Path};
+
 use blindnotary_trust::{Entry, Loss, LossCause, LostEntry, Role, Scope, SessionId, testing::Fleet};
 
 use super::ledger::open;
 use crate::{
-    judge::{ID_LIFETIME, Refusal},
-    store::ledger::{Ledger, losses::LostInterval},
+    client::reader::Reader,
+    judge::{History, ID_LIFETIME, Refusal, Subject},
+    store::{
+        folder,
+        ledger::{Ledger, losses::LostInterval},
+        lost,
+        lost_source::LostSource,
+    },
 };
 
 const NOW: u64 = 1 << 40;
@@ -85,4 +93,54 @@ fn a_notary_that_only_a_recovered_attestation_names_is_listed_and_has_no_active_
         let other = Entry::Commitment { session, digest: [2; 32] };
         assert_eq!(ledger.apply(&other).unwrap(), Err(Refusal::Conflict));
     });
+}
+
+#[test]
+fn a_stored_ledger_keeps_its_losses_and_recovered_entries() {
+    let dir = tempfile::tempdir().unwrap();
+    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/ledger-losses");
+    testbed::copy_folder(&sample, dir.path()).unwrap();
+    // Git keeps no empty folder.
+    fs::create_dir_all(dir.path().join("entries/keys")).unwrap();
+    let root = "fbdaf29b2d5d8e3d3855100f53eae09b6f4e71897d9e9fe1c997a628fe3419bb".parse().unwrap();
+    let (ledger, ()) =
+        Ledger::open(&dir.path().join("entries"), root, folder::lock(dir.path()).unwrap()).unwrap();
+    let entries = ledger.entries(0..4).unwrap();
+    let gone =
+        Loss { cause: LossCause::SeatGone { seat: 2, term: 9 }, from_ms: NOW - 4_000, to_ms: NOW - 2_000 };
+    assert_eq!([&entries[0], &entries[3]], [&loss(1, NOW - 9_000, NOW - 6_000), &Entry::Loss(gone)]);
+    for (entry, kind) in entries[1..].iter().zip(["recovered_commitment", "recovered_attestation"]) {
+        assert!(entry.kind() == kind && matches!(entry, Entry::Recovered(it) if it.verify(&root).is_ok()));
+    }
+    for (index, entry) in (0..).zip(entries) {
+        assert_eq!(ledger.find(Subject::of(&entry)).unwrap(), Some((index, entry)));
+    }
+    assert_eq!((ledger.lost_intervals().unwrap().len(), ledger.floor_ms().unwrap()), (2, NOW - 2_000));
+}
+
+#[tokio::test]
+async fn what_a_replica_kept_in_lost_is_read_with_its_keys() {
+    let (fleet, stranger, dir) = (Fleet::new(), Fleet::new(), tempfile::tempdir().unwrap());
+    let attestation = fleet.attest(fleet.session(NOW), [1; 32]);
+    let [committed, mut attested] = LostEntry::both_of(&attestation);
+    let revocation = fleet.root.revoke(fleet.notary.certificate(), Scope::Retired);
+    let key_id = attestation.key.id();
+    let entries = [
+        committed.original(),
+        Entry::KeyRegistered(Box::new(attestation.key.clone())),
+        attestation.entry(),
+        stranger.signing_key.attest(stranger.session(NOW), [1; 32]),
+        Entry::KeyRetired { key_id },
+        Entry::Revocation(Box::new(revocation.clone())),
+    ];
+    lost::keep_unchecked(dir.path(), 7, &[]).unwrap();
+    lost::settle(dir.path(), 7, &entries).unwrap();
+    // Only a whole data folder is compared with the log, so this reader is never used.
+    let (root, unused) = (fleet.root.key(), Reader::new("127.0.0.1:0", fleet.root.key()));
+    let mut source = LostSource::open(&dir.path().join("lost"), root, &unused).await.unwrap();
+    assert_eq!(source.revocations(), [revocation]);
+    let found = source.next().await.unwrap().unwrap();
+    attested.signed.as_mut().unwrap().former_index = None;
+    assert_eq!((found.entries, found.retired, found.keyless), (vec![committed, attested], vec![key_id], 1));
+    assert!(source.next().await.unwrap().is_none());
 }
