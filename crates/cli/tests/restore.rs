@@ -2,7 +2,7 @@
 
 mod rig;
 
-use std::fs;
+use std::{fs, process::Command};
 
 use rig::{NOTARY, Ran, Stage, adopt_everywhere, on_replica, until};
 use testbed::{Node, copy_folder};
@@ -95,6 +95,18 @@ async fn a_restore_says_how_far_its_copy_goes_and_no_number_is_signed_twice() {
 #[tokio::test]
 async fn no_command_notary_or_relay_that_has_seen_a_restore_follows_the_hosts_from_before_it() {
     let mut stage = Stage::with_relays(1, &[], 1);
+    // As under systemd, the relay can write only to a folder for its state.
+    let state = stage.cluster.path("relay-state");
+    stage.write("nodes/relay-0/epochs", "");
+    let start_relay = |stage: &mut Stage| {
+        let command = |argv: &[String]| {
+            let mut command = Command::new(&argv[0]);
+            command.args(&argv[1..]).env("STATE_DIRECTORY", &state);
+            command
+        };
+        stage.cluster.restart_with(RELAY, command).unwrap();
+    };
+    start_relay(&mut stage);
     fs::write(stage.cluster.path("before.proof"), stage.proved().await.proof).unwrap();
     until("all hold it", async || {
         let audit = log(&stage, &["audit", "--state", "audit"]);
@@ -115,9 +127,8 @@ async fn no_command_notary_or_relay_that_has_seen_a_restore_follows_the_hosts_fr
     stage.until_ready(NOTARY).await;
     fs::write(stage.cluster.path("page.proof"), stage.proved().await.proof).unwrap();
     log(&stage, &["check", "page.proof"]).ok();
-    until("the relay has seen it", async || stage.cluster.path("nodes/relay-0/epochs").exists()).await;
     until("the relay has saved it", async || {
-        let files = fs::read_dir(stage.cluster.path("nodes/relay-0/epochs")).unwrap();
+        let files = fs::read_dir(state.join("epochs")).into_iter().flatten();
         files.flatten().any(|file| file.path().extension().is_some_and(|it| it == "toml"))
     })
     .await;
@@ -129,8 +140,17 @@ async fn no_command_notary_or_relay_that_has_seen_a_restore_follows_the_hosts_fr
         copy_hosts(&stage, "old", "");
         start(&mut stage).await;
         match witness {
-            "check" => _ = log(&stage, &["check", "page.proof"]).failed(75, "log"),
+            "check" => {
+                // A lender who has never called the log has only the proof to go by.
+                let (lender, config) = (tempfile::tempdir().unwrap(), stage.cluster.path("client.toml"));
+                let proof = stage.cluster.path("page.proof");
+                let args =
+                    ["log", "check", proof.to_str().unwrap(), "--config", config.to_str().unwrap(), "--json"];
+                Ran::new(&lender, &args, "").refused(75, "they have missed a restore");
+                log(&stage, &["check", "page.proof"]).failed(75, "log");
+            }
             "dump" | "audit" => _ = log(&stage, &[witness]).failed(75, "log"),
+            RELAY => start_relay(&mut stage),
             node => stage.cluster.restart(node).unwrap(),
         }
         for node in replicas(&stage) {

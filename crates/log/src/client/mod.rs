@@ -113,7 +113,9 @@ impl LogClient {
         deadline: Instant,
     ) -> Result<LoggedCommitment, LogError> {
         self.ask(Request::Append(Entry::Commitment { session, digest }), deadline, |reply| match reply {
-            Reply::Receipt(receipt) => self.0.verifier.lock().commitment(session, digest, &receipt).ok(),
+            Reply::Receipt(receipt) if self.is_current(&receipt) => {
+                self.0.verifier.lock().commitment(session, digest, &receipt).ok()
+            }
             _ => None,
         })
         .await
@@ -275,7 +277,12 @@ impl LogClient {
     }
 
     fn covers(&self, receipt: &Receipt, entry: &Entry) -> bool {
-        self.0.verifier.lock().verify(receipt, entry).is_ok()
+        self.is_current(receipt) && self.0.verifier.lock().verify(receipt, entry).is_ok()
+    }
+
+    /// A stolen key could greet in the latest epoch, and fetch its receipts from hosts of an earlier one.
+    fn is_current(&self, receipt: &Receipt) -> bool {
+        receipt.cosignatures.origin.epoch() >= self.0.tracker.epochs.latest_number()
     }
 
     /// While a far leader works on a session's append, asks a near follower for the same receipt. That spares the

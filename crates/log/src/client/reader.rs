@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io::ErrorKind, time::Duration};
 
-use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, Epoch, GoneWord, SessionId};
+use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, GoneWord, SessionId};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -166,11 +166,6 @@ impl Reader {
             Reply::Taken(outcome) => outcome,
             _ => Err(unexpected().to_string()),
         }
-    }
-
-    /// The record of the epoch in which the replica gave its last answer. Epoch 0 has none. It is not verified.
-    pub fn epoch(&self) -> Option<Epoch> {
-        self.remote.greeting()?.epoch().cloned()
     }
 
     /// The replica's own tree head, and the latest cosigned one that it has. Neither is verified.

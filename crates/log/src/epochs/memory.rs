@@ -72,6 +72,11 @@ impl EpochMemory {
         self.0.known.borrow().latest.as_ref().map(|latest| latest.epoch.clone())
     }
 
+    /// The number of the highest epoch that is known to have begun.
+    pub fn latest_number(&self) -> u32 {
+        self.0.known.borrow().number()
+    }
+
     /// The highest number that the root is known to have signed, whether that epoch began or not.
     pub fn highest_number(&self) -> u32 {
         *self.0.highest.lock()

@@ -6,6 +6,8 @@
 pub(crate) mod files;
 mod known;
 mod memory;
+#[cfg(test)]
+mod tests;
 
 pub use files::{read_epoch, write_epoch};
 pub(crate) use known::{Ended, Greeting, Known};

@@ -114,7 +114,7 @@ pub(super) fn missed(core: &Core) -> Option<&'static str> {
 
 fn complain(core: &Core, heard: &BTreeMap<u8, Outsider>) {
     let seats: Vec<_> = heard.iter().filter(|(_, other)| !other.is_empty).map(|(seat, _)| seat).collect();
-    let (epoch, latest) = (core.epoch_number(), core.peers.epochs.known().number());
+    let (epoch, latest) = (core.epoch_number(), core.peers.epochs.latest_number());
     if let Some(why) = missed(core) {
         tracing::warn!(epoch, latest, "{why}");
     } else if !core.is_fresh() && !core.to_outsiders().is_empty && !seats.is_empty() {

@@ -1,8 +1,8 @@
 //! Folders and hosts of a history that a restore has ended come back, and meet the restored one or don't.
 
-use std::fs;
+use std::{fs, time::Duration};
 
-use blindnotary_log::{EpochMemory, LogClient, Reader, ReplicaError, State};
+use blindnotary_log::{EpochMemory, LogClient, Reader, ReplicaError, State, Survey};
 use blindnotary_trust::{Attestation, Epoch, Root, SecretKey};
 use testbed::copy_folder;
 
@@ -55,7 +55,7 @@ async fn await_halt(cluster: &Cluster, seats: usize, why: &str) {
         until("it says why it waits", async || {
             cluster.state(seat).await.filter(|state| *state == State::Recovering)?;
             let address = cluster.nodes[seat].config.http?;
-            let reply = testbed::http_get(address, "/readyz", std::time::Duration::from_secs(60)).ok()?;
+            let reply = testbed::http_get(address, "/readyz", Duration::from_secs(60)).ok()?;
             String::from_utf8_lossy(&reply).contains(why).then_some(())
         })
         .await;
@@ -98,6 +98,27 @@ async fn volumes_that_return_to_the_hosts_of_a_restore_wait_though_no_restored_r
     await_halt(&cluster, 5, ENDED).await;
     assert_waits(&cluster).await;
     power_cut(&mut cluster, |cluster| mount(cluster, 5, "lost", Some("restored")));
+    cluster.verify(&issued).await;
+}
+
+/// The fifth seat might know of a restore. The word that it is gone comes from an operator, who does.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn four_earlier_hosts_that_hear_nothing_of_a_restore_wait_and_four_restored_ones_can_go_on() {
+    let (mut cluster, issued) = restored_without(4).await;
+    let operator = EpochMemory::from(cluster.root.key());
+    Reader::up_to_date(&cluster.addresses, &operator).await.unwrap();
+    (0..5).for_each(|seat| cluster.crash(seat));
+    change_hosts(&cluster);
+    bring_back(&mut cluster, 4);
+    cluster.sign_gone(&[4]).await;
+    assert_waits(&cluster).await;
+    Survey::take(&cluster.addresses[..4], &operator, Duration::from_secs(30)).await;
+    await_halt(&cluster, 4, ENDED).await;
+
+    (0..4).for_each(|seat| cluster.crash(seat));
+    mount(&cluster, 4, "lost", Some("restored"));
+    (0..4).for_each(|seat| cluster.boot(seat));
+    cluster.declare_gone(&[4]).await;
     cluster.verify(&issued).await;
 }
 
@@ -343,4 +364,34 @@ async fn a_restore_that_a_stolen_key_makes_up_halts_nothing() {
     }
     power_cut(&mut cluster, |_| ());
     cluster.verify(&notary.issue(1).await).await;
+}
+
+/// Gives a stopped seat's folder the label that release 0.4.0 wrote after a restore with these tokens.
+fn label_as_restored(cluster: &Cluster, seat: usize, tokens: &str) {
+    let root = cluster.root.key();
+    let label = format!(
+        "version = 3\nroot = \"{root}\"\nid = {seat}\n[history.restored]\ncopy = 7\ntokens = {tokens}\n"
+    );
+    fs::write(cluster.nodes[seat].config.data_dir.join("replica.toml"), label).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_log_that_the_last_release_restored_serves_unless_that_had_ended_it() {
+    let (mut cluster, kept) = backed_up_log(3).await;
+    cluster.await_leader().await;
+    power_cut(&mut cluster, |cluster| {
+        label_as_restored(cluster, 1, "[[1, 5], [2, 6]]");
+        label_as_restored(cluster, 2, "[[0, 4], [2, 6]]");
+    });
+    let issued = [kept, cluster.notary().await.issue(1).await].concat();
+    cluster.verify(&issued).await;
+    assert!(cluster.nodes[0].config.data_dir.join("forked").exists(), "the first history took part");
+
+    power_cut(&mut cluster, |cluster| {
+        cluster.nodes.iter().for_each(|node| fs::write(node.config.data_dir.join("superseded"), "").unwrap());
+    });
+    await_halt(&cluster, 3, ENDED).await;
+    cluster.back_up(1);
+    restore(&mut cluster, 1, 0..3).await;
+    cluster.verify(&issued).await;
 }

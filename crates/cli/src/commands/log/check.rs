@@ -33,6 +33,14 @@ pub async fn run(
     for attestation in attestations
         .map_err(|error| Failure::new(error.kind(), Party::Borrower, error).with("logged", false))?
     {
+        let (signed_in, answers_in) =
+            (attestation.receipt.cosignatures.origin.epoch(), epochs.latest_number());
+        if signed_in > answers_in {
+            return Err(Failure::log_unavailable(format_args!(
+                "the proof is from epoch {signed_in} of the log, and the replicas that answer are still in epoch \
+                 {answers_in}; they have missed a restore"
+            )));
+        }
         let session = attestation.session;
         let index = attestation.receipt.index;
         let live = log.find(session, true, deadline).await.map_err(Failure::log_unavailable)?;

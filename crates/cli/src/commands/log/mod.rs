@@ -264,7 +264,7 @@ fn describe(index: u64, entry: &Entry) -> Value {
 async fn keys(epochs: &EpochMemory, replicas: &[String], output: &Output) -> Result<(), Failure> {
     let ask = async |address: &String| {
         let reader = Reader::new(address, epochs);
-        Ok((reader.certificate().await?, reader.status().await?.revocations, reader.epoch()))
+        Ok((reader.certificate().await?, reader.status().await?.revocations))
     };
     let answers = try_join_all(replicas.iter().map(ask)).await.map_err(|error: LogError| {
         Failure::log_unavailable(format_args!("{error}; to leave it out, name the others with --replica"))
@@ -272,15 +272,13 @@ async fn keys(epochs: &EpochMemory, replicas: &[String], output: &Output) -> Res
     let invalid = |error| Failure::new("log_invalid", Party::Log, error);
     let mut trust = Trust::new(epochs.root());
     trust
-        .add_revocations(answers.iter().flat_map(|(_, revocations, _)| revocations.clone()))
+        .add_revocations(answers.iter().flat_map(|(_, revocations)| revocations.clone()))
         .map_err(invalid)?;
     // A replica that has missed a restore will sign for the restored tree once it has caught up.
-    let epoch = answers.iter().filter_map(|(.., epoch)| epoch.as_ref()).max_by_key(|epoch| epoch.number);
-    epoch.map_or(Ok(()), |epoch| epoch.verify(&trust.root())).map_err(invalid)?;
-    let tree = Origin::of(epoch);
+    let tree = Origin::of(epochs.latest().as_ref());
     let mut lines = Vec::new();
     let mut keys = Vec::new();
-    for (address, (replica, ..)) in replicas.iter().zip(&answers) {
+    for (address, (replica, _)) in replicas.iter().zip(&answers) {
         trust.check_standing(replica).map_err(invalid)?;
         let key = replica.note_verifier_key(tree);
         keys.push(json!({ "addr": address, "name": replica.name(), "seat": replica.seat(), "key": key }));
