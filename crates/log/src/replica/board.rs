@@ -241,9 +241,14 @@ mod tests {
         assert_eq!(report("v7-asker", 7, &"x".repeat(33)), Err(Refusal::TooLarge));
 
         // The same identity, upgraded, leaves its old pool's samples at once.
-        report("upgraded", 4, "a").unwrap();
-        report("upgraded", 5, "a").unwrap();
-        assert!(report("older", 4, "a").unwrap().iter().all(|it| it.name == "older"));
+        let (upgraded, older) = (node("upgraded"), node("older"));
+        let mut sample = |node, protocol| {
+            board.report_in(Pool { protocol, region: None }, node, load(), Sender::default())
+        };
+        sample(&upgraded, 4).unwrap();
+        assert_eq!(sample(&older, 4).unwrap().len(), 2);
+        sample(&upgraded, 5).unwrap();
+        assert!(sample(&older, 4).unwrap().iter().all(|it| it.name == "older"));
     }
 
     #[tokio::test(start_paused = true)]
