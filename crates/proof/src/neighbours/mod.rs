@@ -95,7 +95,9 @@ impl<'a> Opening<'a> {
         let mut leaves = Vec::new();
         for spelled in values {
             match serde_json::from_str(spelled) {
-                Ok(value @ (Value::Array(_) | Value::Object(_))) => {
+                Ok(value @ (Value::Array(_) | Value::Object(_)))
+                    if self.asks_all || self.has_position(&value) =>
+                {
                     self.open(place, &value, false, &mut leaves)
                 }
                 _ => leaves.push((place.clone(), spelled.clone())),
@@ -155,11 +157,13 @@ impl<'a> Opening<'a> {
         let value = serde_json::from_str::<Value>(&spelled).ok().filter(|_| !self.neighbour.is_tested);
         let is_reference =
             place != self.neighbour.place && value.as_ref().is_some_and(|it| self.is_reference(it));
-        let held = value.filter(|value| is_reference || self.is_lowered(value));
+        // Another customer's list may be too short to have anything at an index.
+        let held =
+            value.filter(|value| is_reference || (self.is_lowered(value) && !self.is_at_index(&place)));
         let advice = match held {
             _ if is_reference => Some(
                 "This may say where the field's value is. If it does, another number makes that something else, so \
-                 keep it"
+                 keep it. If not, write \"any\""
                     .to_owned(),
             ),
             Some(_) => None,
@@ -180,13 +184,18 @@ impl<'a> Opening<'a> {
             && (*value == false || is_false || (is_empty && self.neighbour.is_beside_list))
     }
 
+    /// Whether `place` names one item of an array inside the neighbour.
+    fn is_at_index(self, place: &str) -> bool {
+        let inner = place.strip_prefix(&self.neighbour.place).unwrap_or_default();
+        inner.split('/').any(|step| step.parse::<usize>().is_ok())
+    }
+
     fn advice(self, place: &str, spelled: &str, survey: &Survey) -> Option<String> {
         let is_its_length = |(list, len): &&(String, usize)| {
             list.starts_with('/') && !list.contains('*') && spelled.trim_matches('"') == len.to_string()
         };
         let lists = survey.whole_lists.iter().filter(is_its_length);
         let counts = Vec::from_iter(lists.map(|(list, _)| json!({ "count": list }).to_string()));
-        let inner = place.strip_prefix(&self.neighbour.place).unwrap_or_default();
         Some(match () {
             _ if place.ends_with("/~others") => {
                 "These are the rows that no field means. Write \"any\" if each is a thing of its own, such as another \
@@ -197,7 +206,7 @@ impl<'a> Opening<'a> {
             _ if place.ends_with("/~empty") => "Write \"any\" if a real page may have nothing there".to_owned(),
             _ if place == headers::RELATIONS => "List these if none leads to more of the list".to_owned(),
             _ if self.neighbour.is_tested => "A filter tests it, so list every value that it may have".to_owned(),
-            _ if inner.split('/').any(|step| step.parse().is_ok_and(|at: i64| at >= 0)) => {
+            _ if self.is_at_index(place) => {
                 "A field takes an item by its index. If this names that column, list this value. If not, delete this \
                  place"
                     .to_owned()

@@ -328,6 +328,14 @@ fn second_column() -> Value {
 }
 
 #[test]
+fn nothing_at_an_index_comes_decided() {
+    let body = r#"{"cards":[{"id":1,"lost":false},{"id":2,"lost":false}],"rows":[[1,5],[2,5]]}"#;
+    let asked = proposed(fetched(2, &second_column(), &json!({}), body));
+    assert_eq!([&asked["/cards/1/id"], &asked["/cards/1/lost"]], ["?"; 2]);
+    assert_eq!(asked["/cards/*/lost"], json!([false]));
+}
+
+#[test]
 fn a_column_that_is_named_by_a_number_is_asked_about_at_its_index() {
     let asked = proposed(fetched(2, &second_column(), &json!({}), r#"{"columns":[7,8],"rows":[[1,5]]}"#));
     assert_eq!(asked["/columns/1"], "?");
