@@ -8,6 +8,8 @@ This replaces the drafting of 0.2.0, and the link by credential in [templates.md
 
 ## What a draft decides
 
+[A later decision](drafts-keep-nothing-unasked.md) replaces this section.
+
 A value can be wrong as a hole and wrong as a constant, so neither is a safe default.
 
 | Option | Verdict |

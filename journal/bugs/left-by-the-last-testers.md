@@ -10,9 +10,6 @@
 
 These leads were seen once or only read, and nobody repeated them:
 
-- A drafted name with no `form` takes `false`, `0`, a dash or an invisible character. A required field with `members` takes `null`.
-- A shown `6000 kronor` gets no pattern, so words beside it aren't held.
-- A draft keeps a login that is part of an attribute's name, an address in `operationName`, and the first word of a two-word Authorization.
 - The example shows no card if its cookie is gone at a 409.
 - If `data_dir` is a new link to another volume, nothing syncs the link's own folder.
 - While some replicas have 0.3.0, `log list` exits with 75 whenever it picks one of those.

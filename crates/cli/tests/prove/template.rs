@@ -375,6 +375,63 @@ fn all_free(draft: &str) -> String {
 }
 
 #[test]
+fn a_draft_pins_the_key_of_a_certificate_that_has_only_a_wildcard() {
+    const WILDCARD: &str = "--key p256 --chain wildcard --host www.harbor.test";
+    let mut stage = Stage::new(1, &[]);
+    let run = |stage: &Stage, command: &str| {
+        let (url, port) = (stage.bank.url("/api/accounts"), stage.bank.addr().port());
+        let line = format!(
+            "template {command} {url} -b {} --cacert ca.pem --resolve *:{port}:127.0.0.1",
+            stage.login.cookie
+        );
+        stage.run(&Vec::from_iter(line.split(' ')))
+    };
+    stage.change_bank(WILDCARD);
+    run(&stage, "new -o t.json --at-least /total=5 --constant path --hole session").ok();
+    let mut template: Value =
+        serde_json::from_slice(&fs::read(stage.cluster.path("t.json")).unwrap()).unwrap();
+    let request = &mut template["requests"][0];
+    (request["fields"], request["neighbours"]) =
+        (json!({"name": {"select": "/name", "form": "name"}}), json!({"/*": "any"}));
+    stage.write("t.json", &template.to_string());
+    assert_eq!(run(&stage, "try t.json").ok()["met"], true);
+
+    // A sandbox has the same names, and a key of its own.
+    stage.change_bank(WILDCARD);
+    template["requests"][0]["url"] = json!(stage.bank.url("/api/accounts"));
+    stage.write("t.json", &template.to_string());
+    run(&stage, "try t.json").refused(1, "isn't a pinned one");
+    template["requests"][0]["certificate"] = json!({"names": ["*.harbor.test"]});
+    stage.write("t.json", &template.to_string());
+    run(&stage, "try t.json").refused(1, "only by a wildcard");
+}
+
+#[test]
+fn a_trial_takes_no_login_for_two_customers_and_warns_of_one_in_the_file() {
+    let stage = Stage::new(1, &[]);
+    let (url, cookie) = (stage.bank.url("/api/accounts"), &stage.login.cookie);
+    let run = |title: &str, next: &str| {
+        let request = json!({"url": url, "headers": {"Cookie": "session={{s}}"}, "neighbours": {"/*": "any"},
+                             "fields": {"name": {"select": "/name", "form": "name"}}});
+        stage.write("t.json", &json!({"version": 2, "title": title, "requests": [request]}).to_string());
+        let reach = format!("--cacert ca.pem --resolve *:{}:127.0.0.1", stage.bank.addr().port());
+        let line = format!("template try t.json --json {reach} {url} -b {cookie} --next {url} -b {next}");
+        crate::rig::blindnotary(stage.cluster.dir(), &line)
+    };
+    run("Harbor", cookie).refused(2, "different customer");
+    assert_eq!(stage.bank.request_bytes(), 0);
+    for (title, is_warned) in [("Harbor", false), (cookie, true)] {
+        let ran = run(title, &harbor::Login::of("carla").cookie);
+        assert_eq!(
+            (ran.code, ran.stderr.contains("your own value of {{s}}")),
+            (0, is_warned),
+            "{}",
+            ran.stdout
+        );
+    }
+}
+
+#[test]
 fn a_draft_does_not_accept_a_server_without_alpn_by_itself() {
     let mut stage = Stage::new(1, &[]);
     stage.change_bank("--key p256 --no-alpn");
