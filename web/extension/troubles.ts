@@ -38,7 +38,8 @@ export type OwnKind =
 export function troubleOf(failure: Failure, names: Names, template?: Template): Trouble {
   const fields = template?.requests.flatMap(({ fields }) => fields) ?? [];
   const field = fields.find(({ name }) => name === failure.field);
-  const { whose, title, text, buttons, ...words } = aboutAList(failure, names, fields) ?? wordsFor(failure, names, field);
+  const { whose, title, text, buttons, ...words } =
+    aboutAList(failure, names, fields) ?? wordsFor(failure, names, field);
   // Which field's failure comes first after the fetching depends on the bounds, so even its kind could tell of one.
   const report = template && !failure.isAfterFetching ? words.report : undefined;
   const telling = report && { report: `Tell ${names.market}` };

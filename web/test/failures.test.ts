@@ -304,6 +304,22 @@ for (const brand of BRANDS) {
       return market.sign({ login: `https://${market.site}/`, requests });
     }
 
+    test("a list that goes on isn't called too little money", async () => {
+      const pay = { select: "$.rows[?@.type=='PAY'].amount", sum: true, item: "/type", at_least: "9000" };
+      const neighbours = { "/next": [null], "/rows/*/type": ["PAY"], "/rows/~others": "any" };
+      for (const [next, whose, title] of [
+        ["/me?page=2", "At your bank", "Your list may go on to another page"],
+        [null, "About your account", "Your account doesn't meet Ledgerlight's condition"],
+      ] as const) {
+        const page = JSON.stringify({ rows: [{ type: "PAY", amount: 4000 }], next });
+        const named = serveName((_, response) => response.writeHead(200, JSON_TYPE).end(page));
+        const { login, requests } = JSON.parse(named) as { login: string; requests: object[] };
+        const template = { version: 2, login, requests: [{ ...requests[0], fields: { pay }, neighbours }] };
+        await fails((await apply(undefined, {}, market.sign(template))).flow, whose, title);
+        await browser.reset();
+      }
+    });
+
     for (const status of [503, 429]) {
       test(`a bank's ${status} is the bank's, and passes`, async () => {
         let isDown = true;
