@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from blindnotary import (
+    Budget,
     Disclosure,
     Expected,
     Failure,
@@ -170,6 +171,31 @@ class Package(unittest.TestCase):
         expected = Expected(trust=TRUST, cacert=CA, template=TEMPLATE, bind="loan 4")
         self.assertEqual(verify(proof, expected).fields, {"holder": read("ann.name")})
         self.assertRaises(Failure, pending.finish, {})
+
+    def test_a_budget_counts_a_logins_lost_sessions_across_provers(self) -> None:
+        headers = {"Authorization": f"Bearer {read('eve')}"}
+        cut = PageRequest(url=f"{URL}?cut=9&q=4821", headers=headers)
+        budget = Budget()
+        for secrets, kind, lost in [
+            (None, "truncated", 1),
+            (None, "login_spent", 1),
+            ("random", "truncated", 2),
+            ("random", "truncated", 3),
+            ("none", "usage", 3),
+        ]:
+            with self.assertRaises(Failure) as caught:
+                new_prover().prove(
+                    cut, Disclosure(reveal=["/name"]), budget=budget, secrets=secrets
+                )
+            self.assertEqual(caught.exception.kind(), kind)
+            self.assertEqual(budget.sessions_lost(), lost)
+        values = {"token": read("ann")}
+        with self.assertRaises(Failure) as caught:
+            PROVER.prove_template(
+                TEMPLATE, values, "loan 8", allow=ALLOW, budget=budget
+            )
+        self.assertEqual(caught.exception.kind(), "login_spent")
+        PROVER.prove_template(TEMPLATE, values, "loan 8", allow=ALLOW, budget=Budget())
 
     def test_too_little_money_gives_no_proof(self) -> None:
         with self.assertRaises(Failure) as caught:

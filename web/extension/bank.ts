@@ -44,6 +44,8 @@ export class Bank {
   #change = Promise.withResolvers<void>();
   /** Counts the answers after which a cookie that looks the same may have become a login. */
   steps = 0;
+  /** Counts the times that the bank's page has seemed to submit a login. */
+  submissions = 0;
   /** Is called when the bank's page seems to submit a login. */
   onSubmit: (() => void) | undefined;
 
@@ -161,7 +163,10 @@ export class Bank {
     const { requestId, method, url, type, requestBody } = details;
     const { origin, pathname } = new URL(url);
     const maySubmit = method === "POST" && (type !== "xmlhttprequest" || LOGIN_PATH.test(pathname));
-    if (maySubmit && this.#isBanks(details)) this.onSubmit?.();
+    if (maySubmit && this.#isBanks(details)) {
+      this.submissions++;
+      this.onSubmit?.();
+    }
     const here = this.template.requests.filter((request) => originOf(request) === origin);
     this.#sightings.delete(requestId);
     if (here.length === 0 || method === "OPTIONS" || !this.#isBanks(details)) return;

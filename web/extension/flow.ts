@@ -8,7 +8,7 @@ import { storedCount, unclaimedCount } from "./budget.js";
 import { askForAccess, builtInAccess, hasAccess, holdAccess, patternOf, sitesOf } from "./access.js";
 import { type Asker, meetAsker } from "./asker.js";
 import { Bank } from "./bank.js";
-import { credentials, objection, placesOfLogin } from "./rules.js";
+import { objection } from "./rules.js";
 import { awaitLogin, currentLogin, type Login, type Rehearsal, rehearse } from "./login.js";
 import { loadMarketplace } from "./marketplace.js";
 import { type Message, send } from "./messages.js";
@@ -115,11 +115,16 @@ const CAUSES: Record<Rehearsal, OwnKind> = {
 };
 
 /** Resolves with what the borrower has agreed to share. The review is shown while the proof is still being made. */
-async function prove(bank: Bank, login: Login, proving: Proving): Promise<Outcome<Shared | "another">> {
+async function prove(
+  bank: Bank,
+  login: Login,
+  proving: Proving,
+  isAfresh: boolean,
+): Promise<Outcome<Shared | "another">> {
   const { pressed, tell } = screens.proving(names);
   void unlessLeft(pressed);
   void raiseSelf();
-  const { lost, store } = await storedCount(credentials(bank.template, login.taken), sitesOf(bank.template));
+  const { lost, store } = await storedCount(login.taken, isAfresh);
   proving.onProgress = ({ message }) => tell(message);
   storeLoginCount = store;
   void prover.logIn({ requests: [...login.requests, ...login.cookies], sessionsLost: lost });
@@ -138,7 +143,7 @@ async function prove(bank: Bank, login: Login, proving: Proving): Promise<Outcom
 /** Resolves with what the borrower has agreed to share. */
 async function getProof(template: Template): Promise<Shared> {
   const bank = new Bank(template);
-  const unclaimed = await unclaimedCount(placesOfLogin(template), sitesOf(template));
+  const unclaimed = await unclaimedCount(template);
   const store = (whose: string, count: number) =>
     (whose === "login" ? storeLoginCount : unclaimed.store)(count).catch((error: unknown) =>
       stop(ownFailure("internal", `the count of failed attempts can't be stored: ${String(error)}`)),
@@ -148,6 +153,8 @@ async function getProof(template: Template): Promise<Shared> {
   let next: Next = "login";
   let used: Login | undefined;
   let wasTurnedAway = false;
+  /** How many logins had been submitted when the borrower was last told to log in afresh. */
+  let submittedBefore = Infinity;
   for (;;) {
     proving ??= begin();
     // What the bank's page "has just done" grows stale while a failure is on the screen.
@@ -159,9 +166,11 @@ async function getProof(template: Template): Promise<Shared> {
     // Without a login, a proof ends only for a reason that logging in wouldn't mend.
     const login = await Promise.race([loggedIn, proving.outcome.then((ended) => ({ ended }))]);
     waiting.abort();
-    const outcome = "ended" in login ? login.ended : login.failure ? login : await prove(bank, login.value, proving);
+    const isAfresh = bank.submissions > submittedBefore;
+    const outcome =
+      "ended" in login ? login.ended : login.failure ? login : await prove(bank, login.value, proving, isAfresh);
     if (outcome !== login) proving = undefined;
-    if ("value" in login) used = login.value;
+    if ("value" in login) [used, submittedBefore] = [login.value, Infinity];
     if (!outcome.failure) {
       if (outcome.value !== "another") return outcome.value;
       next = "another";
@@ -171,6 +180,7 @@ async function getProof(template: Template): Promise<Shared> {
     const isTurnedAway = outcome.failure.kind === "turned_away";
     if (isTurnedAway && wasTurnedAway) outcome.failure.kind = "tied_to_address";
     wasTurnedAway = isTurnedAway;
+    if (outcome.failure.advice === "log_in_again") submittedBefore = bank.submissions;
     void raiseSelf();
     next = await explain(outcome.failure, template);
   }

@@ -4,7 +4,6 @@ import type { SeenRequest, Taken } from "blindnotary";
 import type { Remote } from "comlink";
 
 import type { Bank, Sighting } from "./bank.js";
-import { credentials } from "./rules.js";
 import type { Prover } from "./worker.js";
 
 /** All that the browser knows of the login at one moment. */
@@ -37,7 +36,7 @@ export async function awaitLogin(
   signal: AbortSignal,
   old?: Login,
 ): Promise<Login | undefined> {
-  const identify = ({ taken }: Login) => credentials(bank.template, taken).join("\n");
+  const identify = ({ taken }: Login) => taken.credentials.join("\n");
   let patience: Promise<"over"> | undefined;
   let rehearsed = "";
   while (!signal.aborted) {
@@ -45,8 +44,8 @@ export async function awaitLogin(
     const login = await currentLogin(bank, prover);
     if (!login.hindrance && (!old || identify(old) !== identify(login))) {
       // The old login's requests would fill the other holes with another person's values.
-      const current = credentials(bank.template, login.taken);
-      const replaced = old ? credentials(bank.template, old.taken).filter((value) => !current.includes(value)) : [];
+      const current = login.taken.credentials;
+      const replaced = old ? old.taken.credentials.filter((value) => !current.includes(value)) : [];
       if (bank.retire(replaced)) continue;
       if (isServed(bank, login)) {
         patience ??= new Promise((resolve) => setTimeout(() => resolve("over"), GRACE_MS));

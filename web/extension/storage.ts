@@ -23,12 +23,10 @@ export function change<Key extends keyof Stored>(key: Key, how: (old?: Stored[Ke
   return update(key, how);
 }
 
-/** Takes over what release 0.3.0 kept in `chrome.storage`. */
+/** Takes over the sites that release 0.3.0 listed in `chrome.storage`. */
 export async function migrate(): Promise<void> {
   const old = await chrome.storage.local.get<Partial<Stored>>(null);
   if (Object.keys(old).length === 0) return;
   await change("borrowed", (now = []) => [...now, ...(old.borrowed ?? [])]);
-  for (const key of ["lost-sessions", "unclaimed-sessions"] as const)
-    await change(key, (now) => ({ ...old[key], ...now }));
   await chrome.storage.local.clear();
 }

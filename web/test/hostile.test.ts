@@ -8,6 +8,7 @@ import { after, afterEach, before, describe, test } from "node:test";
 import type { SignedAsk } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
+import type { Ledger } from "../extension/storage.js";
 import { BRANDS, Browser, control, look, press, see } from "./browser.js";
 import { begin, FLOW, Market, request, REVIEW, servePage } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
@@ -538,37 +539,82 @@ for (const brand of BRANDS) {
       await see(flow, REVIEW);
     });
 
-    const digestOf = (text: string) => createHash("sha256").update(text).digest();
-    for (const [name, what, secretOf, isKnown] of [
-      ["pin", "a PIN", (pin: string) => pin, true],
-      ["basic", "a PIN in Base64", (pin: string) => btoa(`ann.archer@example.com:${pin}`), true],
-      ["hashed", "a PIN's hash", (pin: string) => digestOf(pin).toString("hex"), false],
+    test("a cookie that never changes keeps the count until the borrower has logged in afresh", async () => {
+      let lost = 0;
+      const device = `document.cookie = "device=${crypto.randomUUID()}; Secure"`;
+      // As with a bank's rolling cookie, `login` is new at each ask.
+      const ask = async () => {
+        await browser.reset();
+        serveSite(`${device}; fetch("/me")`, ({ socket }) => void (lost++, socket.end()));
+        const template = market.sign(onSite({ headers: { Cookie: "login={{login}}; device={{device}}" } }));
+        return begin(browser, market.origin, await market.ask(template, market.atOneNotary));
+      };
+      for (let text = ""; !text.includes("afresh");) text = await see((await ask()).flow, /isn't answering|afresh/);
+      const spent = lost;
+      const { flow } = await ask();
+      await see(flow, "Please log in afresh");
+      const renew = async (script: string) => {
+        serveSite(script);
+        await flow.$eval("h1", (heading) => heading.remove());
+        await press(flow, "Go to my bank");
+        return see(flow, new RegExp(`afresh|${REVIEW}`));
+      };
+      assert.match(await renew(""), /afresh/);
+      assert.ok(lost === spent && spent <= 3);
+      // The new cookie comes only with the answer to the submission.
+      const { answer } = (serveSite(), market);
+      market.answer = (request, response) => {
+        if (request.url === "/")
+          response
+            .setHeader("Content-Type", "text/html")
+            .end(`<form method=post action=/in></form><script>document.forms[0].submit()</script>`);
+        else answer(Object.assign(request, request.url === "/in" && { url: "/" }), response);
+      };
+      await press(flow, "Go to my bank");
+      await see(flow, REVIEW);
+    });
+
+    const digestOf = (text: string) => createHash("sha256").update(text).digest("hex");
+    for (const [name, what, secretOf] of [
+      ["pin", "a PIN", (pin: string) => pin],
+      ["basic", "a PIN in Base64", (pin: string) => btoa(`ann.archer@example.com:${pin}`)],
+      ["hashed", "a PIN's hash", digestOf],
     ] as const) {
       // The keys are the same in every browser.
       if (brand !== BRANDS[0]) continue;
-      test(`${isKnown ? "" : "known_issue: "}the count of ${what} is kept, and can't confirm a guess`, async () => {
+      test(`the count of ${what} is kept at every site, and can't confirm a guess`, async () => {
         let lost = 0;
-        const ask = async (pin: string, notarized?: Market["answer"], header = `X-Auth-${name}`) => {
+        const ask = async (pin: string, notarized?: Market["answer"], header = `X-Auth-${name}`, at = site) => {
           await browser.reset();
           serveSite(`fetch("/me", { headers: { "${header}": "${secretOf(pin)}" } })`, notarized);
-          const template = market.sign(onSite({ headers: { [header]: "{{login}}" } }));
-          return (await begin(browser, market.origin, await market.ask(template, market.atOneNotary))).flow;
+          const template = { ...onSite({ url: `${at}/me`, headers: { [header]: "{{login}}" } }), login: `${at}/` };
+          const asking = await market.ask(market.sign(template), market.atOneNotary);
+          return (await begin(browser, market.origin, asking)).flow;
         };
-        const lose = (header?: string) => ask("471108", ({ socket }) => void (lost++, socket.end()), header);
-        for (let text = ""; !text.includes("afresh");) text = await see(await lose(), /isn't answering|afresh/);
-        const spent = lost;
+        const lose = (header?: string, at?: string) =>
+          ask("471108", ({ socket }) => void (lost++, socket.end()), header, at);
+        const first = await lose();
+        await see(first, "Please log in afresh");
+        const rows = (await stored(first, "lost-sessions")) as Ledger;
+        const [newest] = Object.keys(rows).sort((a, b) => rows[b]!.at - rows[a]!.at);
+        const bits = digestOf(secretOf("471108"))[0];
+        assert.match(newest!, new RegExp(`^${bits} [0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`));
+        assert.deepEqual(Object.keys(rows[newest!]!), ["lost", "at"]);
         // Another template may send it in another place.
-        const flow = await lose("X-Auth-Other");
-        await see(flow, /isn't answering|afresh/);
-        assert.equal(lost, spent);
-        await see(flow, "Please log in afresh");
-        const keys = Object.keys((await stored(flow, "lost-sessions")) as object);
-        // For a known issue, this expects the wrong answer.
-        assert.equal(keys.includes(String(digestOf(secretOf("471108")).readUint32BE())), !isKnown);
-        // A guessable value shares its count only with others at the same bank.
-        const atThisBank = `harbor.test ${digestOf(secretOf("471108")).readUint32BE() % 16}`;
-        assert.equal(keys.includes(String(digestOf(atThisBank).readUint32BE())), isKnown);
-        await see(await ask("590214"), REVIEW);
+        await see(await lose("X-Auth-Other"), "Please log in afresh");
+        await see(await lose("X-Auth-Other", stranger), "Please log in afresh");
+
+        let twin = 590214;
+        while (digestOf(secretOf(`${twin}`))[0] !== bits) twin++;
+        const flow = await ask(`${twin}`);
+        await see(flow, REVIEW);
+        // As a restart of the browser does. The four bits then find the count.
+        const hashes = await flow.evaluate(() => chrome.storage.session.get(null));
+        await flow.evaluate(() => chrome.storage.session.clear());
+        const restarted = await lose();
+        await see(restarted, "Please log in afresh");
+        await restarted.evaluate((hashes) => chrome.storage.session.set(hashes), hashes);
+        assert.equal(lost, 1);
       });
     }
   });

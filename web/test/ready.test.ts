@@ -1,7 +1,6 @@
 // The work that the extension does ahead: handshakes while a login ends, and the proof while the review is read.
 
 import assert from "node:assert/strict";
-import { createHash } from "node:crypto";
 import type { ServerResponse } from "node:http";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
@@ -204,27 +203,6 @@ for (const brand of BRANDS) {
         assert.deepEqual(await both(), [{ fresh }, {}]);
       });
     }
-
-    test("the counts that release 0.3.0 stored are taken over, and its early loss is paid", async () => {
-      const admit = serveBank();
-      const first = await apply();
-      const row = { lost: 1, at: Date.now() };
-      const site = createHash("sha256").update("harbor.test").digest().readUint32BE();
-      const old = { "lost-sessions": { 7: row }, "unclaimed-sessions": { [site]: row } };
-      await first.flow.evaluate((old) => chrome.storage.local.set(old), old);
-      await close(first.bank);
-      await until("the move", () =>
-        first.flow.evaluate("chrome.storage.local.get(null).then((it) => !it['lost-sessions'])"),
-      );
-      assert.deepEqual(((await stored(first.flow, "lost-sessions")) as Record<string, object>)[7], row);
-      assert.deepEqual(await stored(first.flow, "unclaimed-sessions"), old["unclaimed-sessions"]);
-      await browser.reset();
-      const { flow, bank } = await apply();
-      admit();
-      await post(bank, "/login");
-      await until("the proof", () => flow.evaluate("performance.getEntriesByName('proved').length"));
-      assert.deepEqual(await stored(flow, "unclaimed-sessions"), {});
-    });
 
     test("no handshake goes on until its count is stored", async () => {
       const admit = serveBank();

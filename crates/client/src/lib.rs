@@ -55,6 +55,6 @@ pub use request::cookies::CookieJar;
 pub use request::{MAX_REQUEST, Request};
 pub use server::Target;
 pub use template::{
-    ALLOW_READS, DraftOptions, Drafted, Login, Needs, Preview, TemplateOptions, TriedRequest, check_sending,
-    draft_template, try_template,
+    ALLOW_READS, DraftOptions, Drafted, Login, LoginPart, Needs, Preview, TemplateOptions, TriedRequest,
+    check_sending, draft_template, login_parts, try_template,
 };

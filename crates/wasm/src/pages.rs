@@ -1,7 +1,8 @@
 //! Proofs of one page.
 
-use blindnotary_client::{Budget, Capture, Error, Options, Prepared, Request};
+use blindnotary_client::{Capture, Error, Options, Prepared, Request};
 use blindnotary_proof::{DiscloseOptions, Kept};
+use js_sys::Function;
 use serde::Deserialize;
 use serde_json::json;
 use wasm_bindgen::prelude::*;
@@ -11,6 +12,7 @@ use crate::{
     outcome::{Failure, Outcome, usage},
     platform::JavaScript,
     settings::{Settings, parse},
+    templates::counting,
 };
 
 #[derive(Deserialize)]
@@ -79,9 +81,10 @@ pub async fn prove(
     body: Option<Vec<u8>>,
     settings: String,
     prepared: Option<Sessions>,
+    on_sessions_lost: Option<Function>,
 ) -> Result<Outcome, JsValue> {
     let mut settings = Settings::new(&settings)?;
-    let budget = settings.take("sessionsLost")?.map(Budget::resume);
+    let budget = settings.take("sessionsLost")?.map(|lost| counting(lost, on_sessions_lost));
     let secrets = settings.take("secrets")?;
     let options = Options {
         bind: settings.take("bind")?,

@@ -22,6 +22,8 @@ pub struct Template<'a> {
     /// What the lender supplies for each application, under the template's key `values`.
     pub inputs: Vec<TemplateInput<'a>>,
     pub shown_holes: Vec<&'a str>,
+    /// Where the login goes, such as a host's cookie of some name.
+    pub login_places: Vec<String>,
     /// Each reason why `verify` finds its proofs only genuine by default, and not valid.
     pub open_questions: Vec<String>,
     pub requests: Vec<TemplateRequest<'a>>,
@@ -114,6 +116,10 @@ pub struct SeenRequest {
 pub struct Taken<'a> {
     #[cfg_attr(feature = "typescript", ts(type = "Record<string, string>"))]
     pub values: BTreeMap<&'a str, &'a str>,
+    /// The values that make up the login.
+    pub credentials: Vec<&'a str>,
+    /// Those of them that logging in afresh doesn't change.
+    pub passwords: Vec<&'a str>,
     /// The holes that have no value, and that no response will fill.
     pub missing: Vec<&'a str>,
     /// Why `proveTemplate` would refuse to send these values where the template puts them.

@@ -2,7 +2,7 @@
 
 use std::{cell::OnceCell, collections::BTreeMap, sync::Arc};
 
-use blindnotary_client::{Budget, Error, Login, LoginSignal, Party, Preview, TemplateOptions};
+use blindnotary_client::{Budget, Error, Login, LoginSignal, Party, Preview, TemplateOptions, login_parts};
 use blindnotary_page::{Edition, Quantity, body::Page, tape::Tape};
 use blindnotary_proof::{Kept, TemplateCapture};
 use blindnotary_template::{Field, Mistakes, Observed, Place, Request, Template, Test, Values};
@@ -57,6 +57,7 @@ pub fn read_template(text: &str) -> Result<String, Failure> {
         sessions: template.requests().len() * template.fetches(),
         inputs: inputs.collect(),
         shown_holes: shown.collect(),
+        login_places: login_parts(&template, &Values::default()).into_iter().map(|it| it.place).collect(),
         open_questions: template.obstacles(),
         requests: template.requests().iter().map(describe_request).collect(),
     };
@@ -148,7 +149,10 @@ pub fn take_values(template: &str, sources: &str, allow: Vec<String>) -> Result<
     let filled = |(index, request)| as_fetch(request, &template.fill(index, &values).ok()?);
     let choices = blindnotary_client::Choices { allow, ..Default::default() };
     let hindrance = blindnotary_client::check_sending(&template, &values, &choices).err();
+    let parts = login_parts(&template, &values);
     let taken = shapes::Taken {
+        credentials: parts.iter().filter_map(|it| it.value).collect(),
+        passwords: parts.iter().filter(|it| it.is_password).filter_map(|it| it.value).collect(),
         values: known.collect(),
         missing: template.missing(&values),
         hindrance: hindrance.map(|error| error.to_string()),
@@ -212,7 +216,7 @@ impl Signal {
 }
 
 /// A budget that tells `listener` of its changes. A listener that throws doesn't cost the session.
-fn counting(lost: u32, listener: Option<Function>) -> Budget {
+pub fn counting(lost: u32, listener: Option<Function>) -> Budget {
     Budget::resume(lost)
         .on_change(move |count| drop(listener.as_ref().map(|it| it.call1(&JsValue::NULL, &count.into()))))
 }

@@ -80,10 +80,10 @@ export function prepare(options: PrepareOptions): Promise<Prepared> {
 
 /** Fetches a page through a notary, and returns a proof that has passed the verifier. */
 export function prove(request: PageRequest, options: ProveOptions): Promise<Proved> {
-  return withFleet(options, async ({ link, beforeFetching }, { prepared, ...others }) => {
+  return withFleet(options, async ({ link, beforeFetching }, { prepared, onSessionsLost, ...others }) => {
     const order = [...split(request), encode(others)] as const;
     await beforeFetching();
-    const outcome = await rust.prove(link, ...order, take(prepared));
+    const outcome = await rust.prove(link, ...order, take(prepared), onSessionsLost);
     const { fields, ...files } = unpack<Omit<Proved, "proof" | "capture">>(outcome);
     return { ...fields, ...files };
   });

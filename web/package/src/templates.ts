@@ -8,7 +8,7 @@ import { bytes, call, encode, plain, rust, text, unpack } from "./module.js";
 import { type LoginSignal, shareSignal } from "./signal.js";
 import type { Server } from "./spares.js";
 import { inTurn } from "./turns.js";
-import type { Choices, Counted, Declared, FleetOptions, PageRequest, Proved, Verified } from "./types.js";
+import type { Choices, Counted, Losses, FleetOptions, PageRequest, Proved, Verified } from "./types.js";
 
 export type { Hole } from "./generated/Hole.js";
 export type { TemplateField } from "./generated/TemplateField.js";
@@ -23,7 +23,7 @@ export interface TemplateLogin extends Counted {
   requests?: (Omit<SeenRequest, "headers"> & Pick<PageRequest, "headers">)[];
 }
 
-export interface TemplateOptions extends FleetOptions, Choices, Declared {
+export interface TemplateOptions extends FleetOptions, Choices, Losses {
   /** The loan's reference. */
   bind: string;
   /** Until a promise resolves, the sessions are prepared and kept ready. If it rejects, so does the proof. */
@@ -39,11 +39,6 @@ export interface TemplateOptions extends FleetOptions, Choices, Declared {
    * another may show something else, so check the result with `disclosesSame` before you share it.
    */
   onPreview?: (view: Verified) => void;
-  /**
-   * For a login with `sessionsLost`: hears what that count would be if the program ended now, before each session in
-   * which a notary could test a guess and again after it. Store the number, and give it with the login next time.
-   */
-  onSessionsLost?: (count: number) => void;
 }
 
 function encodeLogin(login: TemplateLogin): string {

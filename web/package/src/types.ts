@@ -87,12 +87,17 @@ export interface Counted {
   sessionsLost?: number;
 }
 
-export interface Declared {
+export interface Losses {
   /** Your word on what the requests hide: three sessions may fail if it is `random`, and one if `guessable`. */
   secrets?: Secrets;
+  /**
+   * With `sessionsLost`: hears what that count would be if the call ended now, before each session in which a notary
+   * could test a guess and again after it. Store the number, and give it with the login next time.
+   */
+  onSessionsLost?: (count: number) => void;
 }
 
-export interface ProveOptions extends FleetOptions, Disclosure, Counted, Declared {
+export interface ProveOptions extends FleetOptions, Disclosure, Counted, Losses {
   /** If it has lapsed or is too small, a new session takes its place. */
   prepared?: Prepared;
   /** Text to tie the proof to, such as a loan application's number. */

@@ -237,17 +237,29 @@ test("a body is sent as the bytes under its view", async () => {
 
 test("a login's lost sessions are counted across calls, or by the caller", async () => {
   const cut = { url: `${request.url}&cut=9`, headers: { Cookie: await newLogin() } };
-  const options = { ...borrower, reveal: [BALANCE] };
+  const options = { ...borrower, reveal: [BALANCE], secrets: "random" as const };
   await assert.rejects(api.prove(cut, { ...options, sessionsLost: 2 }), { advice: "log_in_again", sessionsLost: 3 });
   for (let call = 0; call < 3; call++) await api.prove(cut, options).catch(() => {});
   await assert.rejects(api.prove(cut, options), { kind: "login_spent", advice: "log_in_again" });
 });
 
+test("a short value that is hidden allows one lost session, unless the borrower declares it no secret", async () => {
+  const cut = { url: `${request.url}&cut=9`, headers: { Cookie: await newLogin() } };
+  const counts: number[] = [];
+  const options = { ...borrower, reveal: [BALANCE], sessionsLost: 0, onSessionsLost: (it: number) => counts.push(it) };
+  await assert.rejects(api.prove(cut, options), { advice: "log_in_again", sessionsLost: 1 });
+  assert.equal(counts.at(-1), 1);
+  await assert.rejects(api.prove(cut, { ...options, secrets: "random" }), { advice: "retry", sessionsLost: 1 });
+  await assert.rejects(api.prove(cut, { ...options, secrets: "none" as never }), { kind: "usage" });
+});
+
 test("a proof advises a new login once the old one has lost a session, unless the caller counts", async () => {
-  const page = { url: request.url, headers: { Cookie: await newLogin() } };
-  const options = { ...borrower, reveal: [BALANCE] };
+  const page = { url: `${request.url}&delay_ms=1000`, headers: { Cookie: await newLogin() } };
+  const options = { ...borrower, reveal: [BALANCE], secrets: "random" as const };
   assert.equal((await api.prove(page, options)).advice, undefined);
-  await assert.rejects(api.prove({ ...page, url: `${page.url}&cut=9` }, options));
+  const cancel = new AbortController();
+  const onProgress = ({ step }: Package.Progress) => step === "waiting" && cancel.abort();
+  await assert.rejects(api.prove(page, { ...options, onProgress, signal: cancel.signal }));
   assert.equal((await api.prove(page, options)).advice, "log_in_again");
   assert.equal((await api.prove(page, { ...options, sessionsLost: 2 })).advice, undefined);
 });

@@ -25,6 +25,7 @@ use futures::{
 
 pub use self::{
     draft::{DraftOptions, Drafted, draft_template},
+    secrets::{LoginPart, login_parts},
     sending::{ALLOW_READS, check_sending},
     sessions::Share,
     trial::{Needs, TriedRequest, try_template},

@@ -1,11 +1,50 @@
-//! Applying the [rule for lost sessions](crate::Secrets) to a template's holes.
+//! Applying the [rule for lost sessions](crate::Secrets) to a template's holes, and naming those that make up a login.
 
 use blindnotary_proof::{
     Template, Values,
     template::{Place, Request, Url},
 };
 
-use crate::fetch::secrets::{Hidden, Role, Secrets};
+use crate::{
+    fetch::secrets::{Hidden, Role, Secrets},
+    request::headers::is_browsers_own,
+};
+
+/// One of the values that make up a login, for a program that must recognise the login in order to keep its
+/// [`Budget`](crate::Budget).
+pub struct LoginPart<'a> {
+    /// The server and the place that it goes to, which are known before the login is.
+    pub place: String,
+    /// Its value, if that is known.
+    pub value: Option<&'a str>,
+    /// Whether it is a password, which logging in afresh doesn't change: a Basic credential, or a `guessable` hole.
+    pub is_password: bool,
+}
+
+/// A template's login: its holes in cookies and in headers that aren't the browser's own, and those that it calls
+/// `guessable`. With none in a cookie or such a header, any hidden hole may be the login.
+pub fn login_parts<'a>(template: &'a Template, values: &'a Values) -> Vec<LoginPart<'a>> {
+    let holes = || {
+        let all =
+            template.requests().iter().flat_map(|request| request.holes().map(move |hole| (request, hole)));
+        all.filter(|(_, (name, _))| !template.hole(name).shown)
+    };
+    let is_carried = |place: &Place| match place {
+        Place::Header(name) => !is_browsers_own(name, b""),
+        _ => matches!(place, Place::Cookie(_)),
+    };
+    let has_carried = holes().any(|(_, (_, place))| is_carried(place));
+    let parts = holes()
+        .filter(|(_, (name, place))| !has_carried || is_carried(place) || template.hole(name).guessable);
+    let parts = parts.map(|(request, (name, place))| LoginPart {
+        place: format!("{} {place}", request.host()).to_ascii_lowercase(),
+        value: values.get(name),
+        is_password: template.hole(name).guessable
+            || hidden_holes(template, request, values)
+                .any(|(other, it)| other == name && it.role == Role::Basic),
+    });
+    parts.collect()
+}
 
 /// The secrets of `request` when it is filled from `values`. `login` has the values that the borrower gave, and
 /// `declared` is the borrower's word. A template can only lower the result.
@@ -17,22 +56,21 @@ pub fn of_request(
     if request.holes().any(|(name, _)| template.hole(name).guessable) {
         return Secrets::Guessable;
     }
-    let holes =
-        hidden_holes(template, request, values).map(|(name, _, hidden)| match hidden.is_guessable() {
-            true if is_handed_out(template, login, name) => Hidden { role: Role::HandedOut, ..hidden },
-            _ => hidden,
-        });
+    let holes = hidden_holes(template, request, values).map(|(name, hidden)| match hidden.is_guessable() {
+        true if is_handed_out(template, login, name) => Hidden { role: Role::HandedOut, ..hidden },
+        _ => hidden,
+    });
     let optional =
         request.optional_cookies(values).map(|(_, it)| Hidden { role: Role::Cookie, bytes: it.as_bytes() });
     declared.unwrap_or_else(|| Secrets::of(&Vec::from_iter(holes.chain(optional))))
 }
 
-/// The name, the place and the value of each hidden hole of `request` that has a value.
+/// The name and the value of each hidden hole of `request` that has a value.
 fn hidden_holes<'a>(
     template: &'a Template,
     request: &'a Request,
     values: &'a Values,
-) -> impl Iterator<Item = (&'a str, &'a Place, Hidden<'a>)> {
+) -> impl Iterator<Item = (&'a str, Hidden<'a>)> {
     request.holes().filter(|(name, _)| !template.hole(name).shown).filter_map(|(name, place)| {
         let bytes = values.get(name)?.as_bytes();
         let hidden = match place {
@@ -40,7 +78,7 @@ fn hidden_holes<'a>(
             Place::Header(header) => Hidden::in_header(header, request.scheme_of(header).as_bytes(), bytes)?,
             _ => Hidden { role: Role::Other, bytes },
         };
-        Some((name, place, hidden))
+        Some((name, hidden))
     })
 }
 
