@@ -1,5 +1,7 @@
 # Telling logins apart
 
+This was release 0.4.0's design. [Declared secrets](declared-secrets.md) replaced it.
+
 A client counts each login's lost sessions across calls, so it must decide when two requests have one login. Two
 requests that share one long value and differ in another are either one login with a fresh CSRF token, or two people
 with one application's key. Only names tell which.

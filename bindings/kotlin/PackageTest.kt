@@ -1,5 +1,6 @@
 // The built jar does the main job, against the fleet and the bank that .ci/bindings starts.
 
+import blindnotary.Budget
 import blindnotary.Disclosure
 import blindnotary.Expected
 import blindnotary.Failure
@@ -64,6 +65,13 @@ fun main() {
         check(first.advice == null)
         thrown { prover.prove(pdf.copy(url = "${pdf.url}?cut=9"), whole) }
         check(prover.prove(pdf, whole).advice == "log_in_again")
+
+        Budget().use { budget ->
+            val cut = pdf.copy(url = "${pdf.url}?cut=9")
+            val kinds = listOf(null, null, "random").map { thrown { prover.prove(cut, whole, budget = budget, secrets = it) }.kind() }
+            check(kinds == listOf("truncated", "login_spent", "truncated") && budget.sessionsLost() == 2u) { kinds }
+            check(prover.prove(pdf, whole, budget = budget).advice == null)
+        }
     }
     println("The Kotlin package proves and verifies.")
 }

@@ -1,4 +1,7 @@
-# A login's count of lost sessions starts anew with each process (open)
+# A login's count of lost sessions starts anew with each process
+
+**Fixed** by `--budget FILE`, which the caller names and which holds only a count. See [Declared secrets](../declared-secrets.md), and the tests in
+`crates/cli/tests/prove/budget_file.rs`. The rest is what we tried before.
 
 **Found by** a model that reviewed an earlier release.
 
@@ -37,5 +40,3 @@ holds the bound.
   token, stopped with `login_spent`, and our own rig had to clear the count before each run.
 
 So it covered only long random tokens, where a few guesses matter least, and it locked out honest callers. That is worse than a bound that rests on the advice to log in again.
-
-**Test,** expected to fail: `known_issue_a_login_keeps_its_count_in_the_next_process`.

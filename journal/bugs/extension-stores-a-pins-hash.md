@@ -1,4 +1,7 @@
-# The extension's storage could confirm a guess at a PIN (open)
+# The extension's storage could confirm a guess at a PIN
+
+**Fixed** for every value: the disk has 4 bits, and the rest of the hash stays in memory. See [Declared secrets](../declared-secrets.md), and
+"the count of a PIN's hash is kept at every site, and can't confirm a guess" in `web/test/hostile.test.ts`. The rest is what we tried before.
 
 **Found by** a model that tested the extension.
 

@@ -1,5 +1,8 @@
 # A dishonest notary can test guesses, and a PIN under an innocent name got no special care
 
+[Declared secrets](../declared-secrets.md) has since replaced the names, and the tests of them below.
+The test is now `a_short_hidden_value_allows_one_session_whatever_its_name`.
+
 **Found by** a model that reviewed an earlier release. Each session lets a notary stake that session on a guess, and a
 right guess goes unseen.
 

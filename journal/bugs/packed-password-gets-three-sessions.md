@@ -1,4 +1,7 @@
-# A plainly named password got three failed sessions, and a draft kept one (open)
+# A plainly named password got three failed sessions, and a draft kept one
+
+[Declared secrets](../declared-secrets.md) has since replaced the names, and the tests of them below.
+The test is now `a_hidden_body_allows_one_session_and_what_the_proof_shows_is_no_secret`.
 
 **Found by** a model that tested the clients. It cut each session off once the bank had the request.
 

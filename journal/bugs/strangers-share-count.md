@@ -1,5 +1,8 @@
 # Different people shared one count of lost sessions
 
+[Declared secrets](../declared-secrets.md) has since replaced the names, and the tests of them below.
+The test is now `without_a_budget_the_same_values_share_a_count_and_strangers_never_do`.
+
 **Found by** a model that tested the clients. With `Cookie: lang=en` beside a token, or an application's key in a
 template's header, three people's losses made the client refuse every fresh login.
 

@@ -254,12 +254,10 @@ test("a short value that is hidden allows one lost session, unless the borrower 
 });
 
 test("a proof advises a new login once the old one has lost a session, unless the caller counts", async () => {
-  const page = { url: `${request.url}&delay_ms=1000`, headers: { Cookie: await newLogin() } };
+  const page = { url: request.url, headers: { Cookie: await newLogin() } };
   const options = { ...borrower, reveal: [BALANCE], secrets: "random" as const };
   assert.equal((await api.prove(page, options)).advice, undefined);
-  const cancel = new AbortController();
-  const onProgress = ({ step }: Package.Progress) => step === "waiting" && cancel.abort();
-  await assert.rejects(api.prove(page, { ...options, onProgress, signal: cancel.signal }));
+  await assert.rejects(api.prove({ ...page, url: `${page.url}&cut=9` }, options));
   assert.equal((await api.prove(page, options)).advice, "log_in_again");
   assert.equal((await api.prove(page, { ...options, sessionsLost: 2 })).advice, undefined);
 });

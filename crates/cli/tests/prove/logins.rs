@@ -65,6 +65,9 @@ async fn without_a_budget_the_same_values_share_a_count_and_strangers_never_do()
         let spent = [reordered, by_query("bob"), by_header("cy"), by_query("dee")];
         assert_eq!(spent.map(|request| client.budget(&request).spent()), [1, 1, 0, 0], "{common:?}");
     }
+    let (client, cookie) = (stage.client(), [("Cookie", stage.login.cookie.clone())]);
+    lose_session(&client, &stage.losing_request("&month=3", &cookie)).await;
+    assert_eq!(client.budget(&stage.request()).spent(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -22,7 +22,7 @@ use crate::{platform::Waiting, session::Passed};
 /// [`Login`](crate::Login). A request is refused once the count has reached the limit of its [`Secrets`].
 ///
 /// A call that is given none advises a new login after any loss. Its [`Client`](crate::Client) still remembers the
-/// count, but only for requests with exactly the same values.
+/// count, but only for requests with the same hidden values.
 #[derive(Clone, Default)]
 pub struct Budget(Arc<Mutex<Count>>);
 

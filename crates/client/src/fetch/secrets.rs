@@ -75,6 +75,7 @@ pub enum Role {
     Body,
     /// It came from the bank, and the borrower didn't choose it.
     HandedOut,
+    InQuery,
     Other,
 }
 
@@ -107,7 +108,7 @@ impl<'a> Hidden<'a> {
         match self.role {
             Role::Cookie | Role::HandedOut => false,
             Role::Basic | Role::Body => !self.bytes.is_empty(),
-            Role::Bearer | Role::Other => (1..LONG).contains(&self.characters()),
+            Role::Bearer | Role::InQuery | Role::Other => (1..LONG).contains(&self.characters()),
         }
     }
 
@@ -122,9 +123,14 @@ impl<'a> Hidden<'a> {
     }
 }
 
-/// What a client knows a login by if its caller keeps no budget: exactly these values, in any order. It stays in memory.
-pub fn key_of<'a>(values: impl IntoIterator<Item = &'a [u8]>) -> Option<Key> {
-    let mut values = Vec::from_iter(values.into_iter().filter(|it| !it.is_empty()));
+/// What a client knows a login by if its caller keeps no budget: exactly these values, in any order. Beside a long
+/// cookie or bearer token, a short value in the query is left out, since a month changes while the login stays. The key
+/// never leaves memory.
+pub fn key_of(hidden: &[Hidden<'_>]) -> Option<Key> {
+    let has_login = hidden.iter().any(|it| it.is_long_login());
+    let lasts = |it: &&Hidden<'_>| !(has_login && it.role == Role::InQuery && it.is_guessable());
+    let mut values =
+        Vec::from_iter(hidden.iter().filter(lasts).map(|it| it.bytes).filter(|it| !it.is_empty()));
     values.sort_unstable();
     values.dedup();
     let mut hasher = blake3::Hasher::new();

@@ -24,7 +24,7 @@ impl Request {
 
     /// What a client knows its login by, if it has any value that could be one.
     pub(crate) fn login_key(&self) -> Option<Key> {
-        self.with_hidden(&Disclosure::body(), |hidden| key_of(hidden.iter().map(|it| it.bytes)))?
+        self.with_hidden(&Disclosure::body(), key_of)?
     }
 
     /// Gives `judge` the values that `disclosure` hides. There is no result if the request can't be sent.
@@ -37,7 +37,7 @@ impl Request {
         };
         let mut values = Vec::from_iter(hidden(body).map(|bytes| Hidden { role: Role::Body, bytes }));
         values.extend(
-            query.into_iter().filter_map(|(_, it)| Some(Hidden { role: Role::Other, bytes: hidden(it)? })),
+            query.into_iter().filter_map(|(_, it)| Some(Hidden { role: Role::InQuery, bytes: hidden(it)? })),
         );
         for header in headers {
             let Some(value) = hidden(header.value.clone()).map(<[u8]>::trim_ascii) else { continue };

@@ -45,7 +45,7 @@ use crate::{
         budget::Budget,
         login::{AwaitedLogin, LoginSignal},
         retry::Attempts,
-        secrets::{Secrets, key_of},
+        secrets::Secrets,
     },
     fleet::Fleet,
     options::Proved,
@@ -200,10 +200,7 @@ fn take_login<P>(
     values::check(template, &values, &options.choices)?;
     sending::drop_spent_tokens(template, &mut values);
     let caller_counts = budget.is_some();
-    let given = template.holes().iter().filter_map(|hole| values.get(&hole.name));
-    let cookies = template.requests().iter().flat_map(|request| request.optional_cookies(&values));
-    let key = key_of(given.chain(cookies.map(|(_, value)| value)).map(str::as_bytes));
-    let budget = budget.unwrap_or_else(|| context.budgets.of(key));
+    let budget = budget.unwrap_or_else(|| context.budgets.of(secrets::login_key(template, &values)));
     Ok((values, Attempts::new(budget, caller_counts)))
 }
 

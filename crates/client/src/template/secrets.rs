@@ -6,7 +6,10 @@ use blindnotary_proof::{
 };
 
 use crate::{
-    fetch::secrets::{Hidden, Role, Secrets},
+    fetch::{
+        budget::Key,
+        secrets::{Hidden, Role, Secrets, key_of},
+    },
     request::headers::is_browsers_own,
 };
 
@@ -60,9 +63,19 @@ pub fn of_request(
         true if is_handed_out(template, login, name) => Hidden { role: Role::HandedOut, ..hidden },
         _ => hidden,
     });
-    let optional =
-        request.optional_cookies(values).map(|(_, it)| Hidden { role: Role::Cookie, bytes: it.as_bytes() });
-    declared.unwrap_or_else(|| Secrets::of(&Vec::from_iter(holes.chain(optional))))
+    declared.unwrap_or_else(|| Secrets::of(&Vec::from_iter(holes.chain(optional_cookies(request, values)))))
+}
+
+/// What a client knows the login with these values by.
+pub fn login_key(template: &Template, values: &Values) -> Option<Key> {
+    let of_request = |request| {
+        hidden_holes(template, request, values).map(|(_, it)| it).chain(optional_cookies(request, values))
+    };
+    key_of(&Vec::from_iter(template.requests().iter().flat_map(of_request)))
+}
+
+fn optional_cookies<'a>(request: &'a Request, values: &'a Values) -> impl Iterator<Item = Hidden<'a>> {
+    request.optional_cookies(values).map(|(_, it)| Hidden { role: Role::Cookie, bytes: it.as_bytes() })
 }
 
 /// The name and the value of each hidden hole of `request` that has a value.
@@ -76,6 +89,7 @@ fn hidden_holes<'a>(
         let hidden = match place {
             Place::Cookie(_) => Hidden { role: Role::Cookie, bytes },
             Place::Header(header) => Hidden::in_header(header, request.scheme_of(header).as_bytes(), bytes)?,
+            Place::Query(_) => Hidden { role: Role::InQuery, bytes },
             _ => Hidden { role: Role::Other, bytes },
         };
         Some((name, hidden))
