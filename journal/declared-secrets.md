@@ -45,6 +45,9 @@ Three readings of the rule took thought:
 What got worse: a short login cookie beside a long tracking cookie now gets three sessions. Only its name told them apart.
 Its borrower can declare it, and a template can call it `guessable`.
 
+Two lists of names stay, in `crates/template/src/logins.rs`. They decide which stored templates parse, and what a stored proof of a
+lone cookie discloses, so they belong to those formats.
+
 ## The count
 
 | For a caller that gives no budget | Verdict |

@@ -588,8 +588,7 @@ for (const brand of BRANDS) {
           await browser.reset();
           serveSite(`fetch("/me", { headers: { "${header}": "${secretOf(pin)}" } })`, notarized);
           const template = { ...onSite({ url: `${at}/me`, headers: { [header]: "{{login}}" } }), login: `${at}/` };
-          const asking = await market.ask(market.sign(template), market.atOneNotary);
-          return (await begin(browser, market.origin, asking)).flow;
+          return agree(await market.ask(market.sign(template), market.atOneNotary));
         };
         const lose = (header?: string, at?: string) =>
           ask("471108", ({ socket }) => void (lost++, socket.end()), header, at);

@@ -184,7 +184,6 @@ fn a_template_that_would_show_a_login_is_not_signed() {
         ("", "Authorization", "Bearer {{v}}", true),
         ("", "X-Api", "{{v}}", true),
         ("", "Cookie", "S={{v}}", true),
-        ("?access_token={{v}}", "A", "b", true),
         ("?since={{v}}", "A", "b", false),
     ] {
         let template = json!({"version": 1, "holes": {"v": {"shown": true}}, "requests": [{

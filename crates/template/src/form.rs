@@ -2,7 +2,8 @@
 
 use std::{fmt, str::FromStr};
 
-use crate::logins::LOGIN_DIGITS;
+/// A number of this many digits holds 64 bits, and so may be a login.
+const LOGIN_DIGITS: usize = 20;
 
 /// The most characters of a name, and of a date or a number.
 const MAX_NAME: usize = 100;

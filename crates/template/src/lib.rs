@@ -51,10 +51,7 @@ pub use field::{ANY_MEMBERS, Field, Test};
 pub use form::TextForm;
 pub use hole::{Hole, Place};
 pub use inputs::Input;
-pub use logins::{
-    LOGIN_DIGITS, LOGIN_LEN, Standing, has_secrets_name, is_login_cookie, names_number, names_pin,
-    names_secret,
-};
+pub use logins::is_login_cookie;
 pub use mistakes::{Mistake, Mistakes};
 pub use observe::Observed;
 pub use open::list_len;

@@ -7,7 +7,7 @@ use crate::{
     field::Field,
     hole::{Part, Pattern, Place},
     json::Json,
-    logins::{Standing, lists},
+    logins::{is_browsers_header, lists},
     pins::Pins,
     url::{Url, hole_name},
 };
@@ -167,18 +167,12 @@ impl Request {
         members.iter().any(is_query) && members.iter().all(|member| is_query(member) || is_rest(member))
     }
 
-    /// Whether the hole `name` stands where a login would: in a cookie, in a header that isn't the
-    /// browser's own, or under a secret's name.
+    /// Whether the hole `name` stands where a login would: in a cookie, or in a header that isn't the browser's own.
     pub fn may_log_in_with(&self, name: &str) -> bool {
-        self.standing_of(name) > Standing::Plain
-    }
-
-    /// How strongly the name and the places of the hole `name` say that it is a login.
-    pub fn standing_of(&self, name: &str) -> Standing {
-        let places = self.holes().filter(|(other, _)| *other == name);
-        let by_place = places.map(|(_, place)| Standing::of(place).max(Standing::of_name(name)));
-        let by_key = self.keys_above(name).concat().into_iter().map(Standing::of_name);
-        by_place.chain(by_key).max().unwrap_or(Standing::Plain)
+        self.holes().filter(|(other, _)| *other == name).any(|(_, place)| match place {
+            Place::Header(header) => !is_browsers_header(header),
+            _ => matches!(place, Place::Cookie(_)),
+        })
     }
 
     /// For each place of the hole `name` in the query or the body, the keys that lead to it, outermost first.

@@ -18,11 +18,13 @@ impl Template {
     /// once they see it; this tells the author before any borrower is asked.
     pub fn check_shows_no_login(&self) -> Result<()> {
         let is_login = |name| self.requests().iter().any(|request| request.may_log_in_with(name));
-        let Some(hole) = self.holes().iter().find(|hole| hole.shown && is_login(&hole.name)) else {
+        let Some(hole) =
+            self.holes().iter().find(|hole| hole.shown && (hole.guessable || is_login(&hole.name)))
+        else {
             return Ok(());
         };
         Err(Kind::Credential.error(format!(
-            "holes.{}.shown: {hole} is in a cookie or a header, or has a secret's name, so it may be a login. \
+            "holes.{}.shown: {hole} is in a cookie or a header, or is guessable, so it may be a login. \
              Leave it hidden, or write its value into the template",
             hole.name
         )))

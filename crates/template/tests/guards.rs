@@ -198,10 +198,12 @@ fn no_hole_chooses_a_stored_graphql_query() {
 }
 
 #[test]
-fn a_shown_hole_under_a_secrets_key_in_json_may_be_a_login() {
-    let check =
-        |body| parse(json!({"holes": {"x": {"shown": true}}}), post(body)).unwrap().check_shows_no_login();
-    assert!(check(r#"{"auth":{"a":["{{x}}"]}}"#).is_err() && check(r#"{"auth":1,"day":"{{x}}"}"#).is_ok());
+fn a_shown_hole_may_be_a_login_by_its_authors_word_and_not_by_its_name() {
+    let check = |guessable: bool| {
+        let holes = json!({"holes": {"x": {"shown": true, "guessable": guessable}}});
+        parse(holes, post(r#"{"authMethod":"{{x}}"}"#)).unwrap().check_shows_no_login().is_ok()
+    };
+    assert_eq!([true, false].map(check), [false, true]);
 }
 
 #[test]
