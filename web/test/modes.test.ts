@@ -41,6 +41,7 @@ for (const only of ["tls13,x25519", "aes256", "p384"]) {
       cacert,
       relay: gates.map(({ url }) => url),
       reveal: ["body"],
+      secrets: "random",
       onProgress,
     });
     for (const gate of gates) gate.reset();

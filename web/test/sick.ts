@@ -25,6 +25,7 @@ export async function sickFleet(demo: Demo, link: string) {
     notaries: addresses,
     relay: shaped.slice(notaries.length).map((address) => `ws://${address}`),
     cacert: demo.read("ca.pem"),
+    secrets: "random" as const,
     reveal: ["/accounts/0/balance"],
   };
   const nodes = JSON.parse(demo.read("nodes.json")) as { name: string; addr: string }[];

@@ -99,6 +99,12 @@ pub struct Stats {
 }
 
 impl Stats {
+    /// What to do before the next proof: log in afresh, if a session was lost and the caller keeps no budget that has
+    /// room for more.
+    pub fn advice(&self) -> Option<crate::Advice> {
+        (self.sessions_lost > 0 && self.effects.needs_new_login).then_some(crate::Advice::LogInAgain)
+    }
+
     /// Adds what another of a template's requests cost.
     pub(crate) fn add(&mut self, other: Self) {
         self.setbacks.extend(other.setbacks);

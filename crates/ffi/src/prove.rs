@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindnotary_client::{
-    Advice, Choices, Client, Config, DiscloseOptions, Error, Login, Options, Proved, Request, Roots,
-    Template, TemplateOptions, Tokio, Values,
+    Choices, Client, Config, DiscloseOptions, Error, Login, Options, Proved, Request, Roots, Template,
+    TemplateOptions, Tokio, Values,
 };
 
 use crate::budget::{Budget, declared};
@@ -310,7 +310,7 @@ fn indexes(picks: Option<HashMap<String, u32>>) -> BTreeMap<String, usize> {
 }
 
 fn proof<Kept>(proved: Proved<Kept>) -> Result<Proof, Failure> {
-    let advice = proved.stats.effects.needs_new_login.then(|| Advice::LogInAgain.name().to_owned());
+    let advice = proved.stats.advice().map(|advice| advice.name().to_owned());
     let shown = Verdict::of(&proved.verified).map_err(|error| proved.stats.effects.advise(error.into()))?;
     let items = proved.verified.needs_consent().iter().map(|item| ConsentItem {
         kind: serde_json::json!(item.kind).as_str().unwrap_or_default().into(),

@@ -81,7 +81,7 @@ impl Outcome {
             attempts: stats.attempts,
             sessions_lost,
             // A notary can fail two sessions and serve the third, and the next call may be another process's.
-            advice: stats.effects.needs_new_login.then(|| Advice::LogInAgain.name()),
+            advice: stats.advice().map(Advice::name),
             bytes_up: stats.bytes_up,
             bytes_down: stats.bytes_down,
             seconds: stats.elapsed.as_secs_f64(),

@@ -127,7 +127,7 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
         failure.message += &format!("; the proof was written to {}", args.proof.display());
         failure
     })?;
-    if stats.effects.needs_new_login {
+    if stats.advice().is_some() {
         output.note("A session failed on the way, so log in afresh before you make another proof.");
     }
 
@@ -146,7 +146,7 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
         "attempts": stats.attempts,
         "setbacks": setbacks,
         "sessions_lost": stats.sessions_lost,
-        "advice": stats.effects.needs_new_login.then(|| Advice::LogInAgain.name()),
+        "advice": stats.advice().map(Advice::name),
         "refusals": stats.refusals,
         "redirects": stats.redirects,
         "round_trips": stats.round_trips,
