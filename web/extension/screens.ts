@@ -171,7 +171,10 @@ export function proving({ market, bank }: Names) {
  */
 export function review({ market, bank }: Names, view: Verified, open: TemplateField[], isRepeated: boolean) {
   const mayBeLogin = ({ kind }: ConsentItem) => kind === "code" || kind === "sent";
-  const row = ({ about, text }: ConsentItem): [Child, Child] => [foreign(about.charAt(0).toUpperCase() + about.slice(1)), foreign(text)];
+  const row = ({ about, text }: ConsentItem): [Child, Child] => [
+    foreign(about.charAt(0).toUpperCase() + about.slice(1)),
+    foreign(text),
+  ];
   const codes = view.needs_consent.filter(mayBeLogin);
   const others = view.needs_consent.filter((item) => !mayBeLogin(item));
   const agreed = h("input", { type: "checkbox", required: codes.length > 0 });

@@ -123,6 +123,9 @@ fn in_plain_texts(text: &str) -> Vec<String> {
 /// groups of one length with one byte between them, as in `k7Qx 9Lm2 ZpVw 4Rt8`. Mostly unexplained ones also
 /// count together across any other single mark, as in `q7Hx2LmZ9|vKp4RtW8`.
 fn in_text(text: &str) -> Vec<Range<usize>> {
+    if text.len() < CODE_LEN {
+        return Vec::new();
+    }
     let pieces = without_checksummed(text, &pieces(text));
     let gap = |a: &Range<usize>, b: &Range<usize>| &text[a.end..b.start];
     let joined = pieces.chunk_by(|a, b| gap(a, b).chars().all(|it| JOINERS.contains(it)));

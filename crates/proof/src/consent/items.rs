@@ -27,7 +27,10 @@ pub(super) fn list(contents: &Contents, private: &Private) -> BTreeSet<ConsentIt
         }));
     }
 
-    let mut codes = BTreeSet::from_iter(texts.iter().flat_map(|text| codes::find(text)));
+    // Bytes that aren't text have marks everywhere, which would join any few letters into a code.
+    let find =
+        |text: &String| if text.contains('\u{fffd}') { codes::in_source(text) } else { codes::find(text) };
+    let mut codes = BTreeSet::from_iter(texts.iter().flat_map(find));
     for view in &contents.views {
         let mut source = view.shown_of_head();
         if findings.is_none() {

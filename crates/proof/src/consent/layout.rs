@@ -3,30 +3,34 @@
 //! A verifier walks the page, and so sees names of tags, attributes, keys and headers, some styles, the values that
 //! selectors test, and the length of every hidden value. Most of that is the same for every customer.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet, HashSet},
+};
 
 use super::{ConsentItem, ConsentKind, codes::unescaped};
 use crate::{Piece, View, view::with_gaps};
 
 /// The most digits in a name that is the bank's own, such as `line2` or `X-Content-SHA256`.
 const MOST_DIGITS: usize = 3;
-/// How many bytes before a hidden flag are quoted, to say which it is.
+/// How many bytes before a hidden flag are searched for its name.
 const FLAG_CONTEXT: usize = 60;
 
 /// A text that the lender gets anyway.
 pub(super) struct Known {
     text: String,
-    words: HashSet<String>,
+    words: OnceCell<HashSet<String>>,
 }
 
 impl Known {
     pub fn new(text: String) -> Self {
-        Self { words: words(&text).map(|(_, word)| word.to_owned()).collect(), text }
+        Self { words: OnceCell::new(), text }
     }
 
     /// Tags may have split a word, and a selector joins its own with dots.
     fn has(&self, word: &str) -> bool {
-        self.words.contains(word) || self.text.contains(word)
+        let all = self.words.get_or_init(|| words(&self.text).map(|(_, word)| word.to_owned()).collect());
+        all.contains(word) || self.text.contains(word)
     }
 
     /// Whether it has each disclosed piece beside a pattern's mark, as `Account {digits}` has the start of a number.
@@ -84,18 +88,15 @@ pub(super) fn extras(view: &View, body: &[u8], constants: &Known, texts: &Known)
     items
 }
 
-/// Each hidden `true` or `false` that has no other hidden byte beside it, after the text that names it.
+/// Each hidden `true` or `false` that has no other hidden byte beside it, after the word that names it.
 fn flags<'a>(view: &'a View, body: &'a [u8]) -> impl Iterator<Item = String> {
-    let hidden = &view.body.text.hidden;
-    hidden.iter().enumerate().filter(|(_, run)| matches!(&body[(*run).clone()], b"true" | b"false")).map(
-        |(index, run)| {
-            let after_gap = index.checked_sub(1).map_or(0, |earlier| hidden[earlier].end);
-            let text = String::from_utf8_lossy(
-                &body[after_gap.max(run.start.saturating_sub(FLAG_CONTEXT))..run.end],
-            );
-            text.rsplit([',', '{', '<']).next().unwrap_or_default().trim().replace('"', "")
-        },
-    )
+    let flags =
+        view.body.text.hidden.iter().filter(|run| matches!(&body[(*run).clone()], b"true" | b"false"));
+    flags.map(|run| {
+        let text = String::from_utf8_lossy(&body[run.start.saturating_sub(FLAG_CONTEXT)..run.end]);
+        let words = Vec::from_iter(words(&text).map(|(_, word)| word));
+        words[words.len().saturating_sub(2)..].join(": ")
+    })
 }
 
 /// The words of disclosed HTML, but for a doctype, plain names of tags, and plain names of attributes with a value.

@@ -112,6 +112,17 @@ fn a_token_in_a_header_stays_hidden_or_needs_consent_whatever_its_name() {
 }
 
 #[test]
+fn a_file_needs_consent_only_for_a_token_in_it() {
+    let world = World::new();
+    let noise = Vec::from_iter(
+        (0..100_000_u64).map(|at| (at.pow(3).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8),
+    );
+    assert_eq!(asked(&world.page("application/pdf", &noise), Disclosure::body()), [""; 0]);
+    let with_token = [&noise, format!("({TOKEN})").as_bytes()].concat();
+    assert_eq!(asked(&world.page("application/pdf", with_token), Disclosure::body()), [TOKEN]);
+}
+
+#[test]
 fn consent_is_to_the_very_text() {
     let world = World::new();
     let (first, second) = (world.page("text/plain", TOKEN), world.page("text/plain", LOGIN));

@@ -143,7 +143,7 @@ fn a_flag_that_shows_by_its_length_needs_consent() {
         loan
     };
     let flags = with(json!({"gambling": true, "bankrupt": false, "balance": 6000}));
-    asks(flags, &[(Extra, "bankrupt:false"), (Extra, "gambling:true")]);
+    asks(flags, &[(Extra, "bankrupt: false"), (Extra, "gambling: true")]);
     asks(with(json!({"gambling": 1234, "bankrupt": "no", "balance": 6000})), &[]);
 }
 
