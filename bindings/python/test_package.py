@@ -109,7 +109,7 @@ class Package(unittest.TestCase):
         request = {"url": URL, "headers": headers, "fields": fields}
         template = json.dumps({"version": 1, "requests": [request]})
         proof = PROVER.prove_template(
-            template, {"token": read("ann")}, "loan 6", allow=ALLOW
+            template, {"token": read("ann")}, "loan 6", allow=ALLOW, will_review=True
         ).file
         expected = Expected(trust=TRUST, cacert=CA, template=template, bind="loan 6")
         self.assertEqual(self.refusal(proof, expected), ("policy", "v1_template"))
@@ -126,7 +126,7 @@ class Package(unittest.TestCase):
         }
         template = json.dumps({"version": 2, "requests": [request]})
         proof = PROVER.prove_template(
-            template, {"token": read("ann")}, "loan 6", allow=ALLOW
+            template, {"token": read("ann")}, "loan 6", allow=ALLOW, will_review=True
         ).file
         expected = Expected(trust=TRUST, cacert=CA, template=template, bind="loan 6")
         self.assertEqual(self.refusal(proof, expected), ("policy", "v2_template"))

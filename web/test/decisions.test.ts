@@ -37,6 +37,7 @@ class Customer {
   async apply(applicant: string, user: string): Promise<{ reference: string; outcome: string }> {
     const reference = await this.open(applicant);
     const { proof } = await proveTemplate(demo.read("harbor-app.json"), {
+      willReview: true,
       config: demo.read("client.toml"),
       cacert: demo.read("ca.pem"),
       resolve: { [`api.harbor.test:${demo.port}`]: "127.0.0.1" },

@@ -97,6 +97,10 @@ for (const brand of BRANDS) {
       await see(earlier, "Ann Archer");
       await close(earlier);
       const { flow, answer } = await begin(browser, market.origin, await market.ask(demo.read("harbor-classic.json")));
+      // The class of her account in euros starts like the one that the template selects.
+      await see(flow, "By sharing, you agree");
+      await see(flow, "checking [3 hidden]");
+      await look(flow, "review-with-consent");
       await decide(flow, "Don't share");
       assert.deepEqual(await answer(), { status: "not_shared" });
     });

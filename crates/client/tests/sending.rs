@@ -321,43 +321,6 @@ fn only_a_request_that_reads_or_that_the_borrower_made_is_sent_unasked() {
 }
 
 #[test]
-fn a_typed_value_is_not_shown_where_it_may_be_the_login() {
-    let is_shown = |request: Value, name: &str, value: &str| {
-        let mut values = typed();
-        values.set(name, value);
-        is_sent(&template(json!([request]), json!({name: {"shown": true}})), &values, BANK)
-    };
-    let posted = json!({"url": "bank.example/graphql", "method": "POST", "headers": {"Content-Type": "application/json"},
-        "body": r#"{"query":"{me{id}}","variables":{"h":"{{h}}"}}"#});
-    for alone in [json!({"url": "bank.example/s/{{h}}/me"}), json!({"url": "bank.example/?h={{h}}"}), posted]
-    {
-        assert!(!is_shown(alone.clone(), "h", "correct-horse-battery"));
-        assert!(is_shown(alone, "h", "2027-01-05"));
-    }
-    assert!(is_shown(with_token("bank.example/{{h}}"), "h", "123e4567-e89b-12d3-a456-426614174000"));
-    let mut beside_setting = Values::default();
-    [("h", TOKEN), ("l", "en")].iter().for_each(|(name, value)| beside_setting.set(name, value));
-    let request = json!({"url": "bank.example/?h={{h}}", "headers": {"Cookie": "lang={{l}}"}});
-    assert!(!is_sent(&template(json!([request]), json!({"h": {"shown": true}})), &beside_setting, BANK));
-    assert!(!is_shown(with_token("bank.example/?card_pin={{h}}"), "h", "4829"));
-    assert!(!is_shown(json!({"url": "bank.example/", "headers": {"Referer": "{{token}}"}}), "token", "hush"));
-}
-
-#[test]
-fn a_long_value_from_a_real_request_is_shown_only_if_it_is_a_time() {
-    let template = template(json!([{"url": "bank.example/?t={{t}}"}]), json!({"t": {"shown": true}}));
-    for (value, is_shown) in [
-        ("k7Qx9Lm2ZpVw4Rt8Ny", false),
-        ("20270105T132633.000Z", true),
-        ("usd", true),
-        ("83920174650918273645", false),
-    ] {
-        let values = pasted(&template, Request::new(&format!("bank.example/?t={value}")).unwrap());
-        assert_eq!(is_sent(&template, &values, BANK), is_shown, "{value}");
-    }
-}
-
-#[test]
 fn every_part_of_a_request_is_judged_alike_and_by_its_values() {
     let get = |url: &str, (name, value): (&str, &str)| {
         let mut request = with_token(url);

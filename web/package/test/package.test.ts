@@ -194,6 +194,19 @@ test("a mistyped selector costs no second session", async () => {
   assert.equal((await api.disclose(error.capture, { reveal: [BALANCE] })).view.fields[BALANCE], bank.balance);
 });
 
+test("a code is shown only with consent to its very text, which costs no second session", async () => {
+  const code = "4be0643f1d98573b97cdca98a65347dd";
+  const asked = { reveal: [BALANCE], revealQuery: ["size", "ref"] };
+  const withCode = { ...request, url: `${request.url}&ref=${code}` };
+  const error = await api.prove(withCode, { ...borrower, ...asked }).catch((error: unknown) => error);
+  assert.ok(error instanceof api.BlindnotaryError && error.capture && error.reason === "consent");
+  const { view } = await api.disclose(error.capture, { ...asked, willReview: true });
+  const agree = view.needs_consent.map(({ text }) => text);
+  assert.deepEqual(agree, [code]);
+  await api.disclose(error.capture, { ...asked, agree });
+  await assert.rejects(api.disclose(error.capture, { ...asked, agree: ["another text"] }), { reason: "consent" });
+});
+
 test("the relay's refusal names the relay", async () => {
   const unlisted = { url: `https://localhost:${bank.port}/` };
   await assert.rejects(api.prove(unlisted, { ...borrower, relay, reveal: ["body"], revealQuery: [] }), {

@@ -123,13 +123,23 @@ fn a_shown_hole_needs_consent_whatever_it_is_called() {
         loan.fetch((request, json_page(r#"{"a":"Ann"}"#)));
         loan
     };
-    for (key, value) in
-        [("cvv", "482"), ("answer", "Rosebud"), ("kennwort", "hunter22"), ("from", "2026-10-01")]
-    {
+    for (key, value) in [
+        ("cvv", "482"),
+        ("answer", "Rosebud"),
+        ("h", "correct-horse-battery"),
+        ("kennwort", "hunter22"),
+        ("from", "2026-10-01"),
+    ] {
         asks(post(key, value, true), &[(Hole, value)]);
         asks(post(key, value, false), &[]);
     }
-    refused(post("from", LOGIN, true).honest_proof(&reviewed()), Kind::Credential, "--show-credential since");
+    for code in [LOGIN, "83920174650918273645"] {
+        refused(
+            post("from", code, true).honest_proof(&reviewed()),
+            Kind::Credential,
+            "--show-credential since",
+        );
+    }
 }
 
 #[test]
