@@ -59,7 +59,7 @@ impl Template {
             for field in &request.fields {
                 let at = format!("requests[{index}].fields.{}", field.name);
                 mistakes.unless(
-                    !(field.needs_surroundings() && field.is_amount()) || !field.surroundings.is_empty(),
+                    !(field.needs_surroundings() && field.is_amount() && field.surroundings.is_empty()),
                     &at,
                     "a sign or a unit may stand beside an amount in HTML, so it needs \"surroundings\". `template \
                      try` proposes them from your own page, if that has the amount",

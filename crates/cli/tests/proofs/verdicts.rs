@@ -73,7 +73,7 @@ fn a_total_is_genuine_and_valid_only_at_the_lenders_risk() {
     let run = |line: &str| rig::blindnotary(&dir, line);
     let checked = run("template check t.json");
     assert!(checked.code == 0 && checked.stdout.contains("bets rests on a sum"), "{}", checked.stdout);
-    run("disclose capture -o proof --json").json(0);
+    run("disclose capture -o proof --will-review --json").json(0);
 
     let verify = |flags| {
         run(&format!("verify proof --trust trust.json --cacert ca.pem --template t.json --json {flags}"))
