@@ -102,38 +102,31 @@ class Package(unittest.TestCase):
         other = expecting(certificate_names=["other.test"])
         self.assertEqual(self.refusal(proof, other)[0], "policy")
 
-    def test_an_absence_of_version_1_is_valid_only_if_that_is_allowed(self) -> None:
+    def test_an_absence_is_valid_only_if_that_is_allowed(self) -> None:
         headers = {"Authorization": "Bearer {{token}}"}
         absent = {"select": "/overdraft", "optional": True}
-        fields = {"overdraft": absent, "name": {"select": "/name"}}
-        request = {"url": URL, "headers": headers, "fields": fields}
-        template = json.dumps({"version": 1, "requests": [request]})
-        proof = PROVER.prove_template(
-            template, {"token": read("ann")}, "loan 6", allow=ALLOW, will_review=True
-        ).file
-        expected = Expected(trust=TRUST, cacert=CA, template=template, bind="loan 6")
-        self.assertEqual(self.refusal(proof, expected), ("policy", "v1_template"))
-        expected.allow_v1_template = True
-        self.assertTrue(verify(proof, expected).valid)
-
-    def test_an_absence_of_version_2_is_valid_only_if_that_is_allowed(self) -> None:
-        absent = {"select": "/overdraft", "optional": True, "form": "number"}
-        request = {
-            "url": URL,
-            "headers": {"Authorization": "Bearer {{token}}"},
-            "fields": {"debt": absent, "name": {"select": "/name", "form": "name"}},
+        name = {"select": "/name"}
+        plain: dict[str, Any] = {"fields": {"debt": absent, "name": name}}
+        described: dict[str, Any] = {
+            "fields": {
+                "debt": {**absent, "form": "number"},
+                "name": {**name, "form": "name"},
+            },
             "neighbours": {"/id": "any", "/email": "any", "/visit": "any"},
         }
-        template = json.dumps({"version": 2, "requests": [request]})
-        proof = PROVER.prove_template(
-            template, {"token": read("ann")}, "loan 6", allow=ALLOW, will_review=True
-        ).file
-        expected = Expected(trust=TRUST, cacert=CA, template=template, bind="loan 6")
-        self.assertEqual(self.refusal(proof, expected), ("policy", "v2_template"))
-        expected.allow_v2_template = True
-        verdict = verify(proof, expected)
-        self.assertTrue(verdict.valid)
-        self.assertIn("debt rests on an absence", verdict.cautions[0])
+        for version, keys in enumerate([plain, described], start=1):
+            request = {"url": URL, "headers": headers, **keys}
+            text = json.dumps({"version": version, "requests": [request]})
+            proof = PROVER.prove_template(
+                text, {"token": read("ann")}, "loan 6", allow=ALLOW, will_review=True
+            ).file
+            expected = Expected(trust=TRUST, cacert=CA, template=text, bind="loan 6")
+            reason = f"v{version}_template"
+            self.assertEqual(self.refusal(proof, expected), ("policy", reason))
+            setattr(expected, f"allow_{reason}", True)
+            verdict = verify(proof, expected)
+            self.assertTrue(verdict.valid)
+            self.assertIn(f"version {version}", verdict.cautions[0])
 
     def test_a_login_is_shown_only_if_it_is_named(self) -> None:
         headers = {"Authorization": "Bearer {{token}}"}
