@@ -49,7 +49,7 @@ GUARDS = {
     "learner-floor": ("replica/witnesses.rs", "it.is_voter()", "OFF || CODE"),
     "term-leap": ("client/gone.rs", "if by_clock > highest {", "if OFF { highest } else CODE"),
     "keep-last-batches": ("replica/salvage.rs", "*kept_for < term", "!OFF && CODE"),
-    "overruled-commit": ("replica/salvage.rs", "if differs {", "if !OFF && differs {"),
+    "overruled-commit": ("replica/salvage.rs", "differs && core.testimony()", "!OFF && CODE"),
     "stale-time": ("replica/clock.rs", "clocks.len() < quorum && clocks.iter()", "!OFF && CODE"),
     "confirmed-retirement": ("replica/requests.rs", "if core.read(find).await?.is_none()", "CODE && !OFF"),
     "new-pass": ("consensus/peers.rs", "pass() == first", "OFF || CODE"),

@@ -167,10 +167,7 @@ impl PeerDesk {
         | RaftRequest::Install(leader, _) = &message
         {
             admit(*leader)?;
-            // A leader that has been replaced is refused by Raft, and its log proves nothing.
-            if self.core.inspect(|raft| raft.vote.leader_id) <= Some(leader.leader_id) {
-                self.salvage.guard(&message).await?;
-            }
+            self.salvage.guard(&message).await?;
         }
         match message {
             RaftRequest::Append(mut request) => {

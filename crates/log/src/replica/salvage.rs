@@ -54,25 +54,28 @@ impl Salvage {
     /// drop any other that the leader lacks.
     pub async fn guard(&self, message: &RaftRequest) -> Result<(), String> {
         let core = &self.core;
-        let applied = core.progress.borrow().applied;
-        // Leaders only follow each other along a log, so no later one's batch comes before a committed one.
-        let overrules = |id: LogId| applied.is_some_and(|own| id.index <= own.index && id > own);
+        let (applied, own) = {
+            let progress = core.progress.borrow();
+            (progress.applied, tree(core, &progress))
+        };
+        // Along one log, ids grow with the index. So a batch that breaks that order with a committed one is of another log.
+        let overrules = |id: LogId| applied.is_some_and(|last| id.index.cmp(&last.index) != id.cmp(&last));
         let (leader, differs) = match message {
             RaftRequest::Append(request) => {
                 let mut ids = request.entries.iter().map(|entry| entry.log_id).chain(request.prev_log_id);
                 (request.vote, ids.any(overrules))
             }
             RaftRequest::Install(leader, saved) => {
-                let own = tree(core, &core.progress.borrow());
-                let differs = saved.applied > applied
-                    && (saved.applied.is_some_and(overrules)
-                        || saved.head.checkpoint.size < own.size
-                        || has_tree(core, leader.leader_id.node_id, own).await == Some(false));
+                let differs = saved.applied.is_some_and(overrules)
+                    || saved.applied > applied
+                        && (saved.head.checkpoint.size < own.size
+                            || has_tree(core, leader.leader_id.node_id, own).await == Some(false));
                 (*leader, differs)
             }
             _ => return Ok(()),
         };
-        if differs {
+        // A leader that has been replaced is refused by Raft, and its log proves nothing.
+        if differs && core.testimony().await.is_some_and(|own| own.vote.leader_id <= leader.leader_id) {
             fork(core);
             return Err(FORKED.into());
         }
