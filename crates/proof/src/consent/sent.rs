@@ -178,7 +178,7 @@ impl SentValues {
         let pieces = plain.windows(PIECE_LEN).filter(|_| [COOKIE, HEADER, HOLE].contains(&what));
         let is_varied = |piece: &&[u8]| BTreeSet::from_iter(*piece).len() > PIECE_LEN / 2;
         let start = self.0.len();
-        for piece in pieces.clone().step_by(PIECE_STEP).chain(pieces.last()).filter(is_varied) {
+        for piece in pieces.clone().step_by(PIECE_STEP).chain(pieces.rev().take(1)).filter(is_varied) {
             self.push(what, name, piece, true);
         }
         self.0[start..].iter_mut().for_each(|sent| sent.is_piece = true);
