@@ -71,7 +71,7 @@ before(async () => {
   const common = ["--cacert", "ca.pem", "--bind", LOAN, "--resolve", `harbor.test:${demo.port}:127.0.0.1`];
   const allow = (flags: string[]) => (flags.includes("--template") ? ["--allow=harbor.test", "--allow=reads"] : []);
   const prove = (name: string, ...flags: string[]) =>
-    demo.run("prove", ...flags, ...allow(flags), ...common, "-o", `${name}.proof`);
+    demo.run("prove", ...flags, ...allow(flags), ...common, "--will-review", "-o", `${name}.proof`);
   account = url("/account");
   prove("ann", account, "-b", await harbor.cookie("ann"), "--reveal", "#name", "--reveal", "#balance");
   prove("mallory", account, "-b", await harbor.cookie("mallory"), "--reveal", "#name");
