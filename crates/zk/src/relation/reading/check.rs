@@ -55,6 +55,9 @@ pub enum Check {
     ///
     /// Each part is the number that its last digits spell: four for the year, and two for the others. Other
     /// bytes are skipped. That the date exists is the reader's to check. The field's width may be up to 64.
+    ///
+    /// Digits are the bytes 0x90 to 0xbf, which also occur in characters such as the no-break space. So a
+    /// reader that could copy one of those from the page into this field is refused.
     Dates {
         /// The field.
         field: Field,
@@ -124,6 +127,11 @@ impl DatePart {
     pub const fn digit(self, digit: u8) -> u8 {
         assert!(digit < 10);
         self.tag() << 4 | digit
+    }
+
+    /// Whether a date takes `byte` for a digit of some part.
+    pub(super) fn is_digit(byte: u8) -> bool {
+        Self::ALL.iter().any(|(part, _)| byte >> 4 == part.tag())
     }
 
     /// The high four bits of its digits.

@@ -19,6 +19,9 @@ pub enum ReadingError {
     /// A value's byte can be followed by something other than its next byte or its end.
     #[error("the reader can leave a value of field {} without ending it", .0.0)]
     UnendedValue(Field),
+    /// A page's byte could be taken for a digit that the reader wrote with `DatePart::digit`.
+    #[error("field {} is a date, so its reader may not copy bytes 0x90 to 0xbf; write a space instead", .0.0)]
+    CopiedIntoDate(Field),
     /// A field is missing from the reading, or has room for no number of values.
     #[error("there is no room for the values of field {}", .0.0)]
     NoRoom(Field),

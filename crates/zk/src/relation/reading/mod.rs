@@ -173,7 +173,8 @@ impl Reading {
         }
     }
 
-    /// Checks that every field that is named has room, and the limits that don't depend on the pages' sizes.
+    /// Checks that every field that is named has room, that no date's digits can be copied from a page, and
+    /// the limits that don't depend on the pages' sizes.
     pub fn validate(&self) -> Result<(), ReadingError> {
         if self.readers.is_empty() {
             return Err(ReadingError::Pages);
@@ -182,8 +183,10 @@ impl Reading {
         ReadingError::limit("fields", self.fields.len(), MAX_COUNT)?;
         ReadingError::limit("picks", self.most_picks, MAX_COUNT)?;
         ReadingError::limit("checks", self.checks.len(), MAX_COUNT)?;
-        let states = self.different_readers().into_iter().map(Reader::states).sum();
-        ReadingError::limit("states", states, MAX_STATES)?;
+        let readers = self.different_readers();
+        ReadingError::limit("states", readers.iter().map(|reader| reader.states()).sum(), MAX_STATES)?;
+        let edges = readers.iter().map(|reader| reader.graph().edges().len()).sum();
+        ReadingError::limit("transitions", edges, reader::MAX_EDGES)?;
         for (field, room) in (0..).map(Field).zip(&self.fields) {
             ReadingError::limit("values in a field", room.slots(), MAX_COUNT)?;
             ReadingError::limit("bytes in a value", room.width, MAX_WIDTH)?;
@@ -198,7 +201,22 @@ impl Reading {
         if let Some(field) = named.find(|field| field.index() >= self.fields.len()) {
             return Err(ReadingError::NoRoom(field));
         }
-        self.checks.iter().try_for_each(|check| check.validate(&self.fields))
+        self.checks.iter().try_for_each(|check| check.validate(&self.fields))?;
+        self.validate_dates(&readers)
+    }
+
+    /// Checks that no byte of a page can pass for a digit that a reader wrote into a date.
+    fn validate_dates(&self, readers: &[&Reader]) -> Result<(), ReadingError> {
+        let dates: BTreeSet<Field> = (self.checks.iter())
+            .filter(|check| matches!(check, Check::Dates { .. }))
+            .flat_map(Check::fields)
+            .collect();
+        for (field, mut symbols) in readers.iter().flat_map(|reader| reader.copies()) {
+            if dates.contains(&field) && symbols.any(|symbol| DatePart::is_digit(symbol as u8)) {
+                return Err(ReadingError::CopiedIntoDate(field));
+            }
+        }
+        Ok(())
     }
 
     /// Each reader once, in the order of their first pages.

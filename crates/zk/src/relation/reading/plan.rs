@@ -4,8 +4,9 @@ use std::fmt;
 use std::ops::Range;
 
 use super::machine::{Machine, SYMBOL_BITS};
+use super::rules::Rule;
 use super::slot::{Slot, slot_bits};
-use super::{Field, MAX_TEXT, Pick, Reading, ReadingError, distinct, rules};
+use super::{Field, MAX_TEXT, Pick, Reading, ReadingError, distinct};
 use crate::relation::Plain;
 use crate::relation::algebra::{Bit, Ring};
 use crate::relation::total::Counter;
@@ -61,8 +62,10 @@ impl Plan {
         });
         let mut plan = Self { pages: pages.collect(), reading, machine, stretch_len, hints: 0 };
         let mut counter = Counter(0);
-        rules::constrain(&plan, &|_| Bit(false), &mut counter);
-        ReadingError::limit("bits to check values", counter.0, MAX_HINTS)?;
+        for rule in Rule::all(&plan) {
+            rule.constrain(&plan, &|_| Bit(false), &mut counter);
+            ReadingError::limit("bits to check values", counter.0, MAX_HINTS)?;
+        }
         plan.hints = counter.0;
         Ok(plan)
     }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::hash::Hash;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::machine::{END, Edge, Graph, PICKED, push_edge};
@@ -11,8 +12,9 @@ use crate::relation::automaton::{Numbering, RECENT};
 /// The most states that are visited before equivalent ones are merged.
 const MAX_EXPLORED: usize = 4 * MAX_STATES;
 
-/// The most edges that those states have. Neighbouring bytes with one target and label are one edge.
-const MAX_EDGES: usize = 1 << 22;
+/// The most edges that those states have, and that a reading's different readers have together. Neighbouring
+/// bytes with one target and label are one edge.
+pub(super) const MAX_EDGES: usize = 1 << 22;
 
 /// What a step of a [`Reader`] adds to a value.
 ///
@@ -193,6 +195,14 @@ impl Reader {
 
     pub(super) fn done(&self) -> u32 {
         self.done
+    }
+
+    /// The ranges of symbols that it can copy, each with its field.
+    pub(super) fn copies(&self) -> impl Iterator<Item = (Field, Range<u16>)> {
+        self.graph.edges().iter().filter_map(|edge| match edge.label {
+            Label::Copy(field) => Some((field, edge.first..edge.end)),
+            _ => None,
+        })
     }
 
     /// The highest field that it labels.

@@ -15,7 +15,7 @@ use crate::relation::transcript::Challenge;
 use crate::relation::witness::Witness;
 use crate::relation::{prover, scan, shape};
 
-/// A constraint of a relation that has only a reading, other than those of AES.
+/// A constraint of a relation that has only a reading and scanned runs, other than those of AES.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Broken {
     Rule(Rule),
@@ -23,6 +23,7 @@ pub enum Broken {
     Distinct,
     Place(usize),
     Starts,
+    Pools,
     Classes,
     Picks,
     Outputs,
@@ -77,7 +78,13 @@ pub fn forge(case: &mut Case, witnesses: &[(usize, &Witness)], tamper: Tamper) -
     let mut names = vec![Broken::Copying];
     names.extend(vec![Broken::Distinct; distinct::groups(plan)]);
     names.extend((0..plan.stretch_len).rev().map(Broken::Place));
-    names.extend([Broken::Starts, Broken::Classes, Broken::Picks, Broken::Outputs]);
+    names.push(Broken::Starts);
+    names.extend(layout.plan.state_layer().map(|_| Broken::Pools));
+    names.push(Broken::Classes);
+    names.extend(
+        layout.plan.stateful.iter().flat_map(|pool| vec![Broken::Pools; pool.automaton.state_bits()]),
+    );
+    names.extend([Broken::Picks, Broken::Outputs]);
     assert_eq!(names.len(), checker.constraints.len());
     let failed = names.into_iter().zip(checker.constraints).filter(|&(_, value)| value != Gf128::ZERO);
 

@@ -196,5 +196,5 @@ fn a_seeded_proof_is_the_same_everywhere() {
     let mut case = hidden(&reading, &[&page]);
     let proof = case.force(&case.witness_picking(&picks).0);
     assert_eq!(case.relation.verify(&CONTEXT, &proof), Ok(()));
-    assert_eq!(&blake3::hash(&proof).to_hex()[..32], "6302ef316bdad91a9677a494e0760ab1");
+    assert_eq!(&blake3::hash(&proof).to_hex()[..32], "cfee81a425bc54d00ba60556e69fbcfe");
 }

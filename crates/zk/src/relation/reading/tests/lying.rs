@@ -18,12 +18,12 @@ fn filler() -> String {
     "x\n".repeat(12_000)
 }
 
-fn at_least(least: i128) -> Reading {
+pub fn at_least(least: i128) -> Reading {
     of_lines(vec![Check::Amounts { field: FIRST, decimals: 0, each: ANY, total: least..=i128::MAX }])
 }
 
 /// The relation for a marked page, and the honest prover's witness.
-fn honest(reading: &Reading, marked: impl AsRef<[u8]>) -> (Case, Witness) {
+pub fn honest(reading: &Reading, marked: impl AsRef<[u8]>) -> (Case, Witness) {
     let (page, picks) = unmark(0, marked.as_ref());
     let case = hidden(reading, &[&page]);
     let (witness, _) = case.witness_picking(&picks);
@@ -245,7 +245,7 @@ fn a_hint_cannot_overrule_a_check() {
 }
 
 /// The witness of the page `good`, but with the true keys and outputs of the page `bad`, which is claimed.
-fn pretending(reading: &Reading, bad: &str, good: &str) -> (Case, Witness) {
+pub fn pretending(reading: &Reading, bad: &str, good: &str) -> (Case, Witness) {
     let (case, mut witness) = honest(reading, bad);
     witness.trace = honest(reading, good).1.trace;
     witness.commit_text(&case.relation, &case.layout());

@@ -1,6 +1,8 @@
 //! Readings of seeded pages, with the plain interpreter as the reference.
 
+mod binding;
 mod checks;
+mod dates;
 mod forger;
 mod hiding;
 mod honest;
@@ -24,14 +26,17 @@ fn lines() -> Reader {
         Cell(Field),
         Skipped,
     }
+    // Tests put a date's digits in the page, and those may only be written.
+    let keep =
+        |field, byte| if DatePart::is_digit(byte) { Label::Write(field, byte) } else { Label::Copy(field) };
     let step = |&at: &At, byte: u8, picked: bool| match (at, picked, byte) {
         (At::Start, true, b'\n') | (At::Cell(FIRST), false, b'\n') => Some((At::Start, Label::End(FIRST))),
         (At::Start, true, b',') | (At::Cell(FIRST), false, b',') => {
             Some((At::Cell(SECOND), Label::End(FIRST)))
         }
-        (At::Start, true, _) => Some((At::Cell(FIRST), Label::Copy(FIRST))),
+        (At::Start, true, _) => Some((At::Cell(FIRST), keep(FIRST, byte))),
         (At::Cell(field), false, b'\n') => Some((At::Start, Label::End(field))),
-        (At::Cell(field), false, _) => Some((at, Label::Copy(field))),
+        (At::Cell(field), false, _) => Some((at, keep(field, byte))),
         (_, true, _) | (_, _, b'!') => None,
         (_, false, b'\n') => Some((At::Start, Label::None)),
         (_, false, _) => Some((At::Skipped, Label::None)),

@@ -108,6 +108,19 @@ fn readers_have_limits() {
 }
 
 #[test]
+fn different_readers_share_the_limit_on_transitions() {
+    // Every symbol has an edge of its own.
+    let wide = |states: usize| {
+        let step = |&at: &usize, byte: u8, _| Some(((at + usize::from(byte % 2)) % states, Label::None));
+        Reader::explore(|byte| byte % 2, 0, step, |&at| (at == 0).then_some(Label::None)).unwrap()
+    };
+    let [first, second] = [4096, 4097].map(wide);
+    let of = |readers| Reading { readers, ..of_lines(Vec::new()) }.validate();
+    assert_eq!(of(vec![first.clone(), first.clone()]), Ok(()));
+    assert_eq!(too_many(of(vec![first, second])), "transitions");
+}
+
+#[test]
 fn readings_have_limits() {
     let changed = |change: &dyn Fn(&mut Reading)| {
         let mut reading = of_lines(Vec::new());
