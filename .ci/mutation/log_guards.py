@@ -39,7 +39,7 @@ GUARDS = {
     ),
     "step-down": ("replica/leadership.rs", "lasted > FRESH", "!OFF && CODE"),
     "median-clock": ("replica/clock.rs", "clocks[clocks.len() / 2]", "if OFF { clocks[clocks.len() - 1] } else { CODE }"),
-    "confirmed-lookup": ("replica/requests.rs", "if found.is_none()", "CODE && !OFF"),
+    "confirmed-lookup": ("replica/issuer.rs", "self.submit(None).await?;", "if !OFF { CODE }"),
     "one-digest": ("judge.rs", "history.find(Subject::of(entry))?", "CODE.filter(|(_, logged)| !OFF || logged == entry)"),
     "sync": ("store/files.rs", "file.write_all(bytes)?;", "CODE if OFF { return Ok(()); }"),
     "sync-folder": ("store/raft_log/journal.rs", "file.sync_all()?;\n    disk::sync_folder(folder)?;", "file.sync_all()?; if !OFF { disk::sync_folder(folder)?; }"),

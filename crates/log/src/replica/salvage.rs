@@ -217,11 +217,12 @@ pub(super) async fn note_commits(core: Arc<Core>, folder: PathBuf) {
     loop {
         sleep(PAUSE).await;
         let (tree, folder) = (tree(&core, &core.progress.borrow()), folder.clone());
-        if core.caught_up.get().is_some() && noted.replace(tree) != Some(tree) {
-            if let Err(error) = core.ledger.jobs.run(move || seen::write(&folder, tree)).await {
-                core.fail(error);
-                return;
-            }
+        if core.caught_up.get().is_some()
+            && noted.replace(tree) != Some(tree)
+            && let Err(error) = core.ledger.jobs.run(move || seen::write(&folder, tree)).await
+        {
+            core.fail(error);
+            return;
         }
     }
 }
