@@ -1,0 +1,377 @@
+# Bugs, by mechanism
+
+Each file says how a bug showed, what caused it and what was done. Before you change a mechanism, read its section: a long one means that the mechanism was guessing. [Known issues](../../docs/known-issues.md) lists the bugs that are still open.
+
+## Signs and currencies beside an amount
+
+- [A page that was cut just before `DR` proved funds](cut-before-a-sign.md)
+- [A minus that a character reference spelled was missed](dash-as-a-reference.md)
+- [A debt proved funds](debt-proves-funds.md)
+- [A footnote's digit joined an amount](footnote-joins-an-amount.md)
+- [An element's number skipped the checks of its sign if it was read as JSON](number-read-as-json-skips-its-sign.md)
+- [Pesos met a bound in dollars](pesos-meet-a-dollar-bound.md)
+- [An overdraft met a lower bound if the borrower showed it](shown-amount-skips-sign.md)
+- [A minus was missed past a drawn currency symbol, or past `zł`](sign-past-a-currency.md)
+- [A hidden amount with an unusual reference was refused](unusual-reference-in-an-amount.md)
+- [An honest word beside an amount was refused](word-beside-an-amount-refused.md)
+
+## Lists, rows and totals
+
+- [A count was compared with another list](count-of-another-list.md)
+- [A total was proposed as another list's count](count-of-the-wrong-list.md)
+- [One more step in a selector turned off the check of its rows](deep-selector-drops-a-row.md)
+- [A filter took a rounded number for its constant](filter-rounds-numbers.md)
+- [A loan proved funds if its amount was in JSON inside HTML](json-row-under-any-heading.md)
+- [`:last-child` took an earlier row of a page that was cut](last-row-of-a-cut-page.md)
+- ["No loans" passed as a plain value](list-as-a-plain-value.md)
+- [A borrower's only loan counted as no debt if its JSON lacked the amount](lone-row-without-its-amount.md)
+- [Money that was moved counted twice](moved-money-counts-twice.md)
+- [A `null` row proved "no debt"](null-row-proves-no-debt.md)
+- [A part of a list proved "none" or a total](part-of-a-list-proves-none.md)
+- [A picked row could move under a heading that had an amount](picked-row-moves-under-a-heading.md)
+- [A renamed class, key or value proved an absence](renamed-value-proves-absence.md)
+- [A repeated id counted the same money twice](repeated-id-doubles-a-total.md)
+- [A row whose JSON was in a script could be missed](script-row-missed.md)
+- [A total passed the first rule on items](total-passes-item.md)
+- [A row of totals was summed with the accounts](total-row-summed.md)
+
+## What else a page can be taken for
+
+- [Two notaries that saw different bodies counted as agreeing](binary-bodies-agree.md)
+- [A decision under `neighbours` was accepted and never checked](decision-never-checked.md)
+- [`12.000&#160;` met "at most 5000"](escape-hides-two-readings.md)
+- [Under `--url`, a header or a cookie chose the page](hidden-header-chooses-the-page.md)
+- [An amount in JSON inside an element had no pattern](json-in-an-element-has-no-pattern.md)
+- [A page could be malformed where the proof hid it](malformed-where-hidden.md)
+- [A masked or copied link paired two people's pages](masked-link-pairs-people.md)
+- [`null` passed for a name](null-passes-for-a-name.md)
+- [A cookie in a session of 0.2.0 could hold a setting](old-cookie-holds-a-setting.md)
+- [An old page passed as fresh](old-page-passes-as-fresh.md)
+- [One hidden hole passed with two values](padding-not-compared.md)
+- [A borrower who qualified was told that they didn't, since their list had further pages](paged-list-is-called-too-little.md)
+- [A query's key or a cookie that came twice was sent with one value](query-key-twice.md)
+- [Showing a body skipped the checks for cut JSON and repeated keys](shown-json-not-walked.md)
+- [`--allow HOST` sent the login to another tenant of that host's domain](token-goes-to-a-sibling-host.md)
+- [An upload passed for the bank's page](upload-passes-for-a-page.md)
+- [`{value}` freed a text that the field doesn't read](value-frees-unread-text.md)
+- [What a verifier still can't tell about a page](what-a-reader-cannot-tell.md)
+
+## Stored proofs, and limits on effort
+
+- [Valid proofs of earlier releases didn't open](old-proofs-wont-open.md)
+- [A small proof kept `verify` busy for minutes](small-proof-stalls-verify.md)
+- [A costly stored proof no longer opened](stored-proof-over-the-new-limit.md)
+
+## Revocation lists, authorities and the lender's page
+
+- [A template that the borrower wrote was "Met"](borrowers-own-template-met.md)
+- [A cached TLS 1.2 session could give the borrower its keys](cached-tls12-session.md)
+- [`--crl` was ignored for a self-signed bank](crl-ignored-for-self-signed.md)
+- [An empty list switched a lender's check off](empty-list-drops-a-check.md)
+- [The lender's page said "Met" for a borrower's own template](lender-borrowers-template.md)
+- [A revocation list that changed on disk blocked the lender's page, or vanished from it](lender-changed-list-blocks.md)
+- [A revocation list that was dropped on the lender's page vanished](lender-dropped-list-vanishes.md)
+- [A forged date silenced the warning of an old trust file](lender-forged-trust-date.md)
+- [A file in a box cleared every dropped file of its name](lender-namesake-clears-a-file.md)
+- [The lender's page left out "one item, by its position" and its kin](lender-page-drops-a-caveat.md)
+- [An added trust file, or "Start again", undid a revocation](lender-revocation-undone.md)
+- [On the lender's page, a second list or an oddly named trust file lost a revocation](lender-second-list-undoes-first.md)
+- [A green verdict stayed while its proof grew too old](lender-verdict-ages.md)
+- [A revocation list in another form was still skipped](list-in-another-form-skipped.md)
+- [A revocation list that was pasted into a description was skipped](list-pasted-into-a-description.md)
+- [A revocation list in a bundle was skipped in silence](list-skipped-in-a-bundle.md)
+- [An unset variable switched off a check of npm's `verify`](npm-undefined-demand.md)
+- [Nine authorities that Mozilla had removed were still trusted](removed-roots.md)
+- [The lender's page called a proof damaged when the bank's certificate was revoked](revoked-certificate-called-damage.md)
+- [A revoked issuer passed with a twin certificate](revoked-issuer-with-a-twin.md)
+- [A sandbox passed for the bank](sandbox-passes-for-the-bank.md)
+- [A lender's template keys could be ignored](template-keys-ignored.md)
+
+## What a proof shows
+
+- [A token in a header was shown unasked](code-in-a-header.md)
+- [`disclose` showed a login that `prove -L` had kept back](disclose-shows-login.md)
+- [A filter's own word was taken for a login if the page escaped it](escaped-word-taken-for-a-code.md)
+- [A row that failed a filter showed an escape](failed-row-shows-an-escape.md)
+- [Some secrets weren't wiped, and proving isn't constant-time in the page](hash-states-not-wiped.md)
+- [A login that was sent inside another value showed](login-inside-a-value-shows.md)
+- [A usage error in npm quoted the login](npm-error-quotes-login.md)
+- [Printing a request in Kotlin or Python showed its cookies](printed-request-shows-login.md)
+- [A proof could show a login that was a word, short or encoded](proof-shows-a-plain-login.md)
+- [A short token, or the answer to a guess, could leave with a proof](short-token-or-guess-leaves.md)
+- [A hole for all of Authorization let a field show the token](whole-header-hole-shows-login.md)
+- [The browser's worker left its seeds in memory](worker-seeds-not-wiped.md)
+
+## Drafts and trials
+
+- [A draft kept a login that stood unquoted in a GraphQL query](bare-word-in-a-graphql-query.md)
+- [The default pick ignores a row's neighbours](default-pick-ignores-neighbours.md)
+- [A draft accepted a server without ALPN unasked](draft-allows-no-alpn.md)
+- [A draft dropped `--tlsv1.3`](draft-drops-tls13.md)
+- [With `any`, a draft fixes the number of rows that are links (open)](draft-fixes-the-number-of-inline-rows.md)
+- [A draft summed the wrong column once the columns had moved](draft-holds-no-order-of-columns.md)
+- [A draft kept its author's secrets](draft-keeps-authors-secrets.md)
+- [A draft sorted a body's keys and respelled its numbers](draft-rewrites-json-body.md)
+- [A template refused the very POST that it was drafted from](drafted-post-refused.md)
+- [A customer's number in HTML couldn't be the link](html-link-refused.md)
+- [An indented page failed if its amount was shown or its text was a link](indented-html-refused.md)
+- [A list of lines parted by `<br>` got no working pattern](lines-cant-be-drafted.md)
+- [With two lists on a page, a draft fixed the number of rows](overview-needs-authors-row-count.md)
+- [A question about an advertisement also freed the pager](question-hides-the-pager.md)
+- [A failed trial didn't say that its POST may have taken effect](trial-hides-a-posts-outcome.md)
+- [A trial overwrote its author's decisions](trial-overwrites-decisions.md)
+- [A trial said "met" though a header differed](trial-skips-a-header.md)
+- [A trial wrote a template that didn't parse](trial-writes-overlapping-places.md)
+
+## Where a login is sent, and how often
+
+- [A flag that `prove` advised could run the template author's command](advised-flag-runs-a-command.md)
+- [`--allow reads` also allowed a host named `reads`](allow-reads-names-a-host.md)
+- [In a browser, a notary could name a host that leads to a private address](browser-dials-named-host.md)
+- [A pasted cookie went to other hosts if it came in a file](cookie-file-other-host.md)
+- [A borrower whose date was behind sent an expired template's requests](expired-template-sent.md)
+- [Access to a bank stayed after the extension's tab went elsewhere](extension-access-outlives-tab.md)
+- [An ask could make the extension dial any host](extension-dials-any-host.md)
+- [The extension can't prove a POST that has a one-time token](extension-post-with-one-time-token.md)
+- [A site in a redirect chain could choose a hole's value](extension-redirect-chooses-value.md)
+- [The extension didn't know a bank's own form unless it was spelled one way](extension-respells-forms.md)
+- [Without a URL, a cookie that its file keeps to one host went to another](host-only-cookie-without-url.md)
+- [A POST that was pasted once was sent once for each copy in the template](one-post-sent-for-each-copy.md)
+- [With one loan at two banks, the wrong login paid for a failed handshake](other-login-pays-by-reference.md)
+- [After a POST had taken effect, a failure advised another try](post-sent-again.md)
+- [A redirect sent a POST again](redirect-sends-a-post-again.md)
+- [A template sent a POST that the borrower never made](repeated-field-changes-the-post.md)
+- [A template could repeat a POST without one of its headers](template-drops-post-header.md)
+- [A typed token went to the template's site, and any GET was sent](typed-token-goes-to-any-site.md)
+
+## Counting a login's lost sessions
+
+- [A notary that was caught cheating got the next request](caught-notary-reused.md)
+- [One login lost 18 sessions by the order of its headers](count-by-header-order.md)
+- [Trying a short list lost `{count}`](count-lost-in-merge.md)
+- [The count of lost sessions was lost with a changed cookie, or a cancelled proof](count-lost-with-cookie-or-cancel.md)
+- [A login's count of lost sessions starts anew with each process](count-lost-with-the-process.md)
+- [People with different tokens shared a count through `has_session=1`](count-shared-by-flag-cookie.md)
+- [`verify --url` refused the login of a Django site](django-login-refused.md)
+- [The extension's count of lost sessions could be lost](extension-count-escapes.md)
+- [A login's hash was kept past its day](extension-hash-kept.md)
+- [The extension's storage could confirm a guess at a PIN](extension-stores-a-pins-hash.md)
+- [A dishonest notary can test guesses, and a PIN under an innocent name got no special care](guesses-at-a-pin.md)
+- [A plainly named password got three failed sessions, and a draft kept one](packed-password-gets-three-sessions.md)
+- [A PIN in a multipart body got three failed sessions](pin-in-multipart-body.md)
+- [A setting was taken for a short login](setting-taken-for-a-login.md)
+- [Different people shared one count of lost sessions](strangers-share-count.md)
+- [One crash failed a template of three GETs](three-pages-one-crash.md)
+- [A template of three POSTs couldn't be proved at a bank that stays open](three-posts-miss-the-window.md)
+
+## Where a response ends
+
+- [A KeyUpdate before the page took 60 s to be refused](key-update-refused-late.md)
+- [A memo forged the next response of a shared session](memo-forges-the-next-response.md)
+- [A memo imitated the line `Met` on a terminal](memo-imitates-a-line.md)
+- [The fault tester didn't check the order of a template's several sessions](order-unchecked-in-several-sessions.md)
+- [A page or a lookup that never ended held the borrower](page-never-ends.md)
+- [Pages of a shared session could be swapped, or be another login's](pages-swapped-in-a-shared-session.md)
+- [A pause of 10 s after `100 Continue`, or after the headers, lost a POST's proof](post-after-100.md)
+- [A POST's proof is lost if its page pauses after a record as long as the marker's answer](post-lost-after-a-record-like-the-markers-answer.md)
+- [A POST's proof was lost if its page paused after a write of two bytes](post-lost-after-a-short-record.md)
+- [A POST's page that ended in a hidden field gave no proof if the bank hung up](post-lost-if-tied-field-is-last.md)
+- [A whole POST gave no proof if the server closed before the marker's answer](post-lost-to-marker.md)
+- [A POST fails for good if its notary dies after it has left](post-lost-with-its-notary.md)
+- [Another request's error status hid a POST whose outcome was unknown](post-outcome-hidden.md)
+- [A POST's whole page was thrown away if the relay died afterwards](post-page-lost-with-relay.md)
+- [A POST could be sent into a relay that had just frozen](post-sent-into-frozen-relay.md)
+- [A POST took 32 s at a server that keeps its socket after close_notify](post-waits-after-close-notify.md)
+
+## Failover, waits and advice
+
+- [A borrower kept its bank waiting for over 30 s](bank-kept-waiting.md)
+- [A bank that restarted behind a load balancer was called unsupported](bank-restart-gives-up.md)
+- [A notary that named dead addresses held a borrower for minutes](dead-addresses-hold-borrower.md)
+- [One dropped hello made a bank count as unsupported](dropped-hello-taken-for-a-refusal.md)
+- [A notary's false times failed a template, and the borrower was blamed](false-times-fail-template.md)
+- [`-f` and a failed write gave no advice, and a full disk for the capture lost the proof](late-failure-no-advice.md)
+- [A lost last reply couldn't be fetched once the ticket had expired](lookup-needs-a-live-ticket.md)
+- [A prepared session outlived its template](prepared-session-outlives-a-template.md)
+- [A relay that couldn't reach the bank failed the borrower](relay-cut-from-bank.md)
+- [A restarted notary was shunned while another refused](restarted-notary-shunned.md)
+- [A frozen relay or notary cost a TLS 1.3 borrower over 5 s](sick-relay-over-five-seconds.md)
+- [A slow disk made the extension say that the relay was down](slow-storage-blames-the-relay.md)
+- [`-b - <FILE -o FILE` replaced its input](stdin-overwritten.md)
+- [A third notary was sought in a fleet of one](third-notary-from-a-fleet-of-one.md)
+- [`prove --template --tlsv1.3` used TLS 1.2](tls13-flag-ignored-with-template.md)
+- [A misspelt `--pick`, or `-o folder/`, was noticed only after the POST](usage-error-after-post.md)
+
+## The packages and the extension
+
+- [`--body-out` wrote another response's body](body-of-the-wrong-page.md)
+- [A tab opened with Ctrl+T was taken for the bank's](extension-adopts-new-tab.md)
+- [A link on the marketplace's page hung the ask](extension-back-hangs.md)
+- [One refused proof hung a Python process pool](failure-hangs-python-pool.md)
+- [One call's large page cost another call its POST](npm-large-page-kills-others.md)
+- [`proveTemplate` ignored `AbortSignal.timeout`](npm-timeout-ignored.md)
+- [A progress listener or an abort could end a Node program](npm-uncaught-errors.md)
+- [A Python `Prover` hung in a forked worker](python-fork-hangs.md)
+- [The report gave the borrower's bound and the borrower's order](report-follows-the-borrower.md)
+
+## Admission and full links
+
+- [Bunched acknowledgements hid a link that had slowed (partly open)](bunched-acknowledgements-hide-a-full-link.md)
+- [A proof that started before its login failed as busy where others were served](early-start-starved.md)
+- [A flood gets a small tenant at its own address refused (open)](flood-crowds-out-a-tenant-at-its-address.md)
+- [A flood's first sessions overfill a narrow link (partly open)](flood-overfills-a-narrow-link.md)
+- [A flood of short sessions took the whole reserve](flood-takes-the-reserve.md)
+- [One tenant's lookups could keep out everyone else's](lookups-without-a-share.md)
+- [A lost region kept a TLS 1.3 borrower in another region for over 5 s](lost-region-over-five-seconds.md)
+- [In an upgrade, old borrowers can't overflow into the new pool (no fix)](old-pool-cannot-overflow.md)
+- [Two addresses could fill a tenant's share of a relay, and a dead browser kept its place](relay-share-filled.md)
+- [A fix for weak links hid a link that really was full](slowed-link-admits-all.md)
+- [At twice its capacity, a fleet made 81% of its usual proofs (open)](twice-the-capacity-loses-a-fifth.md)
+- [Sessions that waited for a login crowded out active borrowers](waiting-sessions-crowd-out-active.md)
+- [Waits beyond the limits when a small fleet is nearly full (open)](waits-near-capacity.md)
+- [A dozen borrowers on weak links closed an idle notary](weak-links-close-a-notary.md)
+
+## Restores, and which history is the log's
+
+- [The folder of an abandoned restore halted a healthy log (open on new hosts)](abandoned-restore-halts-the-log.md)
+- [`--adopt` called a damaged backup ready](adopt-accepted-a-damaged-backup.md)
+- [After `--adopt` on a damaged journal, the log never served again](adopt-kept-an-old-vote.md)
+- [A backup with its seat's earlier id was no witness](backup-with-an-earlier-id.md)
+- [A current folder without a stamp was taken for an earlier one](current-folder-taken-for-an-earlier-one.md)
+- [An earlier history forgot that it heard of a restore](earlier-history-forgets-the-restore.md)
+- [Earlier hosts that never hear of a restore serve without its entries (open)](earlier-hosts-never-hear-of-a-restore.md)
+- [A restore from the middle of a seat's swap needed every seat](restore-from-a-copy-in-mid-swap.md)
+- [A folder from before a restore erased what was confirmed since](restore-kept-the-old-history.md)
+- [A restored log never found an empty seat at a new address](restored-log-misses-a-moved-empty-seat.md)
+- [A restored log could never mend a segment](restored-log-never-mends.md)
+- [A restored log went on without a folder that was set aside](restored-log-passes-over-a-set-aside-folder.md)
+- [Retired hosts that still served answered `log check`, `dump` and `list`](retired-hosts-answer-commands.md)
+- [The lost disks came back, and undid a restore](returning-disks-undid-a-restore.md)
+- [After a restore of `fleet/`, `revoke` reported success for the wrong key](revoke-wrong-key-after-restore.md)
+- [The guide's two passes of `rsync` could make a damaged backup](rsync-skips-a-changed-file.md)
+- [After a restore was undone, one backup halted the log](undone-restore-halts-on-a-backup.md)
+- [Earlier folders without a stamp undid a restore](unstamped-folders-undo-a-restore.md)
+
+## Old, copied and cloned disks
+
+- [A notary's bookmark was ignored once a damaged seat answered](bookmark-ignored-beside-a-damaged-seat.md)
+- [A clone of a replica's disk forked the log](clone-forked-the-log.md)
+- [A notary that is cloned in mid-session gives its keys away (no fix)](cloned-notary.md)
+- [A power cut soon after a restore or a move destroyed the copied folders](copied-folder-is-never-synced.md)
+- [A backup on a second host voted under its original's id](copy-voted-beside-its-original.md)
+- [Empty disks counted towards the first history's quorum](empty-disks-counted-as-a-history.md)
+- [Two folders that a move had left behind passed for originals](folder-left-by-a-move.md)
+- [Four ways in which the log waits for an operator](halts-that-need-an-operator.md)
+- [One rolled-back disk and one backup lost an entry](one-snapshot-and-one-backup.md)
+- [A folder that was set aside at a start was taken for lost](set-aside-folder-taken-for-lost.md)
+- [A stolen key's claims halted the log for good](stolen-claims-outlast-the-thief.md)
+- [Two old disks of five lost confirmed entries](two-old-disks.md)
+- [A replica's backup could run beside it, and both voted](two-processes-one-seat.md)
+
+## The log's store, its damage and its repair
+
+- [A local cluster couldn't start again after `revoke`](cluster-up-after-revoke.md)
+- [`cluster up` refused its own folder after an early kill](cluster-up-killed-among-keys.md)
+- [A refused `cluster up` made the next one delete the log](cluster-up-wipes-log.md)
+- [A conversion that failed left the old folder worse off](failed-conversion.md)
+- [One flipped bit in `replica.toml` left a replica in a crash loop](label-had-no-checksum.md)
+- [The scrub didn't miss a file that was empty](lost-catalog-unnoticed.md)
+- [A power cut could take a new root key with its folder](new-folders-not-synced.md)
+- [A replica that met damage while it stopped panicked](panic-on-damage-while-stopping.md)
+- [Another replica's wrong entries cost a sound replica its folder](peers-entries-taken-for-damage.md)
+- [A quick rebuild raised no alert](quick-repair-raised-no-alert.md)
+- [A panic in Raft left the replica running](raft-panic-leaves-replica-running.md)
+- [Replicas gave up folders that the log needed](repairs-gave-up-folders.md)
+- [After a failed sync, a restart trusted the page cache](restart-trusted-the-cache.md)
+
+## Elections, peers and slow disks
+
+- [The log paused for over 2 s though it had a quorum](election-pause.md)
+- [Three replicas across regions stalled while a far follower needed a snapshot](far-follower-stalls-log.md)
+- [An emptied replica in a far region waited long for its seat](far-learner-waits.md)
+- [Silent connections used up a replica's descriptors](idle-connections-end-replica.md)
+- [A replica never found a leader that had moved](moved-leader-never-found.md)
+- [In a mixed fleet, a seat at a new address stayed `recovering`](moved-seat-in-a-mixed-fleet.md)
+- [Under a leader of 0.2.0, `keys rotate` rotated nothing and succeeded](old-leader-hides-notaries.md)
+- [One unsigned append halted the log](one-append-halts-log.md)
+- [With slow disks, candidates kept unseating each other](slow-syncs-elect-no-leader.md)
+- [With syncs of 450 ms or more, no new leader lasted](slow-syncs-halt-the-log.md)
+- [`safe-to-stop` allowed the stop that halted the log](stale-safe-to-stop.md)
+- [`status` named a seat's old address after a restore](stale-seat-address.md)
+- [A leader whose port was closed led for ever](unreachable-leader.md)
+
+## Reading and auditing the log
+
+- [After a restore, `log audit` blamed a sound entry](audit-blames-a-sound-entry.md)
+- [`log audit`, `dump` and `list` never followed a seat to its new address](audit-misses-moved-seats.md)
+- [An audit could save half of each history](audit-saves-two-histories.md)
+- [`log list` and `log dump` answered from a replica that was cut off](list-from-cut-off-replica.md)
+- [`log list` still left out segments while a replica ran 0.3.0](list-is-short-during-upgrade.md)
+- [`log list` left out whole segments](list-skips-segments.md)
+- [A proof still verified with another receipt in it](proof-with-a-swapped-receipt.md)
+- [A revoked replica told `log audit` where the seats were](revoked-replica-misleads-the-audit.md)
+- [A restarted replica showed a checkpoint from before entries that it had confirmed](stale-checkpoint.md)
+
+## Keys, revocations and dates
+
+- [Proofs were misdated once most replicas' clocks jumped ahead](clocks-jump-ahead.md)
+- [After `log reset-time`, the warning about a full disk came late](days-left-after-reset-time.md)
+- [One firewall rule made every healthy replica exit as revoked](firewall-taken-for-revocation.md)
+- [An offline revocation moved every former replica's date to the present](offline-revoke-moved-the-dates.md)
+- [After a network cut, a notary called its own key stolen](own-key-called-stolen.md)
+- [A notary stayed ready with a retired key, and lost a POST's proof](ready-with-a-retired-key.md)
+- [`status` didn't report two hosts with one relay's key](relay-twin-unreported.md)
+- [The keys of replaced replicas signed proofs of any date](retired-keys-sign-any-date.md)
+- [`revoke --retired` took out a replica that the log needed](retired-replica-stalls-log.md)
+- [`revoke` advised taking a replica's address out of `fleet.toml`](revoke-advised-removing-a-seat.md)
+- [Revoking the operator kept later revocations out of the log](revoke-refusal-called-unavailable.md)
+- [`revoke` skipped a certificate that it couldn't read](revoke-skipped-a-certificate.md)
+- [After about 3,550 revocations no member could be revoked](revoke-stops-at-1mib.md)
+- [A revoked operator could drain a node that had lost the log](revoked-operator-drains.md)
+- [A revoked replica's key could pass for the leader](revoked-replica-leads-notaries.md)
+- [Wrong clocks made a replica's date too early, or too late for good](shut-out-dates-and-wrong-clocks.md)
+- [After a pause a notary could take an expired ticket, and backdate the proof](stale-time-after-pause.md)
+- [What a stolen key can still do (open)](stolen-replica-key.md)
+- [A theft that is published with a retirement halted the log](theft-and-retirement-halt-the-log.md)
+
+## Running and watching nodes
+
+- [`drain` could wait for ever, and failed for a relay that `fleet.toml` didn't list](drain-limits.md)
+- [The fleet's page stayed green with no ticket issuer left](fleet-green-no-issuer.md)
+- [The fleet's page stayed green after its server froze](fleet-page-stays-green.md)
+- [A node whose standard error had stalled never exited](no-exit-with-stalled-stderr.md)
+- [A Node program never ended after leaving a frozen relay](node-never-exits.md)
+- [A notary or a relay stayed `starting` beside a healthy log](node-stays-starting.md)
+
+## The example marketplace
+
+- [The example started with an open officer's page, or with a template that no borrower could use](example-bad-settings.md)
+- [A decided application showed no decision after a reload](example-decision-hidden.md)
+- [The example forgot an approved loan in a power cut](example-forgets-loan.md)
+- [The example lost a proof that was shared while its back end restarted](example-loses-a-shared-proof.md)
+- [The example declined an account's true holder](example-own-name-declined.md)
+- [The example's page waited for a paused back end with no limit](example-page-waits-for-ever.md)
+- [The example missed a first loan when two banks spelled the holder differently](example-second-loan-hidden-by-spelling.md)
+- [A middle initial hid the holder's first loan from the officer](example-second-loan-unflagged.md)
+- [In the example, one typed name sent every later borrower to an officer](example-typed-name-refers-everyone.md)
+- [An applicant could undo an officer's decline](officers-decline-undone.md)
+
+## Tests and tools
+
+- [`bench --json | head -1` could panic](bench-closed-pipe.md)
+- [A browser test counted a session that was free](browser-test-counts-a-free-session.md)
+- [A browser test left a tab behind, and counted on a notary that never pauses](browser-test-leaves-a-tab.md)
+- [A browser test's click missed its button](browser-tests-click-misses.md)
+- [A test in Chromium hung CI](browser-tests-hang.md)
+- [Browser tests that could lose a race with the extension](browser-tests-race-the-extension.md)
+- [The fault tester ran out of files in a mixed crowd](fault-tester-runs-out-of-files.md)
+- [Small bugs that the last testers saw, and that we didn't try to fix (open)](left-by-the-last-testers.md)
+- [A test of a lying notary failed on a busy machine](liar-never-got-its-hello.md)
+- [The log's tests and other clusters took each other's ports](log-tests-take-each-others-ports.md)
+- [Tests that were loosened after they had failed](loosened-tests.md)
+- [A test of a lost relay failed once in 128 runs](planted-record-test-failed.md)
+- [The simulation took an old process's status for the new one's](simulation-observer.md)
+- [A test paused a notary that no longer had its session](spare-overtakes-a-tests-notary.md)
+- [A test of the one rule failed now and then](substitution-test-failed-once.md)
+- [A test accepted a body that Caddy had cut](test-accepts-a-cut-body.md)
+- [A test's thief asked a replica that was starting anew](thief-test-met-a-restart.md)
