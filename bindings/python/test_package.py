@@ -244,7 +244,7 @@ class Package(unittest.TestCase):
         kinds = []
         for _ in range(4):
             with self.assertRaises(Failure) as caught:
-                PROVER.prove(page, Disclosure(reveal=["body"]))
+                PROVER.prove(page, Disclosure(reveal=["body"]), secrets="random")
             kinds.append(caught.exception.kind())
         self.assertEqual(kinds, ["truncated"] * 3 + ["login_spent"])
 
