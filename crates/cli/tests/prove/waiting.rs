@@ -385,7 +385,8 @@ async fn a_post_sits_out_a_pause_of_its_only_relay_and_is_not_sent_if_that_stays
         let stage = Stage::new(1, &[]);
         let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
         puppet.change(|world| (world.relay_messages, world.is_relay_alone) = (Some(1), true));
-        let mut show = puppet.show(stage.prove_with(&client, stage.request().body("pin=1234")));
+        let mut show =
+            puppet.show(stage.prove_with(&client, stage.request().body("a=1").secrets(Secrets::Guessable)));
         tokio::select! {
             () = show.until("its request", |world| world.is_irreplaceable || world.has("waiting")) => {}
             never = creep(&puppet, |_| {}) => never,
