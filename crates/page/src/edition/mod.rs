@@ -10,7 +10,7 @@ pub enum Edition {
     V1,
     /// Of release 0.2.0.
     V2,
-    /// Of builds between releases 0.2.0 and 0.3.0.
+    /// Of release 0.3.0.
     V3,
     /// Of every new proof.
     #[default]
