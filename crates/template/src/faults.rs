@@ -6,6 +6,7 @@ use blindnotary_page::{
     neighbours::{Decision, Neighbours, covers},
     selector::Part,
 };
+use serde_json::Value;
 
 use crate::{
     field::{Field, Test},
@@ -72,22 +73,27 @@ impl Request {
 impl Field {
     /// Why version 2 can't check what it claims, if that is so. `shown` has the texts of a shown field in one proof.
     pub fn withdrawn(&self, shown: Option<&[String]>) -> Option<String> {
-        let is_list = |text: &String| list_len(text).is_some();
+        let constant = if let Test::Equals(text) = &self.test { Some(text) } else { None };
+        let texts = || shown.into_iter().flatten().chain(constant).filter(|_| self.selector.is_in_body());
+        let has_list = |text: &String| {
+            list_len(text).is_some() || serde_json::from_str(text).is_ok_and(|it| holds_list(&it))
+        };
         let shows_list = self.selector.is_in_body()
             && (self.members.iter().any(|place| place.split('/').any(|step| step == "*"))
-                || shown.into_iter().flatten().any(is_list)
-                || matches!(&self.test, Test::Equals(text) if is_list(text)));
-        let is_about_all = (self.all && self.selector.searches_list()) || self.speaks_of_only_match();
+                || texts().any(has_list));
+        let is_only_row = self.selector.names_no_row() && !self.any && !matches!(self.test, Test::Within(_));
+        let is_about_all =
+            (self.all && self.selector.searches_list()) || self.speaks_of_only_match() || is_only_row;
         let may_lack_match =
             self.may_be_absent() && !(self.all && self.partial && shown.is_some_and(|it| !it.is_empty()));
+        let is_absent = (may_lack_match && shown.is_none_or(<[String]>::is_empty))
+            || texts().any(|text| list_len(text) == Some(0));
         let (claim, risk) = match () {
             _ if self.sum => ("a sum", "a row may be listed twice or be left off the page"),
             _ if (is_about_all || shows_list) && !self.partial => {
                 ("a whole list", "the page may have only a part of it")
             }
-            _ if may_lack_match && shown.is_none_or(<[String]>::is_empty) => {
-                ("an absence", "an error or a part of a list lacks it too")
-            }
+            _ if is_absent => ("an absence", "an error or a part of a list lacks it too"),
             _ if self.selector.has_index() || matches!(self.selector.part, Part::Bytes(_)) => {
                 ("an index", "something else may stand at that position")
             }
@@ -144,6 +150,11 @@ impl Field {
             mistakes.unless(!(test.equal && is_ruled_out), at, problem);
         }
     }
+}
+
+/// Whether `value` is an array, or an object with one at any depth.
+fn holds_list(value: &Value) -> bool {
+    value.is_array() || value.as_object().is_some_and(|members| members.values().any(holds_list))
 }
 
 /// A reader holds an item that has a decision of its own to that alone, so it must be no wider than those under `*`.

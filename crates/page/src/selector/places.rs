@@ -49,6 +49,11 @@ impl Selector {
         })
     }
 
+    /// Whether it takes rows without saying which it means: by a wildcard, or by a filter that has only `!=`.
+    pub fn names_no_row(&self) -> bool {
+        self.steps().any(|step| matches!(step, Step::Each(tests) if tests.iter().all(|test| !test.equal)))
+    }
+
     /// Whether it searches JSON that is the text of an element, as a script's is.
     pub fn searches_script(&self) -> bool {
         self.is_html() && !self.ends_in_html() && self.query().is_some_and(|it| it.attribute.is_none())

@@ -3,6 +3,9 @@
 use super::time::{date_ms, shown_values};
 use crate::{HeaderReport, error::Result, headers::is_order_to_cdn};
 
+/// What Next.js means by a `stale-while-revalidate` without a time.
+const YEAR_MS: u64 = 365 * 86_400_000;
+
 /// The greatest age at which a cache may serve the response, which is dated `now_ms`. It fails if the proof hides a
 /// header that says so.
 pub(super) fn permitted_ms(headers: &[HeaderReport], now_ms: u64) -> Result<u64> {
@@ -12,7 +15,9 @@ pub(super) fn permitted_ms(headers: &[HeaderReport], now_ms: u64) -> Result<u64>
     // An order to a CDN overrides Cache-Control there.
     for header in headers.iter().filter(|header| is_order_to_cdn(&header.name)) {
         let order = shown_values(std::slice::from_ref(header), &header.name)?.concat();
-        longest_ms = longest_ms.max(lifetime_ms(&order, None));
+        // A directive for one named cache, as in `max-age=60;edge`, overrides the others there.
+        let orders = order.split(',').filter(|directive| directive.contains(';')).chain([&order[..]]);
+        longest_ms = orders.map(|order| lifetime_ms(order, None)).fold(longest_ms, u64::max);
     }
     Ok(longest_ms)
 }
@@ -21,18 +26,21 @@ pub(super) fn permitted_ms(headers: &[HeaderReport], now_ms: u64) -> Result<u64>
 fn lifetime_ms(order: &str, until_expiry_ms: Option<u64>) -> u64 {
     let order = order.to_ascii_lowercase();
     // A word in quotes, as in private="set-cookie, no-store", is a header's name and no directive.
-    let unquoted = order.split('"').step_by(2).collect::<String>();
+    let is_kept = |(index, part): &(usize, &str)| index % 2 == 0 || !part.contains([',', ';']);
+    let unquoted = String::from_iter(order.split('"').enumerate().filter(is_kept).map(|(_, part)| part));
     let has = |names: &[&str]| unquoted.split(',').any(|directive| names.contains(&directive.trim()));
     let ms = |names: &[&str]| {
-        let pairs = order.split([',', ';']).filter_map(|directive| directive.split_once('='));
+        let pairs = unquoted.split([',', ';']).filter_map(|directive| directive.split_once('='));
         pairs.filter(|(name, _)| names.contains(&name.trim())).map(|(_, value)| duration_ms(value)).max()
     };
     let shared_ms = ms(&["s-maxage"]);
-    if has(&["no-store", "no-cache", "private"]) {
+    // Beside `must-understand`, `no-store` is only for older caches.
+    if has(&["no-cache", "private"]) || (has(&["no-store"]) && !has(&["must-understand"])) {
         return shared_ms.unwrap_or(0);
     }
     let fresh_ms = shared_ms.or(ms(&["max-age", "cache-maxage"])).or(until_expiry_ms).unwrap_or(0);
-    let stale_ms = ms(&["stale-while-revalidate", "stale-if-error"]);
+    let stale_ms = ms(&["stale-while-revalidate", "stale-if-error"])
+        .max(has(&["stale-while-revalidate"]).then_some(YEAR_MS));
     fresh_ms.saturating_add(stale_ms.filter(|_| !has(&["must-revalidate", "proxy-revalidate"])).unwrap_or(0))
 }
 
@@ -44,5 +52,5 @@ fn duration_ms(value: &str) -> u64 {
             part.parse::<humantime::Duration>().map_or(0, |it| it.as_millis().try_into().unwrap_or(u64::MAX))
         }
     };
-    value.trim().trim_matches('"').split('+').map(part_ms).fold(0, u64::saturating_add)
+    value.trim().split('+').map(part_ms).fold(0, u64::saturating_add)
 }

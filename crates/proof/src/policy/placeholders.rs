@@ -1,17 +1,24 @@
 //! Telling a shown object from what a failed lookup leaves in its place.
 
-use blindnotary_template::{ANY_MEMBERS, Request, TextForm};
+use blindnotary_template::{ANY_MEMBERS, Request, TextForm, list_len};
 use serde_json::Value;
 
-use crate::findings::Findings;
+use crate::{findings::Findings, selector::Part};
 
-/// Fails unless each member that a field of `request` lists has a value. An optional field may lack any of them.
+/// Fails unless each member that a field of `request` lists has a value, and with `"any"` that some member has. An
+/// optional field may lack any of them.
 pub(super) fn check(request: &Request, findings: &Findings) -> Result<(), String> {
-    for field in request.fields().iter().filter(|field| field.selector.is_in_body() && !field.optional) {
+    let fields = request.fields().iter().filter(|field| !field.optional);
+    for field in fields.filter(|field| matches!(field.selector.part, Part::Field(_) | Part::Header(_))) {
         for text in findings.texts(&field.name).unwrap_or_default() {
-            let value = Value::from(text.as_str());
-            let lacks = |member: &&String| !has_value(&value, &Vec::from_iter(member.split('/').skip(1)));
-            if let Some(member) = field.members.iter().filter(|it| *it != ANY_MEMBERS).find(lacks) {
+            let value = serde_json::from_str(text).unwrap_or_else(|_| Value::from(text.as_str()));
+            let lacks = |member: &&String| match member.as_str() {
+                // An empty list is an absence, which has a doubt of its own.
+                ANY_MEMBERS => list_len(text) != Some(0) && !has_value(&value, &[]),
+                _ => !has_value(&value, &Vec::from_iter(member.split('/').skip(1))),
+            };
+            if let Some(member) = field.members.iter().find(lacks) {
+                let member = if member == ANY_MEMBERS { "any place" } else { member };
                 return Err(format!(
                     "{} has no value at {member}, as after a failed lookup. If a customer's page may lack it, or have \
                      null or false there, the template must say \"optional\": true, or select each value by itself",
@@ -23,12 +30,12 @@ pub(super) fn check(request: &Request, findings: &Findings) -> Result<(), String
     Ok(())
 }
 
-/// Whether all that `steps` lead to is something other than `null`, `false`, an empty container or mere marks.
+/// Whether all that `steps` lead to is or holds something other than `null`, `false` or mere marks.
 fn has_value(value: &Value, steps: &[&str]) -> bool {
     match (value, steps) {
         (Value::String(text), []) => TextForm::has_value(text),
-        (Value::Array(items), []) => !items.is_empty(),
-        (Value::Object(members), []) => !members.is_empty(),
+        (Value::Array(items), []) => items.iter().any(|item| has_value(item, &[])),
+        (Value::Object(members), []) => members.values().any(|member| has_value(member, &[])),
         (other, []) => other.is_number() || *other == true,
         // JSON inside a string has members too.
         (Value::String(text), _) => serde_json::from_str::<Value>(text.trim_start_matches('\u{feff}'))

@@ -246,6 +246,23 @@ fn a_placeholder_is_no_holder() {
 }
 
 #[test]
+fn a_placeholder_is_no_holder_whatever_members_it_may_have() {
+    let holder = |select: &str| strict(json!({"fields": {"holder": {"select": select, "members": "any"}}}));
+    let in_body =
+        |value: Value| verdicts(&mut holder("/holder"), &json_page(&json!({"holder": value}).to_string()));
+    for placeholder in [json!(null), json!(false), json!("-"), json!({"name": {"first": null}})] {
+        assert_eq!(in_body(placeholder.clone()), ["form"; 2], "{placeholder}");
+    }
+    for value in [json!("Ann Lee"), json!(0), json!({"name": "Ann Lee", "title": null})] {
+        assert_eq!(in_body(value.clone()), VALID, "{value}");
+    }
+    let in_header = |value: &str| {
+        verdicts(&mut holder("header:x-holder"), &with(&format!("X-Holder: {value}"), get("/", "", "{}")).1)
+    };
+    assert_eq!([in_header("-"), in_header("Ann Lee")], [["form"; 2], VALID]);
+}
+
+#[test]
 fn a_host_that_only_a_wildcard_names_needs_its_key_pinned() {
     let world = || World::in_mode(Mode::default(), "--host www.harbor.test --chain wildcard");
     let (bank, sandbox) = (world(), world());
@@ -316,6 +333,10 @@ fn a_page_is_as_old_as_it_lets_a_cache_keep_it() {
         "Cache-Control: max-age=5, stale-while-revalidate=604800",
         "Cache-Control: max-age=5, stale-if-error=604800",
         "Cache-Control: private=\"set-cookie, no-store, etag\", max-age=604800",
+        "Cache-Control: ext=\"a, s-maxage=0\", max-age=604800",
+        "Cache-Control: must-understand, no-store, max-age=604800",
+        "Cache-Control: s-maxage=1, stale-while-revalidate",
+        "Surrogate-Control: no-store, max-age=604800;edge",
         "Cache-Control: no-store\r\nCDN-Cache-Control: max-age=604800",
         "Cache-Control: no-store\r\nSurrogate-Control: max-age=60+604800",
         "Cache-Control: no-store\r\nAkamai-Cache-Control: max-age=7d",
@@ -332,6 +353,12 @@ fn a_page_is_as_old_as_it_lets_a_cache_keep_it() {
         "Cache-Control: max-age=3600",
         "Cache-Control: max-age=0, must-revalidate, stale-if-error=604800",
         "Cache-Control: no-store\r\nCDN-Cache-Control: no-store",
+        "Cache-Control: must-understand, no-store",
+        "Cache-Control: must-understand, private, no-store, max-age=604800",
+        "Cache-Control: private, max-age=604800, stale-while-revalidate",
+        "Cache-Control: s-maxage=\"5\", max-age=604800",
+        "Surrogate-Control: no-store, max-age=5;edge",
+        "Last-Modified: Thu, 19 Nov 1981 08:52:00 GMT",
         "Expires: -1",
         "Expires: Thu, 19 Nov 1981 08:52:00 GMT",
         &format!("Cache-Control: max-age=0\r\n{expiring}"),
@@ -448,6 +475,38 @@ fn what_version_2_cannot_check_is_only_genuine() {
     ] {
         let mut loan = strict(json!({"fields": {"a": field}, "neighbours": neighbours}));
         assert_eq!(verdicts(&mut loan, &json_page(&body.to_string())), VALID, "{field}");
+    }
+}
+
+#[test]
+fn a_whole_list_or_an_absence_is_only_genuine_however_it_is_spelled() {
+    let judge = |field: &Value, body: Value| {
+        let is_of_rows = field["select"].as_str().unwrap().starts_with('$');
+        let neighbours =
+            if is_of_rows { json!({"/loans/*/id": "any", "/loans/*/status": "any"}) } else { json!({}) };
+        let mut loan = strict(json!({"fields": {"a": field}, "neighbours": neighbours}));
+        verdicts(&mut loan, &json_page(&body.to_string()))
+    };
+    let credit = |loans: Value| json!({"credit": {"of": "Ann", "loans": loans}});
+    let one_loan = || json!({"loans": [{"id": 7, "status": "current"}]});
+    for (field, body) in [
+        (json!({"select": "/credit", "members": "any"}), credit(json!([{"owed": 5}]))),
+        (json!({"select": "/credit", "members": "any"}), credit(json!([]))),
+        (json!({"select": "/credit", "equals": r#"{"loans":[]}"#}), json!({"credit": {"loans": []}})),
+        (json!({"select": "$.loans[?@.id!=null].status", "equals": "current"}), one_loan()),
+        (json!({"select": "/loans", "equals": "[]", "partial": true}), json!({"loans": []})),
+        (json!({"select": "/loans", "members": "any", "partial": true}), json!({"loans": []})),
+    ] {
+        assert_eq!(judge(&field, body), WITHDRAWN, "{field}");
+    }
+    for (field, body) in [
+        (json!({"select": "/credit", "members": "any"}), credit(json!(2))),
+        (json!({"select": "/credit", "members": "any", "partial": true}), credit(json!([{"owed": 5}]))),
+        (json!({"select": "/loans", "members": "any", "partial": true}), one_loan()),
+        (json!({"select": "$.loans[?@.id!=null].status", "equals": "current", "partial": true}), one_loan()),
+        (json!({"select": "$.loans[?@.status=='current' && @.id!=null].id", "form": "number"}), one_loan()),
+    ] {
+        assert_eq!(judge(&field, body), VALID, "{field}");
     }
 }
 
