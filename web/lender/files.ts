@@ -40,14 +40,19 @@ async function slotOf(file: File): Promise<Slot | undefined> {
   return /^(0|MI)|BEGIN X509 CRL/.test(text) ? "crl" : undefined;
 }
 
-/** Calls `changed` whenever the files change, and returns what changes them. `heeds` reads a trust file, if it can. */
+/**
+ * Calls `changed` whenever the files change, and returns what changes them. `unread` are those that may revoke something
+ * and aren't heeded, in a box or not. `heeds` reads a trust file, if it can.
+ */
 export function watchFiles(
-  changed: (files: Files) => void,
+  changed: (files: Files, unread: File[]) => void,
   heeds: (trust: File) => Promise<boolean>,
 ): (change: Partial<Files> | "none") => void {
   let files = NONE;
   /** Proofs, templates, and trust files that are heeded. Any other file may revoke something, whatever it looks like. */
   const harmless = new WeakSet<File>();
+  /** Those others that stay in a box, so that their fault is reported. */
+  const faulty = new WeakSet<File>();
   const slots = SLOTS.map((slot) => {
     const input = byId("input", slot);
     const label = input.parentElement!;
@@ -83,7 +88,11 @@ export function watchFiles(
       harmless.add(boxed);
       if (files.unused.includes(boxed)) take({ unused: files.unused.filter((file) => file !== boxed) });
     } else if (own !== undefined && own !== slot) {
-      take({ [slot]: files[slot].filter((file) => file !== boxed) });
+      const unused = [...files.unused, boxed];
+      if (files[slot].includes(boxed)) take({ [slot]: files[slot].filter((file) => file !== boxed), unused });
+    } else if (slot !== "crl") {
+      faulty.add(boxed);
+      take({});
     }
   }
 
@@ -95,7 +104,7 @@ export function watchFiles(
     const displaced = SLOTS.flatMap((slot) =>
       slot === "crl" ? [] : before[slot].filter((it) => !files[slot].includes(it)),
     );
-    files = { ...files, unused: [...files.unused, ...displaced.filter((file) => !harmless.has(file))] };
+    files = { ...files, unused: [...new Set([...files.unused, ...displaced.filter((it) => !harmless.has(it))])] };
     void copiesOf(files.unused);
     for (const slot of SLOTS) {
       const chosen = files[slot].filter((file) => !boxed.includes(file));
@@ -109,7 +118,7 @@ export function watchFiles(
       label.classList.toggle("filled", names !== "");
     }
     clear.hidden = files.crl.length === 0;
-    changed(files);
+    changed(files, [...files.unused, ...SLOTS.flatMap((slot) => files[slot].filter((it) => faulty.has(it)))]);
   }
 
   document.ondragover = (event) => {

@@ -1,6 +1,6 @@
 // The files that may revoke something are kept in the browser's storage, so that a reload doesn't forget them.
 
-import { createStore, del, entries, set } from "idb-keyval";
+import { createStore, del, get, keys, set } from "idb-keyval";
 
 import { copiesOf } from "./copies.js";
 
@@ -15,33 +15,40 @@ const store = createStore("blindnotary-lender", "files");
 /** Files under one name, which other tabs of the page may add to. */
 export class Shelf {
   readonly #keys = new Map<File, string>();
-  #writing: Promise<unknown> = Promise.resolve();
+  /** Every key that this tab has written or looked at, on any shelf. */
+  readonly #seen = new Set<string>();
 
   constructor(readonly name: string) {}
 
+  /** The files that are new to this tab. */
   async recall(): Promise<File[]> {
-    for (const [key, { shelf, name, bytes }] of await entries<string, Kept>(store)) {
-      if (shelf === this.name) this.#keys.set(new File([bytes], name), key);
-    }
-    return [...this.#keys.keys()];
-  }
-
-  /** Stores these files, and drops the others that this tab has stored or recalled. */
-  hold(files: File[]): Promise<void> {
-    const written = this.#writing.then(() => this.#write(files));
-    this.#writing = written.catch(() => {});
-    return written;
-  }
-
-  async #write(files: File[]): Promise<void> {
-    for (const file of files.filter((it) => !this.#keys.has(it))) {
-      const [copy] = await copiesOf([file]);
-      // The name of a file that couldn't be read is enough to hold back a verdict.
-      const bytes = copy === file ? new ArrayBuffer(0) : await copy!.arrayBuffer();
-      const key = `${Date.now()} ${crypto.randomUUID()}`;
-      await set(key, { shelf: this.name, name: file.name, bytes } satisfies Kept, store);
+    const found: File[] = [];
+    for (const key of (await keys<string>(store)).filter((it) => !this.#seen.has(it))) {
+      const kept = await get<Kept>(key, store);
+      this.#seen.add(key);
+      if (kept?.shelf !== this.name) continue;
+      const file = new File([kept.bytes], kept.name);
       this.#keys.set(file, key);
+      found.push(file);
     }
+    return found;
+  }
+
+  /** Stores this file, unless it is stored already. */
+  async add(file: File): Promise<void> {
+    if (this.#keys.has(file)) return;
+    const [copy] = await copiesOf([file]);
+    // The name of a file that couldn't be read is enough to hold back a verdict.
+    const bytes = copy === file ? new ArrayBuffer(0) : await copy!.arrayBuffer();
+    const key = `${Date.now()} ${crypto.randomUUID()}`;
+    this.#seen.add(key);
+    await set(key, { shelf: this.name, name: file.name, bytes } satisfies Kept, store);
+    this.#keys.set(file, key);
+  }
+
+  /** Stores these files, and drops the others that this tab has stored or recalled. Await one call before the next. */
+  async hold(files: File[]): Promise<void> {
+    for (const file of files) await this.add(file);
     for (const [file, key] of this.#keys) {
       if (files.includes(file)) continue;
       await del(key, store);

@@ -32,10 +32,10 @@ const lists = new Shelf("crl");
 const unused = new Shelf("unused");
 /** A page that is built anew has the latest trust files, and starts without the added ones. */
 const trustFiles = new Shelf(JSON.stringify(fleets.map(({ root, issuedMs }) => [root, issuedMs])));
-let heeded: File[] = [];
 let files: Files;
-/** No verdict comes before the last visit's files are back, or before this one's are stored. */
-let stored: Promise<unknown>;
+let unread: File[];
+/** No verdict comes before the files of other visits and tabs are here, or before this one's are stored. */
+let stored: Promise<unknown> = Promise.resolve();
 let latest = 0;
 
 function startVerifier() {
@@ -88,7 +88,8 @@ async function check(pauseMs = 0): Promise<void> {
     return void fill(result, notice("plain", `Add ${new Intl.ListFormat("en").format(missing)}`, promise));
   }
   fill(result, busy("Checking the proof"));
-  await Promise.all([pause(pauseMs), stored]);
+  await pause(pauseMs);
+  await inTurn(recall);
   const given = await asGiven(files);
   if (turn !== latest) return;
   const outcome = await verifier.verify(builtIn, given, asked);
@@ -108,6 +109,7 @@ async function keepTrue(turn: number, draw: (judged: Judged) => HTMLElement): Pr
     if (passedMs < RECHECK_MS) continue;
     // The computer has slept, so the verdict may be long out of date.
     if (passedMs > 10 * RECHECK_MS) fill(result, busy("Checking the proof"));
+    await inTurn(recall);
     const judged = await verifier.verifyAgain();
     if (turn !== latest) return;
     checkedAt = Date.now();
@@ -125,27 +127,31 @@ function warnOfStorage(): void {
   byId("p", "forgetful").hidden = false;
 }
 
+/** Uses the browser's storage, once all earlier uses are over. */
+function inTurn(use: () => Promise<unknown>): Promise<unknown> {
+  return (stored = stored.then(use).catch(warnOfStorage));
+}
+
 /** Whether this is a trust file of a built-in fleet. Its revocations then count from now on. */
 async function heeds(file: File): Promise<boolean> {
   const { isHeeded, added } = await verifier.addTrust(fleets, (await copiesOf([file]))[0]!);
   if (!isHeeded) return false;
-  heeded = [...new Set([...heeded, file])];
-  await trustFiles.hold(heeded).catch(warnOfStorage);
+  await trustFiles.add(file).catch(warnOfStorage);
   fill(byId("div", "fleets"), ...describeFleets(fleets), ...describeAdded(added));
   return true;
 }
 
 async function recall(): Promise<void> {
   const [crl, stray, trust] = await Promise.all([lists.recall(), unused.recall(), trustFiles.recall()]);
-  heeded = [...heeded, ...trust];
   await Promise.all(trust.map(heeds));
   if (crl.length > 0) byId("details", "more").open = true;
-  if (crl.length + stray.length > 0) take({ crl: [...crl, ...files.crl], unused: [...stray, ...files.unused] });
+  if (crl.length + stray.length + trust.length === 0) return;
+  take({ crl: [...crl, ...files.crl], unused: [...stray, ...files.unused] });
 }
 
-const take = watchFiles((changed) => {
-  files = changed;
-  stored = stored.then(() => Promise.all([lists.hold(files.crl), unused.hold(files.unused)])).catch(warnOfStorage);
+const take = watchFiles((...changed) => {
+  [files, unread] = changed;
+  void inTurn(() => Promise.all([lists.hold(files.crl), unused.hold(unread)]));
   void check();
 }, heeds);
 form.oninput = ({ target }) => {
@@ -156,6 +162,6 @@ form.oninput = ({ target }) => {
 form.onsubmit = (event) => event.preventDefault();
 // The fields are emptied only after this event.
 form.onreset = () => void setTimeout(() => take("none"));
-stored = recall().catch(warnOfStorage);
+void inTurn(recall);
 take("none");
 fill(byId("div", "fleets"), ...describeFleets(fleets));

@@ -499,6 +499,50 @@ for (const brand of BRANDS) {
       assert.match(await checkAfterReload("Not genuine"), /no longer stands behind/);
     });
 
+    test("a trust file in the box for lists holds back the verdict until it is in its own", async () => {
+      const page = await open("inspect", "ann");
+      await choose(page, "#crl", demo.file("trust.json"));
+      await verdict(page, "Not used: trust.json");
+      await choose(page, "#trust", demo.file("trust.json"));
+      assert.match(await verdict(page, "Not genuine"), /no longer stands behind/);
+    });
+
+    test("a damaged trust file holds back the verdict after a reload, and a proof doesn't", async () => {
+      writeFileSync(demo.file("cut.json"), demo.read("trust.json").slice(0, -20));
+      const page = await open("inspect", "ann");
+      await choose(page, "#trust", demo.file("cut.json"));
+      await verdict(page, "It couldn't be checked");
+      // The file is stored before the next verdict.
+      await type(page, "#bind", LOAN);
+      await verdict(page, "It couldn't be checked");
+      await reloads(page, () => page.evaluate(() => void setTimeout(() => location.reload())));
+      await type(page, "#form", "inspect");
+      await choose(page, "#proof", demo.file("ann.proof"));
+      await verdict(page, "Not used: cut.json");
+      await pressByKeyboard(page, "Leave it out");
+      await verdict(page, "Genuine, but not checked");
+    });
+
+    test("a list or a trust file that is added in another tab counts here too", async () => {
+      writeFileSync(demo.file("other.crl"), OTHER_LIST);
+      for (const [box, name, why] of [
+        ["#crl", "other.crl", /covered by none/],
+        ["#trust", "trust.json", /no longer stands behind/],
+      ] as const) {
+        const page = await open("inspect", "ann");
+        await verdict(page, "Genuine, but not checked");
+        const other = await page.browserContext().newPage();
+        await other.goto(pageAt("own"));
+        await type(other, "#form", "inspect");
+        await choose(other, "#proof", demo.file("ann.proof"));
+        await choose(other, box, demo.file(name));
+        await verdict(other, "Not genuine");
+        await page.bringToFront();
+        await choose(page, "#proof", demo.file("ann.proof"));
+        assert.match(await verdict(page, "Not genuine"), why);
+      }
+    });
+
     test("a dropped proof under another name is used once it is in its box", async () => {
       copyFileSync(demo.file("ann.proof"), demo.file("ann.proof.bin"));
       const page = await openAccount();
