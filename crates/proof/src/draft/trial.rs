@@ -280,6 +280,9 @@ fn check_age(template: &Template, request: &Request, (layout, response): Page) -
         MaxAge::Any if template.requests().len() == 1 => return Ok(()),
         MaxAge::Any => {}
     }
+    if template.requests().len() > 1 {
+        stamps.check_among_pages()?;
+    }
     stamps.check_readable(request.allows_unreadable_date())
 }
 

@@ -68,6 +68,13 @@ impl Stamps {
         check_within(BY_PERMISSION, self.permitted_ms.clone()?, limit)
     }
 
+    /// Fails if caching alone leaves no time to fetch another page within the window.
+    pub fn check_among_pages(&self) -> Result<()> {
+        let problem =
+            "this page needs a template of its own, since one template's pages must be made close together";
+        self.check_cached(Duration::from_millis(WINDOW_MS - 1)).map_err(|error| error.about(problem))
+    }
+
     /// Fails if a limit on time would rest on a header that can't be read. Only a cache writes an `Age`, so nothing
     /// excuses that one.
     pub fn check_readable(&self, allows_unreadable_date: bool) -> Result<()> {

@@ -263,6 +263,22 @@ fn a_trial_judges_the_age_as_a_verifier_would() {
 }
 
 #[test]
+fn a_trial_tells_of_a_page_that_may_be_cached_too_long_to_go_with_another() {
+    let problems = |order: &str| {
+        let response = with(&format!("Cache-Control: {order}"), me("1")).1;
+        crate::TriedPage::new(&by_field().template, 0, response.as_bytes(), true, &mut Default::default())
+            .problems
+            .concat()
+    };
+    for order in ["max-age=60", "max-age=300"] {
+        assert!(problems(order).contains("a template of its own"), "{order}");
+    }
+    for order in ["max-age=30", "private, max-age=300"] {
+        assert_eq!(problems(order), "", "{order}");
+    }
+}
+
+#[test]
 fn neither_header_can_be_hidden_from_a_lender() {
     let (mut loan, page) = one_page();
     for hidden in
