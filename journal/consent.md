@@ -27,4 +27,6 @@ A proof never shows or tests a sent secret. Anything else that may surprise the 
 
 ## What is left
 
+[A review](reviews/leaks-and-drafts-0.5.0.md) found five more leaks, and narrowed the refusal of tests so that a pattern may pass over a login.
+
 A required test confirms a guess by the proof's existence. The number of rows, the plain names of keys, and the lengths of hidden values other than flags are shown unasked. A secret that the page hands out, and that reads as a name or a number, is shown by a field of that form. Real HTML nearly always has an unusual word, so a script that proves a part of it needs `--agree` once. Only a format that walks the page in zero knowledge ends these.

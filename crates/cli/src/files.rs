@@ -130,7 +130,7 @@ fn replace(path: &Path, bytes: &[u8], mode: u32) -> Result<(), Failure> {
 }
 
 /// Whether `path` is a device or a pipe, which a rename would destroy.
-fn is_stream(path: &Path) -> bool {
+pub fn is_stream(path: &Path) -> bool {
     path.metadata().is_ok_and(|metadata| !metadata.is_file() && !metadata.is_dir())
 }
 

@@ -206,6 +206,7 @@ fn gains_by_missed_row(field: &Field) -> bool {
     field.has_upper_bound() && field.all && !field.partial
 }
 
+const NO_MATCH: &str = "it matches nothing in the page";
 const NEXT_PAGE: &str = "the page links to a next one or an earlier one, or hides whether it does, so this may not be the whole \
     list. Ask the bank for a page that has all of it, or if this page will do, give the field \"partial\": true";
 
@@ -242,6 +243,10 @@ fn answer(template: &Template, field: &Field, matches: &[Match], reader: &mut Re
         return texts.collect::<Result<_>>().map(Answer::Shown);
     }
     match &field.test {
+        // The rows that count may all be on a further page.
+        Test::Within(_) if matches.is_empty() && !field.may_be_absent() => {
+            Err(Kind::Selector.error(NO_MATCH).because("unmet"))
+        }
         Test::Within(bounds) if field.sum => reader.bound_sum(matches, bounds).map(|()| Answer::Bounded),
         Test::Within(bounds) => {
             matches.iter().try_for_each(|found| reader.bound(found, bounds))?;
@@ -275,7 +280,7 @@ fn answer(template: &Template, field: &Field, matches: &[Match], reader: &mut Re
     }
 }
 
-/// The matches that `field` means. There is one at least, unless it may be absent.
+/// The matches that `field` means. There is one at least, unless it may be absent or is a sum.
 pub(crate) fn select(field: &Field, pick: usize, reader: &mut Reader) -> Result<Vec<Match>> {
     let mut quantity = match (field.all, field.any, field.may_be_absent()) {
         (true, ..) => Quantity::All,
@@ -290,7 +295,7 @@ pub(crate) fn select(field: &Field, pick: usize, reader: &mut Reader) -> Result<
         quantity = Quantity::All;
     }
     let matches = matches(field, quantity, reader)?;
-    Kind::Selector.unless(!matches.is_empty() || field.may_be_absent(), "it matches nothing in the page")?;
+    Kind::Selector.unless(!matches.is_empty() || field.may_be_absent() || field.sum, NO_MATCH)?;
     Ok(matches)
 }
 

@@ -34,6 +34,8 @@ pub(crate) struct Walk {
     pub objections: Vec<Error>,
     /// The values that selectors compared with constants, whether or not they are disclosed.
     pub tested: Vec<Range<usize>>,
+    /// The values whose hidden bytes decide a selector's test or a bound.
+    pub probed: Vec<Range<usize>>,
     /// Where its JSON ends, unless only white space is known to follow.
     pub json_end: Option<usize>,
 }
@@ -130,7 +132,7 @@ impl Fields {
         reader.finish()?;
         let objections = reader.objections().to_vec();
         let json_end = reader.json_end();
-        Ok(Walk { values, objections, json_end, tested: body.tested() })
+        Ok(Walk { values, objections, json_end, tested: body.tested(), probed: body.probed() })
     }
 }
 

@@ -13,6 +13,7 @@ use blindnotary_client::{
     Advice, Budget, Client, Config, Effects, Error, Kept, Kind, Login, Options, Progress, Proved, Request,
     Secrets, TemplateOptions, Tokio,
 };
+use blindnotary_proof::{ConsentKind, shell_word};
 use indicatif::ProgressBar;
 use serde_json::json;
 
@@ -109,13 +110,20 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
     }
     if let Err(refusal) = args.disclosure.get_consent(output, verified, &args.var) {
         let mut failure = Failure::from(Error::from(refusal));
+        // Another run would send such a request again, or might find other codes.
+        let is_unrepeatable = stats.effects.delivered.is_some()
+            || verified.needs_consent().iter().any(|item| item.kind == ConsentKind::Code);
         failure.message += &match (&args.keep, args.keep(capture, output)) {
             (_, Err(unkept)) => format!("; {}", unkept.message),
-            (Some(path), _) => {
-                format!(" to `blindnotary disclose {}`, which fetches nothing", path.display())
-            }
+            (Some(path), _) => format!(
+                " to `blindnotary disclose {}`, which fetches nothing. It needs -o and your flags for what the \
+                 lender sees too",
+                path.display()
+            ),
             (None, _) => {
-                ". If that changes with each fetch, add --keep FILE and give `disclose` the flag".into()
+                is_unrepeatable.then(|| set_aside(&args.proof, proof)).flatten().unwrap_or_else(|| {
+                    ". If that changes with each fetch, add --keep FILE and give `disclose` the flag".into()
+                })
             }
         };
         return Err(failure);
@@ -160,6 +168,18 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
         &report,
         format_args!("Wrote {path} in {seconds:.2} s: session {session}, log entry {log_index}{more}."),
     )
+}
+
+/// Writes a `proof` that lacks consent beside its `path`, where only the borrower can read it, and says how to agree.
+/// Unlike a capture, it holds no secret that was sent.
+fn set_aside(path: &Path, proof: &[u8]) -> Option<String> {
+    let aside = path.with_added_extension("unagreed");
+    if files::is_stream(path) || aside.is_symlink() {
+        return None;
+    }
+    files::write_secret(&aside, proof).ok()?;
+    let [aside, path] = [&*aside, path].map(|it| shell_word(&it.to_string_lossy()));
+    Some(format!(". Or agree without another fetch, which may differ from this one: `mv {aside} {path}`"))
 }
 
 impl Args {

@@ -64,3 +64,39 @@ fn typing_a_date_is_consent_to_show_it_and_typing_anything_else_is_not() {
         .prove_template(&["--var", &token, "--var", "since=482156"])
         .refused(1, "value for since: \"482156\"");
 }
+
+#[test]
+fn a_proof_that_another_run_would_not_give_again_is_set_aside() {
+    let stage = Stage::new(1, &[]);
+    let is_set_aside = |body: &str, flags: &[&str]| {
+        let page = format!("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n{body}");
+        let url = stage.canned(&[page.as_bytes()]);
+        let error = stage.prove_url(&url, &[&["--reveal", "/ref"], flags].concat(), "").refused(1, "--agree");
+        let [aside, proof] = ["page.proof.unagreed", "page.proof"].map(|name| stage.cluster.path(name));
+        assert!(!proof.exists());
+        assert_eq!(
+            error["message"].as_str().unwrap().contains("`mv page.proof.unagreed page.proof`"),
+            aside.exists()
+        );
+        std::fs::rename(aside, proof).is_ok()
+    };
+    let with_flag = r#"{"overdrawn":true,"ref":"A"}"#;
+    assert!(!is_set_aside(with_flag, &[]));
+    assert!(is_set_aside(with_flag, &["-d", "a=1"]));
+    std::fs::remove_file(stage.cluster.path("page.proof")).unwrap();
+    assert!(is_set_aside(&format!(r#"{{"ref":"{TOKEN}"}}"#), &[]));
+    assert_eq!(stage.field("/ref"), TOKEN);
+}
+
+#[test]
+fn one_refusal_names_every_sent_value_that_the_page_repeats() {
+    let stage = Stage::new(1, &[]);
+    let page = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n[\"America/Los_Angeles\",\"online-banking-web\"]";
+    let prove = |more: &[&str]| {
+        let flags = ["--reveal", "body", "-b", "zone=America/Los_Angeles", "-H", "X-App: online-banking-web"];
+        stage.prove_url(&stage.canned(&[page]), &[&flags, more].concat(), "")
+    };
+    let error = prove(&[]).refused(1, "--show-credential");
+    let advice = error["message"].as_str().unwrap().split_once(", add ").unwrap().1;
+    prove(&Vec::from_iter(advice.split(' '))).ok();
+}

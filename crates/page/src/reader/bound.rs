@@ -63,6 +63,7 @@ impl Reader<'_, '_> {
             self.object("spelling", TWO_READINGS)?;
         }
         self.bounded.extend(ranges.iter().cloned());
+        ranges.iter().for_each(|range| self.tape.note_probed(range.clone()));
         Ok(Located { ranges, medium, affixes, references })
     }
 

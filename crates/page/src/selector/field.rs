@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use super::{
-    css::{Compound, Css},
+    css::{Compound, Css, Operator},
     path::{Path, Step},
 };
 use crate::error::{Error, Kind, Result};
@@ -30,6 +30,13 @@ impl Query {
     pub(crate) fn is_particular(&self, count: usize) -> bool {
         self.id.is_some()
             || self.css[..count].iter().flat_map(|css| &css.compounds).any(Compound::is_particular)
+    }
+
+    /// Whether its CSS looks for a part of an attribute's value, and so can read one piece by piece.
+    pub fn tests_part_of_value(&self) -> bool {
+        let tests = self.css.iter().flat_map(|css| &css.compounds).flat_map(|it| &it.attributes);
+        let mut operators = tests.filter_map(|test| test.comparison.as_ref().map(|(operator, _)| operator));
+        operators.any(|it| !matches!(it, Operator::Equal | Operator::Includes))
     }
 
     /// The part of its CSS that names the elements which it ends at.

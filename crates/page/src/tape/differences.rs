@@ -203,9 +203,27 @@ impl Tape<'_> {
 
     /// Notes that a selector compares `range` with a constant.
     pub(crate) fn note_tested(&mut self, range: Range<usize>) {
+        self.note_fitted(range.clone());
+        self.note_probed(range);
+    }
+
+    /// Notes that a pattern fits `range`. It discloses each byte that it compares with a constant, so it probes none.
+    pub(crate) fn note_fitted(&mut self, range: Range<usize>) {
         if !self.is_open() {
             self.tested.insert((range.start, range.end));
         }
+    }
+
+    /// Notes that the hidden bytes of `range` decide the outcome of a test.
+    pub(crate) fn note_probed(&mut self, range: Range<usize>) {
+        if !self.is_open() {
+            self.probed.insert((range.start, range.end));
+        }
+    }
+
+    /// The values whose hidden bytes decide a selector's test or a bound.
+    pub fn probed(&self) -> Vec<Range<usize>> {
+        self.probed.iter().map(|&(start, end)| start..end).collect()
     }
 
     /// The values that selectors compared with constants, whether or not they are disclosed.

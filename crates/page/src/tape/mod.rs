@@ -113,6 +113,8 @@ pub struct Tape<'a> {
     differences: HashMap<Difference, Claimed>,
     /// The start and the end of each value that a selector compared with a constant.
     tested: BTreeSet<(usize, usize)>,
+    /// The same for each value whose hidden bytes decide the outcome of a test.
+    probed: BTreeSet<(usize, usize)>,
     effort: Effort,
 }
 
@@ -182,6 +184,7 @@ impl<'a> Tape<'a> {
             required: Vec::new(),
             differences: HashMap::new(),
             tested: BTreeSet::new(),
+            probed: BTreeSet::new(),
             effort: Effort::default(),
         }
     }

@@ -7,8 +7,9 @@ use blindnotary_template::{Field, Test, TextForm};
 use super::{
     ConsentItem, ConsentKind, Private, codes,
     layout::{self, Known},
+    texts::open_headers,
 };
-use crate::{Contents, View, findings::Findings, view::with_gaps};
+use crate::{Contents, View, findings::Findings, selector::Part, view::with_gaps};
 
 pub(super) fn list(contents: &Contents, private: &Private) -> BTreeSet<ConsentItem> {
     let findings = contents.findings.as_ref();
@@ -21,7 +22,10 @@ pub(super) fn list(contents: &Contents, private: &Private) -> BTreeSet<ConsentIt
         constants += &findings.template.to_json();
         texts.extend(findings.all_texts().chain(findings.all_holes().map(|(_, value)| value)).cloned());
         items.extend(findings.template.fields().flat_map(|field| of_field(findings, field)));
-        items.extend(of_alternatives(contents, findings));
+        items.extend(of_open_tests(contents, findings));
+        items.extend(contents.views.iter().flat_map(|view| open_headers(findings, view)).map(
+            |(name, value)| ConsentItem::new(ConsentKind::Extra, format!("your page's header {name}"), value),
+        ));
         items.extend(findings.all_holes().map(|(name, value)| {
             ConsentItem::new(ConsentKind::Hole, format!("your request's value for {name}"), value)
         }));
@@ -56,9 +60,11 @@ pub(super) fn list(contents: &Contents, private: &Private) -> BTreeSet<ConsentIt
 /// A field's free texts, and how many matches it has if a valid proof could have had another number.
 fn of_field(findings: &Findings, field: &Field) -> Vec<ConsentItem> {
     let Field { label, selector, .. } = field;
+    // One letter of a token reads as a name, and one digit as a number.
+    let is_one_value = field.members.is_empty() && !matches!(selector.part, Part::Bytes(_) | Part::Body);
     let is_free = |text: &&String| {
-        let is_plain = field.shown_amount.is_some()
-            || (field.form != Some(TextForm::Text) && field.members.is_empty() && is_narrow(text));
+        let is_plain = is_one_value
+            && (field.shown_amount.is_some() || (field.form != Some(TextForm::Text) && is_narrow(text)));
         matches!(field.test, Test::Show) && !text.is_empty() && !is_plain
     };
     let free = findings.texts(&field.name).unwrap_or_default().iter().filter(is_free);
@@ -72,15 +78,21 @@ fn of_field(findings: &Findings, field: &Field) -> Vec<ConsentItem> {
     items
 }
 
-/// Where a page may fit one of several patterns, the texts that are disclosed tell which it does.
-fn of_alternatives(contents: &Contents, findings: &Findings) -> Option<ConsentItem> {
-    let mut patterns = findings.template.fields().flat_map(|it| [&it.surroundings, &it.list, &it.rows]);
-    patterns.find(|patterns| patterns.has_alternatives())?;
+/// What a template's tests disclose, if their outcomes may differ between pages that meet it. A page may fit one of
+/// several patterns, and a row that is passed over may pass a test too. That the template has the disclosed words
+/// says nothing then, since it can list every guess.
+fn of_open_tests(contents: &Contents, findings: &Findings) -> Option<ConsentItem> {
+    let is_open = |field: &Field| {
+        [&field.surroundings, &field.list, &field.rows].iter().any(|it| it.has_alternatives())
+            || field.shows_skipped
+            || field.selector.query().is_some_and(|query| query.tests_part_of_value())
+    };
+    findings.template.fields().find(|field| is_open(field))?;
     let texts = contents.views.iter().flat_map(View::tested_values).map(|pieces| with_gaps(&pieces));
     // No tests are noted in a body that has nothing hidden.
     let whole = contents.views.iter().filter(|view| view.body().is_some()).flat_map(View::shown_of_body);
     let text = Vec::from_iter(BTreeSet::from_iter(texts.chain(whole))).join(", ");
-    Some(ConsentItem::new(ConsentKind::Test, "which of the template's layouts your page has", text))
+    Some(ConsentItem::new(ConsentKind::Test, "which of the template's layouts or words your page has", text))
 }
 
 /// Whether `text` is a name, a date, or a number with letters in one place at most, as for a currency.

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Contents,
-    error::{Error, Kind, Result},
+    error::{Kind, Result},
     headers::is_ordinary,
     http::{Request, Response},
     tape::Tape,
@@ -216,8 +216,7 @@ impl SentValues {
     pub(super) fn check_texts(&self, texts: Vec<Vec<u8>>, no_secrets: &[String]) -> Result<()> {
         let kept = self.kept(no_secrets);
         let search = search_for(&kept)?;
-        let mut found = texts.iter().flat_map(|text| search.find(text)).map(|index| kept[index]);
-        found.find(|sent| sent.is_secret).map_or(Ok(()), |secret| Err(secret.refusal("show")))
+        refuse_secrets(texts.iter().flat_map(|text| search.find(text)).map(|index| (kept[index], "show")))
     }
 
     /// Fails if the proof would show or test a secret. Gives an item for each other value that it would.
@@ -241,16 +240,18 @@ impl SentValues {
         let in_heads =
             find(texts::in_heads(contents)).filter(|sent| sent.value.len() >= CODE_LEN / 2 && sent.is_secret);
         let shown = find(texts::shown(contents, private)).chain(in_heads).map(|sent| (sent, "show"));
-        let tested = find(texts::tested(contents, private)).filter(|sent| !sent.may_be_tested);
-        let mut items = Vec::new();
-        for (sent @ Sent { what, name, value, .. }, verb) in shown.chain(tested.map(|sent| (sent, "test"))) {
-            if sent.is_secret {
-                return Err(sent.refusal(verb));
-            }
+        let cut = texts::with_hidden_runs(contents, private).flat_map(|(value, runs)| {
+            &search.find(value) - &BTreeSet::from_iter(runs.flat_map(|run| search.find(run)))
+        });
+        let tested = find(texts::tested(contents, private)).chain(cut.map(|at| kept[at]));
+        let tested = tested.filter(|sent| !sent.may_be_tested);
+        let found = Vec::from_iter(shown.chain(tested.map(|sent| (sent, "test"))));
+        refuse_secrets(found.iter().copied())?;
+        let items = found.into_iter().map(|(Sent { what, name, value, .. }, _)| {
             let about = format!("what your request has in the {what} {name}");
-            items.push(ConsentItem::new(ConsentKind::Sent, about, String::from_utf8_lossy(value)));
-        }
-        Ok(items)
+            ConsentItem::new(ConsentKind::Sent, about, String::from_utf8_lossy(value))
+        });
+        Ok(items.collect())
     }
 }
 
@@ -262,15 +263,27 @@ impl Sent {
             _ => *name == self.name,
         })
     }
+}
 
-    fn refusal(&self, verb: &str) -> Error {
-        let Self { what, name, .. } = self;
-        Kind::Credential.error(format!(
-            "the proof would {verb} the value of the {what} {name}, with which someone might log in as you. \
-             Show less, or if that value is no secret, add --show-credential {}",
-            crate::shell_word(name)
-        ))
+/// Fails if any of the values is a secret. Each comes with what the proof would do to it. The error names them all,
+/// so that one more run is enough.
+fn refuse_secrets<'s>(found: impl Iterator<Item = (&'s Sent, &'s str)>) -> Result<()> {
+    let mut named = BTreeSet::new();
+    let secrets = Vec::from_iter(found.filter(|(sent, _)| sent.is_secret && named.insert(&sent.name)));
+    if secrets.is_empty() {
+        return Ok(());
     }
+    let deeds = secrets
+        .iter()
+        .map(|(Sent { what, name, .. }, verb)| format!("{verb} the value of the {what} {name}"));
+    let flags =
+        secrets.iter().map(|(sent, _)| format!("--show-credential {}", crate::shell_word(&sent.name)));
+    Err(Kind::Credential.error(format!(
+        "the proof would {}, with which someone might log in as you. Show less, or if {} no secret, add {}",
+        Vec::from_iter(deeds).join(" and "),
+        if secrets.len() > 1 { "each of them is" } else { "that value is" },
+        Vec::from_iter(flags).join(" ")
+    )))
 }
 
 fn search_for(values: &[&Sent]) -> Result<Search> {

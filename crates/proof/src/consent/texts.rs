@@ -2,8 +2,13 @@
 
 use std::ops::Range;
 
+use blindnotary_page::neighbours::{Decision, HeaderPlace};
+
 use super::{Private, packed};
-use crate::{Contents, View, findings::Findings};
+use crate::{
+    Contents, View, findings::Findings, headers::HARMLESS_IN_RESPONSE, neighbours::headers::RELATIONS,
+    view::with_gaps,
+};
 
 /// The text of each shown field and hole, and all of them joined, since each may be one piece of a login.
 pub(super) fn of_fields(findings: &Findings) -> Vec<Vec<u8>> {
@@ -27,6 +32,8 @@ pub(super) fn shown(contents: &Contents, private: &Private) -> Vec<Vec<u8>> {
             let values = packed::in_body(view.request_body().unwrap_or_default());
             texts.extend(values.into_iter().map(|(_, value)| value.to_vec()));
         }
+        let headers = contents.findings.iter().flat_map(|it| open_headers(it, view));
+        texts.extend(headers.map(|(_, value)| value.into_bytes()));
         // Tags may split a field's text, and a body's encoding may be no superset of ASCII.
         texts.extend(view.chosen_texts().into_iter().map(String::into_bytes));
         if !view.is_like_ascii() {
@@ -38,12 +45,44 @@ pub(super) fn shown(contents: &Contents, private: &Private) -> Vec<Vec<u8>> {
     texts
 }
 
-/// Every value that a selector or a pattern compares with a constant, whatever the outcome.
+/// The name and the value of each header that `neighbours` has disclosed without fixing its text.
+pub(super) fn open_headers<'v>(findings: &Findings, view: &'v View) -> Vec<(&'v str, String)> {
+    let is_open = |name: &str| {
+        findings.template.requests()[view.fetch.request].neighbours().iter().any(|(place, decision)| {
+            let header = HeaderPlace::of(place).filter(|it| it.name.eq_ignore_ascii_case(name));
+            header.is_some_and(|header| match decision {
+                Decision::Any => header.member.is_some(),
+                Decision::OneOf(values) => values.iter().filter(|it| !it.is_null()).count() > 1,
+                Decision::Count(_) => false,
+            }) && place != RELATIONS
+        })
+    };
+    let is_harmless = |name: &str| HARMLESS_IN_RESPONSE.iter().any(|it| it.eq_ignore_ascii_case(name));
+    let open = view.headers_and_trailers().filter(|it| is_open(&it.name) && !is_harmless(&it.name));
+    open.map(|header| (&*header.name, with_gaps(&header.value))).collect()
+}
+
+/// Every value that a selector compares with a constant or that a bound is put on, whatever the outcome.
 pub(super) fn tested(contents: &Contents, private: &Private) -> Vec<Vec<u8>> {
     let of_view = |view: &View| {
-        Vec::from_iter(view.body.walk.tested.iter().map(|range| private.body(view)[range.clone()].to_vec()))
+        Vec::from_iter(view.body.walk.probed.iter().map(|range| private.body(view)[range.clone()].to_vec()))
     };
     contents.views.iter().flat_map(of_view).collect()
+}
+
+/// Each tested value, with its hidden runs. What is found in the value but in no run is partly disclosed.
+pub(super) fn with_hidden_runs<'a>(
+    contents: &'a Contents,
+    private: &'a Private,
+) -> impl Iterator<Item = (&'a [u8], impl Iterator<Item = &'a [u8]>)> {
+    contents.views.iter().flat_map(|view| {
+        let (body, hidden) = (private.body(view), &view.body.text.hidden);
+        view.body.walk.tested.iter().map(move |value| {
+            let runs = hidden[hidden.partition_point(|run| run.end <= value.start)..].iter();
+            let runs = runs.take_while(|run| run.start < value.end);
+            (&body[value.clone()], runs.map(|run| &body[run.start.max(value.start)..run.end.min(value.end)]))
+        })
+    })
 }
 
 /// The `shown` ranges of `body`, each with the rest of any word that it cuts. One range may end inside a login, and the

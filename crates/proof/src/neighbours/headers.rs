@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The place of the relations of all `Link` headers.
-pub(super) const RELATIONS: &str = "header:link >> /rel";
+pub(crate) const RELATIONS: &str = "header:link >> /rel";
 /// What stands for a name in the place of a line that has none.
 const NAMELESS: &str = "~nameless";
 /// The relations that are about loading a page, and lead to no other part of it.

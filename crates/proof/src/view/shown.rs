@@ -14,6 +14,11 @@ impl View {
         named.map(start).collect()
     }
 
+    /// The headers of the final response, and then its trailers.
+    pub(crate) fn headers_and_trailers(&self) -> impl Iterator<Item = &HeaderReport> {
+        self.response.headers.iter().chain(&self.response.trailers)
+    }
+
     /// The request's target, and each disclosed stretch of its body.
     pub(crate) fn shown_of_request(&self) -> Vec<String> {
         let mut texts = vec![self.request.target.clone()];

@@ -217,7 +217,7 @@ impl<'f, 'a> Fit<'f, 'a> {
                     digits.extend(is_digit.then_some(range.start));
                 }
                 Need::Shaped(range, shape) => self.tape.require(vec![range], shape)?,
-                Need::Tested(range) => self.tape.note_tested(range),
+                Need::Tested(range) => self.tape.note_fitted(range),
                 // This protects the borrower, so only a prover checks it.
                 Need::SplitWord => Kind::Disclosure.unless(
                     !self.tape.is_planning(),

@@ -182,3 +182,84 @@ fn which_of_several_patterns_fits_needs_consent() {
     asks(with(json!([guess, any])), &[(Test, "Card 0042: , n")]);
     asks(with(json!(any)), &[]);
 }
+
+#[test]
+fn a_range_needs_consent_even_if_it_reads_as_a_name() {
+    let ranges = json!({"a": {"select": "bytes:6-7"}, "b": {"select": "bytes:8-10"}});
+    asks(of_json(ranges, json!({"t": "q7Hx2LmZ9vKp4RtW"})), &[(Text, "q"), (Text, "Hx")]);
+    asks(of_json(json!({"a": {"select": "/t"}}), json!({"t": "Hx"})), &[]);
+}
+
+#[test]
+fn a_header_that_neighbours_disclose_needs_consent_unless_they_fix_its_text() {
+    let with = |neighbours: Value, header: &str| {
+        let fields = json!({"n": {"select": "/n", "form": "name"}});
+        let request = json!({"url": "https://harbor.test/", "fields": fields, "neighbours": neighbours});
+        let mut loan = Loan::new(json!({"version": 2, "requests": [request]}));
+        let response = json_page(r#"{"n":"Ann Lee"}"#).replacen("\r\n", &format!("\r\n{header}\r\n"), 1);
+        loan.fetch((get("/", "", "").0, response));
+        loan
+    };
+    let packed = json!({"header:x-user >> /id": ["7"], "header:x-user >> /pin": "any"});
+    asks(with(packed, "X-User: id=7; pin=4821"), &[(Extra, "id=7; pin=4821")]);
+    let cookie = with(json!({"header:set-cookie >> /sid": "any"}), "Set-Cookie: sid=k7Qx9Lm2Zp");
+    asks(cookie, &[(ConsentKind::Sent, "k7Qx9Lm2Zp"), (Extra, "sid=k7Qx9Lm2Zp")]);
+    asks(with(json!({"header:x-tier": ["gold", "arrears"]}), "X-Tier: arrears"), &[(Extra, "arrears")]);
+    for fixed in [json!("any"), json!(["gold", null])] {
+        asks(with(json!({"header:x-tier": fixed}), "X-Tier: gold"), &[]);
+    }
+}
+
+#[test]
+fn listing_every_guess_in_the_template_spares_no_consent() {
+    let letter =
+        |it: char| json!({"select": format!("css:a[href*='{it}'][title=x]"), "label": format!("}}{it}{{")});
+    let links = "<a href=q7Hx2Lm>Out</a><a href=0H0L0 title=x>Home</a>";
+    let read = "[1 hidden]H[1 hidden]L[1 hidden], [2 hidden]H[2 hidden]L[1 hidden], x";
+    asks(of_html(json!({"a": letter('H'), "b": letter('L')}), links), &[(Test, read)]);
+    asks(of_html(json!({"a": {"select": "css:a[title=x]"}}), links), &[]);
+
+    let rows = json!({"rows": [{"pin": "0042", "kind": "debit"}, {"pin": "none", "kind": "gift"}]});
+    let guesses = json!({"select": "$.rows[?@.pin!='0041' && @.pin!='0042'].kind", "shows_skipped": true});
+    asks(of_json(json!({"a": guesses}), rows), &[(Test, "0042")]);
+}
+
+#[test]
+fn no_bound_may_be_put_on_the_login() {
+    let with = |login: &str| {
+        let fields = json!({"a": {"select": "/a", "at_least": "800000000000"}});
+        let request =
+            json!({"url": "https://harbor.test/", "headers": {"Cookie": "S={{s}}"}, "fields": fields});
+        let mut loan = Loan::new(json!({"version": 1, "requests": [request]}));
+        loan.fetch(get("/", &format!("Cookie: S={login}\r\n"), r#"{"a":839201746509}"#));
+        loan
+    };
+    refused(
+        with("839201746509").honest_proof(&reviewed()),
+        Kind::Credential,
+        "would test the value of the hole s",
+    );
+    asks(with(LOGIN), &[]);
+}
+
+#[test]
+fn a_pattern_may_pass_over_the_login_in_a_link_but_not_show_a_part_of_it() {
+    let with = |link: &str| {
+        let pattern = format!("<p><b id='n'>{{value}}</b><a href='/out?s={link}'>Log out</a></p>");
+        let fields = json!({"n": {"select": "#n", "form": "name", "surroundings": pattern}});
+        let request =
+            json!({"url": "https://harbor.test/", "headers": {"Cookie": "S={{s}}"}, "fields": fields});
+        let mut loan = Loan::new(json!({"version": 2, "requests": [request]}));
+        let line =
+            format!("<p><b id=n>Ann Lee</b><a href='/out?s={}-{}'>Log out</a></p>", &LOGIN[..4], &LOGIN[4..]);
+        let body = format!("<!DOCTYPE html><html><body>{line}</body></html>");
+        loan.fetch((
+            get("/", &format!("Cookie: S={LOGIN}\r\n"), "").0,
+            page("text/html; charset=utf-8", &body),
+        ));
+        loan
+    };
+    asks(with("{text}"), &[]);
+    refused(with("76df-{text}").honest_proof(&reviewed()), Kind::Credential, "the hole s");
+    refused(with("7{text}").honest_proof(&reviewed()), Kind::Disclosure, "piece by piece");
+}

@@ -90,3 +90,18 @@ fn a_borrower_whose_list_goes_on_is_told_so_and_not_that_they_have_too_little() 
         "{words}"
     );
 }
+
+#[test]
+fn a_borrower_whose_pay_is_all_on_a_further_page_is_told_so() {
+    let refusal = |next: Value| {
+        let pay = json!({"select": "$.rows[?@.type=='PAY'].amount", "sum": true, "item": "/type", "at_least": "9000"});
+        let neighbours = json!({"/next": [null], "/rows/*/type": ["PAY", "CARD"], "/rows/~others": "any"});
+        let request =
+            json!({"url": "https://harbor.test/", "fields": {"pay": pay}, "neighbours": neighbours});
+        let body = json!({"rows": [{"type": "CARD", "amount": 40}], "next": next});
+        let mut loan = Loan::new(json!({"version": 2, "requests": [request]}));
+        loan.fetch(get("/", "", &body.to_string())).prove().err().unwrap().to_string()
+    };
+    assert!(refusal(json!("/2")).contains("may go on"));
+    assert_eq!(refusal(json!(null)), "pay: it matches nothing in the page");
+}
