@@ -110,7 +110,7 @@ async fn a_lenders_proof_brings_its_entries_back_and_every_command_says_so() {
     log(&stage, "check page.proof").refused(1, "log recover");
 
     recover(&stage, "page.proof --root-key elsewhere.key").refused(1, "the root key is not here");
-    let report = recover(&stage, "page.proof").ok();
+    let report = recover(&stage, "page.proof page.proof").ok();
     assert_eq!((counts(&report), &report["dates_moved"]), ([1, 1], &json!(false)));
     let again = recover(&stage, "page.proof").ok();
     assert_eq!((counts(&again), &again["already_logged"]), ([0, 0], &json!(2)));
@@ -262,7 +262,12 @@ async fn what_only_a_seat_that_was_declared_gone_held_is_recovered_when_it_retur
     until("it has set the entries aside", keeps).await;
     let kept = ["forked", "lost"].map(|name| stage.cluster.node(REPLICAS[2]).data_dir.join(name));
     let kept = kept.iter().find(|folder| folder.exists()).unwrap();
-    assert_eq!(counts(&recover(&stage, kept.to_str().unwrap()).ok()), [1, 1]);
+    // A copy of the whole data folder is a source of what lies aside in it, too.
+    stop_and_copy(&mut stage, "returned").await;
+    start_log(&mut stage).await;
+    assert_eq!(counts(&recover(&stage, "returned-2").ok()), [1, 1]);
+    let again = recover(&stage, kept.to_str().unwrap()).ok();
+    assert!(counts(&again) == [0, 0] && again["already_logged"].as_u64() >= Some(2), "{again}");
     assert_eq!(stage.kinds(lost.session), ["recovered_commitment", "recovered_attestation"]);
     log(&stage, "check page.proof").ok();
     log(&stage, "audit").ok();

@@ -19,6 +19,8 @@ use crate::raft::{format, types::LogId};
 
 const UNCHECKED: &str = "unchecked";
 const LOST: &str = "lost";
+/// Ends the name of a file of batches that failed its checksum.
+const UNREAD: &str = ".damaged";
 
 /// A batch that a leader may be about to overwrite.
 #[derive(Serialize, Deserialize)]
@@ -55,7 +57,7 @@ pub(crate) fn settle(folder: &Path, term: u64, lost: &[Entry]) -> io::Result<()>
 pub(crate) fn settle_unread(folder: &Path, term: u64) -> io::Result<()> {
     let (from, to) = (folder.join(UNCHECKED), folder.join(LOST));
     disk::create_folder(&to)?;
-    fs::rename(from.join(term.to_string()), to.join(format!("{term}.damaged")))?;
+    fs::rename(from.join(term.to_string()), to.join(format!("{term}{UNREAD}")))?;
     [to, from].iter().try_for_each(|folder| disk::sync_folder(folder))
 }
 
@@ -69,6 +71,9 @@ pub(crate) fn kept(folder: &Path) -> Vec<String> {
 pub fn read_lost(path: &Path) -> io::Result<Vec<Entry>> {
     if !path.is_dir() {
         return read(path);
+    }
+    if let Some(name) = files::names(path)?.iter().find(|name| name.ends_with(UNREAD)) {
+        return Err(files::damaged(format_args!("{name} can't be read; move it away to recover the rest")));
     }
     let lists = numbered(path)?.into_iter().map(|(_, file)| read::<Vec<Entry>>(&file));
     Ok(lists.collect::<io::Result<Vec<_>>>()?.concat())

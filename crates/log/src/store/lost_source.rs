@@ -14,7 +14,7 @@ use super::{
     folder::{self, Folder},
     label::Label,
     ledger::Ledger,
-    lost::read_lost,
+    lost::{self, read_lost},
 };
 use crate::{
     client::reader::Reader,
@@ -86,9 +86,11 @@ enum Contents {
 }
 
 impl LostSource {
-    /// `path`, and the contents that were set aside into it later.
-    pub fn layers(path: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-        std::iter::successors(Some(path.to_owned()), |path| Some(path.join("again")).filter(|it| it.is_dir()))
+    /// `path`, and each folder in it into which entries were set aside.
+    pub fn layers(path: &Path) -> Vec<PathBuf> {
+        let again = Some(path.join("again")).filter(|it| it.is_dir());
+        let inner = lost::kept(path).into_iter().map(|name| path.join(name)).chain(again);
+        [path.to_owned()].into_iter().chain(inner.flat_map(|folder| Self::layers(&folder))).collect()
     }
 
     /// Opens a replica's `lost/`, or a data folder on which no replica runs. That is opened as at a replica's start, and

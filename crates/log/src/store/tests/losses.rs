@@ -143,4 +143,10 @@ async fn what_a_replica_kept_in_lost_is_read_with_its_keys() {
     attested.signed.as_mut().unwrap().former_index = None;
     assert_eq!((found.entries, found.retired, found.keyless), (vec![committed, attested], vec![key_id], 1));
     assert!(source.next().await.unwrap().is_none());
+
+    // The operator would take a run that skipped this file for leave to delete it.
+    lost::keep_unchecked(dir.path(), 8, &[]).unwrap();
+    lost::settle_unread(dir.path(), 8).unwrap();
+    let refusal = LostSource::open(&dir.path().join("lost"), root, &unused).await.err().unwrap();
+    assert!(refusal.to_string().contains("8.damaged can't be read"), "{refusal}");
 }

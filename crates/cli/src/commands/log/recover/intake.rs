@@ -43,7 +43,9 @@ impl<'a> Intake<'a> {
             let outcomes = stream::iter(&kind).map(|lost| self.settle(lost, receipt)).buffered(AT_ONCE);
             let outcomes: Vec<_> = outcomes.try_collect().await.map_err(log_failure)?;
             for (lost, outcome) in kind.iter().zip(outcomes) {
-                if lost.signed.is_some() && matches!(outcome, Outcome::Recovered | Outcome::RecoveredBefore) {
+                if lost.signed.is_some()
+                    && matches!(outcome, Outcome::Recovered(_) | Outcome::RecoveredBefore)
+                {
                     self.move_dates(lost, receipt);
                 }
                 self.tally.count(lost, outcome);
@@ -77,7 +79,9 @@ impl<'a> Intake<'a> {
             }
         };
         match held {
-            Ok((Entry::Recovered(_), receipt)) if receipt.index >= self.size => Ok(Outcome::Recovered),
+            Ok((Entry::Recovered(_), receipt)) if receipt.index >= self.size => {
+                Ok(Outcome::Recovered(receipt.index))
+            }
             Ok((Entry::Recovered(_), _)) => Ok(Outcome::RecoveredBefore),
             Ok(_) => Ok(Outcome::Held),
             Err(LogError::Refused(Refusal::Conflict)) => Ok(Outcome::Conflict),

@@ -17,7 +17,8 @@ use crate::{
 /// What became of one entry.
 #[derive(Clone, Copy)]
 pub enum Outcome {
-    Recovered,
+    /// This run has logged it, at this index.
+    Recovered(u64),
     /// An earlier run recovered it.
     RecoveredBefore,
     /// The log has it.
@@ -43,6 +44,9 @@ pub struct Tally {
     conflicts: BTreeSet<SessionId>,
     #[serde(rename = "dates_moved")]
     pub has_moved_dates: bool,
+    /// Where this run has logged entries. Several sources may hold one.
+    #[serde(skip)]
+    indexes: BTreeSet<u64>,
     /// The dates of the first and the last session that was outside.
     #[serde(skip)]
     outside_ms: Option<(u64, u64)>,
@@ -59,8 +63,9 @@ impl Tally {
 
     pub fn count(&mut self, lost: &LostEntry, outcome: Outcome) {
         match outcome {
-            Outcome::Recovered if lost.signed.is_some() => self.recovered_attestations += 1,
-            Outcome::Recovered => self.recovered_commitments += 1,
+            Outcome::Recovered(index) if !self.indexes.insert(index) => self.already_logged += 1,
+            Outcome::Recovered(_) if lost.signed.is_some() => self.recovered_attestations += 1,
+            Outcome::Recovered(_) => self.recovered_commitments += 1,
             Outcome::RecoveredBefore | Outcome::Held => self.already_logged += 1,
             Outcome::Conflict => _ = self.conflicts.insert(lost.session),
             Outcome::Outside => {
