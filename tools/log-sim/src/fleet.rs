@@ -43,6 +43,8 @@ pub struct Seat {
     pub state: Mutex<Option<State>>,
     /// Whether it may hold a history that the log has given up, so that the observer doesn't record its trees.
     pub is_left_behind: AtomicBool,
+    /// Whether it is known to have its own folder, on which it has served. `None` until it first serves.
+    pub has_own_folder: Mutex<Option<bool>>,
     /// Held by the fault that stops and starts it.
     pub in_hand: tokio::sync::Mutex<()>,
     terminate: Mutex<Arc<Notify>>,
@@ -178,19 +180,22 @@ impl Seat {
     fn new(number: u8, name: String, config: ReplicaConfig, site: usize, sync_ms: u64) -> Self {
         let machine = add_machine(name, site);
         world(|world| world.machines[machine].sync_ms = sync_ms);
-        let (state, is_left_behind, in_hand, terminate, backups, has_twin) = Default::default();
+        let (state, is_left_behind, has_own_folder, in_hand, terminate, backups, has_twin) =
+            Default::default();
         let seat = Self {
             number,
             machine,
             config: config.into(),
             state,
             is_left_behind,
+            has_own_folder,
             in_hand,
             terminate,
             backups,
             has_twin,
         };
         seat.insert_disk();
+        *seat.has_own_folder.lock() = None;
         seat
     }
 
@@ -331,6 +336,7 @@ impl Seat {
 
     /// Takes the data folder, as it is now, for the durable contents of the machine's disk.
     fn insert_disk(&self) {
+        *self.has_own_folder.lock() = Some(false);
         let disk = Disk::holding(&self.data_dir()).expect("the folder can be read");
         world(|world| world.machines[self.machine].disk.replace(disk));
     }

@@ -32,6 +32,13 @@ impl Fleet {
         let addresses: Vec<_> = asked.iter().map(|seat| seat.address()).collect();
         let survey = Survey::take(&addresses, self.root.key(), PATIENCE).await;
         (survey.needs().count() == asked.len()).then_some(())?;
+        let is_sound = |seat: &u8| {
+            let seat = &self.seats[usize::from(*seat)];
+            *seat.has_own_folder.lock() == Some(true)
+                && !world(|world| world.machines[seat.machine].is_harmed)
+        };
+        // A word for such a seat would hide that the log doesn't come back by itself.
+        (gone.is_some() || !survey.missing().iter().any(is_sound)).then_some(())?;
         let now_ms = world(|world| world.true_time_ms());
         let gone = survey.propose(gone.unwrap_or(survey.missing()), now_ms).ok()?;
         event(format_args!("the operator declares seats {:?} gone", gone.seats));
@@ -43,7 +50,8 @@ impl Fleet {
     }
 }
 
-/// Gives the word whenever every host runs and the log still waits. The folders that it waits for are then lost for good.
+/// Gives the word whenever every host runs and the log still waits for folders that a fault has replaced or harmed, or
+/// that never served. Those are then lost for good.
 pub async fn attend(fleet: Arc<Fleet>) {
     loop {
         wait_ms(draw(500..1500)).await;

@@ -174,6 +174,9 @@ pub async fn look(seat: &Seat, reader: &Reader, history: &Mutex<History>) -> Opt
     if seat.state.lock().replace(status.state) != Some(status.state) {
         event(format_args!("replica {} is {:?} in term {}", seat.number, status.state, status.term));
     }
+    if status.state.serves() && status.size > 0 {
+        seat.has_own_folder.lock().get_or_insert(true);
+    }
     let true_ms = world(|world| world.true_time_ms());
     if status.time_ms > true_ms + AHEAD_MS {
         let ahead_ms = status.time_ms - true_ms;

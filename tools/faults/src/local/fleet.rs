@@ -218,7 +218,11 @@ impl Testbed {
 
     /// Like [`await_health`](Self::await_health), but the nodes in `role` need only run.
     pub fn await_health_but_for(&mut self, role: &str) -> Result<String> {
-        let start = Instant::now();
+        self.await_health_since(Instant::now(), role)
+    }
+
+    /// The fleet has [`RECOVERY`] from `start`.
+    fn await_health_since(&mut self, start: Instant, role: &str) -> Result<String> {
         loop {
             for name in self.everyone() {
                 ensure!(self.cluster.is_running(&name), "{name} exited by itself");
@@ -242,7 +246,8 @@ impl Testbed {
         }
     }
 
-    /// Once every node runs, gives the word for those of `emptied` that the log waits for. It returns when there is a leader.
+    /// Once every node runs, gives the word for those of `emptied` that the log waits for. The fleet has no
+    /// longer to get healthy than after any other fault.
     pub fn give_up(&mut self, emptied: &[String]) -> Result<()> {
         let addresses: Vec<_> =
             self.replicas.iter().map(|name| self.cluster.node(name).addr.to_string()).collect();
@@ -263,7 +268,7 @@ impl Testbed {
             }
             sleep(Duration::from_millis(50));
         }
-        Ok(())
+        self.await_health_since(start, "").map(drop)
     }
 
     fn state(&self, replica: &str) -> Option<State> {
