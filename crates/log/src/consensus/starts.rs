@@ -92,7 +92,11 @@ impl Register {
 
     /// Whether a word has been used since `term`, so that the log may have lost that term's batches.
     pub fn has_word_since(&self, term: u64) -> bool {
-        (0..MAX_REPLICAS).any(|seat| self.given_up_at(seat) >= Some(term))
+        self.latest_word() >= Some(term)
+    }
+
+    fn latest_word(&self) -> Option<u64> {
+        (0..MAX_REPLICAS).filter_map(|seat| self.given_up_at(seat)).max()
     }
 
     /// This process's claim, unless it has made none or is superseded.
@@ -105,9 +109,14 @@ impl Register {
     }
 
     /// Claims the id, unless it holds it. Only a process that has yet to take part may, since a recovery must follow.
-    pub fn claim(&mut self) -> Claim {
-        let number = self.known.0.get(&self.id).map_or(0, |last| last.number.saturating_add(1));
-        let own = self.holding().unwrap_or_else(|| Claim { number, token: rand::random() });
+    ///
+    /// A seat that is declared gone may return with claims that all the others have forgotten. So the number is no lower
+    /// than the term of any word that has been used, or of the `word` that this start is about to use.
+    pub fn claim(&mut self, word: Option<u64>) -> Claim {
+        let least = word.max(self.latest_word()).unwrap_or(0);
+        let next = self.known.0.get(&self.id).map_or(0, |last| last.number.saturating_add(1));
+        let held = self.holding().filter(|own| own.number >= least);
+        let own = held.unwrap_or_else(|| Claim { number: next.max(least), token: rand::random() });
         self.known.0.insert(self.id, own);
         *self.own.insert(own)
     }
@@ -143,9 +152,9 @@ mod tests {
         let [mut original, mut clone, mut candidate] =
             [0, 0, 1].map(|seat| Register::new(RaftId::founder(seat), Starts::default()));
         let vote = |term| Vote::new(term, RaftId::founder(1));
-        original.claim();
+        original.claim(None);
         clone.learn(&original.shown());
-        clone.claim();
+        clone.claim(None);
         candidate.shown_for(&vote(1));
         candidate.learn(&clone.shown());
         assert!(!candidate.shown_for(&vote(1)).covers(clone.known()));

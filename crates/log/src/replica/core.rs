@@ -135,6 +135,7 @@ impl Core {
         let connector = credentials.connector(Role::Replica);
         let peers = Peers::new(folder, epochs, connector, addresses, clock.clone());
         peers.learn_roster(&found.roster);
+        metrics.wait_for(&[], credentials.certificate().cluster().replicas);
         Self {
             id: folder.id,
             former_id: OnceLock::new(),

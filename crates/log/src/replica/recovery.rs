@@ -213,7 +213,7 @@ async fn ask_leader(core: &Core) -> Option<LogId> {
     if core.peers.register.lock().holding().is_some() {
         return Some(committed);
     }
-    core.peers.register.lock().claim();
+    core.peers.register.lock().claim(None);
     barrier(core).await
 }
 

@@ -6,7 +6,7 @@
 
 use std::{collections::HashSet, io, path::PathBuf, sync::Arc, time::Duration};
 
-use blindnotary_trust::Entry;
+use blindnotary_trust::{Checkpoint, Entry};
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader, raft::AppendEntriesRequest};
 use tokio::{
     sync::{Mutex, Notify},
@@ -54,10 +54,7 @@ impl Salvage {
     /// drop any other that the leader lacks.
     pub async fn guard(&self, message: &RaftRequest) -> Result<(), String> {
         let core = &self.core;
-        let (applied, own) = {
-            let progress = core.progress.borrow();
-            (progress.applied, tree(core, &progress))
-        };
+        let own @ Seen { applied, .. } = committed(core);
         // Along one log, ids grow with the index. So a batch that breaks that order with a committed one is of another log.
         let overrules = |id: LogId| applied.is_some_and(|last| id.index.cmp(&last.index) != id.cmp(&last));
         let (leader, differs) = match message {
@@ -200,11 +197,7 @@ fn not_in(ledger: &Ledger, entries: &[Entry]) -> io::Result<Vec<Entry>> {
 /// Whether `leader`, which has just committed a batch, has all that this folder has seen committed. If it says that it
 /// hasn't, the replica halts to set the folder aside.
 pub(super) async fn may_follow(core: &Core, leader: RaftId) -> bool {
-    let saved = tree(core, &core.progress.borrow());
-    let seen = core
-        .seen
-        .filter(|seen| seen.epoch == saved.epoch && seen.size > saved.size && core.found.last.is_some());
-    let has_all = has_tree(core, leader, seen.unwrap_or(saved)).await;
+    let has_all = has_tree(core, leader, committed(core)).await;
     if has_all == Some(false) {
         fork(core);
     }
@@ -213,12 +206,12 @@ pub(super) async fn may_follow(core: &Core, leader: RaftId) -> bool {
 
 /// Keeps the file `seen` up to date.
 pub(super) async fn note_commits(core: Arc<Core>, folder: PathBuf) {
-    let mut noted = core.seen;
+    let mut noted = core.seen.map(|seen| seen.root);
     loop {
         sleep(PAUSE).await;
-        let (tree, folder) = (tree(&core, &core.progress.borrow()), folder.clone());
+        let (tree, folder) = (committed(&core), folder.clone());
         if core.caught_up.get().is_some()
-            && noted.replace(tree) != Some(tree)
+            && noted.replace(tree.root) != Some(tree.root)
             && let Err(error) = core.ledger.jobs.run(move || seen::write(&folder, tree)).await
         {
             core.fail(error);
@@ -227,9 +220,14 @@ pub(super) async fn note_commits(core: Arc<Core>, folder: PathBuf) {
     }
 }
 
-fn tree(core: &Core, progress: &Progress) -> Seen {
-    let checkpoint = progress.head.checkpoint;
-    Seen { epoch: core.epoch_number(), size: checkpoint.size, root: checkpoint.root }
+/// The most that this folder holds and knows to be committed. After a start the ledger shows only its snapshot, until a
+/// leader says more.
+fn committed(core: &Core) -> Seen {
+    let progress = core.progress.borrow();
+    let Checkpoint { size, root } = progress.head.checkpoint;
+    let shown = Seen { epoch: core.epoch_number(), size, root, applied: progress.applied };
+    let is_held = |seen: &Seen| seen.epoch == shown.epoch && seen.applied <= core.found.last;
+    core.seen.filter(|seen| is_held(seen) && seen.size > size).unwrap_or(shown)
 }
 
 /// Whether the ledger of `replica` begins with `tree`. `None` if it doesn't say.

@@ -44,12 +44,13 @@ async fn ask_all(core: &Core) -> Option<Heard> {
         return None;
     }
     let silent = silent_seats(core);
-    if !silent.is_empty() && core.waiting.lock().word_for(&silent).is_none() {
+    let word_term = core.waiting.lock().word_for(&silent).map(|word| word.gone.term);
+    if !silent.is_empty() && word_term.is_none() {
         return Some(Heard::Missing(silent));
     }
     let start = {
         let mut register = core.peers.register.lock();
-        if core.raft().is_err() { register.claim() } else { register.holding()? }.token
+        if core.raft().is_err() { register.claim(word_term) } else { register.holding()? }.token
     };
     let asked = join_all(others.into_iter().map(|peer| hear(core, peer, start))).await;
     let own = (core.testimony().await?, core.standing());

@@ -13,6 +13,7 @@ use blindnotary_trust::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::files;
+use crate::raft::{format, types::LogId};
 
 pub(super) const SEEN: &str = "seen";
 /// Begins the record. Release 0.4.0 kept a list in this file, and takes this for an empty one.
@@ -24,6 +25,9 @@ pub(crate) struct Seen {
     pub epoch: u32,
     pub size: u64,
     pub root: Digest,
+    /// A committed batch after which the tree was this one.
+    #[serde(with = "format")]
+    pub applied: Option<LogId>,
 }
 
 pub(crate) fn read(folder: &Path) -> Option<Seen> {

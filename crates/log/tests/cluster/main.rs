@@ -4,6 +4,7 @@ mod appends;
 mod clones;
 mod damage;
 mod failover;
+mod forgotten;
 mod grey;
 mod harness;
 mod histories;

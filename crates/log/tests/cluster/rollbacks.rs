@@ -8,6 +8,7 @@ use testbed::{copy_folder, roll_back_disk};
 
 use crate::{
     damage::issue_past_a_snapshot,
+    forgotten::await_seen,
     harness::{Cluster, Notary, deadline, free_address, until},
     restore::{backed_up_log, is_kept_aside, label, power_cut, restore},
 };
@@ -293,9 +294,7 @@ async fn a_seat_that_was_declared_gone_does_not_pass_for_the_longest_log_in_a_la
 async fn a_volume_that_turns_up_after_its_seat_was_filled_anew_keeps_the_entries_that_the_log_lacks() {
     let mut log = Forgetful::start(async |notary| notary.issue(1).await).await;
     let (keeper, folder) = (log.keeper, log.cluster.nodes[log.keeper].config.data_dir.clone());
-    let size = log.issued[0].receipt.index + 1;
-    let seen = || postcard::from_bytes::<(u8, u32, u64)>(fs::read(folder.join("seen")).ok()?.get(12..)?).ok();
-    until("it has noted the commit", async || seen().filter(|(.., seen)| *seen >= size)).await;
+    await_seen(&log.cluster, keeper, &log.issued[0]).await;
     log.cluster.back_up(keeper);
     fs::remove_dir_all(&folder).unwrap();
     log.cluster.boot(keeper);
