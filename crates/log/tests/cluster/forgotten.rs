@@ -8,7 +8,7 @@ use testbed::{copy_folder, roll_back_disk};
 
 use crate::{
     harness::{Cluster, a_while, until},
-    restore::{backed_up_log, is_kept_aside, power_cut, run_ahead},
+    restore::{backed_up_log, power_cut, run_ahead},
 };
 
 /// Stops every replica, and copies its disk to `NAME-SEAT`.
@@ -58,11 +58,17 @@ async fn one_disk_goes_forward_again() -> (Cluster, Attestation) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_disk_from_a_forgotten_history_erases_nothing_that_was_confirmed_since() {
-    let (cluster, confirmed) = one_disk_goes_forward_again().await;
-    for seat in 1..3 {
-        let kept = async || cluster.reader(seat).needs().await.ok().filter(|needs| needs.kept == ["forked"]);
-        until("it raises the alarm", kept).await;
-        assert!(is_kept_aside(&cluster, seat, &confirmed));
+    let (mut cluster, confirmed) = one_disk_goes_forward_again().await;
+    // Once one has given up its folder, the other may never hear a leader.
+    let is_alarmed = async || cluster.survey().await.needs().any(|needs| needs.kept == ["forked"]);
+    until("one raises the alarm", async || is_alarmed().await.then_some(())).await;
+    (0..3).for_each(|seat| cluster.crash(seat));
+    for node in &cluster.nodes[1..] {
+        let holds = |folder: &str| {
+            let journal = fs::read(node.config.data_dir.join(folder).join("0000000000")).unwrap_or_default();
+            journal.windows(32).any(|window| window == confirmed.session.to_bytes())
+        };
+        assert!(holds("forked/batches") || holds("batches"));
     }
 }
 
