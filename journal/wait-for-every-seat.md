@@ -45,4 +45,8 @@ Of the first 550 seeds 15 failed, for these reasons and two flaws in the checker
 - **The command refused a seat in the middle of its swap,** since the new holder "answers with its own folder".
 - **A diverged seat could be a new leader's only follower.** It needed the leader's tree to learn that it had diverged, and the leader answered nobody until it had committed.
 
+Later seeds, about one in a thousand, found four more. A late request to sign from a leader that was declared gone began a dispute. A returning seat missed a fork under an *earlier*
+term than its own. A founder that held a word for itself passed for a sound seat. And with two disks empty at once, which the faults had never allowed before, a second swap that began halfway
+through the first kept both holders of that seat: six voters, with a quorum of four. That bug is in 0.4.0 too.
+
 The checker's flaws: a delayed message makes a stalled follower look like a serving one for a moment, and a deposed leader can hold an entry at its confirmed index by chance, because notaries retry in order.

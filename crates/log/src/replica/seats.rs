@@ -172,6 +172,10 @@ impl Seating {
                 ChangeMembers::SetNodes([(id, member)].into())
             }
             Some(_) if voters.contains(&id) || !is_close => return Ok(()),
+            // Both holders of the other seat would stay voters, and that seat would have two votes.
+            Some(_) if roster.get_joint_config().len() > 1 => {
+                return Err("another seat's swap is under way".into());
+            }
             Some(_) => {
                 let others = voters.into_iter().filter(|voter| voter.seat() != id.seat());
                 ChangeMembers::ReplaceAllVoters(others.chain([id]).collect())
