@@ -3,12 +3,15 @@
 use blindnotary_client::{
     Disclosure, Request,
     Secrets::{self, Guessable, Random},
+    Template, Values, login_parts,
 };
+use serde_json::json;
 
 const TOKEN: &str = "9f86d081884c7d659a2feaa0c55ad015";
 const COOKIES: &str = "Cookie: lang=en; S=TOKEN; _ga=GA1.2.1234567890.1234567890; seen=1";
 const CHROMIUM: &str = r#"accept: text/html,application/xhtml+xml,*/*;q=0.8
 accept-language: de
+authority: b.example
 cache-control: max-age=0
 if-none-match: W/"5e-1a"
 priority: u=0, i
@@ -18,6 +21,7 @@ sec-ch-ua-mobile: ?0
 sec-ch-ua-platform: "Linux"
 sec-fetch-dest: document
 sec-fetch-user: ?1
+service-worker-navigation-preload: true
 upgrade-insecure-requests: 1
 user-agent: Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36"#;
 const FIREFOX: &str = "User-Agent: Mozilla/5.0 (X11; Linux x86_64; rv:140.0) Gecko/20100101 Firefox/140.0
@@ -118,5 +122,28 @@ fn the_borrower_may_declare_either() {
                 declared
             );
         }
+    }
+}
+
+#[test]
+fn a_login_outside_the_headers_is_recognised_beside_a_header_that_changes() {
+    let (other, number) = ("0123456789abcdef012345", "X-Request-Id: 77");
+    for (own_query, own_cookie, optional, expected) in [
+        ("?t={{t}}&month={{m}}", "", json!([]), vec![TOKEN, "77"]),
+        ("", "", json!(["S", "lang"]), vec!["77", other]),
+        // Beside a login in a hole, a value that rolls or never changes would only blur it.
+        ("?t={{t}}", "S={{s}}", json!(["_ga"]), vec!["77", other]),
+    ] {
+        let own = json!({
+            "url": format!("https://b.example/{own_query}"),
+            "headers": { "X-Request-Id": "{{number}}", "Cookie": own_cookie },
+            "optional_cookies": optional,
+            "fields": { "name": { "select": "/name" } }
+        });
+        let template = Template::parse(&json!({ "version": 1, "requests": [own] }).to_string()).unwrap();
+        let (mut values, cookies) = (Values::default(), COOKIES.replace("TOKEN", other));
+        request("/?t=TOKEN&month=3", &[number, &cookies]).give_values(&template, &mut values).unwrap();
+        let parts = Vec::from_iter(login_parts(&template, &values).iter().filter_map(|part| part.value));
+        assert_eq!(parts, expected, "{own_query}");
     }
 }

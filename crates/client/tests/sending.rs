@@ -230,6 +230,52 @@ fn a_cookie_that_comes_twice_is_sent_with_both_values_in_their_order() {
 }
 
 #[test]
+fn one_hole_never_takes_two_cookies_values() {
+    let with = |own: &str| json!({"url": "bank.example/", "headers": {"Cookie": own}});
+    for (own, differing, equal) in
+        [("c={{x}}; c={{x}}", "c=2; c=1", "c=2; c=2"), ("c={{x}}; d={{x}}", "c=2; d=1", "c=2; d=2")]
+    {
+        assert_eq!(refilled(with(own), "bank.example/", differing), None, "{own}");
+        assert!(refilled(with(own), "bank.example/", equal).unwrap().contains(equal));
+    }
+}
+
+#[test]
+fn a_pasted_request_vouches_for_no_fixed_cookie_under_the_name_of_its_own() {
+    for (own, cookies, is_same) in [
+        ("c=9; c={{x}}", "c=9; c=1", true),
+        ("c=9; c={{x}}", "c=2; c=1", false),
+        ("c=9; c={{x}}", "c=1; c=9", false),
+        ("c={{x}}; c=9", "c=1", false),
+        ("c={{x}}", "c=1", true),
+    ] {
+        let post = json!([{"method": "POST", "url": "bank.example/", "headers": {"Cookie": own}}]);
+        let template = template(post, json!({}));
+        let made = Request::new("bank.example/").unwrap().body("").header("Cookie", cookies).unwrap();
+        let mut values = Values::default();
+        made.without_header("Content-Type").give_values(&template, &mut values).unwrap();
+        assert_eq!(is_sent(&template, &values, &[]), is_same, "{own} for {cookies}");
+    }
+}
+
+#[test]
+fn a_name_with_a_port_covers_only_that_port() {
+    let template = template(json!([with_token("api.bank.example:8443/me")]), json!({}));
+    for (host, request, is_covered) in [
+        ("bank.example", "GET api.bank.example/me", true),
+        ("bank.example:8443", "GET api.bank.example:8443/me", true),
+        ("api.bank.example:8443", ALLOW_READS, true),
+        ("api.bank.example:443", ALLOW_READS, false),
+        ("bank.example:9443", ALLOW_READS, false),
+        ("bank.example", "GET api.bank.example:443/me", false),
+    ] {
+        assert_eq!(is_sent_with_only(&template, &typed(), &[host, request]), is_covered, "{host} {request}");
+    }
+    let refusal = check_sending(&template, &typed(), &Choices::default()).unwrap_err().to_string();
+    assert!(refusal.contains("to api.bank.example:8443,"), "{refusal}");
+}
+
+#[test]
 fn only_a_request_that_reads_or_that_the_borrower_made_is_sent_unasked() {
     let post = |url: &str, body: &str| {
         let headers = json!({"Authorization": "Bearer {{token}}", "Content-Type": "application/json"});

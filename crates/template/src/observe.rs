@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use percent_encoding::percent_decode_str;
 
 use crate::{
-    hole::Part,
+    hole::{Part, Place},
     json::Json,
     request::{Body, Request},
     template::Template,
@@ -65,23 +65,24 @@ impl Template {
 
 fn take_headers(request: &Request, observed: &Observed, values: &mut Values) {
     for (name, pattern) in &request.headers {
-        let (scheme, hole) = match &pattern.0[..] {
-            [Part::Text(scheme), Part::Hole(hole, _)] => (scheme, hole),
-            _ => continue,
-        };
+        let [Part::Text(scheme), Part::Hole(hole, place)] = &pattern.0[..] else { continue };
         let mut sent = observed.header(name).filter_map(|value| value.split_at_checked(scheme.len()));
         if let Some((_, value)) = sent.find(|(start, _)| start.eq_ignore_ascii_case(scheme)) {
-            values.set(hole, value.trim_start());
+            values.take_from(place, hole, value.trim_start());
         }
     }
     let sent =
         |name: &str| Vec::from_iter(observed.cookies().filter(|it| it.0 == name).map(|(_, value)| value));
     let own = request.cookies.to_string();
     let own = Vec::from_iter(own.split("; ").filter_map(|pair| pair.split_once('=')));
-    for (at, (name, text)) in own.iter().enumerate() {
-        let nth = own[..at].iter().filter(|(other, _)| other == name).count();
-        if let Some((hole, value)) = hole_name(text.trim_matches('"')).zip(sent(name).get(nth)) {
-            values.set(hole, value.trim_matches('"'));
+    let found = Vec::from_iter(own.iter().enumerate().filter_map(|(at, &(name, text))| {
+        let nth = own[..at].iter().filter(|(other, _)| *other == name).count();
+        Some((name, hole_name(text.trim_matches('"'))?, sent(name).get(nth)?.trim_matches('"')))
+    }));
+    for &(name, hole, value) in &found {
+        // One hole can't stand for two values.
+        if found.iter().all(|&(_, other, its_value)| other != hole || its_value == value) {
+            values.take_from(&Place::Cookie(name.to_owned()), hole, value);
         }
     }
     for (name, _) in observed.cookies().filter(|(name, _)| request.allows_cookie(name)) {

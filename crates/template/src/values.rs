@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use zeroize::Zeroizing;
 
-use crate::observe::Observed;
+use crate::{hole::Place, observe::Observed};
 
 /// The values of holes, and the optional cookies at hand. They are wiped on drop and never printed.
 #[derive(Clone, Default)]
@@ -12,6 +12,8 @@ pub struct Values {
     holes: BTreeMap<String, Zeroizing<String>>,
     /// By host and name. A browser sends a name twice if two paths or domains each have such a cookie.
     cookies: BTreeMap<(String, String), Zeroizing<Vec<String>>>,
+    /// The cookies and headers that holes were filled from, with their values.
+    taken: Vec<(Place, Zeroizing<String>)>,
     seen: Vec<Seen>,
 }
 
@@ -28,6 +30,20 @@ impl Values {
     /// Sets or replaces a hole's value.
     pub fn set(&mut self, name: &str, value: &str) {
         self.holes.insert(name.to_owned(), value.to_owned().into());
+    }
+
+    /// Sets a hole to a value that the borrower gave in this cookie or header.
+    pub(crate) fn take_from(&mut self, place: &Place, name: &str, value: &str) {
+        self.set(name, value);
+        if !self.was_taken_from(place, value) {
+            self.taken.push((place.clone(), value.to_owned().into()));
+        }
+    }
+
+    /// Whether the borrower gave `value` in this cookie or header. Of a value that was [set](Self::set) by a hole's
+    /// name, only the template says where it belongs.
+    pub fn was_taken_from(&self, place: &Place, value: &str) -> bool {
+        self.taken.iter().any(|(other, taken)| other == place && **taken == value)
     }
 
     /// Takes a hole's value away.

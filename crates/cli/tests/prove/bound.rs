@@ -94,6 +94,7 @@ async fn a_login_that_is_no_cookie_is_counted_across_calls_too() {
     let requests = [
         page("").header("X-Api-Key", "first-0123456789abcdef").unwrap(),
         page("?key=second-0123456789abcdef"),
+        page(";jsessionid=third-0123456789abcdef"),
         page("").body("token=fourth-0123456789abcdef"),
     ];
     let options = balance();

@@ -116,8 +116,6 @@ async fn a_templates_limit_goes_by_its_hidden_values_and_the_template_can_only_l
         ("", "X-Proxy: Basic {{v}}", "YW5uLmFyY2hlckBleGFtcGxlOjQ3MTE", json!({}), None, 1),
         ("&year={{v}}", "X-Other: 1", "2026", json!({}), random, 3),
         ("&year={{v}}", "authMethod: OAUTH2", "2026", json!({ "shown": true }), None, 3),
-        ("", "Cookie: lang={{v}}", "en", json!({}), None, 3),
-        ("", "User-Agent: {{v}}", "Fox/1", json!({}), None, 3),
         ("", "X-Code: {{v}}", long, json!({}), None, 3),
         ("", "X-Code: {{v}}", long, json!({}), guessable, 1),
         ("", "X-Code: {{v}}", long, json!({ "guessable": true }), None, 1),
@@ -137,6 +135,27 @@ async fn a_templates_limit_goes_by_its_hidden_values_and_the_template_can_only_l
             limit,
             "{query} {header} {declared:?}"
         );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_short_value_is_a_cookie_or_a_browsers_header_only_if_the_borrower_gave_it_as_one() {
+    let stage = Stage::new(1, &[]);
+    for (name, own, given) in [("Cookie", "lang={{v}}", "lang=4821"), ("User-Agent", "{{v}}", "4821")] {
+        let url = stage.bank.url("/api/accounts?cut=9");
+        let request = json!({
+            "url": url,
+            "headers": { "Authorization": "Bearer {{token}}", name: own },
+            "fields": { "name": { "select": "/name" } }
+        });
+        let template = json!({ "version": 1, "requests": [request] });
+        let [mut typed, mut placed] = [stage.values(), stage.values()];
+        typed.set("v", "4821");
+        let flags = Request::new(&url).unwrap().header(name, given).unwrap();
+        flags.give_login(&Template::parse(&template.to_string()).unwrap(), &mut placed).unwrap();
+        for (values, limit) in [(typed, 1), (placed, 3)] {
+            assert_eq!(limit_of(&stage, template.clone(), values, None).await, limit, "{name}");
+        }
     }
 }
 

@@ -133,7 +133,7 @@ fn a_value_that_is_missing_or_unfit_is_named_before_anything_is_sent() {
         (&[][..], "{{token}} (the header Authorization)"),
         (&["--var", &stage.login.token], "one of: "),
         (&["--var", &token, "--var", "customer=1/../2"], "{{customer}}"),
-        (&[&stage.bank.url("/"), "--var", &token], "no request to harbor.test"),
+        (&[&stage.bank.url("/"), "--var", &token], "no request to the URL's host"),
         (&["--var", &token, "--reveal", "body"], "--reveal"),
         (&["--var", &token, "--keep", "template.json"], "overwritten"),
     ] {

@@ -11,6 +11,7 @@ fn a_usage_error_gives_advice_and_never_repeats_a_pasted_login() {
         ("URL -H Cookie: S=LOGIN", "in quotes"),
         ("URL -H Authorization: Bearer LOGIN", "in quotes"),
         ("-H Cookie: S=LOGIN", "in quotes"),
+        ("-H Cookie: S=LOGIN;next=https://b.example", "https://"),
         ("URL --LOGIN", "in quotes"),
         ("URL -b LOGIN", "'NAME=VALUE'"),
         ("URL --path-as-is=LOGIN", "--path-as-is"),
@@ -42,6 +43,22 @@ fn a_usage_error_gives_advice_and_never_repeats_a_pasted_login() {
         let ran = Ran::new(&dir, words, "");
         assert!(ran.code == 2 && !ran.stderr.contains(LOGIN), "{}", ran.stderr);
     }
+}
+
+#[test]
+fn a_login_that_is_taken_for_a_templates_url_or_file_is_not_repeated() {
+    let stage = Stage::new(1, &[]);
+    stage.write_template(serde_json::json!({}));
+    for (pasted, advice) in [
+        (&["-H", "X-Key:", LOGIN][..], "in quotes"),
+        (&["--var", &format!("token=@{LOGIN}")], "starts with @"),
+    ] {
+        let ran = stage.prove_template(pasted);
+        let said = ran.stdout + &ran.stderr;
+        assert!(ran.code != 0 && said.contains(advice) && !said.contains(LOGIN), "{said}");
+    }
+    stage.write("token", &stage.login.token);
+    stage.prove_template(&["--var", "token=@token"]).ok();
 }
 
 #[test]

@@ -26,6 +26,8 @@ use crate::{platform::Waiting, session::Passed};
 #[derive(Clone, Default)]
 pub struct Budget(Arc<Mutex<Count>>);
 
+type Observer = Box<dyn Fn(u32) + Send + Sync>;
+
 #[derive(Default)]
 struct Count {
     spent: u32,
@@ -35,7 +37,8 @@ struct Count {
     /// Those of them in which a guess is possible.
     exposed: u32,
     waiting: Waiting,
-    observer: Option<Arc<dyn Fn(u32) + Send + Sync>>,
+    /// Locked while it is told, so that no thread's older count can follow a newer one.
+    observer: Option<Arc<Mutex<Observer>>>,
     /// The budget that has taken its place, and is charged for the sessions that were under way then.
     heir: Option<Budget>,
 }
@@ -58,7 +61,7 @@ impl Budget {
     /// Calls `observer` with what [`spent`](Self::spent) would be if the program ended now, whenever that may have
     /// changed. It hears of a session before a guess is possible in it. Store the number, and resume from it.
     pub fn on_change(self, observer: impl Fn(u32) + Send + Sync + 'static) -> Self {
-        self.count().observer = Some(Arc::new(observer));
+        self.count().observer = Some(Arc::new(Mutex::new(Box::new(observer))));
         self
     }
 
@@ -134,13 +137,15 @@ impl Budget {
 
     /// Changes the count, and tells all who watch it.
     fn change(&self, change: impl FnOnce(&mut Count)) {
+        let observer = self.count().observer.clone();
+        let observer = observer.as_ref().map(|it| it.lock().unwrap_or_else(PoisonError::into_inner));
         let mut count = self.count();
         change(&mut count);
         let at_worst = (count.spent + count.exposed).min(Self::LIMIT);
-        let (waiting, observer) = (std::mem::take(&mut count.waiting), count.observer.clone());
+        let waiting = std::mem::take(&mut count.waiting);
         drop(count);
+        observer.into_iter().for_each(|observer| observer(at_worst));
         waiting.wake();
-        observer.inspect(|observer| observer(at_worst));
     }
 
     fn count(&self) -> MutexGuard<'_, Count> {
@@ -298,6 +303,25 @@ pub mod tests {
         drop(served);
         drop(run_to(&budget, Stage::Sent));
         assert_eq!(*heard.lock().unwrap(), [2, 1, 1, 2, 2]);
+    }
+
+    #[test]
+    fn a_slow_observer_never_hears_an_older_count_last() {
+        let heard = Arc::new(Mutex::new(Vec::new()));
+        let (log, (lowering, is_lowering)) = (heard.clone(), std::sync::mpsc::channel());
+        let budget = Budget::default().on_change(move |count| {
+            if count == 0 && lowering.send(()).is_ok() {
+                std::thread::sleep(std::time::Duration::from_millis(100));
+            }
+            log.lock().unwrap().push(count);
+        });
+        let mut first = run_to(&budget, Stage::Sent);
+        std::thread::scope(|scope| {
+            scope.spawn(|| first.reach(Stage::Cleared));
+            is_lowering.recv().unwrap();
+            std::mem::forget(run_to(&budget, Stage::Exposed));
+        });
+        assert_eq!(*heard.lock().unwrap(), [1, 0, 1]);
     }
 
     #[test]

@@ -112,8 +112,14 @@ impl<'a> Hidden<'a> {
         }
     }
 
-    fn is_long_login(self) -> bool {
-        matches!(self.role, Role::Cookie | Role::Bearer) && self.characters() >= LONG
+    /// Whether it has room for 128 random bits.
+    pub fn is_long(self) -> bool {
+        self.characters() >= LONG
+    }
+
+    /// Whether it is a long cookie or bearer token.
+    pub fn is_long_login(self) -> bool {
+        matches!(self.role, Role::Cookie | Role::Bearer) && self.is_long()
     }
 
     /// Escapes and quotes make a value longer, but no harder to guess.

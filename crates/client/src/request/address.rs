@@ -25,7 +25,7 @@ impl Address {
         }
         let (scheme, rest) = split_scheme(text.trim()).unwrap_or(("https", text.trim()));
         if !scheme.eq_ignore_ascii_case("https") {
-            return refuse(format!("only https pages can be notarized, and the URL starts with {scheme}:"));
+            return refuse("only https pages can be notarized, so the URL must start with https://");
         }
         let (authority, target) = rest.split_at(rest.find(['/', '?', '#']).unwrap_or(rest.len()));
         if authority.contains('\\') {

@@ -24,6 +24,8 @@ struct Cookie {
     /// As it was spelled.
     path: String,
     name: Vec<u8>,
+    /// How many of its name stand before it in its Cookie header. Their paths or domains differed, so none replaces another.
+    namesakes: usize,
     /// `name=value`
     pair: Zeroizing<Vec<u8>>,
     expired: bool,
@@ -97,7 +99,8 @@ impl CookieJar {
         // The last cookie of a name, domain and path wins, even if it has expired, and takes the first one's place.
         let mut latest = HashMap::new();
         for (age, cookie) in self.cookies.iter().enumerate().filter(|(_, cookie)| cookie.matches(url)) {
-            let key = (&cookie.name, cookie.domain.as_ref().unwrap_or(&own), cookie.plain_path());
+            let key =
+                (&cookie.name, cookie.domain.as_ref().unwrap_or(&own), cookie.plain_path(), cookie.namesakes);
             latest.entry(key).or_insert((age, cookie)).1 = cookie;
         }
         let mut live: Vec<_> = latest.into_values().filter(|(_, cookie)| !cookie.expired).collect();
@@ -163,7 +166,7 @@ fn pair(text: &[u8]) -> Option<Cookie> {
     let (name, value) = text.split_at(text.iter().position(|&byte| byte == b'=')?);
     let name = name.trim_ascii().to_vec();
     let pair = [&name, value[1..].trim_ascii()].join(&b'=').into();
-    Some(Cookie { domain: None, path: "/".to_owned(), name, pair, expired: false })
+    Some(Cookie { domain: None, path: "/".to_owned(), name, namesakes: 0, pair, expired: false })
 }
 
 /// The pairs of a `Cookie` header.
@@ -173,7 +176,14 @@ fn header(line: &[u8]) -> Option<Vec<Cookie>> {
     };
     let pairs = after(b"cookie:", line).unwrap_or(line).split(|&byte| byte == b';');
     let pairs = pairs.filter(|text| !text.trim_ascii().is_empty());
-    pairs.map(|text| pair(text).filter(|cookie| is_name(&cookie.name))).collect()
+    let mut counts = HashMap::new();
+    pairs
+        .map(|text| {
+            let cookie = pair(text).filter(|cookie| is_name(&cookie.name))?;
+            let namesakes = *counts.entry(cookie.name.clone()).and_modify(|count| *count += 1).or_insert(0);
+            Some(Cookie { namesakes, ..cookie })
+        })
+        .collect()
 }
 
 fn netscape(line: &[u8], now: i64) -> Option<Cookie> {
@@ -197,6 +207,7 @@ fn netscape(line: &[u8], now: i64) -> Option<Cookie> {
         domain: Some(if subdomains { CookieDomain::Suffix(domain) } else { CookieDomain::HostOnly(domain) }),
         path: path.to_owned(),
         name: name.to_vec(),
+        namesakes: 0,
         pair: [name, value].join(&b'=').into(),
         expired: expiry > 0.0 && expiry < now as f64,
     })
@@ -256,6 +267,12 @@ mod tests {
         ] {
             assert_eq!(sent(file, "https://bank.example/a"), "session=Abc=; device=laptop");
         }
+    }
+
+    #[test]
+    fn a_name_that_is_twice_in_one_header_is_sent_twice_and_a_later_line_still_replaces() {
+        assert_eq!(sent("Cookie: c=2; d=0; c=1", "https://bank.example/"), "c=2; d=0; c=1");
+        assert_eq!(sent("Cookie: c=2; d=0\nCookie: c=1", "https://bank.example/"), "c=1; d=0");
     }
 
     #[test]

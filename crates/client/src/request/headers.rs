@@ -62,6 +62,8 @@ pub fn is_added(name: &str) -> bool {
 pub fn is_browsers_own(name: &str, value: &[u8]) -> bool {
     match &*name.to_ascii_lowercase() {
         "content-type" | "if-modified-since" | "if-none-match" => true,
+        // Chromium sends the second with a navigation, and its older releases copy the first beside the URL.
+        "authority" | "service-worker-navigation-preload" => true,
         "x-requested-with" => value == b"XMLHttpRequest",
         name => is_inert(name) || is_added(name),
     }

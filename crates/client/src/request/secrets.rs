@@ -24,7 +24,13 @@ impl Request {
 
     /// What a client knows its login by, if it has any value that could be one.
     pub(crate) fn login_key(&self) -> Option<Key> {
-        self.with_hidden(&Disclosure::body(), key_of)?
+        // Without cookies, a server keeps its session in a parameter of the path, as in `;jsessionid=`.
+        let in_path = || {
+            let parameters = self.address.path().split('/').filter_map(|segment| segment.split_once(';'));
+            let values = parameters.map(|(_, it)| Hidden { role: Role::Other, bytes: it.as_bytes() });
+            key_of(&Vec::from_iter(values.filter(|it| it.is_long())))
+        };
+        self.with_hidden(&Disclosure::body(), key_of)?.or_else(in_path)
     }
 
     /// Gives `judge` the values that `disclosure` hides. There is no result if the request can't be sent.

@@ -25,7 +25,8 @@ pub struct LoginPart<'a> {
 }
 
 /// A template's login: its holes in cookies and in headers that aren't the browser's own, and those that it calls
-/// `guessable`. With none in a cookie or such a header, any hidden hole may be the login.
+/// `guessable`. With none in a cookie or such a header, any hidden hole may be the login. Unless one is a long cookie or
+/// bearer token, so may any long hidden value, since a header such as a request's number changes while the login stays.
 pub fn login_parts<'a>(template: &'a Template, values: &'a Values) -> Vec<LoginPart<'a>> {
     let holes = || {
         let all =
@@ -37,16 +38,36 @@ pub fn login_parts<'a>(template: &'a Template, values: &'a Values) -> Vec<LoginP
         _ => matches!(place, Place::Cookie(_)),
     };
     let has_carried = holes().any(|(_, (_, place))| is_carried(place));
-    let parts = holes()
-        .filter(|(_, (name, place))| !has_carried || is_carried(place) || template.hole(name).guessable);
+    let hidden = || template.requests().iter().flat_map(|request| hidden_holes(template, request, values));
+    let lacks_login = !hidden().any(|(_, it)| it.is_long_login());
+    let may_be_login = |name: &str| lacks_login && hidden().any(|(other, it)| other == name && it.is_long());
+    let parts = holes().filter(|(_, (name, place))| {
+        !has_carried || is_carried(place) || template.hole(name).guessable || may_be_login(name)
+    });
     let parts = parts.map(|(request, (name, place))| LoginPart {
-        place: format!("{} {place}", request.host()).to_ascii_lowercase(),
+        place: place_at(request, place),
         value: values.get(name),
         is_password: template.hole(name).guessable
             || hidden_holes(template, request, values)
                 .any(|(other, it)| other == name && it.role == Role::Basic),
     });
-    parts.collect()
+    let cookies = template.requests().iter().flat_map(|request| {
+        let cookies = request.optional_cookies(values).filter(|(_, it)| lacks_login && cookie(it).is_long());
+        cookies.map(|(name, value)| LoginPart {
+            place: place_at(request, &Place::Cookie(name.to_owned())),
+            value: Some(value),
+            is_password: false,
+        })
+    });
+    parts.chain(cookies).collect()
+}
+
+fn place_at(request: &Request, place: &Place) -> String {
+    format!("{} {place}", request.host()).to_ascii_lowercase()
+}
+
+fn cookie(value: &str) -> Hidden<'_> {
+    Hidden { role: Role::Cookie, bytes: value.as_bytes() }
 }
 
 /// The secrets of `request` when it is filled from `values`. `login` has the values that the borrower gave, and
@@ -59,7 +80,15 @@ pub fn of_request(
     if request.holes().any(|(name, _)| template.hole(name).guessable) {
         return Secrets::Guessable;
     }
-    let holes = hidden_holes(template, request, values).map(|(name, hidden)| match hidden.is_guessable() {
+    // A short value is let off as a cookie or a browser's header only if the borrower gave it as that. A template
+    // could otherwise raise the limit by putting a PIN there.
+    let placed = request.holes().filter_map(|(name, place)| {
+        let value = values.get(name).filter(|_| !template.hole(name).shown)?;
+        let is_templates_word = !login.was_taken_from(place, value);
+        is_templates_word.then_some((name, Hidden { role: Role::Other, bytes: value.as_bytes() }))
+    });
+    let holes = hidden_holes(template, request, values).chain(placed);
+    let holes = holes.map(|(name, hidden)| match hidden.is_guessable() {
         true if is_handed_out(template, login, name) => Hidden { role: Role::HandedOut, ..hidden },
         _ => hidden,
     });
@@ -75,7 +104,7 @@ pub fn login_key(template: &Template, values: &Values) -> Option<Key> {
 }
 
 fn optional_cookies<'a>(request: &'a Request, values: &'a Values) -> impl Iterator<Item = Hidden<'a>> {
-    request.optional_cookies(values).map(|(_, it)| Hidden { role: Role::Cookie, bytes: it.as_bytes() })
+    request.optional_cookies(values).map(|(_, it)| cookie(it))
 }
 
 /// The name and the value of each hidden hole of `request` that has a value.

@@ -32,15 +32,16 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
     let is_allowed = |what: &str| choices.allow.iter().any(|allowed| allowed.eq_ignore_ascii_case(what));
     let is_action_allowed =
         |request: &Request| choices.allow.iter().any(|allowed| names_request(allowed, request));
-    let is_named = |host: &str| allowed_hosts(choices).any(|allowed| allowed.eq_ignore_ascii_case(host));
+    let is_named = |request: &Request| allowed_hosts(choices).any(|allowed| names_server(allowed, request));
     let refuse = |problem: String| Err(Error::new("credential", Party::Local, problem));
     let (mut spent, mut unspent) = (Vec::new(), Vec::from_iter(&choices.allow));
     for (index, request) in template.requests().iter().enumerate() {
         let host = request.host();
-        if let Some(value) = rules.stray_value(index, choices).filter(|_| !is_named(host)) {
+        if let Some(value) = rules.stray_value(index, choices).filter(|_| !is_named(request)) {
             return refuse(format!(
-                "the template would send {value} to {host}, and nothing shows that it belongs there. If {host} \
-                 is your bank's own, add --allow {host}"
+                "the template would send {value} to {}, and nothing shows that it belongs there. If {host} \
+                 is your bank's own, add --allow {host}",
+                url_of(request).authority()
             ));
         }
         let action = action_of(request);
@@ -128,7 +129,16 @@ fn action_of(request: &Request) -> String {
 /// Whether `allowed` is the [name](action_of) of `request`. Case matters only in the path and the query.
 fn names_request(allowed: &str, request: &Request) -> bool {
     let server = allowed.strip_suffix(url_of(request).target());
-    server.is_some_and(|it| it.eq_ignore_ascii_case(&format!("{} {}", request.method(), request.host())))
+    let words = server.and_then(|it| it.split_once(' '));
+    words.is_some_and(|(method, server)| {
+        method.eq_ignore_ascii_case(request.method()) && names_server(server, request)
+    })
+}
+
+/// Whether `allowed` is the host of `request`, alone or with its port.
+fn names_server(allowed: &str, request: &Request) -> bool {
+    let host = request.host();
+    [host, &format!("{host}:{}", request.port())].iter().any(|it| it.eq_ignore_ascii_case(allowed))
 }
 
 fn flag_for(request: &Request) -> String {
@@ -211,8 +221,12 @@ impl Rules<'_> {
         evidence: impl Fn(&&Observed<'_>) -> bool,
     ) -> bool {
         let site = site_of(request.host());
-        let mut allowed = allowed_hosts(choices).flat_map(str::parse::<Url>);
-        let is_named = allowed.any(|url| covers(url.host(), request.host()));
+        let is_named = allowed_hosts(choices).any(|allowed| {
+            allowed.parse::<Url>().is_ok_and(|url| {
+                let is_any_port = allowed.eq_ignore_ascii_case(url.host());
+                covers(url.host(), request.host()) && (is_any_port || url.port() == request.port())
+            })
+        });
         (is_named && self.template.requests().iter().all(|request| site_of(request.host()) == site))
             || self.seen_to(request).any(|seen| evidence(&seen))
     }
@@ -354,13 +368,14 @@ impl Rules<'_> {
         };
         // A browser keeps some cookies from another site's requests. Within a site, new ones may have come.
         let is_within_site = seen.header("sec-fetch-site").any(|from| from.starts_with("same-"));
+        // A cookie of the template's own may have the name of one of the borrower's, and a server reads only one.
         let is_borrowers = |name: &str| {
-            request.allows_cookie(name)
-                || request.holes().any(|(_, place)| matches!(place, Place::Cookie(it) if it == name))
+            let holes = request.holes().filter(|(_, place)| matches!(place, Place::Cookie(it) if it == name));
+            request.allows_cookie(name) || holes.count() == cookies_named(&own, name).len()
         };
-        let was_sent = |(name, value)| match is_borrowers(name) {
+        let was_sent = |(name, _)| match is_borrowers(name) {
             true => is_within_site || seen.cookies().any(|(it, _)| it == name),
-            false => seen.cookies().any(|it| it == (name, value)),
+            false => cookies_named(seen, name).starts_with(&cookies_named(&own, name)),
         };
         let mut holes = request.holes().filter(|(_, place)| !is_header(place));
         holes.all(|(name, _)| found.get(name) == self.values.get(name))
@@ -370,6 +385,10 @@ impl Rules<'_> {
             && seen.headers.iter().all(|(name, _)| is_kept(&name.to_ascii_lowercase()))
             && own.cookies().all(was_sent)
     }
+}
+
+fn cookies_named<'a>(request: &'a Observed<'_>, name: &str) -> Vec<&'a str> {
+    request.cookies().filter(|(other, _)| *other == name).map(|(_, value)| value).collect()
 }
 
 fn sorted_query(url: &str) -> Vec<&str> {

@@ -19,9 +19,11 @@ impl Request {
         let is_own_server =
             |request: &template::Request| request.host() == host && request.port() == self.port();
         if !template.requests().iter().any(is_own_server) {
+            // The URL isn't quoted, since the value of a header that lacks its quotes would stand in its place.
+            let first = template.requests()[0].url();
             return Err(Error::usage(format!(
-                "the template has no request to {}",
-                self.address().authority()
+                "the template has no request to the URL's host and port. Its first is to {first}. If you gave no URL, \
+                 put each header in quotes"
             )));
         }
         for request in template.requests() {

@@ -208,6 +208,12 @@ pub fn values(
         };
         match value.strip_prefix('@') {
             Some(path) => {
+                if path != "-" && !Path::new(path).exists() {
+                    let problem = format!(
+                        "--var {name}=@FILE names no file that exists. If the value itself starts with @, put it in a file"
+                    );
+                    return Err(Failure::local("file", problem));
+                }
                 values.set(name, String::from_utf8_lossy(&sources.read_lines(path.as_bytes())?).trim())
             }
             None => values.set(name, value),
