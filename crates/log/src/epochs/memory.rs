@@ -26,8 +26,8 @@ struct Inner {
     known: watch::Sender<Known>,
     /// The highest number in any genuine record, whether its epoch has begun or not.
     highest: parking_lot::Mutex<u32>,
-    /// Held until what was learned is on the disk.
-    writing: Arc<Mutex<()>>,
+    /// What each place has been given. Held until what was learned is on the disk.
+    written: Arc<Mutex<Known>>,
 }
 
 impl From<RootKey> for EpochMemory {
@@ -46,12 +46,21 @@ impl EpochMemory {
     /// Reads the folder `epochs` in each of `places`. What it learns goes to each of them that can be written.
     pub fn open(root: RootKey, places: impl IntoIterator<Item = PathBuf>) -> Self {
         let places: Vec<_> = places.into_iter().collect();
-        let mut records: Vec<_> = places.iter().flat_map(|place| files::list(place)).collect();
+        let lists: Vec<_> = places.iter().map(|place| files::list(place)).collect();
+        let mut records = lists.concat();
         // A rival counts only beside an epoch that has begun.
         records.sort_by_key(|record| !record.has_begun());
-        let (known, highest, writing) = Default::default();
-        let memory = Self(Arc::new(Inner { root, places, known, highest, writing }));
+        let (known, highest, written) = Default::default();
+        let memory = Self(Arc::new(Inner { root, places, known, highest, written }));
         memory.take(&records);
+        // Otherwise a place is new or has gone back, and must be able to stand in for the others later.
+        let known = memory.known();
+        let has = |list: &[PledgedEpoch], record: PledgedEpoch| {
+            list.iter().any(|it| it.epoch == record.epoch && it.has_begun() >= record.has_begun())
+        };
+        if lists.iter().all(|list| known.records().all(|record| has(list, record))) {
+            *memory.0.written.try_lock().expect("nobody else has it yet") = known;
+        }
         memory
     }
 
@@ -106,12 +115,13 @@ impl EpochMemory {
 
     /// Takes the genuine ones among `records`. When it returns, all that is known has been written.
     pub(crate) async fn learn(&self, records: &[PledgedEpoch]) {
-        let writing = self.0.writing.clone().lock_owned().await;
-        let (news, memory) = (self.take(records), self.clone());
-        if !news.is_empty() {
+        let mut written = self.0.written.clone().lock_owned().await;
+        self.take(records);
+        let (known, memory) = (self.known(), self.clone());
+        if known != *written {
             let write = move || {
-                let _writing = writing;
-                news.iter().for_each(|record| memory.keep(record));
+                known.records().for_each(|record| memory.keep(&record));
+                *written = known;
                 Ok(())
             };
             blocking(write).await.ok();
@@ -133,20 +143,15 @@ impl EpochMemory {
         }
     }
 
-    /// Returns the records that have changed what may be followed.
-    fn take(&self, records: &[PledgedEpoch]) -> Vec<PledgedEpoch> {
+    fn take(&self, records: &[PledgedEpoch]) {
         let Inner { root, known, highest, .. } = &*self.0;
-        let mut news = Vec::new();
         for record in records {
             let mut highest = highest.lock();
             if record.epoch.number > *highest && record.epoch.verify(root).is_ok() {
                 *highest = record.epoch.number;
             }
-            if known.send_if_modified(|known| known.learn(record, root)) {
-                news.push(record.clone());
-            }
+            known.send_if_modified(|known| known.learn(record, root));
         }
-        news
     }
 }
 
