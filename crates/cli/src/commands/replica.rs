@@ -66,16 +66,17 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
 }
 
 fn report(folder: &str, copy: &Description, next: &str, output: &Output) -> Result<(), Failure> {
-    let (entries, until, epoch) = (copy.checkpoint.size, utc::spell(copy.ends_ms), copy.epoch);
+    let (entries, until, epoch, term) =
+        (copy.checkpoint.size, utc::spell(copy.ends_ms), copy.epoch, copy.term);
     let cut = if copy.is_cut_short {
         " It has lost its own newest entries, so another copy may go further."
     } else {
         ""
     };
     output.result(
-        &json!({ "data_dir": folder, "entries": entries, "until": until, "epoch": epoch, "cut_short": copy.is_cut_short }),
+        &json!({ "data_dir": folder, "entries": entries, "until": until, "epoch": epoch, "term": term, "cut_short": copy.is_cut_short }),
         format_args!(
-            "This copy holds {entries} entries, up to {until}, in epoch {epoch}. The restored log will lack all later ones.{cut}\n{next}"
+            "This copy holds {entries} entries, up to {until}, in epoch {epoch} and term {term}. The restored log will lack all later ones.{cut}\n{next}"
         ),
     )
 }

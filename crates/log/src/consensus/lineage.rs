@@ -8,6 +8,11 @@ use std::collections::BTreeMap;
 use blindnotary_trust::{EpochId, PledgedEpoch};
 use serde::{Deserialize, Serialize};
 
+/// The random bits of a token of release 0.4.0. Those above them are the time of its `--adopt`, in milliseconds.
+const RANDOM_BITS: u32 = 20;
+/// Two tokens of one seat are closer than this only if the second was dated just after the first, to outrank it.
+const SUCCESSION_MS: u64 = 1000;
+
 /// The history that a data folder belongs to. Earlier releases wrote only the first three, which are all in epoch 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -75,9 +80,38 @@ impl Lineage {
         self.rank().is_some()
     }
 
-    /// Whether it is known to have come after `other`. Two restores of release 0.4.0 have no order.
+    /// Whether it is known to have come after `other`. That is never known of two restores by release 0.4.0.
     pub fn outdates(&self, other: &Self) -> bool {
         self.rank().zip(other.rank()).is_some_and(|(own, other)| own > other)
+    }
+
+    /// Whether it is a history of epoch 0.
+    pub fn is_unsigned(&self) -> bool {
+        matches!(self, Self::Founded | Self::Restored { .. })
+    }
+
+    /// Whether both are in epoch 0, and release 0.4.0 took this one for the later. Clocks may have misled it, so this is
+    /// a reason to keep a folder, and never one to stop or displace another.
+    pub fn seems_later_than(&self, other: &Self) -> bool {
+        let rank = |own: &Self, other: &Self| {
+            let Self::Restored { tokens, .. } = own else { return None };
+            let gap_ms = |&(seat, _): &(u8, u64)| own.adopted_ms(seat)?.checked_sub(other.adopted_ms(seat)?);
+            let successions = tokens.iter().filter_map(gap_ms).filter(|ms| (1..SUCCESSION_MS).contains(ms));
+            let mut times = Vec::from_iter(tokens.iter().map(|(_, token)| token >> RANDOM_BITS));
+            times.sort_unstable();
+            Some((successions.count(), times.get(times.len() / 2).copied()))
+        };
+        other.is_unsigned() && !self.is_same(other) && rank(self, other) > rank(other, self)
+    }
+
+    /// When `seat` adopted its copy under release 0.4.0. An adopted folder is taken to be that seat's.
+    pub fn adopted_ms(&self, seat: u8) -> Option<u64> {
+        let token = match self {
+            Self::Adopted { token, .. } => token,
+            Self::Restored { tokens, .. } => &tokens.iter().find(|(holder, _)| *holder == seat)?.1,
+            _ => return None,
+        };
+        Some(token >> RANDOM_BITS)
     }
 
     /// Its epoch, and whether a restore began it.
@@ -114,7 +148,7 @@ pub(crate) fn change(
         None if matches!(theirs, Lineage::Epoch { .. }) => false,
         // An empty folder has nothing to lose, and no roster from which to learn where the rest of a quorum has moved.
         None if own.is_empty => has_quorum(theirs) || theirs.outdates(&own.lineage),
-        None => has_quorum(theirs) && !own.lineage.outdates(theirs),
+        None => has_quorum(theirs) && !own.lineage.outdates(theirs) && !own.lineage.seems_later_than(theirs),
     };
     let serving = heard.values().find(|other| other.serves && is_the_log(&other.lineage))?;
     Some(if own.is_empty { Change::Join(serving.lineage.clone()) } else { Change::Leave })
@@ -160,6 +194,13 @@ mod tests {
             None
         );
         assert_eq!(follows(&later, serving(&Lineage::Founded, 4)), None);
+        let at =
+            |times_ms: [u64; 3]| restored(&Vec::from_iter((1..).zip(times_ms.map(|ms| ms << RANDOM_BITS))));
+        // In the second pair, two hosts with slow clocks have dated their tokens just after those that they knew.
+        for (first, second) in [([5000; 3], [9000; 3]), ([5000, 7000, 9000], [5001, 1, 9001])] {
+            assert_eq!(follows(&at(first), serving(&at(second), 3)), Some(Change::Leave));
+            assert_eq!(follows(&at(second), serving(&at(first), 4)), None);
+        }
         assert_eq!(follows(&Lineage::Founded, serving(&epoch(1), 4)), None, "nobody has shown its record");
         let sleeper =
             |seat: u8| (seat, Outsider { serves: seat == 1, is_empty: seat > 1, ..idle(later.clone()) });

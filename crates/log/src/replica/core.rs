@@ -350,6 +350,7 @@ impl Core {
         match self.provenance {
             _ if self.caught_up.get().is_some() => Standing::Original,
             _ if self.has_set_aside && !self.found.is_voter() => Standing::SetAside,
+            Provenance::Replaced => Standing::SetAside,
             Provenance::Original => Standing::Original,
             Provenance::Copied | Provenance::Unknown => Standing::Doubtful,
         }

@@ -95,7 +95,7 @@ impl Replica {
             let (mut folder, flaw) = blocking(open).await?;
             flaw.inspect(|flaw| metrics.repairs.count(flaw));
             let found = recovery::read_disk(&mut folder).await?;
-            let (stamp, is_empty) = (Stamp::of(config, seat), found.last.is_none());
+            let (stamp, is_empty) = (Stamp::of(config, seat, &folder.lineage), found.last.is_none());
             let (own, root) = (config.clone(), credentials.root());
             let check = move || Ok((stamp.check(is_empty)?, own.epoch_memory(root)));
             let (provenance, epochs) = blocking(check).await?;
@@ -215,7 +215,7 @@ impl Replica {
         tasks.spawn(salvage::note_commits(core.clone(), config.data_dir.clone()));
         tasks.spawn(salvage.check_kept());
         tasks.spawn(restore::watch(core.clone(), greeting));
-        let stamp = Stamp::of(&config, core.id.seat());
+        let stamp = Stamp::of(&config, core.id.seat(), &core.peers.lineage);
         tasks.spawn(recovery::await_floor(core.clone(), folder.raft_log.clone(), stamp));
         tasks.spawn(election::run(core.clone(), folder.raft_log.clone()));
         tasks.spawn(recovery::recover(core.clone(), folder.raft_log, folder.machine));

@@ -10,7 +10,7 @@ use super::core::{Core, Halt};
 use crate::{
     consensus::lineage::{Change, Lineage, Outsider, change},
     epochs::{Ended, Greeting, Known},
-    store::folder::Flaw,
+    store::{folder::Flaw, stamp::Provenance},
 };
 
 const PAUSE: Duration = Duration::from_millis(100);
@@ -107,8 +107,23 @@ pub(super) fn missed(core: &Core) -> Option<&'static str> {
             Lineage::Adopted { .. } => {
                 Some("recovering: release 0.4.0 left this folder half restored; restore the log anew")
             }
-            _ => None,
+            _ => unsigned_doubt(core),
         }
+    }
+}
+
+/// Why a restore by release 0.4.0 may have ended this folder's history. Nobody has signed that, so it stops no replica
+/// that serves. But one that starts needs a leader, and the operator is not told to give up the other seats.
+pub(super) fn unsigned_doubt(core: &Core) -> Option<&'static str> {
+    let mut heard = core.peers.others().into_iter().filter_map(|peer| peer.outsider());
+    if core.caught_up.get().is_some() {
+        None
+    } else if core.provenance == Provenance::Replaced {
+        Some("recovering: this folder is from before this host's last --adopt; put the restored one back")
+    } else {
+        heard.any(|other| !other.is_empty && other.lineage.seems_later_than(&core.peers.lineage)).then_some(
+            "recovering: another seat holds a later restore by release 0.4.0; put the restored folders back",
+        )
     }
 }
 

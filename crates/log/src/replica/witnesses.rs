@@ -9,7 +9,7 @@ use blindnotary_trust::GoneWord;
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use super::core::Core;
+use super::{core::Core, restore};
 use crate::{
     consensus::{peers::Peer, starts::GivenUp},
     protocol::peer::{PeerReply, PeerRequest, Standing, Testimony},
@@ -35,6 +35,8 @@ async fn ask_all(core: &Core) -> Option<Heard> {
     core.found.last?;
     // An adopted folder waits for its epoch to begin, and no word helps it.
     core.peers.lineage.has_begun().then_some(())?;
+    // Only a leader can show that this folder's history is still the log.
+    restore::unsigned_doubt(core).is_none().then_some(())?;
     // A claim unseats any other process under this id. So it waits while the log goes on, perhaps with that process, and
     // while too few seats answer for this recovery to succeed.
     let others = core.peers.others();

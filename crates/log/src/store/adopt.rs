@@ -11,12 +11,13 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     archive::Stretch,
     files,
-    folder::{self, Flaw, Folder, MARK, SUPERSEDED},
+    folder::{self, Flaw, Folder, MARK},
     label::Label,
     mark::Mark,
     seen::SEEN,
     stamp::Stamp,
     starts::STARTS,
+    unsigned::SUPERSEDED,
 };
 use crate::{
     config::ReplicaConfig,
@@ -35,6 +36,8 @@ pub struct Description {
     pub epoch: u32,
     /// The highest epoch that the copy or its host knows the root to have signed.
     pub highest_epoch: u32,
+    /// The Raft term at its end. Within one history, a copy with a lower term may lack confirmed entries however long it is.
+    pub term: u64,
     /// A hash of where its Raft log ends.
     pub copy: u64,
     /// Log time at its end, in milliseconds since the Unix epoch.
@@ -116,6 +119,7 @@ impl Checked {
             root,
             epoch,
             highest_epoch: config.epoch_memory(root).highest_number().max(epoch),
+            term: end.map_or(0, |(term, ..)| term),
             // It has 63 bits, to fit a TOML integer.
             copy: xxh3_64(&canonical::encode(&(end, &head))) >> 1,
             ends_ms: head.time_ms,
@@ -159,7 +163,7 @@ impl Checked {
             self.folder.raft_log.extend(self.applied, entry).await?;
         }
         Mark::create(&path.join(MARK), self.folder.raft_log.last())?;
-        Stamp::of(config, seat).renew()?;
+        Stamp::of(config, seat, &Lineage::Pending).renew()?;
         Flaw::forget(path)?;
         disk::sync_folder(path)
     }

@@ -84,5 +84,5 @@ pub fn take_seat(config: &ReplicaConfig) -> io::Result<()> {
     Label::write(path, root, RaftId::founder(seat), Lineage::Founded, None)?;
     let folder = Folder::reopen(path, &Label::expect(path, root)?, folder::lock(path)?, |_| Ok(()))?;
     Mark::create(&path.join(MARK), folder.raft_log.last())?;
-    Stamp::of(config, seat).renew()
+    Stamp::of(config, seat, &Default::default()).renew()
 }

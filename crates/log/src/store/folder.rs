@@ -6,7 +6,7 @@
 //! seen                      the largest tree that was lately seen committed
 //! starts                    which process stands for each Raft id
 //! epochs/                   the epochs that its replica has seen
-//! superseded                left by release 0.4.0, if a restore had ended this history
+//! superseded, adoption      what release 0.4.0 knew of its restores
 //! confirmed                 how far Raft's log has been acknowledged
 //! batches/                  Raft's log and vote
 //! entries/                  the ledger
@@ -36,6 +36,7 @@ use super::{
     seen::{self, SEEN, Seen},
     stamp::{STAMP, Stamp},
     starts::{self, STARTS},
+    unsigned::{self, SUPERSEDED},
 };
 use crate::{
     config::ReplicaConfig,
@@ -46,7 +47,6 @@ use crate::{
 
 /// Says that the folder is being prepared, and holds nothing yet.
 const DRAFT: &str = "replica.toml.new";
-pub(super) const SUPERSEDED: &str = "superseded";
 pub(super) const MARK: &str = "confirmed";
 pub(super) const BATCHES: &str = "batches";
 pub(super) const ENTRIES: &str = "entries";
@@ -219,7 +219,7 @@ impl Folder {
         let (seen, has_set_aside) = (seen::read(path), Flaw::Damaged.is_set_aside(path));
         Ok(Self {
             id,
-            is_superseded: path.join(SUPERSEDED).try_exists()?,
+            is_superseded: unsigned::is_superseded(path, &lineage)?,
             lineage,
             record: None,
             seen,
@@ -302,8 +302,9 @@ pub(crate) fn relabel(
         // Only an empty or an adopted folder changes its history, and neither has a use for these.
         [STARTS, SUPERSEDED].iter().try_for_each(|name| remove(&path.join(name)))?;
     }
+    let stamp = Stamp::of(config, id.seat(), &lineage);
     Label::write(path, root, if renames { RaftId::fresh(id.seat()) } else { id }, lineage, record)?;
-    if renames { Stamp::of(config, id.seat()).renew() } else { Ok(()) }
+    if renames { stamp.renew() } else { Ok(()) }
 }
 
 /// Makes the folder if it isn't there. Fails with `ResourceBusy` while it is open.
@@ -399,7 +400,7 @@ pub fn create(config: &ReplicaConfig) -> Result<(), ReplicaError> {
         let log_id = LogId::new(LeaderId { term: 0, node_id: RaftId::founder(0) }, 0);
         let first = RaftEntry { log_id, payload: EntryPayload::Membership(membership) };
         let _folder = Folder::prepare(path, cluster.root, RaftId::founder(seat), Some(first), false, jobs)?;
-        Stamp::of(config, seat).renew()
+        Stamp::of(config, seat, &Lineage::Founded).renew()
     };
     found().map_err(|error| refusal(path, error))
 }

@@ -29,3 +29,4 @@ pub(crate) mod starts;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tree;
+mod unsigned;

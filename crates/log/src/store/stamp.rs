@@ -15,8 +15,8 @@ use blindnotary_net::disk;
 use blindnotary_trust::canonical;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{files, folder::MARK};
-use crate::config::ReplicaConfig;
+use super::{files, folder::MARK, unsigned};
+use crate::{config::ReplicaConfig, consensus::lineage::Lineage};
 
 pub(super) const STAMP: &str = "stamp";
 
@@ -29,12 +29,14 @@ pub(crate) enum Provenance {
     Copied,
     /// It has no stamp, as when an earlier release wrote it.
     Unknown,
+    /// It was away when release 0.4.0 adopted another in its place, so that restore may have ended its history.
+    Replaced,
 }
 
 impl Provenance {
     /// Whether another folder has had its Raft id, and may have it still.
     pub fn is_copy(self) -> bool {
-        self == Self::Copied
+        matches!(self, Self::Copied | Self::Replaced)
     }
 }
 
@@ -42,18 +44,22 @@ impl Provenance {
 pub(crate) struct Stamp {
     config: ReplicaConfig,
     seat: u8,
+    lineage: Lineage,
 }
 
 impl Stamp {
-    /// The stamp of the replica in `seat`, which `config` must list.
-    pub fn of(config: &ReplicaConfig, seat: u8) -> Self {
-        Self { config: config.clone(), seat }
+    /// The stamp of the replica in `seat`, which `config` must list, for a folder of this `lineage`.
+    pub fn of(config: &ReplicaConfig, seat: u8, lineage: &Lineage) -> Self {
+        Self { config: config.clone(), seat, lineage: lineage.clone() }
     }
 
     /// Reads the stamp at a start, and renews it if the folder is the original, as a new one that `is_empty` is.
     /// Any other is synced, since entries will be acknowledged on top of it.
     pub fn check(&self, is_empty: bool) -> io::Result<Provenance> {
         let provenance = match self.read()? {
+            _ if !is_empty && unsigned::is_replaced(&self.config, self.seat, &self.lineage) => {
+                Provenance::Replaced
+            }
             Provenance::Copied => Provenance::Copied,
             Provenance::Unknown if !is_empty => Provenance::Unknown,
             _ => return self.renew().map(|()| Provenance::Original),
@@ -73,6 +79,7 @@ impl Stamp {
 
     /// Declares the folder to be the original. A crash leaves the old stamp or the new.
     pub fn renew(&self) -> io::Result<()> {
+        unsigned::vouch(&self.config, self.seat, &self.lineage)?;
         let path = self.config.data_dir.join(STAMP);
         let draft = path.with_extension("new");
         files::remove(&draft)?;

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Takes away the folders of the first `seats` under the name `out`, and puts those named `back` in their place.
-fn mount(cluster: &Cluster, seats: usize, out: &str, back: Option<&str>) {
+pub fn mount(cluster: &Cluster, seats: usize, out: &str, back: Option<&str>) {
     for folder in cluster.nodes[..seats].iter().map(|node| &node.config.data_dir) {
         fs::rename(folder, folder.with_extension(out)).unwrap();
         back.inspect(|back| fs::rename(folder.with_extension(back), folder).unwrap());
@@ -25,7 +25,7 @@ fn change_hosts(cluster: &Cluster) {
     cluster.nodes.iter().for_each(|node| _ = fs::remove_dir_all(node.config.credentials.join("epochs")));
 }
 
-async fn assert_waits(cluster: &Cluster) {
+pub async fn assert_waits(cluster: &Cluster) {
     let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
     assert!(log.ready(a_while()).await.is_err(), "a history that has ended went on");
 }
@@ -50,7 +50,7 @@ fn bring_back(cluster: &mut Cluster, seats: usize) {
 }
 
 /// Waits until each of the first `seats` has stopped serving, and says this in `/readyz`.
-async fn await_halt(cluster: &Cluster, seats: usize, why: &str) {
+pub async fn await_halt(cluster: &Cluster, seats: usize, why: &str) {
     for seat in 0..seats {
         until("it says why it waits", async || {
             cluster.state(seat).await.filter(|state| *state == State::Recovering)?;
@@ -62,7 +62,7 @@ async fn await_halt(cluster: &Cluster, seats: usize, why: &str) {
     }
 }
 
-const ENDED: &str = "a later restore has ended this folder's history";
+pub const ENDED: &str = "a later restore has ended this folder's history";
 
 /// Three volumes drop away, the log is restored without them, and a reboot mounts them again.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -83,9 +83,8 @@ async fn original_folders_that_return_after_a_restore_do_not_undo_it() {
             change_hosts(cluster);
             mount(cluster, 3, "restored", Some("lost"));
         });
-        let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
-        let found = log.attestation(issued.last().unwrap().session, a_while()).await;
-        assert!(!matches!(found, Ok(None)), "the earlier history went on");
+        assert_waits(&cluster).await;
+        await_halt(&cluster, 3, ENDED).await;
         power_cut(&mut cluster, |cluster| mount(cluster, 3, "lost", Some("restored")));
         cluster.verify(&issued).await;
     }
@@ -93,12 +92,44 @@ async fn original_folders_that_return_after_a_restore_do_not_undo_it() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn volumes_that_return_to_the_hosts_of_a_restore_wait_though_no_restored_replica_runs() {
-    let (mut cluster, issued) = restored_without(5).await;
+    for seats in [4, 5] {
+        let (mut cluster, issued) = restored_without(seats).await;
+        bring_back(&mut cluster, seats);
+        assert_waits(&cluster).await;
+        await_halt(&cluster, seats, ENDED).await;
+        power_cut(&mut cluster, |cluster| mount(cluster, seats, "lost", Some("restored")));
+        cluster.verify(&issued).await;
+    }
+}
+
+/// Each restored volume is attached to a new host, which then gets an earlier one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_host_remembers_an_epoch_that_only_its_data_folder_had_seen() {
+    let (mut cluster, _) = restored_without(5).await;
+    power_cut(&mut cluster, |cluster| change_hosts(cluster));
+    cluster.await_leader().await;
     bring_back(&mut cluster, 5);
-    await_halt(&cluster, 5, ENDED).await;
     assert_waits(&cluster).await;
-    power_cut(&mut cluster, |cluster| mount(cluster, 5, "lost", Some("restored")));
-    cluster.verify(&issued).await;
+    await_halt(&cluster, 5, ENDED).await;
+}
+
+/// Every host is lost once more, and the operator uses the last restore's copy and file again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a confirmed attestation is lost")]
+async fn known_issue_an_epoch_that_every_seat_adopts_again_on_a_new_host_goes_back_to_its_start() {
+    let (mut cluster, _) = backed_up_log(3).await;
+    let epoch = adopt(&mut cluster, 0, 0..3).await;
+    (0..3).for_each(|seat| cluster.boot(seat));
+    let issued = cluster.notary().await.issue(1).await;
+    (0..3).for_each(|seat| cluster.crash(seat));
+    change_hosts(&cluster);
+    for seat in 0..3 {
+        adopt_as(&cluster, 0, seat, &epoch).await.unwrap();
+    }
+    (0..3).for_each(|seat| cluster.boot(seat));
+    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
+    let found = log.attestation(issued[0].session, deadline()).await;
+    assert!(!matches!(found, Ok(None)), "a confirmed attestation is lost");
 }
 
 /// The fifth seat might know of a restore. The word that it is gone comes from an operator, who does.
@@ -347,12 +378,12 @@ async fn a_restore_that_a_stolen_key_makes_up_halts_nothing() {
     cluster.crash(2);
     let token = cluster.nodes[0].clock().now_ms() << 20;
     let (peer, outsider, superseded, restored, epoch) = (9u8, 14u8, 16u8, 2u8, 4u8);
-    for names_an_epoch in [false, true] {
-        let (mut thief, mut asked) = match names_an_epoch {
-            false => {
-                stand_in(&cluster, 2, (peer, superseded, restored, 0u64, 2u8, [(1u8, token), (2, token)]))
-            }
-            true => stand_in(&cluster, 2, (peer, outsider, epoch, 7u32, [1u8; 16], true, false, false)),
+    let unsigned = (restored, 0u64, 2u8, [(1u8, token), (2, token)]);
+    for claim in 0..3 {
+        let (mut thief, mut asked) = match claim {
+            0 => stand_in(&cluster, 2, (peer, superseded, unsigned)),
+            1 => stand_in(&cluster, 2, (peer, outsider, unsigned, true, false, false)),
+            _ => stand_in(&cluster, 2, (peer, outsider, epoch, 7u32, [1u8; 16], true, false, false)),
         };
         let mut greetings = [0; 2];
         while greetings.iter().any(|count| *count < 4) {
@@ -364,34 +395,4 @@ async fn a_restore_that_a_stolen_key_makes_up_halts_nothing() {
     }
     power_cut(&mut cluster, |_| ());
     cluster.verify(&notary.issue(1).await).await;
-}
-
-/// Gives a stopped seat's folder the label that release 0.4.0 wrote after a restore with these tokens.
-fn label_as_restored(cluster: &Cluster, seat: usize, tokens: &str) {
-    let root = cluster.root.key();
-    let label = format!(
-        "version = 3\nroot = \"{root}\"\nid = {seat}\n[history.restored]\ncopy = 7\ntokens = {tokens}\n"
-    );
-    fs::write(cluster.nodes[seat].config.data_dir.join("replica.toml"), label).unwrap();
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_log_that_the_last_release_restored_serves_unless_that_had_ended_it() {
-    let (mut cluster, kept) = backed_up_log(3).await;
-    cluster.await_leader().await;
-    power_cut(&mut cluster, |cluster| {
-        label_as_restored(cluster, 1, "[[1, 5], [2, 6]]");
-        label_as_restored(cluster, 2, "[[0, 4], [2, 6]]");
-    });
-    let issued = [kept, cluster.notary().await.issue(1).await].concat();
-    cluster.verify(&issued).await;
-    assert!(cluster.nodes[0].config.data_dir.join("forked").exists(), "the first history took part");
-
-    power_cut(&mut cluster, |cluster| {
-        cluster.nodes.iter().for_each(|node| fs::write(node.config.data_dir.join("superseded"), "").unwrap());
-    });
-    await_halt(&cluster, 3, ENDED).await;
-    cluster.back_up(1);
-    restore(&mut cluster, 1, 0..3).await;
-    cluster.verify(&issued).await;
 }

@@ -16,3 +16,4 @@ mod recovery;
 mod repair;
 mod restore;
 mod rollbacks;
+mod unsigned;

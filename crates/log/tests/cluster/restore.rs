@@ -5,6 +5,7 @@ use std::{fs, ops::Range, time::Duration};
 use blindnotary_log::{Description, EpochMemory, Reader, ReplicaError, State};
 use blindnotary_trust::{Attestation, Epoch};
 use testbed::copy_folder;
+use tokio::time::Instant;
 
 use crate::{
     damage::issue_past_a_snapshot,
@@ -219,6 +220,31 @@ async fn an_empty_replica_joins_a_restored_log_though_it_has_an_old_address_for_
     cluster.wipe(1);
     cluster.nodes[1].config.replicas[2] = free_address().to_string();
     cluster.boot(1);
+    cluster.verify(&issued).await;
+}
+
+/// A leader that is cut off takes entries which it can't commit, and may so hold more than any other seat.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_term_shows_that_a_deposed_leaders_copy_does_not_go_furthest() {
+    let mut cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    let seats = cluster.seats().await;
+    cluster.isolate(seats[0]);
+    futures::future::join_all((0..20).map(|_| notary.try_issue(Instant::now() + Duration::from_millis(200))))
+        .await;
+    cluster.crash(seats[0]);
+    let issued = notary.issue(1).await;
+    (0..3).for_each(|seat| cluster.crash(seat));
+    let mut copies = Vec::new();
+    for node in &cluster.nodes {
+        let copy = blindnotary_log::describe(&node.config).await.unwrap();
+        copies.push((copy.term, copy.checkpoint.size));
+    }
+    let furthest = (0..3).max_by_key(|&seat| copies[seat]).unwrap();
+    assert!(copies[seats[0]].0 < copies[furthest].0, "{copies:?}");
+    cluster.heal();
+    cluster.back_up(furthest);
+    restore(&mut cluster, furthest, 0..3).await;
     cluster.verify(&issued).await;
 }
 

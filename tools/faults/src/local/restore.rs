@@ -16,14 +16,12 @@ pub(super) fn from_the_furthest(saboteur: &mut Saboteur<'_>) -> Result<()> {
     stragglers.truncate(saboteur.spare());
     saboteur.fleet.kill(&replicas)?;
     let fleet = &*saboteur.fleet;
-    let mut sizes = Vec::new();
+    let mut reaches = Vec::new();
     for name in &replicas {
-        sizes.push((
-            on_replica(fleet, name, "--describe", &format!("{name}.json"))?["entries"].as_u64(),
-            name,
-        ));
+        let copy = on_replica(fleet, name, "--describe", &format!("{name}.json"))?;
+        reaches.push((["epoch", "term", "entries"].map(|field| copy[field].as_u64()), name));
     }
-    let (_, furthest) = sizes.into_iter().max().context("there is no replica")?;
+    let (_, furthest) = reaches.into_iter().max().context("there is no replica")?;
     let copy = fleet.cluster.path("furthest");
     copy_folder(&fleet.cluster.node(furthest).data_dir, &copy)?;
     let signed = json(fleet, &["restore", "--dir", ".", &format!("{furthest}.json")])?;
