@@ -21,7 +21,7 @@ pub async fn play(run: &mut Run) -> Option<()> {
     run.resume_ms = RESUME_MS;
     let fleet = run.fleet.clone();
     let mut copy = None;
-    for _ in 0..draw(1..=3) {
+    for round in 0..draw(1..=3) {
         let seats = fleet.shuffled(false);
         if chance(25) {
             copy = back_up_in_a_swap(run).await;
@@ -50,7 +50,8 @@ pub async fn play(run: &mut Run) -> Option<()> {
         if chance(25) {
             fleet.sign_restore(copy, 7_200_000).await;
         }
-        let epoch = fleet.sign_restore(copy, 0).await;
+        let ahead_ms = if round == 0 { pick(&[0, 7_200_000]) } else { 0 };
+        let epoch = fleet.sign_restore(copy, ahead_ms).await;
         for seat in restored {
             seat.change_volume("lost", None);
             seat.adopt(copy, &epoch).await;
@@ -59,7 +60,9 @@ pub async fn play(run: &mut Run) -> Option<()> {
         // On the operator's word four of five go on without the last, which then returns with a power cut.
         if restored.len() == 4 && chance(60) {
             start(restored).await;
-            fleet.declare_gone(&[stragglers[0].number]).await?;
+            if fleet.declare_gone(&[stragglers[0].number]).await.is_none() {
+                broken(Promise::Resumes, "four restored seats of five took no word for the last");
+            }
             run.await_issuance("the restored log issues").await;
             join_all(restored.iter().map(|seat| seat.stop(Ending::PowerCut))).await;
         }
