@@ -51,7 +51,8 @@ slip forks the log under one number.
 
 ## Costs and checks
 
-A restore needs the root key, and three commands in place of one. Nodes of 0.4.0 can't talk to a restored log. Restores by 0.4.0 have lost their order, so hosts from before one no longer stop on hearing of it; one signed restore mends that.
+A restore needs the root key, and three commands in place of one. Nodes of 0.4.0 can't talk to a restored log. Hosts that serve no longer stop on hearing of a restore by 0.4.0; one signed restore mends that.
+Dropping that release's notes and order altogether was a mistake, which [the review](reviews/epochs.md) undid.
 The code is no shorter: ranking went, and memory, pledges and the operator's checks came.
 
 Five replicas and two notaries of 0.4.0 were upgraded one at a time under a borrower of 0.4.0, once plain and once after 0.4.0 had restored them: 75 and 67 proofs, none failed, all found afterwards and after a signed restore. That log served 0.9 s after its start.
