@@ -144,16 +144,26 @@ class Package(unittest.TestCase):
 
     def test_free_text_needs_consent_to_its_very_text(self) -> None:
         headers = {"Authorization": "Bearer {{token}}"}
-        request = {"url": URL, "headers": headers, "fields": {"e": {"select": "/email"}}}
+        request = {
+            "url": URL,
+            "headers": headers,
+            "fields": {"e": {"select": "/email"}},
+        }
         template = json.dumps({"version": 1, "requests": [request]})
         values = {"token": read("ann")}
         with self.assertRaises(Failure) as caught:
-            PROVER.prove_template(template, values, "loan 6", allow=ALLOW, agree=["another text"])
+            PROVER.prove_template(
+                template, values, "loan 6", allow=ALLOW, agree=["another text"]
+            )
         self.assertEqual(caught.exception.reason(), "consent")
-        reviewed = PROVER.prove_template(template, values, "loan 6", allow=ALLOW, will_review=True)
+        reviewed = PROVER.prove_template(
+            template, values, "loan 6", allow=ALLOW, will_review=True
+        )
         [item] = reviewed.needs_consent
         self.assertEqual(item.kind, "text")
-        agreed = PROVER.prove_template(template, values, "loan 6", allow=ALLOW, agree=[item.text])
+        agreed = PROVER.prove_template(
+            template, values, "loan 6", allow=ALLOW, agree=[item.text]
+        )
         self.assertIn(item.text.encode(), agreed.file)
 
     def test_a_proof_can_start_before_the_login(self) -> None:
