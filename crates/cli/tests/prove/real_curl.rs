@@ -110,10 +110,10 @@ fn a_browsers_copy_arrives_as_it_was_meant() {
     let url = stage.bank.url(r"/api/./accounts?filter\[kind\]=savings&q=\{x\}'\n");
     for flags in [&[][..], &["-g"], &["--path-as-is"]] {
         let expected = curls(&stage.bank, &url, flags);
-        // With nothing likelier, `savings` may be the login, and the page for an unknown path has the bank's name.
+        // The hidden `savings` may be a secret, and the page for an unknown path has the bank's name.
         let mut flags = [&BODY, flags].concat();
         if flags.contains(&"--path-as-is") {
-            stage.prove_url(&url, &flags, "").refused(1, "--show-credential 'filter[kind]'");
+            stage.prove_url(&url, &flags, "").refused(1, "the query value filter[kind]");
             flags.extend(["--show-credential", "filter[kind]"]);
         }
         stage.prove_url(&url, &flags, "").ok();

@@ -401,7 +401,8 @@ async fn a_post_sits_out_a_pause_of_its_only_relay_and_is_not_sent_if_that_stays
             outcome = show.finish() => outcome,
             never = creep(&puppet, |_| {}) => never,
         };
-        assert_eq!(outcome.err().map(|error| error.advice()), (!thaws).then_some(Advice::LogInAgain));
+        let error = outcome.err();
+        assert_eq!(error.as_ref().map(|it| it.advice()), (!thaws).then_some(Advice::LogInAgain), "{error:?}");
         assert_eq!(stage.bank.exchanges().len(), usize::from(thaws));
     }
 }
