@@ -16,4 +16,7 @@ unanswered. The survey reported its first refusal. [The earlier fix](bank-restar
 **A second fix.** A model that tested the first showed that it rarely applied. After the drop, the last round offers more suites, OpenSSL chooses
 AES-256, and that passed for what the bank lacks. A survey that met a timeout was already run again, and now so is one with any dropped hello.
 The proof is then made. A server that will never work gets up to seven more hellos.
-`a_bank_that_drops_the_one_hello_that_it_takes_is_asked_again` in `crates/cli/tests/prove/recovery.rs` was seen to fail before it.
+`a_bank_that_drops_the_one_hello_that_it_takes_is_asked_again_and_may_be_slow` in `crates/cli/tests/prove/recovery.rs` was seen to fail before it.
+
+**A third fix.** On an overloaded machine, Java's server took over 2 s for its first TLS 1.3 hello, in both surveys. The second survey now waits 8 s.
+A server that ignores every hello of a round is refused up to 12 s later than before. The same test now holds the second hello for 2.5 s.

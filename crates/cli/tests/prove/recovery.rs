@@ -90,7 +90,7 @@ async fn a_bank_that_closes_every_connection_for_a_while_is_worth_waiting_for() 
 }
 
 #[test]
-fn a_bank_that_drops_the_one_hello_that_it_takes_is_asked_again() {
+fn a_bank_that_drops_the_one_hello_that_it_takes_is_asked_again_and_may_be_slow() {
     const ONLY_TLS13: &[u8] = &[0, 43, 0, 3, 2, 3, 4];
     let mut stage = Stage::new(1, &[]);
     stage.change_bank("--key p256 --only tls13");
@@ -98,7 +98,12 @@ fn a_bank_that_drops_the_one_hello_that_it_takes_is_asked_again() {
     let counter = dropped.clone();
     let balancer = rewriting_tap(stage.bank.addr(), move |chunk, bytes| {
         let is_wanted = chunk.from_client && memchr::memmem::find(bytes, ONLY_TLS13).is_some();
-        if is_wanted && counter.fetch_add(1, Relaxed) == 0 { Fate::Cut } else { Fate::Pass }
+        match is_wanted.then(|| counter.fetch_add(1, Relaxed)) {
+            Some(0) => return Fate::Cut,
+            Some(1) => std::thread::sleep(Duration::from_millis(2500)),
+            _ => {}
+        }
+        Fate::Pass
     });
     let url = format!("https://{}/api/accounts", balancer.replace("127.0.0.1", stage.bank.host()));
     stage.prove_url(&url, &["-b", &stage.login.cookie], "").ok();

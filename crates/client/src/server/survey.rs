@@ -19,6 +19,8 @@ use crate::{
 
 /// The least time that an inquiry after the first gets. Some servers ignore a hello that they don't like.
 const INQUIRY: Duration = Duration::from_secs(2);
+/// The least time that it gets in a second survey. A server that is overloaded is as slow the second time as the first.
+const LAST_INQUIRY: Duration = Duration::from_secs(8);
 /// How many relays may fail under one survey, each giving way to another.
 const MAX_RELAYS_LOST: usize = 3;
 /// How many servers a client remembers.
@@ -147,9 +149,9 @@ impl Surveys {
     async fn renew(&self, platform: &impl Platform, target: Target<'_>) -> Result<Terms, Error> {
         let new = || if target.only_tls13 { Survey::of_tls13(target.name) } else { Survey::new(target.name) };
         let mut first = new();
-        match self.survey(platform, target, &mut first).await {
+        match self.survey(platform, target, &mut first, INQUIRY).await {
             // A link that stalls or a server that is overloaded drops a hello, but seldom the same one twice.
-            Err(_) if first.is_in_doubt() => self.survey(platform, target, &mut new()).await,
+            Err(_) if first.is_in_doubt() => self.survey(platform, target, &mut new(), LAST_INQUIRY).await,
             outcome => outcome,
         }
     }
@@ -159,11 +161,12 @@ impl Surveys {
         platform: &impl Platform,
         target: Target<'_>,
         survey: &mut Survey,
+        patience: Duration,
     ) -> Result<Terms, Error> {
         let mut inquiries = survey.inquiries(random);
         let began = platform.now();
         target.in_time(platform, ask(platform, target, &mut inquiries[0])).await?;
-        let limit = INQUIRY.max(4 * (platform.now() - began));
+        let limit = patience.max(4 * (platform.now() - began));
         let mut mishap = None;
         let terms = loop {
             if let Some(terms) = survey.conclude(&inquiries) {
