@@ -18,7 +18,7 @@ Two of these have one cause: "the lender knows this word already" was read from 
 
 - **An author who followed the guide signed a template that nobody could prove.** The page's logout link held the session, the draft wrote `/out?s={text}`, and that counted as a test of the login. A pattern may now pass over a login. Our first fix let `76df-{text}` confirm a group of a login with dashes, so a secret that lies partly in a disclosed stretch is refused.
 - **The advised `--agree DIGEST` never worked for a page with a fresh token,** and sent a POST again. `prove` now sets such a proof aside as `FILE.unagreed`. Keeping the capture unasked was the other option, but that holds the login.
-- A refusal named one sent value, so each further one cost a fetch. It now names all.
+- A refusal named one sent value, so each further one cost a fetch. It now names all, and one in a shown body is refused before the POST leaves.
 - A sum whose rows were all on the second page "matched nothing". The paging is now named first.
 
 ## What held
@@ -28,7 +28,7 @@ No text of one customer reached a draft in ten trials with planted keys, members
 ## Left open
 
 - `template try` doesn't notice that a *selector* compares a value with the login. The first `prove` does.
-- A POST that is refused for a sent value is lost without `--keep`, since no proof may exist. Every local failure after a POST advises a new login, even if no session was lost.
+- A POST whose *page* or path has a sent secret is lost without `--keep`, since no proof may exist. Every local failure after a POST advises a new login, even if no session was lost.
 - The native packages keep no capture, so on a page with a fresh token only `will_review` works, and no digest does.
 - A form of `name` admits a passphrase of words, and a JSON neighbour's list of values tells which one it has by the length.
 - A test with `=` or of a class, on an element that is passed over, is judged by the template's words. It confirms a guess only if a required match has the same word.

@@ -107,6 +107,7 @@ impl Hop {
         disclosure.check_request(&request).map_err(Error::usage)?;
         if !follow_redirects {
             disclosure.check_query_names(&request).map_err(Error::usage)?;
+            disclosure.check_shown_body(&request)?;
         }
         Ok(Order {
             name: self.request.host().parse()?,

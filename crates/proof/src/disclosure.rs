@@ -108,6 +108,15 @@ impl Disclosure {
         self.hidden_in(request).map(drop)
     }
 
+    /// Fails if the body of this request is to be shown and has a secret. That is known before anything is sent.
+    pub fn check_shown_body(&self, request: &[u8]) -> Result<()> {
+        let mut secrets = SentValues::default();
+        self.plan_request(request, &mut secrets)?;
+        let body = &request[Request::walk(&mut Tape::open(request))?.body];
+        let texts = Vec::from_iter(self.reveal_request_body.then(|| body.to_vec()));
+        secrets.check_texts(texts, &self.show_credentials)
+    }
+
     /// The runs of `request` that a proof would hide.
     pub fn hidden_in(&self, request: &[u8]) -> Result<Vec<Range<usize>>> {
         Ok(self.plan_request(request, &mut SentValues::default())?.1)

@@ -97,7 +97,8 @@ async fn a_login_that_is_no_cookie_is_counted_across_calls_too() {
         page(";jsessionid=third-0123456789abcdef"),
         page("").body("token=fourth-0123456789abcdef"),
     ];
-    let options = balance();
+    let mut options = balance();
+    options.disclosure.reveal_request_body = false;
     for request in &requests.map(|it| it.secrets(Secrets::Random)) {
         join_all([(); 5].map(|()| client.prove(request, &options))).await;
         assert_eq!(guesses.swap(0, Ordering::Relaxed), 3);

@@ -100,3 +100,13 @@ fn one_refusal_names_every_sent_value_that_the_page_repeats() {
     let advice = error["message"].as_str().unwrap().split_once(", add ").unwrap().1;
     prove(&Vec::from_iter(advice.split(' '))).ok();
 }
+
+#[test]
+fn a_post_whose_shown_body_has_a_secret_is_refused_before_it_is_sent() {
+    let stage = Stage::new(1, &[]);
+    let url = stage.canned(&[b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n{\"ref\":\"A\"}"]);
+    let flags = ["--reveal", "/ref", "--reveal-request-body", "-d", &format!("id={TOKEN}")];
+    let error = stage.prove_url(&url, &flags, "").refused(1, "--show-credential id");
+    assert_eq!(error["advice"], "fix_input");
+    stage.prove_url(&url, &[&flags[..], &["--show-credential", "id"]].concat(), "").ok();
+}

@@ -213,7 +213,10 @@ impl SentValues {
     }
 
     /// Fails if one of `texts` has a secret.
-    pub(super) fn check_texts(&self, texts: Vec<Vec<u8>>, no_secrets: &[String]) -> Result<()> {
+    pub(crate) fn check_texts(&self, texts: Vec<Vec<u8>>, no_secrets: &[String]) -> Result<()> {
+        if texts.is_empty() {
+            return Ok(());
+        }
         let kept = self.kept(no_secrets);
         let search = search_for(&kept)?;
         refuse_secrets(texts.iter().flat_map(|text| search.find(text)).map(|index| (kept[index], "show")))
