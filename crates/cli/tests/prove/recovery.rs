@@ -100,7 +100,8 @@ fn a_bank_that_drops_the_one_hello_that_it_takes_is_asked_again_and_may_be_slow(
         let is_wanted = chunk.from_client && memchr::memmem::find(bytes, ONLY_TLS13).is_some();
         match is_wanted.then(|| counter.fetch_add(1, Relaxed)) {
             Some(0) => return Fate::Cut,
-            Some(1) => std::thread::sleep(Duration::from_millis(2500)),
+            // The one before is the last round of the first survey.
+            Some(2) => std::thread::sleep(Duration::from_millis(2500)),
             _ => {}
         }
         Fate::Pass
