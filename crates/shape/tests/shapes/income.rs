@@ -1,0 +1,119 @@
+//! The specification's example, from its text to a verified proof.
+
+use blindnotary_shape::{ClaimError, Fault, Shape, Shown, Unmet, Value};
+use serde_json::json;
+
+use crate::support::{CONTEXT, Rig, prove, relation};
+
+pub fn example() -> serde_json::Value {
+    let page = include_str!("../../../../docs/spec/shapes.md");
+    serde_json::from_str(page.split("```").nth(1).unwrap().strip_prefix("json").unwrap()).unwrap()
+}
+
+/// A page with a payment of 1,500.25 among every so many rows.
+fn statement(page: usize, customer: &str, rows: usize, every: usize) -> String {
+    let row = |row: usize| {
+        let (code, amount) =
+            if row.is_multiple_of(every) { ("PAYROLL ACME", 1500.25) } else { ("CARD", -9.5) };
+        let on = format!("2026-{}-{:02}", 10 + page % 3, 1 + row % 28);
+        json!({"id": format!("t{page}-{row}"), "on": on, "code": code, "amount": amount, "memo": "Café, \"No. 1\""})
+    };
+    let rows: Vec<_> = (0..rows).map(row).collect();
+    json!({"name": "Zoë Marsh", "customer": customer, "currency": "USD", "links": {"next": null}, "rows": rows})
+        .to_string()
+}
+
+fn holder(name: &str) -> Shown {
+    [("holder".into(), vec![name.into()])].into()
+}
+
+#[test]
+fn income_over_three_pages_is_proved_and_verified() {
+    let Rig { shape, compiled, .. } = Rig::new(example());
+    let pages = [0, 1, 2].map(|page| statement(page, "c-17", 50, 20));
+    let pages = pages.each_ref().map(String::as_bytes);
+    let picks = shape.pick(&[&pages]).unwrap();
+    assert_eq!(picks.len(), 6);
+    let shown = compiled.shown(&shape.read(&[&pages], &picks).unwrap());
+    assert_eq!(shown, holder("Zoë Marsh"));
+
+    let claim = compiled.claim(&[3], &shown).unwrap();
+    assert_eq!(claim.shown["holder"][0].value, Value::Text("Zoë Marsh".into()));
+    let honest = relation(claim, &pages);
+    let proof = prove(&honest, &picks).unwrap();
+    honest.verify(&CONTEXT, &proof).unwrap();
+    assert!(prove(&honest, &picks[1..]).is_none());
+
+    let renamed = relation(compiled.claim(&[3], &holder("Zoë Walsh")).unwrap(), &pages);
+    assert!(renamed.verify(&CONTEXT, &proof).is_err());
+    let mut higher = example();
+    higher["fields"]["pay"]["sum_at_least"] = json!("9001.51");
+    let higher = relation(Rig::new(higher).compiled.claim(&[3], &shown).unwrap(), &pages);
+    assert!(higher.verify(&CONTEXT, &proof).is_err());
+}
+
+#[test]
+fn pages_must_be_one_customers_and_not_repeat_each_other() {
+    let mut text = example();
+    text["fields"]["holder"]["show"] = json!(false);
+    let rig = Rig::new(text);
+    let [first, second, others] =
+        [(0, "c-17"), (1, "c-17"), (1, "c-18")].map(|(at, id)| statement(at, id, 3, 1));
+    let picks = rig.shape.pick(&[&[first.as_bytes(), second.as_bytes()]]).unwrap();
+    let read = |next: &str| rig.read(&[first.as_bytes(), next.as_bytes()], &picks).map(|_| ());
+    assert_eq!(read(&second), Ok(()));
+    assert_eq!(read(&others), Err(Unmet::At { place: "/fields/owner".into(), fault: Fault::Varies }));
+    assert_eq!(
+        read(&first),
+        Err(Unmet::At { place: "/requests/0/lists/~1rows".into(), fault: Fault::SameRow })
+    );
+}
+
+#[test]
+fn two_requests_are_linked_and_show_dates_and_amounts() {
+    let text = json!({
+        "link": "owner",
+        "requests": [
+            {"json": {"id": "{owner}", "since": "{since}"}},
+            {"json": {"of": "{owner}", "count": "{any}", "loans": [{"owed": "{debt}"}]},
+             "lists": {"/loans": {"take": "all", "most": 3, "end": {"count": "/count"}}}}],
+        "fields": {
+            "owner": {"type": "id"},
+            "since": {"type": "date", "like": "31 Dec 2026", "show": true},
+            "debt": {"type": "amount", "like": "1.234,56 €", "show": true}}});
+    let shape = Shape::parse(&text.to_string()).unwrap();
+    let compiled = shape.compile().unwrap();
+    let profile = br#"{"id":7,"since":"2 Nov 2019"}"#;
+    let loans = br#"{"loans":[{"owed":"1.200 \u20ac"},{"owed":"0,5 \u20ac"}],"count":2,"of":"7"}"#;
+    let mut shown = compiled.shown(&shape.read(&[&[profile], &[loans]], &[]).unwrap());
+    let claim = compiled.claim(&[1, 1], &shown).unwrap();
+    assert_eq!(claim.shown["debt"][0].value, Value::Amount(120_000));
+    let honest = relation(claim.clone(), &[profile, loans]);
+    honest.verify(&CONTEXT, &prove(&honest, &[]).unwrap()).unwrap();
+
+    assert!(prove(&relation(claim, &[br#"{"id":8,"since":"2 Nov 2019"}"#, loans]), &[]).is_none());
+    shown.get_mut("debt").unwrap().pop();
+    assert!(prove(&relation(compiled.claim(&[1, 1], &shown).unwrap(), &[profile, loans]), &[]).is_none());
+}
+
+#[test]
+fn a_claim_needs_the_shapes_pages_and_shown_fields() {
+    let compiled = Rig::new(example()).compiled;
+    let error = |counts: &[usize], shown: &Shown| compiled.claim(counts, shown).unwrap_err();
+    for counts in [&[][..], &[0], &[7], &[1, 1]] {
+        assert_eq!(error(counts, &holder("Ann")), ClaimError::Pages);
+    }
+    assert_eq!(error(&[1], &Shown::new()), ClaimError::Fields);
+    for values in [&[][..], &["Ann", "Ann"], &["-"], &["A\"n"], &["A\nn"]] {
+        let shown = [("holder".into(), values.iter().map(|&it| it.into()).collect())].into();
+        assert_eq!(error(&[2], &shown), ClaimError::Values("holder".into()));
+    }
+}
+
+/// Stored proofs will verify only while these stay the same.
+#[test]
+fn the_examples_readers_are_the_same_everywhere() {
+    let readers = Rig::new(example()).compiled.claim(&[1], &holder("Ann")).unwrap().reading.readers;
+    let found: Vec<_> = readers.iter().map(|it| (it.states(), hex::encode(&it.digest()[..8]))).collect();
+    assert_eq!(found, [(9498, "4e34d6c13a944a8d".into()), (20_657, "fe70c1ac8be5af07".into())]);
+}

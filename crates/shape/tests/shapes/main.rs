@@ -1,0 +1,9 @@
+//! Shapes as their users meet them: the language, the interpreter, and the compiled readers beside it.
+
+mod generate;
+mod income;
+mod language;
+mod pages;
+mod properties;
+mod spellings;
+mod support;

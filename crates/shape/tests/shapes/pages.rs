@@ -1,0 +1,168 @@
+//! Pages that must be refused, each beside an honest twin.
+
+use blindnotary_shape::{Fault, MAX_TEXT, NewKey, Unmet, Value};
+use serde_json::json;
+
+use crate::support::Rig;
+
+const PAGE: &str = "/requests/0/json";
+const LIST: &str = "/requests/0/lists/~1rows";
+
+/// All debts together are at most 10,000.
+fn debts(holder: serde_json::Value) -> Rig {
+    Rig::new(json!({
+        "requests": [{
+            "json": {"holder": holder, "rows": [{"owed": "{debt}"}], "ads": "{any}"},
+            "lists": {"/rows": {"take": "all", "most": 8, "end": {"fewer_than": 50}}}}],
+        "fields": {"holder": {"type": "name"}, "debt": {"type": "amount", "like": "1234", "sum_at_most": "10000"}}}))
+}
+
+/// All bets together are at most 100.
+fn bets(end: serde_json::Value, more: serde_json::Value) -> Rig {
+    Rig::new(json!({
+        "requests": [{
+            "json": {"more": more, "rows": [{"kind": "{kind}", "amount": "{bet}", "holds": []}]},
+            "lists": {"/rows": {"take": "all", "most": 4, "end": end}}}],
+        "fields": {
+            "kind": {"type": "word", "take": ["CASINO"], "skip": ["SHOP"]},
+            "bet": {"type": "amount", "like": "1234", "sum_at_most": "100"}}}))
+}
+
+/// A bet, and then purchases.
+fn spending(more: &str, bet: u32, rows: usize) -> String {
+    let shops = r#",{"amount":null,"kind":"SHOP"}"#.repeat(rows - 1);
+    format!(r#"{{"rows":[{{"amount":{bet},"holds":[],"kind":"CASINO"}}{shops}],"more":{more}}}"#)
+}
+
+#[test]
+fn an_error_after_the_json_is_not_hidden() {
+    let rig = debts(json!("{holder}"));
+    let page = r#"{"holder":"Ann Lee","rows":[]}"#;
+    rig.accepts(&format!("{page}\n"));
+    for after in ["<br /><b>Fatal error</b>: Uncaught PDOException: timeout", "{}", ",", "\0"] {
+        rig.refuses(&format!("{page}{after}"), PAGE, Fault::NotJson);
+    }
+    rig.refuses(&format!("Warning: {page}"), PAGE, Fault::NotJson);
+    rig.refuses(r#"{"holder":"Ann Lee","rows":[],"ads":[Warning: timeout]}"#, PAGE, Fault::NotJson);
+    rig.refuses(&page[..page.len() - 1], PAGE, Fault::NotJson);
+}
+
+#[test]
+fn a_placeholder_does_not_pass_for_a_holder() {
+    let page = |holder: &str| format!(r#"{{"holder":{holder},"rows":[]}}"#);
+    let rig = debts(json!("{holder}"));
+    assert_eq!(
+        rig.accepts(&page(r#""Ann Lee, 3rd""#))["holder"][0].value,
+        Value::Text("Ann Lee, 3rd".into())
+    );
+    for placeholder in ["false", "0", "null", r#""-""#, r#""""#, r#""\u200b""#, "\"\u{200b}\"", "\"—\""] {
+        rig.refuses(&page(placeholder), "/requests/0/json/holder", Fault::Type);
+    }
+    let rig = debts(json!({"name": "{holder}"}));
+    rig.accepts(&page(r#"{"name":"Ann Lee"}"#));
+    rig.refuses(&page("null"), "/requests/0/json/holder", Fault::Differs);
+    rig.refuses(&page("false"), "/requests/0/json/holder", Fault::Differs);
+    rig.refuses(&page("{}"), "/requests/0/json/holder/name", Fault::Missing);
+    rig.refuses(&page(r#"{"name":null}"#), "/requests/0/json/holder/name", Fault::Type);
+}
+
+#[test]
+fn a_full_page_proves_no_total() {
+    for size in [20, 65, 100] {
+        let rig = bets(json!({"fewer_than": size}), json!("{any}"));
+        rig.accepts(&spending("0", 100, size - 1));
+        rig.refuses(&spending("0", 100, size), LIST, Fault::NoEnd);
+        rig.refuses(&spending("0", 101, 3), "/fields/bet", Fault::Total);
+    }
+}
+
+#[test]
+fn a_flag_or_a_count_shows_a_lists_end() {
+    let rig = bets(json!({"flag": "/more"}), json!(false));
+    rig.accepts(&spending("false", 100, 200));
+    rig.refuses(&spending("true", 100, 200), "/requests/0/json/more", Fault::Differs);
+
+    let rig = bets(json!({"count": "/more"}), json!("{any}"));
+    rig.accepts(r#"{"more":0,"rows":[]}"#);
+    rig.accepts(&spending("63", 100, 63));
+    rig.refuses(&spending("21", 100, 20), LIST, Fault::NoEnd);
+    rig.refuses(&spending("19", 100, 20), LIST, Fault::NoEnd);
+    rig.refuses(&spending("64", 100, 64), LIST, Fault::TooManyRows);
+    rig.refuses(&spending("null", 100, 1), "/requests/0/json/more", Fault::Differs);
+}
+
+#[test]
+fn a_row_with_an_unlisted_word_is_neither_taken_nor_skipped() {
+    let rig = bets(json!({"flag": "/more"}), json!(false));
+    rig.refuses(
+        &spending("false", 1, 2).replace("CASINO", "POKER"),
+        "/requests/0/json/rows/0/kind",
+        Fault::Test,
+    );
+}
+
+#[test]
+fn one_account_listed_twice_counts_once() {
+    let rig = Rig::new(json!({
+        "requests": [{
+            "json": {"rows": [{"id": "{account}", "balance": "{funds}"}]},
+            "lists": {"/rows": {"take": "some", "most": 4, "distinct": "account"}}}],
+        "fields": {"account": {"type": "id"}, "funds": {"type": "amount", "like": "1234", "sum_at_least": "5000"}}}));
+    let page =
+        |id: &str| format!(r#"{{"rows":[{{"id":"10024711","balance":3000}},{{"balance":3000,"id":{id}}}]}}"#);
+    assert_eq!(rig.accepts(&page(r#""10024712""#))["funds"].len(), 2);
+    for id in [r#""10024711""#, "10024711", r#""1002471\u0031""#] {
+        rig.refuses(&page(id), "/fields/funds", Fault::Total);
+    }
+}
+
+#[test]
+fn only_a_free_key_may_be_repeated() {
+    let rig = debts(json!("{holder}"));
+    rig.accepts(r#"{"ads":1,"holder":"Ann","rows":[{"owed":1}],"ads":2}"#);
+    rig.refuses(
+        r#"{"holder":"Ann","rows":[],"rows":[{"owed":1}]}"#,
+        "/requests/0/json/rows",
+        Fault::Repeated,
+    );
+    let owed = "/requests/0/json/rows/0/owed";
+    rig.refuses(r#"{"holder":"Ann","rows":[{"owed":1,"ow\u0065d":99999}]}"#, owed, Fault::Repeated);
+    rig.refuses(r#"{"holder":"Ann","rows":[{"ow\u0065d":1}]}"#, owed, Fault::Escapes);
+}
+
+#[test]
+fn new_keys_are_named_only_if_all_else_holds() {
+    let rig = debts(json!("{holder}"));
+    let page =
+        |owed: u32| format!(r#"{{"holder":"Ann","promo":{{"a":1}},"rows":[{{"side":"D","owed":{owed}}}]}}"#);
+    let keys = [(PAGE, "promo"), ("/requests/0/json/rows/0", "side")];
+    let keys = keys.map(|(place, name)| NewKey { place: place.into(), name: name.into() });
+    assert_eq!(rig.verdict(&page(10_000)), Err(Unmet::NewKeys(keys.into())));
+    rig.refuses(&page(10_001), "/fields/debt", Fault::Total);
+}
+
+#[test]
+fn a_row_with_a_new_key_is_picked_only_if_no_other_will_do() {
+    let rig = Rig::new(json!({
+        "requests": [{"json": [{"sum": "{funds}"}], "lists": {"": {"take": "some", "most": 1}}}],
+        "fields": {"funds": {"type": "amount", "like": "1234", "at_least": "5"}}}));
+    assert_eq!(rig.accepts(r#"[{"sum":9,"new":0},7,{"sum":5}]"#)["funds"][0].value, Value::Amount(5));
+    assert!(matches!(rig.verdict(r#"[{"sum":9,"new":0},{"sum":4}]"#), Err(Unmet::NewKeys(_))));
+    rig.refuses(r#"[{"sum":4},{"old":{"sum":9}}]"#, "/requests/0/lists/", Fault::NoRow);
+}
+
+#[test]
+fn pages_have_limits() {
+    let rig = debts(json!("{holder}"));
+    let nested =
+        |depth| format!(r#"{{"holder":"Ann","rows":[],"ads":{}{}}}"#, "[".repeat(depth), "]".repeat(depth));
+    rig.accepts(&nested(7));
+    rig.refuses(&nested(8), PAGE, Fault::TooDeep);
+    rig.refuses(&nested(100_000), PAGE, Fault::TooDeep);
+    let rows = |count| format!(r#"{{"holder":"Ann","rows":[{}]}}"#, vec![r#"{"owed":1}"#; count].join(","));
+    rig.accepts(&rows(8));
+    rig.refuses(&rows(9), LIST, Fault::TooManyRows);
+    assert_eq!(rig.shape.pick(&[&[&vec![b' '; MAX_TEXT + 1]]]), Err(Unmet::TooLong));
+    assert_eq!(rig.shape.pick(&[&[]]), Err(Unmet::Pages));
+    assert_eq!(rig.shape.pick(&[&[b"{}", b"{}"]]), Err(Unmet::Pages));
+}
