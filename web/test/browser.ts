@@ -244,10 +244,18 @@ export async function press(page: Page, words: string): Promise<void> {
     // The extension may raise its own tab just now, and the driver never finishes a click in a hidden one.
     const returning = setInterval(() => void page.bringToFront().catch(() => {}), 10_000);
     // A tab that the button closes may be gone before the driver hears back.
-    await button
+    const wasSent = await button
       .click()
       .finally(() => clearInterval(returning))
-      .catch((error: unknown) => until(String(error), () => isGone(page)));
+      .then(
+        () => true,
+        // The driver sends no click if the page has scrolled the button out of sight since the aim.
+        (error: unknown) => !String(error).includes("not clickable") && until(String(error), () => isGone(page)),
+      );
+    if (!wasSent) {
+      await aim.evaluate(({ guard }) => guard.abort());
+      continue;
+    }
     const hasMissed = aim.evaluate(({ hasMissed, guard }) => hasMissed && (guard.abort(), true));
     // Only a click that hit can have taken the document away, and the driver may then never answer.
     if (!(await Promise.race([hasMissed.catch(() => false), sleep(10_000, false, { ref: false })]))) return;
