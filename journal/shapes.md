@@ -37,7 +37,11 @@ These are the least of seven runs, on one core of a busy machine, with `zk` at t
 - **Values are regular expressions with output,** minimised once before the reader copies them for each set of seen keys. That made "only days that exist" four alternatives.
 - **Letters are fixed ranges,** since a reader's digest can't follow Unicode's versions. An emoji passes for a letter, and so does the string `"null"`.
 
-Two faults were found by rereading, before any test ran: an empty list in a row reset the count of rows, and a `}` between rows sent the step function round for ever. A test's row now has such a list.
+## Testing
+
+Two faults were found by rereading, before any test ran: an empty list in a row reset the count of rows, and a `}` between rows sent the step function round for ever.
+
+Fifteen faults were then put into the compiler, one at a time, with the pinned digests' test left out. Fourteen were caught. The reset of the count survived, because the test of a refused page tried picks only on its last rows. It now tries the first too, and catches that. One longer run compared readers and interpreter on 150 more shapes, each with 400 cases and six choices of picks, and found no difference.
 
 ## What remains
 

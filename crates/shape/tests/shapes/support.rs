@@ -87,14 +87,17 @@ impl Rig {
         if slot.contains(&b'-') { -units } else { units }
     }
 
-    /// What an honest borrower gets. If that is a refusal, no choice of opening braces may do better.
+    /// What an honest borrower gets. If that is a refusal, no choice among the first and the last three
+    /// opening braces may do better.
     pub fn verdict(&self, page: &str) -> Result<Fields, Unmet> {
         let pages = [page.as_bytes()];
         let picks = self.shape.pick(&[&pages]).inspect_err(|_| {
-            let braces = braces(&pages);
-            let last = &braces[braces.len().saturating_sub(6)..];
-            for subset in 0..1 << last.len() {
-                let picks = (0..last.len()).filter(|at| subset >> at & 1 == 1).map(|at| last[at]);
+            let mut ends = braces(&pages);
+            if ends.len() > 6 {
+                ends.drain(3..ends.len() - 3);
+            }
+            for subset in 0..1 << ends.len() {
+                let picks = (0..ends.len()).filter(|at| subset >> at & 1 == 1).map(|at| ends[at]);
                 assert!(self.read(&pages, &picks.collect::<Vec<_>>()).is_err(), "{page}");
             }
         })?;
