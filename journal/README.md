@@ -1,6 +1,6 @@
 # Journal
 
-One file for each design decision: the problem, the options with their numbers, and why we chose. The figures are from the day of the decision; [performance.md](../docs/performance.md) has today's. [bugs/](bugs) has one file for each bug, and [reviews/](reviews) holds the reviews, all of them by models.
+One file for each design decision: the problem, the options with their numbers, and why we chose. The figures are from the day of the decision; [performance.md](../docs/performance.md) has today's. [bugs/](bugs/README.md) has one file for each bug, and [reviews/](reviews) holds the reviews, all of them by models.
 
 A decision is *current* if the product follows it, *replaced* if a later one took its place, and *rejected* if we tried the idea and left it out.
 
@@ -24,7 +24,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The slowest borrowers' wait](slow-links.md) | Current |
 | [Removing the leak to a guessing notary](bounded-leak.md) | Rejected |
 | [Holding the bound on a notary's guesses](guess-budget.md) | Current |
-| [Telling logins apart](telling-logins-apart.md) | Current |
+| [Telling logins apart](telling-logins-apart.md) | Replaced, by the next |
+| [Secrets are declared, and the caller keeps the count](declared-secrets.md) | Current |
 | [Doing the handshake before the login ends](ready-sessions.md) | Current |
 | [The speed targets of 0.3.0, and which were missed](speed-targets.md) | Current |
 | [Speed work that 0.4.0 leaves out](dropped-speed-work.md) | Current |
@@ -48,13 +49,17 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 |---|---|
 | [Proving AES to a lender: a sumcheck instead of a witness per block](zero-knowledge.md) | Current |
 | [Shapes inside the sumcheck: automata, and states committed once in eight bytes](scan.md) | Current |
+| [Reading a whole page in zero knowledge: the table scan, and slots](table-scan.md) | Built, not yet used |
+| [Shapes: what a page must look like, compiled to a reader](shapes.md) | Built for JSON, not yet used |
 | [What a proof binds, and what it costs](proof-format.md) | Current |
 | [Proving where a field is, while its surroundings stay hidden](disclosure.md) | Current |
 | [Selectors that search, on pages that stay hidden](selectors.md) | Replaced in part, by [misleading-pages.md](misleading-pages.md) |
 | [Refusing answers that are true to the selector and false to the lender](misleading-pages.md) | Replaced in part, by the next two |
 | [What a template never mentions](neighbours.md) | Replaced in part, by [closed-rules.md](closed-rules.md) |
 | [Closed rules for headers, other rows and caches, and what version 1 can't have](closed-rules.md) | Replaced in part, by the next |
-| [Which claims need a template of version 2](version-1-claims.md) | Current |
+| [Which claims need a template of version 2](version-1-claims.md) | Current, with the next |
+| [Which proofs are only genuine, and why that is a refusal](only-genuine.md) | Current |
+| [Files that may revoke something](unread-files.md) | Current |
 | [Recording the markup around a field](html-patterns.md) | Current, but for the next |
 | [Words beside an amount, and what a proposed pattern leaves free](words-beside-amounts.md) | Current, with the fixes of [a review](reviews/html-again.md) |
 | [Amounts as the bank spells them](amounts.md) | Current |
@@ -62,8 +67,10 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [What `verify` requires unasked, and what `prove` keeps back](lender-defaults.md) | Current |
 | [Who the server is, and how old its page is](server-identity.md) | Current |
 | [Templates, and tying pages to one person](templates.md) | Replaced in part, by [drafts-and-logins.md](drafts-and-logins.md) |
-| [Drafts that fail closed, and templates that can't take a login](drafts-and-logins.md) | Current |
-| [Codes, consent, and evidence in place of guesses](codes-and-consent.md) | Replaced in part, by the next |
+| [Drafts that fail closed, and templates that can't take a login](drafts-and-logins.md) | Replaced in part, by the next |
+| [A draft keeps only what its author chose, or two customers share](drafts-keep-nothing-unasked.md) | Current |
+| [One check of what a proof discloses, and consent to the very text](consent.md) | Current |
+| [Codes, consent, and evidence in place of guesses](codes-and-consent.md) | Replaced in part, by [consent.md](consent.md) and the next |
 | [Honest pages against the rules on codes](references.md) | Current, with the next |
 | [Tokens and links that no form gives away](members-and-evidence.md) | Current, but [a review](reviews/leaks-again.md) replaced its rule on a link that is a word |
 | [Where the readers of format 1 live](format-1-readers.md) | Current |
@@ -121,8 +128,10 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A receipt across regions](log-regions.md) | Current |
 | [Where the time goes when the log loses its leader](log-elections.md) | Current |
 | [Replaying the log's failures from a seed](log-simulation.md) | Current |
-| [A replica that can't trust its own disk](log-recovery.md) | Replaced in part, by [log-simulation.md](log-simulation.md) |
-| [A restore begins a new history](restores.md) | Current |
+| [A replica that can't trust its own disk](log-recovery.md) | Replaced in part, by the next |
+| [Waiting for every seat](wait-for-every-seat.md) | Current |
+| [The root signs each restore](restores.md) | Current |
+| [Noting a loss, and taking entries back](recovering-entries.md) | Current |
 | [Replicas that are alive and of no use](grey-failures.md) | Current |
 | [Knowing that a store is whole](store-integrity.md) | Replaced in part, by [sealed-segments.md](sealed-segments.md) |
 | [Fuzzing a replica's data folder](damaged-folders.md) | Replaced in part, by [sealed-segments.md](sealed-segments.md) |
@@ -134,3 +143,4 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Measuring the wait](benchmark.md) | Current |
 | [The fault tester](fault-tester.md) | Current |
 | [No guard without a test](mutation-testing.md) | Current |
+| [A CI that can be trusted](ci.md) | Current |
