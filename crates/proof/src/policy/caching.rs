@@ -30,7 +30,9 @@ fn lifetime_ms(order: &str, until_expiry_ms: Option<u64>) -> u64 {
     let unquoted = String::from_iter(order.split('"').enumerate().filter(is_kept).map(|(_, part)| part));
     let has = |names: &[&str]| unquoted.split(',').any(|directive| names.contains(&directive.trim()));
     let ms = |names: &[&str]| {
-        let pairs = unquoted.split([',', ';']).filter_map(|directive| directive.split_once('='));
+        // A lenient cache also finds a directive whose comma is missing.
+        let directives = unquoted.split([',', ';']).flat_map(|it| it.split_whitespace().chain([it]));
+        let pairs = directives.filter_map(|directive| directive.split_once('='));
         pairs.filter(|(name, _)| names.contains(&name.trim())).map(|(_, value)| duration_ms(value)).max()
     };
     let shared_ms = ms(&["s-maxage"]);
