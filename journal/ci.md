@@ -16,8 +16,6 @@
 
 No test is retried, and none was dropped.
 
-@@TIMES@@
-
 ## Not done
 
 Browser tests that count sessions still run on real clocks. Their logic lives in the extension's TypeScript and the client's `fetch`, and
