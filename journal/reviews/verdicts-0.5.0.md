@@ -25,6 +25,6 @@ A model that didn't write [the fixes](../only-genuine.md) tried about 120 other 
 - **Several pages that a shared cache may keep for a minute** have no declared way through, and should have none: a borrower could fill the cache, move the money and show it twice. `private, max-age=…` passes.
 - **The author's word stands** for `partial`, for a list that is an object with its rows under ids, and for a row's pattern without the table's headings. A draft records the headings.
 - **Malformed orders,** such as `public max-age=604800` without a comma, counted as no time. They have since been made to count.
-- **With `--url`,** JSON that an error follows is valid if its length is stated, since all of it is shown. A PDF in chunks is only genuine; a template with `fragment` takes it.
+- **With `--url`,** JSON that an error follows was valid if its length was stated. It has since been made only genuine. A PDF in chunks is only genuine; a template with `fragment` takes it.
 - **An object can't have both** a decided member and decisions inside `*`, as `/r/id` beside `/r/*/currency`.
 - **A lender's page that is built with another trust file** starts without the added ones, even newer ones.

@@ -5,6 +5,7 @@
 
 use blindnotary_page::tape::Tape;
 use blindnotary_template::{Pins, Request, Template};
+use serde::de::IgnoredAny;
 
 use super::{Form, Policy, placeholders};
 use crate::{Piece, Verified, View, error::Result, findings::Findings, selector::Part};
@@ -85,6 +86,8 @@ fn of_whole_page(view: &View, key_pin: std::result::Result<(), String>) -> Resul
         let problem = "nothing shows that the body is whole: it is no complete JSON, no HTML that ends with </html>, and \
                        no other file with a Content-Length";
         doubts.push(Doubt::new("end", problem));
+    } else if shows_text_after_json(view) {
+        doubts.push(Doubt::new("end", "other text follows the page's JSON, and may be an error"));
     }
     doubts.extend(key_pin.err().map(|problem| Doubt::new("certificate", problem)));
     Ok(doubts)
@@ -96,6 +99,13 @@ fn shows_end(view: &View) -> bool {
     view.body().is_some_and(|body| {
         (body.is_empty() && page.has_exact_length()) || page.check_end(&mut Tape::open(body), false).is_ok()
     })
+}
+
+/// Whether a disclosed body that calls itself JSON begins as that, and goes on as something else.
+fn shows_text_after_json(view: &View) -> bool {
+    let body = view.body().filter(|_| view.body.page.is_json());
+    let mut values = serde_json::Deserializer::from_slice(body.unwrap_or_default()).into_iter::<IgnoredAny>();
+    values.next().is_some_and(|first| first.is_ok()) && values.any(|later| later.is_err())
 }
 
 fn of_version_1(findings: &Findings, views: &[View], lenders: &Pins) -> Result<Vec<Doubt>> {

@@ -427,6 +427,10 @@ fn a_body_that_only_the_close_ends_is_only_genuine() {
     assert_eq!(shown(of_closed("text/csv", "debt,5")), "end");
     assert_eq!(shown(world.page("text/csv", "debt,500000\n")), "valid");
     assert_eq!(shown(of_closed("application/json", r#"{"debt":500000}"#)), "valid");
+    assert_eq!(shown(world.page("application/json", "{\"loans\":[]}\nFatal error")), "end");
+    for honest in ["{\"loans\":[]}\r\n", "{\"loan\":1}\n{\"loan\":2}\n"] {
+        assert_eq!(shown(world.page("application/json", honest)), "valid");
+    }
 
     let mut loan =
         strict(json!({"fragment": true, "fields": {"file": {"select": "body", "members": "any"}}}));
