@@ -40,7 +40,8 @@ impl Ports {
             let first = self.untried.pop().ok_or_else(|| io::Error::other("no loopback port is free"))?;
             if let Some(socket) = hold(first) {
                 self.held.push(socket);
-                self.current = first..first + BLOCK;
+                // A server may want its number in UDP too.
+                self.current = first + 1..first + BLOCK;
             }
         }
     }

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.util.concurrent.Executors;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 
@@ -35,6 +36,9 @@ class Server {
             }
             exchange.close();
         });
+        if (Boolean.getBoolean("threads")) {
+            server.setExecutor(Executors.newCachedThreadPool());
+        }
         server.start();
     }
 

@@ -101,8 +101,8 @@ fn template(server: &Server) -> Template {
     Template::parse(&json!({"version": 1, "link": "number", "requests": requests}).to_string()).unwrap()
 }
 
-/// Proves the template cold and from ready sessions, in this many `sessions` and with none lost.
-fn assert_template(stage: &Stage, server: &Server, sessions: usize) {
+/// Proves the template cold and from ready sessions, in one of these numbers of `sessions` and with none lost.
+fn assert_template(stage: &Stage, server: &Server, sessions: &[usize]) {
     let template = template(server);
     let roots = Roots::from_pem(&std::fs::read(stage.cluster.path("ca.pem")).unwrap()).unwrap();
     for is_ready in [false, true] {
@@ -126,7 +126,8 @@ fn assert_template(stage: &Stage, server: &Server, sessions: usize) {
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let proved = runtime.block_on(client.prove_template(&template, login, &options)).unwrap();
         assert_eq!(proved.verified.field("second").unwrap(), ["1200.50"]);
-        assert_eq!(proved.capture.captures.len(), sessions, "ready: {is_ready}");
+        let used = proved.capture.captures.len();
+        assert!(sessions.contains(&used), "{used} sessions; ready: {is_ready}");
         assert!(proved.stats.setbacks.is_empty(), "{:?}", proved.stats.setbacks);
     }
 }
@@ -145,9 +146,9 @@ fn assert_post(stage: &Stage, server: &Server, origin: &Origin) -> usize {
 /// `proxy` makes the settings with which the server passes requests on to a port.
 fn assert_all_designs(recipe: &Recipe, as_proxy: &Recipe, proxy: impl Fn(u16) -> String) {
     let (stage, origin) = (Stage::new(1, &[]), Origin::start());
-    assert_template(&stage, &serve(&stage, recipe, &identity(ECDSA), ""), 1);
+    assert_template(&stage, &serve(&stage, recipe, &identity(ECDSA), ""), &[1]);
     let server = serve(&stage, as_proxy, &identity(ECDSA), &proxy(origin.port));
-    assert_template(&stage, &server, 1);
+    assert_template(&stage, &server, &[1]);
     assert_eq!(assert_post(&stage, &server, &origin), 1, "a server that closes needs no marker");
 }
 
@@ -203,7 +204,19 @@ fn node() {
 #[test]
 #[ignore = "needs stock servers; .ci/interop runs it"]
 fn java() {
-    assert_all_designs(&JAVA, &JAVA, |port| format!("-Dorigin={port}"));
+    let mut threaded = JAVA;
+    threaded.command = "java -Dthreads=true {settings} Server.java {port}";
+    assert_all_designs(&threaded, &threaded, |port| format!("-Dorigin={port}"));
+}
+
+/// By default it serves one connection at a time, so the rehearsal fails if a waiting connection came first.
+#[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
+fn java_on_one_thread() {
+    let (stage, origin) = (Stage::new(1, &[]), Origin::start());
+    let server = serve(&stage, &JAVA, &identity(ECDSA), &format!("-Dorigin={}", origin.port));
+    assert_template(&stage, &server, &[1, 2]);
+    assert_eq!(assert_post(&stage, &server, &origin), 1, "a server that closes needs no marker");
 }
 
 #[test]
@@ -213,7 +226,7 @@ fn a_server_that_ignores_connection_close() {
     for version in ["", "minVersion: 'TLSv1.3'"] {
         let settings = format!("origin: {}, {version}", origin.port);
         let server = serve(&stage, &NODE_LEFT_OPEN, &identity(ECDSA), &settings);
-        assert_template(&stage, &server, 1);
+        assert_template(&stage, &server, &[1]);
         assert_eq!(assert_post(&stage, &server, &origin), 2);
     }
 }
@@ -223,6 +236,6 @@ fn a_server_that_ignores_connection_close() {
 fn servers_that_will_not_pipeline() {
     let stage = Stage::new(1, &[]);
     for (recipe, settings) in [(&NGINX, "keepalive_timeout 0;"), (&APACHE, "KeepAlive Off")] {
-        assert_template(&stage, &serve(&stage, recipe, &identity(ECDSA), settings), 2);
+        assert_template(&stage, &serve(&stage, recipe, &identity(ECDSA), settings), &[2]);
     }
 }

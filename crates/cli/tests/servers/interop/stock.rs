@@ -1,13 +1,16 @@
 //! Starts other people's servers, in settings as near their defaults as a private folder and port allow.
 
 use std::fs::{self, File};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use harbor::Identity;
 use tempfile::TempDir;
+
+#[path = "../../../src/deploy/local/ports.rs"]
+mod ports;
 
 /// A program and its configuration. `{port}`, `{dir}`, `{page}` and `{settings}` are filled in wherever they stand.
 pub struct Recipe {
@@ -129,6 +132,7 @@ pub struct Server {
     child: Child,
     port: u16,
     dir: TempDir,
+    _ports: ports::Ports,
 }
 
 impl Server {
@@ -148,24 +152,22 @@ impl Recipe {
 
     /// Serves `page` as `/page.json`. A program that is not installed fails the test.
     pub fn start(&self, identity: &Identity, settings: &str, page: &str) -> Server {
-        // None of these programs reports a port that it chose, and another process may take a free one first.
-        let mut log = String::new();
-        for _ in 0..3 {
-            let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-            let mut server = self.spawn(identity, settings, page, port);
-            let started = Instant::now();
-            while server.child.try_wait().unwrap().is_none() && started.elapsed() < Duration::from_secs(120) {
-                if TcpStream::connect(("127.0.0.1", port)).is_ok() {
-                    return server;
-                }
-                std::thread::sleep(Duration::from_millis(20));
+        let mut server = self.spawn(identity, settings, page);
+        let started = Instant::now();
+        while server.child.try_wait().unwrap().is_none() && started.elapsed() < Duration::from_secs(120) {
+            if TcpStream::connect(server.addr()).is_ok() {
+                return server;
             }
-            log = fs::read_to_string(server.dir.path().join("server.log")).unwrap();
+            std::thread::sleep(Duration::from_millis(20));
         }
+        let log = fs::read_to_string(server.dir.path().join("server.log")).unwrap();
         panic!("`{}` did not start:\n{log}", self.command);
     }
 
-    fn spawn(&self, identity: &Identity, settings: &str, page: &str, port: u16) -> Server {
+    fn spawn(&self, identity: &Identity, settings: &str, page: &str) -> Server {
+        // None of these programs reports a port that it chose, and one that the kernel picks may go to another process.
+        let mut ports = ports::Ports::new([]);
+        let port = ports.take().unwrap().port();
         let folder = tempfile::tempdir().unwrap();
         let dir = folder.path();
         let fill = |text: &str| {
@@ -188,7 +190,7 @@ impl Recipe {
             .stderr(log)
             .spawn()
             .unwrap_or_else(|error| panic!("can't run `{command}`; .ci/interop installs it: {error}"));
-        Server { child, port, dir: folder }
+        Server { child, port, dir: folder, _ports: ports }
     }
 }
 
