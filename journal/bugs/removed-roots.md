@@ -5,7 +5,7 @@
 **Cause.** The built-in list is a dependency, `webpki-roots`, and nothing told a release that it had moved on.
 
 **Fix.** It is updated. Each of the nine vouches only for sessions before the day on which that crate dropped it: 22 October 2026 for
-eMudhra's three, and 10 November for the others. `.ci/roots` fails while a newer list exists.
+two of eMudhra's, and 10 November for six others. eMudhra's G1 stayed in the crate until January 2027. We gave it the date of its siblings, which is the safe side. `.ci/roots` fails while a newer list exists.
 
 **Rejected.** Putting that check in `.ci/run`, where an unchanged commit would begin to fail. Dating the removals by our own release,
 which would have kept a compromised authority for eleven more weeks of proofs.

@@ -101,11 +101,11 @@ fn shows_end(view: &View) -> bool {
     })
 }
 
-/// Whether a disclosed body that calls itself JSON begins as that, and goes on as something else.
+/// Whether a disclosed body that calls itself JSON has more than white space after its first value.
 fn shows_text_after_json(view: &View) -> bool {
     let body = view.body().filter(|_| view.body.page.is_json());
     let mut values = serde_json::Deserializer::from_slice(body.unwrap_or_default()).into_iter::<IgnoredAny>();
-    values.next().is_some_and(|first| first.is_ok()) && values.any(|later| later.is_err())
+    values.next().is_some_and(|first| first.is_ok()) && values.next().is_some()
 }
 
 fn of_version_1(findings: &Findings, views: &[View], lenders: &Pins) -> Result<Vec<Doubt>> {

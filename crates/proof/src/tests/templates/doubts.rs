@@ -126,6 +126,9 @@ fn a_filter_is_compared_with_the_decisions_at_its_own_place() {
         let field = json!({"select": select, "at_least": "1"});
         strict(json!({"fields": {"a": field}, "neighbours": neighbours})).template.check_faults().is_ok()
     };
+    let neither = "$.rows[?@.kind!='S' && @.kind!='C'].amount";
+    assert!(!is_sound(neither, json!({"/rows/*/kind": ["S", "C"]})));
+    assert!(is_sound(neither, json!({"/rows/*/kind": ["S", "C", "BET"]})));
     assert!(!is_sound("$.rows[?@.kind=='A' && @.kind=='B'].sum", json!({})));
     for (select, place) in [
         ("/data >> $.rows[?@.kind.code=='A'].sum", "/data >> /rows/*/kind/code"),
@@ -427,10 +430,10 @@ fn a_body_that_only_the_close_ends_is_only_genuine() {
     assert_eq!(shown(of_closed("text/csv", "debt,5")), "end");
     assert_eq!(shown(world.page("text/csv", "debt,500000\n")), "valid");
     assert_eq!(shown(of_closed("application/json", r#"{"debt":500000}"#)), "valid");
-    assert_eq!(shown(world.page("application/json", "{\"loans\":[]}\nFatal error")), "end");
-    for honest in ["{\"loans\":[]}\r\n", "{\"loan\":1}\n{\"loan\":2}\n"] {
-        assert_eq!(shown(world.page("application/json", honest)), "valid");
+    for (tail, verdict) in [("\nFatal error", "end"), (r#"{"error":"timeout"}"#, "end"), ("\r\n", "valid")] {
+        assert_eq!(shown(world.page("application/json", &format!(r#"{{"loans":[]}}{tail}"#))), verdict);
     }
+    assert_eq!(shown(world.page("application/x-ndjson", "{\"loan\":1}\n{\"loan\":2}\n")), "valid");
 
     let mut loan =
         strict(json!({"fragment": true, "fields": {"file": {"select": "body", "members": "any"}}}));
