@@ -178,6 +178,7 @@ class Package(unittest.TestCase):
     def test_a_budget_counts_a_logins_lost_sessions_across_provers(self) -> None:
         headers = {"Authorization": f"Bearer {read('eve')}"}
         cut = PageRequest(url=f"{URL}?cut=9&q=4821", headers=headers)
+        self.assertEqual(Budget(sessions_lost=2).sessions_lost(), 2)
         budget = Budget()
         for secrets, kind, lost in [
             (None, "truncated", 1),

@@ -5,15 +5,15 @@ use blindnotary_client::{Error, Secrets};
 /// Counts the sessions that one login loses, at all the servers that it reaches. A dishonest notary can test a guess
 /// in each. Make one for each login, and give it to every call with that login. Errors then advise a retry until it is
 /// spent. Without one, any loss advises a new login.
-#[derive(Default, uniffi::Object)]
+#[derive(uniffi::Object)]
 pub struct Budget(pub(crate) blindnotary_client::Budget);
 
 #[uniffi::export]
 impl Budget {
-    /// The count of a fresh login.
-    #[uniffi::constructor]
-    pub fn new() -> Self {
-        Self::default()
+    /// The count of a fresh login, or of one that has lost this many sessions in an earlier process.
+    #[uniffi::constructor(default(sessions_lost = 0))]
+    pub fn new(sessions_lost: u32) -> Self {
+        Self(blindnotary_client::Budget::resume(sessions_lost))
     }
 
     /// How many sessions the login has lost.
