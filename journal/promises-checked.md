@@ -201,3 +201,38 @@ Another model that wrote none of the product followed the table of faults above 
 Its own checker found every promise that it judged kept, with 532 proofs. That ran at 2 borrowers a second, with no delays between regions and no relays, so it says nothing of waits near capacity.
 Four more runs added restores, moves and power cuts just after them. In all, 148 faults lost none of 1,785 proofs. The build from before
 [copies were synced](bugs/copied-folder-is-never-synced.md) halted under the same harness.
+
+## After the log began to wait for every seat
+
+A model that wrote none of the product ran its own recorder and checker at `c1bf5f18`: five fleets on one machine, each with five replicas on ext4 images, four notaries and two relays, and 2 to 2.5 borrowers a second.
+**Every promise of safety held. One sentence of the manual about progress didn't.** Of 2,798 borrowers, 2,608 got a proof: 1,715 over TLS 1.2 and 893 over TLS 1.3. The other 190 failed in outages or overlapping faults, or with a request that can't be repeated.
+
+The 157 faults were kills, pauses, cuts, crowds and rotations, power cuts that dropped unsynced writes on all replicas, and one or two disks wiped or rolled back, block by block or from a backup.
+Twice the only intact holder was declared gone, and five restores were signed, each followed by `log recover`. One fleet began on 0.4.0 and was upgraded node by node, with faults in between.
+
+| Promise | Cases | Verdict |
+|---|--:|---|
+| A released share has its commitment in the log | 3,860 | Kept |
+| A returned attestation is in the log, with the proof's own signature | 2,608 | Kept |
+| The replicas end equal, and each checkpoint fits their log, unless it was of entries that the operator gave up | 25 and 10,070 | Kept |
+| A session has one commitment and one attestation at most, recovered ones included | 7,432 | Kept |
+| A proof verifies with the first day's `trust.json`, shows what the bank sent, and fails with a flipped bit | 2,608 | Kept |
+| No borrower hangs, and no bank waits 30 s | 2,798 and 11,118 | Kept |
+| A refusal gives a hint | 0 | Not judged: no borrower ended refused |
+| After an outage the log waits for a missing seat, confirms nothing, and names the seat | 20 | Kept |
+| A word works once, and not for a seat that answers | 4 and 4 | Kept |
+| Only what the surviving copy lacked is lost, and a disk that returns keeps it and raises the alarm | 7 losses, 5 returns | Kept |
+| `log recover` takes every lost proof back, also if the power fails while it runs, and is safe to repeat | 121 proofs | Kept |
+| No older session is logged after a `loss`, and each epoch has its own origin | 4,100 entries, 5 epochs | Kept |
+| A POST is sent once at most, and so is a guessable secret | 925 and 110 | Kept |
+| A login loses three sessions at most, or one if guessable: in one run, and across runs that fail, are killed or start together | 16 logins | Kept |
+| The fleet is ready within 60 s of each fault's end, given the word where it asks for one | 157 | Kept |
+| With no seat missing, restarts and rollbacks need no operator | 157 | **Broken once** |
+
+**A backup can be too old to answer for its seat.** Start a seat from a backup while the log serves, and it takes a new Raft id. Then cut the power, and start that seat from the same backup.
+The folder is now an earlier holder's, so the log waits for `log declare-gone` though all five run. Nothing is lost. Those steps show it by themselves, and without the first the log resumed in 0.6 s.
+The recovery rule's table has this case, but its summary and the guide's "backups of any age" left it out. The checker first excused any changed disk, and found this only once that was narrowed.
+
+The checker caught all 44 breaches that were planted in the records. The load average was 32 to 260 on 32 cores, so waits weren't judged: 1 of 751 under a single fault was over 5 s, at 5.4 s, and the longest through an outage was 31 s.
+The checker compares the final log with what was released, so it sees a share that leaves too early only if a fault falls between the two. Not tried: borrowers who withhold a commitment, wrong clocks, damaged files,
+a disk that goes forward, a majority of hosts from before a restore, the word beside a replica of 0.4.0, and budgets in any client but the command.
