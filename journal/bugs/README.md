@@ -262,6 +262,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Empty disks counted towards the first history's quorum](empty-disks-counted-as-a-history.md)
 - [Two folders that a move had left behind passed for originals](folder-left-by-a-move.md)
 - [Four ways in which the log waits for an operator](halts-that-need-an-operator.md)
+- [After the operator's word, an old checkpoint made a sound replica set its folder aside](old-checkpoint-forks-a-sound-replica.md)
 - [One rolled-back disk and one backup lost an entry](one-snapshot-and-one-backup.md)
 - [A folder that was set aside at a start was taken for lost](set-aside-folder-taken-for-lost.md)
 - [A stolen key's claims halted the log for good](stolen-claims-outlast-the-thief.md)

@@ -57,10 +57,19 @@ pub(super) async fn compare(core: Arc<Core>, claims: Claims) {
                 Ok(root) => root == theirs.root,
                 Err(_) => continue,
             };
+        // The operator's word may have come while this claim waited, and the log may have lost its entries.
+        if !agrees && predates_word(&core, applied) {
+            continue;
+        }
         if !agrees {
             let why = format!("its first {} entries are not the ones that a quorum signed", theirs.size);
             return core.halt(Halt::Flawed(Flaw::Forked, why));
         }
         core.checkpoints.publish(signed);
     }
+}
+
+/// Whether the operator has declared a seat gone since the batch `applied` was written.
+pub(super) fn predates_word(core: &Core, applied: Option<LogId>) -> bool {
+    applied.is_some_and(|id| core.peers.register.lock().has_word_since(id.leader_id.term))
 }

@@ -7,7 +7,7 @@ use openraft::LogIdOptionExt;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::{
-    agreement::Claims,
+    agreement::{self, Claims},
     core::{Core, Halt},
 };
 use crate::{
@@ -89,9 +89,7 @@ fn hear(core: &Core, claims: &Claims, hello: Hello) {
     // A replica that sees no commits may have been left over from before the log was restored.
     // And a quorum may have signed what one from before the operator's word shows, though the log has lost that.
     let applied = hello.health.applied;
-    let is_from_before =
-        applied.is_some_and(|id| core.peers.register.lock().has_word_since(id.leader_id.term));
-    if hello.health.state.is_current() && !is_from_before {
+    if hello.health.state.is_current() && !agreement::predates_word(core, applied) {
         core.lag.lock().hear(applied.next_index());
         hello.signed.into_iter().for_each(|signed| claims.offer(signed, applied));
     }
