@@ -15,3 +15,15 @@ builds of 9107858 (0.3.0) and 8f18215e ran in turn, three times each, on an idle
 
 The wait and the traffic are unchanged. The borrower needs 3 MiB more, and a nearly idle log a fifth more processor time. We didn't look for
 which fix causes either. A fleet under load wasn't measured again.
+
+## After 0.4.0: consent, verdicts and the log's recovery
+
+Release builds of 74d81718 and e57a57f1 were run in turn on 32 cores, three times, with `bench --notaries 1`. These are the median waits of each run, in seconds. The host was busy in the second and third rounds.
+
+| Case | 0.4.0 | With the fixes |
+|---|---|---|
+| `--only tls13 --proofs 5` | 2.08, 2.17, 2.14 | 2.09, 2.17, 2.16 |
+| `--reveal fields --proofs 5`, in TLS 1.2 | 1.45, 1.57, 1.54 | 1.46, 1.61, 1.57 |
+| `--link none --page 8000000 --proofs 2`, shown whole | 3.78, 3.69, 4.54 | 4.07, 5.80, 4.75 |
+
+Traffic and round trips are unchanged. A large page that is shown whole waits about 0.3 s longer, probably since it is now searched for codes.

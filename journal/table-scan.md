@@ -65,3 +65,13 @@ Karatsuba's method for a polynomial times a line, shifts in place of products fo
 - The table scan's messages and constraints use one core.
 - Amounts use the totals' Horner rule, whose bits grow with the square of the width.
 - No check compares a count on the page with a number of rows.
+
+## In a release build
+
+`RAYON_NUM_THREADS=1 cargo run --release -p blindnotary-zk --example reading`, three runs on an otherwise idle machine:
+
+| Page | Proof, KB | Proving, ms | Verifying, ms |
+|---|--:|--:|--:|
+| 32 KB of JSON | 556 | 103–106 | 31–32 |
+| 200 KB of HTML | 852 | 333–343 | 51–55 |
+| 1 MB of HTML | 1,590 | 1,550–1,636 | 137–210 |

@@ -50,3 +50,7 @@ term than its own. A founder that held a word for itself passed for a sound seat
 through the first kept both holders of that seat: six voters, with a quorum of four. That bug is in 0.4.0 too.
 
 The checker's flaws: a delayed message makes a stalled follower look like a serving one for a moment, and a deposed leader can hold an entry at its confirmed index by chance, because notaries retry in order.
+
+## The last run of seeds
+
+Seeds 0 to 9,999 at c1bf5f18 had one failure, [an old checkpoint](bugs/old-checkpoint-forks-a-sound-replica.md). With that fixed, all 10,000 passed at e57a57f1, in 267 s on 32 cores with debug assertions on.

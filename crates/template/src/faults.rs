@@ -142,13 +142,6 @@ impl Field {
                          {decided}. Spell it alike in both, accents and capitals too"
                     ),
                 );
-                let here = || comparisons.iter().filter(|other| other.place == *place);
-                let passes = |value: &Value| here().all(|other| other.equal == (other.constant == *value));
-                mistakes.unless(
-                    test.equal || !matches!(decision, Decision::OneOf(values) if !values.iter().any(passes)),
-                    at,
-                    format_args!("its filter rules out every value that \"neighbours\" lists at {decided}"),
-                );
             }
             let others = comparisons[..index].iter().chain(&comparisons[index + 1..]);
             let is_ruled_out = (others.filter(|other| other.place == *place))

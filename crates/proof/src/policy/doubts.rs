@@ -103,8 +103,9 @@ fn shows_end(view: &View) -> bool {
 
 /// Whether a disclosed body that calls itself JSON has more than white space after its first value.
 fn shows_text_after_json(view: &View) -> bool {
-    let body = view.body().filter(|_| view.body.page.is_json());
-    let mut values = serde_json::Deserializer::from_slice(body.unwrap_or_default()).into_iter::<IgnoredAny>();
+    let body = view.body().filter(|_| view.body.page.is_json()).unwrap_or_default();
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let mut values = serde_json::Deserializer::from_slice(body).into_iter::<IgnoredAny>();
     values.next().is_some_and(|first| first.is_ok()) && values.next().is_some()
 }
 

@@ -209,11 +209,12 @@ fn java() {
     assert_all_designs(&threaded, &threaded, |port| format!("-Dorigin={port}"));
 }
 
-/// By default it serves one connection at a time, so the rehearsal fails if a waiting connection came first.
+/// By default it serves one connection at a time, so a waiting connection can hold up others, and sharing with them.
 #[test]
 #[ignore = "needs stock servers; .ci/interop runs it"]
 fn java_on_one_thread() {
     let (stage, origin) = (Stage::new(1, &[]), Origin::start());
+    assert_template(&stage, &serve(&stage, &JAVA, &identity(ECDSA), ""), &[1, 2]);
     let server = serve(&stage, &JAVA, &identity(ECDSA), &format!("-Dorigin={}", origin.port));
     assert_template(&stage, &server, &[1, 2]);
     assert_eq!(assert_post(&stage, &server, &origin), 1, "a server that closes needs no marker");

@@ -127,8 +127,7 @@ fn a_filter_is_compared_with_the_decisions_at_its_own_place() {
         strict(json!({"fields": {"a": field}, "neighbours": neighbours})).template.check_faults().is_ok()
     };
     let neither = "$.rows[?@.kind!='S' && @.kind!='C'].amount";
-    assert!(!is_sound(neither, json!({"/rows/*/kind": ["S", "C"]})));
-    assert!(is_sound(neither, json!({"/rows/*/kind": ["S", "C", "BET"]})));
+    assert!(is_sound(neither, json!({"/rows/*/kind": ["S", "C"]})), "it says that there is no other row");
     assert!(!is_sound("$.rows[?@.kind=='A' && @.kind=='B'].sum", json!({})));
     for (select, place) in [
         ("/data >> $.rows[?@.kind.code=='A'].sum", "/data >> /rows/*/kind/code"),
@@ -433,6 +432,8 @@ fn a_body_that_only_the_close_ends_is_only_genuine() {
     for (tail, verdict) in [("\nFatal error", "end"), (r#"{"error":"timeout"}"#, "end"), ("\r\n", "valid")] {
         assert_eq!(shown(world.page("application/json", &format!(r#"{{"loans":[]}}{tail}"#))), verdict);
     }
+    assert_eq!(shown(world.page("application/json", "\u{feff}[]Fatal error")), "end");
+    assert_eq!(shown(world.page("application/json", "\u{feff}[]")), "valid");
     assert_eq!(shown(world.page("application/x-ndjson", "{\"loan\":1}\n{\"loan\":2}\n")), "valid");
 
     let mut loan =
