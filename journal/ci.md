@@ -14,7 +14,10 @@
 | Browsers shared the machine with all of that | They have a phase of their own |
 | The longest browser file took 8 minutes, one browser after the other | The three longest run in both at once |
 
-No test is retried, and none was dropped.
+No test is retried, and none was dropped. The programs that the suites run now have the features that tests switch on.
+
+From a fresh clone on 32 cores, with the tools installed, a run took 14 min 34 s beside other work. On an idle machine the first phase takes
+5 min 30 s, and its longest lane is the WebAssembly module.
 
 ## Not done
 

@@ -430,7 +430,7 @@ fn a_body_that_only_the_close_ends_is_only_genuine() {
     assert_eq!(shown(world.page("text/csv", "debt,500000\n")), "valid");
     assert_eq!(shown(of_closed("application/json", r#"{"debt":500000}"#)), "valid");
     for (tail, verdict) in [("\nFatal error", "end"), (r#"{"error":"timeout"}"#, "end"), ("\r\n", "valid")] {
-        assert_eq!(shown(world.page("application/json", &format!(r#"{{"loans":[]}}{tail}"#))), verdict);
+        assert_eq!(shown(world.page("application/json", format!(r#"{{"loans":[]}}{tail}"#))), verdict);
     }
     assert_eq!(shown(world.page("application/json", "\u{feff}[]Fatal error")), "end");
     assert_eq!(shown(world.page("application/json", "\u{feff}[]")), "valid");
