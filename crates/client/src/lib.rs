@@ -31,6 +31,7 @@ mod request;
 mod server;
 mod session;
 mod template;
+mod watched;
 
 pub use blindnotary_proof::{
     Capture, Choices, DiscloseOptions, Disclosure, Kept, Selector, Template, TemplateCapture, Threshold,

@@ -1,12 +1,9 @@
 //! What a client remembers about nodes from one proof to the next.
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use blindnotary_trust::RootKey;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::Distance;
 
@@ -100,6 +97,6 @@ impl Memory {
     }
 
     fn notes(&self) -> MutexGuard<'_, Notes> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lock()
     }
 }

@@ -4,17 +4,13 @@
 //! price of failing the session if the guess is wrong. It can make that look like anybody's fault. So every
 //! session that gets that far and doesn't end well is counted, whatever the cause seemed to be.
 
-use std::{
-    collections::HashMap,
-    future::poll_fn,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    task::Poll,
-};
+use std::{collections::HashMap, sync::Arc};
 
 use blindnotary_session::borrower;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::secrets::Secrets;
-use crate::{platform::Waiting, session::Passed};
+use crate::{session::Passed, watched::Watched};
 
 /// The count of the sessions that one login has lost, at all the servers that it reaches. Clones share it.
 ///
@@ -24,7 +20,7 @@ use crate::{platform::Waiting, session::Passed};
 /// A call that is given none advises a new login after any loss. Its [`Client`](crate::Client) still remembers the
 /// count, but only for requests with the same hidden values.
 #[derive(Clone, Default)]
-pub struct Budget(Arc<Mutex<Count>>);
+pub struct Budget(Arc<Watched<Count>>);
 
 type Observer = Box<dyn Fn(u32) + Send + Sync>;
 
@@ -36,7 +32,6 @@ struct Count {
     running: u32,
     /// Those of them in which a guess is possible.
     exposed: u32,
-    waiting: Waiting,
     /// Locked while it is told, so that no thread's older count can follow a newer one.
     observer: Option<Arc<Mutex<Observer>>>,
     /// The budget that has taken its place, and is charged for the sessions that were under way then.
@@ -55,7 +50,9 @@ impl Budget {
 
     /// Carries on from a stored [`spent`](Self::spent). A fresh login starts from `Budget::default()`.
     pub fn resume(spent: u32) -> Self {
-        Self(Arc::new(Count { spent: spent.min(Self::LIMIT), ..Count::default() }.into()))
+        let budget = Self::default();
+        budget.count().spend(spent);
+        budget
     }
 
     /// Calls `observer` with what [`spent`](Self::spent) would be if the program ended now, whenever that may have
@@ -77,35 +74,25 @@ impl Budget {
 
     /// Waits until one more session may run. There is none once the budget is spent.
     pub(crate) async fn permit(&self, secrets: Secrets) -> Option<Permit> {
-        poll_fn(|context| {
-            let mut count = self.count();
+        let is_granted = self.0.until(|count| {
             if count.spent >= secrets.limit() {
-                return Poll::Ready(None);
+                return Some(false);
             }
             if count.running > 0 && count.spent + count.running + 1 >= secrets.limit() {
-                count.waiting.add(context.waker());
-                return Poll::Pending;
+                return None;
             }
             count.running += 1;
-            Poll::Ready(Some(Permit {
-                budget: self.clone(),
-                stage: StageView(Arc::new(Stage::SetUp.into())),
-            }))
-        })
-        .await
+            Some(true)
+        });
+        is_granted
+            .await
+            .then(|| Permit { budget: self.clone(), stage: StageView(Arc::new(Stage::SetUp.into())) })
     }
 
     /// Moves to this budget all that `other` has spent, once none of its sessions is under way.
     pub(crate) async fn take_over(&self, other: &Self) {
-        let lost = poll_fn(|context| {
-            let mut count = other.count();
-            if count.running == 0 {
-                return Poll::Ready(std::mem::take(&mut count.spent));
-            }
-            count.waiting.add(context.waker());
-            Poll::Pending
-        });
-        let lost = lost.await;
+        let lost =
+            other.0.until(|count| (count.running == 0).then(|| std::mem::take(&mut count.spent))).await;
         // In this order, a program that ends between its two observers counts the sessions twice, and never not at all.
         self.change(|count| count.spend(lost));
         other.change(|_| {});
@@ -138,18 +125,17 @@ impl Budget {
     /// Changes the count, and tells all who watch it.
     fn change(&self, change: impl FnOnce(&mut Count)) {
         let observer = self.count().observer.clone();
-        let observer = observer.as_ref().map(|it| it.lock().unwrap_or_else(PoisonError::into_inner));
+        let observer = observer.as_ref().map(|it| it.lock());
         let mut count = self.count();
         change(&mut count);
         let at_worst = (count.spent + count.exposed).min(Self::LIMIT);
-        let waiting = std::mem::take(&mut count.waiting);
         drop(count);
         observer.into_iter().for_each(|observer| observer(at_worst));
-        waiting.wake();
+        self.0.wake();
     }
 
     fn count(&self) -> MutexGuard<'_, Count> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lock()
     }
 }
 
@@ -185,7 +171,7 @@ pub struct StageView(Arc<Mutex<Stage>>);
 
 impl StageView {
     pub fn get(&self) -> Stage {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        *self.0.lock()
     }
 }
 
@@ -210,8 +196,7 @@ impl Permit {
     }
 
     fn reach(&mut self, stage: Stage) {
-        let before =
-            std::mem::replace(&mut *self.stage.0.lock().unwrap_or_else(PoisonError::into_inner), stage);
+        let before = std::mem::replace(&mut *self.stage.0.lock(), stage);
         if before.is_costly() != stage.is_costly() {
             self.budget
                 .change(|count| if stage.is_costly() { count.exposed += 1 } else { count.exposed -= 1 });
@@ -257,7 +242,7 @@ pub struct Budgets(Arc<Mutex<HashMap<Key, Budget>>>);
 impl Budgets {
     /// The budget of all calls with this key. Without a key there is no login to count for, beyond the call.
     pub(crate) fn of(&self, key: Option<Key>) -> Budget {
-        let mut budgets = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut budgets = self.0.lock();
         budgets.retain(|_, budget| Arc::strong_count(&budget.0) > 1 || budget.spent() > 0);
         key.map(|key| budgets.entry(key).or_default().clone()).unwrap_or_default()
     }
@@ -296,13 +281,13 @@ pub mod tests {
     fn an_observer_hears_of_a_session_before_it_can_be_lost() {
         let heard = Arc::new(Mutex::new(Vec::new()));
         let log = heard.clone();
-        let budget = Budget::resume(1).on_change(move |count| log.lock().unwrap().push(count));
+        let budget = Budget::resume(1).on_change(move |count| log.lock().push(count));
         let mut served = run_to(&budget, Stage::Exposed);
-        assert_eq!((heard.lock().unwrap().clone(), budget.spent()), (vec![2], 1));
+        assert_eq!((heard.lock().clone(), budget.spent()), (vec![2], 1));
         served.reach(Stage::Cleared);
         drop(served);
         drop(run_to(&budget, Stage::Sent));
-        assert_eq!(*heard.lock().unwrap(), [2, 1, 1, 2, 2]);
+        assert_eq!(*heard.lock(), [2, 1, 1, 2, 2]);
     }
 
     #[test]
@@ -313,7 +298,7 @@ pub mod tests {
             if count == 0 && lowering.send(()).is_ok() {
                 std::thread::sleep(std::time::Duration::from_millis(100));
             }
-            log.lock().unwrap().push(count);
+            log.lock().push(count);
         });
         let mut first = run_to(&budget, Stage::Sent);
         std::thread::scope(|scope| {
@@ -321,7 +306,7 @@ pub mod tests {
             is_lowering.recv().unwrap();
             std::mem::forget(run_to(&budget, Stage::Exposed));
         });
-        assert_eq!(*heard.lock().unwrap(), [1, 0, 1]);
+        assert_eq!(*heard.lock(), [1, 0, 1]);
     }
 
     #[test]
@@ -340,6 +325,6 @@ pub mod tests {
         drop(run_to(&budgets.of(Some([1; 32])), Stage::Sent));
         drop(run_to(&budgets.of(Some([2; 32])), Stage::Cleared));
         assert_eq!(budgets.of(Some([1; 32])).spent(), 1);
-        assert_eq!(budgets.0.lock().unwrap().len(), 1);
+        assert_eq!(budgets.0.lock().len(), 1);
     }
 }

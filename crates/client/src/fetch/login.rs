@@ -4,19 +4,18 @@
 //! until it was right. So those failures are counted, and charged to whichever login then arrives.
 
 use std::{
-    future::{pending, poll_fn},
+    future::pending,
     sync::{
-        Arc, Mutex, MutexGuard, OnceLock, PoisonError,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    task::Poll,
 };
 
 use super::{
     budget::{Budget, Permit},
     secrets::Secrets,
 };
-use crate::platform::Waiting;
+use crate::watched::Watched;
 
 /// Tells a proof that waits for a login that the login is about to end. Clones share it.
 ///
@@ -28,7 +27,7 @@ use crate::platform::Waiting;
 /// Give one wherever a borrower logs in. See `journal/ready-sessions.md`.
 #[derive(Clone, Default)]
 pub struct LoginSignal {
-    submissions: Arc<Mutex<Submissions>>,
+    submissions: Arc<Watched<u32>>,
     /// Counts the sessions that fail while no login is known.
     unclaimed: Budget,
     bequest: Option<Arc<Bequest>>,
@@ -45,12 +44,6 @@ impl Drop for Bequest {
     fn drop(&mut self) {
         self.unclaimed.join(&self.abandoned);
     }
-}
-
-#[derive(Default)]
-struct Submissions {
-    count: u32,
-    waiting: Waiting,
 }
 
 impl LoginSignal {
@@ -81,15 +74,10 @@ impl LoginSignal {
     }
 
     fn set(&self, count: impl FnOnce(u32) -> u32) {
-        let mut submissions = self.submissions();
-        submissions.count = count(submissions.count);
-        let waiting = std::mem::take(&mut submissions.waiting);
+        let mut submissions = self.submissions.lock();
+        *submissions = count(*submissions);
         drop(submissions);
-        waiting.wake();
-    }
-
-    fn submissions(&self) -> MutexGuard<'_, Submissions> {
-        self.submissions.lock().unwrap_or_else(PoisonError::into_inner)
+        self.submissions.wake();
     }
 }
 
@@ -123,15 +111,7 @@ impl<'a> AwaitedLogin<'a> {
 
     /// The number of submissions, as soon as `is_due` accepts it.
     async fn submissions_once(&self, is_due: impl Fn(u32) -> bool) -> u32 {
-        poll_fn(|context| {
-            let mut submissions = self.signal.submissions();
-            if is_due(submissions.count) {
-                return Poll::Ready(submissions.count);
-            }
-            submissions.waiting.add(context.waker());
-            Poll::Pending
-        })
-        .await
+        self.signal.submissions.until(|count| is_due(*count).then_some(*count)).await
     }
 
     /// Waits until a session should do its handshake: after a submission beyond the `heeded` ones, or once the
@@ -174,6 +154,7 @@ mod tests {
     use std::pin::pin;
 
     use futures::FutureExt;
+    use parking_lot::Mutex;
 
     use super::*;
 
@@ -198,12 +179,12 @@ mod tests {
         let heard = Arc::new(Mutex::new(Vec::new()));
         let stored = |name: &'static str, spent| {
             let log = heard.clone();
-            Budget::resume(spent).on_change(move |count| log.lock().unwrap().push((name, count)))
+            Budget::resume(spent).on_change(move |count| log.lock().push((name, count)))
         };
         let signal = LoginSignal::counting_in(stored("unclaimed", 1));
         let awaited = AwaitedLogin::new(&signal);
         awaited.arrives(&stored("login", 1)).now_or_never().unwrap();
-        assert_eq!(*heard.lock().unwrap(), [("login", 2), ("unclaimed", 0)]);
+        assert_eq!(*heard.lock(), [("login", 2), ("unclaimed", 0)]);
     }
 
     #[test]

@@ -3,10 +3,12 @@
 use std::{
     collections::HashSet,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
 };
+
+use parking_lot::{Mutex, MutexGuard};
 
 /// For each of a session's requests, the names of the notaries that are serving it, or have served it. Clones
 /// share them.
@@ -52,7 +54,7 @@ impl Claims {
     }
 
     fn names(&self) -> impl Iterator<Item = MutexGuard<'_, HashSet<String>>> {
-        self.0.iter().map(|names| names.lock().unwrap_or_else(PoisonError::into_inner))
+        self.0.iter().map(|names| names.lock())
     }
 }
 

@@ -1,6 +1,6 @@
 //! Carrying out a [`Search`] on a platform.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use parking_lot::{Mutex, MutexGuard};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
@@ -26,7 +26,7 @@ impl SharedChooser {
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Chooser> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lock()
     }
 
     /// Dials until `search` takes a connection. `failed` hears of each dial that fails, and `resting` of each pause.

@@ -9,16 +9,14 @@ pub mod pulse;
 mod reach;
 pub mod turns;
 
-use std::{
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use blindnotary_proof::Statement;
 use blindnotary_session::{Plan, borrower::Proposal};
 use blindnotary_trust::{Attestation, RootKey, SessionId};
 use blindnotary_wire::{Hello, Lookup, Message, Reason, Refusal};
 use futures::{join, lock};
+use parking_lot::{Mutex, MutexGuard};
 
 use self::{
     access::Access,
@@ -351,18 +349,18 @@ impl Fleet {
         let is_listed = self.chooser.lock().is_listed(&address);
         let resolved = Mutex::new(Vec::new());
         let allowed = |ip| {
-            resolved.lock().unwrap_or_else(PoisonError::into_inner).extend(ip);
+            resolved.lock().extend(ip);
             is_listed || reach.allows(&address, ip)
         };
         let dialled = Notary::dial(&context.platform, connector, &self.meter, &address, allowed).await?;
         if is_listed {
-            reach.note(resolved.into_inner().unwrap_or_else(PoisonError::into_inner));
+            reach.note(resolved.into_inner());
         }
         Ok(dialled)
     }
 
     fn history(&self) -> MutexGuard<'_, History> {
-        self.history.lock().unwrap_or_else(PoisonError::into_inner)
+        self.history.lock()
     }
 
     /// Keeps a failure to report if no notary is found. An address that could never have served, being of another

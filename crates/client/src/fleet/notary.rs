@@ -4,7 +4,7 @@ use std::{
     io,
     net::IpAddr,
     sync::{
-        Arc, Mutex, PoisonError,
+        Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -19,6 +19,7 @@ use blindnotary_trust::SessionId;
 use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Load, Message, Side};
 use futures::FutureExt;
 use futures_rustls::{TlsConnector, client::TlsStream};
+use parking_lot::Mutex;
 
 use super::{
     dialling::DialError,
@@ -279,7 +280,7 @@ impl<P: Platform> Notary<P> {
 
     /// The pulse as of now, at which `phase` begins, if one does.
     fn pulse(&self, phase: Option<Phase>) -> Pulse {
-        let mut pulse = self.pulse.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut pulse = self.pulse.lock();
         pulse.observe(self.platform.now(), self.link.traffic(), self.dial_time / 2);
         pulse.expects_bulk = phase.map_or(pulse.expects_bulk, |phase| phase.has_bulk);
         *pulse

@@ -3,12 +3,10 @@
 //! A greeting names other notaries, and the borrower dials them from inside its own network. So an address that
 //! only a notary has named must be public, or else of a kind that the borrower's own list has.
 
-use std::{
-    net::IpAddr,
-    sync::{Mutex, PoisonError},
-};
+use std::net::IpAddr;
 
 use blindnotary_net::{Endpoint, Listed, Scope};
+use parking_lot::Mutex;
 use url::Host;
 
 pub struct Reach {
@@ -29,7 +27,7 @@ impl Reach {
         if let [scope, others @ ..] = &found[..]
             && others.iter().all(|other| other == scope)
         {
-            let mut scopes = self.scopes.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut scopes = self.scopes.lock();
             if !scopes.contains(scope) {
                 scopes.push(*scope);
             }
@@ -40,7 +38,7 @@ impl Reach {
     /// can't see that, and any name may lead anywhere, so there it must be written as an IP address.
     pub fn allows(&self, address: &str, resolved: Option<IpAddr>) -> bool {
         let scope = resolved.map(Scope::of).or_else(|| scope_as_written(address));
-        scope.is_some_and(|scope| self.scopes.lock().unwrap_or_else(PoisonError::into_inner).contains(&scope))
+        scope.is_some_and(|scope| self.scopes.lock().contains(&scope))
     }
 }
 

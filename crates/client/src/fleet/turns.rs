@@ -1,13 +1,10 @@
 //! A notary is asked one thing at a time, or a hello could cross a refusal and ignore its hint.
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, Mutex, PoisonError},
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use blindnotary_wire::Refusal;
 use futures::lock;
+use parking_lot::Mutex;
 
 /// Held from a hello or a lookup to its answer. It keeps the notary's last refusal.
 pub type Turn = lock::OwnedMutexGuard<Option<Refused>>;
@@ -27,7 +24,7 @@ pub struct Refused {
 
 impl Turns {
     pub fn take(&self, notary: &str) -> impl Future<Output = Turn> {
-        let mut turns = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut turns = self.0.lock();
         turns.entry(notary.to_owned()).or_default().clone().lock_owned()
     }
 }

@@ -1,14 +1,11 @@
 //! Starting on the lender's proof while a session waits for the network, or for a login.
 
-use std::{
-    future::pending,
-    sync::{Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{future::pending, time::Duration};
 
 use blindnotary_proof::HeadStart;
 use blindnotary_session::WARM_UPS;
 use futures::{channel::oneshot, future::join};
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Platform, platform::race};
 
@@ -32,7 +29,7 @@ impl IdleWork {
             let mut is_wanted = P::WORKS_AHEAD;
             while is_wanted {
                 let (restart, restarted) = oneshot::channel();
-                *self.restart.lock().unwrap_or_else(PoisonError::into_inner) = Some(restart);
+                *self.restart.lock() = Some(restart);
                 let seeds = self.head_start().get_or_insert_default().seeds();
                 let accept = |piece: &[u8]| self.head_start().as_mut().is_some_and(|it| it.accept(piece));
                 join(platform.work_elsewhere(&seeds, accept), warm_up(platform)).await;
@@ -49,7 +46,7 @@ impl IdleWork {
         if self.head_start().is_some() {
             return;
         }
-        if let Some(restart) = self.restart.lock().unwrap_or_else(PoisonError::into_inner).take() {
+        if let Some(restart) = self.restart.lock().take() {
             _ = restart.send(());
         }
     }
@@ -74,7 +71,7 @@ impl IdleWork {
     }
 
     fn head_start(&self) -> MutexGuard<'_, Option<HeadStart>> {
-        self.head_start.lock().unwrap_or_else(PoisonError::into_inner)
+        self.head_start.lock()
     }
 }
 

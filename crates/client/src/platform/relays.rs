@@ -1,12 +1,9 @@
 //! Choosing a relay, for a platform that can't reach servers by itself.
 
-use std::{
-    collections::HashSet,
-    sync::{Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{collections::HashSet, time::Duration};
 
 use blindnotary_net::Listed;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::{Platform, random, within};
 use crate::{
@@ -105,7 +102,7 @@ impl Relays {
     }
 
     fn cut_off(&self) -> MutexGuard<'_, HashSet<String>> {
-        self.cut_off.lock().unwrap_or_else(PoisonError::into_inner)
+        self.cut_off.lock()
     }
 
     fn chooser(&self, now: Duration) -> Chooser {

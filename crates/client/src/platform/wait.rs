@@ -3,7 +3,6 @@
 use std::{
     future::{pending, poll_fn},
     pin::{Pin, pin},
-    task::Waker,
     time::Duration,
 };
 
@@ -50,21 +49,4 @@ pub async fn along_with<W: Future>(work: W, side: impl Future) -> W::Output {
 pub async fn output<F: Future>(mut work: Pin<&mut MaybeDone<F>>) -> F::Output {
     work.as_mut().await;
     work.take_output().expect("it has ended, and is taken once")
-}
-
-/// The tasks that wait for some shared state to change.
-#[derive(Default)]
-pub struct Waiting(Vec<Waker>);
-
-impl Waiting {
-    pub fn add(&mut self, waker: &Waker) {
-        if !self.0.iter().any(|other| other.will_wake(waker)) {
-            self.0.push(waker.clone());
-        }
-    }
-
-    /// Call it once the state's lock is free.
-    pub fn wake(self) {
-        self.0.into_iter().for_each(Waker::wake);
-    }
 }

@@ -1,32 +1,11 @@
-//! Finding out, with no login, what a server does with a second request in one record, and after the last.
-//!
-//! The borrower rehearses over an ordinary connection, with `HEAD /` in the place of a real request and the
-//! [`marker`](blindnotary_proof::marker) behind it. Nothing in the outcome depends on a login or a page.
+//! What a server does with a second request in one record, and after the last. A [rehearsal](super::rehearsal) finds out.
 
 use std::time::Duration;
 
-use blindnotary_proof::{Completeness, Pipeline, completeness_of_each, marker, with_marker};
-use blindnotary_tls::Plaintext;
-
-use crate::{
-    context::Context,
-    error::Error,
-    platform::{Platform, within},
-    server::{
-        Target,
-        direct::Answering,
-        response::{End, Expectation},
-    },
-};
+use blindnotary_proof::marker;
 
 /// What a request grows by when another follows it: `keep-alive` in place of `close`.
 const KEEP_ALIVE: usize = 5;
-/// The most that a rehearsal may take, from the dial.
-const REHEARSAL: Duration = Duration::from_secs(5);
-/// How long the server may think before its first answer. A slower marker would cost more than it saves.
-const FIRST_ANSWER: Duration = Duration::from_secs(1);
-/// How much longer than the first answer the second may take.
-const SECOND_ANSWER: Duration = Duration::from_millis(300);
 
 /// How a server treats requests that share a record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,83 +36,6 @@ pub fn marker_room(authority: &str) -> usize {
     marker(authority).len() + KEEP_ALIVE
 }
 
-impl<P: Platform> Context<P> {
-    /// The server's habits: as remembered, or else from a rehearsal. If that fails, a session will say why.
-    pub async fn habits(&self, target: Target<'_>) -> Habits {
-        let notes = self.surveys.notes(target);
-        let mut habits = notes.habits.lock().await;
-        if let Some(known) = habits.recall(self.platform.now()) {
-            return known;
-        }
-        let found = within(&*self.platform, REHEARSAL, Box::pin(self.rehearse(target))).await;
-        // A connection that failed says nothing about the server.
-        if let Some(Err(_)) = found {
-            return Habits::default();
-        }
-        habits.note(found.and_then(Result::ok).unwrap_or_default(), self.platform.now())
-    }
-
-    /// The server's habits, if they are remembered.
-    pub fn known_habits(&self, target: Target<'_>) -> Option<Habits> {
-        self.surveys.notes(target).habits.try_lock()?.recall(self.platform.now())
-    }
-
-    async fn rehearse(&self, target: Target<'_>) -> Result<Habits, Error> {
-        let record = with_marker(marker(&target.authority()).as_bytes())?;
-        let pipeline = Pipeline::of(&record)?;
-        let direct = self.connect_directly(target).await?;
-        let patience = FIRST_ANSWER + 2 * direct.server.round_trip;
-        let mut answering = direct.send(&record).await?;
-        self.observe(&mut answering, &pipeline, patience).await
-    }
-
-    /// Reads a rehearsal's answers, of which the first may take as long as `patience`.
-    async fn observe(
-        &self,
-        answering: &mut Answering<'_, P>,
-        pipeline: &Pipeline,
-        patience: Duration,
-    ) -> Result<Habits, Error> {
-        let platform = &*self.platform;
-        let sent = platform.now();
-        let begins = answering.response.read(Expectation::AT_ONCE, |_| {});
-        if within(platform, patience, begins).await.transpose()?.is_none() {
-            return Ok(Habits::OneAtATime);
-        }
-        let first = answering.plaintext()?;
-        let patience = 2 * (platform.now() - sent) + SECOND_ANSWER;
-        let rest = match is_whole(&first, pipeline) {
-            true => None,
-            false => within(platform, patience, answering.read_all(pipeline)).await.transpose()?,
-        };
-        let answers = rest.as_ref().unwrap_or(&first);
-        if !is_whole(answers, pipeline) {
-            return Ok(Habits::OneAtATime);
-        }
-        let marker_answer = answering.response.collector.last_data_len();
-        Ok(match answering.response.await_close().await? {
-            End::Closed => Habits::Closes,
-            End::Quiet if answering.plaintext()?.close_notify() => Habits::Closes,
-            End::Quiet if last_head_len(&answers.data) == Some(marker_answer) => {
-                Habits::StaysOpen { marker_answer }
-            }
-            End::Quiet => Habits::OneAtATime,
-        })
-    }
-}
-
-/// Whether both requests of a rehearsal have their answers.
-fn is_whole(answers: &Plaintext, pipeline: &Pipeline) -> bool {
-    matches!(completeness_of_each(answers, pipeline).as_deref(), Ok([Completeness::Complete { .. }]))
-        && last_head_len(&answers.data).is_some()
-}
-
-/// In answers to HEAD, the length of the last head, if another comes before it.
-fn last_head_len(answers: &[u8]) -> Option<usize> {
-    let mut ends = memchr::memmem::rfind_iter(answers, b"\r\n\r\n");
-    Some(ends.next()? - ends.next()?)
-}
-
 /// A server's habits, for as long as they can be trusted not to have changed.
 #[derive(Default)]
 pub struct Remembered(Option<(Habits, Duration)>);
@@ -141,11 +43,11 @@ pub struct Remembered(Option<(Habits, Duration)>);
 impl Remembered {
     const FOR: Duration = Duration::from_secs(600);
 
-    fn recall(&self, now: Duration) -> Option<Habits> {
+    pub fn recall(&self, now: Duration) -> Option<Habits> {
         self.0.filter(|(_, until)| now < *until).map(|(habits, _)| habits)
     }
 
-    fn note(&mut self, habits: Habits, now: Duration) -> Habits {
+    pub fn note(&mut self, habits: Habits, now: Duration) -> Habits {
         self.0 = Some((habits, now + Self::FOR));
         habits
     }

@@ -1,8 +1,10 @@
 //! The connection to the server that is being notarized.
 
 pub mod direct;
+pub mod expectation;
 pub mod habits;
 mod probe;
+mod rehearsal;
 pub mod relay;
 pub mod response;
 pub mod silence;

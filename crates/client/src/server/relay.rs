@@ -1,11 +1,9 @@
 //! Watching the relay under one session's connection to its server.
 
-use std::{
-    sync::{Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::time::Duration;
 
 use blindnotary_wire::{HEARTBEAT, Traffic};
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::fleet::pulse::{DOUBT, ENOUGH, Pulse};
 
@@ -56,7 +54,7 @@ impl RelayWatch {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lock()
     }
 }
 

@@ -11,88 +11,20 @@ use blindnotary_tls::{self as tls, Collector};
 
 use futures::FutureExt;
 
+use super::expectation::STALL;
+pub use super::expectation::{End, Expectation};
 use crate::{
     Error, Kind, Party, Platform,
     platform::{race, within},
     server::{Server, silence::SharedSilence},
 };
 
-/// How long a server may be silent where its response can't have ended.
-pub const STALL: Duration = Duration::from_secs(60);
 /// The silence that ends a response which can be asked for again, on a fast link.
 const BRIEF: Duration = Duration::from_millis(250);
 /// The same on the slowest link.
 const BRIEF_AT_MOST: Duration = Duration::from_secs(2);
-/// The silence that ends the last attempt at a response.
-pub const LONG: Duration = Duration::from_secs(10);
 /// How long a whole response may take. A notary allows 240 s, and would be blamed if it gave up first.
 const WHOLE: Duration = Duration::from_secs(230);
-
-/// The silence that ends a shared session which shows no other sign of its end. It must outlast the time that a
-/// server takes over its next answer, and a wrong guess costs a session for each request.
-const BETWEEN_ANSWERS: Duration = Duration::from_secs(3);
-
-/// How much silence ends a response.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Expectation {
-    /// From this length on, a brief silence is enough.
-    length: usize,
-    /// The silence needed before that.
-    patience: Duration,
-    /// A brief silence is also enough after a record of this length, which is that of the marker's answer.
-    marker_answer: Option<usize>,
-}
-
-/// How a stretch of reading ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum End {
-    /// With an alert, or the end of the stream.
-    Closed,
-    /// With silence after a whole record.
-    Quiet,
-}
-
-impl Expectation {
-    /// Where a wrong guess costs only another session.
-    pub const EAGER: Self = Self::brief_from(0, LONG);
-    /// For several requests in one session, whose server should close or answer the marker.
-    pub const SHARED: Self = Self::brief_from(usize::MAX, BETWEEN_ANSWERS);
-    /// For a request that is sent only once. A wrong guess loses its page for good, so it waits as for a stall.
-    pub const ONCE: Self = Self::brief_from(usize::MAX, STALL);
-    /// For a reader that has the keys, and so needs no silence.
-    pub const AT_ONCE: Self = Self::brief_from(usize::MAX, Duration::ZERO);
-
-    const fn brief_from(length: usize, patience: Duration) -> Self {
-        Self { length, patience, marker_answer: None }
-    }
-
-    /// Like [`ONCE`](Self::ONCE), in a proof of several sessions.
-    pub fn once_among(others: &SharedSilence) -> Self {
-        Self::brief_from(usize::MAX, others.share)
-    }
-
-    /// For a record of requests that ends with the marker, if there is an `answer`'s length to look for.
-    pub fn or_marker(self, answer: Option<usize>) -> Self {
-        Self { marker_answer: answer, ..self }
-    }
-
-    /// After a session that committed too early, and then saw the response through.
-    pub fn learned(length: usize, end: End, longest_pause: Duration) -> Self {
-        match end {
-            // This server does close, so there is nothing to guess.
-            End::Closed => Self::brief_from(usize::MAX, STALL),
-            // A page that has shrunk since never reaches the length.
-            End::Quiet => {
-                Self::brief_from(length, (longest_pause * 3 / 2 + Duration::from_secs(1)).min(STALL))
-            }
-        }
-    }
-
-    /// Where a wrong guess costs the proof.
-    pub fn last_resort(self) -> Self {
-        Self::brief_from(usize::MAX, self.patience.max(LONG))
-    }
-}
 
 /// A response on its way from the server.
 pub struct Response<'a, P: Platform> {

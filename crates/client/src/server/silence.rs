@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use super::response::LONG;
+use super::expectation::LONG;
 
 /// The silence that those requests may take in all.
 const IN_ALL: Duration = Duration::from_secs(40);

@@ -1,20 +1,16 @@
 //! Finding out on which terms a server talks, before a session is set up for them.
 
-use std::{
-    collections::HashMap,
-    future::poll_fn,
-    sync::{Arc, Mutex, PoisonError},
-    task::Poll,
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use blindnotary_tls::{Inquiry, Mode, Survey, Terms};
 use futures::{future::join_all, lock};
+use parking_lot::Mutex;
 
 use crate::{
     error::{Error, Kind},
-    platform::{Platform, Waiting, random, within},
+    platform::{Platform, random, within},
     server::{Server, Target, habits::Remembered},
+    watched::Watched,
 };
 
 /// The least time that an inquiry after the first gets. Some servers ignore a hello that they don't like.
@@ -40,7 +36,7 @@ pub struct Surveys(Mutex<HashMap<Key, Arc<Notes>>>);
 /// What it has learned about one.
 #[derive(Default)]
 pub(super) struct Notes {
-    finding: Mutex<(Option<Finding>, Waiting)>,
+    finding: Watched<Option<Finding>>,
     /// Held during a survey, so that others wait for its result and start none of their own.
     surveying: lock::Mutex<()>,
     /// Held during a rehearsal, for the same reason.
@@ -56,7 +52,7 @@ enum Finding {
 
 impl Surveys {
     pub(super) fn notes(&self, target: Target<'_>) -> Arc<Notes> {
-        let mut all = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut all = self.0.lock();
         if all.len() > MAX_KNOWN {
             all.clear();
         }
@@ -64,29 +60,20 @@ impl Surveys {
     }
 
     fn finding(&self, target: Target<'_>) -> Option<Finding> {
-        self.notes(target).finding.lock().unwrap_or_else(PoisonError::into_inner).0
+        *self.notes(target).finding.lock()
     }
 
     fn note(&self, target: Target<'_>, finding: Finding) {
         let notes = self.notes(target);
-        let news = (Some(finding), Waiting::default());
-        let (_, waiting) =
-            std::mem::replace(&mut *notes.finding.lock().unwrap_or_else(PoisonError::into_inner), news);
-        waiting.wake();
+        *notes.finding.lock() = Some(finding);
+        notes.finding.wake();
     }
 
     /// Returns once a session of this mode would be a bad guess: the server has refused the cheapest, or takes another.
     pub async fn rules_out(&self, target: Target<'_>, mode: Mode) {
         let notes = self.notes(target);
-        poll_fn(|context| match &mut *notes.finding.lock().unwrap_or_else(PoisonError::into_inner) {
-            (Some(Finding::Hardened), _) => Poll::Ready(()),
-            (Some(Finding::Takes(terms)), _) if terms.mode != mode => Poll::Ready(()),
-            (_, waiting) => {
-                waiting.add(context.waker());
-                Poll::Pending
-            }
-        })
-        .await
+        let is_against = |finding: &Finding| !matches!(finding, Finding::Takes(terms) if terms.mode == mode);
+        notes.finding.until(|finding| finding.filter(is_against)).await;
     }
 
     /// The server has completed a handshake on these terms.

@@ -4,7 +4,7 @@ use blindnotary_proof::{Binding, Completeness, Pipeline, completeness_of_each};
 use blindnotary_session::borrower;
 use blindnotary_tls::{Collector, Keys, Plaintext, Version, record::ContentType};
 
-use super::{Redirect, Sending, Session, handshake::SentRecords};
+use super::{Passed, Redirect, Sending, Session, handshake::SentRecords};
 use crate::{
     Error, Party, Platform, Progress,
     answer::ResponseSummary,
@@ -12,9 +12,6 @@ use crate::{
     platform::random,
     server::response::{End, Expectation, Response, truncated},
 };
-
-/// Shows that a session's notary passed every check, and that the server's records have their right tags.
-pub struct Passed(());
 
 /// What the records held when they were committed to.
 pub enum Contents {

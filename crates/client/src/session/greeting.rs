@@ -1,22 +1,18 @@
 //! Dialling the server and checking its hello, beside whatever is left of the set-up.
 
-use blindnotary_session::borrower::{self, ClientRandom};
+use blindnotary_session::borrower::ClientRandom;
 use blindnotary_tls as tls;
 
-use super::{Start, handshake::Handshake, set_up::Dialling};
+use super::{
+    Start,
+    handshake::{Greeted, Handshake},
+    set_up::Dialling,
+};
 use crate::{
     Error, Platform, Progress,
     fleet::notary::Phase,
-    server::{ClientHello, Greeting, Server, direct::refuses_terms},
+    server::{ClientHello, direct::refuses_terms},
 };
-
-/// A session whose server has answered its hello.
-pub struct Greeted<'a, P: Platform> {
-    pub server: Server<'a, P>,
-    pub prepared: borrower::Prepared,
-    pub random: ClientRandom,
-    pub greeting: Greeting,
-}
 
 impl<'a, P: Platform> Handshake<'a, '_, P> {
     /// Dials the server and checks its hello, beside whatever is left of the set-up. There is no result if

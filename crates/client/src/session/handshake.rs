@@ -3,7 +3,7 @@
 use blindnotary_session::borrower::{self, ClientRandom};
 use blindnotary_tls::{self as tls, Collector, record, v12, v13};
 
-use super::{Session, greeting::Greeted};
+use super::Session;
 use crate::{
     Error, Platform, Progress,
     context::Context,
@@ -19,6 +19,14 @@ pub struct Handshake<'a, 'b, P: Platform> {
     pub target: Target<'b>,
     /// None for a session that will pause for its request.
     pub request_len: Option<usize>,
+}
+
+/// A session whose server has answered its hello.
+pub struct Greeted<'a, P: Platform> {
+    pub server: Server<'a, P>,
+    pub prepared: borrower::Prepared,
+    pub random: ClientRandom,
+    pub greeting: Greeting,
 }
 
 /// A connection whose keys exist.

@@ -7,95 +7,36 @@ mod commitment;
 mod gauge;
 mod greeting;
 mod handshake;
+mod inputs;
+mod outcome;
+mod passed;
 mod ready;
 mod set_up;
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use blindnotary_proof::{Capture, Checked, Pipeline};
+use blindnotary_proof::Pipeline;
 
-use self::{attestation::recording, commitment::Contents, handshake::Sealer};
-pub use self::{commitment::Passed, handshake::Handshake, set_up::Start};
+use self::{attestation::recording, commitment::Contents, handshake::Sealer, inputs::Sending};
+pub use self::{
+    handshake::Handshake,
+    inputs::Session,
+    outcome::{Fetched, Outcome, Redirect, Served},
+    passed::Passed,
+    set_up::Start,
+};
 use crate::{
     Error, Kind, Party, Platform,
-    answer::ResponseSummary,
-    context::Context,
-    fetch::{
-        Order,
-        budget::{Exposure, Permit},
-    },
-    fleet::{Admitted, Fleet},
+    fetch::budget::{Exposure, Permit},
     platform::within,
     server::{
         habits::Habits,
-        relay::RelayWatch,
-        response::{End, Expectation, Response},
+        response::{End, Response},
     },
 };
 
 /// How long a session that could send its request waits for a rehearsal to end. Without one it sends no marker.
 const REHEARSAL_GRACE: Duration = Duration::from_millis(500);
-
-/// One attempt at an order, with the notary that admitted it.
-pub struct Session<'a, P: Platform> {
-    pub context: &'a Context<P>,
-    pub fleet: &'a Fleet,
-    pub admitted: &'a Admitted<P>,
-    /// Watches the relay while the response is awaited, if the request may be sent again.
-    pub relay: &'a Arc<RelayWatch>,
-    pub order: &'a Order<'a>,
-    pub expectation: Expectation,
-    /// Whether no other session may follow, should this one fail once a guess was possible.
-    pub is_last: bool,
-    /// Whether another session may follow at no cost to the login, should this one end early with its notary cleared.
-    pub may_be_excused: bool,
-}
-
-/// The record that a session sends, and how its responses will end.
-struct Sending<'a> {
-    record: &'a [u8],
-    pipeline: Pipeline,
-    expectation: Expectation,
-}
-
-/// A response that points elsewhere.
-pub struct Redirect {
-    pub status: u16,
-    pub location: String,
-    pub set_cookies: Vec<Vec<u8>>,
-}
-
-/// An attested session.
-pub struct Fetched {
-    pub capture: Capture,
-    /// Its notary's name.
-    pub notary: String,
-    /// One for each request.
-    pub answers: Vec<ResponseSummary>,
-    /// How the notary misbehaved, if its attestation had to come from the log for that reason.
-    pub caught: Option<Error>,
-    /// The lender's proof, if the order says how to make it.
-    pub checked: Option<Result<Checked, blindnotary_proof::Error>>,
-}
-
-/// The server's whole answer.
-pub enum Served {
-    Pages(Box<Fetched>),
-    Redirect(Redirect),
-    /// Nothing that can be proved, unless each request gets a session of its own.
-    Apart,
-}
-
-/// How a session ended, if no party failed.
-pub enum Outcome {
-    Served(Served),
-    /// It committed during a pause in the response.
-    TooEarly(Expectation),
-    /// Its requests can't share a session, for this reason.
-    Unshared(Error),
-    /// It was set up for another mode than the server needs, and ended before the key exchange.
-    OtherMode,
-}
 
 impl<'a, P: Platform> Session<'a, P> {
     /// Runs the session.

@@ -7,7 +7,10 @@ use blindnotary_proof::{Completeness, Template, Values, completeness, learn, tem
 use blindnotary_tls::{Details, Plaintext};
 use futures::future::join_all;
 
-use super::{explain, sharing::answers, target_of};
+use super::{
+    requests::{explain, target_of},
+    sharing::answers,
+};
 use crate::{
     answer::ResponseSummary,
     context::Context,

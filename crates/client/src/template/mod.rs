@@ -2,6 +2,8 @@
 
 mod draft;
 mod lookup;
+mod options;
+mod requests;
 mod run;
 mod secrets;
 mod sending;
@@ -10,12 +12,9 @@ mod sharing;
 mod trial;
 mod values;
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, time::Duration};
 
-use blindnotary_proof::{
-    Choices, Contents, Draft, HeadStart, Recording, Template, TemplateCapture, Values, template::Request,
-};
-use blindnotary_tls::ServerName;
+use blindnotary_proof::{Template, TemplateCapture, Values};
 use blindnotary_trust::Trust;
 use futures::{
     FutureExt,
@@ -25,6 +24,7 @@ use futures::{
 
 pub use self::{
     draft::{DraftOptions, Drafted, draft_template},
+    options::{Preview, TemplateOptions},
     secrets::{LoginPart, login_parts},
     sending::{ALLOW_READS, check_sending},
     sessions::Share,
@@ -32,26 +32,19 @@ pub use self::{
 };
 use self::{
     lookup::Connections,
+    requests::target_of,
     run::Run,
     sessions::{Cue, Ended, Sessions},
     sharing::Sharing,
 };
 use crate::{
-    answer::ResponseSummary,
     context::Context,
     error::Error,
-    fetch::{
-        Expected, Fetch,
-        budget::Budget,
-        login::{AwaitedLogin, LoginSignal},
-        retry::Attempts,
-        secrets::Secrets,
-    },
+    fetch::{Expected, Fetch, budget::Budget, login::AwaitedLogin, retry::Attempts},
     fleet::Fleet,
     options::Proved,
     platform::{Platform, along_with, output, race, within},
     progress::{Progress, Stats},
-    server::Target,
     session::{Fetched, Served},
 };
 
@@ -70,39 +63,6 @@ pub struct Login {
 impl From<Values> for Login {
     fn from(values: Values) -> Self {
         Self { values, budget: None }
-    }
-}
-
-/// What a template leaves to the borrower.
-#[derive(Clone, Default)]
-pub struct TemplateOptions {
-    /// Text that the proof is bound to, such as a loan application's number.
-    pub bind: String,
-    /// Which match to use for an `any` field, and which credentials may appear in what is shown.
-    pub choices: Choices,
-    /// Declares what the requests hide, in place of what the rule would find. A hole that the template calls
-    /// `guessable` still limits its requests to one lost session.
-    pub secrets: Option<Secrets>,
-    /// Keep a clone, and tell it whenever the borrower submits a login.
-    pub signal: LoginSignal,
-    /// Is given all that the proof will show, as soon as the pages can be read and before the proof is made.
-    /// The session may yet fail, and another may show something else. Compare the finished proof before sharing it.
-    pub preview: Option<Preview>,
-}
-
-/// A listener for [`TemplateOptions::preview`].
-pub type Preview = Arc<dyn Fn(&Contents) + Send + Sync>;
-
-impl TemplateOptions {
-    /// Makes all of the proof but its attestations, from each session and the indexes of its requests.
-    pub(crate) fn draft(
-        &self,
-        head_start: HeadStart,
-        template: &Template,
-        sessions: (&[&Recording], &[Vec<usize>]),
-    ) -> Result<Draft, blindnotary_proof::Error> {
-        let preview = |contents: &Contents| self.preview.iter().for_each(|listener| listener(contents));
-        Draft::of_template(head_start, template, sessions, &self.choices, preview)
     }
 }
 
@@ -247,18 +207,6 @@ async fn fetch_on_cue<P: Platform>(
     }
     .await;
     Ended { share, stats: fetch.stats(), attempts: fetch.attempts, outcome }
-}
-
-fn target_of<'a, P>(context: &'a Context<P>, name: &'a ServerName, request: &'a Request) -> Target<'a> {
-    Target {
-        intermediates: request.certificate().intermediates(),
-        ..context.target(name, request.port(), request.requires_tls13())
-    }
-}
-
-/// Says why the `answer` to a request isn't the page that the template expects.
-fn explain(request: &Request, answer: ResponseSummary, error: blindnotary_proof::Error) -> Error {
-    answer.explain(error, request.fields().iter().any(|field| field.selector.is_html()))
 }
 
 async fn disclose<P: Platform>(

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use blindnotary_proof::{Binding, Template, Values, WINDOW_MS};
 
-use super::{Share, TemplateOptions, explain, lookup::Foreseen, secrets};
+use super::{Share, TemplateOptions, lookup::Foreseen, requests::explain, secrets};
 use crate::{
     error::Error,
     fetch::{Drafting, Order, retry::Attempts, secrets::Secrets},

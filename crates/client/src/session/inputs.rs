@@ -1,0 +1,35 @@
+//! What the steps of a session work with.
+
+use std::sync::Arc;
+
+use blindnotary_proof::Pipeline;
+
+use crate::{
+    Platform,
+    context::Context,
+    fetch::Order,
+    fleet::{Admitted, Fleet},
+    server::{relay::RelayWatch, response::Expectation},
+};
+
+/// One attempt at an order, with the notary that admitted it.
+pub struct Session<'a, P: Platform> {
+    pub context: &'a Context<P>,
+    pub fleet: &'a Fleet,
+    pub admitted: &'a Admitted<P>,
+    /// Watches the relay while the response is awaited, if the request may be sent again.
+    pub relay: &'a Arc<RelayWatch>,
+    pub order: &'a Order<'a>,
+    pub expectation: Expectation,
+    /// Whether no other session may follow, should this one fail once a guess was possible.
+    pub is_last: bool,
+    /// Whether another session may follow at no cost to the login, should this one end early with its notary cleared.
+    pub may_be_excused: bool,
+}
+
+/// The record that a session sends, and how its responses will end.
+pub struct Sending<'a> {
+    pub record: &'a [u8],
+    pub pipeline: Pipeline,
+    pub expectation: Expectation,
+}

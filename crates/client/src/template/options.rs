@@ -1,0 +1,40 @@
+//! What the borrower chooses about a template's proof.
+
+use std::sync::Arc;
+
+use blindnotary_proof::{Choices, Contents, Draft, HeadStart, Recording, Template};
+
+use crate::fetch::{login::LoginSignal, secrets::Secrets};
+
+/// What a template leaves to the borrower.
+#[derive(Clone, Default)]
+pub struct TemplateOptions {
+    /// Text that the proof is bound to, such as a loan application's number.
+    pub bind: String,
+    /// Which match to use for an `any` field, and which credentials may appear in what is shown.
+    pub choices: Choices,
+    /// Declares what the requests hide, in place of what the rule would find. A hole that the template calls
+    /// `guessable` still limits its requests to one lost session.
+    pub secrets: Option<Secrets>,
+    /// Keep a clone, and tell it whenever the borrower submits a login.
+    pub signal: LoginSignal,
+    /// Is given all that the proof will show, as soon as the pages can be read and before the proof is made.
+    /// The session may yet fail, and another may show something else. Compare the finished proof before sharing it.
+    pub preview: Option<Preview>,
+}
+
+/// A listener for [`TemplateOptions::preview`].
+pub type Preview = Arc<dyn Fn(&Contents) + Send + Sync>;
+
+impl TemplateOptions {
+    /// Makes all of the proof but its attestations, from each session and the indexes of its requests.
+    pub(crate) fn draft(
+        &self,
+        head_start: HeadStart,
+        template: &Template,
+        sessions: (&[&Recording], &[Vec<usize>]),
+    ) -> Result<Draft, blindnotary_proof::Error> {
+        let preview = |contents: &Contents| self.preview.iter().for_each(|listener| listener(contents));
+        Draft::of_template(head_start, template, sessions, &self.choices, preview)
+    }
+}

@@ -1,0 +1,19 @@
+//! Where one of a template's requests goes, and what its answer means.
+
+use blindnotary_proof::template::Request;
+use blindnotary_tls::ServerName;
+
+use crate::{answer::ResponseSummary, context::Context, error::Error, server::Target};
+
+/// The server that a request goes to.
+pub fn target_of<'a, P>(context: &'a Context<P>, name: &'a ServerName, request: &'a Request) -> Target<'a> {
+    Target {
+        intermediates: request.certificate().intermediates(),
+        ..context.target(name, request.port(), request.requires_tls13())
+    }
+}
+
+/// Says why the `answer` to a request isn't the page that the template expects.
+pub fn explain(request: &Request, answer: ResponseSummary, error: blindnotary_proof::Error) -> Error {
+    answer.explain(error, request.fields().iter().any(|field| field.selector.is_html()))
+}
