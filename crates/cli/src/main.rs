@@ -5,6 +5,7 @@ mod commands;
 mod curl;
 mod deploy;
 mod disclosure;
+mod expected;
 mod failure;
 mod files;
 mod heap;

@@ -18,93 +18,40 @@ const UNBOUND: &str = "<unbound>";
 /// null, and a lender can pass either by mistake. So each package puts this one in: see `__init__.py` and Kotlin's `build`.
 const UNCHECKED: &str = "<unchecked>";
 
-/// The flags of `blindnotary verify`, with each file's text in place of its name. Give `template`, `url`,
-/// or `server` with `inspect`.
-#[derive(uniffi::Record)]
-pub struct Expected {
-    /// The text of each `trust.json`.
-    pub trust: Vec<String>,
-    /// The JSON of the template that the proof must meet. It needs `bind`.
-    #[uniffi(default = None)]
-    pub template: Option<String>,
-    /// The page that the proof must be of.
-    #[uniffi(default = None)]
-    pub url: Option<String>,
-    /// With `inspect`, the host that must have answered.
-    #[uniffi(default = None)]
-    pub server: Option<String>,
-    /// Whether a genuine proof will do. The verdict is then never `valid`.
-    #[uniffi(default = false)]
-    pub inspect: bool,
-    /// The text that the proof must be bound to. By default, a bound proof is refused.
-    #[uniffi(default = "<unbound>")]
-    pub bind: String,
-    /// Such as `15m`, `30d` or `any`. By default 24 hours, or the template's.
-    #[uniffi(default = None)]
-    pub max_age: Option<String>,
-    /// Selectors that the proof must establish.
-    #[uniffi(default = [])]
-    pub get: Vec<String>,
-    /// Each is `SELECTOR=AMOUNT`.
-    #[uniffi(default = [])]
-    pub at_least: Vec<String>,
-    /// How the page spells 1234.56, for `at_least`.
-    #[uniffi(default = None)]
-    pub amount: Option<String>,
-    /// The request's method. By default GET.
-    #[uniffi(default = None)]
-    pub method: Option<String>,
-    /// The response's status. By default 200.
-    #[uniffi(default = None)]
-    pub status: Option<u16>,
-    /// The request's body. By default none.
-    #[uniffi(default = None)]
-    pub body: Option<String>,
-    /// Whether to accept any request body, even a hidden one.
-    #[uniffi(default = false)]
-    pub allow_hidden_request_body: bool,
-    /// Further headers that the request may have.
-    #[uniffi(default = [])]
-    pub allow_headers: Vec<String>,
-    /// The only authorities that may vouch for the server, in PEM. By default Mozilla's.
-    #[uniffi(default = None)]
-    pub cacert: Option<String>,
-    /// All the names that the server's certificate must have. Leave it out rather than empty.
-    #[uniffi(default = [])]
-    pub certificate_names: Vec<String>,
-    /// The keys of which the server's certificate must have one. Leave it out rather than empty.
-    #[uniffi(default = [])]
-    pub certificate_keys: Vec<String>,
-    /// Certificate revocation lists, each text in PEM. One must be of the server's issuer. Leave it out rather than empty.
-    #[uniffi(default = [])]
-    pub crl: Vec<String>,
-    /// Whether to accept a server that didn't agree to HTTP/1.1 by ALPN.
-    #[uniffi(default = false)]
-    pub allow_no_alpn: bool,
-    /// Whether `url` accepts a session of release 0.1.0.
-    #[uniffi(default = false)]
-    pub allow_v1_sessions: bool,
-    /// Whether to refuse a TLS 1.2 session that asked for a ticket, or whose server caches sessions.
-    #[uniffi(default = false)]
-    pub refuse_tls_tickets: bool,
-    /// Whether to refuse a session of TLS 1.2.
-    #[uniffi(default = false)]
-    pub require_tls13: bool,
-    /// Whether to accept a page whose `Date` can't be read.
-    #[uniffi(default = false)]
-    pub allow_unreadable_date: bool,
-    /// The public keys of which one must have signed `template`. Leave it out rather than empty.
-    #[uniffi(default = [])]
-    pub template_keys: Vec<String>,
-    /// Whether to accept a template of version 1, or with `url` a part of a page or a bound. Nothing then says what the
-    /// page must look like, so it is only for stored proofs.
-    #[uniffi(default = false)]
-    pub allow_v1_template: bool,
-    /// Whether to accept a sum, a whole list, an absence, an index or JSON in a script under a template of version 2,
-    /// which can't check them. The verdict then has a caution.
-    #[uniffi(default = false)]
-    pub allow_v2_template: bool,
+/// A file's text.
+type File = String;
+
+/// The first of one or two types.
+macro_rules! first {
+    ($first:ty $(, $second:ty)?) => {
+        $first
+    };
 }
+
+macro_rules! expected {
+    ($($(#[doc = $doc:tt])* $name:ident: $type:ty $(as $foreign:ty)? = $default:tt, $flag:tt;)*) => {
+        /// The flags of `blindnotary verify`, with each file's text in place of its name. Give `template`, `url`,
+        /// or `server` with `inspect`. Leave out a list of keys, names or revocation lists rather than giving it empty.
+        #[derive(uniffi::Record)]
+        pub struct Expected {
+            /// The text of each `trust.json`.
+            pub trust: Vec<String>,
+            $(
+                $(#[doc = $doc])*
+                #[uniffi(default = $default)]
+                pub $name: first!($($foreign,)? $type),
+            )*
+        }
+
+        impl From<Expected> for VerifyOptions {
+            fn from(expected: Expected) -> Self {
+                Self { trust: expected.trust, $($name: expected.$name.into(),)* max_age_seconds: None }
+            }
+        }
+    };
+}
+
+blindnotary_proof::with_verify_options!(expected);
 
 /// What a proof shows. Its texts are the page's own, so escape them wherever they are shown.
 #[derive(uniffi::Record)]
@@ -192,35 +139,14 @@ fn demanded(name: &str, list: Vec<String>) -> Result<Vec<String>, Error> {
 /// Checks a proof offline, and throws unless it is what is expected.
 #[uniffi::export]
 pub fn verify(proof: Vec<u8>, expected: Expected) -> Result<Verdict, Failure> {
+    let given = VerifyOptions::from(expected);
     let policy = Policy::from_options(&VerifyOptions {
-        trust: expected.trust,
-        template: expected.template,
-        url: expected.url,
-        server: expected.server,
-        inspect: expected.inspect,
-        bind: Some(expected.bind).filter(|text| text != UNBOUND),
-        max_age: expected.max_age,
-        get: expected.get,
-        at_least: expected.at_least,
-        amount: expected.amount,
-        method: expected.method,
-        status: expected.status,
-        body: expected.body,
-        allow_hidden_request_body: expected.allow_hidden_request_body,
-        allow_headers: expected.allow_headers,
-        cacert: expected.cacert,
-        certificate_names: demanded("certificate_names", expected.certificate_names)?,
-        certificate_keys: demanded("certificate_keys", expected.certificate_keys)?,
-        crl: demanded("crl", expected.crl)?,
-        allow_no_alpn: expected.allow_no_alpn,
-        allow_v1_sessions: expected.allow_v1_sessions,
-        refuse_tls_tickets: expected.refuse_tls_tickets,
-        require_tls13: expected.require_tls13,
-        allow_unreadable_date: expected.allow_unreadable_date,
-        template_keys: demanded("template_keys", expected.template_keys)?,
-        allow_v1_template: expected.allow_v1_template,
-        allow_v2_template: expected.allow_v2_template,
-        max_age_seconds: None,
+        bind: given.bind.filter(|text| text != UNBOUND),
+        certificate_names: demanded("certificate_names", given.certificate_names)?,
+        certificate_keys: demanded("certificate_keys", given.certificate_keys)?,
+        crl: demanded("crl", given.crl)?,
+        template_keys: demanded("template_keys", given.template_keys)?,
+        ..given
     })?;
     let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     on_own_stack(|| Ok(Verdict::of(&blindnotary_proof::verify(&proof, &policy, now_ms)?)?))

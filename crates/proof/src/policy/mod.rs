@@ -2,6 +2,7 @@
 
 mod caching;
 mod doubts;
+mod option_list;
 mod options;
 mod page;
 mod placeholders;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindnotary_template::{MaxAge, Template};
 use blindnotary_tls::Roots;
 use blindnotary_trust::Trust;
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, de};
 
 use super::{ExpectedBody, Form, Policy};
 use crate::{
@@ -18,91 +18,38 @@ const FORMS: &str = "say what the proof must be of, in one of three forms: --tem
                      for all that a template asks; --url URL, for one page; or --server HOST --inspect, \
                      for an auditor's look at anything from that host";
 
-/// The options of `blindnotary verify`, with each file's text in place of its name.
-///
-/// In JSON the names are in camel case. An unknown name or a `null` is an error, since either
-/// would skip a check that the caller meant to make.
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(rename_all = "camelCase", deny_unknown_fields, default)]
-#[cfg_attr(feature = "typescript", derive(ts_rs::TS), ts(optional_fields))]
-pub struct VerifyOptions {
-    /// The text of each `trust.json`.
-    #[serde(deserialize_with = "one_or_many")]
-    pub trust: Vec<String>,
-    /// The only authorities that may vouch for a server, in PEM.
-    #[serde(deserialize_with = "not_null")]
-    pub cacert: Option<String>,
-    /// The JSON of the template that the proof must meet. It needs `bind`.
-    #[serde(deserialize_with = "not_null")]
-    pub template: Option<String>,
-    /// If there are any, the public keys of which one must have signed `template`.
-    pub template_keys: Vec<String>,
-    /// The page that the proof must be of.
-    #[serde(deserialize_with = "not_null")]
-    pub url: Option<String>,
-    /// With `inspect`, the host that must have answered.
-    #[serde(deserialize_with = "not_null")]
-    pub server: Option<String>,
-    /// Whether a genuine proof will do, so that the verdict is never `valid`. With `server`, only the expectations
-    /// that are given are checked.
-    pub inspect: bool,
-    /// The request's method.
-    #[serde(deserialize_with = "not_null")]
-    pub method: Option<String>,
-    /// The response's status.
-    #[serde(deserialize_with = "not_null")]
-    pub status: Option<u16>,
-    /// The request's body.
-    #[serde(deserialize_with = "not_null")]
-    pub body: Option<String>,
-    /// Whether to accept any request body, even a hidden one.
-    pub allow_hidden_request_body: bool,
-    /// Further headers that the request may have.
-    pub allow_headers: Vec<String>,
-    /// The text that the proof must be bound to.
-    #[serde(deserialize_with = "not_null")]
-    pub bind: Option<String>,
-    /// Such as `90`, `15m`, `30d` or `any`.
-    #[serde(deserialize_with = "not_null")]
-    pub max_age: Option<String>,
-    /// The same, as a number.
-    #[serde(deserialize_with = "not_null")]
-    pub max_age_seconds: Option<f64>,
-    /// Whether to accept a page whose `Date` can't be read.
-    pub allow_unreadable_date: bool,
-    /// Whether to accept a template of version 1, or with `url` a part of a page or a bound. Nothing then says what the
-    /// page must look like, so it is only for stored proofs.
-    pub allow_v1_template: bool,
-    /// Whether to accept a sum, a whole list, an absence, an index or JSON in a script under a template of version 2,
-    /// which can't check them. The verdict then has a caution.
-    pub allow_v2_template: bool,
-    /// Selectors that the proof must establish.
-    pub get: Vec<String>,
-    /// Each is `SELECTOR=AMOUNT`.
-    pub at_least: Vec<String>,
-    /// How the page spells 1234.56, for `at_least`.
-    #[serde(deserialize_with = "not_null")]
-    pub amount: Option<String>,
-    /// All the names that the server's certificate must have.
-    pub certificate_names: Vec<String>,
-    /// The keys of which the server's certificate must have one.
-    pub certificate_keys: Vec<String>,
-    /// Certificate revocation lists, each text in PEM. One must be of the server's issuer.
-    pub crl: Vec<String>,
-    /// Whether to accept a server that didn't agree to HTTP/1.1 by ALPN.
-    pub allow_no_alpn: bool,
-    /// Whether `url` accepts a session of release 0.1.0.
-    pub allow_v1_sessions: bool,
-    /// Whether to refuse a TLS 1.2 session that asked for a ticket, or whose server caches sessions.
-    pub refuse_tls_tickets: bool,
-    /// Whether to refuse a session of TLS 1.2.
-    pub require_tls13: bool,
+/// A file's text.
+type File = String;
+
+macro_rules! options {
+    ($($(#[doc = $doc:tt])* $name:ident: $type:ty $(as $foreign:ty)? = $default:tt, $flag:tt;)*) => {
+        /// The options of `blindnotary verify`, with each file's text in place of its name.
+        ///
+        /// In JSON the names are in camel case. An unknown name or a `null` is an error, since either
+        /// would skip a check that the caller meant to make.
+        #[derive(Clone, Debug, Default, Deserialize, PartialEq)]
+        #[serde(rename_all = "camelCase", deny_unknown_fields, default)]
+        #[cfg_attr(feature = "typescript", derive(ts_rs::TS), ts(optional_fields))]
+        pub struct VerifyOptions {
+            /// The text of each `trust.json`.
+            #[serde(deserialize_with = "one_or_many")]
+            pub trust: Vec<String>,
+            $(
+                $(#[doc = $doc])*
+                #[serde(deserialize_with = "not_null")]
+                pub $name: $type,
+            )*
+            /// The greatest age of the page, as a number.
+            #[serde(deserialize_with = "not_null")]
+            pub max_age_seconds: Option<f64>,
+        }
+    };
 }
 
-fn not_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
-    input: D,
-) -> std::result::Result<Option<T>, D::Error> {
-    T::deserialize(input).map(Some)
+crate::with_verify_options!(options);
+
+fn not_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(input: D) -> std::result::Result<T, D::Error> {
+    Option::deserialize(input)?.ok_or_else(|| de::Error::invalid_type(de::Unexpected::Unit, &"a value"))
 }
 
 fn one_or_many<'de, D: Deserializer<'de>>(input: D) -> std::result::Result<Vec<String>, D::Error> {
