@@ -4,7 +4,7 @@
 
 | How it shows | Why it stays | Test |
 |---|---|---|
-| A fragment of HTML, or plain text, is cut where it could have ended, and the server frames it as whole. So is a page after an early `</html>` | A bank whose page ends there sends the same bytes. A template of version 2 refuses a fragment unless its author gives `fragment` | `known_issue_a_fragment_can_be_cut_between_its_outermost_elements` |
+| A fragment of HTML, or plain text, is cut where it could have ended, and the server frames it as whole. So is a page after an early `</html>` | A bank whose page ends there sends the same bytes. A template of version 2 refuses a fragment unless its author gives `fragment`, and even then it is only genuine without a Content-Length | `a_fragment_in_chunks_is_only_genuine` |
 | A server sends a page before any request, and the borrower withholds the request | The records are the same as if it had been asked. Such a page can't depend on the login, and a 408 is refused | None: its proof is an honest one, byte for byte |
 | An amount with a digit that is a character reference, or with a reference that has no semicolon, is read when shown and refused while hidden | [Other references](unusual-reference-in-an-amount.md) are decoded in the clear, which here would disclose a digit. We built a reading that hides the digit, and undid it because it leaked | `known_issue_a_hidden_amount_cannot_have_a_digit_that_is_a_reference` |
 | A hidden amount shows its number of digits | This protocol has no fix. The notary attests the ciphertext, so a proof holds it, and AES-GCM keeps its length. If only the amount varies, as in `{"balance":9}`, that length alone gives the digits, whatever a parser inside the proof might hide. The relay, which a marketplace runs, sees the length too. Only the bank can pad | `known_issue_a_hidden_amount_shows_its_number_of_digits` |

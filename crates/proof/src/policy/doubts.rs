@@ -149,6 +149,10 @@ fn of_version_2(
         ];
         doubts
             .extend(checks.into_iter().filter_map(|(reason, check)| Some(Doubt::new(reason, check.err()?))));
+        // Some proxies send the last chunk of a page that they gave up.
+        if !view.body.page.has_exact_length() && rests_on_framing(request, view) {
+            withdrawn.push("a fragment without a Content-Length may have been cut short".to_owned());
+        }
         if has_tail(view) {
             withdrawn.push("more than a line break follows the page's JSON, and may be an error".to_owned());
         }
@@ -163,15 +167,22 @@ fn content_type(view: &View) -> String {
     view.header_starts("content-type").pop().unwrap_or_default()
 }
 
-/// A server closes in the same way when it gives up. Readers follow JSON to its end, and HTML unless it is a fragment.
+/// A server closes in the same way when it gives up.
 fn check_end(request: &Request, view: &View) -> std::result::Result<(), String> {
+    if view.body.page.may_be_cut() && rests_on_framing(request, view) {
+        return Err(
+            "only the close of the connection ends the body, so it may have been cut short".to_owned()
+        );
+    }
+    Ok(())
+}
+
+/// Whether only HTTP says that the body is whole. Readers follow JSON to its end, and HTML unless it is a fragment.
+fn rests_on_framing(request: &Request, view: &View) -> bool {
     let selectors = || request.fields().iter().map(|field| &field.selector);
     let is_read_to_end = selectors().any(|it| it.is_in_body() && !(it.is_html() && request.is_fragment()));
     let rests_on_body = selectors().any(|it| !matches!(it.part, Part::Header(_)));
-    if !view.body.page.may_be_cut() || !rests_on_body || is_read_to_end || shows_end(view) {
-        return Ok(());
-    }
-    Err("only the close of the connection ends the body, so it may have been cut short".to_owned())
+    rests_on_body && !is_read_to_end && !shows_end(view)
 }
 
 /// Whether anything follows the body's JSON but white space and a few hidden bytes.

@@ -89,12 +89,3 @@ fn a_page_that_breaks_off_before_a_sign_meets_no_bound_without_a_template() {
     refused(proved("<p><b id=a>6</b>"), Kind::Selector, "cut short");
     assert!(proved("<html><p><b id=a>6</b></p>").is_ok() && proved("<p><b id=a>6</b></p>").is_ok());
 }
-
-/// A bank whose whole page is this one table sends the very same bytes.
-#[test]
-#[should_panic(expected = "a cut page proved a total")]
-fn known_issue_a_fragment_can_be_cut_between_its_outermost_elements() {
-    let fields = json!({"debt": {"select": "css:.loans td", "sum": true, "at_most": "500"}});
-    let [mut chunked, _] = cut(&fields, "<table class=loans><tr><td>100</table>", "");
-    assert!(chunked.lie().is_err(), "a cut page proved a total");
-}

@@ -445,6 +445,24 @@ fn a_body_that_only_the_close_ends_is_only_genuine() {
 }
 
 #[test]
+fn a_fragment_in_chunks_is_only_genuine() {
+    let chunked = |kind: &str, body: &str| {
+        let head = format!("HTTP/1.1 200 OK\r\nContent-Type: {kind}\r\nTransfer-Encoding: chunked");
+        format!("{head}\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n", body.len())
+    };
+    let debt =
+        json!({"debt": {"select": "#owed", "at_most": "500", "surroundings": "<p id=owed>{value}</p>"}});
+    let file = json!({"file": {"select": "body", "members": "any"}});
+    for (fields, kind, body) in [(&debt, "text/html", "<p id=owed>100</p>"), (&file, "text/csv", "debt,5")] {
+        let mut loan = strict(json!({"fragment": true, "fields": fields}));
+        assert_eq!(verdicts(&mut loan, &chunked(kind, body)), WITHDRAWN, "{kind}");
+        assert_eq!(verdicts(&mut loan, &page(kind, body)), VALID, "{kind}");
+    }
+    let whole = chunked("text/html", "<html><body><p id=owed>100</p></body></html>");
+    assert_eq!(verdicts(&mut strict(json!({"fields": debt})), &whole), VALID);
+}
+
+#[test]
 fn what_version_2_cannot_check_is_only_genuine() {
     let bets = json!({"select": "$.rows[*].bet", "sum": true, "at_most": "100"});
     let accounts = json!({"select": "$.rows[?@.id!=null && @.id!=''].sum", "sum": true, "item": "/id", "at_least": "5000"});
