@@ -56,7 +56,7 @@ pub(crate) fn verify(purpose: Purpose, token: &str, root: &RootKey) -> Result<(C
     let (signed, signature) = token.rsplit_once('.').ok_or_else(malformed)?;
     let (header, claims) = signed.split_once('.').ok_or_else(malformed)?;
     let header: Header = part(header).ok_or_else(malformed)?;
-    let is_ask = header.typ.is_some_and(|typ| typ == ASK_TYPE);
+    let is_ask = header.typ.as_ref().and_then(Value::as_str).is_some_and(is_ask_type);
     // RFC 9864 renames the algorithm; libraries send either name.
     let is_ed25519 = matches!(header.alg.as_str(), "EdDSA" | "Ed25519");
     if !is_ed25519 || header.crit.is_some() || is_ask != (purpose == Purpose::Ask) {
@@ -68,6 +68,12 @@ pub(crate) fn verify(purpose: Purpose, token: &str, root: &RootKey) -> Result<(C
     let what = if is_ask { "ask" } else { "ticket" };
     issuer.key().verify(what, signed.as_bytes(), &Signature::from_bytes(signature))?;
     Ok((issuer, part(claims).ok_or_else(malformed)?))
+}
+
+/// A `typ` is a media type, so its case is free, and `application/` may be left out (RFC 7515, 4.1.9).
+fn is_ask_type(typ: &str) -> bool {
+    let typ = typ.to_ascii_lowercase();
+    typ.strip_prefix("application/").unwrap_or(&typ) == ASK_TYPE
 }
 
 fn bytes(text: &str) -> Option<Vec<u8>> {

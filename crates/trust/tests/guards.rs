@@ -52,6 +52,23 @@ fn a_signed_ask_must_still_make_sense_and_its_issuer_must_stand() {
 }
 
 #[test]
+fn every_spelling_of_an_asks_type_makes_an_ask_and_no_ticket() {
+    let fleet = Fleet::new();
+    let claims = json!({
+        "version": 1, "template": "{}", "bind": "loan", "origin": ORIGIN, "exp": 1,
+        "notaries": ["notary.example"], "relays": ["wss://relay.example"]
+    });
+    for (typ, is_ask) in
+        [("application/ask+jwt", true), ("Application/ASK+JWT", true), ("text/ask+jwt", false)]
+    {
+        let signed = |claims| token(&fleet.issuer, json!({"alg": "EdDSA", "typ": typ}), claims);
+        assert_eq!(Ask::verify(&signed(&claims), &fleet.trust(), ORIGIN, 0).is_ok(), is_ask, "{typ}");
+        let ticket = json!({"tenant": "acme", "exp": 1});
+        assert_eq!(Ticket::verify(&signed(&ticket), &fleet.root.key(), 0).is_ok(), !is_ask, "{typ}");
+    }
+}
+
+#[test]
 fn a_signed_ticket_must_be_short_well_named_and_not_early() {
     let fleet = Fleet::new();
     let verify = |header: Value, claim: &str, value: Value| {
