@@ -82,6 +82,13 @@ impl Failure {
         self
     }
 
+    /// What `--json` prints.
+    pub fn to_json(&self) -> serde_json::Value {
+        let mut fields = self.beside.clone();
+        fields.insert("error".to_owned(), serde_json::json!(self));
+        fields.into()
+    }
+
     pub fn exit_code(&self) -> u8 {
         self.exit_code
     }

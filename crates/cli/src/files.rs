@@ -134,7 +134,8 @@ pub fn is_stream(path: &Path) -> bool {
     path.metadata().is_ok_and(|metadata| !metadata.is_file() && !metadata.is_dir())
 }
 
-fn failure(verb: &str, path: &Path, cause: impl Display) -> Failure {
+/// The failure to `verb` a file.
+pub fn failure(verb: &str, path: &Path, cause: impl Display) -> Failure {
     Failure::local("file", format!("can't {verb} {}: {cause}", path.display()))
 }
 

@@ -17,6 +17,7 @@ mod service;
 mod tether;
 mod usage;
 mod utc;
+mod verifier;
 
 use std::{
     process::ExitCode,

@@ -51,9 +51,7 @@ impl Output {
     /// Reports a failure, and returns its exit code.
     pub fn fail(&self, failure: &Failure) -> ExitCode {
         if self.json {
-            let mut fields = failure.beside.clone();
-            fields.insert("error".to_owned(), serde_json::json!(failure));
-            let _ = self.json_line(&fields);
+            let _ = self.json_line(&failure.to_json());
         }
         self.note(format_args!("error: {}", escape(&failure.message)));
         if let Some(wait) = failure.retry_after_ms {

@@ -3,6 +3,8 @@
 #[path = "../../proof/tests/fixture/mod.rs"]
 mod fixture;
 mod rig;
+#[path = "proofs/service.rs"]
+mod service;
 #[path = "proofs/verdicts.rs"]
 mod verdicts;
 

@@ -17,16 +17,32 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
-/// The most connections served at once. Others wait in the kernel's queue.
-const MAX_CONNECTIONS: usize = 128;
 /// The longest request head, in bytes.
 const MAX_HEAD: usize = 16 * 1024;
-/// How long a connection may take over a request's head, or sit idle between requests.
-const HEAD_TIME: Duration = Duration::from_secs(5);
-/// How long a connection may last, however slowly it reads.
-const CONNECTION_TIME: Duration = Duration::from_secs(60);
+
+/// The limits on a server's connections.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The most that are served at once. Others wait in the kernel's queue.
+    pub connections: usize,
+    /// How long one may take over a request's head, or sit idle between requests.
+    pub head_time: Duration,
+    /// For how long one may bring new requests.
+    pub lifetime: Duration,
+    /// How long its last request may then take, however slowly it reads.
+    pub grace: Duration,
+}
+
+const FOR_NODES: Limits = Limits {
+    connections: 128,
+    head_time: Duration::from_secs(5),
+    lifetime: Duration::from_secs(60),
+    grace: Duration::ZERO,
+};
 
 /// `/metrics` in OpenMetrics text, `/healthz`, and `/readyz`, which answers 503 and the reason
 /// whenever `ready` gives one. The metrics start with `blindnotary_build_info`.
@@ -60,19 +76,47 @@ pub fn probes<Reason: std::fmt::Display>(
 
 /// Serves `routes` until the future is dropped. No page that it serves can run a script.
 pub async fn serve(listener: TcpListener, routes: Router) {
+    serve_until(listener, routes, FOR_NODES, std::future::pending()).await;
+}
+
+/// Serves `routes` until `stop` returns, and then finishes the requests that have begun.
+pub async fn serve_until(
+    listener: TcpListener,
+    routes: Router,
+    limits: Limits,
+    stop: impl Future<Output = ()>,
+) {
     let service = TowerToHyperService::new(routes.layer(axum::middleware::map_response(forbid_scripts)));
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIME).max_buf_size(MAX_HEAD);
+    http.timer(TokioTimer::new()).header_read_timeout(limits.head_time).max_buf_size(MAX_HEAD);
     let mut connections = JoinSet::new();
-    loop {
-        while connections.try_join_next().is_some() {}
-        if connections.len() >= MAX_CONNECTIONS {
-            connections.join_next().await;
+    let running = watch::Sender::new(());
+    let accept = async {
+        loop {
+            while connections.try_join_next().is_some() {}
+            if connections.len() >= limits.connections {
+                connections.join_next().await;
+            }
+            let (socket, _) = crate::accept(&listener).await;
+            let connection = http.serve_connection(TokioIo::new(socket), service.clone());
+            let mut stopped = running.subscribe();
+            connections.spawn(async move {
+                let mut connection = std::pin::pin!(connection);
+                tokio::select! {
+                    _ = &mut connection => return,
+                    _ = timeout(limits.lifetime, stopped.changed()) => {}
+                }
+                connection.as_mut().graceful_shutdown();
+                let _ = timeout(limits.grace, connection).await;
+            });
         }
-        let (socket, _) = crate::accept(&listener).await;
-        let connection = http.serve_connection(TokioIo::new(socket), service.clone());
-        connections.spawn(tokio::time::timeout(CONNECTION_TIME, connection));
+    };
+    tokio::select! {
+        () = accept => {}
+        () = stop => {}
     }
+    drop((listener, running));
+    while connections.join_next().await.is_some() {}
 }
 
 async fn forbid_scripts(mut response: Response) -> Response {

@@ -9,6 +9,7 @@ mod percentile;
 pub mod procfs;
 mod regions;
 mod route;
+mod verifier;
 
 pub use cluster::{Cluster, Node, Options, binary};
 pub use folder::{copy_folder, list_folder, roll_back_disk};
@@ -17,3 +18,4 @@ pub use network::{Network, OUTSIDE};
 pub use percentile::percentile;
 pub use regions::Regions;
 pub use route::{Call, Guard, Route};
+pub use verifier::{Verifier, VerifierConnection};

@@ -9,7 +9,7 @@ mod relay;
 // Proofs
 mod disclose;
 mod template;
-mod verify;
+pub mod verify;
 
 // Servers
 mod probe;

@@ -1,6 +1,9 @@
 //! `blindnotary verify`
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use blindnotary_proof::{Error, Kind, MAX_FILE, Policy, Verified, View, roughly, verify};
 
@@ -9,6 +12,7 @@ use crate::{
     failure::{Failure, Party},
     files,
     output::{Output, escape},
+    verifier,
 };
 
 /// Check a proof, offline, and print what it shows
@@ -16,33 +20,47 @@ use crate::{
 #[command(override_usage = "\
 blindnotary verify PROOF --trust FILE --template FILE --bind TEXT
        blindnotary verify PROOF --trust FILE --url URL [OPTIONS]
-       blindnotary verify PROOF --trust FILE --server HOST --inspect [OPTIONS]")]
+       blindnotary verify PROOF --trust FILE --server HOST --inspect [OPTIONS]
+       blindnotary verify --serve [ADDR] --trust FILE --templates FOLDER [OPTIONS]")]
 pub struct Args {
     /// The proof, or - for standard input
-    proof: PathBuf,
+    #[arg(required_unless_present = "serve")]
+    proof: Option<PathBuf>,
     #[command(flatten)]
     expected: Expected,
     /// Write the response's body here. All of it must be disclosed
     #[arg(long, value_name = "FILE")]
     body_out: Option<PathBuf>,
+    #[command(flatten)]
+    service: verifier::Args,
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
-    check(&args, output).map_err(|failure| failure.with("valid", false))
+    if let Some(addr) = args.service.serve {
+        return verifier::run(addr, args.service, args.expected, output);
+    }
+    let proof = args.proof.as_deref().expect("it is required without --serve");
+    check(proof, &args, output).map_err(|failure| failure.with("valid", false))
 }
 
-fn check(args: &Args, output: &Output) -> Result<(), Failure> {
-    let refused = |error: Error| {
-        let failure = Failure::new(error.kind(), Party::Borrower, &error);
-        let failure = if error.kind == Kind::Policy { failure.with("genuine", true) } else { failure };
-        error.reason.into_iter().fold(failure, |failure, reason| failure.with("reason", reason))
-    };
+/// Verifies a proof as of now.
+pub fn judge(proof: &[u8], policy: &Policy) -> Result<Verified, Failure> {
+    verify(proof, policy, crate::now().as_millis() as u64).map_err(refused)
+}
+
+/// The refusal of a proof, as the command and the service report it.
+pub fn refused(error: Error) -> Failure {
+    let failure = Failure::new(error.kind(), Party::Borrower, &error);
+    let failure = if error.kind == Kind::Policy { failure.with("genuine", true) } else { failure };
+    error.reason.into_iter().fold(failure, |failure, reason| failure.with("reason", reason))
+}
+
+fn check(proof: &Path, args: &Args, output: &Output) -> Result<(), Failure> {
     if let Some(path) = &args.body_out {
-        files::check_outputs(args.expected.paths().into_iter().chain([&*args.proof]), [path])?;
+        files::check_outputs(args.expected.paths().into_iter().chain([proof]), [path])?;
     }
     let policy = Policy::from_options(&args.expected.load()?).map_err(Failure::usage)?;
-    let now_ms = crate::now().as_millis() as u64;
-    let verified = verify(&files::read(&args.proof, MAX_FILE)?, &policy, now_ms).map_err(refused)?;
+    let verified = judge(&files::read(proof, MAX_FILE)?, &policy)?;
     let mut page = &verified.views()[0];
     if let Some(path) = &args.body_out {
         page = verified.page_of_body().map_err(|error| Failure::usage(error.about("--body-out")))?;

@@ -1,0 +1,169 @@
+//! The lender's policies, as its files spell them at the moment of each request.
+
+use std::{
+    collections::HashMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use blindnotary_proof::{Form, Policy, VerifyOptions, check_reference};
+use blindnotary_trust::Trust;
+use parking_lot::Mutex;
+
+use super::watched::Watched;
+use crate::{deploy::authority::load_trust, expected::Expected, failure::Failure, files};
+
+/// What a request says about its application.
+#[derive(Default)]
+pub struct Application {
+    /// The reference.
+    pub bind: Option<String>,
+    /// A template's name in the folder.
+    pub template: Option<String>,
+    /// The name and value of each of that template's inputs.
+    pub values: Vec<(String, String)>,
+}
+
+pub struct Policies {
+    trust_files: Vec<PathBuf>,
+    /// The flags but `--trust`.
+    expected: Expected,
+    folder: Option<PathBuf>,
+    trust: Watched<Vec<Trust>>,
+    /// The latest of each fleet that has ever been loaded, for its revocations.
+    seen: Mutex<Vec<Trust>>,
+    /// By the template's file, without fleets or a reference. One that is broken doesn't hold up the others.
+    held: Mutex<HashMap<Option<PathBuf>, Arc<Watched<Policy>>>>,
+    /// The most revocation lists that each file of `--crl` has had.
+    lists: Mutex<HashMap<PathBuf, usize>>,
+}
+
+impl Policies {
+    /// Fails as the command would, if any flag or file is wrong.
+    pub fn open(mut expected: Expected, folder: Option<PathBuf>) -> Result<Self, Failure> {
+        let trust_files = std::mem::take(&mut expected.trust);
+        let templates = match &folder {
+            Some(folder) => templates_in(folder)?.into_iter().map(Some).collect(),
+            None => vec![expected.template.clone()],
+        };
+        if templates.is_empty() {
+            return Err(Failure::usage("the folder of --templates has no file named NAME.json"));
+        }
+        let policies = Self {
+            trust_files,
+            expected,
+            folder,
+            trust: Watched::default(),
+            seen: Mutex::default(),
+            held: Mutex::default(),
+            lists: Mutex::default(),
+        };
+        let trust = policies.trust()?;
+        templates.into_iter().try_for_each(|template| policies.hold(template, &trust).map(drop))?;
+        Ok(policies)
+    }
+
+    /// The fleets, with every revocation that their files have had since the service started.
+    pub fn trust(&self) -> Result<Arc<Vec<Trust>>, Failure> {
+        self.trust
+            .get(&self.trust_files, || self.trust_files.iter().map(|path| self.load_fleet(path)).collect())
+    }
+
+    fn load_fleet(&self, path: &Path) -> Result<Trust, Failure> {
+        let mut fleet = load_trust(path)?;
+        let mut seen = self.seen.lock();
+        let own = fleet.revocations().len();
+        let earlier = seen.iter().filter(|it| it.root() == fleet.root()).flat_map(Trust::revocations);
+        fleet
+            .add_revocations(Vec::from_iter(earlier.cloned()))
+            .map_err(|error| files::failure("use", path, error))?;
+        if fleet.revocations().len() > own {
+            tracing::warn!(file = ?path, "this trust file lacks revocations that another had; they still count");
+        }
+        seen.retain(|it| it.root() != fleet.root());
+        seen.push(fleet.clone());
+        Ok(fleet)
+    }
+
+    /// The policy for one application. A mistake in the service's own files is of the kind `file`.
+    pub fn policy(&self, application: Application) -> Result<Policy, Failure> {
+        let own_fault = |failure: Failure| Failure::local("file", failure.message);
+        let template = self.template_file(application.template.as_deref())?;
+        let trust = self.trust().map_err(own_fault)?;
+        let held = self.hold(template, &trust).map_err(own_fault)?;
+        application.bind.as_deref().map_or(Ok(()), check_reference).map_err(Failure::usage)?;
+        let mut policy = Policy { trust: trust.to_vec(), bind: application.bind, ..Policy::clone(&held) };
+        match &mut policy.form {
+            Form::Template(_) if policy.bind.is_none() => {
+                return Err(Failure::usage(
+                    "a template's proof is for one purpose, so give its reference as bind",
+                ));
+            }
+            _ if application.values.is_empty() => {}
+            Form::Template(template) => {
+                **template = template.with_values(&application.values).map_err(Failure::usage)?;
+            }
+            _ => return Err(Failure::usage("only a template takes values")),
+        }
+        Ok(policy)
+    }
+
+    /// The lender always names the template. If the proof chose, a borrower could pick the easiest.
+    fn template_file(&self, name: Option<&str>) -> Result<Option<PathBuf>, Failure> {
+        let (folder, name) = match (&self.folder, name) {
+            (Some(folder), Some(name)) => (folder, name),
+            (None, None) => return Ok(self.expected.template.clone()),
+            (Some(_), None) => return Err(Failure::usage("name the template, as in template=NAME")),
+            (None, Some(_)) => {
+                return Err(Failure::usage("only a service with --templates takes a template's name"));
+            }
+        };
+        // The folder's own list is searched, so no request's text becomes a path.
+        let listed = templates_in(folder)?;
+        let found = listed.into_iter().find(|path| path.file_stem().is_some_and(|stem| stem == name));
+        found
+            .map(Some)
+            .ok_or_else(|| Failure::local("not_found", format!("there is no template named {name:?}")))
+    }
+
+    fn hold(&self, template: Option<PathBuf>, trust: &[Trust]) -> Result<Arc<Policy>, Failure> {
+        let watched = self.held.lock().entry(template.clone()).or_default().clone();
+        let expected = Expected { template, ..self.expected.clone() };
+        watched.get(&expected.paths(), || {
+            let options = VerifyOptions {
+                trust: trust.iter().map(|fleet| Trust::new(fleet.root()).to_json()).collect(),
+                bind: Some("each request's own".to_owned()),
+                ..expected.load()?
+            };
+            expected.crl.iter().zip(&options.crl).try_for_each(|(path, pem)| self.check_lists(path, pem))?;
+            let policy = Policy::from_options(&options).map_err(|error| match &expected.template {
+                Some(path) => Failure::usage(format!("with {}: {error}", path.display())),
+                None => Failure::usage(error),
+            })?;
+            Ok(Policy { trust: Vec::new(), bind: None, ..policy })
+        })
+    }
+
+    /// JSON that is cut short can't be read, but PEM that is cut between two lists can.
+    fn check_lists(&self, path: &Path, pem: &str) -> Result<(), Failure> {
+        let count = pem.matches("-----END X509 CRL-----").count();
+        let mut lists = self.lists.lock();
+        let most = lists.entry(path.to_owned()).or_default();
+        if count < *most {
+            let problem =
+                format!("it had {most} revocation lists, and has {count}. If that is meant, restart");
+            return Err(files::failure("use", path, problem));
+        }
+        *most = count;
+        Ok(())
+    }
+}
+
+/// Each `NAME.json` in the folder that isn't hidden.
+fn templates_in(folder: &Path) -> Result<Vec<PathBuf>, Failure> {
+    let entries = fs::read_dir(folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let is_template = |name: &str| name.ends_with(".json") && !name.starts_with('.');
+    let entries = entries.map_err(|error| files::failure("read", folder, error))?.into_iter();
+    Ok(entries.filter(|it| it.file_name().to_str().is_some_and(is_template)).map(|it| it.path()).collect())
+}
