@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{MAX_DEPTH, MAX_TEXT};
 
 /// A fault of the shape itself, which its author must mend.
@@ -20,8 +22,9 @@ impl ShapeError {
     }
 }
 
-/// Why pages don't meet a shape. Only [`Unmet::NewKeys`] has any of their text.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+/// Why pages don't meet a shape. Only [`Unmet::NewNames`] has any of their text, and no message has.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Unmet {
     /// The pages aren't as many as the shape allows.
     #[error("each request needs at least one page, and no more than its `pages`")]
@@ -39,43 +42,85 @@ pub enum Unmet {
         place: String,
         /// What is wrong with the pages there.
         fault: Fault,
+        /// Where, if that is one place. It is for the borrower or the author, and not for a report.
+        spot: Option<Spot>,
     },
-    /// The pages would meet the shape if these keys were free.
-    #[error("the pages have keys that the shape doesn't know")]
-    NewKeys(BTreeSet<NewKey>),
+    /// The pages would meet the shape if it [ignored](crate::Shape::ignoring) these.
+    #[error("the pages have keys, classes or words that the shape doesn't know")]
+    NewNames(BTreeSet<NewName>),
+}
+
+/// A place in the pages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Spot {
+    /// Among the pages of all requests.
+    pub page: usize,
+    /// Whether it is in the head, and not the body.
+    pub in_head: bool,
+    /// The first byte of what is wrong.
+    pub offset: usize,
 }
 
 impl Unmet {
+    /// A stable name for the kind of failure, such as `missing`.
+    pub fn kind(&self) -> &'static str {
+        if let Self::At { fault, .. } = self { fault.into() } else { self.into() }
+    }
+
+    /// Whether the pages lack only what a further page could bring.
+    pub fn more_pages_may_help(&self) -> bool {
+        matches!(self, Self::At { fault: Fault::NoRow | Fault::Total | Fault::NoEnd, .. })
+    }
+
     pub(crate) fn at(place: &str, fault: Fault) -> Self {
-        Self::At { place: place.to_owned(), fault }
+        Self::At { place: place.to_owned(), fault, spot: None }
+    }
+
+    /// Says at which byte of its page it is.
+    pub(crate) fn near(self, offset: usize) -> Self {
+        self.moved(|spot| spot.offset = offset)
+    }
+
+    pub(crate) fn moved(mut self, change: impl FnOnce(&mut Spot)) -> Self {
+        if let Self::At { spot, .. } = &mut self {
+            change(spot.get_or_insert_default());
+        }
+        self
     }
 }
 
-/// A key that the shape doesn't list, in an object that it reads.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct NewKey {
-    /// A JSON pointer to the object in the shape's text.
+/// A key, a class or a word that the shape doesn't know, in a part of the page that it reads.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewName {
+    /// A JSON pointer into the shape's text: to a key's object, or to a word's field or header.
     pub place: String,
-    /// The key. It is the page's text, so only the borrower may decide to share it.
+    /// The page's text, so only the borrower may decide to share it.
     pub name: String,
 }
 
 /// A way to depart from a shape. Each variant's message says what it means.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 #[expect(missing_docs, reason = "the messages document the variants")]
 pub enum Fault {
+    #[error("the response's head is malformed, or its headers for framing and age are too many or too long")]
+    NotHttp,
+    #[error("the response has another status")]
+    Status,
     #[error("the page is not one JSON value with only white space around it")]
     NotJson,
     #[error("the page nests more than {MAX_DEPTH} deep")]
     TooDeep,
     #[error("the page has something else here")]
     Differs,
-    #[error("the key is missing")]
+    #[error("the page lacks this")]
     Missing,
-    #[error("the key is there twice")]
+    #[error("the page has this twice")]
     Repeated,
-    #[error("the text is right, but is escaped in an unusual way")]
-    Escapes,
     #[error("the value doesn't fit the field's type and `like`")]
     Type,
     #[error("the value has more bytes than the field's `longest`")]
@@ -86,12 +131,16 @@ pub enum Fault {
     Total,
     #[error("the value differs between pages")]
     Varies,
-    #[error("no row fits and passes its tests")]
+    #[error("too few rows fit and pass their tests")]
     NoRow,
     #[error("the list has more rows than can be taken or counted")]
     TooManyRows,
     #[error("two rows have one id")]
     SameRow,
-    #[error("the list may go on beyond this page")]
+    #[error("the list may go on beyond these pages")]
     NoEnd,
+    #[error("a page wasn't requested with the cursor of the page before")]
+    Cursor,
+    #[error("the page's new keys, classes or words are too many or too long to name")]
+    TooManyNames,
 }

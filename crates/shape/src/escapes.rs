@@ -1,32 +1,62 @@
-//! The ways in which a page may spell a text that its shape gives.
+//! The ways in which a page may spell a text.
 
 use std::collections::BTreeSet;
 
-/// What may stand between JSON's quotes for `text`: only the escapes that JSON demands, or also those of
-/// all slashes, or of all that isn't ASCII (in either case), or both.
-///
-/// Allowing every escape of every character would multiply a reader's states by six.
-pub fn spellings(text: &str) -> BTreeSet<String> {
-    let quoted = serde_json::Value::from(text).to_string();
-    let plain = &quoted[1..quoted.len() - 1];
-    let in_ascii = |escape: fn(u16) -> String| -> String {
-        let spell = |unit: u16| match u8::try_from(unit) {
-            Ok(byte) if byte.is_ascii() => char::from(byte).to_string(),
-            _ => escape(unit),
-        };
-        plain.encode_utf16().map(spell).collect()
-    };
-    let lower = in_ascii(|unit| format!("\\u{unit:04x}"));
-    let upper = in_ascii(|unit| format!("\\u{unit:04X}"));
-    [plain.to_owned(), lower, upper].into_iter().flat_map(|one| [one.replace('/', "\\/"), one]).collect()
+use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
+
+use crate::json::unescape;
+
+/// How a text is escaped where it stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Escapes {
+    /// Not at all, as in a header.
+    None,
+    /// As between JSON's quotes.
+    Json,
+    /// As between the quotes of JSON that is itself in a JSON string.
+    JsonTwice,
+    /// As a value in a URL's query or in a form.
+    Url,
 }
 
-/// What follows `text` in `spelling`, if that starts with one of its spellings.
-pub fn after<'a>(spelling: &'a str, text: &str) -> Option<&'a str> {
-    spellings(text).iter().find_map(|start| spelling.strip_prefix(start.as_str()))
+impl Escapes {
+    /// The text that `spelling` stands for, if it is well formed.
+    pub(crate) fn decode(self, spelling: &str) -> Option<String> {
+        match self {
+            Self::None => spelling.chars().all(|c| self.allows(c)).then(|| spelling.to_owned()),
+            Self::Json => unescape(spelling),
+            Self::JsonTwice => unescape(&unescape(self.unclosed(spelling))?),
+            Self::Url => {
+                let is_escape = |rest: &str| rest.bytes().take(2).filter(u8::is_ascii_hexdigit).count() == 2;
+                let is_valid = spelling.chars().all(|c| c == '%' || self.allows(c))
+                    && spelling.split('%').skip(1).all(is_escape);
+                let text = percent_encoding::percent_decode_str(spelling).decode_utf8().ok()?;
+                is_valid.then(|| text.into_owned())
+            }
+        }
+    }
+
+    /// `spelling` without the backslash of its last quote, which a reader can't tell from a value's own.
+    pub(crate) fn unclosed(self, spelling: &str) -> &str {
+        let backslashes = spelling.bytes().rev().take_while(|&byte| byte == b'\\').count();
+        &spelling[..spelling.len() - usize::from(self == Self::JsonTwice) * (backslashes % 2)]
+    }
+
+    /// Whether `c` may stand for itself.
+    pub(crate) fn allows(self, c: char) -> bool {
+        c >= ' '
+            && match self {
+                Self::None => true,
+                Self::Json | Self::JsonTwice => !"\"\\".contains(c),
+                Self::Url => !" #%&+;".contains(c),
+            }
+    }
 }
 
-/// What precedes `text` in `spelling`, if that ends with one of its spellings.
-pub fn before<'a>(spelling: &'a str, text: &str) -> Option<&'a str> {
-    spellings(text).iter().filter_map(|end| spelling.strip_suffix(end.as_str())).min_by_key(|rest| rest.len())
+/// `text` as it is, with its accents composed, and with them decomposed. Unicode never changes these forms
+/// for a character that it has assigned.
+pub fn forms(text: &str) -> BTreeSet<String> {
+    let composed = ComposingNormalizerBorrowed::new_nfc().normalize(text);
+    let decomposed = DecomposingNormalizerBorrowed::new_nfd().normalize(text);
+    [text.to_owned(), composed.into_owned(), decomposed.into_owned()].into()
 }

@@ -1,10 +1,11 @@
 //! JSON as `serde_json` parses it, keeping repeated keys, and each value's spelling and position.
+//!
+//! Its `raw_value` feature would do that too, but gives one key a meaning in every `Value` of the program.
 
 use std::fmt;
 
 use serde::Deserializer as _;
-use serde::de::{MapAccess, Visitor};
-use serde_json::value::RawValue;
+use serde::de::{IgnoredAny, Visitor};
 
 /// A value inside a text.
 pub struct Json<'a> {
@@ -16,14 +17,15 @@ pub struct Json<'a> {
 pub enum Inside<'a> {
     Nothing,
     Items(Vec<Json<'a>>),
-    /// Each key is given as it is spelled between its quotes.
-    Members(Vec<(&'a str, Json<'a>)>),
+    Members(Vec<(Json<'a>, Json<'a>)>),
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum JsonError {
     #[error("this is not JSON: {0}")]
     Syntax(#[from] serde_json::Error),
+    #[error("this is not UTF-8: {0}")]
+    Encoding(#[from] std::str::Utf8Error),
     #[error("objects and lists nest too deep")]
     TooDeep,
 }
@@ -31,41 +33,49 @@ pub enum JsonError {
 impl<'a> Json<'a> {
     /// Parses one value, with only white space around it, in which objects and lists nest up to `depth`.
     pub fn parse(text: &'a [u8], depth: usize) -> Result<Self, JsonError> {
-        Self::open(serde_json::from_slice(text)?, depth)
+        let text = str::from_utf8(text)?;
+        serde_json::from_str::<IgnoredAny>(text)?;
+        Self::open(text.trim_ascii(), depth)
     }
 
-    fn open(value: &'a RawValue, depth: usize) -> Result<Self, JsonError> {
-        let raw = value.get();
-        let open = |value| Self::open(value, depth - 1);
-        let inside = match raw.as_bytes()[0] {
-            b'[' | b'{' if depth == 0 => return Err(JsonError::TooDeep),
-            b'[' => {
-                let items: Vec<&RawValue> = serde_json::from_str(raw)?;
-                Inside::Items(items.into_iter().map(open).collect::<Result<_, _>>()?)
-            }
-            b'{' => {
-                let members = serde_json::Deserializer::from_str(raw).deserialize_map(Members)?;
-                let members = members.into_iter().map(|(key, value)| Ok((key, open(value)?)));
-                Inside::Members(members.collect::<Result<_, JsonError>>()?)
-            }
-            _ => Inside::Nothing,
+    /// `raw` is one well-formed value.
+    fn open(raw: &'a str, depth: usize) -> Result<Self, JsonError> {
+        let Some(mut rest) = raw.strip_prefix(['[', '{']).map(str::trim_ascii_start) else {
+            return Ok(Self { raw, inside: Inside::Nothing });
         };
-        Ok(Self { raw, inside })
+        let depth = depth.checked_sub(1).ok_or(JsonError::TooDeep)?;
+        let mut items = Vec::new();
+        while rest.len() > 1 {
+            let mut values = serde_json::Deserializer::from_str(rest).into_iter::<IgnoredAny>();
+            values.next().transpose()?;
+            let (item, after) = rest.split_at(values.byte_offset());
+            items.push(Self::open(item, depth)?);
+            rest = after.trim_ascii_start().trim_start_matches([',', ':']).trim_ascii_start();
+        }
+        if raw.starts_with('[') {
+            return Ok(Self { raw, inside: Inside::Items(items) });
+        }
+        let mut items = items.into_iter();
+        let members = std::iter::from_fn(|| Some((items.next()?, items.next()?)));
+        Ok(Self { raw, inside: Inside::Members(members.collect()) })
+    }
+
+    /// An object's keys and values.
+    pub fn members(&self) -> &[(Self, Self)] {
+        if let Inside::Members(members) = &self.inside { members } else { &[] }
     }
 
     /// What stands between a string's quotes.
     pub fn quoted(&self) -> Option<&'a str> {
         self.raw.strip_prefix('"')?.strip_suffix('"')
     }
-
-    /// Where it starts in `text`, which it was parsed from.
-    pub fn offset(&self, text: &[u8]) -> usize {
-        self.raw.as_ptr().addr() - text.as_ptr().addr()
-    }
 }
 
 /// The text that `spelling` stands for between quotes. Half a surrogate pair becomes U+FFFD.
 pub fn unescape(spelling: &str) -> Option<String> {
+    if spelling.contains(|c| c < ' ') {
+        return None;
+    }
     let quoted = format!("\"{spelling}\"");
     let mut parser = serde_json::Deserializer::from_str(&quoted);
     let text = parser.deserialize_bytes(Lossy).ok()?;
@@ -75,24 +85,6 @@ pub fn unescape(spelling: &str) -> Option<String> {
 /// The JSON pointer to `key` in the object at `place`.
 pub fn pointer(place: &str, key: &str) -> String {
     format!("{place}/{}", key.replace('~', "~0").replace('/', "~1"))
-}
-
-struct Members;
-
-impl<'a> Visitor<'a> for Members {
-    type Value = Vec<(&'a str, &'a RawValue)>;
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("an object")
-    }
-
-    fn visit_map<A: MapAccess<'a>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        let mut members = Vec::new();
-        while let Some((key, value)) = map.next_entry::<&RawValue, &RawValue>()? {
-            members.push((&key.get()[1..key.get().len() - 1], value));
-        }
-        Ok(members)
-    }
 }
 
 struct Lossy;

@@ -4,6 +4,8 @@ use std::ops::RangeInclusive;
 
 use jiff::civil::Date;
 
+use crate::escapes::{Escapes, forms};
+use crate::head::Head;
 use crate::like::{AmountLike, DateLike};
 
 /// The pages' part of a template: a skeleton of each request's page, and its fields' types and tests.
@@ -22,6 +24,18 @@ impl Shape {
         counts.len() == self.requests.len() && self.requests.iter().zip(counts).all(allows)
     }
 
+    /// The list whose rows own what stands in a row of `list`: the nearest that doesn't take just one.
+    pub(crate) fn owner(&self, list: Option<usize>) -> Option<usize> {
+        std::iter::successors(list, |&list| self.lists[list].parent)
+            .find(|&it| self.lists[it].take != Take::One)
+    }
+
+    /// Whether the borrower can leave rows of `list` out, or a row that it stands in.
+    pub(crate) fn may_omit(&self, list: &List) -> bool {
+        let mut around = std::iter::successors(Some(list), |list| Some(&self.lists[list.parent?]));
+        around.any(|list| !matches!(list.take, Take::All(_)))
+    }
+
     /// The fields that each taken row of a list gives, with their indices.
     pub(crate) fn fields_of(&self, list: usize) -> impl Iterator<Item = (usize, &Field)> {
         self.fields.iter().enumerate().filter(move |(_, field)| field.home == Home::List(list))
@@ -31,7 +45,22 @@ impl Shape {
 #[derive(Clone, Debug)]
 pub struct Request {
     pub most_pages: usize,
+    pub head: Head,
     pub body: Body,
+    pub cursor: Option<Cursor>,
+}
+
+/// The text in a page with which the next one is requested.
+#[derive(Clone, Debug)]
+pub struct Cursor {
+    /// An id that isn't among the shape's fields.
+    pub field: Field,
+    /// How a request spells it.
+    pub escapes: Escapes,
+    /// Whether each page must be requested with it. Only a list that takes all rows needs that.
+    pub is_proved: bool,
+    /// Whether the last page must have none.
+    pub ends: bool,
 }
 
 /// The skeleton of a response's body, by its format.
@@ -55,20 +84,27 @@ pub enum Form {
     Text(String),
     /// A constant number, `true`, `false` or `null`, as it is spelled.
     Bare(String),
-    EmptyList,
     /// A value of the field with this index.
     Field(usize),
-    /// One of the words for which a row is skipped.
-    Skip(Vec<Word>),
+    /// A word for which a row is skipped, of the field with this index.
+    Skip(usize),
     /// The number of rows of the list with this index.
     Count(usize),
+    /// The flag of the list with this index, which has several pages.
+    Flag(usize),
+    /// A cursor, or `null`, `false`, `""` or no key at all.
+    Cursor(Box<Cursor>),
     /// In the order of their keys.
     Object(Vec<(String, Node)>),
-    /// The list with this index. `skipped` is the skeleton of the rows that `take: all` leaves out.
+    /// A list with exactly these items.
+    Items(Vec<Node>),
+    /// A string whose text is JSON.
+    Quoted(Box<Node>),
+    /// The list with this index. If it has a `key`, it is an object, whose members are the rows.
     Rows {
         list: usize,
+        key: Option<Box<Node>>,
         row: Box<Node>,
-        skipped: Option<Box<Node>>,
     },
 }
 
@@ -76,20 +112,83 @@ impl Node {
     pub fn is_free(&self) -> bool {
         matches!(self.form, Form::Free)
     }
+
+    /// Whether an object must have it exactly once.
+    pub fn is_needed(&self) -> bool {
+        !matches!(self.form, Form::Free | Form::Cursor(_))
+    }
+
+    /// Calls `visit` on it, and on all that is inside it.
+    pub fn visit(&mut self, visit: &mut impl FnMut(&mut Self)) {
+        visit(self);
+        match &mut self.form {
+            Form::Object(members) => members.iter_mut().for_each(|(_, node)| node.visit(visit)),
+            Form::Items(items) => items.iter_mut().for_each(|node| node.visit(visit)),
+            Form::Quoted(node) | Form::Rows { row: node, .. } => node.visit(visit),
+            _ => {}
+        }
+    }
+
+    /// What a skipped row has in its place. Only the way to the word that says to skip it is held.
+    pub fn skipped(&self, shape: &Shape) -> Self {
+        let (form, is_free) = match &self.form {
+            Form::Field(field) => (Form::Skip(*field), shape.fields[*field].kind.skip().is_empty()),
+            Form::Object(members) => {
+                let members =
+                    Vec::from_iter(members.iter().map(|(key, it)| (key.clone(), it.skipped(shape))));
+                let is_free = members.iter().all(|(_, node)| node.is_free());
+                (Form::Object(members), is_free)
+            }
+            Form::Items(items) => {
+                let items = Vec::from_iter(items.iter().map(|item| item.skipped(shape)));
+                let is_free = items.iter().all(Self::is_free);
+                (Form::Items(items), is_free)
+            }
+            _ => (Form::Free, true),
+        };
+        Self { place: self.place.clone(), form: if is_free { Form::Free } else { form } }
+    }
 }
 
 #[derive(Clone, Debug)]
 pub struct List {
     pub place: String,
     pub take: Take,
-    /// The most rows that are taken, from all pages together.
+    /// The index of the request whose pages have it.
+    pub request: usize,
+    /// The list in whose rows it stands.
+    pub parent: Option<usize>,
+    /// The fewest rows that are taken, from all pages together.
+    pub least: usize,
+    /// The most rows that are taken, from all pages together. [`Take::One`] has none of its own.
     pub most: usize,
     /// The field that no two taken rows share.
     pub distinct: Option<usize>,
+    /// Whether [`Take::All`] may leave rows out. The rows that it takes are then picked.
+    pub skips: bool,
+}
+
+impl List {
+    /// Whether the prover picks the rows that are taken.
+    pub fn has_picks(&self) -> bool {
+        self.skips || !matches!(self.take, Take::All(_))
+    }
+
+    /// The most rows, skipped ones included, if its end depends on their number.
+    pub fn most_tallied(&self) -> Option<usize> {
+        match self.take {
+            Take::All(End::Count) => Some(if self.skips { MAX_COUNTED } else { self.most }),
+            // Without skipped rows, `most` is limit enough.
+            Take::All(End::FewerThan(size)) if self.skips => Some(size - 1),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Take {
+    /// Exactly one row wherever the list is, whose fields count as those of the row or page around it.
+    One,
     Some,
     All(End),
 }
@@ -99,19 +198,17 @@ pub enum Take {
 pub enum End {
     /// A constant of the skeleton.
     Flag,
-    /// A [`Form::Count`], which is at most [`MAX_COUNTED`].
+    /// A [`Form::Flag`] that has this value on the last page, and the other before.
+    LastFlag(bool),
+    /// The first page's [`Form::Count`].
     Count,
     FewerThan(usize),
+    /// The last page has no cursor.
+    Cursor,
 }
 
 /// The most rows, skipped ones included, of a list whose end is a count.
-pub const MAX_COUNTED: usize = 63;
-
-/// A proof counts to 64, so it counts a page that holds `size` rows in groups of this many. The groups must
-/// fill the page exactly, and each row in a group multiplies the list's states.
-pub fn rows_per_tally(size: usize) -> Option<usize> {
-    (1..=20).find(|&rows| size.is_multiple_of(rows) && size / rows <= 65)
-}
+pub const MAX_COUNTED: usize = 500;
 
 #[derive(Clone, Debug)]
 pub struct Field {
@@ -122,6 +219,15 @@ pub struct Field {
     pub show: bool,
     /// The most bytes of a value, as the page spells it.
     pub longest: usize,
+    /// How the first place that has it spells it.
+    pub escapes: Escapes,
+}
+
+impl Field {
+    /// Whether a proof holds its values' bytes. A row's hidden word needs none, since the reader tests it.
+    pub fn is_copied(&self) -> bool {
+        self.show || !matches!((&self.kind, &self.home), (Kind::Word { .. }, Home::List(_)))
+    }
 }
 
 /// Where a field's values come from.
@@ -188,6 +294,31 @@ pub struct Word {
 
 impl Word {
     pub fn fits(&self, text: &str) -> bool {
-        if self.is_prefix { text.starts_with(&self.text) } else { text == self.text }
+        forms(&self.text)
+            .iter()
+            .any(|form| if self.is_prefix { text.starts_with(form) } else { text == form })
+    }
+
+    /// Whether some text fits both.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        [(self, other), (other, self)]
+            .iter()
+            .any(|(one, other)| forms(&one.text).iter().any(|it| other.fits(it)))
+    }
+
+    /// Whether JSON also has it without quotes, as it has `2` or `true`.
+    pub fn may_be_bare(&self) -> bool {
+        let json = crate::json::Json::parse(self.text.as_bytes(), 0);
+        !self.is_prefix && json.is_ok_and(|json| json.raw == self.text && json.quoted().is_none())
+    }
+
+    /// As the shape's text has it.
+    pub fn declared(&self) -> String {
+        format!("{}{}", self.text, if self.is_prefix { "*" } else { "" })
+    }
+
+    /// The words in English, such as `"A" or "B*"`.
+    pub fn listed(words: &[Self]) -> String {
+        Vec::from_iter(words.iter().map(|word| format!("{:?}", word.declared()))).join(" or ")
     }
 }

@@ -4,44 +4,57 @@
 //! readers that prove the same in zero knowledge. `docs/spec/shapes.md` has the language.
 //!
 //! ```
-//! use blindnotary_shape::{Claim, Shape};
+//! use blindnotary_shape::{Page, Shape, public_headers};
 //! use blindnotary_zk::relation::{HeadStart, Plain, Relation};
 //!
 //! let shape = Shape::parse(r#"{
-//!     "requests": [{"json": {"name": "{holder}", "balance": "{funds}", "offers": "{any}"}}],
+//!     "requests": [{"content_type": "application/json",
+//!                   "json": {"name": "{holder}", "balance": "{funds}", "offers": "{any}"}}],
 //!     "fields": {"holder": {"type": "name", "show": true},
 //!                "funds": {"type": "amount", "like": "1234.56", "at_least": "5000"}}}"#)?;
 //! let compiled = shape.compile()?;
 //!
 //! // The borrower reads the page in the clear.
-//! let page = br#"{"balance": 8200.5, "name": "Ada Marsh"}"#;
-//! let picks = shape.pick(&[&[page]])?;
-//! let shown = compiled.shown(&shape.read(&[&[page]], &picks)?);
+//! let page: Page<&[u8]> = Page {
+//!     head: b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: 40\r\n\r\n",
+//!     body: br#"{"balance": 8200.5, "name": "Ada Marsh"}"#,
+//!     cursor: b"",
+//! };
+//! let picks = shape.pick(&[vec![page]])?;
+//! let shown = compiled.shown(&shape.read(&[vec![page]], &picks)?);
+//! let headers = public_headers(page.head).ok_or("malformed head")?;
 //! assert_eq!(shown["holder"], ["Ada Marsh"]);
 //!
 //! // Both sides derive the claim. A real page's bytes come from `Relation::decrypt`.
-//! let claim = compiled.claim(&[1], &shown)?;
+//! let claim = compiled.claim(&[vec![headers]], &shown)?;
+//! let page = page.map(|text| Vec::from_iter(text.iter().copied().map(Plain::known)));
 //! let mut relation = Relation::new();
-//! relation.read(claim.reading, Claim::texts(&[page.map(Plain::known).to_vec()]))?;
+//! relation.read(claim.reading, compiled.texts(vec![vec![page]]))?;
 //! let proof = relation.prove_picking(&mut HeadStart::default(), &[], &picks, &[0; 32])?;
 //! relation.verify(&[0; 32], &proof)?;
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod changed;
 mod compile;
+mod describe;
 mod error;
 mod escapes;
+mod head;
 mod interpret;
 mod json;
 mod language;
 mod like;
 mod parse;
 
-pub use blindnotary_zk::relation::reading::Pick;
+pub use blindnotary_zk::relation::reading::{MAX_TEXT, Pick};
 
 pub use self::compile::{Claim, ClaimError, Compiled, Shown};
-pub use self::error::{Fault, NewKey, ShapeError, Unmet};
-pub use self::interpret::{Fields, Found, Value};
+pub use self::describe::{Declared, decimal};
+pub use self::error::{Fault, NewName, ShapeError, Spot, Unmet};
+pub use self::escapes::Escapes;
+pub use self::head::{Header, public_headers};
+pub use self::interpret::{Fields, Found, Peek, Value};
 pub use self::language::Shape;
 
 /// The most bytes of a shape's own text.
@@ -50,14 +63,14 @@ pub const MAX_SHAPE: usize = 1 << 16;
 /// The most pages of all requests together.
 pub const MAX_PAGES: usize = 32;
 
-/// The most bytes of all pages together.
-pub const MAX_TEXT: usize = 1 << 20;
-
 /// How deep a page's objects and lists may nest, free parts included.
-pub const MAX_DEPTH: usize = 8;
+pub const MAX_DEPTH: usize = 64;
 
-/// The most keys of one object that aren't free. Each doubles a reader's states.
-pub const MAX_HELD_KEYS: usize = 8;
+/// The most names that a shape may [ignore](Shape::ignoring).
+pub const MAX_NEW_NAMES: usize = 32;
+
+/// The most bytes of one of those names.
+pub const MAX_NAME: usize = 128;
 
 /// The most rows that all lists may take together.
 pub const MAX_ROWS: usize = 64;
@@ -65,5 +78,23 @@ pub const MAX_ROWS: usize = 64;
 /// The most fields of a shape.
 pub const MAX_FIELDS: usize = 24;
 
-/// For each of a shape's requests, the bodies of its pages.
-pub type Pages<'a> = [&'a [&'a [u8]]];
+/// One response. `T` is a text: its bytes, or what stands for them in a proof.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Page<T> {
+    /// From the response's first byte through the blank line, with any interim responses.
+    pub head: T,
+    /// Without the framing of chunks.
+    pub body: T,
+    /// The cursor of the page before, as this page's request spelled it. Empty if there is none.
+    pub cursor: T,
+}
+
+impl<T> Page<T> {
+    /// The page with each of its texts changed.
+    pub fn map<U>(self, mut change: impl FnMut(T) -> U) -> Page<U> {
+        Page { head: change(self.head), body: change(self.body), cursor: change(self.cursor) }
+    }
+}
+
+/// For each of a shape's requests, its pages in order.
+pub type Pages<'a> = [Vec<Page<&'a [u8]>>];

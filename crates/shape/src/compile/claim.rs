@@ -2,32 +2,26 @@
 
 use std::collections::BTreeMap;
 
-use blindnotary_zk::relation::reading::{self, Alternative, Check, Reading, ReadingError, Room};
+use blindnotary_zk::relation::reading::{self, Check, Reading, ReadingError, Room};
 
-use super::grammar::GRAMMAR;
-use super::{Compiled, Tally};
-use crate::escapes::spellings;
-use crate::language::{End, Field, Home, Kind, MAX_COUNTED, Take, Word};
-use crate::{Fields, Found};
+use super::layout::Per;
+use super::machine::Out;
+use super::{Compiled, lone, slot, spelling};
+use crate::head::public_values;
+use crate::language::{End, Field, Home, Kind, Take};
+use crate::like::{DateLike, Piece};
+use crate::{Escapes, Fields, Found, Header, Page};
 
 /// What a proof states of the shown fields: by their names, each value as the page spells it.
 pub type Shown = BTreeMap<String, Vec<String>>;
 
-/// What a proof about some pages claims. It depends on the shape, the numbers of pages and what is shown.
+/// What a proof about some pages claims. It depends on the shape, the public headers and what is shown.
 #[derive(Clone, Debug)]
 pub struct Claim {
-    /// For `Relation::read`, with [`Claim::texts`] as its pages.
+    /// For `Relation::read`, with [`Compiled::texts`] as its pages.
     pub reading: Reading,
     /// What the shown fields' spellings mean.
     pub shown: Fields,
-}
-
-impl Claim {
-    /// The texts that the reading takes, given all requests' pages in order. Each page is there twice: for
-    /// its shape's reader, and then for the reader of JSON's grammar.
-    pub fn texts<T: Clone>(pages: &[T]) -> Vec<T> {
-        [pages, pages].concat()
-    }
 }
 
 /// Why a proof's public statements can't be of this shape.
@@ -36,6 +30,9 @@ pub enum ClaimError {
     /// A request has no page, or more than it may.
     #[error("the numbers of pages don't fit the shape")]
     Pages,
+    /// A page's public headers are those of no head.
+    #[error("the headers for framing and age are malformed")]
+    Headers,
     /// The shown fields are other than the shape's.
     #[error("the proof must show exactly the fields that the shape shows")]
     Fields,
@@ -52,8 +49,10 @@ impl Compiled {
         shown.filter_map(|field| Some((field.name.clone(), spellings(fields.get(&field.name)?)))).collect()
     }
 
-    /// The claim that the requests got `counts` pages each, which meet the shape and have the shown values.
-    pub fn claim(&self, counts: &[usize], shown: &Shown) -> Result<Claim, ClaimError> {
+    /// The claim that pages with these [public headers](crate::public_headers) meet the shape, and have the
+    /// shown values. `headers` has those of each page of each request.
+    pub fn claim(&self, headers: &[Vec<Vec<Header>>], shown: &Shown) -> Result<Claim, ClaimError> {
+        let counts = &Vec::from_iter(headers.iter().map(Vec::len));
         if !self.shape.allows(counts) {
             return Err(ClaimError::Pages);
         }
@@ -62,7 +61,9 @@ impl Compiled {
             return Err(ClaimError::Fields);
         }
         let mut claim = Claim { reading: self.reading(counts), shown: Fields::new() };
-        for ((index, field), spellings) in to_show().zip(shown.values()) {
+        let values: Option<Vec<_>> = headers.iter().flatten().map(|headers| public_values(headers)).collect();
+        self.add_headers(&mut claim.reading, values.ok_or(ClaimError::Headers)?.concat());
+        for (((index, field), spellings), machine) in to_show().zip(shown.values()).zip(&self.spellings) {
             let wrong = || ClaimError::Values(field.name.clone());
             let room = &claim.reading.fields[index].values;
             let copies = if let Home::Requests(_) = field.home { *room.end() } else { 1 };
@@ -72,9 +73,12 @@ impl Compiled {
             let mut found = Vec::new();
             let mut values = Vec::new();
             for spelling in spellings {
-                found.push(field.read(spelling).map_err(|_| wrong())?);
-                values
-                    .extend(vec![self.spellings[index].run(spelling.as_bytes()).ok_or_else(wrong)?; copies]);
+                found.push(field.read(spelling, field.escapes).map_err(|_| wrong())?);
+                let text = field.escapes.unclosed(spelling);
+                let mut value = machine.run(text.as_bytes()).ok_or_else(wrong)?;
+                value
+                    .resize(spelling.len(), if spelling::of_escapes(field) == Out::Copy { b'\\' } else { 0 });
+                values.extend(vec![value; copies]);
             }
             claim.reading.checks.push(Check::Are { field: slot(index), values });
             claim.shown.insert(field.name.clone(), found);
@@ -82,51 +86,85 @@ impl Compiled {
         Ok(claim)
     }
 
+    /// Adds to `claim` that one more text, such as a request's hole, is the value of the id `name`. That text
+    /// follows those that the claim had. In a list, every taken row must have that value.
+    pub fn tie(&self, claim: &mut Claim, name: &str, escapes: Escapes) -> Result<(), ClaimError> {
+        let mut fields = self.shape.fields.iter().enumerate();
+        let (index, id) = fields
+            .find(|(_, it)| it.name == name && matches!(it.kind, Kind::Id))
+            .ok_or(ClaimError::Fields)?;
+        let field = slot(claim.reading.fields.len());
+        claim.reading.readers.push(lone(id, escapes, field).expect("an id's reader is small"));
+        claim.reading.fields.push(Room { width: id.longest, values: 1..=1 });
+        claim.reading.checks.push(Check::Same(slot(index), field));
+        Ok(())
+    }
+
+    /// The texts that a claim's reading takes: all bodies, all heads, and then the cursors that it follows.
+    pub fn texts<T>(&self, pages: Vec<Vec<Page<T>>>) -> Vec<T> {
+        let [mut bodies, mut heads, mut cursors] = [const { Vec::new() }; 3];
+        for (pages, reader) in pages.into_iter().zip(&self.cursors) {
+            for (index, page) in pages.into_iter().enumerate() {
+                bodies.push(page.body);
+                heads.push(page.head);
+                cursors.extend((index > 0 && reader.is_some()).then_some(page.cursor));
+            }
+        }
+        [bodies, heads, cursors].into_iter().flatten().collect()
+    }
+
     /// Checks the limits that hold whatever the pages' lengths, with room for the checks that show fields.
     pub(super) fn validate(&self) -> Result<(), ReadingError> {
         let most_pages: Vec<usize> = self.shape.requests.iter().map(|request| request.most_pages).collect();
         let mut reading = self.reading(&most_pages);
+        self.add_headers(&mut reading, Vec::new());
         let shown = self.shape.fields.iter().enumerate().filter(|(_, field)| field.show);
         reading.checks.extend(shown.map(|(index, _)| Check::Are { field: slot(index), values: Vec::new() }));
         let pages = vec![Vec::new(); reading.readers.len()];
         blindnotary_zk::relation::Relation::new().read(reading, pages)
     }
 
-    /// The reading, without the checks that show fields.
+    fn add_headers(&self, reading: &mut Reading, values: Vec<Vec<u8>>) {
+        let width = values.iter().map(Vec::len).max().unwrap_or(0);
+        reading.fields.push(Room { width, values: values.len()..=values.len() });
+        reading.checks.push(Check::Are { field: self.layout.next(), values });
+    }
+
+    /// The reading, without the public headers and the checks that show fields.
     fn reading(&self, counts: &[usize]) -> Reading {
         let shape = &self.shape;
+        let page = |at: usize| Page {
+            head: self.heads.get(at),
+            body: self.bodies.get(at),
+            cursor: self.cursors[at].as_ref(),
+        };
         let readers =
-            self.readers.iter().zip(counts).flat_map(|(reader, &count)| vec![reader.clone(); count]);
-        let readers = readers.chain(vec![GRAMMAR.clone(); counts.iter().sum()]).collect();
-        let mut reading = Reading { readers, fields: Vec::new(), most_picks: 0, checks: Vec::new() };
+            self.texts(counts.iter().enumerate().map(|(at, &count)| vec![page(at); count]).collect());
+        let readers = readers.into_iter().flatten().cloned().collect();
+        let mut reading =
+            Reading { readers, fields: Vec::new(), most_picks: 0, checks: self.layout.checks.clone() };
         for (index, field) in shape.fields.iter().enumerate() {
             let values = match &field.home {
                 Home::Requests(requests) => {
                     let pages: usize = requests.iter().map(|&request| counts[request]).sum();
-                    reading.checks.extend((pages > 1).then_some(Check::Same(slot(index), slot(index))));
+                    let needs_check = pages > 1 && !field.show;
+                    reading.checks.extend(needs_check.then_some(Check::Same(slot(index), slot(index))));
                     pages..=pages
                 }
-                Home::List(list) => match (shape.lists[*list].take, shape.lists[*list].most) {
-                    (Take::Some, most) => 1..=most,
-                    (Take::All(End::FewerThan(size)), most) => 0..=most.min(size - 1),
-                    (Take::All(_), most) => 0..=most,
-                },
+                Home::List(list) => Per::Row(*list).times(shape, counts),
             };
-            reading.fields.push(Room { width: field.longest, values });
+            reading.fields.push(Room { width: if field.is_copied() { field.longest } else { 0 }, values });
             reading.checks.extend(test(field, slot(index)));
         }
-        for (index, (list, tally)) in shape.lists.iter().zip(&self.tallies).enumerate() {
-            if list.take == Take::Some || shape.skips(index) {
-                reading.most_picks += list.most;
-            }
+        reading.fields.extend(self.layout.rooms(shape, counts));
+        for (index, list) in shape.lists.iter().enumerate() {
+            let per = shape.owner(Some(index)).map_or(Per::Page(list.request), Per::Row);
+            reading.most_picks += usize::from(list.has_picks()) * per.times(shape, counts).end();
             reading.checks.extend(list.distinct.map(slot).map(Check::Distinct));
-            match *tally {
-                None => {}
-                Some(Tally::Every { most, .. }) => reading.fields.push(Room { width: 1, values: 0..=most }),
-                Some(Tally::MinusOne(field)) => {
-                    reading.fields.push(Room { width: 2, values: 1..=1 + MAX_COUNTED });
-                    reading.checks.push(Check::Amounts { field, decimals: 0, each: UNBOUNDED, total: 0..=0 });
-                }
+            if let (Take::All(End::LastFlag(last)), Some(field)) = (list.take, self.layout.counts[index]) {
+                let pages = counts[list.request];
+                let flags = (1..=pages).map(|page| (last == (page == pages)).to_string().into_bytes());
+                reading.checks.push(Check::Are { field, values: flags.collect() });
             }
         }
         reading
@@ -135,27 +173,21 @@ impl Compiled {
 
 const UNBOUNDED: std::ops::RangeInclusive<i128> = i128::MIN..=i128::MAX;
 
-fn slot(index: usize) -> reading::Field {
-    reading::Field(index as u8)
-}
-
-/// The check for a field's tests, if it has any.
+/// The check for a field's tests, if it has any that its reader doesn't make.
 fn test(declared: &Field, field: reading::Field) -> Option<Check> {
-    let date = |date: &jiff::civil::Date| reading::Date {
-        year: date.year().unsigned_abs(),
-        month: date.month().unsigned_abs(),
-        day: date.day().unsigned_abs(),
-    };
-    let alternatives = |word: &Word| {
-        let alternative = if word.is_prefix { Alternative::Prefix } else { Alternative::Exactly };
-        spellings(&word.text).into_iter().map(String::into_bytes).map(alternative)
-    };
     match &declared.kind {
-        Kind::Word { take, .. } if !take.is_empty() => {
-            Some(Check::OneOf { field, alternatives: take.iter().flat_map(alternatives).collect() })
-        }
-        Kind::Date { within, .. } => {
+        Kind::Date { like: DateLike::Calendar(calendar), within } => {
+            let first_year = if calendar.pieces.contains(&Piece::ShortYear) { 2000 } else { 0 };
+            let date = |date: &jiff::civil::Date| match u16::try_from(date.year() - first_year) {
+                Ok(year) => {
+                    reading::Date { year, month: date.month().unsigned_abs(), day: date.day().unsigned_abs() }
+                }
+                Err(_) => reading::Date { year: 0, month: 0, day: 0 },
+            };
             Some(Check::Dates { field, within: date(within.start())..=date(within.end()) })
+        }
+        Kind::Date { like: DateLike::Epoch(epoch), within } => {
+            Some(Check::Amounts { field, decimals: 0, each: epoch.numbers(within), total: UNBOUNDED })
         }
         Kind::Amount { like, each, total } if *each != UNBOUNDED || *total != UNBOUNDED => {
             Some(Check::Amounts { field, decimals: like.decimals, each: each.clone(), total: total.clone() })

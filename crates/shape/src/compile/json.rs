@@ -1,75 +1,49 @@
 //! The reader of a JSON skeleton.
 //!
-//! It takes the page to be well formed, which the grammar's reader proves. So it passes over commas and
-//! colons, and only counts the brackets of free parts.
+//! It checks all of JSON's grammar outside free parts. Inside them it follows only strings and brackets.
 
-use std::collections::HashMap;
+use blindnotary_zk::relation::reading::{Label, Reader, ReadingError};
 
-use blindnotary_zk::relation::reading::{Label, MAX_STATES, Reader, ReadingError};
+use super::layout::Layout;
+use super::machine::kinds;
+use super::parts::{END, Expects, Part, Parts, Token, Way};
+use crate::language::{Node, Shape};
 
-use super::Tally;
-use super::grammar::is_space;
-use super::machine::Machine;
-use super::parts::{Expects, List, Object, Part, Scalar};
-use crate::MAX_DEPTH;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// The bytes that [`State::step`] names itself. Machines tell all others apart.
-const PUNCTUATION: &[u8] = b"{}[]:,\"\\";
-
-pub fn reader(parts: &[Part]) -> Result<Reader, ReadingError> {
-    let machines: Vec<&Machine> = (parts.iter())
-        .flat_map(|part| match &part.expects {
-            Expects::Scalar(scalar) => [scalar.quoted.as_ref(), scalar.bare.as_ref()],
-            Expects::Object(object) => [Some(&object.keys), None],
-            Expects::Anything | Expects::List(_) => [None, None],
-        })
-        .flatten()
-        .collect();
-    if machines.iter().map(|machine| machine.states()).sum::<usize>() > MAX_STATES {
-        return Err(ReadingError::TooMany { of: "states", limit: MAX_STATES });
-    }
-    let mut lowest = HashMap::new();
-    let kinds: [u8; 256] = std::array::from_fn(|byte| {
-        let byte = byte as u8;
-        let column: Vec<_> = machines.iter().flat_map(|machine| machine.column(byte)).collect();
-        *lowest.entry((PUNCTUATION.contains(&byte).then_some(byte), is_space(byte), column)).or_insert(byte)
-    });
-    Reader::explore(
-        |byte| kinds[usize::from(byte)],
-        State { part: 0, at: At::Before, seen: 0, rows: 0, owed: None },
-        |state, byte, picked| state.step(parts, byte, picked),
-        |state| (state.at == At::End).then_some(Label::None),
-    )
+/// Reads one JSON value, with white space around it.
+pub struct Automaton {
+    parts: Vec<Part>,
+    first: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct State {
-    part: usize,
+pub struct State {
+    part: u32,
     at: At,
-    /// The held keys that the open objects have had. An object closes only once it has had each of them
-    /// once, which is what keeps the fields of a list's rows aligned.
-    seen: u64,
-    /// How many rows the open list has had since its tally last got a value.
-    rows: usize,
-    /// The label that the next byte gets, to go on with a tally's value.
-    owed: Option<Label>,
+    escape: Escape,
+}
+
+/// How much has come of an escape of the string that this JSON is in.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Escape {
+    None,
+    Backslash,
+    /// `\u` and this many zeros.
+    Zeros(u8),
+    /// `\u00` and this digit.
+    Ascii(u8),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum At {
     Before,
-    /// Between the members of an object, or the rows of a list.
-    Between,
-    /// In a key or a string, with its machine's state.
+    /// In a token's string, with its machine's state.
     Quoted(u16),
-    /// In a number or a literal, with its machine's state.
+    /// In a number or a literal, with its machine's state unless it is free.
     Bare(u16),
-    Free {
-        depth: u8,
-        at: InFree,
-    },
-    /// After the page's value.
-    End,
+    /// In a free part, this many brackets deep.
+    Free(u8, InFree),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -81,120 +55,158 @@ enum InFree {
 
 type Step = Option<(State, Label)>;
 
-impl State {
-    fn step(self, parts: &[Part], byte: u8, picked: bool) -> Step {
-        let Some(owed) = self.owed else { return self.read(parts, byte, picked) };
-        // A row's next two bytes come before its first value, so they have no labels of their own.
-        let (next, _) = Self { owed: None, ..self }.read(parts, byte, picked)?;
-        let end = if let Label::Write(field, _) = owed { Some(Label::End(field)) } else { None };
-        Some((Self { owed: end, ..next }, owed))
+fn before(part: usize) -> State {
+    State { part: part as u32, at: At::Before, escape: Escape::None }
+}
+
+fn is_space(byte: u8) -> bool {
+    matches!(byte, b' ' | b'\t' | b'\r' | b'\n')
+}
+
+/// Whether a number or a literal may have `byte`.
+fn is_bare(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || matches!(byte, b'+' | b'-' | b'.')
+}
+
+impl Automaton {
+    /// `node` is in the request with the index `request`.
+    pub fn of(shape: &Shape, layout: &mut Layout, request: usize, node: &Node) -> Result<Self, ReadingError> {
+        Parts::of(shape, layout, request, node).map(|(parts, first)| Self { parts, first })
     }
 
-    fn read(self, parts: &[Part], byte: u8, picked: bool) -> Step {
-        match (&parts[self.part].expects, self.at, byte) {
-            (Expects::List(list), At::Between, _) if picked || !is_space(byte) && !b",]".contains(&byte) => {
-                self.start_row(parts, list, byte, picked)
+    /// The reader of a page that has nothing else, but for a byte order mark.
+    pub fn reader(&self) -> Result<Reader, ReadingError> {
+        let kinds = self.kinds();
+        // An error holds how many bytes of the mark have come.
+        let step = |state: &Result<State, usize>, byte: u8, picked: bool| match *state {
+            Err(len) if !picked && BYTE_ORDER_MARK.get(len) == Some(&byte) => {
+                Some((Err(len + 1), Label::None))
             }
-            _ if picked => None,
-            (Expects::Anything, ..) => self.free(parts, byte),
-            (_, At::Before | At::Between | At::End, _) if is_space(byte) => self.to(self.at),
-            (_, At::Before, b':') | (_, At::Between, b',') => self.to(self.at),
-            (Expects::Scalar(scalar), ..) => self.scalar(parts, scalar, byte),
-            (Expects::Object(object), ..) => self.object(parts, object, byte),
-            (Expects::List(_), At::Before, b'[') => self.to(At::Between),
-            (Expects::List(list), At::Between, b']') => {
-                // An empty list inside a row leaves the count of rows alone.
-                let rows = if list.tally.is_some() { 0 } else { self.rows };
-                Some((Self { rows, ..self }.leave(parts), Label::None))
+            Err(1 | 2) => None,
+            _ => {
+                self.step(state.unwrap_or(self.start()), byte, picked).map(|(next, label)| (Ok(next), label))
             }
-            (Expects::List(_), ..) => None,
-        }
+        };
+        let finish =
+            |state: &Result<State, usize>| state.is_ok_and(|it| self.is_whole(it)).then_some(Label::None);
+        Reader::explore(|byte| kinds[usize::from(byte)], Err(0), step, finish)
     }
 
-    fn to(self, at: At) -> Step {
-        Some((Self { at, ..self }, Label::None))
+    pub fn start(&self) -> State {
+        before(self.first)
     }
 
-    /// The state after this part's value.
-    fn leave(self, parts: &[Part]) -> Self {
-        match parts[self.part].parent {
-            Some(part) => Self { part, at: At::Between, ..self },
-            None => Self { at: At::End, ..self },
-        }
+    pub fn is_whole(&self, state: State) -> bool {
+        state == before(END)
     }
 
-    fn start_row(self, parts: &[Part], list: &List, byte: u8, picked: bool) -> Step {
-        if byte == b'}' || picked && byte != b'{' {
-            return None;
-        }
-        let part = if picked { list.picked } else { list.unpicked }?;
-        let (next, _) = Self { part, at: At::Before, ..self }.read(parts, byte, false)?;
-        Some(match list.tally {
-            None => (next, Label::None),
-            Some(Tally::MinusOne(field)) => {
-                (Self { owed: Some(Label::Write(field, b'1')), ..next }, Label::Write(field, b'-'))
+    /// For each byte, the lowest that it treats alike.
+    pub fn kinds(&self) -> [u8; 256] {
+        let machines = self.parts.iter().filter_map(|part| match &part.expects {
+            Expects::Token(token) => Some([&token.quoted, &token.bare]),
+            _ => None,
+        });
+        kinds(machines.flatten(), |byte| match byte {
+            _ if b"{}[]:,\"\\ /nrtu".contains(&byte)
+                || byte.is_ascii_hexdigit()
+                || BYTE_ORDER_MARK.contains(&byte) =>
+            {
+                byte
             }
-            Some(Tally::Every { field, rows, .. }) if self.rows + 1 == rows => {
-                (Self { rows: 0, ..next }, Label::End(field))
-            }
-            Some(Tally::Every { .. }) => (Self { rows: self.rows + 1, ..next }, Label::None),
+            _ if is_space(byte) => b'\n',
+            _ => is_bare(byte).into(),
         })
     }
 
-    fn object(self, parts: &[Part], object: &Object, byte: u8) -> Step {
-        match (self.at, byte) {
-            (At::Before, b'{') => self.to(At::Between),
-            (At::Between, b'"') => self.to(At::Quoted(0)),
-            (At::Between, b'}') if self.seen & object.held == object.held => {
-                Some((Self { seen: self.seen ^ object.held, ..self }.leave(parts), Label::None))
+    pub fn step(&self, state: State, byte: u8, picked: bool) -> Step {
+        let part = &self.parts[state.part as usize];
+        let to = |at: At, label: Label| Some((State { at, ..state }, label));
+        match (&part.expects, state.at) {
+            (_, At::Quoted(_) | At::Bare(_) | At::Free(..)) if picked => None,
+            (Expects::Token(token), At::Quoted(at)) => {
+                let (at, out) = token.quoted.step(at, byte)?;
+                token.quoted.accepts(at).map_or(to(At::Quoted(at), token.label(out)), |it| token.end(it))
             }
-            (At::Quoted(state), b'"') if let Some(member) = object.keys.accepts(state) => {
-                let (part, bit) = object.members[member];
-                let next = Self { part, at: At::Before, seen: self.seen | bit, ..self };
-                (self.seen & bit == 0).then_some((next, Label::None))
+            (Expects::Token(token), At::Bare(at)) if is_bare(byte) => {
+                token.bare.step(at, byte).and_then(|(at, out)| to(At::Bare(at), token.label(out)))
             }
-            (At::Quoted(state), _) => self.to(At::Quoted(object.keys.step(state, byte)?.0)),
-            _ => None,
+            (Expects::Token(token), At::Bare(at)) => {
+                let (next, end) = token.end(token.bare.accepts(at)?)?;
+                let (next, label) = self.step(next, byte, false)?;
+                assert_eq!(label, Label::None, "rows that are counted aren't bare");
+                Some((next, end))
+            }
+            (Expects::Free { .. }, At::Bare(_)) if is_bare(byte) => to(state.at, Label::None),
+            (Expects::Free { then, .. }, At::Bare(_)) => self.step(before(*then), byte, false),
+            _ if !part.is_quoted => self.read(state, byte, picked),
+            _ => self.unescape(state, byte, picked),
         }
     }
 
-    fn scalar(self, parts: &[Part], scalar: &Scalar, byte: u8) -> Step {
-        let end = scalar.field.map_or(Label::None, Label::End);
-        let (machine, state, at): (_, _, fn(u16) -> At) = match self.at {
-            At::Before if byte == b'"' => return self.to(At::Quoted(0)),
-            At::Before => (scalar.bare.as_ref()?, 0, At::Bare),
-            At::Bare(state) => (scalar.bare.as_ref()?, state, At::Bare),
-            At::Quoted(state) => (scalar.quoted.as_ref()?, state, At::Quoted),
+    /// Takes a byte of the string that this JSON is in. Tokens' machines do that themselves.
+    fn unescape(&self, state: State, byte: u8, picked: bool) -> Step {
+        let wait = |escape: Escape| (!picked).then_some((State { escape, ..state }, Label::None));
+        let byte = match (state.escape, byte) {
+            (Escape::None, b'\\') => return wait(Escape::Backslash),
+            (Escape::None, b'"') => {
+                let Expects::Unquote(then) = self.parts[state.part as usize].expects else { return None };
+                return (!picked).then_some((before(then), Label::None));
+            }
+            (Escape::None, b'\t' | b'\r' | b'\n') => return None,
+            (Escape::None, _) | (Escape::Backslash, b'"' | b'\\' | b'/') => byte,
+            (Escape::Backslash, b'n' | b'r' | b't') => b' ',
+            // A free part's quotes and brackets count however they are spelled.
+            (Escape::Backslash, b'u') if state.at != At::Before => return wait(Escape::Zeros(0)),
+            (Escape::Zeros(zeros @ ..2), b'0') => return wait(Escape::Zeros(zeros + 1)),
+            (Escape::Zeros(2), b'2' | b'5' | b'7') => return wait(Escape::Ascii(byte - b'0')),
+            (Escape::Zeros(_), _) if byte.is_ascii_hexdigit() => b'?',
+            (Escape::Ascii(high), _) => high << 4 | char::from(byte).to_digit(16)? as u8,
             _ => return None,
         };
-        // No machine accepts in the middle of an escape, so a quote here closes the string.
-        match (self.at, machine.accepts(state)) {
-            (At::Quoted(_), Some(_)) if byte == b'"' => Some((self.leave(parts), end)),
-            (At::Bare(_), Some(_)) if is_space(byte) || b",}".contains(&byte) => {
-                Some((self.leave(parts).read(parts, byte, false)?.0, end))
-            }
-            _ => {
-                let (state, out) = machine.step(state, byte)?;
-                Some((Self { at: at(state), ..self }, scalar.field.map_or(Label::None, |it| out.label(it))))
-            }
-        }
+        self.read(State { escape: Escape::None, ..state }, byte, picked)
     }
 
-    /// Passes over a free value, up to the comma or the bracket after it.
-    fn free(self, parts: &[Part], byte: u8) -> Step {
-        let (depth, at) =
-            if let At::Free { depth, at } = self.at { (depth, at) } else { (0, InFree::Outside) };
-        let (depth, at) = match (at, byte) {
-            (InFree::Outside, b',' | b'}' | b']') if depth == 0 => {
-                return self.leave(parts).read(parts, byte, false);
-            }
-            (InFree::Outside, b'{' | b'[') => (depth + 1, at),
-            (InFree::Outside, b'}' | b']') => (depth - 1, at),
-            (InFree::Outside, b'"') | (InFree::Escape, _) => (depth, InFree::String),
-            (InFree::String, b'"') => (depth, InFree::Outside),
-            (InFree::String, b'\\') => (depth, InFree::Escape),
-            _ => (depth, at),
-        };
-        self.to(At::Free { depth, at }).filter(|_| parts[self.part].depth + usize::from(depth) <= MAX_DEPTH)
+    /// Takes a byte of JSON that is in no token or bare value yet.
+    fn read(&self, state: State, byte: u8, picked: bool) -> Step {
+        let to = |at: At| Some((State { at, ..state }, Label::None));
+        match (&self.parts[state.part as usize].expects, state.at, byte) {
+            (_, At::Before, _) if is_space(byte) => to(At::Before).filter(|_| !picked),
+            (Expects::Ways(ways), ..) => ways.iter().find_map(|way| match *way {
+                Way::Byte(expected, label, next) => {
+                    (byte == expected && !picked).then_some((before(next), label))
+                }
+                Way::Enter(next) => self.read(before(next), byte, picked),
+                Way::Pick(next) => self.read(before(next), byte, false).filter(|_| picked),
+            }),
+            (Expects::Unquote(_), ..) => None,
+            _ if picked => None,
+            (Expects::Token(_), _, b'"') => to(At::Quoted(0)),
+            (Expects::Token(_), ..) => self.step(State { at: At::Bare(0), ..state }, byte, false),
+            (&Expects::Free { depth: most, then, .. }, At::Free(depth, at), _) => match (at, byte) {
+                (InFree::String, b'"') if depth == 0 => Some((before(then), Label::None)),
+                (InFree::Outside, b'}' | b']') if depth == 1 => Some((before(then), Label::None)),
+                (InFree::Outside, b'}' | b']') => to(At::Free(depth - 1, at)),
+                (InFree::Outside, b'{' | b'[') => to(At::Free(depth + 1, at)).filter(|_| depth < most),
+                (InFree::Outside, b'"') | (InFree::Escape, _) => to(At::Free(depth, InFree::String)),
+                (InFree::String, b'"') => to(At::Free(depth, InFree::Outside)),
+                (InFree::String, b'\\') => to(At::Free(depth, InFree::Escape)),
+                _ => to(state.at),
+            },
+            (Expects::Free { .. }, _, b'"') => to(At::Free(0, InFree::String)),
+            (Expects::Free { is_key: true, .. }, ..) => None,
+            (Expects::Free { depth: 1.., .. }, _, b'{' | b'[') => to(At::Free(1, InFree::Outside)),
+            (Expects::Free { .. }, ..) => to(At::Bare(0)).filter(|_| is_bare(byte)),
+        }
+    }
+}
+
+impl Token {
+    fn label(&self, out: super::machine::Out) -> Label {
+        self.field.map_or(Label::None, |field| out.label(field))
+    }
+
+    /// The step at the end of the pattern with this index.
+    fn end(&self, pattern: usize) -> Step {
+        self.ends.get(pattern).map(|&(label, next)| (before(next), label))
     }
 }

@@ -1,24 +1,24 @@
 //! Small automata for single values and keys, which a page's reader runs one at a time.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use blindnotary_zk::relation::reading::{DatePart, Field, Label, ReadingError};
 
-use crate::escapes::spellings;
-
-/// The most states of a [`Machine`] before equal ones are merged.
-const MAX_STATES: usize = 4096;
+/// The most states of a [`Machine`].
+const MAX_STATES: usize = 1 << 15;
 
 /// What a byte adds to a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Out {
+    /// The byte is in no value, or its value has no bytes.
+    Nothing,
     Copy,
     Write(u8),
 }
 
 impl Out {
-    /// A byte that the checks on amounts and dates skip.
-    pub const FILLER: Self = Self::Write(b' ');
+    /// A byte that all checks skip, but for the one that shows a value.
+    pub const FILLER: Self = Self::Write(0);
 
     pub fn digit(part: DatePart, digit: u8) -> Self {
         Self::Write(part.digit(digit))
@@ -26,6 +26,7 @@ impl Out {
 
     pub fn label(self, field: Field) -> Label {
         match self {
+            Self::Nothing => Label::None,
             Self::Copy => Label::Copy(field),
             Self::Write(byte) => Label::Write(field, byte),
         }
@@ -43,6 +44,9 @@ pub enum Pattern {
 }
 
 impl Pattern {
+    /// Fits no text.
+    pub const NEVER: Self = Self::Either(Vec::new());
+
     pub fn byte(bytes: impl IntoIterator<Item = u8>, out: Out) -> Self {
         Self::Byte(bytes.into_iter().map(|byte| (byte, out)).collect())
     }
@@ -51,9 +55,9 @@ impl Pattern {
         Self::InTurn(text.bytes().map(|byte| Self::byte([byte], out)).collect())
     }
 
-    /// Any usual spelling of `text` inside a JSON string.
-    pub fn text(text: &str, out: Out) -> Self {
-        Self::Either(spellings(text).iter().map(|spelling| Self::bytes(spelling, out)).collect())
+    /// One byte that passes `test`.
+    pub fn such(test: impl Fn(u8) -> bool, out: Out) -> Self {
+        Self::byte((0..=u8::MAX).filter(|&byte| test(byte)), out)
     }
 
     pub fn then(self, next: Self) -> Self {
@@ -103,25 +107,32 @@ fn add<'a>(choices: &mut Vec<Choice<'a>>, pattern: &'a Pattern, next: usize) -> 
     choices.len() - 1
 }
 
-/// The states that `from` leads to without a byte.
-fn closure(choices: &[Choice], mut from: Vec<usize>) -> Vec<usize> {
-    let mut reached = BTreeSet::new();
-    while let Some(index) = from.pop() {
-        if let (true, Choice::Any(targets)) = (reached.insert(index), &choices[index]) {
-            from.extend(targets);
+/// The states that `from` leads to without a byte. `is_reached` is all false before and after.
+fn closure(choices: &[Choice], from: &[usize], is_reached: &mut [bool]) -> Vec<usize> {
+    let mut reached = Vec::new();
+    let mut found = from.to_vec();
+    while let Some(index) = found.pop() {
+        if !std::mem::replace(&mut is_reached[index], true) {
+            reached.push(index);
+            if let Choice::Any(targets) = &choices[index] {
+                found.extend(targets);
+            }
         }
     }
-    reached.into_iter().filter(|&index| !matches!(choices[index], Choice::Any(_))).collect()
+    reached.iter().for_each(|&index| is_reached[index] = false);
+    reached.retain(|&index| !matches!(choices[index], Choice::Any(_)));
+    reached.sort_unstable();
+    reached
 }
 
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone)]
 struct State {
     /// In the order of their bytes.
     edges: Vec<(u8, u16, Out)>,
     accepts: Option<usize>,
 }
 
-/// A minimal deterministic automaton that tells which of some patterns a text fits. It starts in state 0.
+/// A deterministic automaton that tells which of some patterns a text fits. It starts in state 0.
 #[derive(Clone)]
 pub struct Machine {
     states: Vec<State>,
@@ -135,10 +146,11 @@ impl Machine {
     /// No text may fit two of the patterns.
     pub fn choosing(patterns: &[Pattern]) -> Result<Self, ReadingError> {
         let mut choices: Vec<Choice> = (0..patterns.len()).map(Choice::Accept).collect();
-        let starts =
-            patterns.iter().enumerate().map(|(end, pattern)| add(&mut choices, pattern, end)).collect();
-        let mut sets = vec![closure(&choices, starts)];
-        let mut numbers: HashMap<Vec<usize>, u16> = HashMap::new();
+        let starts = Vec::from_iter(patterns.iter().enumerate().map(|(end, it)| add(&mut choices, it, end)));
+        let mut is_reached = vec![false; choices.len()];
+        let mut sets = vec![closure(&choices, &starts, &mut is_reached)];
+        let mut by_set: HashMap<Vec<usize>, u16> = [(sets[0].clone(), 0)].into();
+        let mut by_targets: HashMap<Vec<usize>, u16> = HashMap::new();
         let mut states: Vec<State> = Vec::new();
         while let Some(set) = sets.get(states.len()) {
             if sets.len() > MAX_STATES {
@@ -148,28 +160,35 @@ impl Machine {
                 });
             }
             let mut state = State { edges: Vec::new(), accepts: None };
-            let mut steps: BTreeMap<u8, (Out, Vec<usize>)> = BTreeMap::new();
+            let mut steps: Vec<(u8, usize, Out)> = Vec::new();
             for &index in set {
                 match choices[index] {
-                    Choice::Byte(bytes, next) => bytes.iter().for_each(|&(byte, out)| {
-                        let step = steps.entry(byte).or_insert((out, Vec::new()));
-                        assert_eq!(step.0, out, "a byte's output must not depend on later bytes");
-                        step.1.push(next);
-                    }),
+                    Choice::Byte(bytes, next) => {
+                        steps.extend(bytes.iter().map(|&(byte, out)| (byte, next, out)))
+                    }
                     Choice::Accept(pattern) => state.accepts = Some(pattern),
                     Choice::Any(_) => {}
                 }
             }
-            for (byte, (out, targets)) in steps {
-                let target = *numbers.entry(targets).or_insert_with_key(|targets| {
-                    sets.push(closure(&choices, targets.clone()));
-                    sets.len() as u16 - 1
+            steps.sort_by_key(|step| step.0);
+            for steps in steps.chunk_by(|left, right| left.0 == right.0) {
+                let (byte, _, out) = steps[0];
+                assert!(
+                    steps.iter().all(|step| step.2 == out),
+                    "a byte's output must not depend on later bytes"
+                );
+                let targets = by_targets.entry(steps.iter().map(|step| step.1).collect());
+                let target = *targets.or_insert_with_key(|targets| {
+                    *by_set.entry(closure(&choices, targets, &mut is_reached)).or_insert_with_key(|set| {
+                        sets.push(set.clone());
+                        sets.len() as u16 - 1
+                    })
                 });
                 state.edges.push((byte, target, out));
             }
             states.push(state);
         }
-        Ok(Self { states: minimal(&states) })
+        Ok(Self { states })
     }
 
     pub fn states(&self) -> usize {
@@ -194,36 +213,24 @@ impl Machine {
         for &byte in text {
             let (next, out) = self.step(state, byte)?;
             state = next;
-            output.push(if let Out::Write(written) = out { written } else { byte });
+            match out {
+                Out::Nothing => {}
+                Out::Copy => output.push(byte),
+                Out::Write(written) => output.push(written),
+            }
         }
         self.accepts(state).map(|_| output)
     }
-
-    /// What each state does on `byte`. Bytes with equal columns are of one kind.
-    pub fn column(&self, byte: u8) -> impl Iterator<Item = Option<(u16, Out)>> {
-        (0..self.states.len() as u16).map(move |state| self.step(state, byte))
-    }
 }
 
-/// Merges equal states by Moore's algorithm. A reader has a copy of each for every set of keys already seen.
-fn minimal(states: &[State]) -> Vec<State> {
-    let mut part_of: Vec<u16> = vec![0; states.len()];
-    loop {
-        let mut parts: Vec<State> = Vec::new();
-        let mut numbers: HashMap<State, u16> = HashMap::new();
-        let number = |state: &State| {
-            let edges = state.edges.iter().map(|&(byte, to, out)| (byte, part_of[usize::from(to)], out));
-            *numbers.entry(State { edges: edges.collect(), accepts: state.accepts }).or_insert_with_key(
-                |part| {
-                    parts.push(part.clone());
-                    parts.len() as u16 - 1
-                },
-            )
-        };
-        let refined: Vec<u16> = states.iter().map(number).collect();
-        if refined == part_of {
-            return parts;
-        }
-        part_of = refined;
+/// For each byte, the lowest that all the machines treat alike and that has the same `own` kind.
+pub fn kinds<'a>(machines: impl IntoIterator<Item = &'a Machine>, own: impl Fn(u8) -> u8) -> [u8; 256] {
+    let mut columns: [Vec<(u32, u16, Out)>; 256] = std::array::from_fn(|_| Vec::new());
+    for (number, state) in (0..).zip(machines.into_iter().flat_map(|machine| &machine.states)) {
+        state.edges.iter().for_each(|&(byte, to, out)| columns[usize::from(byte)].push((number, to, out)));
     }
+    let kinds = Vec::from_iter((0..=u8::MAX).map(own).zip(columns));
+    std::array::from_fn(|byte| {
+        kinds[..byte].iter().position(|kind| *kind == kinds[byte]).unwrap_or(byte) as u8
+    })
 }

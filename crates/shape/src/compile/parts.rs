@@ -1,121 +1,302 @@
-//! A JSON skeleton as a flat list of parts, which a reader's state can name by their indices.
+//! A JSON skeleton as a graph of parts, each of which reads a piece of the page and names the next.
+//!
+//! No state remembers which keys an object has had. Its `{` and each held key get a *mark*, an empty value,
+//! and the proof checks that the marks alternate. So states grow only as the skeleton's length does.
 
-use blindnotary_zk::relation::reading::{Field, ReadingError};
+use blindnotary_zk::relation::reading::{Check, Field, Label, MAX_STATES, ReadingError};
 
+use super::layout::{Layout, Per};
 use super::machine::{Machine, Out, Pattern};
-use super::{Tally, spelling};
-use crate::language::{Form, Node, Shape, Take};
-use crate::{MAX_DEPTH, MAX_HELD_KEYS};
+use super::{slot, spelling};
+use crate::language::{self, Form, Node, Shape, Take, Word};
+use crate::{Escapes, MAX_DEPTH};
 
-const _: () = assert!(MAX_DEPTH * MAX_HELD_KEYS <= u64::BITS as usize);
+/// The index of the part that follows the page's value.
+pub const END: usize = 0;
 
 pub struct Part {
-    /// The object or list that it is in. The first part has none.
-    pub parent: Option<usize>,
-    /// How many objects and lists it is in.
-    pub depth: usize,
+    /// Whether it is inside a string, where quotes and backslashes are escaped.
+    pub is_quoted: bool,
     pub expects: Expects,
 }
 
 pub enum Expects {
-    Anything,
-    Scalar(Scalar),
-    Object(Object),
-    List(List),
+    /// White space, and then the first of these ways that fits.
+    Ways(Vec<Way>),
+    /// Any value that nests up to `depth` deep, or only a string if it is a key.
+    Free { depth: u8, is_key: bool, then: usize },
+    /// What a machine accepts.
+    Token(Token),
+    /// White space, and the last quote of the string that this JSON is in. The part with this index follows.
+    Unquote(usize),
 }
 
-#[derive(Default)]
-pub struct Scalar {
-    pub quoted: Option<Machine>,
-    pub bare: Option<Machine>,
+#[derive(Clone, Copy)]
+pub enum Way {
+    /// This byte, which gets the label, and then the part.
+    Byte(u8, Label, usize),
+    /// The part, which also reads this byte.
+    Enter(usize),
+    /// The part, if this byte is picked. No other way allows a pick.
+    Pick(usize),
+}
+
+/// A string with its quotes, a number or a literal.
+pub struct Token {
+    /// Reads a string from after its first quote through its last.
+    pub quoted: Machine,
+    pub bare: Machine,
+    /// What gets the machines' output.
     pub field: Option<Field>,
+    /// For each of the machines' patterns, the label at its end, and the next part.
+    pub ends: Vec<(Label, usize)>,
 }
 
-pub struct Object {
-    /// Accepts a key with its index in `members`.
-    pub keys: Machine,
-    /// Each one's part, and the bit that says that it was seen. All free keys are one member without a bit.
-    pub members: Vec<(usize, u64)>,
-    /// All the members' bits.
-    pub held: u64,
+/// What a value stands in.
+#[derive(Clone, Copy)]
+struct Within {
+    depth: usize,
+    escapes: Escapes,
+    /// How often it occurs. Skipped rows have no limit, and so no marks.
+    per: Option<Per>,
 }
 
-/// The parts that read a row, by whether its first byte is picked. Without one, such a row is refused.
-#[derive(Default)]
-pub struct List {
-    pub picked: Option<usize>,
-    pub unpicked: Option<usize>,
-    pub tally: Option<Tally>,
+impl Within {
+    fn deeper(self) -> Self {
+        Self { depth: self.depth + 1, ..self }
+    }
+
+    /// A string's text and its last quote, before which a backslash gives `out`.
+    fn closed(self, text: Pattern, out: Out) -> Pattern {
+        let backslash = if self.escapes == Escapes::JsonTwice { "\\" } else { "" };
+        text.then(Pattern::bytes(backslash, out)).then(Pattern::bytes("\"", Out::Nothing))
+    }
 }
 
 pub struct Parts<'a> {
     shape: &'a Shape,
-    tallies: &'a [Option<Tally>],
+    layout: &'a mut Layout,
+    request: usize,
     parts: Vec<Part>,
+    /// Of all machines so far.
+    states: usize,
 }
 
+type Added = Result<usize, ReadingError>;
+
 impl<'a> Parts<'a> {
-    /// `tallies` has an entry for each of the shape's lists.
+    /// The parts, and the index of the first.
     pub fn of(
         shape: &'a Shape,
-        tallies: &'a [Option<Tally>],
+        layout: &'a mut Layout,
+        request: usize,
         node: &Node,
-    ) -> Result<Vec<Part>, ReadingError> {
-        let mut parts = Self { shape, tallies, parts: Vec::new() };
-        parts.add(node, None)?;
-        Ok(parts.parts)
+    ) -> Result<(Vec<Part>, usize), ReadingError> {
+        let mut parts = Self { shape, layout, request, parts: Vec::new(), states: 0 };
+        let within = Within { depth: 0, escapes: Escapes::Json, per: Some(Per::Page(request)) };
+        let end = parts.ways(within, []);
+        let first = parts.value(node, within, end)?;
+        Ok((parts.parts, first))
     }
 
-    fn add_free(&mut self, parent: Option<usize>) -> usize {
-        let depth = parent.map_or(0, |parent| self.parts[parent].depth + 1);
-        self.parts.push(Part { parent, depth, expects: Expects::Anything });
+    fn add(&mut self, within: Within, expects: Expects) -> usize {
+        self.parts.push(Part { is_quoted: within.escapes == Escapes::JsonTwice, expects });
         self.parts.len() - 1
     }
 
-    fn add(&mut self, node: &Node, parent: Option<usize>) -> Result<usize, ReadingError> {
-        let index = self.add_free(parent);
-        let scalar = |quoted: Option<Pattern>, bare: Option<Pattern>, field| {
-            let [quoted, bare] = [quoted, bare].map(|pattern| pattern.map(Machine::of).transpose());
-            Ok(Expects::Scalar(Scalar { quoted: quoted?, bare: bare?, field }))
-        };
-        self.parts[index].expects = match &node.form {
-            Form::Free => Expects::Anything,
-            Form::Text(text) => scalar(Some(Pattern::text(text, Out::Copy)), None, None)?,
-            Form::Bare(text) => scalar(None, Some(Pattern::bytes(text, Out::Copy)), None)?,
-            Form::Skip(words) => scalar(Some(spelling::one_of(words)), None, None)?,
-            Form::Field(field) => {
-                let kind = &self.shape.fields[*field].kind;
-                scalar(Some(spelling::quoted(kind)), spelling::bare(kind), Some(Field(*field as u8)))?
-            }
-            Form::Count(list) => {
-                scalar(None, Some(spelling::digits()), self.tallies[*list].map(Tally::field))?
-            }
-            Form::Object(members) => Expects::Object(self.object(members, index)?),
-            Form::EmptyList => Expects::List(List::default()),
-            Form::Rows { list, row, skipped } => {
-                let row = Some(self.add(row, Some(index))?);
-                let (picked, unpicked) = match (self.shape.lists[*list].take, skipped) {
-                    (Take::Some, _) => (row, Some(self.add_free(Some(index)))),
-                    // The word may come last, so the prover says beforehand which kind of row this is.
-                    (Take::All(_), Some(skipped)) => (row, Some(self.add(skipped, Some(index))?)),
-                    (Take::All(_), None) => (None, row),
-                };
-                Expects::List(List { picked, unpicked, tally: self.tallies[*list] })
-            }
-        };
-        Ok(index)
+    fn ways(&mut self, within: Within, ways: impl Into<Vec<Way>>) -> usize {
+        self.add(within, Expects::Ways(ways.into()))
     }
 
-    fn object(&mut self, entries: &[(String, Node)], index: usize) -> Result<Object, ReadingError> {
-        let key = |(key, _): &(String, Node)| Pattern::text(key, Out::Copy);
-        let (free, held): (Vec<_>, Vec<_>) = entries.iter().partition(|(_, node)| node.is_free());
-        let mut keys = vec![Pattern::Either(free.into_iter().map(key).collect())];
-        let mut members = vec![(self.add_free(Some(index)), 0)];
-        for (bit, entry) in (self.parts[index].depth * MAX_HELD_KEYS..).zip(held) {
-            keys.push(key(entry));
-            members.push((self.add(&entry.1, Some(index))?, 1 << bit));
-        }
-        let held = members.iter().map(|(_, bit)| bit).sum();
-        Ok(Object { keys: Machine::choosing(&keys)?, members, held })
+    /// Gives the ways to a part that was added without any, since they lead back to it.
+    fn close_loop(&mut self, part: usize, ways: impl IntoIterator<Item = Way>) {
+        self.parts[part].expects = Expects::Ways(ways.into_iter().collect());
     }
+
+    fn byte(&mut self, within: Within, byte: u8, then: usize) -> usize {
+        self.ways(within, [Way::Byte(byte, Label::None, then)])
+    }
+
+    fn free(&mut self, within: Within, then: usize) -> usize {
+        let depth = MAX_DEPTH.saturating_sub(within.depth) as u8;
+        self.add(within, Expects::Free { depth, is_key: false, then })
+    }
+
+    /// Each choice has a string's pattern up to its end, a bare value's, a label and the next part.
+    fn token(
+        &mut self,
+        within: Within,
+        field: Option<Field>,
+        choices: Vec<([Pattern; 2], (Label, usize))>,
+    ) -> Added {
+        let (patterns, ends): (Vec<_>, Vec<_>) = choices.into_iter().unzip();
+        let (quoted, bare): (Vec<_>, Vec<_>) = patterns.into_iter().map(<(_, _)>::from).unzip();
+        let token =
+            Token { quoted: Machine::choosing(&quoted)?, bare: Machine::choosing(&bare)?, field, ends };
+        self.states += token.quoted.states() + token.bare.states();
+        if self.states > 2 * MAX_STATES {
+            return Err(ReadingError::TooMany { of: "states", limit: MAX_STATES });
+        }
+        Ok(self.add(within, Expects::Token(token)))
+    }
+
+    /// Adds the parts for a value that `then` follows, and returns the first.
+    fn value(&mut self, node: &Node, within: Within, then: usize) -> Added {
+        let words = |words: &[Word]| within.closed(spelling::one_of(words, within.escapes), Out::Nothing);
+        let (field, patterns) = match &node.form {
+            Form::Object(members) => return self.object(members, within.deeper(), then),
+            Form::Items(items) => return self.items(items, within.deeper(), then),
+            Form::Rows { list, key, row } => {
+                return self.rows(*list, key.as_deref(), row, within.deeper(), then);
+            }
+            Form::Quoted(inner) => {
+                let inside = Within { escapes: Escapes::JsonTwice, ..within };
+                let last = self.add(inside, Expects::Unquote(then));
+                let first = self.value(inner, inside, last)?;
+                return Ok(self.byte(within, b'"', first));
+            }
+            Form::Cursor(cursor) if let Some(cursors) = self.layout.cursors[self.request] => {
+                let literal = |text: &str| Pattern::bytes(text, Out::Nothing);
+                // In a string, an empty cursor's last backslash could as well start a value.
+                let empty = if within.escapes == Escapes::Json { literal("\"") } else { Pattern::NEVER };
+                let none = ([empty, literal("null").or(literal("false"))], (Label::None, then));
+                let some = (patterns(&cursor.field, within), (Label::End(cursors.given), then));
+                return self.token(within, Some(cursors.given), vec![none, some]);
+            }
+            Form::Free | Form::Cursor(_) => return Ok(self.free(within, then)),
+            Form::Text(text) => {
+                (None, [words(&[Word { text: text.clone(), is_prefix: false }]), Pattern::NEVER])
+            }
+            Form::Bare(text) => (None, [Pattern::NEVER, Pattern::bytes(text, Out::Nothing)]),
+            Form::Skip(field) => {
+                let skip = self.shape.fields[*field].kind.skip();
+                (None, [words(skip), spelling::bare_words(skip, Out::Nothing)])
+            }
+            Form::Field(field) => (Some(slot(*field)), patterns(&self.shape.fields[*field], within)),
+            Form::Count(list) => (self.layout.counts[*list], [Pattern::NEVER, spelling::whole_number()]),
+            Form::Flag(list) => {
+                let flag = Pattern::bytes("true", Out::Copy).or(Pattern::bytes("false", Out::Copy));
+                (self.layout.counts[*list], [Pattern::NEVER, flag])
+            }
+        };
+        self.token(within, field, vec![(patterns, (ending(field), then))])
+    }
+
+    fn items(&mut self, items: &[Node], within: Within, then: usize) -> Added {
+        let mut next = self.byte(within, b']', then);
+        for (index, item) in items.iter().enumerate().rev() {
+            next = self.value(item, within, next)?;
+            if index > 0 {
+                next = self.byte(within, b',', next);
+            }
+        }
+        Ok(self.byte(within, b'[', next))
+    }
+
+    fn object(&mut self, members: &[(String, Node)], within: Within, then: usize) -> Added {
+        let has_held = members.iter().any(|(_, node)| !node.is_free());
+        let lead = within.per.filter(|_| has_held).map(|per| self.layout.mark(per));
+        let close = Way::Byte(b'}', Label::None, then);
+        let after = self.ways(within, []);
+        let mut held = Vec::new();
+        for (key, node) in members.iter().filter(|(_, node)| !node.is_free()) {
+            let mark = within.per.filter(|_| node.is_needed()).map(|per| self.layout.mark(per));
+            match (lead, mark, self.layout.cursors[self.request]) {
+                (Some(lead), Some(mark), _) => self.layout.follows(lead, mark),
+                (Some(lead), None, Some(cursors)) => {
+                    self.layout.checks.push(Check::Follows { lead, field: cursors.given, but_last: true });
+                }
+                _ => {}
+            }
+            let value = self.value(node, within, after)?;
+            held.push((within.escapes.text(key), (ending(mark), self.byte(within, b':', value))));
+        }
+
+        let first = if within.per.is_some() {
+            let keys = self.keys(members, held, within, after, Some(close))?;
+            self.ways(within, [close, Way::Enter(keys)])
+        } else {
+            // An object of a skipped row has one held key, so the states can tell whether it has come.
+            self.keys(members, Vec::new(), within, after, Some(close))?;
+            let before = self.ways(within, []);
+            self.keys(members, held, within, before, None)?
+        };
+        Ok(self.ways(within, [Way::Byte(b'{', ending(lead), first)]))
+    }
+
+    /// Adds a key: one of `held`, or a free one of `members`. A free value leads to `after`, which this makes
+    /// go on to another such key, or to `close`.
+    fn keys(
+        &mut self,
+        members: &[(String, Node)],
+        mut held: Vec<(Pattern, (Label, usize))>,
+        within: Within,
+        after: usize,
+        close: Option<Way>,
+    ) -> Added {
+        let free = members.iter().filter(|(_, node)| node.is_free()).map(|(key, _)| within.escapes.text(key));
+        let value = self.free(within, after);
+        held.push((Pattern::Either(free.collect()), (Label::None, self.byte(within, b':', value))));
+        let choices =
+            held.into_iter().map(|(key, end)| ([within.closed(key, Out::Nothing), Pattern::NEVER], end));
+        let keys = self.token(within, None, choices.collect())?;
+        self.close_loop(after, close.into_iter().chain([Way::Byte(b',', Label::None, keys)]));
+        Ok(keys)
+    }
+
+    fn rows(&mut self, index: usize, key: Option<&Node>, row: &Node, within: Within, then: usize) -> Added {
+        let list = &self.shape.lists[index];
+        let [open, close] = if key.is_some() { *b"{}" } else { *b"[]" };
+        let tally = ending(self.layout.tallies[index]);
+        let skipped = if list.skips {
+            row.skipped(self.shape)
+        } else {
+            Node { place: String::new(), form: Form::Free }
+        };
+        // A row that isn't taken, with the part that follows it.
+        let other = |parts: &mut Self, after: usize| {
+            let value = parts.value(&skipped, Within { per: None, ..within }, after)?;
+            let then = parts.byte(within, b':', value);
+            let with_key = parts.add(within, Expects::Free { depth: 0, is_key: true, then });
+            Ok(Way::Enter(if key.is_some() { with_key } else { value }))
+        };
+
+        let after = self.ways(within, []);
+        let in_row =
+            if list.take == Take::One { within } else { Within { per: Some(Per::Row(index)), ..within } };
+        let mut taken = self.value(row, in_row, after)?;
+        if let Some(key) = key {
+            let colon = self.byte(within, b':', taken);
+            taken = self.value(key, in_row, colon)?;
+        }
+        let later = match list.take {
+            Take::One => vec![other(self, after)?],
+            _ if list.has_picks() => vec![Way::Pick(taken), other(self, after)?],
+            _ => vec![Way::Enter(taken)],
+        };
+        let later = self.ways(within, later);
+        self.close_loop(after, [Way::Byte(b',', tally, later), Way::Byte(close, tally, then)]);
+
+        if list.take != Take::One {
+            let first = self.ways(within, [Way::Byte(close, Label::None, then), Way::Enter(later)]);
+            return Ok(self.byte(within, open, first));
+        }
+        // The list can't end before its one row.
+        let before = self.ways(within, []);
+        let first = [Way::Pick(taken), other(self, before)?];
+        let first = self.ways(within, first);
+        self.close_loop(before, [Way::Byte(b',', Label::None, first)]);
+        Ok(self.byte(within, open, first))
+    }
+}
+
+fn patterns(field: &language::Field, within: Within) -> [Pattern; 2] {
+    [
+        within.closed(spelling::value(field, within.escapes), spelling::of_escapes(field)),
+        spelling::bare(field),
+    ]
+}
+
+fn ending(field: Option<Field>) -> Label {
+    field.map_or(Label::None, Label::End)
 }

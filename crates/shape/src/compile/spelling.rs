@@ -1,46 +1,84 @@
-//! What a value of each type looks like in a JSON page, and what its slot gets.
+//! What a value of each type looks like in a page, and what its slot gets.
 //!
 //! The proof's checks skip bytes that they don't know, so these patterns alone refuse a wrong spelling.
 
 use blindnotary_zk::relation::reading::DatePart;
 
 use super::machine::{Out, Pattern};
-use crate::language::{Kind, Word};
-use crate::like::{AmountLike, DateLike, Piece, is_plain};
+use crate::escapes::{Escapes, forms};
+use crate::language::{Field, Kind, Word};
+use crate::like::{AmountLike, Calendar, DateLike, Piece, Sign, is_in_time};
 
-const HEX: &str = "0123456789abcdef";
-
-/// The value between its quotes.
-pub fn quoted(kind: &Kind) -> Pattern {
-    match kind {
-        Kind::Name => containing(letter(), unit()),
+/// A value of the field, without any quotes. For a word, that includes its test.
+pub fn value(field: &Field, escapes: Escapes) -> Pattern {
+    let out = of_escapes(field);
+    let digit = || Pattern::Either(('0'..='9').map(|digit| escapes.char(digit, out, out)).collect());
+    match &field.kind {
+        Kind::Name => containing(escapes.any_letter(out), escapes.any_char(out)),
+        Kind::Word { take, .. } if !take.is_empty() => words(take, escapes, out),
         Kind::Text | Kind::Word { .. } => {
-            containing(letter().or(digit()).or(escape(["0", "0", "3", "0123456789"])), unit())
+            containing(escapes.any_letter(out).or(digit()), escapes.any_char(out))
         }
-        // No escapes, so that an id has one spelling.
-        Kind::Id => {
-            containing(copied(|byte| byte.is_ascii_alphanumeric()), copied(|it| is_plain(it) && it != b' '))
+        Kind::Id => id(escapes),
+        Kind::Date { like: DateLike::Calendar(calendar), .. } => date(calendar, field.show, escapes),
+        Kind::Date { like: DateLike::Epoch(epoch), .. } => {
+            fillers(&epoch.prefix, escapes).then(above_zero()).then(fillers(&epoch.suffix, escapes))
         }
-        Kind::Date { like, .. } => date(like),
-        Kind::Amount { like, .. } => amount(like),
+        Kind::Amount { like, .. } => {
+            Pattern::Either(like.signs.iter().map(|it| amount(like, it, escapes)).collect())
+        }
     }
 }
 
-/// The value as a JSON number, if it may be one.
-pub fn bare(kind: &Kind) -> Option<Pattern> {
-    match kind {
-        Kind::Id => Some(digits()),
-        Kind::Amount { like, .. } if like.is_plain() => Some(amount(like)),
-        _ => None,
+/// What the first byte of an escape gives the field's slot.
+pub fn of_escapes(field: &Field) -> Out {
+    match field.kind {
+        _ if !field.is_copied() => Out::Nothing,
+        Kind::Name | Kind::Text | Kind::Word { .. } => Out::Copy,
+        Kind::Id | Kind::Date { .. } | Kind::Amount { .. } => Out::FILLER,
     }
 }
 
-pub fn one_of(words: &[Word]) -> Pattern {
-    let word = |word: &Word| {
-        let start = Pattern::text(&word.text, Out::Copy);
-        if word.is_prefix { start.then(unit().repeated()) } else { start }
-    };
-    Pattern::Either(words.iter().map(word).collect())
+/// The values of the field that JSON has without quotes.
+pub fn bare(field: &Field) -> Pattern {
+    match &field.kind {
+        Kind::Id => whole_number(),
+        Kind::Word { take, .. } => bare_words(take, of_escapes(field)),
+        Kind::Date { like, .. } if like.is_plain() => value(field, Escapes::None),
+        Kind::Amount { like, .. } if like.is_plain() => {
+            Pattern::bytes("-", Out::Copy).optional().then(whole_number()).then(fraction(like, Escapes::None))
+        }
+        _ => Pattern::NEVER,
+    }
+}
+
+pub fn bare_words(words: &[Word], out: Out) -> Pattern {
+    Pattern::Either(
+        words.iter().filter(|it| it.may_be_bare()).map(|it| Pattern::bytes(&it.text, out)).collect(),
+    )
+}
+
+/// A text that one of the words fits, with no output.
+pub fn one_of(listed: &[Word], escapes: Escapes) -> Pattern {
+    words(listed, escapes, Out::Nothing)
+}
+
+fn words(words: &[Word], escapes: Escapes, out: Out) -> Pattern {
+    let spelled = |form: String| Pattern::InTurn(form.chars().map(|c| escapes.char(c, out, out)).collect());
+    let [whole, prefixes] = [false, true].map(|is_prefix| {
+        let words = words.iter().filter(|word| word.is_prefix == is_prefix);
+        Pattern::Either(words.flat_map(|word| forms(&word.text)).map(spelled).collect())
+    });
+    whole.or(prefixes.then(escapes.any_char(out).repeated()))
+}
+
+/// As JSON spells it.
+pub fn whole_number() -> Pattern {
+    Pattern::bytes("0", Out::Copy).or(above_zero())
+}
+
+fn above_zero() -> Pattern {
+    Pattern::byte(b'1'..=b'9', Out::Copy).then(digit().repeated())
 }
 
 pub fn digits() -> Pattern {
@@ -51,103 +89,124 @@ fn digit() -> Pattern {
     Pattern::byte(b'0'..=b'9', Out::Copy)
 }
 
-fn copied(test: impl Fn(u8) -> bool) -> Pattern {
-    Pattern::byte((0..=u8::MAX).filter(|&byte| test(byte)), Out::Copy)
-}
-
 fn containing(needed: Pattern, other: Pattern) -> Pattern {
     other.clone().repeated().then(needed).then(other.repeated())
 }
 
-/// One byte of a string, or one whole escape.
-fn unit() -> Pattern {
-    let short = Pattern::bytes("\\", Out::Copy).then(Pattern::byte(*b"\"\\/bfnrt", Out::Copy));
-    copied(|byte| byte >= b' ' && !b"\"\\".contains(&byte)).or(short).or(escape([HEX; 4]))
+fn fillers(text: &str, escapes: Escapes) -> Pattern {
+    Pattern::InTurn(text.chars().map(|c| escapes.char(c, Out::FILLER, Out::FILLER)).collect())
 }
 
-/// `\u` and one of each place's digits, in either case.
-fn escape(places: [&str; 4]) -> Pattern {
-    let place = |digits: &str| copied(|byte| digits.as_bytes().contains(&byte.to_ascii_lowercase()));
-    Pattern::bytes("\\u", Out::Copy).then(Pattern::InTurn(places.map(place).to_vec()))
+/// Any spelling of one of `chars`. The slot gets fillers, and then the character if it is ASCII.
+fn decoded(chars: impl Iterator<Item = char>, escapes: Escapes) -> Pattern {
+    let last = |c: char| if c.is_ascii() { Out::Write(c as u8) } else { Out::FILLER };
+    let (plain, escaped): (Vec<_>, Vec<_>) =
+        chars.map(|c| (c, escapes.escaped(c, Out::FILLER, last(c)))).unzip();
+    let (ascii, others): (Vec<_>, Vec<_>) =
+        plain.into_iter().filter(|&c| escapes.allows(c)).partition(char::is_ascii);
+    let others = others.into_iter().map(|c| Pattern::bytes(&c.to_string(), Out::FILLER));
+    let ascii = Pattern::byte(ascii.into_iter().map(|c| c as u8), Out::Copy);
+    Pattern::Either(escaped.into_iter().chain(others).chain([ascii]).collect())
 }
 
-/// Enough of a character to tell that it is an ASCII letter, or is from U+00C0 on but in neither
-/// U+2000 to U+303F nor U+FE00 to U+FEFF.
-fn letter() -> Pattern {
-    Pattern::Either(vec![
-        copied(|byte| matches!(byte, b'A'..=b'Z' | b'a'..=b'z' | 0xc3..=0xe1 | 0xe4..=0xee | 0xf0..=0xf4)),
-        copied(|byte| byte == 0xe3).then(copied(|byte| matches!(byte, 0x81..=0xbf))),
-        copied(|byte| byte == 0xef).then(copied(|byte| matches!(byte, 0x80..=0xb7 | 0xbc..=0xbf))),
-        escape(["0", "0", "46", "123456789abcdef"]),
-        escape(["0", "0", "57", "0123456789a"]),
-        escape(["0", "0", "cdef", HEX]),
-        escape(["03", "123456789abcdef", HEX, HEX]),
-        escape(["1456789abcde", HEX, HEX, HEX]),
-        escape(["3", "0", "456789abcdef", HEX]),
-        escape(["f", "0123456789abcdf", HEX, HEX]),
-    ])
+/// Without its fillers, an id has one spelling. Spaces may only stand inside it.
+fn id(escapes: Escapes) -> Pattern {
+    let among = |test: fn(&char) -> bool| decoded((' '..='~').filter(test), escapes);
+    let spaces = || among(|&c| c == ' ').repeated();
+    let before = among(char::is_ascii_punctuation).then(spaces()).repeated();
+    let after = spaces().then(among(char::is_ascii_graphic)).repeated();
+    before.then(among(char::is_ascii_alphanumeric)).then(after)
 }
 
-/// Keeps the digits and the sign, and writes `.` for the decimal mark. All else becomes a filler, since a
-/// dot between thousands or a digit inside an escape would change the amount.
-fn amount(like: &AmountLike) -> Pattern {
-    let filler = |text: &str| Pattern::text(text, Out::FILLER);
-    let minus = || Pattern::bytes("-", Out::Copy);
-    let start = minus().then(filler(&like.prefix)).or(filler(&like.prefix).then(minus().optional()));
-    let whole = like.group.map_or_else(digits, |group| {
-        digit().times(1, 3).then(filler(&group.to_string()).then(digit().times(3, 3)).repeated())
-    });
-    let fraction = like.mark.map(|mark| {
-        let mark = Pattern::bytes(&mark.to_string(), Out::Write(b'.'));
-        mark.then(digit().times(1, like.decimals.into())).optional()
-    });
-    Pattern::InTurn([start, whole].into_iter().chain(fraction).chain([filler(&like.suffix)]).collect())
+/// Keeps the digits, and writes `-` for the sign and `.` for the decimal mark. All else becomes a filler,
+/// since a dot between thousands or a digit inside an escape would change the amount.
+fn amount(like: &AmountLike, sign: &Sign, escapes: Escapes) -> Pattern {
+    let grouped = |group: char| {
+        let next = |len: usize| fillers(&group.to_string(), escapes).then(digit().times(len, len));
+        let first = [2, 3].map(|len| digit().times(1, len).then(next(len).repeated()));
+        Pattern::Either(first.into()).then(next(3))
+    };
+    let outline = sign.outline();
+    let piece = |(at, c): (usize, char)| match c {
+        '0' => like.group.map_or(Pattern::NEVER, grouped).or(digits()).then(fraction(like, escapes)),
+        _ if like.is_minus(&outline[..at], c) => escapes.char(c, Out::FILLER, Out::Write(b'-')),
+        _ => escapes.char(c, Out::FILLER, Out::FILLER),
+    };
+    Pattern::InTurn(outline.char_indices().map(piece).collect())
 }
 
-/// Tags each digit with its part, and fits only days that exist.
-fn date(like: &DateLike) -> Pattern {
-    let century = |numbers: &mut dyn Iterator<Item = u8>| numbered(DatePart::Year, numbers, 2);
-    let any_year = || century(&mut (0..100)).times(2, 2);
-    let leap_year = (century(&mut (0..100)).then(century(&mut (4..100).step_by(4))))
-        .or(century(&mut (0..100).step_by(4)).then(century(&mut (0..1))));
+/// A decimal that is cut off becomes a letter, which adds nothing but can be shown.
+fn fraction(like: &AmountLike, escapes: Escapes) -> Pattern {
+    let fraction = |mark: char| {
+        let decimals = usize::from(like.decimals);
+        let cut = (0..10).filter(|_| like.cuts).map(|digit| (b'0' + digit, Out::Write(b'a' + digit)));
+        let long = digit().times(decimals, decimals).then(Pattern::Byte(cut.collect()).repeated());
+        escapes.char(mark, Out::FILLER, Out::Write(b'.')).then(digit().times(1, decimals).or(long))
+    };
+    like.mark.map_or(Pattern::NEVER, fraction).optional()
+}
+
+/// Tags each digit with its part, and fits only days that exist. A time is kept only if it `is_shown`.
+fn date(like: &Calendar, is_shown: bool, escapes: Escapes) -> Pattern {
+    let years = |first: u8, step: usize| numbered(DatePart::Year, (first..100).step_by(step), 2);
+    let any_year = || [years(10, 1).then(years(0, 1)), years(0, 1)];
+    let leap_year = [years(10, 1).then(years(4, 4)).or(years(12, 4).then(years(0, 100))), years(0, 4)];
     let cases = [
         (any_year(), &[1, 3, 5, 7, 8, 10, 12][..], 1..=31),
         (any_year(), &[4, 6, 9, 11], 1..=30),
         (any_year(), &[2], 1..=28),
         (leap_year, &[2], 29..=29),
     ];
-    let cases = cases.map(|(year, months, days)| {
-        let piece = |piece: &Piece| match piece {
+    let case = |([year, short_year], months, days): ([Pattern; 2], &[u8], std::ops::RangeInclusive<u8>)| {
+        let piece = |(at, piece): (usize, &Piece)| match piece {
             Piece::Year => year.clone(),
+            Piece::ShortYear => short_year.clone(),
             Piece::Month => numbered(DatePart::Month, months.iter().copied(), like.fewest_digits()),
             Piece::Named(names) => {
-                Pattern::Either(months.iter().map(|&it| named(it, &names[usize::from(it) - 1])).collect())
+                let wanted = names.iter().filter(|(month, _)| months.contains(month));
+                Pattern::Either(wanted.map(|(_, name)| named(name, names, escapes)).collect())
             }
             Piece::Day => numbered(DatePart::Day, days.clone(), like.fewest_digits()),
-            Piece::Literal(literal) => Pattern::text(&literal.to_string(), Out::FILLER),
+            Piece::Literal(literal) => fillers(&literal.to_string(), escapes),
+            Piece::Any => {
+                let chars = (' '..='~').chain(['\u{a0}', '\u{202f}']);
+                let chars =
+                    chars.filter(|&c| is_in_time(c) && like.pieces.get(at + 1) != Some(&Piece::Literal(c)));
+                let dropped =
+                    Pattern::Either(chars.clone().map(|c| fillers(&c.to_string(), escapes)).collect());
+                if is_shown { decoded(chars, escapes) } else { dropped }.repeated()
+            }
         };
-        Pattern::InTurn(like.pieces.iter().map(piece).collect())
-    });
-    let tail = Pattern::byte((0..=u8::MAX).filter(|&byte| like.has_tail && is_plain(byte)), Out::FILLER);
-    Pattern::Either(cases.to_vec()).then(tail.repeated())
+        Pattern::InTurn(like.pieces.iter().enumerate().map(piece).collect())
+    };
+    Pattern::Either(cases.map(case).into())
 }
 
 /// One of some numbers below 100, with at least `fewest` digits.
 fn numbered(part: DatePart, numbers: impl Iterator<Item = u8>, fewest: usize) -> Pattern {
-    let digit = |digit: u8| Pattern::byte([b'0' + digit], Out::digit(part, digit));
-    let number = |number: u8| {
-        let tens = digit(number / 10);
-        if number < 10 && fewest < 2 { tens.optional() } else { tens }.then(digit(number % 10))
+    // A month is one digit, which its last byte writes.
+    let last = |number: &u8| {
+        (b'0' + number % 10, Out::digit(part, if part == DatePart::Month { *number } else { number % 10 }))
     };
-    Pattern::Either(numbers.map(number).collect())
+    let decade = |numbers: &[u8]| {
+        let tens = Pattern::Byte(vec![last(&(numbers[0] / 10))]);
+        let tens = if numbers[0] < 10 && fewest < 2 { tens.optional() } else { tens };
+        tens.then(Pattern::Byte(numbers.iter().map(last).collect()))
+    };
+    Pattern::Either(
+        Vec::from_iter(numbers).chunk_by(|left, right| left / 10 == right / 10).map(decade).collect(),
+    )
 }
 
-/// A month's name. Its first two letters settle the tens of its number, and its first three the rest.
-fn named(month: u8, name: &str) -> Pattern {
-    let letter = |(index, byte): (usize, u8)| match index {
-        1 => Pattern::byte([byte], Out::digit(DatePart::Month, month / 10)),
-        2 => Pattern::byte([byte], Out::digit(DatePart::Month, month % 10)),
-        _ => Pattern::byte([byte], Out::FILLER),
+/// A month's name. Wherever one of `names` ends, its number is written, and the last number counts.
+fn named(name: &str, names: &[(u8, String)], escapes: Escapes) -> Pattern {
+    let letter = |(at, c): (usize, char)| {
+        let ended = names.iter().find(|(_, other)| *other == name[..at + c.len_utf8()]);
+        escapes.char(
+            c,
+            Out::FILLER,
+            ended.map_or(Out::FILLER, |(month, _)| Out::digit(DatePart::Month, *month)),
+        )
     };
-    Pattern::InTurn(name.bytes().enumerate().map(letter).collect())
+    Pattern::InTurn(name.char_indices().map(letter).collect())
 }

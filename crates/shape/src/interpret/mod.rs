@@ -1,39 +1,58 @@
 //! The plain interpreter, which defines what a shape means. It shares no parser with the compiled readers.
 
 mod picks;
+mod rows;
 mod value;
-mod walk;
+pub mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::rows::Taken;
 pub use self::value::{Found, Value};
-use self::walk::{Matched, Rows};
-use crate::json::{Json, JsonError};
-use crate::language::{Body, End, Field, Home, Kind, MAX_COUNTED, Node, Shape, Take};
-use crate::{Fault, MAX_DEPTH, MAX_TEXT, Pages, Pick, Unmet};
+use crate::changed::are_within_limits;
+use crate::language::{Body, Request, Shape};
+use crate::{Escapes, Fault, MAX_TEXT, NewName, Page, Pages, Pick, Unmet};
 
 /// Values by their fields' names. A list's field has one for each taken row, in the pages' order, and any
 /// other field has one.
 pub type Fields = BTreeMap<String, Vec<Found>>;
 
-/// A page's skeleton, text and value.
-type Parsed<'a> = (&'a Node, &'a [u8], Json<'a>);
-
-/// A page that matches its skeleton, leaving aside its lists' rows.
-struct Page<'a> {
-    /// Among the pages of all requests.
-    index: usize,
-    text: &'a [u8],
-    matched: Matched<'a>,
+/// What a page or a row has, whatever its format, if it matches its skeleton.
+#[derive(Default)]
+pub struct Matched {
+    /// Each with its field's index.
+    pub values: Vec<(usize, Found)>,
+    /// The rows of its lists, in order.
+    pub rows: Vec<Row>,
+    /// Its lists that take one row, which may have none to offer.
+    pub ones: Vec<usize>,
+    /// Each list's index, and the number of rows that the page says it has.
+    pub counts: Vec<(usize, usize)>,
+    /// Each list's index, and its flag, if that differs on the last page.
+    pub flags: Vec<(usize, bool)>,
+    pub cursor: Option<String>,
+    pub new_names: BTreeSet<NewName>,
 }
 
-impl<'a> Page<'a> {
-    /// Each row that it has of a list, with the pick that would take it.
-    fn rows(&self, list: usize) -> impl Iterator<Item = (Pick, &Rows<'a>, &'a Json<'a>)> {
-        let pick = |json: &Json| Pick { page: self.index, offset: json.offset(self.text) };
-        let lists = self.matched.lists.iter().filter(move |rows| rows.list == list);
-        lists.flat_map(move |rows| rows.items.iter().map(move |json| (pick(json), rows, json)))
-    }
+/// A row of a list, read in each way that the prover may choose.
+pub struct Row {
+    pub list: usize,
+    /// Of the byte that is picked to take it.
+    pub offset: usize,
+    pub taken: Result<Matched, Unmet>,
+    /// If its list skips rows.
+    pub skipped: Option<Result<Matched, Unmet>>,
+}
+
+/// What one page says by itself, which later requests may need.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peek {
+    /// The fields outside lists, and those of the rows that would be taken if this were the only page.
+    pub fields: Fields,
+    /// How many rows its outermost lists have, whether or not they fit.
+    pub rows: usize,
+    /// The cursor of the next page, without its escapes, unless the page says that it is the last.
+    pub cursor: Option<String>,
 }
 
 impl Shape {
@@ -41,108 +60,92 @@ impl Shape {
     ///
     /// A pick's page is counted over all requests. [`Shape::pick`] finds an honest borrower's picks.
     pub fn read(&self, pages: &Pages, picks: &[Pick]) -> Result<Fields, Unmet> {
-        let parsed = self.parse_pages(pages)?;
-        self.read_matched(&self.match_pages(&parsed)?, picks)
+        self.read_matched(pages, &self.match_pages(pages)?, picks)
     }
 
-    fn parse_pages<'a>(&'a self, pages: &Pages<'a>) -> Result<Vec<Parsed<'a>>, Unmet> {
-        if !self.allows(&pages.iter().map(|texts| texts.len()).collect::<Vec<_>>()) {
+    /// Reads one page of the request with this index, and judges nothing that depends on other pages.
+    pub fn peek(&self, request: usize, page: &Page<&[u8]>) -> Result<Peek, Unmet> {
+        let matched = [self.match_page(&self.requests[request], page)?];
+        let taken = Taken::of(self, &matched, &self.choose(&matched, true))?;
+        let fields = self.fields.iter().map(|field| field.name.clone()).zip(taken.values);
+        let [matched] = matched;
+        let is_last = matched.flags.iter().any(|&(list, flag)| self.lists[list].is_last(flag));
+        Ok(Peek {
+            fields: fields.filter(|(_, values)| !values.is_empty()).collect(),
+            rows: matched.rows.len(),
+            cursor: matched.cursor.filter(|_| !is_last),
+        })
+    }
+
+    fn match_pages(&self, pages: &Pages) -> Result<Vec<Matched>, Unmet> {
+        if !self.allows(&Vec::from_iter(pages.iter().map(Vec::len))) {
             return Err(Unmet::Pages);
         }
-        if pages.iter().copied().flatten().map(|text| text.len()).sum::<usize>() > MAX_TEXT {
+        let len = |page: &Page<&[u8]>| page.head.len() + page.body.len() + page.cursor.len();
+        if pages.iter().flatten().map(len).sum::<usize>() > MAX_TEXT {
             return Err(Unmet::TooLong);
         }
-        let mut parsed = Vec::new();
-        for (request, texts) in self.requests.iter().zip(pages) {
-            let Body::Json(node) = &request.body;
-            for &text in *texts {
-                let json = Json::parse(text, MAX_DEPTH).map_err(|error| match error {
-                    JsonError::Syntax(_) => Unmet::at(&node.place, Fault::NotJson),
-                    JsonError::TooDeep => Unmet::at(&node.place, Fault::TooDeep),
-                })?;
-                parsed.push((node, text, json));
+        let pages = self
+            .requests
+            .iter()
+            .zip(pages)
+            .flat_map(|(request, pages)| pages.iter().map(move |it| (request, it)));
+        let read = |(index, (request, page))| {
+            self.match_page(request, page).map_err(|unmet| unmet.moved(|spot| spot.page = index))
+        };
+        pages.enumerate().map(read).collect()
+    }
+
+    fn match_page(&self, request: &Request, page: &Page<&[u8]>) -> Result<Matched, Unmet> {
+        let head =
+            request.head.read(self, page.head).map_err(|unmet| unmet.moved(|spot| spot.in_head = true))?;
+        let mut matched = match &request.body {
+            Body::Json(node) => {
+                let text = page.body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(page.body);
+                walk::json(self, node, text, page.body.len() - text.len())?
             }
-        }
-        Ok(parsed)
-    }
-
-    fn match_pages<'a>(&self, parsed: &'a [Parsed<'a>]) -> Result<Vec<Page<'a>>, Unmet> {
-        let page = |(index, (node, text, json)): (usize, &'a Parsed<'a>)| {
-            Ok(Page { index, text, matched: Matched::of(self, node, json)? })
         };
-        parsed.iter().enumerate().map(page).collect()
+        matched.values.extend(head.values);
+        matched.new_names.extend(head.new_names);
+        Ok(matched)
     }
 
-    fn read_matched(&self, pages: &[Page], picks: &[Pick]) -> Result<Fields, Unmet> {
-        let mut unused: BTreeSet<Pick> = picks.iter().copied().collect();
-        let mut rows: Vec<Matched> = Vec::new();
-        for list in 0..self.lists.len() {
-            rows.extend(self.read_list(pages, list, &mut unused)?);
+    fn read_matched(&self, pages: &Pages, matched: &[Matched], picks: &[Pick]) -> Result<Fields, Unmet> {
+        let taken = Taken::of(self, matched, picks)?;
+        let mut later = matched;
+        for (index, (request, pages)) in self.requests.iter().zip(pages).enumerate() {
+            let matched = later.split_off(..pages.len()).expect("each page was matched");
+            request.check_cursors(pages, matched)?;
+            let mut lists = (0..self.lists.len()).filter(|&list| self.lists[list].request == index);
+            lists.try_for_each(|list| taken.check_list(self, list, matched))?;
         }
-        if !unused.is_empty() {
-            return Err(Unmet::Picks);
-        }
-
-        let matches = || pages.iter().map(|page| &page.matched).chain(&rows);
         let mut fields = Fields::new();
-        for (index, field) in self.fields.iter().enumerate() {
-            let values = matches().flat_map(|matched| &matched.values).filter(|(of, _)| *of == index);
-            let values = together(field, values.map(|(_, found)| found.clone()).collect());
-            fields.insert(field.name.clone(), values.map_err(|fault| Unmet::at(&field.place, fault))?);
+        for (field, values) in self.fields.iter().zip(taken.values) {
+            let values = field.together(values).map_err(|fault| Unmet::at(&field.place, fault))?;
+            fields.insert(field.name.clone(), values);
         }
-        let new_keys: BTreeSet<_> = matches().flat_map(|matched| matched.new_keys.iter().cloned()).collect();
-        if new_keys.is_empty() { Ok(fields) } else { Err(Unmet::NewKeys(new_keys)) }
-    }
-
-    /// Matches the rows that are taken or skipped, and removes their picks from `unused`.
-    fn read_list<'a>(
-        &self,
-        pages: &[Page<'a>],
-        index: usize,
-        unused: &mut BTreeSet<Pick>,
-    ) -> Result<Vec<Matched<'a>>, Unmet> {
-        let list = &self.lists[index];
-        let mut read = Vec::new();
-        for (pick, rows, json) in pages.iter().flat_map(|page| page.rows(index)) {
-            let node = match (list.take, rows.skipped) {
-                (Take::All(_), None) => Some(rows.row),
-                _ if unused.remove(&pick) => Some(rows.row),
-                _ => rows.skipped,
-            };
-            read.extend(node.map(|node| Matched::of(self, node, json)).transpose()?);
+        match taken.new_names {
+            names if names.is_empty() => Ok(fields),
+            names if are_within_limits(&names) => Err(Unmet::NewNames(names)),
+            _ => Err(Unmet::at("/requests", Fault::TooManyNames)),
         }
-
-        let taken = || read.iter().filter(|row| !row.values.is_empty());
-        let repeats = |id: usize| {
-            let mut ids: BTreeSet<&str> = BTreeSet::new();
-            !taken().all(|row| ids.insert(&row.value(id).spelling))
-        };
-        let is_counted = || pages.iter().any(|page| page.matched.counts.contains(&(index, read.len())));
-        let fault = match list.take {
-            Take::Some if read.is_empty() => Fault::NoRow,
-            Take::All(End::FewerThan(size)) if read.len() >= size => Fault::NoEnd,
-            Take::All(End::Count) if !is_counted() => Fault::NoEnd,
-            Take::All(End::Count) if read.len() > MAX_COUNTED => Fault::TooManyRows,
-            _ if taken().count() > list.most => Fault::TooManyRows,
-            _ if list.distinct.is_some_and(repeats) => Fault::SameRow,
-            _ => return Ok(read),
-        };
-        Err(Unmet::at(&list.place, fault))
     }
 }
 
-/// Checks what concerns all of a field's values, and keeps one of those that every page repeats.
-fn together(field: &Field, mut values: Vec<Found>) -> Result<Vec<Found>, Fault> {
-    if let Home::Requests(_) = field.home {
-        values.dedup_by(|later, first| later.value == first.value);
-        if values.len() > 1 {
-            return Err(Fault::Varies);
+impl Request {
+    fn check_cursors(&self, pages: &[Page<&[u8]>], matched: &[Matched]) -> Result<(), Unmet> {
+        let Some(cursor) = self.cursor.as_ref().filter(|cursor| cursor.is_proved) else { return Ok(()) };
+        let sent =
+            |text: &[u8], escapes: Escapes| cursor.field.read(str::from_utf8(text).ok()?, escapes).ok();
+        for (index, given) in matched.iter().map(|page| page.cursor.clone().map(Value::Text)).enumerate() {
+            let fault = match pages.get(index + 1).map(|next| sent(next.cursor, cursor.escapes)) {
+                Some(Some(sent)) if given.as_ref() == Some(&sent.value) => continue,
+                Some(_) => Fault::Cursor,
+                None if cursor.ends && given.is_some() => Fault::NoEnd,
+                None => continue,
+            };
+            return Err(Unmet::at(&cursor.field.place, fault));
         }
-    }
-    match &field.kind {
-        Kind::Amount { total, .. } if !total.contains(&values.iter().map(Found::units).sum()) => {
-            Err(Fault::Total)
-        }
-        _ => Ok(values),
+        Ok(())
     }
 }

@@ -1,61 +1,185 @@
 //! Chooses the rows that an honest borrower takes.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
-use super::Page;
-use super::walk::Matched;
+use super::{Found, Matched, Row};
 use crate::language::{Shape, Take};
-use crate::{Pages, Pick, Unmet};
+use crate::{Fault, Pages, Pick, Unmet};
+
+/// A page or a row, with all choices made but those in lists that take `some`.
+#[derive(Default)]
+struct Choice<'a> {
+    picks: Vec<Pick>,
+    values: Vec<&'a (usize, Found)>,
+    /// The rows that fit those lists, each with its list's index.
+    open: Vec<(usize, Choice<'a>)>,
+    fails: bool,
+}
+
+impl<'a> Choice<'a> {
+    fn absorb(&mut self, other: Self) {
+        self.picks.extend(other.picks);
+        self.values.extend(other.values);
+        self.open.extend(other.open);
+        self.fails |= other.fails;
+    }
+
+    fn value(&self, field: Option<usize>) -> Option<&'a Found> {
+        self.values.iter().find(|(index, _)| Some(*index) == field).map(|(_, found)| found)
+    }
+}
+
+/// Rows for some lists that take `some`.
+#[derive(Default)]
+struct Selection {
+    picks: Vec<Pick>,
+    /// How many of the lists' demands on numbers of rows and on sums it misses.
+    misses: usize,
+    /// What it adds to the sums.
+    total: i128,
+}
 
 impl Shape {
-    /// Finds picks with which [`Shape::read`] succeeds, if there are any. A list that takes `some` gets as
-    /// few as will do. The error is [`Unmet::NewKeys`] only if nothing else stands in the way.
+    /// Finds picks with which [`Shape::read`] succeeds. A list that takes `some` gets as few as will do, or
+    /// as many as fit if it shows a field. The error is [`Unmet::NewNames`] only if all else holds.
     pub fn pick(&self, pages: &Pages) -> Result<Vec<Pick>, Unmet> {
-        let parsed = self.parse_pages(pages)?;
-        let pages = self.match_pages(&parsed)?;
-        let attempt = |with_new_keys: bool| {
-            let lists = 0..self.lists.len();
-            let mut picks: Vec<Pick> =
-                lists.flat_map(|list| self.choose(&pages, list, with_new_keys)).collect();
-            picks.sort_unstable();
-            self.read_matched(&pages, &picks).map(|_| picks)
+        let matched = self.match_pages(pages)?;
+        let attempt = |with_new_names: bool| {
+            let picks = self.choose(&matched, with_new_names);
+            self.read_matched(pages, &matched, &picks).map(|_| picks)
         };
         attempt(false).or_else(|_| attempt(true))
     }
 
-    fn choose(&self, pages: &[Page], index: usize, with_new_keys: bool) -> Vec<Pick> {
-        let list = &self.lists[index];
-        let rows = pages.iter().flat_map(|page| page.rows(index));
-        if list.take != Take::Some {
-            let is_taken = |skipped, json| Matched::of(self, skipped, json).is_err();
-            let taken = rows.filter(|(_, rows, json)| rows.skipped.is_some_and(|it| is_taken(it, json)));
-            return taken.map(|(pick, ..)| pick).collect();
-        }
-
-        let mut fitting: Vec<(Pick, Matched)> = rows
-            .filter_map(|(pick, rows, json)| Some((pick, Matched::of(self, rows.row, json).ok()?)))
-            .filter(|(_, row)| with_new_keys || row.new_keys.is_empty())
-            .collect();
-        let sum = self.fields_of(index).find_map(|(index, field)| Some((index, field.kind.least_total()?)));
-        let (Some((amount, least)), Some(id)) = (sum, list.distinct) else {
-            return fitting.first().map(|(pick, _)| *pick).into_iter().collect();
+    /// What is behind the error of [`Shape::pick`]. If no row of a list even reaches its tests, the bank has
+    /// probably changed, and this is the fault of the row that got furthest.
+    pub fn cause(&self, pages: &Pages, unmet: Unmet) -> Unmet {
+        let (Unmet::At { place, fault: Fault::NoRow, .. }, Ok(matched)) = (&unmet, self.match_pages(pages))
+        else {
+            return unmet;
         };
+        let mut unread: Vec<(usize, &Matched)> = matched.iter().enumerate().collect();
+        let mut faults = Vec::new();
+        while let Some((page, matched)) = unread.pop() {
+            for row in &matched.rows {
+                match &row.taken {
+                    taken if self.lists[row.list].place != *place => {
+                        unread.extend(taken.iter().map(|it| (page, it)))
+                    }
+                    Err(cause @ Unmet::At { fault, spot: Some(spot), .. }) if *fault != Fault::Test => {
+                        faults.push((Reverse(spot.offset.saturating_sub(row.offset)), page, cause));
+                    }
+                    _ => return unmet,
+                }
+            }
+        }
+        let furthest = faults.into_iter().min_by_key(|(distance, page, _)| (*distance, *page));
+        furthest.map_or(unmet, |(_, page, cause)| cause.clone().moved(|spot| spot.page = page))
+    }
 
-        // The largest amounts reach the bound if any do.
-        fitting.sort_by_key(|(_, row)| Reverse(row.value(amount).units()));
-        let mut ids: BTreeSet<&str> = BTreeSet::new();
-        let mut picks = Vec::new();
-        let mut total = 0;
-        for (pick, row) in
-            fitting.iter().filter(|(_, row)| ids.insert(&row.value(id).spelling)).take(list.most)
-        {
-            picks.push(*pick);
-            total += row.value(amount).units();
-            if total >= least {
+    pub(super) fn choose(&self, pages: &[Matched], with_new_names: bool) -> Vec<Pick> {
+        let mut all = Choice::default();
+        for (page, matched) in pages.iter().enumerate() {
+            all.absorb(Chooser { shape: self, page, with_new_names }.settle(matched));
+        }
+        let mut picks = self.select(None, &[&all]).picks;
+        picks.extend(all.picks);
+        picks.sort_unstable();
+        picks
+    }
+
+    /// Selects among the open rows of `around`, which are taken rows of the list `outer`, or else pages.
+    fn select(&self, outer: Option<usize>, around: &[&Choice]) -> Selection {
+        let takes_some = |list: &usize| self.lists[*list].take == Take::Some;
+        let outer_of = |list: usize| {
+            std::iter::successors(self.lists[list].parent, |&it| self.lists[it].parent).find(takes_some)
+        };
+        let mut all = Selection::default();
+        for list in (0..self.lists.len()).filter(takes_some).filter(|&list| outer_of(list) == outer) {
+            let rows = around.iter().flat_map(|choice| &choice.open).filter(|(of, _)| *of == list);
+            let one = self.select_rows(list, rows.map(|(_, row)| row).collect());
+            all.picks.extend(one.picks);
+            all.misses += one.misses;
+            all.total += one.total;
+        }
+        all
+    }
+
+    /// The largest amounts reach a bound if any do.
+    fn select_rows(&self, index: usize, mut rows: Vec<&Choice>) -> Selection {
+        let list = &self.lists[index];
+        let sum = self.fields_of(index).find_map(|(index, field)| Some((index, field.kind.least_total()?)));
+        let (amount, least_total) = sum.unzip();
+        let taking = |rows: &[&Choice]| {
+            let total: i128 = rows.iter().filter_map(|row| row.value(amount)).map(Found::units).sum();
+            let mut selection = self.select(Some(index), rows);
+            selection.picks.extend(rows.iter().flat_map(|row| &row.picks));
+            selection.misses += usize::from(rows.len() < list.least) + usize::from(Some(total) < least_total);
+            selection.total += total;
+            selection
+        };
+        rows.sort_by_cached_key(|row| {
+            let alone = taking(&[row]);
+            (alone.misses, Reverse(alone.total))
+        });
+
+        let wants_all = sum.is_none() && self.fields_of(index).any(|(_, field)| field.show);
+        let mut taken: Vec<&Choice> = Vec::new();
+        for row in rows {
+            let id = |row: &Choice| row.value(list.distinct).map(|found| found.value.clone());
+            if list.distinct.is_none() || taken.iter().all(|earlier| id(earlier) != id(row)) {
+                taken.push(row);
+            }
+            if taken.len() == list.most || !wants_all && taking(&taken).misses == 0 {
                 break;
             }
         }
-        picks
+        taking(&taken)
+    }
+}
+
+struct Chooser<'a> {
+    shape: &'a Shape,
+    page: usize,
+    with_new_names: bool,
+}
+
+impl<'a> Chooser<'a> {
+    fn settle(&self, matched: &'a Matched) -> Choice<'a> {
+        let fails = !self.with_new_names && !matched.new_names.is_empty();
+        let mut choice = Choice { values: matched.values.iter().collect(), fails, ..Choice::default() };
+        for row in &matched.rows {
+            match (self.shape.lists[row.list].take, &row.skipped) {
+                (Take::All(_), Some(Ok(skipped))) if row.taken.is_err() => {
+                    choice.absorb(self.settle(skipped))
+                }
+                (Take::All(_), _) => choice.absorb(self.take(row)),
+                _ => choice.open.extend(Some((row.list, self.take(row))).filter(|(_, row)| !row.fails)),
+            }
+        }
+        for list in &matched.ones {
+            let rows = choice.open.extract_if(.., |(of, _)| of == list).map(|(_, row)| row);
+            let best = rows.min_by_key(|row| Reverse((self.worth(row), row.open.len())));
+            choice.absorb(best.unwrap_or(Choice { fails: true, ..Choice::default() }));
+        }
+        choice
+    }
+
+    fn take(&self, row: &'a Row) -> Choice<'a> {
+        let failed = |_| Choice { fails: true, ..Choice::default() };
+        let mut choice = row.taken.as_ref().map_or_else(failed, |matched| self.settle(matched));
+        if self.shape.lists[row.list].has_picks() {
+            choice.picks.push(Pick { page: self.page, offset: row.offset });
+        }
+        choice
+    }
+
+    /// How much a row helps the sums that have bounds.
+    fn worth(&self, row: &Choice) -> i128 {
+        let worth = |(field, found): &&(usize, Found)| {
+            let kind = &self.shape.fields[*field].kind;
+            found.units() * (i128::from(kind.least_total().is_some()) - i128::from(kind.caps_total()))
+        };
+        row.values.iter().map(worth).sum()
     }
 }

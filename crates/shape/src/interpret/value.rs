@@ -2,11 +2,8 @@
 
 use jiff::civil::Date;
 
-use crate::Fault;
-use crate::escapes::after;
-use crate::json::{Json, unescape};
-use crate::language::{Field, Kind, Word};
-use crate::like::is_plain;
+use crate::language::{Field, Home, Kind, Word};
+use crate::{Escapes, Fault, NewName};
 
 /// A field's value, with the way that the page spells it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,24 +33,28 @@ impl Found {
 }
 
 impl Field {
-    /// Reads a JSON value. Only ids and plainly spelled amounts may be numbers.
-    pub(super) fn read_json(&self, json: &Json) -> Result<Found, Fault> {
-        let may_be_bare = match &self.kind {
-            Kind::Id => json.raw.bytes().all(|byte| byte.is_ascii_digit()),
-            Kind::Amount { like, .. } => like.is_plain(),
-            _ => false,
-        };
-        self.read(json.quoted().or(may_be_bare.then_some(json.raw)).ok_or(Fault::Type)?)
+    /// Whether a JSON value without quotes may be read as one of its values.
+    pub(super) fn may_be(&self, bare: &str) -> bool {
+        let is_number = bare.starts_with(|c: char| c == '-' || c.is_ascii_digit());
+        match &self.kind {
+            Kind::Id => bare.bytes().all(|byte| byte.is_ascii_digit()),
+            Kind::Word { take, skip } => {
+                take.iter().chain(skip).any(|it| it.text == bare && it.may_be_bare())
+            }
+            Kind::Date { like, .. } => is_number && like.is_plain(),
+            Kind::Amount { like, .. } => is_number && like.is_plain(),
+            Kind::Name | Kind::Text => false,
+        }
     }
 
     /// Reads a value, and applies the tests that concern it alone.
-    pub(crate) fn read(&self, spelling: &str) -> Result<Found, Fault> {
-        if spelling.len() > self.longest {
+    pub(crate) fn read(&self, spelling: &str, escapes: Escapes) -> Result<Found, Fault> {
+        let value = escapes.decode(spelling).and_then(|text| self.meaning(text)).ok_or(Fault::Type)?;
+        if self.is_copied() && spelling.len() > self.longest {
             return Err(Fault::TooWide);
         }
-        let value = self.meaning(spelling).ok_or(Fault::Type)?;
         let passes = match (&self.kind, &value) {
-            (Kind::Word { take, .. }, _) => take.is_empty() || is_one_of(take, spelling),
+            (Kind::Word { take, .. }, Value::Text(text)) => take.is_empty() || is_one_of(take, text),
             (Kind::Date { within, .. }, Value::Date(date)) => within.contains(date),
             (Kind::Amount { each, .. }, Value::Amount(units)) => each.contains(units),
             _ => true,
@@ -61,28 +62,55 @@ impl Field {
         passes.then(|| Found { spelling: spelling.to_owned(), value }).ok_or(Fault::Test)
     }
 
-    fn meaning(&self, spelling: &str) -> Option<Value> {
-        let text_with = |needed: fn(char) -> bool| {
-            unescape(spelling).filter(|text| text.chars().any(needed)).map(Value::Text)
+    /// Reads the word of a skipped row, and returns it if the field lists it neither way.
+    pub(crate) fn skip(&self, spelling: &str, escapes: Escapes) -> Result<Option<NewName>, Fault> {
+        let (Kind::Word { take, skip }, Some(text)) = (&self.kind, escapes.decode(spelling)) else {
+            return Err(Fault::Type);
         };
+        if is_one_of(take, &text) {
+            return Err(Fault::Differs);
+        }
+        Ok((!is_one_of(skip, &text)).then(|| NewName { place: self.place.clone(), name: text }))
+    }
+
+    fn meaning(&self, text: String) -> Option<Value> {
+        let fits = match &self.kind {
+            Kind::Name => text.contains(is_letter),
+            Kind::Word { take, .. } if !take.is_empty() => true,
+            Kind::Text | Kind::Word { .. } => text.contains(|c| is_letter(c) || c.is_ascii_digit()),
+            Kind::Id => {
+                text.contains(|c: char| c.is_ascii_alphanumeric())
+                    && text.chars().all(|c| matches!(c, ' '..='~'))
+                    && text.trim() == text
+            }
+            Kind::Date { like, .. } => return like.read(&text).map(Value::Date),
+            Kind::Amount { like, .. } => return like.read(&text).map(Value::Amount),
+        };
+        fits.then_some(Value::Text(text))
+    }
+
+    /// Checks what concerns all of its values, and keeps one of those that every page repeats.
+    pub(super) fn together(&self, mut values: Vec<Found>) -> Result<Vec<Found>, Fault> {
+        if let Home::Requests(_) = self.home {
+            let is_decoded = matches!(self.kind, Kind::Id | Kind::Date { .. } | Kind::Amount { .. });
+            values.dedup_by(|later, first| {
+                if is_decoded { later.value == first.value } else { later.spelling == first.spelling }
+            });
+            if values.len() > 1 {
+                return Err(Fault::Varies);
+            }
+        }
         match &self.kind {
-            Kind::Name => text_with(is_letter),
-            Kind::Text | Kind::Word { .. } => text_with(|c| is_letter(c) || c.is_ascii_digit()),
-            Kind::Id => text_with(|c| c.is_ascii_alphanumeric())
-                .filter(|_| spelling.bytes().all(|byte| is_plain(byte) && byte != b' ')),
-            Kind::Date { like, .. } => like.read(spelling).map(Value::Date),
-            Kind::Amount { like, .. } => like.read(spelling).map(Value::Amount),
+            Kind::Amount { total, .. } if !total.contains(&values.iter().map(Found::units).sum()) => {
+                Err(Fault::Total)
+            }
+            _ => Ok(values),
         }
     }
 }
 
-/// Whether `spelling` means one of the words, and spells that word in a usual way.
-pub fn is_one_of(words: &[Word], spelling: &str) -> bool {
-    let fits = |word: &Word| {
-        let is_spelled = after(spelling, &word.text).is_some_and(|rest| word.is_prefix || rest.is_empty());
-        is_spelled && unescape(spelling).is_some_and(|text| word.fits(&text))
-    };
-    words.iter().any(fits)
+fn is_one_of(words: &[Word], text: &str) -> bool {
+    words.iter().any(|word| word.fits(text))
 }
 
 /// Whether `c` is an ASCII letter, or lies outside ASCII and the blocks of spaces, punctuation and symbols.

@@ -2,96 +2,225 @@
 
 use std::collections::BTreeSet;
 
-use super::value::{Found, is_one_of};
-use crate::escapes::spellings;
-use crate::json::{Inside, Json, unescape};
-use crate::language::{Form, Node, Shape};
-use crate::{Fault, NewKey, Unmet};
+use super::{Matched, Row, Value};
+use crate::escapes::forms;
+use crate::json::{Inside, Json, JsonError, unescape};
+use crate::language::{Form, Node, Shape, Take};
+use crate::{Escapes, Fault, MAX_DEPTH, NewName, Unmet};
 
-/// What a match found. Lists' rows are left for the caller to match.
-#[derive(Default)]
-pub struct Matched<'a> {
-    /// Each with its field's index.
-    pub values: Vec<(usize, Found)>,
-    pub lists: Vec<Rows<'a>>,
-    /// Each list's index, and the number of rows that the page says it has.
-    pub counts: Vec<(usize, usize)>,
-    pub new_keys: BTreeSet<NewKey>,
+/// Matches `text`, which is one JSON value and starts at the offset `base` of its page.
+pub fn json(shape: &Shape, node: &Node, text: &[u8], base: usize) -> Result<Matched, Unmet> {
+    let walk = Walk { shape, text, base, quoted: None };
+    walk.matched(&[(node, &walk.parse(node, 0)?)], 0)
 }
 
-/// A list on one page.
-pub struct Rows<'a> {
-    pub list: usize,
-    pub row: &'a Node,
-    pub skipped: Option<&'a Node>,
-    pub items: &'a [Json<'a>],
+struct Walk<'a> {
+    shape: &'a Shape,
+    /// What the values were parsed from.
+    text: &'a [u8],
+    /// Where the page spells it.
+    base: usize,
+    /// If it is a string's text: that string's spelling, and where each byte and the end come from in that.
+    quoted: Option<(&'a str, Vec<usize>)>,
 }
 
-impl<'a> Matched<'a> {
-    pub fn of(shape: &Shape, node: &'a Node, json: &'a Json<'a>) -> Result<Self, Unmet> {
-        let mut matched = Self::default();
-        matched.walk(shape, node, json)?;
+impl<'a> Walk<'a> {
+    /// `depth` objects and lists are around the text.
+    fn parse(&self, node: &Node, depth: usize) -> Result<Json<'a>, Unmet> {
+        Json::parse(self.text, MAX_DEPTH - depth).map_err(|error| {
+            let (fault, at) = match error {
+                JsonError::TooDeep => (Fault::TooDeep, 0),
+                JsonError::Encoding(error) => (Fault::NotJson, error.valid_up_to()),
+                JsonError::Syntax(error) => {
+                    let lines = self.text.split_inclusive(|&byte| byte == b'\n').take(error.line() - 1);
+                    (Fault::NotJson, lines.map(<[u8]>::len).sum::<usize>() + error.column().saturating_sub(1))
+                }
+            };
+            Unmet::at(&node.place, fault).near(self.base + self.source(at))
+        })
+    }
+
+    /// Where the spelling of the text's byte `at` starts.
+    fn source(&self, at: usize) -> usize {
+        self.quoted.as_ref().map_or(at, |(_, sources)| sources[at])
+    }
+
+    /// Where `part` starts in the text.
+    fn start(&self, part: &str) -> usize {
+        part.as_ptr().addr() - self.text.as_ptr().addr()
+    }
+
+    /// The page's byte with which `part` is known to start: the last of its first byte's spelling.
+    fn offset(&self, part: &str) -> usize {
+        self.base + self.source(self.start(part) + 1) - 1
+    }
+
+    /// How the page spells a value: all of it, or a string from after its first quote up to its last.
+    fn spelling<'j>(&'j self, json: &Json<'j>) -> (&'j str, Escapes) {
+        let text = json.quoted().unwrap_or(json.raw);
+        let Some((spelling, sources)) = &self.quoted else { return (text, Escapes::Json) };
+        let end = sources[self.start(json.raw) + json.raw.len()] - usize::from(json.quoted().is_some());
+        (&spelling[sources[self.start(text)]..end], Escapes::JsonTwice)
+    }
+
+    fn matched(&self, pairs: &[(&Node, &Json)], depth: usize) -> Result<Matched, Unmet> {
+        let mut matched = Matched::default();
+        pairs.iter().try_for_each(|(node, json)| self.value(node, json, depth, &mut matched))?;
         Ok(matched)
     }
 
-    /// The value of a field that the skeleton has.
-    pub fn value(&self, field: usize) -> &Found {
-        &self.values.iter().find(|(index, _)| *index == field).expect("a match has all its fields").1
+    fn value(&self, node: &Node, json: &Json, depth: usize, out: &mut Matched) -> Result<(), Unmet> {
+        match (&node.form, &json.inside) {
+            (Form::Free, _) => {}
+            (Form::Object(expected), Inside::Members(_)) => {
+                self.object(node, expected, json, depth + 1, out)?
+            }
+            (Form::Items(nodes), Inside::Items(items)) if nodes.len() == items.len() => {
+                nodes
+                    .iter()
+                    .zip(items)
+                    .try_for_each(|(node, item)| self.value(node, item, depth + 1, out))?;
+            }
+            (Form::Rows { list, key: None, row }, Inside::Items(items)) => {
+                self.rows(*list, row, items.iter().map(|item| (None, item)), depth + 1, out);
+            }
+            (Form::Rows { list, key: Some(key), row }, Inside::Members(members)) => {
+                let rows = members.iter().map(|(name, value)| (Some((&**key, name)), value));
+                self.rows(*list, row, rows, depth + 1, out);
+            }
+            (Form::Quoted(inner), _) if let Some(spelling) = json.quoted() => {
+                let (text, sources) = traced(spelling);
+                let base = self.base + self.start(spelling);
+                let walk = Walk {
+                    shape: self.shape,
+                    text: text.as_bytes(),
+                    base,
+                    quoted: Some((spelling, sources)),
+                };
+                walk.value(inner, &walk.parse(inner, depth)?, depth, out)?;
+            }
+            _ => {
+                let unmet = |fault| Unmet::at(&node.place, fault).near(self.offset(json.raw));
+                self.scalar(&node.form, json, out).map_err(unmet)?;
+            }
+        }
+        Ok(())
     }
 
-    fn walk(&mut self, shape: &Shape, node: &'a Node, json: &'a Json<'a>) -> Result<(), Unmet> {
-        let unmet = |fault| Unmet::at(&node.place, fault);
-        match (&node.form, &json.inside, json.quoted()) {
-            (Form::Free, ..) => {}
-            (Form::Text(text), _, Some(spelling)) if unescape(spelling).as_ref() == Some(text) => {
-                check_escapes(node, text, spelling)?;
+    fn scalar(&self, form: &Form, json: &Json, out: &mut Matched) -> Result<(), Fault> {
+        let is_bare = json.quoted().is_none();
+        let (spelling, escapes) = self.spelling(json);
+        let text = || json.quoted().and_then(unescape);
+        match form {
+            Form::Text(expected) if text().is_some_and(|text| forms(expected).contains(&text)) => {}
+            Form::Bare(expected) if json.raw == expected => {}
+            Form::Field(index) | Form::Skip(index)
+                if is_bare && !self.shape.fields[*index].may_be(json.raw) =>
+            {
+                return Err(Fault::Type);
             }
-            (Form::Bare(spelling), ..) if json.raw == spelling => {}
-            (Form::EmptyList, Inside::Items(items), _) if items.is_empty() => {}
-            (Form::Skip(words), _, Some(spelling)) if is_one_of(words, spelling) => {}
-            (Form::Field(field), ..) => {
-                self.values.push((*field, shape.fields[*field].read_json(json).map_err(unmet)?));
+            Form::Field(index) => {
+                out.values.push((*index, self.shape.fields[*index].read(spelling, escapes)?))
             }
-            (Form::Count(list), ..) => {
-                self.counts.push((*list, json.raw.parse().map_err(|_| unmet(Fault::Differs))?));
+            Form::Skip(index) => out.new_names.extend(self.shape.fields[*index].skip(spelling, escapes)?),
+            Form::Count(list) => out.counts.push((*list, json.raw.parse().map_err(|_| Fault::Differs)?)),
+            Form::Flag(list) => out.flags.push((*list, json.raw.parse().map_err(|_| Fault::Differs)?)),
+            Form::Cursor(_) if ["null", "false", "\"\""].contains(&json.raw) => {}
+            Form::Cursor(cursor) if !cursor.is_proved => {
+                out.cursor = text().or(cursor.field.may_be(json.raw).then(|| json.raw.to_owned()));
             }
-            (Form::Object(expected), Inside::Members(found), _) => {
-                self.object(shape, node, expected, found)?
+            Form::Cursor(_) if out.cursor.is_some() => return Err(Fault::Repeated),
+            Form::Cursor(cursor) if !is_bare || cursor.field.may_be(json.raw) => {
+                let Value::Text(text) = cursor.field.read(spelling, escapes)?.value else {
+                    return Err(Fault::Type);
+                };
+                out.cursor = Some(text);
             }
-            (Form::Rows { list, row, skipped }, Inside::Items(items), _) => {
-                self.lists.push(Rows { list: *list, row, skipped: skipped.as_deref(), items });
-            }
-            _ => return Err(unmet(Fault::Differs)),
+            _ => return Err(Fault::Differs),
         }
         Ok(())
     }
 
     fn object(
-        &mut self,
-        shape: &Shape,
+        &self,
         object: &Node,
-        expected: &'a [(String, Node)],
-        found: &'a [(&str, Json<'a>)],
+        expected: &[(String, Node)],
+        json: &Json,
+        depth: usize,
+        out: &mut Matched,
     ) -> Result<(), Unmet> {
         let mut seen: BTreeSet<&str> = BTreeSet::new();
-        for (spelling, json) in found {
-            let name = unescape(spelling).ok_or_else(|| Unmet::at(&object.place, Fault::NotJson))?;
-            let Some((key, node)) = expected.iter().find(|(key, _)| *key == name) else {
-                self.new_keys.insert(NewKey { place: object.place.clone(), name });
+        for (key, value) in json.members() {
+            let name = key.quoted().and_then(unescape).expect("a key is a string");
+            let Ok(at) = expected.binary_search_by(|(key, _)| key.cmp(&name)) else {
+                out.new_names.insert(NewName { place: object.place.clone(), name });
                 continue;
             };
-            if !seen.insert(key) && !node.is_free() {
-                return Err(Unmet::at(&node.place, Fault::Repeated));
+            let (name, node) = &expected[at];
+            if !seen.insert(name) && node.is_needed() {
+                return Err(Unmet::at(&node.place, Fault::Repeated).near(self.offset(key.raw)));
             }
-            check_escapes(node, key, spelling)?;
-            self.walk(shape, node, json)?;
+            self.value(node, value, depth, out)?;
         }
-        let missing = expected.iter().find(|(key, node)| !node.is_free() && !seen.contains(key.as_str()));
-        missing.map_or(Ok(()), |(_, node)| Err(Unmet::at(&node.place, Fault::Missing)))
+        let missing = expected.iter().find(|(key, node)| node.is_needed() && !seen.contains(key.as_str()));
+        let end = self.offset(&json.raw[json.raw.len() - 1..]);
+        missing.map_or(Ok(()), |(_, node)| Err(Unmet::at(&node.place, Fault::Missing).near(end)))
+    }
+
+    /// Each row comes with its key and the key's skeleton, if it has one.
+    fn rows<'j>(
+        &self,
+        list: usize,
+        row: &'j Node,
+        rows: impl Iterator<Item = (Option<(&'j Node, &'j Json<'j>)>, &'j Json<'j>)>,
+        depth: usize,
+        out: &mut Matched,
+    ) {
+        let skipped = self.shape.lists[list].skips.then(|| row.skipped(self.shape));
+        out.ones.extend((self.shape.lists[list].take == Take::One).then_some(list));
+        for (key, json) in rows {
+            let pairs = Vec::from_iter(key.into_iter().chain([(row, json)]));
+            out.rows.push(Row {
+                list,
+                offset: self.offset(pairs[0].1.raw),
+                taken: self.matched(&pairs, depth),
+                skipped: skipped.as_ref().map(|node| self.matched(&[(node, json)], depth)),
+            });
+        }
     }
 }
 
-fn check_escapes(node: &Node, text: &str, spelling: &str) -> Result<(), Unmet> {
-    let is_usual = text == spelling || spellings(text).contains(spelling);
-    if is_usual { Ok(()) } else { Err(Unmet::at(&node.place, Fault::Escapes)) }
+/// The text of a well-formed string, and for each of its bytes and its end, where their spelling starts.
+fn traced(spelling: &str) -> (String, Vec<usize>) {
+    let mut text = String::new();
+    let mut sources = Vec::new();
+    let mut rest = spelling;
+    while let Some(first) = rest.chars().next() {
+        let len = match rest.as_bytes() {
+            [
+                b'\\',
+                b'u',
+                b'd' | b'D',
+                b'8' | b'9' | b'a' | b'b' | b'A' | b'B',
+                _,
+                _,
+                b'\\',
+                b'u',
+                b'd' | b'D',
+                ..,
+            ] => 12,
+            [b'\\', b'u', ..] => 6,
+            [b'\\', ..] => 2,
+            _ => first.len_utf8(),
+        };
+        if first == '\\' {
+            text.extend(unescape(&rest[..len]))
+        } else {
+            text.push(first)
+        }
+        sources.resize(text.len(), spelling.len() - rest.len());
+        rest = &rest[len..];
+    }
+    sources.push(spelling.len());
+    (text, sources)
 }

@@ -4,9 +4,9 @@ use jiff::civil::Date;
 
 use super::source::{Object, Source};
 use crate::ShapeError;
-use crate::escapes::spellings;
+use crate::escapes::{Escapes, forms};
 use crate::language::{Field, Home, Kind, Word};
-use crate::like::{AmountLike, DateLike};
+use crate::like::{AmountLike, DateLike, Piece};
 
 /// The most words in `take`, and likewise in `skip`.
 const MAX_WORDS: usize = 32;
@@ -24,10 +24,10 @@ pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
     let mut object = source.object()?;
     let declared = object.needed("type")?;
     let (kind, usual, widest) = match declared.text()?.as_str() {
-        "name" => (Kind::Name, 96, 256),
-        "text" => (Kind::Text, 128, 256),
-        "id" => (Kind::Id, 40, 256),
-        "word" => (word(source, &mut object)?, 32, 256),
+        "name" => (Kind::Name, 256, 256),
+        "text" => (Kind::Text, 256, 256),
+        "id" => (Kind::Id, 48, 256),
+        "word" => (words_to_take(source, &mut object)?, 128, 256),
         "date" => date(&mut object).map(|(kind, usual)| (kind, usual, 64))?,
         "amount" => amount(&mut object).map(|(kind, usual)| (kind, usual, MAX_AMOUNT))?,
         _ => return Err(declared.error("expected name, text, id, word, date or amount")),
@@ -39,68 +39,109 @@ pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
     };
     source.require(can_pass, "its lower bound is above its upper bound")?;
     let show = object.optional("show", Source::flag)?.unwrap_or(false);
-    let has_tail = matches!(&kind, Kind::Date { like, .. } if like.has_tail);
-    source.require(!(show && has_tail), "a date whose `like` ends in `*` can be tested, but not shown")?;
     let longest = object.optional("longest", |it| it.number(1..=widest))?.unwrap_or(usual.min(widest));
     object.finish()?;
     let home = Home::Requests(Vec::new());
-    Ok(Field { name: name.to_owned(), place: source.place.clone(), kind, home, show, longest })
+    Ok(Field {
+        name: name.to_owned(),
+        place: source.place.clone(),
+        kind,
+        home,
+        show,
+        longest,
+        escapes: Escapes::None,
+    })
 }
 
-fn word(source: &Source, object: &mut Object) -> Result<Kind, ShapeError> {
+fn words_to_take(source: &Source, object: &mut Object) -> Result<Kind, ShapeError> {
     let take = object.optional("take", words)?.unwrap_or_default();
     let skip = object.optional("skip", words)?.unwrap_or_default();
     source.require(skip.is_empty() || !take.is_empty(), "`skip` needs `take`")?;
-    let overlaps = |one: &Word| skip.iter().any(|other| one.fits(&other.text) || other.fits(&one.text));
+    let overlaps = |one: &Word| skip.iter().any(|other| one.overlaps(other));
     source.require(!take.iter().any(overlaps), "a word fits both `take` and `skip`")?;
     Ok(Kind::Word { take, skip })
 }
 
-fn words(source: &Source) -> Result<Vec<Word>, ShapeError> {
-    let word = |source: &Source| {
-        let text = source.text()?;
-        let start = text.strip_suffix('*');
-        let word = Word { text: start.unwrap_or(&text).to_owned(), is_prefix: start.is_some() };
-        let is_word = !word.text.is_empty() && !word.text.contains('*');
-        source.require(is_word, "expected a word, or the start of one and then `*`").map(|()| word)
-    };
+pub fn word(source: &Source) -> Result<Word, ShapeError> {
+    let text = source.text()?;
+    let start = text.strip_suffix('*');
+    let word = Word { text: start.unwrap_or(&text).to_owned(), is_prefix: start.is_some() };
+    let is_word = !word.text.is_empty() && !word.text.contains('*');
+    source.require(is_word, "expected a word, or the start of one and then `*`").map(|()| word)
+}
+
+pub fn words(source: &Source) -> Result<Vec<Word>, ShapeError> {
     source.items(MAX_WORDS)?.iter().map(word).collect()
 }
 
-/// The text of `like`, and the length of its longest spelling.
+/// The text of an example, and its length with the escapes that servers commonly use.
 fn example(source: &Source) -> Result<(String, usize), ShapeError> {
     let text = source.text()?;
-    source.require(text.len() <= 32, "`like` may have 32 bytes")?;
-    let len = spellings(&text).iter().map(String::len).max().unwrap_or(0);
+    source.require((1..=40).contains(&text.len()), "expected 1 to 40 bytes")?;
+    let len = escaped_len(&text);
     Ok((text, len))
+}
+
+fn escaped_len(text: &str) -> usize {
+    let len = |c: char| match c {
+        '/' | '"' | '\\' => 2,
+        ..' ' | '+' | '\'' | '\u{80}'.. => 6,
+        _ => 1,
+    };
+    text.chars().map(len).sum()
+}
+
+fn months(source: &Source) -> Result<Vec<String>, ShapeError> {
+    let names: Vec<String> =
+        source.items(12)?.iter().map(|it| Ok(example(it)?.0)).collect::<Result<_, _>>()?;
+    let differs = |at: usize| names[..at].iter().all(|other| forms(other).is_disjoint(&forms(&names[at])));
+    source.require(names.len() == 12 && (0..12).all(differs), "expected twelve different names")?;
+    Ok(names)
 }
 
 /// The type, and the width that its values usually fit.
 fn date(object: &mut Object) -> Result<(Kind, usize), ShapeError> {
     let source = object.needed("like")?;
     let (text, len) = example(&source)?;
-    let like = DateLike::parse(&text).ok_or_else(|| {
-        source.error("expected 31 December 2026 as the page spells it, such as 12/31/2026 or 2026-12-31T*")
+    let like = DateLike::parse(&text, object.optional("months", months)?).ok_or_else(|| {
+        source.error(
+            "expected 31 December 2026 as the page spells it, such as 12/31/26, 2026-12-31T* or 1798675200",
+        )
     })?;
     let bound = |source: &Source| {
         let text = source.text()?;
-        let date = DateLike::parse("2026-12-31").and_then(|like| like.read(&text));
+        let date = DateLike::parse("2026-12-31", None).and_then(|like| like.read(&text));
         date.ok_or_else(|| source.error("expected a date such as 2026-12-31"))
     };
     let from = object.optional("from", bound)?.unwrap_or(Date::ZERO);
     let to = object.optional("to", bound)?.unwrap_or(Date::MAX);
-    // September is a byte longer than December, and a time may have nanoseconds and a zone.
-    let usual = len + if like.has_tail { 24 } else { 1 };
+    let more = |piece: &Piece| match piece {
+        // A time may have nanoseconds and a zone, whose plus may be escaped.
+        Piece::Any => 28,
+        Piece::Named(names) => names.iter().map(|(_, name)| escaped_len(name)).max().unwrap_or(0),
+        _ => 0,
+    };
+    let usual = match &like {
+        DateLike::Calendar(calendar) => len + calendar.pieces.iter().map(more).sum::<usize>(),
+        DateLike::Epoch(_) => len,
+    };
     Ok((Kind::Date { like, within: from..=to }, usual))
 }
 
 /// The type, and a width with room for a sign and billions.
 fn amount(object: &mut Object) -> Result<(Kind, usize), ShapeError> {
     let source = object.needed("like")?;
-    let (text, len) = example(&source)?;
-    let like = AmountLike::parse(&text).ok_or_else(|| {
+    let (text, mut len) = example(&source)?;
+    let like = AmountLike::parse(&text).filter(|like| !like.signs[0].prefix.contains(['-', '−', '(']));
+    let mut like = like.ok_or_else(|| {
         source.error("expected 1234, 1234.5, 1234.56 or so on as the page spells it, such as $1,234.56")
     })?;
+    if let Some(source) = object.members.remove("negative") {
+        let (text, negative_len) = example(&source)?;
+        len = len.max(negative_len);
+        let error = || source.error("expected `like` as the page spells it below zero, such as ($1,234.56)");
+        like = like.with_negative(&text).ok_or_else(error)?;
+    }
     let bound = |source: &Source| {
         let text = source.text()?;
         let units = AmountLike::plain(like.decimals).read(&text).filter(|_| text.len() <= MAX_AMOUNT);
@@ -112,6 +153,8 @@ fn amount(object: &mut Object) -> Result<(Kind, usize), ShapeError> {
     };
     let each = bounds("at_least", "at_most")?;
     let total = bounds("sum_at_least", "sum_at_most")?;
-    let usual = len + if like.group.is_some() { 9 } else { 7 };
+    let groups = like.group.map_or(0, |group| 3 * escaped_len(&group.to_string()));
+    // A floating-point number has up to 17 digits.
+    let usual = len + 7 + groups + if like.cuts { 9 } else { 0 };
     Ok((Kind::Amount { like, each, total }, usual))
 }

@@ -1,25 +1,45 @@
 //! Which rows a list takes, and what may be claimed of them.
 
-use super::source::Source;
-use crate::language::{End, Field, Home, Kind, List, Shape, Take, rows_per_tally};
+use super::source::{Object, Source};
+use crate::language::{End, Field, Home, Kind, List, Shape, Take};
 use crate::{MAX_ROWS, ShapeError};
 
 /// The most rows that a page may be said to hold.
 const MAX_PAGE_SIZE: usize = 1000;
 
-/// Parses a list. If its end is a flag or a count, that one's pointer comes with it.
-pub fn parse<'a>(source: &Source<'a>, fields: &[Field]) -> Result<(List, Option<Source<'a>>), ShapeError> {
+/// Parses a list of the next request. If its end is a flag or a count, that one's pointer comes with it.
+pub fn parse<'a>(source: &Source<'a>, shape: &Shape) -> Result<(List, Option<Source<'a>>), ShapeError> {
     let mut object = source.object()?;
+    let list = take_from(&mut object, &source.place, shape)?;
+    object.finish().map(|()| list)
+}
+
+/// Like [`parse`], but leaves the keys that aren't a list's in `object`.
+pub fn take_from<'a>(
+    object: &mut Object<'a>,
+    place: &str,
+    shape: &Shape,
+) -> Result<(List, Option<Source<'a>>), ShapeError> {
     let declared = object.needed("take")?;
     let (take, evidence) = match declared.text()?.as_str() {
+        "one" => (Take::One, None),
         "some" => (Take::Some, None),
         "all" => end(&object.needed("end")?).map(|(end, evidence)| (Take::All(end), evidence))?,
-        _ => return Err(declared.error("expected some or all")),
+        _ => return Err(declared.error("expected one, some or all")),
     };
-    let most = object.needed("most")?.number(1..=MAX_ROWS)?;
-    let distinct = object.optional("distinct", |source| id(source, fields))?;
-    object.finish()?;
-    Ok((List { place: source.place.clone(), take, most, distinct }, evidence))
+    let (place, request) = (place.to_owned(), shape.requests.len());
+    let mut list =
+        List { place, take, request, parent: None, least: 0, most: 0, distinct: None, skips: false };
+    if take != Take::One {
+        let fewest = usize::from(take == Take::Some);
+        list.most = object.needed("most")?.number(fewest..=MAX_ROWS)?;
+        if let Take::All(End::FewerThan(size)) = take {
+            list.most = list.most.min(size - 1);
+        }
+        list.least = object.optional("least", |it| it.number(fewest..=list.most))?.unwrap_or(fewest);
+        list.distinct = object.optional("distinct", |source| id(source, &shape.fields))?;
+    }
+    Ok((list, evidence))
 }
 
 /// The index of the field of the type `id` that `source` names.
@@ -37,7 +57,8 @@ fn end<'a>(source: &Source<'a>) -> Result<(End, Option<Source<'a>>), ShapeError>
         Some((key, value)) if key == "fewer_than" => {
             Ok((End::FewerThan(value.number(2..=MAX_PAGE_SIZE)?), None))
         }
-        _ => Err(source.error("expected one of `flag`, `count` and `fewer_than`")),
+        Some((key, value)) if key == "cursor" && value.flag()? => Ok((End::Cursor, None)),
+        _ => Err(source.error("expected one of `flag`, `count`, `cursor` and `fewer_than`")),
     }
 }
 
@@ -48,22 +69,23 @@ pub fn check(shape: &Shape, index: usize) -> Result<(), ShapeError> {
     let floors = count(|kind| kind.least_total().is_some());
     let skips = count(|kind| !kind.skip().is_empty());
     let picks_freely = list.take == Take::Some;
-    let cause = if count(|_| true) == 0 {
+    let has_list = shape.lists.iter().any(|inner| inner.parent == Some(index));
+    let cause = if count(|_| true) == 0 && !has_list && list.take != Take::One {
         "its row has no field"
+    } else if list.least > 1 && list.distinct.is_none() {
+        "`least` needs `distinct`, or one row could count twice"
     } else if list.distinct.is_some_and(|field| shape.fields[field].home != Home::List(index)) {
         "`distinct` must name a field of its row"
     } else if floors > 0 && list.distinct.is_none() {
         "`sum_at_least` needs `distinct`, or one row could count twice"
-    } else if picks_freely && count(Kind::caps_total) > 0 {
-        "`sum_at_most` needs `\"take\": \"all\"`, or the borrower could leave rows out"
+    } else if shape.may_omit(list) && count(Kind::caps_total) > 0 {
+        "`sum_at_most` needs `\"take\": \"all\"`, also in any list around it, or the borrower could leave rows out"
     } else if picks_freely && skips > 0 {
         "`skip` needs `\"take\": \"all\"`"
     } else if picks_freely && floors > 1 {
         "rows can be picked for only one sum"
-    } else if skips > 0
-        && matches!(list.take, Take::All(End::FewerThan(size)) if rows_per_tally(size).is_none())
-    {
-        "with `skip`, `fewer_than` must be at most 65, or a number up to 65 times one up to 20"
+    } else if skips > 0 && !list.skips {
+        "a field with `skip` can't be inside another list or a {json} of its row"
     } else if skips > 1 {
         "only one of its fields may have `skip`"
     } else {

@@ -1,18 +1,19 @@
 //! From a shape's text to valid types.
 
-mod field;
-mod list;
-mod skeleton;
-mod source;
+pub mod field;
+pub mod list;
+pub mod skeleton;
+pub mod source;
 
-use self::source::Source;
+use self::source::{Object, Source};
+use crate::head::Head;
 use crate::json::Json;
-use crate::language::{Body, Field, Home, Request, Shape, Take};
-use crate::{MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError};
+use crate::language::{Body, Cursor, End, Field, Home, Kind, Request, Shape, Take};
+use crate::{Escapes, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError};
 
 impl Shape {
-    /// Parses the pages' part of a template: its `fields` and `link`, and each request's `json`, `lists`
-    /// and `pages`. The caller takes out all other keys, and fills in the inputs.
+    /// Parses the pages' part of a template: its `fields` and `link`, and what each request says of its
+    /// response. The caller takes out all other keys, and fills in the inputs.
     pub fn parse(text: &str) -> Result<Self, ShapeError> {
         if text.len() > MAX_SHAPE {
             return Err(ShapeError::new("", format!("a shape may have {MAX_SHAPE} bytes")));
@@ -22,12 +23,10 @@ impl Shape {
         let root = Source { place: String::new(), json: &json };
         let mut object = root.object()?;
 
-        let fields = object.needed("fields")?;
-        let declared = fields.object()?.members;
-        fields.require(
-            (1..=MAX_FIELDS).contains(&declared.len()),
-            format!("expected 1 to {MAX_FIELDS} fields"),
-        )?;
+        let declared = object.optional("fields", Source::object)?.unwrap_or_default().members;
+        if declared.len() > MAX_FIELDS {
+            return Err(ShapeError::new("/fields", format!("expected at most {MAX_FIELDS} fields")));
+        }
         let fields = declared.iter().map(|(name, it)| field::parse(name, it)).collect::<Result<_, _>>()?;
         let mut shape = Self { requests: Vec::new(), fields, lists: Vec::new() };
 
@@ -53,16 +52,81 @@ impl Shape {
     fn add_request(&mut self, source: &Source) -> Result<(), ShapeError> {
         let mut object = source.object()?;
         let most_pages = object.optional("pages", |it| it.number(1..=MAX_PAGES))?.unwrap_or(1);
-        let lists = object.optional("lists", Source::object)?.unwrap_or_default();
+        let head = Head::parse(self, &source.place, &mut object)?;
+        let mut paging = Paging { most_pages, cursor: cursor(&mut object, self)? };
         let earlier = self.lists.len();
-        let body = Body::Json(skeleton::parse(self, &object.needed("json")?, lists)?);
+        let lists = object.optional("lists", Source::object)?.unwrap_or_default();
+        let body = Body::Json(skeleton::parse(self, &object.needed("json")?, lists, &mut paging)?);
+        let cursor = paging.cursor;
+        let spans_pages = |take: Take| match take {
+            Take::One | Take::Some => true,
+            Take::All(End::LastFlag(_) | End::Count | End::Cursor) => {
+                cursor.as_ref().is_some_and(|it| it.is_proved)
+            }
+            Take::All(_) => false,
+        };
         source.require(
-            most_pages == 1 || self.lists[earlier..].iter().all(|list| list.take == Take::Some),
-            "`\"take\": \"all\"` needs a single page, since rows can shift between numbered pages",
+            most_pages == 1 || self.lists[earlier..].iter().all(|list| spans_pages(list.take)),
+            "rows can shift between numbered pages, so `\"take\": \"all\"` needs a single page, or else a \
+             `cursor` and an end by that, by a count or by a flag that is true or false",
         )?;
-        self.requests.push(Request { most_pages, body });
+        self.requests.push(Request { most_pages, head, body, cursor });
         object.finish()
     }
+
+    /// Notes that the next request has the field `name`, in a row of `list` if any, and returns its index.
+    pub(crate) fn place_field(
+        &mut self,
+        name: &str,
+        list: Option<usize>,
+        escapes: Escapes,
+    ) -> Result<usize, &'static str> {
+        let index = self.fields.iter().position(|field| field.name == name);
+        let index = index.ok_or("expected {any}, or one of `fields` alone in braces")?;
+        let (request, list) = (self.requests.len(), self.owner(list));
+        let field = &mut self.fields[index];
+        let is_first = field.home == Home::Requests(Vec::new());
+        if is_first {
+            field.escapes = escapes;
+        }
+        match (&mut field.home, list) {
+            (Home::Requests(requests), None) if !requests.contains(&request) => requests.push(request),
+            (home, Some(list)) if is_first => *home = Home::List(list),
+            _ => return Err("a field stands in one list, or at most once in each request"),
+        }
+        Ok(index)
+    }
+}
+
+/// How a request goes on over pages.
+pub struct Paging {
+    pub most_pages: usize,
+    pub cursor: Option<Cursor>,
+}
+
+fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeError> {
+    let Some(source) = request.members.remove("cursor") else { return Ok(None) };
+    let name = source.text()?;
+    let is_taken = name == "any" || shape.fields.iter().any(|field| field.name == name);
+    source.require(!is_taken, "a cursor needs a name of its own, and no entry in `fields`")?;
+    let escapes = request.optional("cursor_in", |source| match source.text()?.as_str() {
+        "url" => Ok(Escapes::Url),
+        "json" => Ok(Escapes::Json),
+        "header" => Ok(Escapes::None),
+        _ => Err(source.error("expected url, json or header")),
+    })?;
+    let longest = request.optional("cursor_longest", |it| it.number(1..=256))?.unwrap_or(128);
+    let home = Home::Requests(vec![shape.requests.len()]);
+    let field = Field {
+        name,
+        place: source.place,
+        kind: Kind::Id,
+        home,
+        show: false,
+        longest,
+        escapes: Escapes::Json,
+    };
+    Ok(Some(Cursor { field, escapes: escapes.unwrap_or(Escapes::Url), is_proved: false, ends: false }))
 }
 
 fn check_home(field: &Field) -> Result<(), ShapeError> {

@@ -2,34 +2,55 @@
 
 use std::collections::BTreeMap;
 
-use super::list;
 use super::source::{Object, Source};
+use super::{Paging, list};
 use crate::json::Inside;
-use crate::language::{End, Form, Home, Node, Shape, Take};
-use crate::{MAX_HELD_KEYS, ShapeError};
+use crate::language::{Cursor, End, Form, Node, Shape, Take};
+use crate::{Escapes, ShapeError};
 
 /// Parses the skeleton of the next request of `shape`, to which it adds its lists and its fields' homes.
-pub fn parse(shape: &mut Shape, json: &Source, lists: Object) -> Result<Node, ShapeError> {
+pub fn parse(
+    shape: &mut Shape,
+    json: &Source,
+    lists: Object,
+    paging: &mut Paging,
+) -> Result<Node, ShapeError> {
     json.require(!matches!(json.json.inside, Inside::Nothing), "expected an object or a list")?;
-    let mut parser = Parser { shape, lists: BTreeMap::new(), ends: BTreeMap::new() };
+    let has_pages = paging.most_pages > 1;
+    let mut parser = Parser { shape, lists: BTreeMap::new(), ends: BTreeMap::new(), cursor: None, has_pages };
     for (pointer, source) in lists.members {
-        let (list, evidence) = list::parse(&source, &parser.shape.fields)?;
+        let (list, evidence) = list::parse(&source, parser.shape)?;
         let index = parser.shape.lists.len();
         if let Some(evidence) = evidence {
             let place = json.place.clone() + &evidence.text()?;
             evidence.require(!parser.ends.contains_key(&place), "another list ends by this key")?;
             parser.ends.insert(place, (index, evidence));
         }
+        let ends = list.take == Take::All(End::Cursor);
+        source.require(!ends || paging.cursor.is_some(), "the request has no `cursor`")?;
+        if let (Some(cursor), Take::All(_)) = (&mut paging.cursor, list.take) {
+            cursor.is_proved = true;
+            cursor.ends |= ends;
+        }
         parser.shape.lists.push(list);
         parser.lists.insert(json.place.clone() + &pointer, (index, source));
     }
-    let node = parser.node(json, None)?;
+    parser.cursor = paging.cursor.clone();
+
+    let node = parser.node(json, Within { list: None, escapes: Escapes::Json })?;
     if let Some((_, source)) = parser.lists.values().next() {
         return Err(source.error("`json` has no list with a row at this pointer"));
     }
     if let Some((_, source)) = parser.ends.values().next() {
         return Err(source.error(
-            "expected a pointer into `json`, outside lists: to a constant for a flag, or to {any} for a count",
+            "expected a pointer into `json`: to a constant outside the list's rows for a flag, or to {any} \
+             outside lists for a count",
+        ));
+    }
+    if let Some(cursor) = parser.cursor {
+        return Err(ShapeError::new(
+            &cursor.field.place,
+            "`json` must have this name in braces, outside lists",
         ));
     }
     Ok(node)
@@ -41,96 +62,129 @@ struct Parser<'a> {
     lists: BTreeMap<String, (usize, Source<'a>)>,
     /// The flags and counts that haven't been met yet, by their places, with their lists' indices.
     ends: BTreeMap<String, (usize, Source<'a>)>,
+    /// The cursor, until it is met.
+    cursor: Option<Cursor>,
+    has_pages: bool,
+}
+
+/// What a value stands in.
+#[derive(Clone, Copy)]
+struct Within {
+    /// The list of the nearest row.
+    list: Option<usize>,
+    escapes: Escapes,
 }
 
 impl Parser<'_> {
-    /// `list` is the one whose row this is part of.
-    fn node(&mut self, source: &Source, list: Option<usize>) -> Result<Node, ShapeError> {
+    fn node(&mut self, source: &Source, within: Within) -> Result<Node, ShapeError> {
         let mut form = match &source.json.inside {
-            Inside::Members(_) => self.object(source, list)?,
-            Inside::Items(items) if items.is_empty() => Form::EmptyList,
-            Inside::Items(_) if list.is_some() => return Err(source.error("a row can't hold another list")),
-            Inside::Items(_) => self.rows(source)?,
-            Inside::Nothing if source.json.quoted().is_some() => self.string(source, list)?,
+            Inside::Members(_) => self.object(source, within)?,
+            Inside::Items(items) if items.is_empty() => Form::Items(Vec::new()),
+            Inside::Items(_) if self.lists.contains_key(&source.place) => {
+                let rows =
+                    source.items(1).map_err(|_| source.error("a list has one row, which stands for all"))?;
+                self.rows(source, None, &rows[0], within)?
+            }
+            Inside::Items(_) => {
+                let items = source.items(MAX_ITEMS)?;
+                Form::Items(items.iter().map(|item| self.node(item, within)).collect::<Result<_, _>>()?)
+            }
+            Inside::Nothing if source.json.quoted().is_some() => {
+                self.string(source, &source.text()?, within)?
+            }
             Inside::Nothing => {
                 source.require(source.json.raw.len() <= 32, "a constant number may have 32 bytes")?;
                 Form::Bare(source.json.raw.to_owned())
             }
         };
-        if let (None, Some(&(ended, _))) = (list, self.ends.get(&source.place)) {
-            let take = self.shape.lists[ended].take;
-            if take == Take::All(End::Count) && matches!(form, Form::Free) {
-                form = Form::Count(ended);
-                self.ends.remove(&source.place);
-            } else if take == Take::All(End::Flag) && matches!(form, Form::Text(_) | Form::Bare(_)) {
-                self.ends.remove(&source.place);
-            }
+        if let Some(end) =
+            self.ends.get(&source.place).map(|it| it.0).and_then(|it| self.end(it, &form, within))
+        {
+            self.ends.remove(&source.place);
+            form = end;
         }
         Ok(Node { place: source.place.clone(), form })
     }
 
-    fn object(&mut self, source: &Source, list: Option<usize>) -> Result<Form, ShapeError> {
-        let mut members = Vec::new();
-        for (key, value) in source.object()?.members {
-            value.require(!key.contains(['{', '}']), "a key can't be a field, or have braces")?;
-            members.push((key, self.node(&value, list)?));
+    /// What `form` becomes as the evidence of the end of `list`, if it can be that.
+    fn end(&mut self, list: usize, form: &Form, within: Within) -> Option<Form> {
+        let lists = &mut self.shape.lists;
+        let is_around =
+            within.list.is_none_or(|it| lists[list].place.starts_with(&format!("{}~1", lists[it].place)));
+        match (lists[list].take, form, within.list) {
+            (Take::All(End::Count), Form::Free, None) => Some(Form::Count(list)),
+            (Take::All(End::Flag), Form::Bare(text), None)
+                if self.has_pages
+                    && let Ok(last) = text.parse() =>
+            {
+                lists[list].take = Take::All(End::LastFlag(last));
+                Some(Form::Flag(list))
+            }
+            (Take::All(End::Flag), Form::Text(_) | Form::Bare(_), _) if is_around => Some(form.clone()),
+            _ => None,
         }
-        let held = members.iter().filter(|(_, node)| !node.is_free()).count();
-        source.require(
-            held <= MAX_HELD_KEYS,
-            format!("at most {MAX_HELD_KEYS} keys may be other than {{any}}"),
-        )?;
+    }
+
+    fn object(&mut self, source: &Source, within: Within) -> Result<Form, ShapeError> {
+        let declared = source.object()?.members;
+        let mut members = Vec::new();
+        for (key, value) in &declared {
+            if !key.contains(['{', '}']) {
+                members.push((key.clone(), self.node(value, within)?));
+                continue;
+            }
+            value.require(declared.len() == 1, "a key in braces must be its object's only key")?;
+            if key != "{json}" {
+                return self.rows(source, Some(key), value, within);
+            }
+            value.require(within.escapes == Escapes::Json, "{json} can't be inside another")?;
+            value.require(!matches!(value.json.inside, Inside::Nothing), "expected an object or a list")?;
+            return Ok(Form::Quoted(
+                self.node(value, Within { escapes: Escapes::JsonTwice, ..within })?.into(),
+            ));
+        }
         Ok(Form::Object(members))
     }
 
-    fn rows(&mut self, source: &Source) -> Result<Form, ShapeError> {
+    fn rows(
+        &mut self,
+        source: &Source,
+        key: Option<&str>,
+        row: &Source,
+        outer: Within,
+    ) -> Result<Form, ShapeError> {
         let declared = self.lists.remove(&source.place);
         let (list, _) = declared.ok_or_else(|| source.error("`lists` must say which of its rows to take"))?;
-        let row = &source.items(1).map_err(|_| source.error("a list has one row, which stands for all"))?[0];
-        row.require(matches!(row.json.inside, Inside::Members(_)), "a row must be an object")?;
-        let row = self.node(row, Some(list))?;
-        let skipped = Some(self.skipped(&row)).filter(|node| !node.is_free());
-        Ok(Form::Rows { list, row: row.into(), skipped: skipped.map(Box::new) })
+        self.shape.lists[list].parent = outer.list;
+        let within = Within { list: Some(list), ..outer };
+        let key = key.map(|key| self.string(row, key, within)).transpose()?;
+        let key = key.map(|form| Box::new(Node { place: row.place.clone(), form }));
+        let node = self.node(row, within)?;
+        self.shape.lists[list].skips = !node.skipped(self.shape).is_free();
+        // The byte after a row counts it, and so can't also end a number.
+        row.require(
+            self.shape.lists[list].most_tallied().is_none() || !matches!(row.json.inside, Inside::Nothing),
+            "a row that is counted must be an object or a list",
+        )?;
+        Ok(Form::Rows { list, key, row: node.into() })
     }
 
-    /// What a skipped row has in place of `node`. Only the way to the word that says to skip it is held.
-    fn skipped(&self, node: &Node) -> Node {
-        let form = match &node.form {
-            Form::Field(field) => match self.shape.fields[*field].kind.skip() {
-                [] => Form::Free,
-                words => Form::Skip(words.to_vec()),
-            },
-            Form::Object(members) => {
-                let members: Vec<_> =
-                    members.iter().map(|(key, it)| (key.clone(), self.skipped(it))).collect();
-                if members.iter().all(|(_, node)| node.is_free()) {
-                    Form::Free
-                } else {
-                    Form::Object(members)
-                }
-            }
-            _ => Form::Free,
-        };
-        Node { place: node.place.clone(), form }
-    }
-
-    fn string(&mut self, source: &Source, list: Option<usize>) -> Result<Form, ShapeError> {
-        let text = source.text()?;
+    fn string(&mut self, source: &Source, text: &str, within: Within) -> Result<Form, ShapeError> {
         if !text.contains(['{', '}']) {
-            return Ok(Form::Text(text));
+            return Ok(Form::Text(text.to_owned()));
         }
-        if text == "{any}" {
+        let name = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).unwrap_or_default();
+        if name == "any" {
             return Ok(Form::Free);
         }
-        let index = self.shape.fields.iter().position(|field| text == format!("{{{}}}", field.name));
-        let index =
-            index.ok_or_else(|| source.error("expected {any}, or one of `fields` alone in braces"))?;
-        let request = self.shape.requests.len();
-        match (&mut self.shape.fields[index].home, list) {
-            (Home::Requests(requests), None) if !requests.contains(&request) => requests.push(request),
-            (home, Some(list)) if *home == Home::Requests(Vec::new()) => *home = Home::List(list),
-            _ => return Err(source.error("a field stands in one list, or at most once in each request")),
+        if let Some(cursor) = self.cursor.take_if(|cursor| cursor.field.name == name && within.list.is_none())
+        {
+            return Ok(Form::Cursor(cursor.into()));
         }
-        Ok(Form::Field(index))
+        let field = self.shape.place_field(name, within.list, within.escapes);
+        field.map(Form::Field).map_err(|cause| source.error(cause))
     }
 }
+
+/// The most items of a list that isn't one of rows.
+const MAX_ITEMS: usize = 128;

@@ -57,7 +57,7 @@ impl<'a> Source<'a> {
         self.require(found.len() <= MAX_ENTRIES, format!("an object may have {MAX_ENTRIES} keys"))?;
         let mut members = BTreeMap::new();
         for (key, json) in found {
-            let key = self.unescape(key)?;
+            let key = self.unescape(key.quoted().unwrap_or_default())?;
             let member = Self { place: pointer(&self.place, &key), json };
             if let Some(earlier) = members.insert(key, member) {
                 return Err(earlier.error("this key is given twice"));

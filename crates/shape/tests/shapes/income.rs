@@ -1,9 +1,9 @@
 //! The specification's example, from its text to a verified proof.
 
-use blindnotary_shape::{ClaimError, Fault, Shape, Shown, Unmet, Value};
+use blindnotary_shape::{ClaimError, Fault, Shown, Value};
 use serde_json::json;
 
-use crate::support::{CONTEXT, Rig, prove, relation};
+use crate::support::{CONTEXT, Rig, at, plain, prove, relation};
 
 pub fn example() -> serde_json::Value {
     let page = include_str!("../../../../docs/spec/shapes.md");
@@ -29,26 +29,27 @@ fn holder(name: &str) -> Shown {
 
 #[test]
 fn income_over_three_pages_is_proved_and_verified() {
-    let Rig { shape, compiled, .. } = Rig::new(example());
+    let rig = Rig::new(example());
     let pages = [0, 1, 2].map(|page| statement(page, "c-17", 50, 20));
-    let pages = pages.each_ref().map(String::as_bytes);
-    let picks = shape.pick(&[&pages]).unwrap();
+    let pages = [plain(&pages.each_ref().map(String::as_bytes))];
+    let texts = rig.compiled.texts(pages.to_vec());
+    let picks = rig.shape.pick(&pages).unwrap();
     assert_eq!(picks.len(), 6);
-    let shown = compiled.shown(&shape.read(&[&pages], &picks).unwrap());
+    let shown = rig.compiled.shown(&rig.shape.read(&pages, &picks).unwrap());
     assert_eq!(shown, holder("Zoë Marsh"));
 
-    let claim = compiled.claim(&[3], &shown).unwrap();
+    let claim = rig.claim(&pages, &shown).unwrap();
     assert_eq!(claim.shown["holder"][0].value, Value::Text("Zoë Marsh".into()));
-    let honest = relation(claim, &pages);
+    let honest = relation(claim, &texts);
     let proof = prove(&honest, &picks).unwrap();
     honest.verify(&CONTEXT, &proof).unwrap();
     assert!(prove(&honest, &picks[1..]).is_none());
 
-    let renamed = relation(compiled.claim(&[3], &holder("Zoë Walsh")).unwrap(), &pages);
+    let renamed = relation(rig.claim(&pages, &holder("Zoë Walsh")).unwrap(), &texts);
     assert!(renamed.verify(&CONTEXT, &proof).is_err());
     let mut higher = example();
     higher["fields"]["pay"]["sum_at_least"] = json!("9001.51");
-    let higher = relation(Rig::new(higher).compiled.claim(&[3], &shown).unwrap(), &pages);
+    let higher = relation(Rig::new(higher).claim(&pages, &shown).unwrap(), &texts);
     assert!(higher.verify(&CONTEXT, &proof).is_err());
 }
 
@@ -59,14 +60,11 @@ fn pages_must_be_one_customers_and_not_repeat_each_other() {
     let rig = Rig::new(text);
     let [first, second, others] =
         [(0, "c-17"), (1, "c-17"), (1, "c-18")].map(|(at, id)| statement(at, id, 3, 1));
-    let picks = rig.shape.pick(&[&[first.as_bytes(), second.as_bytes()]]).unwrap();
+    let picks = rig.pick(&[first.as_bytes(), second.as_bytes()]).unwrap();
     let read = |next: &str| rig.read(&[first.as_bytes(), next.as_bytes()], &picks).map(|_| ());
     assert_eq!(read(&second), Ok(()));
-    assert_eq!(read(&others), Err(Unmet::At { place: "/fields/owner".into(), fault: Fault::Varies }));
-    assert_eq!(
-        read(&first),
-        Err(Unmet::At { place: "/requests/0/lists/~1rows".into(), fault: Fault::SameRow })
-    );
+    assert_eq!(read(&others), Err(at("/fields/owner", Fault::Varies)));
+    assert_eq!(read(&first), Err(at("/requests/0/lists/~1rows", Fault::SameRow)));
 }
 
 #[test]
@@ -81,25 +79,29 @@ fn two_requests_are_linked_and_show_dates_and_amounts() {
             "owner": {"type": "id"},
             "since": {"type": "date", "like": "31 Dec 2026", "show": true},
             "debt": {"type": "amount", "like": "1.234,56 €", "show": true}}});
-    let shape = Shape::parse(&text.to_string()).unwrap();
-    let compiled = shape.compile().unwrap();
+    let rig = Rig::new(text);
     let profile = br#"{"id":7,"since":"2 Nov 2019"}"#;
     let loans = br#"{"loans":[{"owed":"1.200 \u20ac"},{"owed":"0,5 \u20ac"}],"count":2,"of":"7"}"#;
-    let mut shown = compiled.shown(&shape.read(&[&[profile], &[loans]], &[]).unwrap());
-    let claim = compiled.claim(&[1, 1], &shown).unwrap();
+    let pages = [plain(&[profile]), plain(&[loans])];
+    let texts = |profile| rig.compiled.texts(vec![plain(&[profile]), plain(&[loans])]);
+    let mut shown = rig.compiled.shown(&rig.honest(&pages).unwrap());
+    let claim = rig.claim(&pages, &shown).unwrap();
     assert_eq!(claim.shown["debt"][0].value, Value::Amount(120_000));
-    let honest = relation(claim.clone(), &[profile, loans]);
+    let honest = relation(claim.clone(), &texts(profile));
     honest.verify(&CONTEXT, &prove(&honest, &[]).unwrap()).unwrap();
 
-    assert!(prove(&relation(claim, &[br#"{"id":8,"since":"2 Nov 2019"}"#, loans]), &[]).is_none());
+    assert!(prove(&relation(claim, &texts(br#"{"id":8,"since":"2 Nov 2019"}"#)), &[]).is_none());
     shown.get_mut("debt").unwrap().pop();
-    assert!(prove(&relation(compiled.claim(&[1, 1], &shown).unwrap(), &[profile, loans]), &[]).is_none());
+    assert!(prove(&relation(rig.claim(&pages, &shown).unwrap(), &texts(profile)), &[]).is_none());
 }
 
 #[test]
 fn a_claim_needs_the_shapes_pages_and_shown_fields() {
-    let compiled = Rig::new(example()).compiled;
-    let error = |counts: &[usize], shown: &Shown| compiled.claim(counts, shown).unwrap_err();
+    let rig = Rig::new(example());
+    let error = |counts: &[usize], shown: &Shown| {
+        rig.claim(&Vec::from_iter(counts.iter().map(|&count| plain(&[b""]).repeat(count))), shown)
+            .unwrap_err()
+    };
     for counts in [&[][..], &[0], &[7], &[1, 1]] {
         assert_eq!(error(counts, &holder("Ann")), ClaimError::Pages);
     }
@@ -113,7 +115,7 @@ fn a_claim_needs_the_shapes_pages_and_shown_fields() {
 /// Stored proofs will verify only while these stay the same.
 #[test]
 fn the_examples_readers_are_the_same_everywhere() {
-    let readers = Rig::new(example()).compiled.claim(&[1], &holder("Ann")).unwrap().reading.readers;
+    let readers = Rig::new(example()).claim(&[plain(&[b""])], &holder("Ann")).unwrap().reading.readers;
     let found: Vec<_> = readers.iter().map(|it| (it.states(), hex::encode(&it.digest()[..8]))).collect();
-    assert_eq!(found, [(9498, "4e34d6c13a944a8d".into()), (20_657, "fe70c1ac8be5af07".into())]);
+    assert_eq!(found, [(1117, "b4a3e126b1bd88a0".into()), (428, "b2a86542c96e5a50".into())]);
 }

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use crate::generate::mutate;
 use crate::income::example;
-use crate::support::Rng;
+use crate::support::{Rng, plain};
 
 /// The example with a key set to `value`, or removed if that is null.
 fn with(mut text: Value, pointer: &str, value: Value) -> Value {
@@ -56,7 +56,16 @@ fn fields_and_skeletons_are_checked() {
         /fields/day/like | "01/02/2026" | = | 31 December 2026
         /fields/day/like | "2026-12-31*" | = | 31 December 2026
         /fields/day/from | "2026-02-30" | = | expected a date
-        /fields/day | {"type": "date", "like": "2026-12-31T*", "show": true} | = | not shown
+        /fields/day/months | ["a", "b"] | = | twelve different
+        /fields/pay/negative | "1234.56" | = | below zero
+        /fields/pay/negative | "(1,234.56)" | = | below zero
+        $/content_type | null | /requests/0 | `content_type` is missing
+        $/content_type | "json" | = | such as application/json
+        $/head | {"Age": "{holder}"} | $/head/Age | shows this header already
+        $/head | {"A": "1", "a": "1"} | $/head/a | given twice
+        $/head | {"a": "1", "b": "1", "c": "1", "d": "1", "e": "1"} | $/head/e | at most 4
+        $/cursor | "next" | = | must have this name
+        $/cursor | "owner" | = | a name of its own
         /fields/kind/take | ["*"] | /fields/kind/take/0 | expected a word
         /fields/kind/take | [] | = | 1 to 32 items
         /fields/kind/skip | ["PAYROLL FEE"] | /fields/kind | both `take` and `skip`
@@ -65,13 +74,10 @@ fn fields_and_skeletons_are_checked() {
         $/json/links | "{link}" | = | one of `fields`
         $/json/links | "Dear {holder}" | = | alone in braces
         $/json/zlinks | "{holder}" | = | at most once
-        $/json/{tx} | 1 | = | can't be a field
-        $/json/links | [1] | = | `lists` must say
+        $/json/{tx} | 1 | = | only key
+        $/json/links | {"{any}": 1} | = | `lists` must say
         $/json/rows | [{}, {}] | = | one row
-        $/json/rows | ["{pay}"] | $/json/rows/0 | must be an object
-        $/json/rows/0/memo | [{}] | = | another list
-        $/json/links | {"a":1,"b":1,"c":1,"d":1,"e":1,"f":1,"g":1,"h":1,"i":1} | = | at most 8 keys
-        $/json/links | [[[[[[[[]]]]]]]] | | nest too deep
+        $/json/links | {"{json}": {"{json}": {}}} | $/json/links/{json}/{json} | inside another
         $/pages | 33 | = | from 1 to 32
         /link | null | | need a `link`
         /link | "tx" | = | every request
@@ -106,7 +112,7 @@ fn a_list_must_support_what_is_claimed_of_it() {
         $list/end/flag | "/links" | = | to a constant
         $list/end | {"count": "/name"} | $list/end/count | for a count
         $list/end | {"count": "/rows/0/memo"} | $list/end/count | outside lists
-        $list/end | {"fewer_than": 101} | $list | at most 65
+        $list/end | {"cursor": true} | $list | has no `cursor`
         /fields/day | {"type": "word", "take": ["A"], "skip": ["B"]} | $list | only one of its fields
         "#,
     );
@@ -125,11 +131,12 @@ fn a_shapes_text_has_limits_and_no_repeated_key() {
 
 #[test]
 fn a_shape_that_no_proof_can_hold_fails_to_compile() {
-    let wide = ["tx", "kind"]
+    let wide = ["tx", "kind", "owner"]
         .iter()
         .fold(example(), |text, name| with(text, &format!("/fields/{name}/longest"), json!(256)));
     assert_error(
-        &with(wide, "/requests/0/lists/~1rows/most", json!(64)).to_string(),
+        &with(with(wide, "/fields/kind/show", json!(true)), "/requests/0/lists/~1rows/most", json!(64))
+            .to_string(),
         "/requests",
         "bytes of room",
     );
@@ -143,7 +150,7 @@ fn a_damaged_shape_is_refused_or_usable() {
         let mut text = example().to_string().into_bytes();
         mutate(rng, &mut text);
         if let Ok(shape) = Shape::parse(&String::from_utf8_lossy(&text)) {
-            assert!(shape.pick(&[&[b"{}"]]).is_err());
+            assert!(shape.pick(&[plain(&[b"{}"])]).is_err());
             usable += 1;
         }
     }

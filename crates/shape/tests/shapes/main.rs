@@ -3,6 +3,7 @@
 mod generate;
 mod income;
 mod language;
+mod mend;
 mod pages;
 mod properties;
 mod spellings;

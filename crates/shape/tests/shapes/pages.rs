@@ -1,6 +1,6 @@
 //! Pages that must be refused, each beside an honest twin.
 
-use blindnotary_shape::{Fault, MAX_TEXT, NewKey, Unmet, Value};
+use blindnotary_shape::{Fault, MAX_TEXT, NewName, Unmet, Value};
 use serde_json::json;
 
 use crate::support::Rig;
@@ -68,7 +68,7 @@ fn a_placeholder_does_not_pass_for_a_holder() {
 
 #[test]
 fn a_full_page_proves_no_total() {
-    for size in [20, 65, 100] {
+    for size in [20, 101, 1000] {
         let rig = bets(json!({"fewer_than": size}), json!("{any}"));
         rig.accepts(&spending("0", 100, size - 1));
         rig.refuses(&spending("0", 100, size), LIST, Fault::NoEnd);
@@ -84,20 +84,20 @@ fn a_flag_or_a_count_shows_a_lists_end() {
 
     let rig = bets(json!({"count": "/more"}), json!("{any}"));
     rig.accepts(r#"{"more":0,"rows":[]}"#);
-    rig.accepts(&spending("63", 100, 63));
+    rig.accepts(&spending("500", 100, 500));
     rig.refuses(&spending("21", 100, 20), LIST, Fault::NoEnd);
     rig.refuses(&spending("19", 100, 20), LIST, Fault::NoEnd);
-    rig.refuses(&spending("64", 100, 64), LIST, Fault::TooManyRows);
+    rig.refuses(&spending("501", 100, 501), LIST, Fault::TooManyRows);
     rig.refuses(&spending("null", 100, 1), "/requests/0/json/more", Fault::Differs);
 }
 
 #[test]
 fn a_row_with_an_unlisted_word_is_neither_taken_nor_skipped() {
     let rig = bets(json!({"flag": "/more"}), json!(false));
-    rig.refuses(
-        &spending("false", 1, 2).replace("CASINO", "POKER"),
-        "/requests/0/json/rows/0/kind",
-        Fault::Test,
+    let new = NewName { place: "/fields/kind".into(), name: "POKER".into() };
+    assert_eq!(
+        rig.verdict(&spending("false", 1, 2).replace("CASINO", "POKER")),
+        Err(Unmet::NewNames([new].into()))
     );
 }
 
@@ -127,7 +127,7 @@ fn only_a_free_key_may_be_repeated() {
     );
     let owed = "/requests/0/json/rows/0/owed";
     rig.refuses(r#"{"holder":"Ann","rows":[{"owed":1,"ow\u0065d":99999}]}"#, owed, Fault::Repeated);
-    rig.refuses(r#"{"holder":"Ann","rows":[{"ow\u0065d":1}]}"#, owed, Fault::Escapes);
+    rig.accepts(r#"{"holder":"Ann","rows":[{"ow\u0065d":1}]}"#);
 }
 
 #[test]
@@ -136,8 +136,8 @@ fn new_keys_are_named_only_if_all_else_holds() {
     let page =
         |owed: u32| format!(r#"{{"holder":"Ann","promo":{{"a":1}},"rows":[{{"side":"D","owed":{owed}}}]}}"#);
     let keys = [(PAGE, "promo"), ("/requests/0/json/rows/0", "side")];
-    let keys = keys.map(|(place, name)| NewKey { place: place.into(), name: name.into() });
-    assert_eq!(rig.verdict(&page(10_000)), Err(Unmet::NewKeys(keys.into())));
+    let keys = keys.map(|(place, name)| NewName { place: place.into(), name: name.into() });
+    assert_eq!(rig.verdict(&page(10_000)), Err(Unmet::NewNames(keys.into())));
     rig.refuses(&page(10_001), "/fields/debt", Fault::Total);
 }
 
@@ -147,7 +147,7 @@ fn a_row_with_a_new_key_is_picked_only_if_no_other_will_do() {
         "requests": [{"json": [{"sum": "{funds}"}], "lists": {"": {"take": "some", "most": 1}}}],
         "fields": {"funds": {"type": "amount", "like": "1234", "at_least": "5"}}}));
     assert_eq!(rig.accepts(r#"[{"sum":9,"new":0},7,{"sum":5}]"#)["funds"][0].value, Value::Amount(5));
-    assert!(matches!(rig.verdict(r#"[{"sum":9,"new":0},{"sum":4}]"#), Err(Unmet::NewKeys(_))));
+    assert!(matches!(rig.verdict(r#"[{"sum":9,"new":0},{"sum":4}]"#), Err(Unmet::NewNames(_))));
     rig.refuses(r#"[{"sum":4},{"old":{"sum":9}}]"#, "/requests/0/lists/", Fault::NoRow);
 }
 
@@ -156,13 +156,13 @@ fn pages_have_limits() {
     let rig = debts(json!("{holder}"));
     let nested =
         |depth| format!(r#"{{"holder":"Ann","rows":[],"ads":{}{}}}"#, "[".repeat(depth), "]".repeat(depth));
-    rig.accepts(&nested(7));
-    rig.refuses(&nested(8), PAGE, Fault::TooDeep);
+    rig.accepts(&nested(63));
+    rig.refuses(&nested(64), PAGE, Fault::TooDeep);
     rig.refuses(&nested(100_000), PAGE, Fault::TooDeep);
     let rows = |count| format!(r#"{{"holder":"Ann","rows":[{}]}}"#, vec![r#"{"owed":1}"#; count].join(","));
     rig.accepts(&rows(8));
     rig.refuses(&rows(9), LIST, Fault::TooManyRows);
-    assert_eq!(rig.shape.pick(&[&[&vec![b' '; MAX_TEXT + 1]]]), Err(Unmet::TooLong));
-    assert_eq!(rig.shape.pick(&[&[]]), Err(Unmet::Pages));
-    assert_eq!(rig.shape.pick(&[&[b"{}", b"{}"]]), Err(Unmet::Pages));
+    assert_eq!(rig.pick(&[&vec![b' '; MAX_TEXT + 1]]), Err(Unmet::TooLong));
+    assert_eq!(rig.pick(&[]), Err(Unmet::Pages));
+    assert_eq!(rig.pick(&[b"{}", b"{}"]), Err(Unmet::Pages));
 }

@@ -4,7 +4,7 @@ use blindnotary_shape::{Fields, Pick, Value};
 use serde_json::json;
 
 use crate::generate::{Model, mutate};
-use crate::support::{CONTEXT, Rig, Rng, braces, prove, relation};
+use crate::support::{CONTEXT, Rig, Rng, braces, plain, prove, relation};
 
 fn bytes<T: AsRef<[u8]>>(pages: &[T]) -> Vec<&[u8]> {
     pages.iter().map(AsRef::as_ref).collect()
@@ -14,7 +14,7 @@ fn bytes<T: AsRef<[u8]>>(pages: &[T]) -> Vec<&[u8]> {
 fn whatever_the_picks_the_readers_accept_only_what_the_interpreter_does() {
     for seed in 0..18 {
         let model = Model::new(seed);
-        let rig = Rig::new(model.text.clone());
+        let rig = Rig { may_respell: true, ..Rig::new(model.text.clone()) };
         let rng = &mut Rng::new(seed);
         let (mut accepted, mut refused) = (0, 0);
         for case in 0..400 {
@@ -24,7 +24,7 @@ fn whatever_the_picks_the_readers_accept_only_what_the_interpreter_does() {
                 mutate(rng, &mut pages[case % model.pages]);
             }
             let pages = bytes(&pages);
-            let honest = rig.shape.pick(&[&pages]);
+            let honest = rig.pick(&pages);
             let starts = braces(&pages);
             for changes in 0..6 {
                 let mut picks = honest.clone().unwrap_or_default();
@@ -54,9 +54,7 @@ fn changing_what_is_free_keeps_the_verdict_and_the_fields() {
         let verdict = |values: usize, looks: usize| {
             let pages = model.write(values, looks, false);
             let pages = bytes(&pages);
-            let picks = rig.shape.pick(&[&pages])?;
-            let reading = rig.compiled.claim(&[pages.len()], &Default::default()).unwrap().reading;
-            reading.interpret(&blindnotary_shape::Claim::texts(&pages), &picks).unwrap();
+            let picks = rig.pick(&pages)?;
             rig.read(&pages, &picks)
         };
         let mut accepted = 0;
@@ -81,16 +79,16 @@ fn pages_that_agree_on_sizes_and_shown_fields_give_one_claim_and_one_length_of_p
             let pages: Vec<String> =
                 model.write(case, case, false).iter().map(|it| format!("{it:2000}")).collect();
             let pages: Vec<&[u8]> = pages.iter().map(|page| &page.as_bytes()[..2000]).collect();
-            let Ok(picks) = rig.shape.pick(&[&pages]) else { continue };
-            let fields = rig.shape.read(&[&pages], &picks).unwrap();
+            let Ok(picks) = rig.pick(&pages) else { continue };
+            let fields = rig.read(&pages, &picks).unwrap();
             let is_new = seen.iter().all(|(other, ..)| other["pay"].len() != fields["pay"].len());
             if is_new && seen.len() < 2 && fields["owner"][0].value == Value::Text("17".into()) {
                 let shown = rig.compiled.shown(&fields);
                 assert_eq!(json!(shown), json!({"owner": ["17"]}));
-                let claim = rig.compiled.claim(&[pages.len()], &shown).unwrap();
+                let claim = rig.claim(&[plain(&pages)], &shown).unwrap();
                 let digests: Vec<_> = claim.reading.readers.iter().map(|reader| *reader.digest()).collect();
                 let stated = format!("{claim:?} {digests:?}");
-                let relation = relation(claim, &pages);
+                let relation = relation(claim, &rig.compiled.texts(vec![plain(&pages)]));
                 let proof = prove(&relation, &picks).unwrap();
                 relation.verify(&CONTEXT, &proof).unwrap();
                 seen.push((fields, stated, proof.len()));
@@ -101,9 +99,8 @@ fn pages_that_agree_on_sizes_and_shown_fields_give_one_claim_and_one_length_of_p
     }
 }
 
-/// A free part is where only the grammar's reader stands between a malformed page and a proof.
 #[test]
-fn a_free_part_is_accepted_exactly_if_it_is_json() {
+fn only_a_free_part_may_be_malformed() {
     let rig = Rig::new(
         json!({"requests": [{"json": {"a": "{a}", "b": "{any}"}}], "fields": {"a": {"type": "id"}}}),
     );

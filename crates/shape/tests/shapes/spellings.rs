@@ -1,10 +1,10 @@
 //! What fits each type, to the interpreter and the readers alike.
 
-use blindnotary_shape::{Shape, Value};
+use blindnotary_shape::Value;
 use serde_json::json;
 
 use crate::generate::mutate;
-use crate::support::{Rig, Rng};
+use crate::support::{Rig, Rng, parse};
 
 /// A shape that has nothing but this field.
 fn lone(field: &serde_json::Value) -> serde_json::Value {
@@ -37,14 +37,14 @@ impl Lone {
 #[test]
 fn amounts_are_read_by_their_like() {
     let cases: [(&str, &str, i128, &[&str]); 6] = [
-        (
-            "1234.56",
-            "-8200.5",
-            -820_050,
-            &["1e3", "1.234", r#""1,000""#, r#""+1""#, r#"".5""#, r#""-""#, "null"],
-        ),
+        ("1234.56", "-8200.5", -820_050, &["1e3", "1.234", r#""1,000""#, "+1", r#"".5""#, r#""-""#, "null"]),
         ("1234", r#""0042""#, 42, &["4.0", "042", r#""4 2""#]),
-        ("$1,234.56", r#""-$1,000,000.01""#, -100_000_001, &["5", r#""$1000""#, r#""$1,00""#, r#""($5)""#]),
+        (
+            "$1,234.56",
+            r#""-$1,000,000.01""#,
+            -100_000_001,
+            &["5", r#""$1000,000""#, r#""$1,00""#, r#""($5)""#],
+        ),
         ("1.234,56 €", r#""12.000 \u20ac""#, 1_200_000, &[r#""12.00 €""#, r#""12.000 $""#, r#""12.000""#]),
         ("1\u{202f}234,56\u{202f}kr.", r#""7\u202f001,2\u202Fkr.""#, 700_120, &[r#""7 001 kr.""#]),
         ("Rs. 1234/", r#""Rs. -3\/""#, -3, &[r#""-Rs. -3/""#, r#""Rs. 3/ DR""#]),
@@ -110,11 +110,13 @@ fn a_letter_is_the_same_however_it_is_spelled() {
 }
 
 #[test]
-fn an_id_has_one_spelling() {
+fn an_id_is_the_same_however_it_is_escaped() {
     let field = Lone::new(json!({"type": "id"}));
     assert_eq!(field.value("17"), field.value(r#""17""#));
     assert_eq!(field.value(r#""a/1""#), Some(Value::Text("a/1".into())));
-    for wrong in [r#""a\/1""#, r#""\u00317""#, "17.0", "1.7e1", r#""17 ""#, r#""-""#, "null", "false"] {
+    assert_eq!(field.value(r#""\u0061\/1""#), Some(Value::Text("a/1".into())));
+    field.vary(r#""DE89 3704\u002B\/""#);
+    for wrong in [r#""\u00e9""#, "17.0", "1.7e1", r#""17 ""#, r#""-""#, "null", "false"] {
         assert_eq!(field.value(wrong), None, "{wrong}");
     }
 }
@@ -135,7 +137,7 @@ fn any_like_that_parses_compiles_and_fits_its_own_example() {
         let [a, b, c, d] = [(); 4].map(|()| rng.choose(&texts));
         let like = [a, parts[0], b, parts[1], if kind == "date" { c } else { "" }, parts[2], d].concat();
         let field = json!({"type": kind, "like": like});
-        if Shape::parse(&lone(&field).to_string()).is_ok() {
+        if parse(&lone(&field)).is_ok() {
             let (field, example) = (Lone::new(field), json!(like).to_string());
             assert!(field.value(&example).is_some(), "{example}");
             field.vary(&example);

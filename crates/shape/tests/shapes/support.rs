@@ -1,12 +1,44 @@
 //! Runs the interpreter and the compiled readers side by side.
 
 use blindnotary_crypto::{Aes, Gf128, Prg};
-use blindnotary_shape::{Claim, Compiled, Fault, Fields, Pick, Shape, Shown, Unmet, Value};
+use blindnotary_shape::{
+    Claim, ClaimError, Compiled, Fault, Fields, Page, Pages, Pick, Shape, Shown, Unmet, Value, public_headers,
+};
 use blindnotary_zk::relation::{Cipher, HeadStart, Plain, Relation};
+
+use crate::mend;
 
 const KEY: [u8; 16] = [7; 16];
 
 pub const CONTEXT: [u8; 32] = [0; 32];
+
+pub const HEAD: &[u8] = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n";
+
+/// Pages with these bodies and the plainest head.
+pub fn plain<'a>(bodies: &[&'a [u8]]) -> Vec<Page<&'a [u8]>> {
+    bodies.iter().map(|&body| Page { head: HEAD, body, cursor: b"" }).collect()
+}
+
+/// Parses a shape whose requests expect JSON unless they say otherwise.
+pub fn parse(text: &serde_json::Value) -> Result<Shape, blindnotary_shape::ShapeError> {
+    let mut text = text.clone();
+    for request in text["requests"].as_array_mut().unwrap() {
+        request.as_object_mut().unwrap().entry("content_type").or_insert("application/json".into());
+    }
+    Shape::parse(&text.to_string())
+}
+
+/// The verdict without its spot, which depends on what is free.
+pub fn reported<T>(verdict: Result<T, Unmet>) -> Result<T, Unmet> {
+    verdict.map_err(|unmet| match unmet {
+        Unmet::At { place, fault, .. } => at(&place, fault),
+        other => other,
+    })
+}
+
+pub fn at(place: &str, fault: Fault) -> Unmet {
+    Unmet::At { place: place.into(), fault, spot: None }
+}
 
 pub struct Rng(Prg);
 
@@ -32,56 +64,104 @@ impl Rng {
     }
 }
 
-/// A shape of one request.
+/// A shape, compiled. Methods that take bodies are for shapes of one request.
 pub struct Rig {
     pub text: serde_json::Value,
     pub shape: Shape,
     pub compiled: Compiled,
+    /// Whether pages may spell one date or amount differently, which only the interpreter allows.
+    pub may_respell: bool,
 }
 
 impl Rig {
     pub fn new(text: serde_json::Value) -> Self {
-        let shape = Shape::parse(&text.to_string()).unwrap_or_else(|error| panic!("{error} in {text}"));
+        let shape = parse(&text).unwrap_or_else(|error| panic!("{error} in {text}"));
         let compiled = shape.compile().unwrap_or_else(|error| panic!("{error} in {text}"));
-        Self { text, shape, compiled }
+        Self { text, shape, compiled, may_respell: false }
     }
 
-    /// The interpreter's verdict, after checking that the readers accept no more, with the same values.
-    /// On a single page they must also accept no less. The shape must show nothing.
-    pub fn read(&self, pages: &[&[u8]], picks: &[Pick]) -> Result<Fields, Unmet> {
-        let fields = self.shape.read(&[pages], picks);
-        let reading = self.compiled.claim(&[pages.len()], &Shown::new()).unwrap().reading;
-        let slots = reading.interpret(&Claim::texts(pages), picks);
-        let texts = || pages.iter().map(|page| page.escape_ascii().to_string()).collect::<Vec<_>>();
+    pub fn claim(&self, pages: &Pages, shown: &Shown) -> Result<Claim, ClaimError> {
+        let headers = |page: &Page<&[u8]>| public_headers(page.head).or(public_headers(HEAD)).unwrap();
+        self.compiled
+            .claim(&Vec::from_iter(pages.iter().map(|pages| pages.iter().map(headers).collect())), shown)
+    }
+
+    pub fn pick(&self, bodies: &[&[u8]]) -> Result<Vec<Pick>, Unmet> {
+        reported(self.shape.pick(&[plain(bodies)]))
+    }
+
+    pub fn read(&self, bodies: &[&[u8]], picks: &[Pick]) -> Result<Fields, Unmet> {
+        self.compare(&[plain(bodies)], picks)
+    }
+
+    /// What an honest borrower gets, from the interpreter and the readers alike.
+    pub fn honest(&self, pages: &Pages) -> Result<Fields, Unmet> {
+        let picks = reported(self.shape.pick(pages));
+        let fields = self.compare(pages, picks.as_deref().unwrap_or_default());
+        picks.and(fields)
+    }
+
+    /// The interpreter's verdict, after checking that the readers accept no more, with the same values,
+    /// unless a page isn't JSON. On a single page they must also accept no less.
+    pub fn compare(&self, pages: &Pages, picks: &[Pick]) -> Result<Fields, Unmet> {
+        let fields = reported(self.shape.read(pages, picks));
+        let shown = fields.as_ref().map(|fields| self.compiled.shown(fields)).unwrap_or_default();
+        let Ok(Claim { reading, .. }) = self.claim(pages, &shown) else { return Err(fields.unwrap_err()) };
+        let texts = self.compiled.texts(pages.to_vec());
+        let slots = reading.interpret(&texts, picks);
+        let texts = || texts.iter().map(|text| text.escape_ascii().to_string()).collect::<Vec<_>>();
         let case = || format!("{}\n{}\n{picks:?}\n{fields:?}\n{slots:?}", self.text, texts().join("\n"));
+        let count = pages.iter().flatten().count();
         match (&fields, &slots) {
             (Ok(fields), Ok(slots)) => {
                 for ((name, found), slots) in fields.iter().zip(slots) {
-                    let is_repeated = found.len() == 1 && slots.len() == pages.len();
-                    assert!(found.len() == slots.len() || is_repeated, "{}", case());
-                    for (found, slot) in found.iter().cycle().zip(slots) {
-                        match &found.value {
-                            Value::Text(_) => assert_eq!(found.spelling.as_bytes(), slot, "{}", case()),
-                            Value::Amount(units) => assert_eq!(*units, self.units(name, slot), "{}", case()),
-                            Value::Date(date) => {
-                                let parts = [date.year(), date.month().into(), date.day().into()];
-                                assert_eq!(parts, [0x9, 0xa, 0xb].map(|tag| part(slot, tag)), "{}", case());
-                            }
-                        }
-                    }
+                    assert!(
+                        found.len() == slots.len() || found.len() == 1 && slots.len() <= count,
+                        "{}",
+                        case()
+                    );
+                    let mut pairs = found.iter().cycle().zip(slots);
+                    assert!(pairs.all(|(found, slot)| self.agrees(name, found, slot)), "{name}: {}", case());
                 }
             }
+            (Err(Unmet::At { fault: Fault::NotJson, .. }), Ok(_)) => {
+                let is_mended =
+                    |page: &Page<&[u8]>| mend::mended(&self.text["requests"][0], page.body).is_some();
+                assert!(pages[0].iter().all(is_mended), "a held part is malformed: {}", case());
+            }
             (Err(_), Ok(_)) => panic!("the readers accept too much: {}", case()),
-            (Ok(_), Err(_)) => assert!(pages.len() > 1, "the readers refuse too much: {}", case()),
+            (Ok(_), Err(_)) => {
+                assert!(count > 1 && self.may_respell, "the readers refuse too much: {}", case())
+            }
             (Err(_), Err(_)) => {}
         }
         fields
     }
 
+    /// Whether the proof's checks take `slot` for this value.
+    fn agrees(&self, name: &str, found: &blindnotary_shape::Found, slot: &[u8]) -> bool {
+        let kind = &self.text["fields"][name]["type"];
+        match &found.value {
+            Value::Text(text) if kind == "id" => {
+                slot.iter().copied().filter(|&byte| byte != 0).eq(text.bytes())
+            }
+            Value::Text(_) => slot == found.spelling.as_bytes() || kind == "word" && slot.is_empty(),
+            Value::Amount(units) => *units == self.units(name, slot),
+            Value::Date(_) if slot.is_ascii() => {
+                found.spelling.contains(str::from_utf8(slot).unwrap().trim_matches('\0'))
+            }
+            Value::Date(date) => {
+                let month = slot.iter().rfind(|&byte| byte >> 4 == 0xa).map(|byte| (byte & 15) as i8);
+                [0, 2000].contains(&(date.year() - part(slot, 0x9)))
+                    && (month, part(slot, 0xb)) == (Some(date.month()), date.day().into())
+            }
+        }
+    }
+
     /// The amount that a slot has by the proof's rules.
     fn units(&self, name: &str, slot: &[u8]) -> i128 {
         let decimals = if self.text["fields"][name]["like"].as_str().unwrap().contains("56") { 2 } else { 0 };
-        let text = std::str::from_utf8(slot).unwrap().replace([' ', '-'], "");
+        let text = std::str::from_utf8(slot).unwrap().replace(|c: char| c != '.' && !c.is_ascii_digit(), "");
         let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
         let units: i128 = format!("{whole}{fraction:0<decimals$}").parse().unwrap();
         if slot.contains(&b'-') { -units } else { units }
@@ -91,7 +171,7 @@ impl Rig {
     /// opening braces may do better.
     pub fn verdict(&self, page: &str) -> Result<Fields, Unmet> {
         let pages = [page.as_bytes()];
-        let picks = self.shape.pick(&[&pages]).inspect_err(|_| {
+        let picks = self.pick(&pages).inspect_err(|_| {
             let mut ends = braces(&pages);
             if ends.len() > 6 {
                 ends.drain(3..ends.len() - 3);
@@ -111,7 +191,7 @@ impl Rig {
 
     #[track_caller]
     pub fn refuses(&self, page: &str, place: &str, fault: Fault) {
-        assert_eq!(self.verdict(page), Err(Unmet::At { place: place.into(), fault }), "{page}");
+        assert_eq!(self.verdict(page), Err(at(place, fault)), "{page}");
     }
 }
 
@@ -125,7 +205,7 @@ pub fn braces(pages: &[&[u8]]) -> Vec<Pick> {
     all.filter(|pick| pages[pick.page][pick.offset] == b'{').collect()
 }
 
-/// The relation that the claim holds of these pages, which it has only encrypted.
+/// The relation that the claim holds of these texts, which it has only encrypted.
 pub fn relation(claim: Claim, pages: &[&[u8]]) -> Relation {
     let cipher = Aes::new(Gf128::from_bytes(KEY));
     let mut relation = Relation::new();
@@ -142,7 +222,7 @@ pub fn relation(claim: Claim, pages: &[&[u8]]) -> Relation {
         blocks.take(page.len()).collect()
     };
     let hidden: Vec<Vec<Plain>> = pages.iter().map(&mut hide).collect();
-    relation.read(claim.reading, Claim::texts(&hidden)).unwrap();
+    relation.read(claim.reading, hidden).unwrap();
     relation
 }
 

@@ -5,7 +5,7 @@
 
 use blindnotary_crypto::{Gf128, Prg};
 use blindnotary_zk::relation::reading::{
-    Alternative, Check, Date, DatePart, Field, Label, Reader, Reading, ReadingError, Room,
+    Check, Date, DatePart, Field, Label, Reader, Reading, ReadingError, Room,
 };
 
 const START: &str = r#"{"currency":"USD","name":""#;
@@ -101,6 +101,9 @@ fn step(&at: &At, byte: u8, picked: bool) -> Option<(At, Label)> {
     Some((next, Label::None))
 }
 
+/// In place of a date's length, after the first digit of October, November or December.
+const LATE_MONTH: usize = usize::MAX;
+
 /// A step within the value of a picked row's `key`. Only a date counts its bytes.
 fn value(seen: u8, key: usize, len: usize, byte: u8) -> Option<(At, Label)> {
     let field = Field(key as u8);
@@ -108,6 +111,13 @@ fn value(seen: u8, key: usize, len: usize, byte: u8) -> Option<(At, Label)> {
     let same = At::Value { seen, key, len };
     let digit = |part: DatePart| byte.is_ascii_digit().then(|| Label::Write(DAY, part.digit(byte - b'0')));
     match (field, byte) {
+        (DAY, b'1') if len == "yyyy-".len() => {
+            Some((At::Value { seen, key, len: LATE_MONTH }, Label::Copy(DAY)))
+        }
+        (DAY, b'0'..=b'2') if len == LATE_MONTH => {
+            let month = DatePart::Month.digit(10 + byte - b'0');
+            Some((At::Value { seen, key, len: "yyyy-mm".len() }, Label::Write(DAY, month)))
+        }
         (DAY, _) if len < DATE.len() => {
             let label = match DATE[len] {
                 b'y' => digit(DatePart::Year),
@@ -131,7 +141,6 @@ pub fn reading() -> Result<Reading, ReadingError> {
     let kind = |byte: u8| if (b' '..=b'}').contains(&byte) { byte } else { 0 };
     let reader = Reader::explore(kind, At::Start(0), step, |&at| (at == At::Done).then_some(Label::None))?;
     let of_rows = |width| Room { width, values: 1..=16 };
-    let codes = vec![Alternative::Exactly(b"SALARY".into()), Alternative::Prefix(b"PAYROLL".into())];
     Ok(Reading {
         readers: vec![reader],
         fields: vec![of_rows(36), of_rows(10), of_rows(16), of_rows(12), Room { width: 64, values: 1..=1 }],
@@ -143,7 +152,7 @@ pub fn reading() -> Result<Reading, ReadingError> {
                 field: DAY,
                 within: Date { year: 2026, month: 1, day: 1 }..=Date { year: 2026, month: 12, day: 31 },
             },
-            Check::OneOf { field: CODE, alternatives: codes },
+            Check::Same(CODE, CODE),
             Check::Amounts { field: PAY, decimals: 2, each: 1..=i128::MAX, total: 900_000..=i128::MAX },
         ],
     })

@@ -3,10 +3,13 @@
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
-use super::{Field, MAX_COUNT, MAX_WIDTH, ReadingError, Room};
+use super::{Field, MAX_VALUES, MAX_WIDTH, Pick, ReadingError, Room, gaps};
 
 /// The most that an amount's width and decimals add up to. Any total of such amounts fits in an `i128`.
 const MAX_DIGITS: usize = 36;
+
+/// The most values that are added up, or compared with each other.
+pub(super) const MAX_COMPARED: usize = 64;
 
 /// The most bytes of a date.
 const MAX_DATE_WIDTH: usize = 64;
@@ -23,24 +26,36 @@ pub enum Check {
         /// Its values.
         values: Vec<Vec<u8>>,
     },
-    /// Every value fits one of the alternatives. Which one stays hidden.
-    OneOf {
-        /// The field.
+    /// Both fields' values alternate in the text, so each of `lead` is followed by one of `field`.
+    ///
+    /// With empty values at an object's start and at a key, this says that each such object has that key
+    /// exactly once. The reader then needn't remember which keys it has seen.
+    Follows {
+        /// The field whose value comes first.
+        lead: Field,
+        /// The field whose value comes second.
         field: Field,
-        /// At most [`MAX_COUNT`].
-        alternatives: Vec<Alternative>,
+        /// Whether the last value of `lead` may lack its partner.
+        but_last: bool,
     },
-    /// Both fields have a value, and all their values are the same. They may be one field.
+    /// The digits of the first value of `count` spell the number of the field's values.
+    Counted {
+        /// The field whose values are counted.
+        field: Field,
+        /// The field that has the number. Its width may be up to 36.
+        count: Field,
+    },
+    /// Both fields have a value, and all their values are the same but for zero bytes. They may be one field.
     Same(Field, Field),
-    /// Both fields have the same values in the same order, such as pages' cursors and the requests' holes.
-    SameLists(Field, Field),
-    /// No two of the field's values are the same.
+    /// The first field's values start the second's, but for zero bytes. That ties requests to cursors.
+    Starts(Field, Field),
+    /// No two of the field's values are the same but for zero bytes. It may have room for 64.
     Distinct(Field),
     /// Every value is an amount within bounds, and so is their sum.
     ///
     /// An amount is a value's ASCII digits, of which those after the first `.` are decimals. It is negative
     /// if the value has a `-` anywhere. Other bytes are skipped, and no digits make zero: the spelling is
-    /// the reader's to check. The field's width and `decimals` may add up to 36.
+    /// the reader's to check. The field's width and `decimals` may add up to 36, and its room be 64.
     Amounts {
         /// The field.
         field: Field,
@@ -53,8 +68,8 @@ pub enum Check {
     },
     /// Every value is a date within bounds. The reader writes its digits with [`DatePart::digit`].
     ///
-    /// Each part is the number that its last digits spell: four for the year, and two for the others. Other
-    /// bytes are skipped. That the date exists is the reader's to check. The field's width may be up to 64.
+    /// Each part is the number that its last digits spell: four for the year, two for the day, one for the
+    /// month. Other bytes are skipped. That the date exists is the reader's to check. The width may be 64.
     ///
     /// Digits are the bytes 0x90 to 0xbf, which also occur in characters such as the no-break space. So a
     /// reader that could copy one of those from the page into this field is refused.
@@ -66,45 +81,24 @@ pub enum Check {
     },
 }
 
-/// A text that a value may have.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Alternative {
-    /// The whole value.
-    Exactly(Vec<u8>),
-    /// The value's start, or all of it.
-    Prefix(Vec<u8>),
-}
-
-impl Alternative {
-    pub(super) fn text(&self) -> &[u8] {
-        let (Self::Exactly(text) | Self::Prefix(text)) = self;
-        text
-    }
-
-    fn fits(&self, value: &[u8]) -> bool {
-        match self {
-            Self::Exactly(text) => value == text,
-            Self::Prefix(text) => value.starts_with(text),
-        }
-    }
-}
-
 /// A bound of [`Check::Dates`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Date {
     /// At most 9999.
     pub year: u16,
-    /// At most 99.
+    /// At most 12.
     pub month: u8,
     /// At most 99.
     pub day: u8,
 }
 
 impl Date {
-    /// Its eight digits, four bits each, with the year's first digit highest.
+    /// Its seven digits, four bits each, with the year's first digit highest.
     pub(super) fn packed(self) -> u32 {
-        let number = 10_000 * u32::from(self.year) + 100 * u32::from(self.month) + u32::from(self.day);
-        (0..8).map(|place| (number / 10_u32.pow(place) % 10) << (4 * place)).sum()
+        let decimal = |number: u32| -> u32 {
+            (0..4).map(|place| (number / 10_u32.pow(place) % 10) << (4 * place)).sum()
+        };
+        decimal(self.year.into()) << 12 | u32::from(self.month) << 8 | decimal(self.day.into())
     }
 }
 
@@ -113,7 +107,7 @@ impl Date {
 pub enum DatePart {
     /// Four digits.
     Year = 1,
-    /// Two digits.
+    /// One digit from 1 to 12, so that a name's last letter can write it.
     Month = 2,
     /// Two digits.
     Day = 3,
@@ -121,11 +115,11 @@ pub enum DatePart {
 
 impl DatePart {
     /// The lowest part first, each with its number of digits.
-    pub(super) const ALL: [(Self, usize); 3] = [(Self::Day, 2), (Self::Month, 2), (Self::Year, 4)];
+    pub(super) const ALL: [(Self, usize); 3] = [(Self::Day, 2), (Self::Month, 1), (Self::Year, 4)];
 
-    /// The byte to [write](super::Label::Write) for this part's next digit, from 0 to 9. It is not ASCII.
+    /// The byte to [write](super::Label::Write) for this part's next digit. It is not ASCII.
     pub const fn digit(self, digit: u8) -> u8 {
-        assert!(digit < 10);
+        assert!(digit < 10 || matches!(self, Self::Month) && digit <= 12);
         self.tag() << 4 | digit
     }
 
@@ -143,9 +137,11 @@ impl DatePart {
 impl Check {
     pub(super) fn fields(&self) -> Vec<Field> {
         match *self {
-            Self::Same(left, right) | Self::SameLists(left, right) => vec![left, right],
+            Self::Same(left, right)
+            | Self::Starts(left, right)
+            | Self::Follows { lead: left, field: right, .. }
+            | Self::Counted { field: left, count: right } => vec![left, right],
             Self::Are { field, .. }
-            | Self::OneOf { field, .. }
             | Self::Distinct(field)
             | Self::Amounts { field, .. }
             | Self::Dates { field, .. } => vec![field],
@@ -155,44 +151,53 @@ impl Check {
     /// `rooms` has the fields that it names.
     pub(super) fn validate(&self, rooms: &[Room]) -> Result<(), ReadingError> {
         let limit = ReadingError::limit;
-        let texts = |lens: Vec<usize>| {
-            limit("texts in a check", lens.len(), MAX_COUNT)?;
-            limit("bytes in a value", lens.into_iter().max().unwrap_or(0), MAX_WIDTH)
-        };
+        let compared =
+            |field: &Field| limit("values to add or compare", rooms[field.index()].slots(), MAX_COMPARED);
         match self {
-            Self::Are { values, .. } => texts(values.iter().map(Vec::len).collect()),
-            Self::OneOf { alternatives, .. } => {
-                texts(alternatives.iter().map(|one| one.text().len()).collect())
+            Self::Are { values, .. } => {
+                limit("texts in a check", values.len(), MAX_VALUES)?;
+                limit("bytes in a value", values.iter().map(Vec::len).max().unwrap_or(0), MAX_WIDTH)
             }
-            Self::Same(..) | Self::SameLists(..) | Self::Distinct(_) => Ok(()),
+            Self::Same(..) | Self::Starts(..) | Self::Follows { .. } => Ok(()),
+            Self::Counted { count, .. } => limit("bytes in a count", rooms[count.index()].width, MAX_DIGITS),
+            Self::Distinct(field) => compared(field),
             Self::Amounts { field, decimals, .. } => {
+                compared(field)?;
                 let digits = rooms[field.index()].width + usize::from(*decimals);
                 limit("bytes and decimals in an amount", digits, MAX_DIGITS)
             }
             Self::Dates { field, within } => {
                 for date in [within.start(), within.end()] {
                     limit("years", date.year.into(), 9999)?;
-                    limit("months or days", date.month.max(date.day).into(), 99)?;
+                    limit("months", date.month.into(), 12)?;
+                    limit("days", date.day.into(), 99)?;
                 }
                 limit("bytes in a date", rooms[field.index()].width, MAX_DATE_WIDTH)
             }
         }
     }
 
-    /// `fields` has each field's values, which fit its room.
-    pub(super) fn holds(&self, fields: &[Vec<Vec<u8>>]) -> bool {
+    /// `fields` has each field's values, which fit its room, and `starts` has where they start.
+    pub(super) fn holds(&self, fields: &[Vec<Vec<u8>>], starts: &[Vec<Pick>]) -> bool {
         let of = |field: &Field| &fields[field.index()];
+        let closed = |field: &Field| of(field).iter().map(|value| gaps::without(value)).collect::<Vec<_>>();
         match self {
             Self::Are { field, values } => of(field) == values,
-            Self::OneOf { field, alternatives } => {
-                of(field).iter().all(|value| alternatives.iter().any(|one| one.fits(value)))
+            Self::Follows { lead, field, but_last } => {
+                let [leads, partners] = [lead, field].map(|field| &starts[field.index()]);
+                (partners.len()..=partners.len() + usize::from(*but_last)).contains(&leads.len())
+                    && leads.iter().zip(partners).all(|(lead, partner)| lead < partner)
+                    && leads.iter().skip(1).zip(partners).all(|(next, partner)| partner < next)
             }
-            Self::Same(left, right) => match (of(left).first(), of(right).first()) {
-                (Some(first), Some(_)) => of(left).iter().chain(of(right)).all(|value| value == first),
-                _ => false,
-            },
-            Self::SameLists(left, right) => of(left) == of(right),
-            Self::Distinct(field) => of(field).iter().collect::<HashSet<_>>().len() == of(field).len(),
+            Self::Counted { field, count } => {
+                of(count).first().map_or(0, |value| number(value)) == of(field).len() as i128
+            }
+            Self::Same(left, right) => {
+                let both = [closed(left), closed(right)];
+                both.iter().all(|values| !values.is_empty() && values.iter().all(|it| *it == both[0][0]))
+            }
+            Self::Starts(left, right) => closed(right).starts_with(&closed(left)),
+            Self::Distinct(field) => closed(field).iter().collect::<HashSet<_>>().len() == of(field).len(),
             Self::Amounts { field, decimals, each, total } => {
                 let bounded = |value: &Vec<u8>| amount(value, *decimals).filter(|units| each.contains(units));
                 of(field).iter().map(bounded).sum::<Option<i128>>().is_some_and(|sum| total.contains(&sum))
@@ -212,18 +217,14 @@ impl Check {
         };
         match self {
             Self::Are { field, values } => {
-                out.extend([0, field.0, values.len() as u8]);
+                out.extend([0, field.0]);
+                out.extend((values.len() as u16).to_le_bytes());
                 values.iter().for_each(|value| text(out, value));
             }
-            Self::OneOf { field, alternatives } => {
-                out.extend([1, field.0, alternatives.len() as u8]);
-                for alternative in alternatives {
-                    out.push(matches!(alternative, Alternative::Prefix(_)).into());
-                    text(out, alternative.text());
-                }
-            }
+            Self::Follows { lead, field, but_last } => out.extend([1, lead.0, field.0, (*but_last).into()]),
+            Self::Counted { field, count } => out.extend([7, field.0, count.0]),
             Self::Same(left, right) => out.extend([2, left.0, right.0]),
-            Self::SameLists(left, right) => out.extend([3, left.0, right.0]),
+            Self::Starts(left, right) => out.extend([3, left.0, right.0]),
             Self::Distinct(field) => out.extend([4, field.0]),
             Self::Amounts { field, decimals, each, total } => {
                 out.extend([5, field.0, *decimals]);
@@ -244,10 +245,14 @@ impl Check {
 fn amount(value: &[u8], decimals: u8) -> Option<i128> {
     let found = value.iter().skip_while(|&&byte| byte != b'.').filter(|byte| byte.is_ascii_digit()).count();
     let missing = u32::from(decimals).checked_sub(found as u32)?;
-    let digits = value.iter().filter(|byte| byte.is_ascii_digit());
-    let magnitude =
-        digits.fold(0, |number, digit| 10 * number + i128::from(digit - b'0')) * 10_i128.pow(missing);
+    let magnitude = number(value) * 10_i128.pow(missing);
     Some(if value.contains(&b'-') { -magnitude } else { magnitude })
+}
+
+/// The number that the value's digits spell.
+fn number(value: &[u8]) -> i128 {
+    let digits = value.iter().filter(|byte| byte.is_ascii_digit());
+    digits.fold(0, |number, digit| 10 * number + i128::from(digit - b'0'))
 }
 
 /// The value in the form of [`Date::packed`].

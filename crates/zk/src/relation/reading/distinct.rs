@@ -7,15 +7,16 @@ use crate::relation::transcript::Challenge;
 /// How many differences share one committed inverse.
 const GROUP: usize = 16;
 
-fn fields(plan: &Plan) -> impl Iterator<Item = Field> {
-    plan.reading.checks.iter().filter_map(|check| match *check {
-        Check::Distinct(field) => Some(field),
+/// Each with the index of its check.
+fn fields(plan: &Plan) -> impl Iterator<Item = (usize, Field)> {
+    plan.reading.checks.iter().enumerate().filter_map(|(index, check)| match *check {
+        Check::Distinct(field) => Some((index, field)),
         _ => None,
     })
 }
 
 fn pairs(plan: &Plan) -> impl Iterator<Item = usize> {
-    fields(plan).map(|field| (0..plan.reading.fields[field.index()].slots()).sum())
+    fields(plan).map(|(_, field)| (0..plan.reading.fields[field.index()].slots()).sum())
 }
 
 /// How many inverses are committed.
@@ -31,13 +32,16 @@ pub fn degree(plan: &Plan) -> usize {
 /// For each group, the product of its differences. Whatever the challenge, equal values make one zero.
 pub fn products<V: Algebra>(plan: &Plan, bit: &impl Fn(usize) -> V, challenge: &mut Challenge) -> Vec<V> {
     let mut products = Vec::new();
-    for field in fields(plan) {
-        let width = plan.reading.fields[field.index()].width;
-        let weights = challenge.elements(9 * width + 1);
+    for (check, field) in fields(plan) {
+        let room = &plan.reading.fields[field.index()];
+        let weights = challenge.elements(8 * room.width);
+        let hints = plan.hints_of(check);
         // Unused slots are all alike, so each gets a hash of its own.
-        let hashes: Vec<V> = (plan.slots(field, bit))
-            .map(|slot| {
-                let hash = sum(slot.content(width).zip(&weights).map(|(bit, &weight)| bit * weight));
+        let hashes: Vec<V> = (plan.heads(field, bit).zip(1..))
+            .map(|(slot, number)| {
+                // Each slot's hints end with its value without gaps.
+                let first = hints.start + number * (hints.len() / room.slots()) - weights.len();
+                let hash = sum((first..).zip(&weights).map(|(at, &weight)| bit(at) * weight));
                 hash ^ (slot.is_used().not() * challenge.element())
             })
             .collect();

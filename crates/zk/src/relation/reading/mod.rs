@@ -48,6 +48,7 @@ mod check;
 mod copying;
 mod distinct;
 mod error;
+mod gaps;
 mod machine;
 mod minimal;
 mod plan;
@@ -65,7 +66,7 @@ mod verifier;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-pub use self::check::{Alternative, Check, Date, DatePart};
+pub use self::check::{Check, Date, DatePart};
 pub use self::error::{Mismatch, ReadingError};
 pub(super) use self::plan::Plan;
 pub(super) use self::prover::prove;
@@ -81,8 +82,11 @@ pub const MAX_STATES: usize = 1 << 16;
 /// The most bytes of a [`Reading`]'s pages together.
 pub const MAX_TEXT: usize = 1 << 21;
 
-/// The most pages of a [`Reading`], and likewise the most fields, checks, picks, and values of one field.
-pub const MAX_COUNT: usize = 64;
+/// The most pages of a [`Reading`], and likewise the most fields, checks and picks.
+pub const MAX_COUNT: usize = 255;
+
+/// The most values of one field.
+pub const MAX_VALUES: usize = 1024;
 
 /// The most bytes of one value.
 pub const MAX_WIDTH: usize = 256;
@@ -153,10 +157,12 @@ impl Reading {
             return Err(Mismatch::Picks);
         }
         let mut values: Vec<Vec<Vec<u8>>> = vec![Vec::new(); self.fields.len()];
+        let mut starts: Vec<Vec<Pick>> = vec![Vec::new(); self.fields.len()];
         for (page, (reader, text)) in self.readers.iter().zip(pages).enumerate() {
-            let found = reader.read(text, |offset| picks.contains(&Pick { page, offset }));
-            for (field, value) in found.map_err(|offset| Mismatch::Shape { page, offset })? {
+            let found = reader.locate(text, |offset| picks.contains(&Pick { page, offset }));
+            for (field, offset, value) in found.map_err(|offset| Mismatch::Shape { page, offset })? {
                 values[field.index()].push(value);
+                starts[field.index()].push(Pick { page, offset });
             }
         }
         for (field, (room, values)) in (0..).map(Field).zip(self.fields.iter().zip(&values)) {
@@ -167,7 +173,7 @@ impl Reading {
                 return Err(Mismatch::Width { field });
             }
         }
-        match self.checks.iter().position(|check| !check.holds(&values)) {
+        match self.checks.iter().position(|check| !check.holds(&values, &starts)) {
             Some(check) => Err(Mismatch::Check { check }),
             None => Ok(values),
         }
@@ -188,9 +194,9 @@ impl Reading {
         let edges = readers.iter().map(|reader| reader.graph().edges().len()).sum();
         ReadingError::limit("transitions", edges, reader::MAX_EDGES)?;
         for (field, room) in (0..).map(Field).zip(&self.fields) {
-            ReadingError::limit("values in a field", room.slots(), MAX_COUNT)?;
+            ReadingError::limit("values in a field", room.slots(), MAX_VALUES)?;
             ReadingError::limit("bytes in a value", room.width, MAX_WIDTH)?;
-            if room.values.is_empty() || room.slots() == 0 {
+            if room.values.is_empty() {
                 return Err(ReadingError::NoRoom(field));
             }
         }

@@ -24,8 +24,8 @@ pub struct Plan {
     pub machine: Machine,
     /// The symbols in a stretch.
     pub stretch_len: usize,
-    /// The bits that the slots' rules commit.
-    hints: usize,
+    /// How many bits the slots' rules have committed after each of them.
+    hints: Vec<usize>,
 }
 
 pub struct Page {
@@ -60,13 +60,15 @@ impl Plan {
             next = stretches.end;
             Page { bytes, stretches, ends: [start, start + reader.done()] }
         });
-        let mut plan = Self { pages: pages.collect(), reading, machine, stretch_len, hints: 0 };
+        let mut plan = Self { pages: pages.collect(), reading, machine, stretch_len, hints: Vec::new() };
+        let mut hints = Vec::new();
         let mut counter = Counter(0);
         for rule in Rule::all(&plan) {
             rule.constrain(&plan, &|_| Bit(false), &mut counter);
             ReadingError::limit("bits to check values", counter.0, MAX_HINTS)?;
+            hints.push(counter.0);
         }
-        plan.hints = counter.0;
+        plan.hints = hints;
         Ok(plan)
     }
 
@@ -177,7 +179,13 @@ impl Plan {
     }
 
     pub fn committed_bits(&self) -> usize {
-        self.first_hint() + self.hints
+        self.first_hint() + self.hints.last().unwrap_or(&0)
+    }
+
+    /// Where the hints of the check with this index are committed. The checks' rules are the last.
+    pub fn hints_of(&self, check: usize) -> Range<usize> {
+        let rule = self.hints.len() - self.reading.checks.len() + check;
+        self.first_hint() + self.hints[rule - 1]..self.first_hint() + self.hints[rule]
     }
 
     /// The highest degree of its constraints, if that is above the 9 of the slots' rules.
@@ -197,8 +205,8 @@ impl Plan {
         let Reading { readers, fields, most_picks, checks } = &self.reading;
         out.extend([readers.len(), fields.len(), *most_picks, checks.len()].map(|count| count as u8));
         for room in fields {
-            out.extend((room.width as u16).to_le_bytes());
-            out.extend([*room.values.start() as u8, room.slots() as u8]);
+            let numbers = [room.width, *room.values.start(), room.slots()];
+            out.extend(numbers.map(|number| (number as u16).to_le_bytes()).as_flattened());
         }
         checks.iter().for_each(|check| check.encode(out));
         for (reader, page) in readers.iter().zip(&self.pages) {

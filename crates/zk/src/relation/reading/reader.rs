@@ -164,6 +164,15 @@ impl Reader {
         page: &[u8],
         is_picked: impl Fn(usize) -> bool,
     ) -> Result<Vec<(Field, Vec<u8>)>, usize> {
+        Ok(self.locate(page, is_picked)?.into_iter().map(|(field, _, value)| (field, value)).collect())
+    }
+
+    /// Like [`Reader::read`], with the offset at which each value starts.
+    pub(super) fn locate(
+        &self,
+        page: &[u8],
+        is_picked: impl Fn(usize) -> bool,
+    ) -> Result<Vec<(Field, usize, Vec<u8>)>, usize> {
         let symbol = |(offset, &byte)| u16::from(byte) + if is_picked(offset) { PICKED } else { 0 };
         let mut values = Vec::new();
         let mut value = Vec::new();
@@ -172,11 +181,22 @@ impl Reader {
             let edge = self.graph.step(state, symbol).ok_or(offset)?;
             value.extend(edge.label.byte(symbol));
             if let Label::End(field) = edge.label {
-                values.push((field, std::mem::take(&mut value)));
+                values.push((field, offset - value.len(), std::mem::take(&mut value)));
             }
             state = edge.target;
         }
         Ok(values)
+    }
+
+    /// Where `state` leads on `byte`, and with which label. The start is state 0.
+    pub fn step(&self, state: u32, byte: u8, picked: bool) -> Option<(u32, Label)> {
+        let symbol = u16::from(byte) + if picked { PICKED } else { 0 };
+        self.graph.step(state, symbol).map(|edge| (edge.target, edge.label))
+    }
+
+    /// Whether a page may end in `state`.
+    pub fn accepts(&self, state: u32) -> bool {
+        self.graph.step(state, END).is_some()
     }
 
     /// How many states it has once equivalent ones are merged, besides the one after the page's end.

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use super::slot::Slot;
-use super::{Alternative, Check, Date, DatePart, Field, Plan};
-use crate::relation::algebra::{Octet, Ring, octet};
+use super::{Check, Date, DatePart, Field, Plan, gaps};
+use crate::relation::algebra::{Octet, Ring};
 use crate::relation::shape::{Checker, is_among};
 use crate::relation::total::{add_signed, bits_of, magnitude};
 
@@ -74,13 +74,22 @@ impl Rule {
                         values.iter().map(|value| Slot::holding(Vec::new(), value.len(), Some(value)));
                     same_lists(slots(*field), shown, checker);
                 }
-                Check::OneOf { field, alternatives } => {
-                    slots(*field).for_each(|slot| one_of(&slot, alternatives, checker));
+                Check::Follows { lead, field, but_last } => {
+                    let [leads, partners] = [lead, field].map(|it| plan.heads(*it, bit).collect::<Vec<_>>());
+                    follows(&leads, &partners, *but_last, checker);
                 }
-                Check::Same(left, right) => same([slots(*left), slots(*right)], checker),
-                Check::SameLists(left, right) => same_lists(slots(*left), slots(*right), checker),
-                // It needs a challenge, so it is proved with the messages.
-                Check::Distinct(_) => {}
+                Check::Counted { field, count } => {
+                    let used: Vec<_> = plan.heads(*field, bit).map(|slot| slot.is_used()).collect();
+                    let digits = slots(*count).next().map(|slot| slot.bytes).unwrap_or_default();
+                    counted(&used, &magnitude(&digits, checker), checker);
+                }
+                Check::Same(left, right) => {
+                    let fields = [*left].into_iter().chain((left != right).then_some(*right));
+                    same(fields.flat_map(|field| slots(field).enumerate()), checker);
+                }
+                Check::Starts(left, right) => starts(slots(*left), slots(*right), checker),
+                // Comparing them needs a challenge, so that is proved with the messages.
+                Check::Distinct(field) => slots(*field).for_each(|slot| drop(gaps::close(&slot, checker))),
                 Check::Amounts { field, decimals, each, total } => {
                     let room = &plan.reading.fields[field.index()];
                     // No sum of these amounts reaches the top bit but one, so none wraps around.
@@ -126,14 +135,6 @@ fn bounded<C: Checker>(applies: C::Bit, number: &[C::Bit], bounds: [u128; 2], ch
     }
 }
 
-/// If `applies`, then both slots hold the same value, or none.
-fn alike<C: Checker>(applies: C::Bit, left: &Slot<C::Bit>, right: &Slot<C::Bit>, checker: &mut C) {
-    let width = left.bytes.len().max(right.bytes.len());
-    for (left, right) in left.content(width).zip(right.content(width)) {
-        checker.require_zero(applies * (left ^ right));
-    }
-}
-
 /// The shorter list goes on with unused slots.
 fn same_lists<C: Checker>(
     mut left: impl Iterator<Item = Slot<C::Bit>>,
@@ -142,34 +143,61 @@ fn same_lists<C: Checker>(
 ) {
     while let pair @ ([Some(_), _] | [_, Some(_)]) = [left.next(), right.next()] {
         let [left, right] = pair.map(|slot| slot.unwrap_or_else(|| Slot::holding(Vec::new(), 0, None)));
-        alike(Ring::bit(true), &left, &right, checker);
+        let width = left.bytes.len().max(right.bytes.len());
+        left.content(width)
+            .zip(right.content(width))
+            .for_each(|(left, right)| checker.require_zero(left ^ right));
     }
 }
 
-fn one_of<C: Checker>(slot: &Slot<C::Bit>, alternatives: &[Alternative], checker: &mut C) {
-    let mut misses = Vec::new();
-    for alternative in alternatives {
-        let text = alternative.text();
-        let mut needs = vec![match alternative {
-            Alternative::Exactly(_) => slot.ends_at(text.len()),
-            Alternative::Prefix(_) => slot.flag(text.len()),
-        }];
-        for (byte, &expected) in slot.bytes.iter().zip(text) {
-            needs.extend(byte.iter().zip(octet::<C::Bit>(!expected)).map(|(&bit, other)| bit ^ other));
+fn follows<C: Checker>(leads: &[Slot<C::Bit>], partners: &[Slot<C::Bit>], but_last: bool, checker: &mut C) {
+    let is_used = |slot: Option<&Slot<C::Bit>>| slot.map_or(C::Bit::zero(), Slot::is_used);
+    for at in 0..leads.len().max(partners.len()) {
+        let (lead, partner) = (leads.get(at), partners.get(at));
+        for (before, after) in [(lead, partner), (partner, leads.get(at + 1))] {
+            let is_in_order = before.zip(after).map_or(C::Bit::zero(), |(before, after)| {
+                before.is_used() * is_less(&before.position, &after.position, checker)
+            });
+            checker.require_zero(is_used(after) * is_in_order.not());
         }
-        misses.push(running(Ring::bit(true), &needs, checker, |all, need| all * need).not());
+        if !but_last {
+            checker.require_zero(is_used(lead) * is_used(partner).not());
+        }
     }
-    let fits_none = running(slot.is_used(), &misses, checker, |all, miss| all * miss);
-    checker.require_zero(fits_none);
 }
 
-fn same<C: Checker>(fields: [impl Iterator<Item = Slot<C::Bit>>; 2], checker: &mut C) {
-    let mut first: Option<Slot<C::Bit>> = None;
-    for (index, slot) in fields.into_iter().flat_map(Iterator::enumerate) {
+/// The used slots come first, so bit j of their number is the parity of every 2^j-th flag.
+fn counted<C: Checker>(used: &[C::Bit], number: &[C::Bit], checker: &mut C) {
+    let mut flags = used.to_vec();
+    let mut number = number.iter().copied();
+    while let Some(bit) = number.next().or((!flags.is_empty()).then(C::Bit::zero)) {
+        checker.require_zero(flags.iter().fold(bit, |parity, &flag| parity ^ flag));
+        flags = flags.into_iter().skip(1).step_by(2).collect();
+    }
+}
+
+/// Each slot comes with its index in its field.
+fn same<C: Checker>(slots: impl Iterator<Item = (usize, Slot<C::Bit>)>, checker: &mut C) {
+    let mut first = None;
+    for (index, slot) in slots {
         if index == 0 {
             checker.require_zero(slot.is_used().not());
         }
-        alike(slot.is_used(), &slot, first.get_or_insert_with(|| slot.clone()), checker);
+        let value = gaps::close(&slot, checker);
+        gaps::alike(slot.is_used(), [&value, first.get_or_insert_with(|| value.clone())], checker);
+    }
+}
+
+fn starts<C: Checker>(
+    left: impl Iterator<Item = Slot<C::Bit>>,
+    mut right: impl Iterator<Item = Slot<C::Bit>>,
+    checker: &mut C,
+) {
+    for slot in left {
+        let other = right.next().unwrap_or_else(|| Slot::holding(Vec::new(), 0, None));
+        checker.require_zero(slot.is_used() * other.is_used().not());
+        let [value, expected] = [&slot, &other].map(|slot| gaps::close(slot, checker));
+        gaps::alike(slot.is_used(), [&value, &expected], checker);
     }
 }
 

@@ -177,14 +177,15 @@ fn the_statement_binds_every_byte_of_the_pages_and_every_part_of_a_check() {
     for field in [FIRST, SECOND] {
         checks.push(Check::Distinct(field));
         for other in [FIRST, SECOND] {
-            checks.extend([Check::Same(field, other), Check::SameLists(field, other)]);
+            checks.extend([
+                Check::Same(field, other),
+                Check::Starts(field, other),
+                Check::Counted { field, count: other },
+            ]);
+            checks.extend([false, true].map(|but_last| Check::Follows { lead: other, field, but_last }));
         }
         for texts in texts.map(|texts| texts.iter().map(|text| text.as_bytes().to_vec())) {
-            checks.push(Check::Are { field, values: texts.clone().collect() });
-            let kinds = [Alternative::Exactly, Alternative::Prefix].into_iter().take(1 + texts.len());
-            checks.extend(
-                kinds.map(|kind| Check::OneOf { field, alternatives: texts.clone().map(kind).collect() }),
-            );
+            checks.push(Check::Are { field, values: texts.collect() });
         }
         for (each, total) in bounds.iter().flat_map(|each| bounds.iter().map(move |total| (each, total))) {
             let amounts =

@@ -7,18 +7,33 @@ use crate::relation::shape;
 
 /// Whether the check holds of two fields' values, on which the interpreter and the constraints must agree.
 fn holds(check: &Check, widths: [usize; 2], slots: usize, fields: [Vec<Vec<u8>>; 2]) -> bool {
+    holds_at(check, widths, [slots; 2], fields.map(|values| values.into_iter().map(|it| (0, it)).collect()))
+}
+
+/// Like [`holds`], with each value's position, which is below 8.
+fn holds_at(
+    check: &Check,
+    widths: [usize; 2],
+    slots: [usize; 2],
+    placed: [Vec<(usize, Vec<u8>)>; 2],
+) -> bool {
     static READER: std::sync::LazyLock<Reader> = std::sync::LazyLock::new(lines);
-    let rooms = widths.map(|width| Room { width, values: 0..=slots }).to_vec();
+    let rooms = [0, 1].map(|at| Room { width: widths[at], values: 0..=slots[at] }).to_vec();
     let reading =
         Reading { readers: vec![READER.clone()], fields: rooms, most_picks: 0, checks: vec![check.clone()] };
-    let plan = Plan::new(reading, vec![Vec::new()]).unwrap();
+    let plan = Plan::new(reading, vec![vec![Plain::known(0); 7]]).unwrap();
     let mut trace = Trace::new(&plan, |_| 0, &[]);
-    trace.values =
-        fields.iter().map(|values| values.iter().map(|it| (0, it.clone().into())).collect()).collect();
+    trace.values = placed
+        .iter()
+        .map(|values| values.iter().map(|(at, it)| (*at, it.clone().into())).collect())
+        .collect();
+    let starts =
+        placed.each_ref().map(|values| values.iter().map(|it| Pick { page: 0, offset: it.0 }).collect());
+    let fields = placed.map(|values| values.into_iter().map(|it| it.1).collect());
     let bits: Vec<Bit> = trace.committed(&plan).to_vec();
     let mut checker = shape::Trace { hints: &mut Vec::new(), broken: false };
     Rule::Check(0).constrain(&plan, &|index| bits[index], &mut checker);
-    assert_eq!(!checker.broken, check.holds(&fields), "{check:?} of {fields:?}");
+    assert_eq!(!checker.broken, check.holds(&fields, &starts), "{check:?} of {fields:?} at {starts:?}");
     !checker.broken
 }
 
@@ -48,13 +63,48 @@ fn shown_values_are_exactly_the_slots() {
 }
 
 #[test]
-fn alternatives_and_prefixes_match_as_in_the_clear() {
+fn values_follow_their_leads_exactly_if_they_alternate() {
     both_ways(|case| {
-        let kinds = [Alternative::Exactly, Alternative::Prefix];
-        let alternatives =
-            texts(case, FEW, 4, 9).into_iter().map(|it| kinds[case.below(4) / 3](it)).collect();
-        holds(&Check::OneOf { field: FIRST, alternatives }, [3, 0], 2, [texts(case, FEW, 3, 2), Vec::new()])
+        let mut text = b"lplplp"[..case.below(7)].to_vec();
+        (0..case.below(3)).for_each(|_| text.insert(case.below(text.len() + 1), b"lp "[case.below(3)]));
+        let placed = b"lp".map(|of| {
+            Vec::from_iter((0..text.len()).filter(|&at| text[at] == of).map(|at| (at, Vec::new())))
+        });
+        let slots = placed.each_ref().map(|values| values.len() + case.below(3));
+        let but_last = case.below(2) == 0;
+        let held = holds_at(&Check::Follows { lead: FIRST, field: SECOND, but_last }, [0, 0], slots, placed);
+        text.retain(|&byte| byte != b' ');
+        assert_eq!(held, text.chunks(2).all(|pair| pair == b"lp" || but_last && pair == b"l"));
+        held
     });
+}
+
+#[test]
+fn values_are_counted_as_in_the_clear() {
+    both_ways(|case| {
+        let values = [vec![Vec::new(); case.below(21)], texts(case, b"01234689", 2, 1)];
+        holds(&Check::Counted { field: FIRST, count: SECOND }, [0, 2], 20, values)
+    });
+    // One digit has four bits, and the fifth must count too.
+    let values = [vec![Vec::new(); 17], vec![b"1".into()]];
+    assert!(!holds(&Check::Counted { field: FIRST, count: SECOND }, [0, 1], 20, values));
+}
+
+#[test]
+fn gaps_close_wherever_they_are() {
+    let every_short =
+        (0..1 << 11).map(|set: usize| (0..11).map(|at| (set >> at & 1) as u8 * (at + 1)).collect());
+    let long = (0..200)
+        .map(|seed| text(&mut Case::new(seed), &b"\0\0\0\0\0\0\0\0ab\xff"[seed as usize % 8..], MAX_WIDTH));
+    for value in long.chain(every_short) {
+        let slot = |value: &[u8], width| slot::Slot::<Bit>::holding(Vec::new(), width, Some(value));
+        let checker = &mut shape::Trace { hints: &mut Vec::new(), broken: false };
+        let closed = gaps::close(&slot(&value, value.len()), checker);
+        let expected = slot(&gaps::without(&value), value.len()).bytes;
+        assert!(
+            closed.as_flattened().iter().map(|bit| bit.0).eq(expected.as_flattened().iter().map(|bit| bit.0))
+        );
+    }
 }
 
 #[test]
@@ -71,7 +121,7 @@ fn lists_are_compared_as_in_the_clear_whatever_the_widths() {
         let mut fields = [FIRST, SECOND];
         fields.rotate_left(case.below(2));
         holds(
-            &Check::SameLists(fields[0], fields[1]),
+            &Check::Starts(fields[0], fields[1]),
             [1, 2],
             2,
             [texts(case, FEW, 1, 2), texts(case, FEW, 2, 2)],
@@ -112,15 +162,24 @@ fn a_total_is_exact_to_the_last_decimal() {
     exactly(&["$1,234.56", "0.5", "7", "12.", "3.10-"], 9, 2, 123_456 + 50 + 700 + 1200 - 310);
     exactly(&["-0", "0"], 2, 0, 0);
     exactly(&["999"; 4], 3, 0, 3996);
-    exactly(&["9".repeat(36).as_str(); MAX_COUNT], 36, 0, 64 * (10_i128.pow(36) - 1));
-    exactly(&[format!("-{}", "9".repeat(31)).as_str(); MAX_COUNT], 32, 4, -640_000 * (10_i128.pow(31) - 1));
+    exactly(&["9".repeat(36).as_str(); check::MAX_COMPARED], 36, 0, 64 * (10_i128.pow(36) - 1));
+    exactly(
+        &[format!("-{}", "9".repeat(31)).as_str(); check::MAX_COMPARED],
+        32,
+        4,
+        -640_000 * (10_i128.pow(31) - 1),
+    );
 }
 
 /// Marks digits as `pattern` says, and leaves the other bytes.
 pub fn spell_date(pattern: &str, text: &str) -> Vec<u8> {
+    let mut month = 0;
     let mark = |(part, byte): (u8, u8)| match part {
         b'y' => DatePart::Year.digit(byte - b'0'),
-        b'm' => DatePart::Month.digit(byte - b'0'),
+        b'm' => {
+            month = 10 * month + byte - b'0';
+            DatePart::Month.digit(month)
+        }
         b'd' => DatePart::Day.digit(byte - b'0'),
         _ => byte,
     };

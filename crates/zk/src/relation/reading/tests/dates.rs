@@ -2,10 +2,12 @@
 
 use super::*;
 
-/// Reads a day, a month and a year between no-break spaces, whose bytes get the label `between`.
+/// Reads a day, a month and a year between no-break spaces, whose bytes get the label `between`. The
+/// month is a digit, or `X` for October.
 fn dated(between: Label) -> Reading {
     let step = |&part: &usize, byte: u8, picked: bool| match byte {
         _ if picked => None,
+        b'X' if part == 1 => Some((part, Label::Write(FIRST, DatePart::Month.digit(10)))),
         b'0'..=b'9' => Some((part, Label::Write(FIRST, DatePart::ALL[part].0.digit(byte - b'0')))),
         0xc2 => Some((part, between)),
         0xa0 if part < 2 => Some((part + 1, between)),
@@ -30,11 +32,11 @@ fn is_proved(reading: Reading, month: &str) -> Result<bool, ReadingError> {
 }
 
 #[test]
-fn a_copied_space_cannot_turn_january_into_october() {
+fn a_copied_space_cannot_change_the_month() {
     // The space's last byte is also the month's digit 0.
-    assert_eq!(is_proved(dated(Label::Copy(FIRST)), "01"), Err(ReadingError::CopiedIntoDate(FIRST)));
-    assert_eq!(is_proved(dated(Label::Write(FIRST, b' ')), "01"), Ok(false));
-    assert_eq!(is_proved(dated(Label::Write(FIRST, b' ')), "10"), Ok(true));
+    assert_eq!(is_proved(dated(Label::Copy(FIRST)), "1"), Err(ReadingError::CopiedIntoDate(FIRST)));
+    assert_eq!(is_proved(dated(Label::Write(FIRST, b' ')), "1"), Ok(false));
+    assert_eq!(is_proved(dated(Label::Write(FIRST, b' ')), "X"), Ok(true));
 }
 
 #[test]

@@ -151,8 +151,8 @@ fn the_prover_says_what_does_not_match() {
 #[test]
 fn a_proof_is_of_no_other_reading() {
     let total = |least| Check::Amounts { field: FIRST, decimals: 0, each: ANY, total: least..=i128::MAX };
-    let one_of = |alternative| Check::OneOf { field: SECOND, alternatives: vec![alternative] };
-    let reading = of_lines(vec![total(5), one_of(Alternative::Exactly(b"a".into()))]);
+    let follows = |but_last| Check::Follows { lead: FIRST, field: SECOND, but_last };
+    let reading = of_lines(vec![total(5), follows(false)]);
     let (page, picks) = unmark(0, b"^7,a\n");
     let statement =
         |reading: &Reading| crate::relation::statement::digest(&hidden(reading, &[&page]).relation, &CONTEXT);
@@ -160,7 +160,7 @@ fn a_proof_is_of_no_other_reading() {
     // Each of these also holds of the page.
     let changes: [&dyn Fn(&mut Reading); 7] = [
         &|it| it.checks[0] = total(6),
-        &|it| it.checks[1] = one_of(Alternative::Prefix(b"a".into())),
+        &|it| it.checks[1] = follows(true),
         &|it| it.checks.reverse(),
         &|it| it.fields[0].values = 1..=6,
         &|it| it.fields[1].width = 7,
@@ -182,19 +182,17 @@ fn a_seeded_proof_is_the_same_everywhere() {
     let date = Date { year: 0, month: 0, day: 0 };
     let reading = of_lines(vec![
         Check::Are { field: FIRST, values: vec![b"12.5".into(), b"-3".into()] },
-        Check::OneOf {
-            field: FIRST,
-            alternatives: vec![Alternative::Prefix(b"1".into()), Alternative::Exactly(b"-3".into())],
-        },
+        Check::Follows { lead: FIRST, field: SECOND, but_last: false },
+        Check::Counted { field: FIRST, count: SECOND },
         Check::Same(SECOND, SECOND),
-        Check::SameLists(FIRST, FIRST),
+        Check::Starts(FIRST, FIRST),
         Check::Distinct(FIRST),
         Check::Amounts { field: FIRST, decimals: 2, each: ANY, total: 950..=950 },
         Check::Dates { field: SECOND, within: date..=date },
     ]);
-    let (page, picks) = unmark(0, format!("^12.5,a\n{}\n^-3,a\n", "x".repeat(24_000)).as_bytes());
+    let (page, picks) = unmark(0, format!("^12.5,2\n{}\n^-3,\02\n", "x".repeat(24_000)).as_bytes());
     let mut case = hidden(&reading, &[&page]);
     let proof = case.force(&case.witness_picking(&picks).0);
     assert_eq!(case.relation.verify(&CONTEXT, &proof), Ok(()));
-    assert_eq!(&blake3::hash(&proof).to_hex()[..32], "cfee81a425bc54d00ba60556e69fbcfe");
+    assert_eq!(&blake3::hash(&proof).to_hex()[..32], "af1085ce5e068fe5c5626f9069ba5d7b");
 }

@@ -178,18 +178,22 @@ fn each_check_refuses_a_near_miss_and_passes_its_twin() {
     let amounts = |decimals, each, total| Check::Amounts { field: FIRST, decimals, each, total };
     let are =
         |values: &[&str]| Check::Are { field: FIRST, values: values.iter().map(|&it| it.into()).collect() };
-    let alternatives = vec![Alternative::Exactly(b"SALARY".into()), Alternative::Prefix(b"PAY".into())];
-    let one_of = Check::OneOf { field: FIRST, alternatives };
+    let follows = |but_last| Check::Follows { lead: FIRST, field: SECOND, but_last };
+    let counted = || Check::Counted { field: FIRST, count: SECOND };
     let mut cases: Vec<(Check, Vec<u8>, Vec<u8>)> = [
         (are(&["Ann"]), "^Anna\n", "^Ann\n"),
         (are(&["Ann"]), "^Ann\n^Bo\n", "^Ann\nBo\n"),
-        (one_of.clone(), "^PAY\n^SALARY2\n", "^PAY\n^SALARY\n"),
-        (one_of, "^PA\n", "^PAYROLL\n"),
+        (follows(false), "^,\n^\n", "^,\n^,\n"),
+        (follows(true), "^\n^,\n", "^,\n^\n"),
+        (follows(true), "^,\n^\n^\n", "^,\n^,\n^\n"),
+        (Check::Follows { lead: SECOND, field: FIRST, but_last: false }, "^,\n", "\n"),
+        (counted(), "^,1\n^\n", "^,2\n^\n"),
+        (counted(), "^,10\n^\n", "^,02\n^\n"),
         (Check::Same(FIRST, SECOND), "^a,a\n^a,b\n", "^a,a\n^a,a\n"),
         (Check::Same(FIRST, SECOND), "^a\n", "^a,a\n"),
-        (Check::SameLists(FIRST, SECOND), "^a,b\n^b,a\n", "^a,a\n^b,b\n"),
-        (Check::SameLists(FIRST, SECOND), "^a,a\n^\n", "^a,a\n^,\n"),
-        (Check::Same(FIRST, FIRST), "^a\n^a\0\n", "^a\n^a\n"),
+        (Check::Starts(FIRST, SECOND), "^a,b\n^b,a\n", "^a,a\n^b,b\n"),
+        (Check::Starts(FIRST, SECOND), "^a,a\n^\n", "^a,a\n^,\n"),
+        (Check::Same(FIRST, FIRST), "^ab\n^b\0a\n", "^ab\n^\0a\0b\n"),
         (amounts(2, 500..=900, ANY), "^9\n^4.99\n", "^9\n^5\n"),
         (amounts(2, 500..=900, ANY), "^9.01\n", "^9.0\n"),
         (amounts(2, ANY, 1000..=1000), "^12\n^-2.01\n", "^12\n^-2\n"),
@@ -217,14 +221,15 @@ fn no_two_values_can_be_the_same() {
     // Seven slots make 21 pairs, in two groups.
     let mut reading = Reading { most_picks: 7, ..of_lines(vec![Check::Distinct(FIRST)]) };
     reading.fields[0].values = 0..=7;
-    let values = ["", "\0", "a", "a\0", "ab", "ba", "abcdefgh"];
+    let values = ["", "\0b", "a", "a\0a", "ab", "ba", "abcdefgh"];
     let page = |values: &[&str]| values.iter().map(|value| format!("^{value}\n")).collect::<String>();
     for later in 0..7 {
         let (mut case, witness) = honest(&reading, page(&values[..=later]));
         assert_eq!(case.verdict_on(&witness), Ok(()));
         for earlier in 0..later {
             let mut values = values;
-            values[later] = values[earlier];
+            let with_gaps = "\0".repeat(later % 3) + values[earlier];
+            values[later] = &with_gaps;
             let (mut case, witness) = honest(&reading, page(&values));
             assert_breaks_only(&mut case, &witness, Broken::Distinct);
         }

@@ -143,23 +143,30 @@ fn readings_have_limits() {
     assert_eq!(too_many(changed(&|it| it.checks = vec![amounts(2); MAX_COUNT + 1])), "checks");
     assert_eq!(too_many(changed(&|it| it.fields[0].values = 0..=usize::MAX)), "values in a field");
     assert_eq!(too_many(changed(&|it| it.fields[0].width = usize::MAX)), "bytes in a value");
-    let wide = Room { width: MAX_WIDTH, values: 0..=MAX_COUNT };
+    let wide = Room { width: MAX_WIDTH, values: 0..=64 };
     assert_eq!(too_many(changed(&|it| it.fields = vec![wide.clone(); 3])), "bytes of room for values");
     assert_eq!(too_many(changed(&|it| it.checks = vec![amounts(29)])), "bytes and decimals in an amount");
     assert_eq!(too_many(changed(&|it| it.checks = vec![dates(10_000, 1)])), "years");
-    assert_eq!(too_many(changed(&|it| it.checks = vec![dates(2000, 100)])), "months or days");
+    assert_eq!(too_many(changed(&|it| it.checks = vec![dates(2000, 100)])), "days");
     let shown = |values: Vec<Vec<u8>>| {
         changed(&|it| it.checks = vec![Check::Are { field: FIRST, values: values.clone() }])
     };
-    assert_eq!(too_many(shown(vec![Vec::new(); 256])), "texts in a check");
+    assert_eq!(too_many(shown(vec![Vec::new(); MAX_VALUES + 1])), "texts in a check");
     assert_eq!(too_many(shown(vec![vec![0; 1 << 16]])), "bytes in a value");
+    for check in [amounts(0), Check::Distinct(FIRST)] {
+        let many = |it: &mut Reading| (it.fields[0].values, it.checks) = (0..=65, vec![check.clone()]);
+        assert_eq!(too_many(changed(&many)), "values to add or compare");
+    }
     let costly = |it: &mut Reading| {
-        it.fields[0] = Room { width: 32, values: 0..=MAX_COUNT };
+        it.fields[0] = Room { width: 32, values: 0..=64 };
         it.checks = vec![amounts(4); 8];
     };
     assert_eq!(too_many(changed(&costly)), "bits to check values");
     assert_eq!(changed(&|it| it.fields.truncate(1)), Err(ReadingError::NoRoom(SECOND)));
-    assert_eq!(changed(&|it| it.fields[1].values = 0..=0), Err(ReadingError::NoRoom(SECOND)));
+    assert_eq!(
+        changed(&|it| it.fields[1].values = RangeInclusive::new(1, 0)),
+        Err(ReadingError::NoRoom(SECOND))
+    );
     assert_eq!(
         changed(&|it| it.checks = vec![Check::Same(FIRST, Field(2))]),
         Err(ReadingError::NoRoom(Field(2)))

@@ -1,0 +1,121 @@
+//! The fields that a proof has besides the shape's own, and the checks on them.
+
+use blindnotary_zk::relation::reading::{Check, Field, Room};
+
+use crate::language::{End, Shape, Take};
+
+/// How often something occurs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Per {
+    /// Once on each page of the request with this index.
+    Page(usize),
+    /// Once in each taken row of the list with this index.
+    Row(usize),
+}
+
+impl Per {
+    /// The fewest and the most times, if the requests have `counts` pages.
+    pub fn times(self, shape: &Shape, counts: &[usize]) -> std::ops::RangeInclusive<usize> {
+        match self {
+            Self::Page(request) => counts[request]..=counts[request],
+            Self::Row(list) => shape.lists[list].least..=shape.lists[list].most,
+        }
+    }
+}
+
+/// How many values a field gets.
+#[derive(Clone, Copy)]
+enum Values {
+    One(Per),
+    UpTo(usize),
+    /// One for each page but the last of a request, and this many more at most.
+    BeforeLast {
+        request: usize,
+        more: usize,
+    },
+}
+
+/// The fields that tie a request's pages together.
+#[derive(Clone, Copy)]
+pub struct Cursors {
+    /// Those that the pages give.
+    pub given: Field,
+    /// Those that the requests for later pages have.
+    pub sent: Field,
+}
+
+#[derive(Clone)]
+pub struct Layout {
+    /// How many fields the shape has.
+    first: usize,
+    /// Each further field's width, and its number of values.
+    rooms: Vec<(usize, Values)>,
+    pub checks: Vec<Check>,
+    /// For each list, the field that needs an empty value for every row, taken or skipped.
+    pub tallies: Vec<Option<Field>>,
+    /// For each list, the field for each page's count in digits, or for its flag if that differs on the last.
+    pub counts: Vec<Option<Field>>,
+    /// For each request.
+    pub cursors: Vec<Option<Cursors>>,
+}
+
+impl Layout {
+    pub fn of(shape: &Shape) -> Self {
+        let (rooms, checks, tallies, counts, cursors) = Default::default();
+        let mut layout = Self { first: shape.fields.len(), rooms, checks, tallies, counts, cursors };
+        for list in &shape.lists {
+            let tally = list.most_tallied().map(|most| layout.add(0, Values::UpTo(most)));
+            let width = match list.take {
+                Take::All(End::Count) => Some(3),
+                Take::All(End::LastFlag(_)) => Some("false".len()),
+                _ => None,
+            };
+            let count = width.map(|width| layout.add(width, Values::One(Per::Page(list.request))));
+            layout.checks.extend(tally.zip(count).map(|(field, count)| Check::Counted { field, count }));
+            layout.tallies.push(tally);
+            layout.counts.push(count);
+        }
+        for (request, declared) in shape.requests.iter().enumerate() {
+            let cursors = declared.cursor.as_ref().filter(|cursor| cursor.is_proved).map(|cursor| {
+                let mut add = |more| layout.add(cursor.field.longest, Values::BeforeLast { request, more });
+                Cursors { given: add(usize::from(!cursor.ends)), sent: add(0) }
+            });
+            layout.checks.extend(cursors.map(|it| Check::Starts(it.sent, it.given)));
+            layout.cursors.push(cursors);
+        }
+        layout
+    }
+
+    fn add(&mut self, width: usize, values: Values) -> Field {
+        let field = self.next();
+        self.rooms.push((width, values));
+        field
+    }
+
+    /// The first field that isn't in use. With too many, the reading is refused before that matters.
+    pub fn next(&self) -> Field {
+        super::slot(self.first + self.rooms.len())
+    }
+
+    /// A new field for empty values, which only say where something is.
+    pub fn mark(&mut self, per: Per) -> Field {
+        self.add(0, Values::One(per))
+    }
+
+    /// Requires one value of `field` after each of `lead`, and before the next.
+    pub fn follows(&mut self, lead: Field, field: Field) {
+        self.checks.push(Check::Follows { lead, field, but_last: false });
+    }
+
+    /// The fields' rooms, if the requests have `counts` pages.
+    pub fn rooms(&self, shape: &Shape, counts: &[usize]) -> impl Iterator<Item = Room> {
+        self.rooms.iter().map(|&(width, values)| {
+            let values = match values {
+                Values::One(per) => per.times(shape, counts),
+                Values::UpTo(most) => 0..=most,
+                Values::BeforeLast { request, more } => counts[request] - 1..=counts[request] - 1 + more,
+            };
+            Room { width, values }
+        })
+    }
+}

@@ -1,0 +1,191 @@
+//! What a shape shows and tests, for the borrower's consent and the lender's report.
+
+use std::collections::BTreeMap;
+
+use jiff::civil::Date;
+
+use crate::escapes::forms;
+use crate::language::{Body, Field, Form, Home, Kind, List, Node, Shape, Take, Word};
+
+/// A field as its author declared it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Declared {
+    /// Its key in `fields`.
+    pub name: String,
+    /// Its `type`.
+    pub kind: &'static str,
+    /// Whether a proof discloses its values.
+    pub show: bool,
+    /// The indices of the requests whose pages have it.
+    pub requests: Vec<usize>,
+    /// Whether it has a value for each taken row of a list.
+    pub in_list: bool,
+    /// Whether the borrower chooses those rows, and may leave others out.
+    pub is_picked: bool,
+    /// Whether its type is `id`.
+    pub is_id: bool,
+    /// For an amount, the decimals in whose last a [`Value::Amount`](crate::Value::Amount) counts.
+    pub decimals: u8,
+    /// Its tests by their keys, such as `at_least` or `take`, each with its bound or its words.
+    pub tests: BTreeMap<&'static str, Vec<String>>,
+    /// All that a proof says of it, in English.
+    pub sentence: String,
+}
+
+impl Declared {
+    /// Whether a proof says more of it than that it fits its type.
+    pub fn is_tested(&self) -> bool {
+        !self.tests.is_empty()
+    }
+}
+
+/// A test's key, its values, and its meaning in English.
+type Test = (&'static str, Vec<String>, String);
+
+impl Shape {
+    /// The fields, in the order of their names.
+    pub fn fields(&self) -> impl Iterator<Item = Declared> {
+        self.fields.iter().map(|field| {
+            let (requests, list) = match &field.home {
+                Home::Requests(requests) => (requests.clone(), None),
+                Home::List(list) => (vec![self.lists[*list].request], Some(&self.lists[*list])),
+            };
+            let (kind, decimals, tests) = tests(field);
+            let claims = Vec::from_iter(tests.iter().map(|test| test.2.as_str())).join(" and ");
+            let claims = if claims.is_empty() { "is there" } else { &claims };
+            let rows = list.map(|list| self.rows(list)).unwrap_or_default();
+            Declared {
+                sentence: format!("{} {claims}{rows}", field.name),
+                name: field.name.clone(),
+                kind,
+                show: field.show,
+                requests,
+                in_list: list.is_some(),
+                is_picked: list.is_some_and(|list| self.may_omit(list)),
+                is_id: matches!(field.kind, Kind::Id),
+                decimals,
+                tests: tests.into_iter().map(|(key, values, _)| (key, values)).collect(),
+            }
+        })
+    }
+
+    /// The values that pages must have, each with its place in the shape. A proof confirms them all.
+    pub fn constants(&self) -> Vec<(String, String)> {
+        let mut constants = Vec::new();
+        for request in &self.requests {
+            constants.extend(request.head.constants());
+            match &request.body {
+                Body::Json(node) => constants.extend(node.constants()),
+            }
+        }
+        constants
+    }
+
+    /// Whether a body of the request with this index is refused if it is cut short.
+    pub fn shows_end(&self, request: usize) -> bool {
+        match self.requests[request].body {
+            Body::Json(_) => true,
+        }
+    }
+
+    /// Whether no response can meet both of the requests with these indices. It may fail to notice that.
+    pub fn tells_apart(&self, earlier: usize, later: usize) -> bool {
+        let [earlier, later] = [earlier, later].map(|index| &self.requests[index]);
+        earlier.head.excludes(&later.head)
+            || matches!((&earlier.body, &later.body), (Body::Json(one), Body::Json(other)) if one.excludes(other) || other.excludes(one))
+    }
+
+    /// Whether a proof ties the later pages of the request with this index to [their cursors](crate::Page).
+    pub fn follows_cursor(&self, request: usize) -> bool {
+        self.requests[request].cursor.as_ref().is_some_and(|cursor| cursor.is_proved)
+    }
+
+    fn rows(&self, list: &List) -> String {
+        let List { least, most, .. } = list;
+        let rows = match list.take {
+            Take::All(_) => format!(", in all rows, which are {least} to {most}"),
+            _ if *most == 1 => return ", in one row".to_owned(),
+            _ => format!(", in {least} to {most} rows"),
+        };
+        rows + &list
+            .distinct
+            .map(|id| format!(", each with its own {}", self.fields[id].name))
+            .unwrap_or_default()
+    }
+}
+
+impl Node {
+    /// Whether `other` refuses something that this needs.
+    fn excludes(&self, other: &Self) -> bool {
+        match (&self.form, &other.form) {
+            (Form::Object(ours), Form::Object(theirs)) => {
+                ours.iter().filter(|it| it.1.is_needed()).any(|(key, node)| {
+                    let twin = theirs.iter().find(|it| it.0 == *key);
+                    twin.is_none_or(|(_, twin)| node.excludes(twin))
+                })
+            }
+            (Form::Object(_), Form::Items(_) | Form::Rows { key: None, .. }) => true,
+            (Form::Text(ours), Form::Text(theirs)) => forms(ours).is_disjoint(&forms(theirs)),
+            (Form::Bare(ours), Form::Bare(theirs)) => ours != theirs,
+            _ => false,
+        }
+    }
+
+    pub fn constants(&self) -> Vec<(String, String)> {
+        let mut constants = Vec::new();
+        self.clone().visit(&mut |node| match &node.form {
+            Form::Text(text) => constants.push((node.place.clone(), format!("{text:?}"))),
+            Form::Bare(text) => constants.push((node.place.clone(), text.clone())),
+            Form::Items(items) if items.is_empty() => constants.push((node.place.clone(), "[]".to_owned())),
+            _ => {}
+        });
+        constants
+    }
+}
+
+/// The field's type, decimals and tests.
+fn tests(field: &Field) -> (&'static str, u8, Vec<Test>) {
+    let bound = |key, meaning: &str, bound: String| (key, vec![bound.clone()], format!("{meaning} {bound}"));
+    match &field.kind {
+        Kind::Name => ("name", 0, Vec::new()),
+        Kind::Text => ("text", 0, Vec::new()),
+        Kind::Id => ("id", 0, Vec::new()),
+        Kind::Word { take, skip } => {
+            let tests = [("take", "is", take), ("skip", "leaves its row out only if it is", skip)];
+            let tests = tests.into_iter().filter(|test| !test.2.is_empty()).map(|(key, meaning, words)| {
+                (
+                    key,
+                    words.iter().map(Word::declared).collect(),
+                    format!("{meaning} {}", Word::listed(words)),
+                )
+            });
+            ("word", 0, tests.collect())
+        }
+        Kind::Date { within, .. } => {
+            let tests = [("from", "is on or after", within.start()), ("to", "is on or before", within.end())];
+            let tests = tests.into_iter().filter(|test| ![Date::ZERO, Date::MAX].contains(test.2));
+            ("date", 0, tests.map(|(key, meaning, day)| bound(key, meaning, day.to_string())).collect())
+        }
+        Kind::Amount { like, each, total } => {
+            let tests = [
+                ("at_least", "is at least", each.start()),
+                ("at_most", "is at most", each.end()),
+                ("sum_at_least", "totals at least", total.start()),
+                ("sum_at_most", "totals at most", total.end()),
+            ];
+            let tests = tests.into_iter().filter(|test| ![i128::MIN, i128::MAX].contains(test.2));
+            let tests =
+                tests.map(|(key, meaning, units)| bound(key, meaning, decimal(*units, like.decimals)));
+            ("amount", like.decimals, tests.collect())
+        }
+    }
+}
+
+/// A plain number, such as `-1234.50`, for an amount in units of its last decimal.
+pub fn decimal(units: i128, decimals: u8) -> String {
+    let mut digits = format!("{:01$}", units.unsigned_abs(), usize::from(decimals) + 1);
+    if decimals > 0 {
+        digits.insert(digits.len() - usize::from(decimals), '.');
+    }
+    if units < 0 { format!("-{digits}") } else { digits }
+}
