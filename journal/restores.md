@@ -43,6 +43,19 @@ slip forks the log under one number.
 
 **New replica keys for each epoch, or leases,** would also stop old hosts that hear nobody. Keys cost a new enrollment of every seat in an emergency, and lenders would still accept the old ones. Leases need the root online. Neither was built.
 
+**How does a record work only once?** Hosts remember the numbers that they have seen, but new hosts and read-only key folders don't, and the log [went back to the epoch's start](bugs/epoch-adopted-twice.md).
+
+| Option | Why not, or why |
+|---|---|
+| An expiry | It rests on clocks, and a script is most likely run twice within minutes |
+| A nonce in each pledge | It tells two starts apart, but only for a caller that saw the first. New hosts would serve |
+| Fresh keys for each epoch | Keys are copied to new hosts along with the file |
+| The nonces of running replicas, as in the word | Every replica would have to run while the root signs, and one restart would void the record |
+| A nonce from the one host that describes the copy | It keeps the steps. But the others could adopt again, and the refused seat would count as a disk that went back |
+| **A nonce from each folder, tied to its file's inode** | Built. It needs only the data folder to be writable. `--describe` now runs on every host, and a seat that wasn't described joins empty |
+
+What is left is to put back, on every seat, a disk's snapshot from after `--describe` or a backup from after `--adopt`. Then all holders have gone back, which no rule can notice. The tree does get [a new origin](origins.md).
+
 ## Wrong guesses
 
 - A replica that had adopted a rival record set its folder aside. It had met its own record before the other had begun, when it was no rival yet, and never looked again.
@@ -51,7 +64,7 @@ slip forks the log under one number.
 
 ## Costs and checks
 
-A restore needs the root key, and three commands in place of one. Nodes of 0.4.0 can't talk to a restored log. Hosts that serve no longer stop on hearing of a restore by 0.4.0; one signed restore mends that.
+A restore needs the root key, and three commands in place of one. Nodes of 0.4.0 can't talk to a restored log.
 Dropping that release's notes and order altogether was a mistake, which [the review](reviews/epochs.md) undid.
 The code is no shorter: ranking went, and memory, pledges and the operator's checks came.
 

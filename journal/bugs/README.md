@@ -239,7 +239,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A backup with its seat's earlier id was no witness](backup-with-an-earlier-id.md)
 - [A current folder without a stamp was taken for an earlier one](current-folder-taken-for-an-earlier-one.md)
 - [An earlier history forgot that it heard of a restore](earlier-history-forgets-the-restore.md)
-- [Earlier hosts that never hear of a restore serve without its entries (open)](earlier-hosts-never-hear-of-a-restore.md)
+- [Earlier hosts that never hear of a restore serve without its entries (no fix)](earlier-hosts-never-hear-of-a-restore.md)
+- [An epoch's file that was adopted twice rolled the log back](epoch-adopted-twice.md)
+- [Hosts that served ignored a restore by release 0.4.0](serving-hosts-ignored-an-unsigned-restore.md)
+- [`log declare-gone` forked the tree under its origin](word-forked-the-origin.md)
 - [A restore from the middle of a seat's swap needed every seat](restore-from-a-copy-in-mid-swap.md)
 - [A folder from before a restore erased what was confirmed since](restore-kept-the-old-history.md)
 - [A restored log never found an empty seat at a new address](restored-log-misses-a-moved-empty-seat.md)

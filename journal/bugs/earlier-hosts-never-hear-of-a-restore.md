@@ -1,4 +1,4 @@
-# Earlier hosts that never hear of a restore serve without its entries (open)
+# Earlier hosts that never hear of a restore serve without its entries (no fix)
 
 **Found by** a model that tested [the fix for returning disks](returning-disks-undid-a-restore.md).
 
@@ -27,7 +27,20 @@ restart. Retiring those hosts' keys, as the guide says, stops them wherever the 
 **Cost.** Undoing a restore on purpose takes another restore. That holds for a log of one replica too. A key's folder that can't be
 written gets no note, and `--adopt` says so.
 
-**Tests,** in `crates/log/tests/cluster/histories.rs`. `volumes_that_return_to_the_hosts_of_a_restore_wait_though_no_restored_replica_runs` and
-`earlier_hosts_wait_while_a_notary_runs_that_has_seen_the_restored_log` fail without their fixes. The honest twin is
-`a_mistaken_adoption_and_the_trial_of_a_backup_cost_nothing_later`. What is left is
-`known_issue_four_earlier_hosts_that_hear_nothing_of_a_restore_serve_without_its_entries`.
+## With signed epochs
+
+The above was release 0.4.0. [Epochs](../restores.md) and the rule that every seat must answer left two forms: all old hosts return, or a majority was only cut off. In both, no process that they or their callers
+can reach has seen the restore. Each has the same disk, clock and messages as in a run with no restore, in which it must serve. So only a rule that also stops a healthy log can stop them.
+
+| Tried on paper | Why not |
+|---|---|
+| Fresh keys for each epoch | The old hosts keep the old keys, and a caller that has heard nothing accepts those |
+| A lease from the root | The old hosts serve until it ends. A short one needs the root key online, and halts a healthy log when that is away |
+| The root's word after every power cut | It stops hosts that return, and not a majority that never stopped. Every outage would need the vault |
+| An outside witness for each checkpoint | That is one more seat, which can be on the old hosts' side. If the log needs it, it is a single point of failure |
+
+What they log isn't lost for good. `log recover --until` takes it from one of their folders or from a proof, even after their keys are retired. The root's holder must declare the time, because
+a forger with retired keys would date a proof after the restore too. That needed no change, and had no test.
+
+**Tests.** `what_hosts_from_before_a_restore_log_after_it_is_recovered_from_a_proof_or_their_folder`, on real processes. The limit is
+`known_issue_all_earlier_hosts_serve_a_caller_that_has_never_seen_the_restore`.

@@ -14,12 +14,11 @@ Signing forwarded requests would close only the first way, and the thief would t
 fail only by stopping, and a client can't tell a leader that lies from one that is right. Consensus that bears f lying replicas and c stopped ones needs
 3f + 2c + 1 of them. So five that bore one liar would bear one fault in all, where today they bear two, and three could bear none.
 
-A thief can also leave a halt behind. [Claims and terms](stolen-claims-outlast-the-thief.md) no longer do that. A made-up restore does, until the operator
+A thief can also leave a halt behind. [Claims and terms](stolen-claims-outlast-the-thief.md) no longer do that. In epoch 0 [a made-up restore](serving-hosts-ignored-an-unsigned-restore.md) does, until the operator
 [restores the log again](earlier-history-forgets-the-restore.md), and so can a batch with a false roster, until the log is restored from an earlier backup. The first
 has a test, and the second follows from the code. A replica must believe one peer's word of a later history, since that peer may be the only restored one that it can reach.
 
-**Tests,** expected to fail: `known_issue_a_replicas_key_logs_a_commitment_for_any_notary` and
-`known_issue_a_restore_that_a_stolen_key_makes_up_halts_the_log_for_good` in `crates/log/tests/cluster/limits.rs`, and
+**Tests,** expected to fail: `known_issue_a_replicas_key_logs_a_commitment_for_any_notary` in `crates/log/tests/cluster/limits.rs`, and
 `known_issue_a_stolen_replica_key_that_claims_to_lead_refuses_a_notarys_requests` in `crates/cli/tests/revoke.rs`.
 
 ## A thief who signs while the notary is down raises no alarm

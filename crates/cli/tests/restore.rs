@@ -73,7 +73,14 @@ async fn a_restore_says_how_far_its_copy_goes_and_no_number_is_signed_twice() {
     .await;
     stop(&mut stage);
     restore(&stage, &["--abandon", "500"]).refused(2, "far beyond");
-    assert_eq!(restore(&stage, &[]).ok()["epoch"], 1);
+    restore(&stage, &["copy.json"]).refused(2, "at least 2 folders");
+    let other = replicas(&stage).into_iter().find(|node| node.name != holder.name).unwrap();
+    copy_folder(&backup, &other.data_dir).unwrap();
+    on_replica(&stage.cluster, &other, "--describe", "other.json").ok();
+    let described = fs::read_to_string(stage.cluster.path("other.json")).unwrap();
+    stage.write("later.json", &described.replace("\"ends_ms\": ", "\"ends_ms\": 1"));
+    restore(&stage, &["later.json"]).refused(1, "describe different copies");
+    assert_eq!(restore(&stage, &["other.json"]).ok()["epoch"], 1);
     assert!(restore(&stage, &[]).stdout.contains("pass --abandon 1"));
     // The operator's folder is from a backup.
     fs::remove_dir_all(stage.cluster.path("epochs")).unwrap();
@@ -172,4 +179,44 @@ async fn no_command_notary_or_relay_that_has_seen_a_restore_follows_the_hosts_fr
     stage.until_ready(NOTARY).await;
     stage.proved().await;
     ["before.proof", "page.proof"].iter().for_each(|proof| _ = log(&stage, &["check", proof]).ok());
+}
+
+/// The old hosts, and a notary that knows no better, log two proofs after the restore. The operator then retires them.
+#[tokio::test]
+async fn what_hosts_from_before_a_restore_log_after_it_is_recovered_from_a_proof_or_their_folder() {
+    let mut stage = Stage::new(1, &[]);
+    stage.until_ready(NOTARY).await;
+    stage.cluster.kill(NOTARY).unwrap();
+    stop(&mut stage);
+    copy_hosts(&stage, "", "old");
+    adopt_everywhere(&stage.cluster, &replicas(&stage)[0].data_dir.with_extension("old"), &[]);
+    start(&mut stage).await;
+    stop(&mut stage);
+    copy_hosts(&stage, "", "restored");
+
+    copy_hosts(&stage, "old", "");
+    start(&mut stage).await;
+    stage.cluster.restart(NOTARY).unwrap();
+    stage.until_ready(NOTARY).await;
+    fs::write(stage.cluster.path("one.proof"), stage.proved().await.proof).unwrap();
+    let last = stage.proved().await;
+    fs::write(stage.cluster.path("two.proof"), &last.proof).unwrap();
+    let holder = stage.cluster.node(last.capture.attestation.receipt.cosignatures[0].replica.name()).clone();
+    stage.cluster.kill(NOTARY).unwrap();
+    stop(&mut stage);
+    copy_folder(&holder.data_dir, &stage.cluster.path("stray")).unwrap();
+
+    copy_hosts(&stage, "restored", "");
+    start(&mut stage).await;
+    for name in [NOTARY, &holder.name] {
+        stage.run(&["revoke", "--dir", ".", "--name", name, "--retired", "--offline"]).ok();
+    }
+    let now = blindnotary_notary::status::spell_time(blindnotary_log::WallClock::default().now_ms() + 60_000);
+    for (source, proof) in [("one.proof", "one.proof"), ("stray", "two.proof")] {
+        log(&stage, &["check", proof]).refused(1, "log recover");
+        stage.run(&["log", "recover", "--dir", ".", source]).refused(1, "--until");
+        let report = stage.run(&["log", "recover", "--dir", ".", source, "--until", &now]).ok();
+        assert_eq!(report["recovered_attestations"], 1, "{report}");
+        assert_eq!(log(&stage, &["check", proof]).ok()["sessions"][0]["recovered"], true);
+    }
 }

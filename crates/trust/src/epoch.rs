@@ -16,6 +16,11 @@ fixed_bytes!(
     EpochId, 16, "epoch id"
 );
 
+fixed_bytes!(
+    /// A random number that names one data folder until it enters an epoch. A copy of the folder doesn't have it.
+    FolderNonce, 16, "folder nonce"
+);
+
 /// The record of one epoch of the log, signed by the root.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,8 +39,15 @@ pub struct Epoch {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum EpochStart {
-    /// A copy of the log, which may lack its newest entries. The tree forks here.
+    /// A restore that names no folders. Such a record is followed, and can't be adopted.
     Restore(Restore),
+    /// A copy of the log, which may lack its newest entries. The tree forks here.
+    RestoreInto {
+        /// The copy.
+        restore: Restore,
+        /// The data folders that may adopt it, each of them once.
+        folders: Vec<FolderNonce>,
+    },
 }
 
 /// The copy that a log was restored from. Whatever was confirmed between its two times may be lost.
@@ -67,7 +79,15 @@ impl Epoch {
     /// The copy that it goes on from, if it forks the tree.
     pub fn restore(&self) -> Option<&Restore> {
         match &self.start {
-            EpochStart::Restore(restore) => Some(restore),
+            EpochStart::Restore(restore) | EpochStart::RestoreInto { restore, .. } => Some(restore),
+        }
+    }
+
+    /// The data folders that may adopt it.
+    pub fn folders(&self) -> &[FolderNonce] {
+        match &self.start {
+            EpochStart::Restore(_) => &[],
+            EpochStart::RestoreInto { folders, .. } => folders,
         }
     }
 
@@ -77,13 +97,19 @@ impl Epoch {
 }
 
 impl Root {
-    /// Signs the epoch `number`, which goes on from a copy. The caller sees to it that no number is signed twice.
-    pub fn sign_restore(&self, number: u32, restore: Restore) -> Result<Epoch, Error> {
+    /// Signs the epoch `number`, which goes on from the copy in `folders`. The caller sees to it that no number is
+    /// signed twice.
+    pub fn sign_restore(
+        &self,
+        number: u32,
+        restore: Restore,
+        folders: Vec<FolderNonce>,
+    ) -> Result<Epoch, Error> {
         if number == 0 {
             return Err(Error::Invalid("epochs are numbered from 1"));
         }
         let signed_ms = restore.signed_ms.max(restore.copy_ends_ms);
-        let start = EpochStart::Restore(Restore { signed_ms, ..restore });
+        let start = EpochStart::RestoreInto { restore: Restore { signed_ms, ..restore }, folders };
         let unsigned = Epoch {
             number,
             seats: self.cluster().replicas,

@@ -43,7 +43,7 @@ pub use certificate::{Certificate, Cluster, Identity, MAX_REPLICAS, NodeId, Root
 pub use checkpoint::{Checkpoint, Cosignature};
 pub use cosignatures::Cosignatures;
 pub use entry::Entry;
-pub use epoch::{Epoch, EpochId, EpochStart, Pledge, PledgedEpoch, Restore};
+pub use epoch::{Epoch, EpochId, EpochStart, FolderNonce, Pledge, PledgedEpoch, Restore};
 pub use error::Error;
 pub use gone::{GoneSeats, GoneWord, StartNonce};
 pub use key::{PublicKey, SecretKey, Signature};

@@ -1,41 +1,39 @@
 //! Which of a fleet's trees a checkpoint is of.
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
 
-use crate::{Cluster, Epoch, EpochStart};
+use crate::{Cluster, Digest, Epoch, canonical};
 
-/// One of a fleet's trees. A restore forks the tree, and C2SP lets no origin sign two trees that disagree, so each
-/// restore begins a new origin.
+/// One of a fleet's trees. A [loss](crate::Loss) may fork the tree, and C2SP lets no origin sign two trees that
+/// disagree, so each loss begins a new origin.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Origin {
-    /// The tree of epoch 0, which is all that releases up to 0.4.0 wrote.
+    /// The tree of a log that has noted no loss, which is all that releases up to 0.4.0 wrote.
     #[default]
     Founded,
-    /// The tree that a restore began.
-    Restored {
-        /// The number of that restore's epoch.
+    /// The tree with which a log went on after a restore, or after a seat was declared gone.
+    Resumed {
+        /// The number of the log's epoch.
         epoch: u32,
-        /// The start of the epoch's [id](Epoch::id). It keeps two trees apart even if the root gave both one number.
-        record: [u8; 8],
+        /// Tells it from the epoch's other trees.
+        id: [u8; 8],
     },
 }
 
 impl Origin {
-    /// The tree of a log in `epoch`. Epoch 0 has no record.
-    pub fn of(epoch: Option<&Epoch>) -> Self {
-        epoch.map_or(Self::Founded, |epoch| match epoch.start {
-            EpochStart::Restore(_) => {
-                let id = epoch.id().to_bytes();
-                Self::Restored { epoch: epoch.number, record: std::array::from_fn(|i| id[i]) }
-            }
-        })
+    /// The origin that a loss begins in `epoch`. `tree` is the hash of the entries up to and including that loss's.
+    /// Epoch 0 has no record.
+    pub fn after_loss(epoch: Option<&Epoch>, tree: Digest) -> Self {
+        let hash = Sha256::digest(canonical::labelled("resumed origin v1", &(epoch.map(Epoch::id), tree)));
+        Self::Resumed { epoch: epoch.map_or(0, |epoch| epoch.number), id: std::array::from_fn(|i| hash[i]) }
     }
 
     /// The epoch in which the tree began.
     pub fn epoch(self) -> u32 {
         match self {
             Self::Founded => 0,
-            Self::Restored { epoch, .. } => epoch,
+            Self::Resumed { epoch, .. } => epoch,
         }
     }
 
@@ -49,7 +47,7 @@ impl Origin {
     pub fn prefix(self) -> String {
         match self {
             Self::Founded => String::new(),
-            Self::Restored { epoch, record } => format!("/epoch/{epoch}-{}", hex::encode(record)),
+            Self::Resumed { epoch, id } => format!("/epoch/{epoch}-{}", hex::encode(id)),
         }
     }
 }

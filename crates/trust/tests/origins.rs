@@ -4,7 +4,7 @@ use blindnotary_trust::testing::Fleet;
 use blindnotary_trust::*;
 use signed_note::{Note, StandardVerifier, VerifierList};
 
-const RESTORED: Origin = Origin::Restored { epoch: 2, record: [0xab; 8] };
+const RESTORED: Origin = Origin::Resumed { epoch: 2, id: [0xab; 8] };
 
 fn attested(origin: Origin) -> (Fleet, Attestation) {
     let fleet = Fleet { origin, ..Fleet::new() };
@@ -35,8 +35,8 @@ fn the_first_days_trust_verifies_a_restored_logs_receipt_and_no_bit_of_it_can_ch
 
 #[test]
 fn signatures_on_one_tree_count_for_no_other() {
-    let same_number = Origin::Restored { epoch: 2, record: [0xcd; 8] };
-    let origins = [Origin::Founded, RESTORED, same_number, Origin::Restored { epoch: 3, record: [0xab; 8] }];
+    let same_number = Origin::Resumed { epoch: 2, id: [0xcd; 8] };
+    let origins = [Origin::Founded, RESTORED, same_number, Origin::Resumed { epoch: 3, id: [0xab; 8] }];
     for signed in origins {
         let (fleet, mut attestation) = attested(signed);
         let mut verifier = ReceiptVerifier::new(fleet.root.key());

@@ -4,7 +4,7 @@ use std::{cell::RefCell, fs, net::SocketAddr, path::Path, rc::Rc};
 
 use blindnotary_log::{Replica, ReplicaConfig, WallClock, fuzzing::replay, platform::simulate};
 use blindnotary_net::Credentials;
-use blindnotary_trust::{Epoch, Role, Root, SecretKey};
+use blindnotary_trust::{Role, Root, SecretKey};
 use rand::{SeedableRng, rngs::SmallRng};
 
 use crate::{
@@ -23,7 +23,7 @@ fn copy(from: &Path, to: &Path) {
     }
 }
 
-fn survives(take_into_use: impl AsyncFn(&ReplicaConfig, &Epoch)) {
+fn survives(take_into_use: impl AsyncFn(&ReplicaConfig, &Root)) {
     simulate(&Offline);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     let root = Root::new(SecretKey::generate(), "test", 3).unwrap();
@@ -36,15 +36,13 @@ fn survives(take_into_use: impl AsyncFn(&ReplicaConfig, &Epoch)) {
         });
         Credentials::from(root.enroll("replica", Role::Replica, Some(0)).unwrap()).save(host.path()).unwrap();
         blindnotary_log::create(&first).unwrap();
-        let described = runtime.block_on(blindnotary_log::describe(&first)).unwrap();
-        let epoch = root.sign_restore(1, described.to_restore(0)).unwrap();
         let disk = Rc::<RefCell<Disk>>::new(Disk::holding(&moved.data_dir).unwrap().into());
         disk::with(&disk, || {
             copy(&first.data_dir, &moved.data_dir);
             if seed % 2 == 1 {
                 fs::remove_file(moved.data_dir.join("stamp")).unwrap();
             }
-            runtime.block_on(take_into_use(&moved, &epoch));
+            runtime.block_on(take_into_use(&moved, &root));
         });
         disk.borrow_mut().lose_power(&moved.data_dir, &mut SmallRng::seed_from_u64(seed)).unwrap();
         let whole = runtime.block_on(replay(&moved.data_dir, root.key()));
@@ -54,7 +52,11 @@ fn survives(take_into_use: impl AsyncFn(&ReplicaConfig, &Epoch)) {
 
 #[test]
 fn an_adopted_copy_survives_a_power_cut() {
-    survives(async |config, epoch| _ = blindnotary_log::adopt(config, epoch).await.unwrap());
+    survives(async |config, root| {
+        let copy = blindnotary_log::describe(config).await.unwrap();
+        let epoch = root.sign_restore(1, copy.to_restore(0), vec![copy.folder]).unwrap();
+        blindnotary_log::adopt(config, &epoch).await.unwrap();
+    });
 }
 
 #[test]

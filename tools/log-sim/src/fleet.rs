@@ -128,15 +128,21 @@ impl Fleet {
         seat.insert_disk();
     }
 
-    /// Has the root sign the next epoch, for a restore from `backup`. The operator's clock is `ahead_ms` ahead.
-    pub async fn sign_restore(&self, backup: &Path, ahead_ms: u64) -> Epoch {
-        let mut config = self.seats[0].config.lock().clone();
-        config.data_dir.set_file_name("described");
-        copy_folder(backup, &config.data_dir).expect("the folder can be copied");
-        let copy =
-            blindnotary_log::describe(&config).await.unwrap_or_else(|error| broken(Promise::Sound, error));
-        let restore = copy.to_restore(world(|world| world.true_time_ms()) + ahead_ms);
-        self.root.sign_restore(self.epochs.fetch_add(1, Relaxed) + 1, restore).expect("the number is not 0")
+    /// Puts `backup` on the stopped `seats`, and has the root sign the next epoch for them. The operator's clock is
+    /// `ahead_ms` ahead.
+    pub async fn sign_restore(&self, backup: &Path, seats: &[&Seat], ahead_ms: u64) -> Epoch {
+        let mut copies = Vec::new();
+        for seat in seats {
+            copy_folder(backup, &seat.data_dir()).expect("the folder can be copied");
+            let config = seat.config.lock().clone();
+            let copy = blindnotary_log::describe(&config).await;
+            copies.push(copy.unwrap_or_else(|error| broken(Promise::Sound, error)));
+        }
+        let restore = copies[0].to_restore(world(|world| world.true_time_ms()) + ahead_ms);
+        let folders = copies.iter().map(|copy| copy.folder).collect();
+        self.root
+            .sign_restore(self.epochs.fetch_add(1, Relaxed) + 1, restore, folders)
+            .expect("the number is not 0")
     }
 
     pub fn leader(&self) -> Option<&Seat> {
@@ -299,10 +305,9 @@ impl Seat {
         self.backups.lock().last().cloned()
     }
 
-    /// Restores a stopped replica from any seat's backup, as an operator does when most disks are lost.
-    pub async fn adopt(&self, backup: &Path, epoch: &Epoch) {
+    /// Has a stopped replica adopt the epoch that was signed for its folder, as an operator does when most disks are lost.
+    pub async fn adopt(&self, epoch: &Epoch) {
         event(format_args!("replica {} adopts epoch {}", self.number, epoch.number));
-        copy_folder(backup, &self.data_dir()).expect("the folder can be copied");
         let config = self.config.lock().clone();
         if let Err(error) = blindnotary_log::adopt(&config, epoch).await {
             broken(Promise::Sound, error);

@@ -9,7 +9,7 @@ use std::{
 
 use anstream::println;
 use blindnotary_log::{ID_LIFETIME, Reader};
-use blindnotary_trust::{Attestation, Checkpoint, Digest, Entry, Receipt, RootKey, SessionId, Trust};
+use blindnotary_trust::{Attestation, Checkpoint, Digest, Entry, Origin, Receipt, RootKey, SessionId, Trust};
 use parking_lot::Mutex;
 use tlog_tiles::{Hash, node_hash, record_hash};
 use tokio::time::timeout;
@@ -38,6 +38,8 @@ pub enum Promise {
     Kept,
     /// Whatever any replica showed as committed, at any time, is a prefix of the final log.
     OneOrder,
+    /// No origin signs two trees of one size, even across a restore or the operator's word.
+    OneTree,
     /// A session has one digest at most.
     OneDigest,
     /// An attestation verifies offline, across changes of signing key, and the final log passes its audit.
@@ -64,6 +66,8 @@ pub struct History {
     /// Every tree that a replica or a receipt showed, by size.
     trees: BTreeMap<u64, Digest>,
     pub attestations: Vec<Attestation>,
+    /// Every tree that a quorum signed, in this history or an earlier one, by its origin's prefix and its size.
+    pub signed: BTreeMap<(String, u64), Digest>,
 }
 
 fn promise_of(entry: &Entry) -> Promise {
@@ -71,6 +75,18 @@ fn promise_of(entry: &Entry) -> Promise {
 }
 
 impl History {
+    /// Forgets all that a loss may take.
+    pub fn begin_anew(&mut self) {
+        *self = Self { signed: std::mem::take(&mut self.signed), ..Self::default() };
+    }
+
+    fn signed_tree(&mut self, origin: Origin, tree @ Checkpoint { size, root }: Checkpoint) {
+        self.tree(tree);
+        if *self.signed.entry((origin.prefix(), size)).or_insert(root) != root {
+            broken(Promise::OneTree, format_args!("{origin:?} has signed two trees of {size} entries"));
+        }
+    }
+
     pub fn receipt(&mut self, entry: &Entry, receipt: &Receipt) {
         world(|world| world.record((receipt.index, receipt.checkpoint.root)));
         let earlier = self.receipts.entry(receipt.index).or_insert_with(|| entry.clone());
@@ -82,7 +98,7 @@ impl History {
         {
             broken(Promise::OneDigest, "two digests of one session got receipts");
         }
-        self.tree(receipt.checkpoint);
+        self.signed_tree(receipt.cosignatures.origin, receipt.checkpoint);
     }
 
     pub fn attestation(&mut self, attestation: Attestation, root: RootKey) {
@@ -186,6 +202,7 @@ pub async fn look(seat: &Seat, reader: &Reader, history: &Mutex<History>) -> Opt
     (!seat.is_left_behind.load(Relaxed)).then_some(())?;
     let mut history = history.lock();
     history.tree(head);
-    history.tree(signed?.checkpoint);
+    let signed = signed?;
+    history.signed_tree(signed.cosignatures.origin, signed.checkpoint);
     Some(())
 }

@@ -46,15 +46,15 @@ pub async fn play(run: &mut Run) -> Option<()> {
         run.begin_history(&[0, 1], Work { gap_ms: 150, varied: false });
 
         let (restored, stragglers) = seats.split_at(seats.len() - draw(0..=seats.len() / 2));
+        restored.iter().for_each(|seat| seat.change_volume("lost", None));
         // An epoch that is signed and never used, and a wrong clock, must make no difference.
         if chance(25) {
-            fleet.sign_restore(copy, 7_200_000).await;
+            fleet.sign_restore(copy, restored, 7_200_000).await;
         }
         let ahead_ms = if round == 0 { pick(&[0, 7_200_000]) } else { 0 };
-        let epoch = fleet.sign_restore(copy, ahead_ms).await;
+        let epoch = fleet.sign_restore(copy, restored, ahead_ms).await;
         for seat in restored {
-            seat.change_volume("lost", None);
-            seat.adopt(copy, &epoch).await;
+            seat.adopt(&epoch).await;
         }
         stragglers.iter().for_each(|seat| change(seat, |machine| machine.is_harmed = true));
         // On the operator's word four of five go on without the last, which then returns with a power cut.
@@ -97,9 +97,9 @@ pub async fn perhaps_earlier(run: &mut Run, work: Work) {
     let copy = fleet.seats[0].data_dir().with_extension("copy");
     let sites = world(|world| Vec::from_iter(run.notaries.iter().map(|(id, _)| world.machines[*id].site)));
     run.begin_history(&sites, work);
-    let epoch = fleet.sign_restore(&copy, 0).await;
+    let epoch = fleet.sign_restore(&copy, &Vec::from_iter(&fleet.seats), 0).await;
     for seat in &fleet.seats {
-        seat.adopt(&copy, &epoch).await;
+        seat.adopt(&epoch).await;
     }
     fleet.seats.iter().for_each(Seat::start);
     run.await_service().await;
@@ -119,15 +119,15 @@ pub async fn from_the_furthest(fleet: &Fleet, seats: &[&Seat]) {
         }
     }
     let (.., copy) = folders.into_iter().max().expect("a log has seats");
-    let epoch = fleet.sign_restore(&copy, 0).await;
     let stragglers = draw(0..=seats.len() / 2);
+    let epoch = fleet.sign_restore(&copy, &seats[stragglers..], 0).await;
     for (place, seat) in seats.iter().enumerate() {
         // Its folder, or a backup that a later fault puts back, is of a history that has ended.
         if place < stragglers || seat.latest_backup().is_some() {
             change(seat, |machine| machine.is_harmed = true);
         }
         if place >= stragglers {
-            seat.adopt(&copy, &epoch).await;
+            seat.adopt(&epoch).await;
         }
     }
 }

@@ -142,6 +142,10 @@ async fn outage(run: &mut Run) {
         }
     }
     let gives_word = must_wait && chance(75);
+    // Every holder of some entries may have gone back, and without a word nothing shows that.
+    if !gives_word && those(|fate| matches!(fate, RolledBack | Emptied)).len() > seats.len() / 2 {
+        run.forget_signed_trees();
+    }
     let gone = if gives_word { away } else { Vec::new() };
     let is_gone = |number: &u8| gone.iter().any(|seat| seat.number == *number);
     let due = held_by(&receipts, held.iter().filter(|(number, _)| !is_gone(number)).map(|(_, held)| held));

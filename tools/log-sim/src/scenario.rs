@@ -72,8 +72,13 @@ impl Run {
 
     /// Forgets what was promised before a restore, and starts new notaries. The old ones must have stopped.
     pub fn begin_history(&mut self, sites: &[usize], work: Work) {
-        *self.history.lock() = History::default();
+        self.history.lock().begin_anew();
         self.start_notaries(sites, work);
+    }
+
+    /// Lets an origin sign other trees than it has. Only for a loss that no replica can notice.
+    pub fn forget_signed_trees(&self) {
+        self.history.lock().signed.clear();
     }
 
     pub fn stop_notaries(&self) {

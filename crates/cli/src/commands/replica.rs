@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE", conflicts_with = "create")]
     describe: Option<PathBuf>,
     /// Take the copy in the data folder for the start of an epoch, and exit. FILE is from `blindnotary restore`. Run
-    /// it on every seat, with the same copy
+    /// it on every seat that was described
     #[arg(long, value_name = "FILE", conflicts_with_all = ["create", "describe"])]
     adopt: Option<Option<PathBuf>>,
 }
@@ -37,11 +37,14 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     } else if let Some(file) = args.describe {
         let copy = crate::block_on(async { blindnotary_log::describe(&config).await.map_err(failure) })?;
         files::write(&file, format!("{:#}\n", json!(copy)).as_bytes())?;
-        let next = format!("To restore the log from it, give {} to `blindnotary restore`.", file.display());
+        let next = format!(
+            "To restore the log from it, describe it on every seat, and give `blindnotary restore` {} and the other files.",
+            file.display()
+        );
         report(&folder, &copy, &next, output)
     } else if let Some(file) = args.adopt {
-        let why = "--adopt needs the file of an epoch that the root has signed. Run `replica --describe FILE` on the \
-                   copy, and `blindnotary restore` with that";
+        let why = "--adopt needs the file of an epoch that the root has signed. Run `replica --describe FILE` on each \
+                   seat's copy, and `blindnotary restore` with those files";
         let epoch = read_epoch(&file.ok_or_else(|| Failure::usage(why))?)?;
         let copy = crate::block_on(async { blindnotary_log::adopt(&config, &epoch).await.map_err(failure) })?;
         let next = format!(

@@ -4,6 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use blindnotary_log::{Description, EpochMemory, Reader, write_epoch};
 use blindnotary_net::disk;
+use blindnotary_trust::FolderNonce;
 use futures::future::join_all;
 use serde_json::json;
 use tokio::time::timeout;
@@ -22,13 +23,14 @@ const MAX_LEAP: u32 = 100;
 
 /// Sign a restore of the log from one copy, as its next epoch. For a log that lost most of its disks
 ///
-/// Describe the copy with `replica --describe` first. Afterwards run `replica --adopt` on every seat.
+/// Put the copy on every seat, and run `replica --describe` there. Afterwards run `replica --adopt` there.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     location: Location,
-    /// The file that `replica --describe` wrote
-    description: PathBuf,
+    /// The files that `replica --describe` wrote, one from each seat that has a host
+    #[arg(required = true, value_name = "DESCRIPTION")]
+    descriptions: Vec<PathBuf>,
     /// Give up this epoch, the highest that was ever signed, though the copy is from an earlier one
     #[arg(long, value_name = "NUMBER")]
     abandon: Option<u32>,
@@ -38,8 +40,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
-    let copy: Description =
-        files::parse(&args.description, "description", |text| serde_json::from_str(text))?;
+    let (copy, folders) = read_descriptions(&args.descriptions)?;
     let authority = Authority::open(&args.location)?;
     let fleet = &authority.fleet;
     if copy.root != fleet.root {
@@ -53,9 +54,16 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         crate::block_on(check_stopped(&fleet.replicas, &seen))?;
     }
     let number = next_number(seen.highest_number(), &copy, args.abandon)?;
+    let quorum = authority.root().cluster().quorum();
+    if folders.len() < quorum {
+        return Err(Failure::usage(format!(
+            "an epoch needs at least {quorum} folders, and those files describe {}; run `replica --describe` on every seat",
+            folders.len()
+        )));
+    }
     let epoch = authority
         .root()
-        .sign_restore(number, copy.to_restore(crate::now().as_millis() as u64))
+        .sign_restore(number, copy.to_restore(crate::now().as_millis() as u64), folders)
         .map_err(Failure::usage)?;
     let path = fleet.path().join(format!("epochs/{number}.toml"));
     // Nobody sees the record before it is counted, so a crash wastes a number at worst.
@@ -66,9 +74,32 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         &json!({ "epoch": number, "id": epoch.id(), "file": file, "entries": entries, "until": until }),
         format_args!(
             "Epoch {number} goes on from {entries} entries, up to {until}.\n\
-             Put the copy on every seat, and there run `blindnotary replica --config FILE --adopt` with {file}."
+             On each seat that you described, run `blindnotary replica --config FILE --adopt` with {file}."
         ),
     )
+}
+
+/// The one copy that all of `paths` describe, with the highest epoch that any of them has seen, and the folders that hold it.
+fn read_descriptions(paths: &[PathBuf]) -> Result<(Description, Vec<FolderNonce>), Failure> {
+    let read = |path: &PathBuf| files::parse(path, "description", |text| serde_json::from_str(text));
+    let copies: Vec<Description> = paths.iter().map(read).collect::<Result<_, _>>()?;
+    let mut copy = copies[0];
+    let mut folders = Vec::new();
+    for (path, other) in paths.iter().zip(&copies) {
+        if (other.root, other.epoch, other.to_restore(0)) != (copy.root, copy.epoch, copy.to_restore(0)) {
+            let why = format!(
+                "{} and {} describe different copies; put the one that goes furthest on every seat",
+                paths[0].display(),
+                path.display()
+            );
+            return Err(Failure::local("description", why));
+        }
+        copy.highest_epoch = copy.highest_epoch.max(other.highest_epoch);
+        if !folders.contains(&other.folder) {
+            folders.push(other.folder);
+        }
+    }
+    Ok((copy, folders))
 }
 
 /// Asking also adds the replicas' epochs to `seen`.

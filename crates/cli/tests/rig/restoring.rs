@@ -20,10 +20,13 @@ pub fn on_replica(cluster: &Cluster, node: &Node, flag: &str, file: &str) -> Ran
 pub fn adopt_everywhere(cluster: &Cluster, copy: &Path, flags: &[&str]) -> Value {
     let replicas: Vec<_> = cluster.nodes().filter(|node| node.role == "replica").collect();
     replicas.iter().for_each(|node| testbed::copy_folder(copy, &node.data_dir).unwrap());
-    on_replica(cluster, replicas[0], "--describe", "copy.json").ok();
-    let signed =
-        Ran::new(cluster.dir(), &[&["restore", "--dir", ".", "copy.json", "--json"], flags].concat(), "")
-            .ok();
+    let files = Vec::from_iter(replicas.iter().map(|node| format!("{}.json", node.name)));
+    let mut restore = [&["restore", "--dir", ".", "--json"], flags].concat();
+    for (node, file) in replicas.iter().zip(&files) {
+        on_replica(cluster, node, "--describe", file).ok();
+        restore.push(file);
+    }
+    let signed = Ran::new(cluster.dir(), &restore, "").ok();
     for node in replicas {
         on_replica(cluster, node, "--adopt", signed["file"].as_str().unwrap()).ok();
     }

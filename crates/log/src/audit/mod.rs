@@ -86,8 +86,15 @@ pub async fn audit_from(
                 format!("history has changed: {address} gives another hash for {resumed_at} entries")
             });
             let state = state.display();
+            // Replicas could note a loss to cover a rewrite, so only the operator may say that this one is genuine.
+            let advice = match sources.has_noted_loss() {
+                true => {
+                    ". If you have restored the log or declared a seat gone since, move that folder aside"
+                }
+                false => "",
+            };
             return Err(AuditError::Violation(format!(
-                "{why} (the first {resumed_at} entries are from {state})"
+                "{why} (the first {resumed_at} entries are from {state}){advice}"
             )));
         }
         Ok(_) | Err(AuditError::Incomplete(_)) => mirror.save().await.and(outcome)?,

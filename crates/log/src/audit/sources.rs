@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::OnceLock, time::Duration};
 
-use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry};
+use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, Origin};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -113,6 +113,11 @@ impl Sources {
         self.answering()
             .filter_map(|source| source.signed.as_ref())
             .max_by_key(|signed| signed.checkpoint.size)
+    }
+
+    /// Whether the latest checkpoint is of a tree that a loss began.
+    pub fn has_noted_loss(&self) -> bool {
+        self.latest_signed().is_some_and(|signed| signed.cosignatures.origin != Origin::Founded)
     }
 
     /// The latest cosigned checkpoint, and how many seats make a quorum. Fails unless that many answer.

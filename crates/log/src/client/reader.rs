@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io::ErrorKind, time::Duration};
 
-use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, GoneWord, SessionId};
+use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, GoneWord, Origin, SessionId};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -138,6 +138,24 @@ impl Reader {
     /// The replica's certificate. The root issued it, and the replica has shown that it holds the key.
     pub async fn certificate(&self) -> Result<Certificate, LogError> {
         self.remote.certificate().await.map_err(|error| self.failed(error))
+    }
+
+    /// The origin of the replica's tree, once a quorum has signed all the entries that it has now.
+    pub async fn origin(&self) -> Result<Origin, LogError> {
+        let deadline = Instant::now() + PATIENCE;
+        let (head, _) = self.heads().await?;
+        loop {
+            if let Some(signed) = self.heads().await?.1.filter(|signed| signed.checkpoint.size >= head.size) {
+                return Ok(signed.cosignatures.origin);
+            }
+            if Instant::now() > deadline {
+                return Err(LogError::Unavailable(format!(
+                    "{}: no quorum has signed its tree",
+                    self.address
+                )));
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
     }
 
     /// The replica's status, which even a recovering one gives. One of a release before 0.4.0 is refused.

@@ -91,7 +91,7 @@ impl Lineage {
     }
 
     /// Whether both are in epoch 0, and release 0.4.0 took this one for the later. Clocks may have misled it, so this is
-    /// a reason to keep a folder, and never one to stop or displace another.
+    /// a reason to keep a folder or to stop a replica, and never one to displace a folder.
     pub fn seems_later_than(&self, other: &Self) -> bool {
         let rank = |own: &Self, other: &Self| {
             let Self::Restored { tokens, .. } = own else { return None };

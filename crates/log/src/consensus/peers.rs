@@ -46,7 +46,7 @@ pub(crate) struct Peers {
     epoch: Option<Epoch>,
     /// The epochs that this replica has seen.
     pub epochs: EpochMemory,
-    /// Whether release 0.4.0 had heard that a restore has ended its history.
+    /// Whether it has heard that a restore by release 0.4.0 has ended its history.
     is_superseded: bool,
     pub register: Arc<Mutex<Register>>,
     connector: Connector,

@@ -103,7 +103,7 @@ pub(super) mod tests {
     pub fn record(fleet: &Fleet, number: u32, copy: u64, seats: &[usize]) -> PledgedEpoch {
         let checkpoint = Checkpoint { size: 0, root: [0; 32] };
         let restore = Restore { checkpoint, copy, copy_ends_ms: 0, signed_ms: 0 };
-        let epoch = fleet.root.sign_restore(number, restore).unwrap();
+        let epoch = fleet.root.sign_restore(number, restore, Vec::new()).unwrap();
         let pledges = seats.iter().map(|&seat| epoch.pledge(&fleet.replicas[seat])).collect();
         PledgedEpoch { epoch, pledges }
     }

@@ -43,7 +43,7 @@ pub(super) async fn compare(core: Arc<Core>, claims: Claims) {
         let Some(Claim { signed, applied }) = claims.0.send_replace(None) else { continue };
         let theirs = signed.checkpoint;
         if core.checkpoints.size() >= Some(theirs.size)
-            || signed.cosignatures.origin != core.checkpoints.origin
+            || signed.cosignatures.origin.epoch() != core.epoch_number()
             || theirs.verify(&core.credentials.root(), &signed.cosignatures).is_err()
         {
             continue;

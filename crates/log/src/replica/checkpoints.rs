@@ -12,28 +12,28 @@ use blindnotary_trust::{Checkpoint, Cosignature, Cosignatures, Origin, Revocatio
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::origin::Naming;
 use crate::{judge::bars, protocol::status::Signed};
 
 /// How many signatures of each seat wait for the others'. A far seat's come some rounds after a near one's.
 const KEPT: usize = 64;
 
+/// What a signature covers.
+pub(super) type Tree = (Origin, Checkpoint);
+
 #[derive(Default)]
 pub(super) struct Checkpoints {
-    /// The tree that this replica holds. Signatures on any other don't count.
-    pub origin: Origin,
+    /// The origin under which this replica last signed.
+    pub naming: Mutex<Option<Naming>>,
     /// It always fits this replica's own tree.
     pub latest: watch::Sender<Option<Arc<Signed>>>,
     /// By seat, newest first.
-    waiting: Mutex<BTreeMap<u8, VecDeque<(Checkpoint, Cosignature)>>>,
+    waiting: Mutex<BTreeMap<u8, VecDeque<(Tree, Cosignature)>>>,
     /// The largest size at which another replica's tree differed from this one's.
     disputed: AtomicU64,
 }
 
 impl Checkpoints {
-    pub fn new(origin: Origin) -> Self {
-        Self { origin, ..Self::default() }
-    }
-
     pub fn latest(&self) -> Option<Signed> {
         self.latest.borrow().as_deref().cloned()
     }
@@ -55,17 +55,18 @@ impl Checkpoints {
 
     /// Notes a valid signature. The checkpoint is published once a quorum has signed it that includes seat `own`,
     /// whose signature shows that this replica has the entries.
-    pub fn add(&self, checkpoint: Checkpoint, cosignature: Cosignature, own: u8, revocations: &[Revocation]) {
+    pub fn add(&self, tree: Tree, cosignature: Cosignature, own: u8, revocations: &[Revocation]) {
         let Some(seat) = cosignature.replica.seat() else { return };
+        let (origin, checkpoint) = tree;
         let mut waiting = self.waiting.lock();
         let of_seat = waiting.entry(seat).or_default();
-        of_seat.push_front((checkpoint, cosignature));
+        of_seat.push_front((tree, cosignature));
         of_seat.truncate(KEPT);
         let signature = |seat: &u8| {
             waiting
                 .get(seat)?
                 .iter()
-                .find_map(|(signed, cosignature)| (*signed == checkpoint).then_some(cosignature))
+                .find_map(|(signed, cosignature)| (*signed == tree).then_some(cosignature))
         };
         let usable = |cosignature: &&Cosignature| {
             !bars(revocations, cosignature.replica.key(), checkpoint.size.saturating_sub(1))
@@ -73,7 +74,7 @@ impl Checkpoints {
         let Some(quorum) = signature(&own).map(|own| own.replica.cluster().quorum()) else { return };
         let signed: Vec<_> = waiting.keys().filter_map(signature).filter(usable).take(quorum).collect();
         if signed.len() == quorum {
-            let cosignatures = Cosignatures::new(self.origin, signed.into_iter().cloned().collect());
+            let cosignatures = Cosignatures::new(origin, signed.into_iter().cloned().collect());
             self.publish(Signed { checkpoint, cosignatures });
         }
     }
@@ -105,7 +106,7 @@ mod tests {
             for &(seat, tree) in signatures {
                 let checkpoint = Checkpoint { size: 7, root: [tree; 32] };
                 checkpoints.add(
-                    checkpoint,
+                    (Origin::Founded, checkpoint),
                     checkpoint.sign(&replicas[seat], Origin::Founded),
                     0,
                     &revocations,

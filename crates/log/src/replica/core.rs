@@ -11,7 +11,7 @@ use std::{
 };
 
 use blindnotary_net::Credentials;
-use blindnotary_trust::{Digest, Epoch, Origin, Role};
+use blindnotary_trust::{Digest, Epoch, Role};
 use openraft::{Instant as _, LogIdOptionExt, RaftMetrics, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -155,7 +155,7 @@ impl Core {
             gate: Mutex::new(Gate::new(rand::random())),
             caught_up: OnceLock::new(),
             progress: folder.machine.progress(),
-            checkpoints: Checkpoints::new(Origin::of(folder.epoch())),
+            checkpoints: Checkpoints::default(),
             lag: Mutex::default(),
             fitness: Mutex::default(),
             halted: watch::Sender::default(),

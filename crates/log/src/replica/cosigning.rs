@@ -13,7 +13,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::core::{Core, PATIENCE};
+use super::{
+    checkpoints::Tree,
+    core::{Core, PATIENCE},
+    origin,
+};
 use crate::{
     consensus::peers::{FAR_MS, Peer},
     protocol::{
@@ -65,12 +69,13 @@ impl Signer {
     /// Asks every other replica to sign `head`. Returns as soon as a quorum has, or `false` once all have answered.
     async fn canvass(&self, head: Checkpoint) -> bool {
         let core = &self.core;
+        let Some(origin) = origin::of_tree(core, head.size).await else { return false };
         let ask = |peer: Arc<Peer>| async move { peer.call(PeerRequest::Cosign(head), PATIENCE).await };
         let mut replies: FuturesUnordered<_> = core.peers.others().into_iter().map(ask).collect();
-        self.sign(head, core.far_quorum().is_some());
+        self.sign((origin, head), core.far_quorum().is_some());
         while core.checkpoints.size() < Some(head.size) {
             match replies.next().await {
-                Some(Ok(PeerReply::Cosigned(cosignature))) => self.receive(head, cosignature),
+                Some(Ok(PeerReply::Cosigned(cosignature))) => self.take((origin, head), cosignature),
                 Some(Err(error)) if error.to_string() == DIFFERS => core.checkpoints.dispute(head.size),
                 Some(_) => {}
                 None => return false,
@@ -97,37 +102,44 @@ impl Signer {
             core.checkpoints.dispute(checkpoint.size);
             return Err(DIFFERS.into());
         }
+        let origin =
+            origin::of_tree(core, checkpoint.size).await.ok_or("that tree lacks the note of a loss")?;
         let leader = core.leader().and_then(|id| core.peers.health(id));
-        Ok(self.sign(checkpoint, leader.is_some_and(|leader| leader.quorum_ms >= Some(FAR_MS))))
+        Ok(self.sign((origin, checkpoint), leader.is_some_and(|leader| leader.quorum_ms >= Some(FAR_MS))))
+    }
+
+    /// Takes a signature that another replica has shared, if it is under the origin that this one last used.
+    pub fn receive(&self, checkpoint: Checkpoint, cosignature: Cosignature) {
+        let origin = self.core.checkpoints.naming.lock().as_ref().map(|naming| naming.origin);
+        self.take((origin.unwrap_or_default(), checkpoint), cosignature);
     }
 
     /// Takes another replica's signature, if it is still of use.
-    pub fn receive(&self, checkpoint: Checkpoint, cosignature: Cosignature) {
+    fn take(&self, tree @ (origin, checkpoint): Tree, cosignature: Cosignature) {
         let Cosignature { replica, signature } = &cosignature;
-        let text =
-            checkpoint.text(self.core.credentials.certificate().cluster(), self.core.checkpoints.origin);
+        let text = checkpoint.text(self.core.credentials.certificate().cluster(), origin);
         // Clients check the certificates. This check keeps one faulty replica from spoiling every receipt.
         if self.core.checkpoints.size() < Some(checkpoint.size)
             && replica.seat() != Some(self.core.id.seat())
             && replica.key().verify("checkpoint", text.as_bytes(), signature).is_ok()
         {
-            self.add(checkpoint, cosignature);
+            self.add(tree, cosignature);
         }
     }
 
-    fn sign(&self, checkpoint: Checkpoint, share: bool) -> Cosignature {
-        let cosignature = checkpoint.sign(self.core.credentials.identity(), self.core.checkpoints.origin);
+    fn sign(&self, tree @ (origin, checkpoint): Tree, share: bool) -> Cosignature {
+        let cosignature = checkpoint.sign(self.core.credentials.identity(), origin);
         if share {
             // A signature that is dropped here only leaves the receipt to the leader.
             self.outbox.try_send(PeerRequest::Signed(checkpoint, cosignature.signature)).ok();
         }
-        self.add(checkpoint, cosignature.clone());
+        self.add(tree, cosignature.clone());
         cosignature
     }
 
-    fn add(&self, checkpoint: Checkpoint, cosignature: Cosignature) {
+    fn add(&self, tree: Tree, cosignature: Cosignature) {
         let revocations = self.core.progress.borrow().head.revocations.clone();
-        self.core.checkpoints.add(checkpoint, cosignature, self.core.id.seat(), &revocations);
+        self.core.checkpoints.add(tree, cosignature, self.core.id.seat(), &revocations);
     }
 }
 

@@ -18,7 +18,7 @@ pub(super) fn routes(core: Arc<Core>, board: Arc<Mutex<Board>>, folder: PathBuf)
     let measured = core.clone();
     let probed = core.clone();
     register_gauges(&mut registry, move || gauges(&measured, &board, &folder));
-    let log = tiles::routes(core.checkpoints.origin).route("/safe-to-stop", get(safe_to_stop));
+    let log = tiles::routes().route("/safe-to-stop", get(safe_to_stop));
     probes(Arc::new(registry), move || readiness(&probed)).merge(log.with_state(core))
 }
 

@@ -44,7 +44,7 @@ impl Recorder {
 
 /// Why this log has gone on without entries that it may have had. Release 0.4.0 takes no part in a later epoch, but
 /// may run beside a seat that was given up. That loss is logged once no such replica answers.
-fn causes(core: &Core) -> impl Iterator<Item = LossCause> {
+pub(super) fn causes(core: &Core) -> impl Iterator<Item = LossCause> {
     let restore = core.epoch.as_ref().filter(|epoch| epoch.restore().is_some());
     let given_up =
         |seat| Some(LossCause::SeatGone { seat, term: core.peers.register.lock().given_up_at(seat)? });

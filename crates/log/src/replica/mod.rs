@@ -16,6 +16,7 @@ mod lag;
 mod leadership;
 mod losses;
 mod metrics;
+mod origin;
 mod peer_requests;
 mod recovery;
 mod repair;
@@ -214,7 +215,7 @@ impl Replica {
         tasks.spawn(repair::run(core.clone(), config.data_dir.clone(), folder.raft_log.clone(), reports));
         tasks.spawn(salvage::note_commits(core.clone(), config.data_dir.clone()));
         tasks.spawn(salvage.check_kept());
-        tasks.spawn(restore::watch(core.clone(), greeting));
+        tasks.spawn(restore::watch(core.clone(), config.data_dir.clone(), greeting));
         let stamp = Stamp::of(&config, core.id.seat(), &core.peers.lineage);
         tasks.spawn(recovery::await_floor(core.clone(), folder.raft_log.clone(), stamp));
         tasks.spawn(election::run(core.clone(), folder.raft_log.clone()));

@@ -1,7 +1,7 @@
 //! Finds out whether the log has been restored, and begins an epoch once a majority has adopted its copy.
 //! `epochs` and `consensus::lineage` have the rules.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use blindnotary_trust::PledgedEpoch;
 use tokio::time::{Instant, timeout};
@@ -10,7 +10,7 @@ use super::core::{Core, Halt};
 use crate::{
     consensus::lineage::{Change, Lineage, Outsider, change},
     epochs::{Ended, Greeting, Known},
-    store::{folder::Flaw, stamp::Provenance},
+    store::{folder::Flaw, stamp::Provenance, unsigned},
 };
 
 const PAUSE: Duration = Duration::from_millis(100);
@@ -28,7 +28,7 @@ pub(super) fn greeting(core: &Core, record: Option<PledgedEpoch>) -> Greeting {
     Greeting { own, known: core.peers.epochs.known() }
 }
 
-pub(super) async fn watch(core: Arc<Core>, greeting: Greeting) {
+pub(super) async fn watch(core: Arc<Core>, path: PathBuf, greeting: Greeting) {
     let memory = &core.peers.epochs;
     let mut news = memory.watch();
     let mut complained = Instant::now();
@@ -42,6 +42,10 @@ pub(super) async fn watch(core: Arc<Core>, greeting: Greeting) {
         if let Some(halt) = next_step(&core, &greeting, known, &heard) {
             memory.learn(&[]).await;
             break halt;
+        }
+        if let Some(later) = later_unsigned_history(&core, &heard) {
+            let noted = core.ledger.jobs.run(move || unsigned::supersede(&path, &later)).await;
+            break noted.map_or_else(Halt::storage, |()| Halt::Superseded);
         }
         if complained.elapsed() > COMPLAIN {
             complained = Instant::now();
@@ -89,6 +93,15 @@ fn next_step(core: &Core, greeting: &Greeting, known: Known, heard: &BTreeMap<u8
     }
 }
 
+/// A restore by release 0.4.0 that ends this folder's history, unless that has ended already.
+///
+/// Nobody has signed it, so a stolen key can make one up. That halts the log, whereas to ignore a true one loses entries.
+fn later_unsigned_history(core: &Core, heard: &BTreeMap<u8, Outsider>) -> Option<Lineage> {
+    let is_later = |other: &&Outsider| !other.is_empty && other.lineage.seems_later_than(&core.peers.lineage);
+    let later = heard.values().find(is_later)?;
+    (!core.to_outsiders().is_empty && !core.peers.is_outdated()).then(|| later.lineage.clone())
+}
+
 /// Why a replica waits, if that is because of a restore.
 pub(super) fn missed(core: &Core) -> Option<&'static str> {
     if core.peers.epochs.known().rival.is_some() && core.peers.is_outdated() {
@@ -112,19 +125,12 @@ pub(super) fn missed(core: &Core) -> Option<&'static str> {
     }
 }
 
-/// Why a restore by release 0.4.0 may have ended this folder's history. Nobody has signed that, so it stops no replica
-/// that serves. But one that starts needs a leader, and the operator is not told to give up the other seats.
+/// Why a restore by release 0.4.0 may have ended this folder's history. That restore may never have begun, so the replica
+/// only needs a leader, and the operator is not told to give up the other seats.
 pub(super) fn unsigned_doubt(core: &Core) -> Option<&'static str> {
-    let mut heard = core.peers.others().into_iter().filter_map(|peer| peer.outsider());
-    if core.caught_up.get().is_some() {
-        None
-    } else if core.provenance == Provenance::Replaced {
-        Some("recovering: this folder is from before this host's last --adopt; put the restored one back")
-    } else {
-        heard.any(|other| !other.is_empty && other.lineage.seems_later_than(&core.peers.lineage)).then_some(
-            "recovering: another seat holds a later restore by release 0.4.0; put the restored folders back",
-        )
-    }
+    (core.caught_up.get().is_none() && core.provenance == Provenance::Replaced).then_some(
+        "recovering: this folder is from before this host's last --adopt; put the restored one back",
+    )
 }
 
 fn complain(core: &Core, heard: &BTreeMap<u8, Outsider>) {

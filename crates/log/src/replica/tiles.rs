@@ -9,7 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
-use blindnotary_trust::Origin;
+use serde::Deserialize;
 
 use super::core::Core;
 use crate::{
@@ -21,43 +21,57 @@ use crate::{
 const HEIGHT: u8 = 8;
 const FULL: u64 = 1 << HEIGHT;
 
-/// A tile is cached for good, so each tree has addresses of its own, and a replica serves only its own tree's.
-pub(super) fn routes(origin: Origin) -> Router<Arc<Core>> {
-    let prefix = origin.prefix();
-    let own = Router::new()
-        .route(&format!("{prefix}/checkpoint"), get(checkpoint))
-        .route(&format!("{prefix}/tile/{{*path}}"), get(tile));
-    if origin == Origin::Founded {
-        return own;
+pub(super) fn routes() -> Router<Arc<Core>> {
+    let tree = Router::new().route("/checkpoint", get(checkpoint)).route("/tile/{*path}", get(tile));
+    tree.clone().nest("/epoch/{tree}", tree)
+}
+
+/// The parts of a request's path.
+#[derive(Deserialize)]
+struct Address {
+    /// The log's first tree has no name.
+    tree: Option<String>,
+    #[serde(default)]
+    path: String,
+}
+
+/// The latest checkpoint, if it is of the `tree` that was asked for. A tile is cached for good, so each tree has
+/// addresses of its own, and a replica serves only its own tree's.
+fn shown_checkpoint(core: &Core, tree: Option<String>) -> Result<Arc<Signed>, (StatusCode, String)> {
+    // Checkpoints aren't stored, so the first that a replica hears after a start may be older than one that it has shown.
+    let is_recent =
+        |signed: &Arc<Signed>| core.caught_up.get().is_some_and(|&size| signed.checkpoint.size >= size);
+    let signed = core.checkpoints.latest.borrow().clone().filter(is_recent);
+    let signed = signed.ok_or((StatusCode::SERVICE_UNAVAILABLE, String::new()))?;
+    let prefix = signed.cosignatures.origin.prefix();
+    if prefix.strip_prefix("/epoch/") != tree.as_deref() {
+        let advice = format!("that is not the log's tree; its checkpoint and tiles are under {prefix}/\n");
+        return Err((StatusCode::NOT_FOUND, advice));
     }
-    let advice = format!("the log was restored; its checkpoint and tiles are now under {prefix}/\n");
-    let elsewhere = get(async move || (StatusCode::NOT_FOUND, [(header::CACHE_CONTROL, "no-store")], advice));
-    ["/checkpoint", "/tile/{*path}", "/epoch/{other}/checkpoint", "/epoch/{other}/tile/{*path}"]
-        .into_iter()
-        .fold(own, |routes, path| routes.route(path, elsewhere.clone()))
+    Ok(signed)
 }
 
-/// Checkpoints aren't stored, so the first that a replica hears after a start may be older than one that it has shown.
-fn shown_checkpoint(core: &Core) -> Option<Arc<Signed>> {
-    let confirmed = *core.caught_up.get()?;
-    core.checkpoints.latest.borrow().clone().filter(|signed| signed.checkpoint.size >= confirmed)
+fn refuse((status, advice): (StatusCode, String)) -> Response {
+    (status, [(header::CACHE_CONTROL, "no-store")], advice).into_response()
 }
 
-async fn checkpoint(Shared(core): Shared<Arc<Core>>) -> Response {
-    let Some(signed) = shown_checkpoint(&core) else {
-        return StatusCode::SERVICE_UNAVAILABLE.into_response();
+async fn checkpoint(Shared(core): Shared<Arc<Core>>, Path(address): Path<Address>) -> Response {
+    let signed = match shown_checkpoint(&core, address.tree) {
+        Ok(signed) => signed,
+        Err(why) => return refuse(why),
     };
     let note = signed.checkpoint.to_note(core.credentials.certificate().cluster(), &signed.cosignatures);
     ([(header::CACHE_CONTROL, "no-cache")], note).into_response()
 }
 
-async fn tile(Shared(core): Shared<Arc<Core>>, Path(path): Path<String>) -> Response {
-    let Some(signed) = shown_checkpoint(&core) else {
-        return StatusCode::SERVICE_UNAVAILABLE.into_response();
+async fn tile(Shared(core): Shared<Arc<Core>>, Path(Address { tree, path }): Path<Address>) -> Response {
+    let signed = match shown_checkpoint(&core, tree) {
+        Ok(signed) => signed,
+        Err(why) => return refuse(why),
     };
     // A tile is cached for good, so it holds only what a quorum has signed.
     let Some(tile) = Tile::parse(&path).filter(|tile| tile.exists_in(signed.checkpoint.size)) else {
-        return (StatusCode::NOT_FOUND, [(header::CACHE_CONTROL, "no-store")]).into_response();
+        return refuse((StatusCode::NOT_FOUND, String::new()));
     };
     match core.read(move |ledger| tile.read(ledger)).await {
         Ok(bytes) => {

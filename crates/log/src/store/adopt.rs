@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, path::Path};
 
 use blindnotary_net::disk;
-use blindnotary_trust::{Checkpoint, Epoch, PledgedEpoch, Restore, RootKey, canonical};
+use blindnotary_trust::{Checkpoint, Epoch, FolderNonce, PledgedEpoch, Restore, RootKey, canonical};
 use openraft::{EntryPayload, LogIdOptionExt, StorageHelper, storage::RaftLogStorage};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,6 +14,7 @@ use super::{
     folder::{self, Flaw, Folder, MARK},
     label::Label,
     mark::Mark,
+    nonce,
     seen::SEEN,
     stamp::Stamp,
     starts::STARTS,
@@ -32,6 +33,8 @@ use crate::{
 pub struct Description {
     /// The fleet's root key.
     pub root: RootKey,
+    /// Names the folder that was described, so that no other can adopt in its place.
+    pub folder: FolderNonce,
     /// The epoch that the copy is in.
     pub epoch: u32,
     /// The highest epoch that the copy or its host knows the root to have signed.
@@ -62,10 +65,10 @@ pub async fn describe(config: &ReplicaConfig) -> Result<Description, ReplicaErro
     copy.map(|copy| copy.description).map_err(|error| folder::refusal(&config.data_dir, error))
 }
 
-/// Checks every file of a data folder, and makes it this replica's part in `epoch`, which must name that copy.
+/// Checks every file of a data folder, and makes it this replica's part in `epoch`, which must name that folder.
 ///
 /// This restores a log that has lost a majority of its disks. The epoch begins once a majority of the seats have adopted
-/// it and started. A host takes each epoch once, since doing so again would roll its replica back to the epoch's start.
+/// it and started. A record works once, since adopting it again would roll its replica back to the epoch's start.
 pub async fn adopt(config: &ReplicaConfig, epoch: &Epoch) -> Result<Description, ReplicaError> {
     let (credentials, seat) = config.identify()?;
     let root = credentials.root();
@@ -117,6 +120,7 @@ impl Checked {
         let epoch = label.record.as_ref().map_or(0, |record| record.epoch.number);
         let description = Description {
             root,
+            folder: nonce::draw(path)?,
             epoch,
             highest_epoch: config.epoch_memory(root).highest_number().max(epoch),
             term: end.map_or(0, |(term, ..)| term),
@@ -139,14 +143,21 @@ impl Checked {
                  serves, start this replica with an empty folder. If not, sign a new epoch for every seat"
             ));
         }
-        match epoch.restore() {
-            Some(restore) if *restore == self.description.to_restore(restore.signed_ms) => Ok(()),
-            _ => Err(format!(
+        if epoch.restore().is_none_or(|restore| *restore != self.description.to_restore(restore.signed_ms)) {
+            return Err(format!(
                 "epoch {number} was signed for another copy than this one, which has {} entries. Every seat needs \
                  the very copy that was described, and no replica may have run on it since",
                 checkpoint.size
-            )),
+            ));
         }
+        if !epoch.folders().contains(&self.description.folder) {
+            return Err(format!(
+                "epoch {number} was signed for other folders than this one, and works once in each. If the log \
+                 serves, start this replica with an empty folder. If not, describe each seat's folder, and sign \
+                 a new epoch"
+            ));
+        }
+        Ok(())
     }
 
     async fn claim(mut self, config: &ReplicaConfig, seat: u8, epoch: &Epoch) -> io::Result<()> {

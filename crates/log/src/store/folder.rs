@@ -6,6 +6,7 @@
 //! seen                      the largest tree that was lately seen committed
 //! starts                    which process stands for each Raft id
 //! epochs/                   the epochs that its replica has seen
+//! nonce                     lets this very folder adopt an epoch, once
 //! superseded, adoption      what release 0.4.0 knew of its restores
 //! confirmed                 how far Raft's log has been acknowledged
 //! batches/                  Raft's log and vote
@@ -32,6 +33,7 @@ use super::{
     machine::{Applied, Machine},
     mark::Mark,
     migrate::{self, OLD_PARTS},
+    nonce::NONCE,
     raft_log::{RaftLog, Write},
     seen::{self, SEEN, Seen},
     stamp::{STAMP, Stamp},
@@ -112,7 +114,7 @@ pub(crate) struct Folder {
     pub lineage: Lineage,
     /// The record of the epoch that its log is in. Epoch 0 has none.
     pub record: Option<PledgedEpoch>,
-    /// Whether release 0.4.0 had heard that a restore has ended its history.
+    /// Whether its replica has heard that a restore by release 0.4.0 has ended its history.
     pub is_superseded: bool,
     pub seen: Option<Seen>,
     pub starts: Starts,
@@ -300,7 +302,9 @@ pub(crate) fn relabel(
             return Err(io::Error::other("the record of the log's epoch can't be saved in it"));
         }
         // Only an empty or an adopted folder changes its history, and neither has a use for these.
-        [STARTS, SUPERSEDED].iter().try_for_each(|name| remove(&path.join(name)))?;
+        [STARTS, SUPERSEDED, NONCE].iter().try_for_each(|name| remove(&path.join(name)))?;
+        // No crash may leave the nonce in a folder that has entered its epoch.
+        disk::sync_folder(path)?;
     }
     let stamp = Stamp::of(config, id.seat(), &lineage);
     Label::write(path, root, if renames { RaftId::fresh(id.seat()) } else { id }, lineage, record)?;

@@ -21,6 +21,7 @@ pub(crate) mod lost_source;
 pub(crate) mod machine;
 mod mark;
 mod migrate;
+mod nonce;
 pub(crate) mod raft_log;
 pub(crate) mod seen;
 pub(crate) mod segment;
@@ -29,4 +30,4 @@ pub(crate) mod starts;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tree;
-mod unsigned;
+pub(crate) mod unsigned;

@@ -102,7 +102,9 @@ fn metadata(path: &Path) -> io::Result<Metadata> {
 }
 
 /// A file's inode number and when it was made, as far as its file system tells.
-fn identity(file: &Metadata) -> (u64, Option<u128>) {
+pub(super) type FileIdentity = (u64, Option<u128>);
+
+pub(super) fn identity(file: &Metadata) -> FileIdentity {
     #[cfg(unix)]
     let inode = std::os::unix::fs::MetadataExt::ino(file);
     #[cfg(not(unix))]

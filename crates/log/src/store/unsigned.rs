@@ -2,7 +2,7 @@
 //!
 //! Its `--adopt` left a note beside the replica's key, with the time. A data folder that was in use on that host
 //! afterwards repeats the time in its file `adoption`, so one that was away during the restore shows when it returns.
-//! The file `superseded` names a later history that the folder's replica had heard of.
+//! The file `superseded` names a later history that the folder's replica has heard of.
 
 use std::{
     fs, io,
@@ -25,6 +25,11 @@ pub(super) fn is_superseded(path: &Path, lineage: &Lineage) -> io::Result<bool> 
     let file = path.join(SUPERSEDED);
     let is_later = || read(&file).is_none_or(|heard| heard.seems_later_than(lineage));
     Ok(lineage.is_unsigned() && file.try_exists()? && is_later())
+}
+
+/// Records that the history `later` has ended the folder's. A crash leaves the whole record or none.
+pub(crate) fn supersede(path: &Path, later: &Lineage) -> io::Result<()> {
+    disk::write(&path.join(SUPERSEDED), &files::record(later), 0o644, Existing::Replace)
 }
 
 /// Whether the host's last `--adopt` came after the folder's own, and the folder hasn't been in use here since.

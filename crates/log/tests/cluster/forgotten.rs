@@ -100,19 +100,3 @@ async fn a_seat_that_was_declared_gone_unseats_nobody_when_it_returns() {
     cluster.boot(3);
     cluster.verify(&issued).await;
 }
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "one origin signs one tree")]
-async fn known_issue_entries_that_the_word_gives_up_fork_the_tree_under_its_origin() {
-    let mut cluster = snapshotted_log().await;
-    let lost = cluster.notary().await.issue(1).await.remove(0);
-    (0..3).for_each(|seat| cluster.crash(seat));
-    (0..2).for_each(|seat| revert(&cluster, "first", seat));
-    (0..2).for_each(|seat| cluster.boot(seat));
-    cluster.declare_gone(&[2]).await;
-    let later = cluster.notary().await.issue(2).await.remove(1);
-    let index = lost.receipt.index;
-    let in_its_place = cluster.reader(cluster.await_leader().await).entries(index, index + 1).await.unwrap();
-    let is_new_origin = later.receipt.cosignatures.origin != lost.receipt.cosignatures.origin;
-    assert!(is_new_origin || in_its_place == [lost.entry()], "one origin signs one tree");
-}

@@ -2,14 +2,17 @@
 
 use std::{fs, time::Duration};
 
-use blindnotary_log::{EpochMemory, LogClient, Reader, ReplicaError, State, Survey};
-use blindnotary_trust::{Attestation, Epoch, Root, SecretKey};
+use blindnotary_log::{Description, EpochMemory, LogClient, Reader, ReplicaError, State, Survey};
+use blindnotary_trust::{Attestation, Epoch, EpochStart, Root, SecretKey};
 use testbed::copy_folder;
 
 use crate::{
     harness::{Cluster, a_while, deadline, until},
     peers::stand_in,
-    restore::{adopt, adopt_as, backed_up_log, is_kept_aside, power_cut, restore, run_ahead, sign},
+    restore::{
+        adopt, adopt_as, backed_up_log, is_kept_aside, power_cut, put_backup, restore, run_ahead, sign,
+        sign_for,
+    },
 };
 
 /// Takes away the folders of the first `seats` under the name `out`, and puts those named `back` in their place.
@@ -113,23 +116,43 @@ async fn a_host_remembers_an_epoch_that_only_its_data_folder_had_seen() {
     await_halt(&cluster, 5, ENDED).await;
 }
 
-/// Every host is lost once more, and the operator uses the last restore's copy and file again.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a confirmed attestation is lost")]
-async fn known_issue_an_epoch_that_every_seat_adopts_again_on_a_new_host_goes_back_to_its_start() {
-    let (mut cluster, _) = backed_up_log(3).await;
-    let epoch = adopt(&mut cluster, 0, 0..3).await;
-    (0..3).for_each(|seat| cluster.boot(seat));
-    let issued = cluster.notary().await.issue(1).await;
-    (0..3).for_each(|seat| cluster.crash(seat));
-    change_hosts(&cluster);
-    for seat in 0..3 {
-        adopt_as(&cluster, 0, seat, &epoch).await.unwrap();
+fn refusal(outcome: Result<Description, ReplicaError>) -> String {
+    match outcome {
+        Err(ReplicaError::Epoch(why)) => why,
+        other => panic!("{other:?}"),
     }
+}
+
+/// No host remembers the restore, and the operator uses its file again, with copies from each of its steps.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_epochs_file_works_once_even_on_hosts_that_remember_nothing() {
+    let (mut cluster, kept) = backed_up_log(3).await;
+    let folders = Vec::from_iter(cluster.nodes.iter().map(|node| node.config.data_dir.clone()));
+    let keep = |name| folders.iter().for_each(|it| copy_folder(it, &it.with_extension(name)).unwrap());
+    (0..3).for_each(|seat| cluster.crash(seat));
+    put_backup(&cluster, 0, 0..3);
+    keep("plain");
+    let epoch = sign_for(&cluster, 0..3).await;
+    keep("described");
+    for seat in 0..3 {
+        blindnotary_log::describe(&cluster.nodes[seat].config).await.unwrap();
+        adopt_as(&cluster, seat, &epoch).await.expect("to describe a folder again does no harm");
+    }
+    keep("adopted");
     (0..3).for_each(|seat| cluster.boot(seat));
-    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
-    let found = log.attestation(issued[0].session, deadline()).await;
-    assert!(!matches!(found, Ok(None)), "a confirmed attestation is lost");
+    let issued = [kept, cluster.notary().await.issue(1).await].concat();
+    (0..3).for_each(|seat| cluster.crash(seat));
+    assert!(folders.iter().all(|folder| !folder.join("nonce").exists()));
+    keep("restored");
+    for step in ["plain", "described", "adopted"] {
+        change_hosts(&cluster);
+        for (seat, folder) in folders.iter().enumerate() {
+            copy_folder(&folder.with_extension(step), folder).unwrap();
+            assert!(refusal(adopt_as(&cluster, seat, &epoch).await).contains("signed for other folders"));
+        }
+    }
+    power_cut(&mut cluster, |cluster| mount(cluster, 3, "refused", Some("restored")));
+    cluster.verify(&issued).await;
 }
 
 /// The fifth seat might know of a restore. The word that it is gone comes from an operator, who does.
@@ -269,7 +292,7 @@ async fn an_epoch_that_never_began_stops_no_replica_and_no_caller() {
         cluster.crash(seat);
         copy_folder(&cluster.path("backup-0"), &cluster.nodes[seat].config.data_dir).unwrap();
     }
-    let epoch = sign(&cluster, 0).await;
+    let epoch = sign_for(&cluster, 0..2).await;
     for seat in [0, 1] {
         blindnotary_log::adopt(&cluster.nodes[seat].config, &epoch).await.unwrap();
     }
@@ -293,11 +316,12 @@ async fn volumes_of_an_attempt_that_was_never_started_undo_no_restore() {
     assert_waits(&cluster).await;
 }
 
-/// The same number as `epoch` has, signed a moment later.
-fn sign_again(cluster: &Cluster, epoch: &Epoch) -> Epoch {
+/// The same number as `epoch` has, signed a moment later for the folder of `seat`.
+async fn sign_again(cluster: &Cluster, seat: usize, epoch: &Epoch) -> Epoch {
     let mut restore = *epoch.restore().unwrap();
     restore.signed_ms += 1;
-    cluster.root.sign_restore(epoch.number, restore).unwrap()
+    let copy = blindnotary_log::describe(&cluster.nodes[seat].config).await.unwrap();
+    cluster.root.sign_restore(epoch.number, restore, vec![copy.folder]).unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -310,7 +334,8 @@ async fn two_records_with_one_number_halt_the_log_until_a_higher_one_is_signed()
     cluster.verify(&issued).await;
     cluster.crash(2);
     fs::remove_dir_all(cluster.nodes[2].config.credentials.join("epochs")).unwrap();
-    adopt_as(&cluster, 0, 2, &sign_again(&cluster, &first)).await.unwrap();
+    put_backup(&cluster, 0, 2..3);
+    adopt_as(&cluster, 2, &sign_again(&cluster, 2, &first).await).await.unwrap();
     cluster.boot(2);
     let why = "the root has signed two epochs with one number";
     await_halt(&cluster, 3, why).await;
@@ -333,24 +358,27 @@ async fn a_host_adopts_an_epoch_once_and_only_with_its_copy_and_never_an_earlier
     let config = cluster.nodes[0].config.clone();
     cluster.crash(0);
     let of_a_longer_copy = sign(&cluster, 0).await;
-    let refusal = |outcome: Result<_, ReplicaError>| match outcome {
-        Err(ReplicaError::Epoch(why)) => why,
-        other => panic!("{other:?}"),
-    };
-    assert!(refusal(adopt_as(&cluster, 0, 0, &of_a_longer_copy).await).contains("signed for another copy"));
+    put_backup(&cluster, 0, 0..1);
+    assert!(refusal(adopt_as(&cluster, 0, &of_a_longer_copy).await).contains("signed for another copy"));
     let [earlier, epoch] = [sign(&cluster, 0).await, sign(&cluster, 0).await];
     let stranger = Root::new(SecretKey::generate(), "test", 1).unwrap();
-    let foreign = stranger.sign_restore(9, *epoch.restore().unwrap()).unwrap();
-    assert!(refusal(adopt_as(&cluster, 0, 0, &foreign).await).contains("root didn't sign"));
+    let foreign = stranger.sign_restore(9, *epoch.restore().unwrap(), epoch.folders().into()).unwrap();
+    let start =
+        EpochStart::RestoreInto { restore: *epoch.restore().unwrap(), folders: epoch.folders().repeat(2) };
+    let widened = Epoch { start, ..epoch.clone() };
+    for forged in [foreign, widened] {
+        assert!(refusal(adopt_as(&cluster, 0, &forged).await).contains("root didn't sign"));
+    }
 
-    adopt_as(&cluster, 0, 0, &epoch).await.unwrap();
+    adopt_as(&cluster, 0, &epoch).await.unwrap();
     blindnotary_log::adopt(&config, &epoch).await.expect("a run that was cut off may be repeated");
     cluster.boot(0);
     let issued = [kept, cluster.notary().await.issue(1).await].concat();
     cluster.crash(0);
     mount(&cluster, 1, "restored", None);
-    for spent in [&epoch, &earlier, &sign_again(&cluster, &epoch)] {
-        assert!(refusal(adopt_as(&cluster, 0, 0, spent).await).contains("has seen epoch 3 already"));
+    put_backup(&cluster, 0, 0..1);
+    for spent in [&epoch, &earlier, &sign_again(&cluster, 0, &epoch).await] {
+        assert!(refusal(adopt_as(&cluster, 0, spent).await).contains("has seen epoch 3 already"));
     }
     mount(&cluster, 1, "refused", Some("restored"));
     cluster.boot(0);
@@ -372,14 +400,26 @@ async fn a_folder_that_was_only_described_serves_on() {
 
 /// The thief answers greetings as a replica of a later history would, and then leaves the seat to its true holder.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restore_that_a_stolen_key_makes_up_halts_nothing() {
-    let mut cluster = Cluster::start(3).await;
+async fn a_restore_that_a_stolen_key_makes_up_halts_nothing_in_a_signed_epoch() {
+    let (mut cluster, _) = backed_up_log(3).await;
+    restore(&mut cluster, 0, 0..3).await;
+    cluster.await_leader().await;
+    outlasts_made_up_restores(cluster, &[0, 1, 2]).await;
+}
+
+/// A replica of epoch 0 must believe one that says it holds a restore by release 0.4.0, and no other claim.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_epoch_or_a_rumour_that_a_stolen_key_makes_up_halts_nothing() {
+    outlasts_made_up_restores(Cluster::start(3).await, &[0, 2]).await;
+}
+
+async fn outlasts_made_up_restores(mut cluster: Cluster, claims: &[u8]) {
     let notary = cluster.notary().await;
     cluster.crash(2);
     let token = cluster.nodes[0].clock().now_ms() << 20;
     let (peer, outsider, superseded, restored, epoch) = (9u8, 14u8, 16u8, 2u8, 4u8);
     let unsigned = (restored, 0u64, 2u8, [(1u8, token), (2, token)]);
-    for claim in 0..3 {
+    for claim in claims {
         let (mut thief, mut asked) = match claim {
             0 => stand_in(&cluster, 2, (peer, superseded, unsigned)),
             1 => stand_in(&cluster, 2, (peer, outsider, unsigned, true, false, false)),

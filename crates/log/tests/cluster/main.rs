@@ -11,6 +11,7 @@ mod histories;
 mod limits;
 mod losses;
 mod monitor;
+mod origins;
 mod peers;
 mod recovery;
 mod repair;

@@ -88,7 +88,10 @@ pub fn stand_in(
                     let ((_, number), request) = postcard::take_from_bytes::<(u8, u64)>(&frame).ok()?;
                     let reply = blindnotary_trust::canonical::encode(&(1u8, number, reply));
                     write_frame(&mut stream, &reply).await.ok()?;
-                    seat.filter(|_| request == [8, 0]).map(|seat| greeted.send(seat));
+                    // In a signed epoch, its number and id come first, and then no claims.
+                    let is_greeting =
+                        request == [8, 0] || request.starts_with(&[20, 4]) && request[19..] == [0, 0];
+                    seat.filter(|_| is_greeting).map(|seat| greeted.send(seat));
                 }
                 Some(())
             });

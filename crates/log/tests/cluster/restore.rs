@@ -12,15 +12,24 @@ use crate::{
     harness::{CLIENTS, Cluster, free_address, until},
 };
 
-/// Signs the next epoch, for the copy in the data folder of a stopped `seat`.
-pub async fn sign(cluster: &Cluster, seat: usize) -> Epoch {
-    let node = &cluster.nodes[seat];
-    let copy = blindnotary_log::describe(&node.config).await.unwrap();
+/// Signs the next epoch, for the copy in the data folders of the stopped `seats`.
+pub async fn sign_for(cluster: &Cluster, seats: Range<usize>) -> Epoch {
+    let mut copies = Vec::new();
+    for node in &cluster.nodes[seats.clone()] {
+        copies.push(blindnotary_log::describe(&node.config).await.unwrap());
+    }
+    let (node, copy) = (&cluster.nodes[seats.start], copies[0]);
+    let folders = copies.iter().map(|copy| copy.folder).collect();
     let operator = EpochMemory::open(copy.root, [cluster.path("operator")]);
     let restore = copy.to_restore(node.clock().now_ms());
-    let epoch = cluster.root.sign_restore(operator.highest_number() + 1, restore).unwrap();
+    let epoch = cluster.root.sign_restore(operator.highest_number() + 1, restore, folders).unwrap();
     operator.keep_signed(&epoch);
     epoch
+}
+
+/// Signs the next epoch, for the data folder of one stopped `seat`.
+pub async fn sign(cluster: &Cluster, seat: usize) -> Epoch {
+    sign_for(cluster, seat..seat + 1).await
 }
 
 /// Restores a stopped log of one seat from its own folder.
@@ -28,26 +37,25 @@ pub async fn adopt_own(cluster: &Cluster) -> Description {
     blindnotary_log::adopt(&cluster.nodes[0].config, &sign(cluster, 0).await).await.unwrap()
 }
 
-/// Has a stopped `seat` adopt the backup of seat `from` for `epoch`.
-pub async fn adopt_as(
-    cluster: &Cluster,
-    from: usize,
-    seat: usize,
-    epoch: &Epoch,
-) -> Result<Description, ReplicaError> {
-    let config = &cluster.nodes[seat].config;
-    copy_folder(&cluster.path(&format!("backup-{from}")), &config.data_dir).unwrap();
-    blindnotary_log::adopt(config, epoch).await
+/// Gives the stopped `seats` the backup of seat `from`.
+pub fn put_backup(cluster: &Cluster, from: usize, seats: Range<usize>) {
+    for node in &cluster.nodes[seats] {
+        copy_folder(&cluster.path(&format!("backup-{from}")), &node.config.data_dir).unwrap();
+    }
+}
+
+/// Has a stopped `seat` adopt the folder that it has.
+pub async fn adopt_as(cluster: &Cluster, seat: usize, epoch: &Epoch) -> Result<Description, ReplicaError> {
+    blindnotary_log::adopt(&cluster.nodes[seat].config, epoch).await
 }
 
 /// Stops every replica, and has `seats` adopt the backup of seat `from` for a new epoch.
 pub async fn adopt(cluster: &mut Cluster, from: usize, seats: Range<usize>) -> Epoch {
     (0..cluster.nodes.len()).for_each(|seat| cluster.crash(seat));
-    copy_folder(&cluster.path(&format!("backup-{from}")), &cluster.nodes[seats.start].config.data_dir)
-        .unwrap();
-    let epoch = sign(cluster, seats.start).await;
+    put_backup(cluster, from, seats.clone());
+    let epoch = sign_for(cluster, seats.clone()).await;
     for seat in seats {
-        adopt_as(cluster, from, seat, &epoch).await.unwrap();
+        adopt_as(cluster, seat, &epoch).await.unwrap();
     }
     epoch
 }

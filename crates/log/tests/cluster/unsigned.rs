@@ -2,12 +2,11 @@
 
 use std::fs;
 
-use blindnotary_log::LogClient;
 use blindnotary_trust::{Attestation, canonical};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    harness::{Cluster, a_while, deadline, until},
+    harness::{Cluster, until},
     histories::{ENDED, assert_waits, await_halt, mount},
     restore::{backed_up_log, power_cut, restore},
 };
@@ -126,7 +125,7 @@ async fn hosts_from_before_an_unsigned_restore_ask_for_no_word_against_it() {
     for was_restored_before in [false, true] {
         let (mut cluster, _) = restored_log(was_restored_before).await;
         power_cut(&mut cluster, |cluster| mount(cluster, 2, "restored", Some("lost")));
-        await_halt(&cluster, 2, "another seat holds a later restore").await;
+        await_halt(&cluster, 2, ENDED).await;
         until("neither asks for the word", async || {
             let survey = cluster.survey().await;
             (survey.needs().filter(|needs| needs.seat < 2 && needs.missing.is_empty()).count() == 2)
@@ -152,23 +151,35 @@ async fn earlier_hosts_meet_a_restored_replica() -> (Cluster, Vec<Attestation>) 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn hosts_from_before_an_unsigned_restore_displace_none_of_its_folders() {
     let (mut cluster, issued) = earlier_hosts_meet_a_restored_replica().await;
-    cluster.notary().await.issue(1).await;
-    tokio::time::sleep_until(a_while()).await;
+    await_halt(&cluster, 2, ENDED).await;
+    assert_waits(&cluster).await;
     assert!(!cluster.nodes[2].config.data_dir.join("forked").exists(), "the restored history gave way");
     cluster.back_up(2);
     restore(&mut cluster, 2, 0..3).await;
     cluster.verify(&issued).await;
 }
 
-/// A stolen key could make such a restore up, so it stops no replica that serves. Signing a restore ends this.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a confirmed attestation is lost")]
-async fn known_issue_earlier_hosts_that_serve_go_on_though_they_hear_of_an_unsigned_restore() {
-    let (cluster, issued) = earlier_hosts_meet_a_restored_replica().await;
-    tokio::time::sleep_until(a_while()).await;
-    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
-    let found = log.attestation(issued.last().unwrap().session, deadline()).await;
-    assert!(!matches!(found, Ok(None)), "a confirmed attestation is lost");
+async fn earlier_hosts_that_serve_stop_for_good_when_they_hear_of_an_unsigned_restore() {
+    let (mut cluster, issued) = earlier_hosts_meet_a_restored_replica().await;
+    await_halt(&cluster, 2, ENDED).await;
+    (0..3).for_each(|seat| cluster.crash(seat));
+    (0..2).for_each(|seat| cluster.boot(seat));
+    await_halt(&cluster, 2, ENDED).await;
+    power_cut(&mut cluster, |cluster| mount(cluster, 2, "lost", Some("restored")));
+    cluster.verify(&issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_host_from_before_an_unsigned_restore_stops_none_of_its_replicas() {
+    let (mut cluster, issued) = restored_log(true).await;
+    power_cut(&mut cluster, |_| ());
+    cluster.await_leader().await;
+    cluster.crash(0);
+    mount(&cluster, 1, "restored", Some("lost"));
+    cluster.boot(0);
+    cluster.verify(&[issued, cluster.notary().await.issue(1).await].concat()).await;
+    assert!(cluster.nodes[0].config.data_dir.join("forked").exists());
 }
 
 /// The restored folders were put back with `cp`, which left the file of the earlier ones.

@@ -24,10 +24,17 @@ pub(super) fn from_the_furthest(saboteur: &mut Saboteur<'_>) -> Result<()> {
     let (_, furthest) = reaches.into_iter().max().context("there is no replica")?;
     let copy = fleet.cluster.path("furthest");
     copy_folder(&fleet.cluster.node(furthest).data_dir, &copy)?;
-    let signed = json(fleet, &["restore", "--dir", ".", &format!("{furthest}.json")])?;
-    let epoch = signed["file"].as_str().context("`restore` names no file")?;
-    for name in replicas.iter().filter(|name| !stragglers.contains(name)) {
+    let adopters = Vec::from_iter(replicas.iter().filter(|name| !stragglers.contains(name)));
+    let files = Vec::from_iter(adopters.iter().map(|name| format!("{name}.json")));
+    let mut restore = vec!["restore", "--dir", "."];
+    for (name, file) in adopters.iter().zip(&files) {
         copy_folder(&copy, &fleet.cluster.node(name).data_dir)?;
+        on_replica(fleet, name, "--describe", file)?;
+        restore.push(file);
+    }
+    let signed = json(fleet, &restore)?;
+    let epoch = signed["file"].as_str().context("`restore` names no file")?;
+    for name in adopters {
         on_replica(fleet, name, "--adopt", epoch)?;
     }
     saboteur.what += &format!(" from {furthest}");

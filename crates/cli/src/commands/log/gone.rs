@@ -76,7 +76,8 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         })?;
         let text = format!(
             "The log goes on, with {} entries. If a disk that was declared gone turns up, start its replica with it, which \
-             then keeps any entries that the log lacks. Otherwise start that seat with an empty data folder.",
+             then keeps any entries that the log lacks. Otherwise start that seat with an empty data folder.\n\
+             The log has a new origin: give monitors the output of `log keys`. Release 0.4.0 can't read its receipts.",
             status.size
         );
         output.result(&json!({ "gone": word.gone.seats, "taken_by": taken_by, "entries": status.size }), text)

@@ -14,7 +14,7 @@ use std::{
 
 use blindnotary_client::Config;
 use blindnotary_log::{AuditError, EpochMemory, Located, LogClient, LogError, Reader};
-use blindnotary_trust::{Entry, Origin, RootKey, SessionId, Trust};
+use blindnotary_trust::{Entry, RootKey, SessionId, Trust};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
@@ -264,7 +264,7 @@ fn describe(index: u64, entry: &Entry) -> Value {
 async fn keys(epochs: &EpochMemory, replicas: &[String], output: &Output) -> Result<(), Failure> {
     let ask = async |address: &String| {
         let reader = Reader::new(address, epochs);
-        Ok((reader.certificate().await?, reader.status().await?.revocations))
+        Ok((reader.certificate().await?, reader.status().await?, reader))
     };
     let answers = try_join_all(replicas.iter().map(ask)).await.map_err(|error: LogError| {
         Failure::log_unavailable(format_args!("{error}; to leave it out, name the others with --replica"))
@@ -272,13 +272,15 @@ async fn keys(epochs: &EpochMemory, replicas: &[String], output: &Output) -> Res
     let invalid = |error| Failure::new("log_invalid", Party::Log, error);
     let mut trust = Trust::new(epochs.root());
     trust
-        .add_revocations(answers.iter().flat_map(|(_, revocations)| revocations.clone()))
+        .add_revocations(answers.iter().flat_map(|(_, status, _)| status.revocations.clone()))
         .map_err(invalid)?;
-    // A replica that has missed a restore will sign for the restored tree once it has caught up.
-    let tree = Origin::of(epochs.latest().as_ref());
+    // A replica that has missed a loss will sign for the new tree once it has caught up.
+    let furthest = answers.iter().max_by_key(|(_, status, _)| (status.term, status.size));
+    let (.., reader) = furthest.ok_or_else(|| Failure::usage("no replica is named"))?;
+    let tree = reader.origin().await.map_err(Failure::log_unavailable)?;
     let mut lines = Vec::new();
     let mut keys = Vec::new();
-    for (address, (replica, _)) in replicas.iter().zip(&answers) {
+    for (address, (replica, ..)) in replicas.iter().zip(&answers) {
         trust.check_standing(replica).map_err(invalid)?;
         let key = replica.note_verifier_key(tree);
         keys.push(json!({ "addr": address, "name": replica.name(), "seat": replica.seat(), "key": key }));

@@ -41,6 +41,21 @@ impl Ledger {
         losses.into_iter().map(interval).collect()
     }
 
+    /// The index of the last loss among the first `size` entries.
+    pub fn last_loss(&self, size: u64) -> io::Result<Option<u64>> {
+        let earlier = self.tip.read().earlier_losses.clone();
+        let indexes = Vec::from_iter(self.rows(LOSS_TIMES)?.into_iter().map(|([index, _], _)| index));
+        let last = last_below(&indexes, size);
+        earlier.set(indexes).ok();
+        Ok(last)
+    }
+
+    /// What [`last_loss`](Self::last_loss) gives, if that can be had without the disk.
+    pub fn known_last_loss(&self, size: u64) -> Option<Option<u64>> {
+        let tip = self.tip.read();
+        Some(last_below(tip.earlier_losses.get()?, size).max(last_below(&tip.later_losses, size)))
+    }
+
     /// When the log last went on after a loss, or the time that log time was reset to since, if that is earlier.
     pub(super) fn find_floor_ms(&self) -> io::Result<u64> {
         let Some([loss, floor_ms]) = self.rows(LOSS_TIMES)?.into_iter().map(|(numbers, _)| numbers).max()
@@ -62,4 +77,8 @@ impl Ledger {
         let rows = self.archive.key_values(archived, &prefix).chain(recent);
         rows.map(|row| row.map(|(term, value)| (numbers_of(&term), value))).collect()
     }
+}
+
+fn last_below(indexes: &[u64], size: u64) -> Option<u64> {
+    indexes.iter().copied().filter(|&index| index < size).max()
 }

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
     io,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use blindnotary_trust::{Checkpoint, Digest, Entry, LostEntry, NodeId, PublicKey, Revocation};
@@ -43,6 +43,10 @@ pub(super) struct Tip {
     pub key_answers: HashMap<Subject, Found>,
     /// The log's [floor](crate::judge::History::floor_ms), once it has been looked up.
     pub floor_ms: Option<u64>,
+    /// The indexes of the losses from before this tip was made, once they have been looked up.
+    pub earlier_losses: Arc<OnceLock<Vec<u64>>>,
+    /// The indexes of the losses since.
+    pub later_losses: Vec<u64>,
 }
 
 impl Tip {
@@ -62,6 +66,8 @@ impl Tip {
             revoked: BTreeMap::new(),
             key_answers: HashMap::new(),
             floor_ms: None,
+            earlier_losses: Arc::default(),
+            later_losses: Vec::new(),
         };
         tip.open.key_entries.iter().for_each(|(index, entry)| tip.active.apply(*index, entry));
         for revocation in head.revocations.iter() {
@@ -103,7 +109,10 @@ impl Tip {
                 self.time_ms = self.time_ms.min(self.clock_ms.max(*to_ms));
                 self.floor_ms = self.floor_ms.map(|floor_ms| floor_ms.min(*to_ms));
             }
-            Entry::Loss(loss) => self.floor_ms = Some(loss.to_ms),
+            Entry::Loss(loss) => {
+                self.floor_ms = Some(loss.to_ms);
+                self.later_losses.push(index);
+            }
             _ => {}
         }
         Ok(index)
