@@ -3,6 +3,7 @@
 /** What is needed of a connection that has reached no server yet. */
 interface Spare {
   readonly isOpen: boolean;
+  connect(): Promise<void>;
   close(): void;
 }
 
@@ -18,7 +19,7 @@ const LIFE_MS = 20_000;
 
 export class Spares<S extends Spare> {
   #kept: (Server & { relay: string; spare: S; at: number })[] = [];
-  /** The relay that was last dialled, which the module will most likely choose again. */
+  /** The relay that last answered, which the module will most likely choose again. */
   #relay: string | undefined;
   #expiry: ReturnType<typeof setTimeout> | undefined;
 
@@ -35,7 +36,6 @@ export class Spares<S extends Spare> {
 
   /** A spare, or else a new connection. The clock is asked too, since a sleeping device's timers are late. */
   take(relay: string, server: Server): S {
-    this.#relay = relay;
     const index = this.#kept.findIndex(
       ({ host, port, spare, at, ...kept }) =>
         kept.relay === relay &&
@@ -44,7 +44,12 @@ export class Spares<S extends Spare> {
         spare.isOpen &&
         Date.now() - at < LIFE_MS,
     );
-    return index < 0 ? this.open(relay, server) : this.#kept.splice(index, 1)[0]!.spare;
+    const taken = index < 0 ? this.open(relay, server) : this.#kept.splice(index, 1)[0]!.spare;
+    taken.connect().then(
+      () => (this.#relay = relay),
+      () => {},
+    );
+    return taken;
   }
 
   close(): void {

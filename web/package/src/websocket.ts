@@ -1,6 +1,7 @@
 // WebSocket, to a notary or through a relay to the server. The module chooses which notary and which relay.
 
 import { environment } from "./environment.js";
+import { Line, type Opening } from "./opening.js";
 import { Socket, type Transport } from "./socket.js";
 import { type Server, Spares } from "./spares.js";
 
@@ -15,8 +16,6 @@ const LAST_SILENCE_MS = 9000;
 const CLEAR_MS = 500;
 /** A longer message from a notary is no heartbeat. A relay's may be queued behind it. */
 const HEARTBEAT_BYTES = 100;
-/** How long a socket that doesn't open may hold up another in Firefox, which opens one to an address at a time. */
-const MAKE_WAY_MS = 1500;
 
 const NORMAL: Close = { code: 1000, reason: "" };
 const HUNG: Close = { code: 1006, reason: "it stopped answering" };
@@ -34,15 +33,14 @@ const FAULTS: Record<number, string> = {
   4009: "RelayVersion",
 };
 
-/** The sockets that have yet to open, oldest first. */
-const opening = new Set<WebSocket>();
+const line = new Line();
 
 /** What the two kinds of connection share. */
-abstract class Wired extends Socket {
+abstract class Wired extends Socket implements Opening {
+  readonly url: URL;
   readonly #socket: WebSocket;
   readonly #ready = settlement();
   readonly #ticks = setInterval(() => this.tick(), TICK_MS);
-  #openingMs = 0;
 
   constructor(url: string) {
     super();
@@ -54,10 +52,11 @@ abstract class Wired extends Socket {
       throw error;
     }
     const socket = this.#socket;
-    opening.add(socket);
+    this.url = new URL(socket.url);
+    line.join(this);
     socket.binaryType = "arraybuffer";
     socket.onopen = () => {
-      opening.delete(socket);
+      line.leave(this);
       this.opened();
     };
     socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) =>
@@ -73,10 +72,11 @@ abstract class Wired extends Socket {
 
   /** Time is counted in ticks, so that long arithmetic on this thread isn't taken for a peer's silence. */
   protected tick(): void {
-    if (!opening.has(this.#socket) || !globalThis.navigator?.userAgent.includes("Firefox/")) return;
-    const host = (socket: WebSocket) => new URL(socket.url).hostname;
-    const [first, next] = [...opening].filter((other) => host(other) === host(this.#socket));
-    if (first === this.#socket && (this.#openingMs += TICK_MS) >= MAKE_WAY_MS && next) this.fail(HUNG);
+    if (globalThis.navigator?.userAgent.includes("Firefox/")) line.wait(this, TICK_MS);
+  }
+
+  giveWay(): void {
+    this.fail(HUNG);
   }
 
   protected ready(): void {
@@ -111,7 +111,7 @@ abstract class Wired extends Socket {
 
   close(): void {
     clearInterval(this.#ticks);
-    opening.delete(this.#socket);
+    line.leave(this);
     this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
     this.#socket.close();
   }
