@@ -33,6 +33,8 @@ impl Body {
     fn ignore(&mut self, new: &NewName) -> bool {
         match self {
             Self::Json(node) => node.ignore(new),
+            Self::Markup(markup) => markup.ignore(new),
+            Self::Csv(_) => false,
         }
     }
 }

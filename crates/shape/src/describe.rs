@@ -76,6 +76,8 @@ impl Shape {
             constants.extend(request.head.constants());
             match &request.body {
                 Body::Json(node) => constants.extend(node.constants()),
+                Body::Markup(markup) => constants.extend(markup.constants.clone()),
+                Body::Csv(csv) => constants.extend(csv.constants.clone()),
             }
         }
         constants
@@ -83,8 +85,10 @@ impl Shape {
 
     /// Whether a body of the request with this index is refused if it is cut short.
     pub fn shows_end(&self, request: usize) -> bool {
-        match self.requests[request].body {
+        match &self.requests[request].body {
             Body::Json(_) => true,
+            Body::Markup(markup) => markup.last_tag.is_some(),
+            Body::Csv(csv) => csv.last_line.is_some(),
         }
     }
 

@@ -93,7 +93,7 @@ impl Unmet {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NewName {
-    /// A JSON pointer into the shape's text: to a key's object, or to a word's field or header.
+    /// A JSON pointer into the shape's text: to a key's object, to a class's unit, or to a word's field or header.
     pub place: String,
     /// The page's text, so only the borrower may decide to share it.
     pub name: String,
@@ -115,6 +115,10 @@ pub enum Fault {
     NotJson,
     #[error("the page nests more than {MAX_DEPTH} deep")]
     TooDeep,
+    #[error("the page ends before its last tag, or inside a tag, a comment, a quote or a named ancestor")]
+    Cut,
+    #[error("elements nest deeper than `nesting` allows in a named ancestor, or tables do in a named table")]
+    Nesting,
     #[error("the page has something else here")]
     Differs,
     #[error("the page lacks this")]

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 
 use crate::json::unescape;
+use crate::markup::references;
 
 /// How a text is escaped where it stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +18,10 @@ pub enum Escapes {
     JsonTwice,
     /// As a value in a URL's query or in a form.
     Url,
+    /// As in HTML or XML, with NUL for each byte of a comment or of repeated white space.
+    Markup,
+    /// As in a cell of CSV, with NUL for the first of two quotes, and for repeated white space.
+    Csv,
 }
 
 impl Escapes {
@@ -26,6 +31,8 @@ impl Escapes {
             Self::None => spelling.chars().all(|c| self.allows(c)).then(|| spelling.to_owned()),
             Self::Json => unescape(spelling),
             Self::JsonTwice => unescape(&unescape(self.unclosed(spelling))?),
+            Self::Markup => Self::Csv.decode(spelling).map(|text| references::decode(&text)),
+            Self::Csv => Self::None.decode(&spelling.replace('\0', "")),
             Self::Url => {
                 let is_escape = |rest: &str| rest.bytes().take(2).filter(u8::is_ascii_hexdigit).count() == 2;
                 let is_valid = spelling.chars().all(|c| c == '%' || self.allows(c))
@@ -46,7 +53,8 @@ impl Escapes {
     pub(crate) fn allows(self, c: char) -> bool {
         c >= ' '
             && match self {
-                Self::None => true,
+                Self::None | Self::Csv => true,
+                Self::Markup => c != '&',
                 Self::Json | Self::JsonTwice => !"\"\\".contains(c),
                 Self::Url => !" #%&+;".contains(c),
             }

@@ -7,6 +7,8 @@ use jiff::civil::Date;
 use crate::escapes::{Escapes, forms};
 use crate::head::Head;
 use crate::like::{AmountLike, DateLike};
+use crate::markup::csv::Csv;
+use crate::markup::language::Markup;
 
 /// The pages' part of a template: a skeleton of each request's page, and its fields' types and tests.
 #[derive(Clone, Debug)]
@@ -67,6 +69,19 @@ pub struct Cursor {
 #[derive(Clone, Debug)]
 pub enum Body {
     Json(Node),
+    Markup(Markup),
+    Csv(Csv),
+}
+
+impl Body {
+    /// The picks that a page needs outside its lists.
+    pub fn picks(&self) -> usize {
+        match self {
+            Self::Markup(markup) => markup.picks(),
+            Self::Csv(csv) => csv.picks(),
+            _ => 0,
+        }
+    }
 }
 
 /// The skeleton of a JSON value.
@@ -166,12 +181,14 @@ pub struct List {
     pub distinct: Option<usize>,
     /// Whether [`Take::All`] may leave rows out. The rows that it takes are then picked.
     pub skips: bool,
+    /// The picks of each taken row, if its format always needs some.
+    pub own_picks: usize,
 }
 
 impl List {
     /// Whether the prover picks the rows that are taken.
     pub fn has_picks(&self) -> bool {
-        self.skips || !matches!(self.take, Take::All(_))
+        self.skips || self.own_picks > 0 || !matches!(self.take, Take::All(_))
     }
 
     /// The most rows, skipped ones included, if its end depends on their number.
@@ -219,6 +236,8 @@ pub struct Field {
     pub show: bool,
     /// The most bytes of a value, as the page spells it.
     pub longest: usize,
+    /// What `longest` becomes if markup has the field. By default it has room for comments and references.
+    pub longest_in_markup: usize,
     /// How the first place that has it spells it.
     pub escapes: Escapes,
 }

@@ -45,6 +45,7 @@ mod interpret;
 mod json;
 mod language;
 mod like;
+pub mod markup;
 mod parse;
 
 pub use blindnotary_zk::relation::reading::{MAX_TEXT, Pick};

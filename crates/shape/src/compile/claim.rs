@@ -157,9 +157,13 @@ impl Compiled {
             reading.checks.extend(test(field, slot(index)));
         }
         reading.fields.extend(self.layout.rooms(shape, counts));
+        for (request, count) in shape.requests.iter().zip(counts) {
+            reading.most_picks += count * request.body.picks();
+        }
         for (index, list) in shape.lists.iter().enumerate() {
             let per = shape.owner(Some(index)).map_or(Per::Page(list.request), Per::Row);
-            reading.most_picks += usize::from(list.has_picks()) * per.times(shape, counts).end();
+            reading.most_picks +=
+                list.own_picks.max(list.has_picks().into()) * per.times(shape, counts).end();
             reading.checks.extend(list.distinct.map(slot).map(Check::Distinct));
             if let (Take::All(End::LastFlag(last)), Some(field)) = (list.take, self.layout.counts[index]) {
                 let pages = counts[list.request];

@@ -2,6 +2,7 @@
 
 use super::machine::{Out, Pattern};
 use crate::Escapes;
+use crate::markup::references;
 
 const HEX: &str = "0123456789abcdef";
 
@@ -25,7 +26,8 @@ impl Escapes {
         };
         let after = |start: &str, those: &str| those.contains(c).then(|| plain(&format!("{start}{c}")));
         match self {
-            Self::None => Vec::new(),
+            Self::None | Self::Csv => Vec::new(),
+            Self::Markup => references::spellings(c),
             Self::Json => of_json("\\").into_iter().chain(after("\\", "\"\\")).collect(),
             Self::JsonTwice => {
                 let outer = of_json("\\").into_iter().filter(|_| self.allows(c));
@@ -61,11 +63,20 @@ impl Escapes {
         all.extend(BEYOND_ASCII.map(|places| ranges(places, out)));
         all.push(self.by_number([HEX; 4], out));
         all.extend(match self {
-            Self::None | Self::Url => Vec::new(),
+            Self::None | Self::Url | Self::Csv => Vec::new(),
+            Self::Markup => {
+                let name = Pattern::such(|byte| byte.is_ascii_alphanumeric() || byte == b'#', out);
+                vec![Pattern::bytes("&", out).then(name.repeated()).then(Pattern::byte(*b"; ", out))]
+            }
             Self::Json => vec![after("\\", b"\"\\/bfnrt")],
             Self::JsonTwice => vec![after("\\", b"/"), after("\\\\", b"/bfnrt"), after("\\\\\\", b"\"\\/")],
         });
         Pattern::Either(all)
+    }
+
+    /// Any text. In markup that may have an `&` which starts no reference, as minifiers leave it.
+    pub(crate) fn any_text(self, out: Out) -> Pattern {
+        self.any_char(out).or(Pattern::such(|byte| byte == b'&' && self == Self::Markup, out)).repeated()
     }
 
     /// An ASCII letter, or a character from U+00C0 on but in neither U+2000 to U+303F nor U+FE00 to U+FEFF.
@@ -79,14 +90,16 @@ impl Escapes {
             ["3", "0", "456789abcdef", HEX],
             ["f", "0123456789abcdf", HEX, HEX],
         ];
-        let plain = LETTERS.map(|places| ranges(places, out));
-        Pattern::Either(plain.into_iter().chain(numbers.map(|places| self.by_number(places, out))).collect())
+        let blocks = references::LETTERS.into_iter().filter(|_| self == Self::Markup);
+        let referenced = any_of(blocks.flat_map(references::numbered), out, out);
+        let plain = LETTERS.map(|places| ranges(places, out)).into_iter().chain([referenced]);
+        Pattern::Either(plain.chain(numbers.map(|places| self.by_number(places, out))).collect())
     }
 
     /// JSON's `\u` and one of each place's digits, in either case.
     fn by_number(self, places: [&str; 4], out: Out) -> Pattern {
         let starts: &[&str] = match self {
-            Self::None | Self::Url => &[],
+            Self::None | Self::Url | Self::Markup | Self::Csv => &[],
             Self::Json => &["\\u"],
             Self::JsonTwice => &["\\u", "\\\\u"],
         };

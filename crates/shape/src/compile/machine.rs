@@ -211,7 +211,8 @@ impl Machine {
         let mut state = 0;
         let mut output = Vec::new();
         for &byte in text {
-            let (next, out) = self.step(state, byte)?;
+            // NUL stands for a byte that a reader of markup passed over.
+            let (next, out) = if byte == 0 { (state, Out::FILLER) } else { self.step(state, byte)? };
             state = next;
             match out {
                 Out::Nothing => {}

@@ -14,6 +14,8 @@ pub use self::claim::{Claim, ClaimError, Shown};
 use self::layout::Layout;
 use self::machine::Machine;
 use crate::language::{Body, Field, Shape};
+use crate::markup::compile::Target;
+use crate::markup::{self, csv};
 use crate::{Escapes, ShapeError};
 
 /// A shape with its readers, from which prover and verifier derive the same [`Claim`].
@@ -49,7 +51,10 @@ impl Compiled {
         let mut bodies = Vec::new();
         let mut cursors = Vec::new();
         for (index, request) in shape.requests.iter().enumerate() {
+            let target = Target { shape, layout: &mut layout, request: index };
             bodies.push(match &request.body {
+                Body::Markup(units) => markup::compile::reader(target, units)?,
+                Body::Csv(file) => csv::compile::reader(target, file)?,
                 Body::Json(node) => json::Automaton::of(shape, &mut layout, index, node)?.reader()?,
             });
             let cursor = request.cursor.as_ref().zip(layout.cursors[index]);

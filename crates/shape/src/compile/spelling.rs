@@ -14,11 +14,9 @@ pub fn value(field: &Field, escapes: Escapes) -> Pattern {
     let out = of_escapes(field);
     let digit = || Pattern::Either(('0'..='9').map(|digit| escapes.char(digit, out, out)).collect());
     match &field.kind {
-        Kind::Name => containing(escapes.any_letter(out), escapes.any_char(out)),
+        Kind::Name => containing(escapes.any_letter(out), escapes, out),
         Kind::Word { take, .. } if !take.is_empty() => words(take, escapes, out),
-        Kind::Text | Kind::Word { .. } => {
-            containing(escapes.any_letter(out).or(digit()), escapes.any_char(out))
-        }
+        Kind::Text | Kind::Word { .. } => containing(escapes.any_letter(out).or(digit()), escapes, out),
         Kind::Id => id(escapes),
         Kind::Date { like: DateLike::Calendar(calendar), .. } => date(calendar, field.show, escapes),
         Kind::Date { like: DateLike::Epoch(epoch), .. } => {
@@ -69,7 +67,7 @@ fn words(words: &[Word], escapes: Escapes, out: Out) -> Pattern {
         let words = words.iter().filter(|word| word.is_prefix == is_prefix);
         Pattern::Either(words.flat_map(|word| forms(&word.text)).map(spelled).collect())
     });
-    whole.or(prefixes.then(escapes.any_char(out).repeated()))
+    whole.or(prefixes.then(escapes.any_text(out)))
 }
 
 /// As JSON spells it.
@@ -89,8 +87,8 @@ fn digit() -> Pattern {
     Pattern::byte(b'0'..=b'9', Out::Copy)
 }
 
-fn containing(needed: Pattern, other: Pattern) -> Pattern {
-    other.clone().repeated().then(needed).then(other.repeated())
+fn containing(needed: Pattern, escapes: Escapes, out: Out) -> Pattern {
+    escapes.any_char(out).repeated().then(needed).then(escapes.any_text(out))
 }
 
 fn fillers(text: &str, escapes: Escapes) -> Pattern {

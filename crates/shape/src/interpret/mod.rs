@@ -11,6 +11,7 @@ use self::rows::Taken;
 pub use self::value::{Found, Value};
 use crate::changed::are_within_limits;
 use crate::language::{Body, Request, Shape};
+use crate::markup::{self, csv};
 use crate::{Escapes, Fault, MAX_TEXT, NewName, Page, Pages, Pick, Unmet};
 
 /// Values by their fields' names. A list's field has one for each taken row, in the pages' order, and any
@@ -32,6 +33,22 @@ pub struct Matched {
     pub flags: Vec<(usize, bool)>,
     pub cursor: Option<String>,
     pub new_names: BTreeSet<NewName>,
+    /// The offsets that must be picked to read it, besides a row's own.
+    pub picks: Vec<usize>,
+}
+
+impl Matched {
+    pub fn absorb(&mut self, other: Self) {
+        let Self { values, rows, ones, counts, flags, cursor, new_names, picks } = other;
+        self.values.extend(values);
+        self.rows.extend(rows);
+        self.ones.extend(ones);
+        self.counts.extend(counts);
+        self.flags.extend(flags);
+        self.cursor = self.cursor.take().or(cursor);
+        self.new_names.extend(new_names);
+        self.picks.extend(picks);
+    }
 }
 
 /// A row of a list, read in each way that the prover may choose.
@@ -60,12 +77,12 @@ impl Shape {
     ///
     /// A pick's page is counted over all requests. [`Shape::pick`] finds an honest borrower's picks.
     pub fn read(&self, pages: &Pages, picks: &[Pick]) -> Result<Fields, Unmet> {
-        self.read_matched(pages, &self.match_pages(pages)?, picks)
+        self.read_matched(pages, &self.match_pages(pages, Some(picks))?, picks)
     }
 
     /// Reads one page of the request with this index, and judges nothing that depends on other pages.
     pub fn peek(&self, request: usize, page: &Page<&[u8]>) -> Result<Peek, Unmet> {
-        let matched = [self.match_page(&self.requests[request], page)?];
+        let matched = [self.match_page(&self.requests[request], page, None)?];
         let taken = Taken::of(self, &matched, &self.choose(&matched, true))?;
         let fields = self.fields.iter().map(|field| field.name.clone()).zip(taken.values);
         let [matched] = matched;
@@ -77,7 +94,8 @@ impl Shape {
         })
     }
 
-    fn match_pages(&self, pages: &Pages) -> Result<Vec<Matched>, Unmet> {
+    /// How markup is read depends on the picks. Without any, it offers all its rows.
+    fn match_pages(&self, pages: &Pages, picks: Option<&[Pick]>) -> Result<Vec<Matched>, Unmet> {
         if !self.allows(&Vec::from_iter(pages.iter().map(Vec::len))) {
             return Err(Unmet::Pages);
         }
@@ -91,22 +109,32 @@ impl Shape {
             .zip(pages)
             .flat_map(|(request, pages)| pages.iter().map(move |it| (request, it)));
         let read = |(index, (request, page))| {
-            self.match_page(request, page).map_err(|unmet| unmet.moved(|spot| spot.page = index))
+            let of_page =
+                |picks: &[Pick]| picks.iter().filter(|it| it.page == index).map(|it| it.offset).collect();
+            let picks: Option<Vec<usize>> = picks.map(of_page);
+            self.match_page(request, page, picks.as_deref())
+                .map_err(|unmet| unmet.moved(|spot| spot.page = index))
         };
         pages.enumerate().map(read).collect()
     }
 
-    fn match_page(&self, request: &Request, page: &Page<&[u8]>) -> Result<Matched, Unmet> {
+    fn match_page(
+        &self,
+        request: &Request,
+        page: &Page<&[u8]>,
+        picks: Option<&[usize]>,
+    ) -> Result<Matched, Unmet> {
         let head =
             request.head.read(self, page.head).map_err(|unmet| unmet.moved(|spot| spot.in_head = true))?;
         let mut matched = match &request.body {
+            Body::Markup(units) => markup::read::read(self, units, page.body, picks)?,
+            Body::Csv(file) => csv::read::read(self, file, page.body, picks)?,
             Body::Json(node) => {
                 let text = page.body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(page.body);
                 walk::json(self, node, text, page.body.len() - text.len())?
             }
         };
-        matched.values.extend(head.values);
-        matched.new_names.extend(head.new_names);
+        matched.absorb(head);
         Ok(matched)
     }
 

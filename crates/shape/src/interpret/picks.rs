@@ -43,10 +43,10 @@ impl Shape {
     /// Finds picks with which [`Shape::read`] succeeds. A list that takes `some` gets as few as will do, or
     /// as many as fit if it shows a field. The error is [`Unmet::NewNames`] only if all else holds.
     pub fn pick(&self, pages: &Pages) -> Result<Vec<Pick>, Unmet> {
-        let matched = self.match_pages(pages)?;
+        let matched = self.match_pages(pages, None)?;
         let attempt = |with_new_names: bool| {
             let picks = self.choose(&matched, with_new_names);
-            self.read_matched(pages, &matched, &picks).map(|_| picks)
+            self.read(pages, &picks).map(|_| picks)
         };
         attempt(false).or_else(|_| attempt(true))
     }
@@ -54,7 +54,8 @@ impl Shape {
     /// What is behind the error of [`Shape::pick`]. If no row of a list even reaches its tests, the bank has
     /// probably changed, and this is the fault of the row that got furthest.
     pub fn cause(&self, pages: &Pages, unmet: Unmet) -> Unmet {
-        let (Unmet::At { place, fault: Fault::NoRow, .. }, Ok(matched)) = (&unmet, self.match_pages(pages))
+        let (Unmet::At { place, fault: Fault::NoRow, .. }, Ok(matched)) =
+            (&unmet, self.match_pages(pages, None))
         else {
             return unmet;
         };
@@ -148,6 +149,7 @@ impl<'a> Chooser<'a> {
     fn settle(&self, matched: &'a Matched) -> Choice<'a> {
         let fails = !self.with_new_names && !matched.new_names.is_empty();
         let mut choice = Choice { values: matched.values.iter().collect(), fails, ..Choice::default() };
+        choice.picks.extend(matched.picks.iter().map(|&offset| Pick { page: self.page, offset }));
         for row in &matched.rows {
             match (self.shape.lists[row.list].take, &row.skipped) {
                 (Take::All(_), Some(Ok(skipped))) if row.taken.is_err() => {

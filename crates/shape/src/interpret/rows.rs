@@ -36,6 +36,9 @@ impl Taken {
     fn add(&mut self, shape: &Shape, page: usize, matched: &Matched) -> Result<(), Unmet> {
         matched.values.iter().for_each(|(field, found)| self.values[*field].push(found.clone()));
         self.new_names.extend(matched.new_names.iter().cloned());
+        if !matched.picks.iter().all(|&offset| self.unused.remove(&Pick { page, offset })) {
+            return Err(Unmet::Picks);
+        }
         for row in &matched.rows {
             let pick = Pick { page, offset: row.offset };
             let is_taken = !shape.lists[row.list].has_picks() || self.unused.remove(&pick);

@@ -39,7 +39,8 @@ pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
     };
     source.require(can_pass, "its lower bound is above its upper bound")?;
     let show = object.optional("show", Source::flag)?.unwrap_or(false);
-    let longest = object.optional("longest", |it| it.number(1..=widest))?.unwrap_or(usual.min(widest));
+    let longest = object.optional("longest", |it| it.number(1..=widest))?;
+    let [longest, longest_in_markup] = [usual, usual + 24].map(|usual| longest.unwrap_or(usual.min(widest)));
     object.finish()?;
     let home = Home::Requests(Vec::new());
     Ok(Field {
@@ -49,6 +50,7 @@ pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
         home,
         show,
         longest,
+        longest_in_markup,
         escapes: Escapes::None,
     })
 }

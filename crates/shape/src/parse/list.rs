@@ -28,8 +28,17 @@ pub fn take_from<'a>(
         _ => return Err(declared.error("expected one, some or all")),
     };
     let (place, request) = (place.to_owned(), shape.requests.len());
-    let mut list =
-        List { place, take, request, parent: None, least: 0, most: 0, distinct: None, skips: false };
+    let mut list = List {
+        place,
+        take,
+        request,
+        parent: None,
+        least: 0,
+        most: 0,
+        distinct: None,
+        skips: false,
+        own_picks: 0,
+    };
     if take != Take::One {
         let fewest = usize::from(take == Take::Some);
         list.most = object.needed("most")?.number(fewest..=MAX_ROWS)?;

@@ -9,6 +9,8 @@ use self::source::{Object, Source};
 use crate::head::Head;
 use crate::json::Json;
 use crate::language::{Body, Cursor, End, Field, Home, Kind, Request, Shape, Take};
+use crate::markup::csv::Csv;
+use crate::markup::{self, Dialect};
 use crate::{Escapes, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError};
 
 impl Shape {
@@ -52,11 +54,19 @@ impl Shape {
     fn add_request(&mut self, source: &Source) -> Result<(), ShapeError> {
         let mut object = source.object()?;
         let most_pages = object.optional("pages", |it| it.number(1..=MAX_PAGES))?.unwrap_or(1);
+        let content_type = object.members.get("content_type").map(Source::text).transpose()?;
         let head = Head::parse(self, &source.place, &mut object)?;
         let mut paging = Paging { most_pages, cursor: cursor(&mut object, self)? };
         let earlier = self.lists.len();
-        let lists = object.optional("lists", Source::object)?.unwrap_or_default();
-        let body = Body::Json(skeleton::parse(self, &object.needed("json")?, lists, &mut paging)?);
+        let body = if let Some(units) = object.members.remove("markup") {
+            let dialect = Dialect::of(&content_type.unwrap_or_default());
+            Body::Markup(markup::parse::parse(self, &units, &mut object, dialect, &mut paging)?)
+        } else if let Some(csv) = object.members.remove("csv") {
+            Body::Csv(Csv::parse(self, &csv)?)
+        } else {
+            let lists = object.optional("lists", Source::object)?.unwrap_or_default();
+            Body::Json(skeleton::parse(self, &object.needed("json")?, lists, &mut paging)?)
+        };
         let cursor = paging.cursor;
         let spans_pages = |take: Take| match take {
             Take::One | Take::Some => true,
@@ -88,6 +98,9 @@ impl Shape {
         let is_first = field.home == Home::Requests(Vec::new());
         if is_first {
             field.escapes = escapes;
+        }
+        if escapes == Escapes::Markup {
+            field.longest = field.longest_in_markup;
         }
         match (&mut field.home, list) {
             (Home::Requests(requests), None) if !requests.contains(&request) => requests.push(request),
@@ -124,6 +137,7 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         home,
         show: false,
         longest,
+        longest_in_markup: longest,
         escapes: Escapes::Json,
     };
     Ok(Some(Cursor { field, escapes: escapes.unwrap_or(Escapes::Url), is_proved: false, ends: false }))

@@ -3,6 +3,7 @@
 mod generate;
 mod income;
 mod language;
+mod markup;
 mod mend;
 mod pages;
 mod properties;

@@ -1,0 +1,253 @@
+//! The HTML standard's tokenizer as a finite automaton. It keeps no names, and reports what each byte is.
+
+use super::names::{Kinds, Prefix};
+use crate::markup::tokens::{CDATA, continues_word, is_continuation, starts_word};
+use crate::markup::{Dialect, RAW};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// This byte is part of a text, or of an attribute's value.
+    Text(u8),
+    /// An earlier `<` or `]` was text after all.
+    Late(u8),
+    /// A comment starts, or CDATA starts or ends.
+    Comment,
+    /// A tag starts.
+    Open {
+        is_end: bool,
+    },
+    /// A byte of a tag's or an attribute's name, in lower case.
+    Name(u8),
+    TagNamed,
+    AttributeNamed,
+    /// An attribute is whole, with or without a value.
+    AttributeEnd,
+    /// A tag's `>`.
+    Close {
+        is_empty: bool,
+    },
+    /// A byte of raw text, or of the name of the tag that ends it.
+    Raw(u8),
+    /// That name is whole.
+    RawEnd,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lexer {
+    Text,
+    /// After `<`.
+    Open,
+    /// After `</`.
+    EndOpen,
+    /// In a tag's name, which may be one of [`RAW`].
+    Name(Prefix),
+    /// After a tag's name. If raw text follows, this has the index of its element.
+    Tag(InTag, Option<u8>),
+    /// After this many bytes of [`CDATA`], which are at least `<!`.
+    Declaration(u8),
+    Comment(InComment),
+    /// In CDATA, after this many `]`.
+    Cdata(u8),
+    Raw {
+        element: u8,
+        escaping: Escaping,
+        at: InRaw,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum InTag {
+    Between,
+    Slash,
+    Name,
+    AfterName,
+    BeforeValue,
+    Quoted(u8),
+    Unquoted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum InComment {
+    /// A doctype, a processing instruction or the like, which ends at the first `>`.
+    Bogus,
+    /// After `<!-`.
+    Opening,
+    Start,
+    StartDash,
+    Body,
+    EndDash,
+    End,
+    EndBang,
+}
+
+/// A script is escaped after `<!--`, and doubly so after a `<script>` there, whose end tag doesn't end it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Escaping {
+    No,
+    Once,
+    Twice,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum InRaw {
+    Plain,
+    Dash,
+    Dashes,
+    Less,
+    Bang,
+    BangDash,
+    /// After `<` and this many bytes of the element's name.
+    Start(u8),
+    /// After `</` and this many bytes of the element's name.
+    End(u8),
+}
+
+/// Takes each event, and may refuse the page.
+pub trait Sink: FnMut(Event) -> Option<()> {}
+
+impl<T: FnMut(Event) -> Option<()>> Sink for T {}
+
+fn ends_name(byte: u8) -> bool {
+    byte.is_ascii_whitespace() || matches!(byte, b'/' | b'>')
+}
+
+impl Lexer {
+    /// The bytes that the lexer, and the rule on comments inside words, tell apart.
+    pub fn kinds(dialect: Dialect) -> Kinds {
+        let mut kinds = Kinds::ONE;
+        kinds.split(|byte| (byte.is_ascii_whitespace(), byte.is_ascii_alphabetic()));
+        kinds.split(|byte| (starts_word(byte), continues_word(byte), is_continuation(byte)));
+        kinds.split_names(&[b"<>/!?-='\""], u8::clone);
+        match dialect {
+            Dialect::Html => kinds.split_names(&RAW, u8::to_ascii_lowercase),
+            Dialect::Xml => kinds.split_names(&[CDATA, b"]"], u8::clone),
+        }
+        kinds
+    }
+
+    pub fn step(self, dialect: Dialect, byte: u8, sink: &mut impl Sink) -> Option<Self> {
+        let mut after = |event: Event, next: Self| sink(event).map(|()| next);
+        match (self, byte) {
+            (Self::Text, b'<') => Some(Self::Open),
+            (Self::Text, _) => after(Event::Text(byte), self),
+            (Self::Open | Self::EndOpen, b'a'..=b'z' | b'A'..=b'Z') => {
+                let is_end = self == Self::EndOpen;
+                let raw = if is_end || dialect == Dialect::Xml { Prefix::UNKNOWN } else { Prefix::default() };
+                after(Event::Open { is_end }, Self::Name(raw))?.step(dialect, byte, sink)
+            }
+            (Self::Open, b'/') => Some(Self::EndOpen),
+            (Self::Open, b'!') => after(Event::Comment, Self::Declaration(2)),
+            (Self::Open, b'?') | (Self::EndOpen, _) => after(Event::Comment, InComment::Bogus.step(byte)),
+            (Self::Open, _) => after(Event::Late(b'<'), Self::Text)?.step(dialect, byte, sink),
+            (Self::Name(raw), _) if ends_name(byte) => {
+                sink(Event::TagNamed)?;
+                InTag::Between.step(raw.whole(&RAW).map(|index| index as u8), byte, sink)
+            }
+            (Self::Name(raw), _) => {
+                let byte = byte.to_ascii_lowercase();
+                after(Event::Name(byte), Self::Name(raw.step(&RAW, byte)))
+            }
+            (Self::Tag(at, raw), _) => at.step(raw, byte, sink),
+            (Self::Declaration(2), b'-') => Some(Self::Comment(InComment::Opening)),
+            (Self::Declaration(len), _) if dialect == Dialect::Xml && CDATA[usize::from(len)] == byte => {
+                Some(if usize::from(len + 1) == CDATA.len() {
+                    Self::Cdata(0)
+                } else {
+                    Self::Declaration(len + 1)
+                })
+            }
+            (Self::Declaration(_), _) => Some(InComment::Bogus.step(byte)),
+            (Self::Comment(at), _) => Some(at.step(byte)),
+            (Self::Cdata(2), b'>') => after(Event::Comment, Self::Text),
+            (Self::Cdata(brackets @ 0..2), b']') => Some(Self::Cdata(brackets + 1)),
+            (Self::Cdata(0), _) => after(Event::Text(byte), self),
+            (Self::Cdata(brackets), _) => {
+                after(Event::Late(b']'), Self::Cdata(brackets - 1))?.step(dialect, byte, sink)
+            }
+            (Self::Raw { element, escaping, at }, _) => {
+                match at.step(RAW[usize::from(element)], escaping, byte) {
+                    Some((escaping, at)) => after(Event::Raw(byte), Self::Raw { element, escaping, at }),
+                    None => after(Event::RawEnd, Self::Tag(InTag::Between, None))?.step(dialect, byte, sink),
+                }
+            }
+        }
+    }
+}
+
+impl InTag {
+    fn step(self, raw: Option<u8>, byte: u8, sink: &mut impl Sink) -> Option<Lexer> {
+        let is_space = byte.is_ascii_whitespace();
+        let mut after = |event: Event, next: Self| sink(event).map(|()| next);
+        let next = match (self, byte) {
+            (Self::Between | Self::Slash, b'>') => {
+                let is_empty = self == Self::Slash;
+                sink(Event::Close { is_empty })?;
+                let enter = |element| Lexer::Raw { element, escaping: Escaping::No, at: InRaw::Plain };
+                return Some(raw.filter(|_| !is_empty).map_or(Lexer::Text, enter));
+            }
+            (Self::Between | Self::Slash, b'/') => Self::Slash,
+            (Self::Between | Self::Slash, _) if is_space => Self::Between,
+            (Self::Name, _) if ends_name(byte) || byte == b'=' => {
+                return after(Event::AttributeNamed, Self::AfterName)?.step(raw, byte, sink);
+            }
+            (Self::Between | Self::Slash | Self::Name, _) => {
+                after(Event::Name(byte.to_ascii_lowercase()), Self::Name)?
+            }
+            (Self::AfterName | Self::BeforeValue, _) if is_space => self,
+            (Self::AfterName, b'=') => Self::BeforeValue,
+            (Self::BeforeValue, b'"' | b'\'') => Self::Quoted(byte),
+            (Self::Quoted(quote), _) if byte == quote => after(Event::AttributeEnd, Self::Between)?,
+            (Self::Quoted(_), _) => after(Event::Text(byte), self)?,
+            (Self::BeforeValue | Self::Unquoted, _) if !is_space && byte != b'>' => {
+                after(Event::Text(byte), Self::Unquoted)?
+            }
+            (Self::AfterName | Self::BeforeValue | Self::Unquoted, _) => {
+                return after(Event::AttributeEnd, Self::Between)?.step(raw, byte, sink);
+            }
+        };
+        Some(Lexer::Tag(next, raw))
+    }
+}
+
+impl InComment {
+    fn step(self, byte: u8) -> Lexer {
+        Lexer::Comment(match (self, byte) {
+            (Self::Body | Self::EndDash, b'>') => Self::Body,
+            (_, b'>') => return Lexer::Text,
+            (Self::Opening, b'-') => Self::Start,
+            (Self::Bogus | Self::Opening, _) => Self::Bogus,
+            (Self::Start, b'-') => Self::StartDash,
+            (Self::Body | Self::EndBang, b'-') => Self::EndDash,
+            (_, b'-') => Self::End,
+            (Self::End, b'!') => Self::EndBang,
+            _ => Self::Body,
+        })
+    }
+}
+
+impl InRaw {
+    /// `None` if the byte follows the name in the element's end tag.
+    fn step(self, name: &str, escaping: Escaping, byte: u8) -> Option<(Escaping, Self)> {
+        let goes_on = |len: u8| name.as_bytes().get(usize::from(len)) == Some(&byte.to_ascii_lowercase());
+        let is_whole = |len: u8| usize::from(len) == name.len() && ends_name(byte);
+        let next = match (self, byte) {
+            (Self::End(len), _) if is_whole(len) => {
+                return (escaping == Escaping::Twice).then_some((Escaping::Once, Self::Plain));
+            }
+            (Self::Start(len), _) if is_whole(len) => return Some((Escaping::Twice, Self::Plain)),
+            (Self::BangDash, b'-') => return Some((Escaping::Once, Self::Dashes)),
+            (Self::Dashes, b'>') => return Some((Escaping::No, Self::Plain)),
+            (Self::End(len), _) if goes_on(len) => Self::End(len + 1),
+            (Self::Start(len), _) if goes_on(len) => Self::Start(len + 1),
+            (Self::Less, _) if escaping == Escaping::Once && goes_on(0) => Self::Start(1),
+            (Self::Less, b'/') => Self::End(0),
+            (Self::Less, b'!') if escaping == Escaping::No && name == "script" => Self::Bang,
+            (Self::Bang, b'-') => Self::BangDash,
+            (Self::Dash | Self::Dashes, b'-') => Self::Dashes,
+            (_, b'-') if escaping != Escaping::No => Self::Dash,
+            (_, b'<') => Self::Less,
+            _ => Self::Plain,
+        };
+        Some((escaping, next))
+    }
+}

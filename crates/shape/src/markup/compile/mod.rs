@@ -1,0 +1,278 @@
+//! The reader of a page of markup. It follows the context, and hands each row to that row's own reader.
+
+mod context;
+pub(super) mod lexer;
+pub(super) mod names;
+mod row;
+mod script;
+pub(super) mod text;
+
+use blindnotary_zk::relation::reading::{Field, Label, Reader, ReadingError};
+
+use self::context::{Context, Follower, Outside};
+use self::lexer::Lexer;
+use self::row::RowMachine;
+use super::language::{MAX_KINDS_OF_ROW, Markup, Row, Unit};
+use crate::compile::layout::{Layout, Per};
+use crate::language::Shape;
+
+/// The request whose reader is being built.
+pub struct Target<'a> {
+    pub shape: &'a Shape,
+    pub layout: &'a mut Layout,
+    pub request: usize,
+}
+
+impl Target<'_> {
+    /// If the request may have several pages, a field for an empty value on the first byte of each.
+    pub(super) fn lead(&mut self) -> Option<Field> {
+        (self.shape.requests[self.request].most_pages > 1).then(|| self.layout.mark(Per::Page(self.request)))
+    }
+
+    /// The field that needs an empty value for each row of `list`. Without a list, it proves that each page
+    /// has one row, which states could only do by doubling.
+    pub(super) fn tally(&mut self, list: Option<usize>, lead: Option<Field>) -> Option<Field> {
+        if let Some(list) = list {
+            return self.layout.tallies[list];
+        }
+        let mark = self.layout.mark(Per::Page(self.request));
+        lead.into_iter().for_each(|lead| self.layout.follows(lead, mark));
+        Some(mark)
+    }
+}
+
+pub fn reader(mut target: Target, markup: &Markup) -> Result<Reader, ReadingError> {
+    let follower = Follower::of(target.shape, markup)?;
+    let lead = target.lead();
+    let mut kinds = follower.kinds;
+    let mut rows = Vec::new();
+    let mut needed = 0;
+    for (index, unit) in markup.units.iter().enumerate() {
+        needed |= u8::from(unit.takes_all) << index;
+        let tally = target.tally(unit.list, lead);
+        for (number, row) in unit.rows().enumerate() {
+            let is_taken = number == 0;
+            let machine = RowMachine::of(&mut target, markup.dialect, unit, row, is_taken, tally)?;
+            kinds.split(|byte| machine.kinds.of(byte));
+            rows.push(RowReader {
+                unit,
+                row,
+                is_taken,
+                has_heading: row.has_heading(),
+                reader: machine.reader()?,
+            });
+        }
+    }
+    let page = Page { markup, follower, rows, needed, lead };
+    Reader::explore(
+        |byte| kinds.of(byte),
+        State::Start,
+        |state, byte, is_picked| page.step(state, byte, is_picked),
+        |state| page.may_end(state).then_some(Label::None),
+    )
+}
+
+struct Page<'a> {
+    markup: &'a Markup,
+    follower: Follower<'a>,
+    rows: Vec<RowReader<'a>>,
+    /// What [`Context::seen`] must be in the end.
+    needed: u8,
+    lead: Option<Field>,
+}
+
+struct RowReader<'a> {
+    unit: &'a Unit,
+    row: &'a Row,
+    is_taken: bool,
+    has_heading: bool,
+    reader: Reader,
+}
+
+/// The state of each row's reader. No reader returns to its state 0, so that stands for none.
+type Rows = [u16; MAX_KINDS_OF_ROW];
+
+const NO_ROWS: Rows = [0; MAX_KINDS_OF_ROW];
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum State {
+    Start,
+    Outside {
+        outside: Outside,
+        /// The rows to skip that the tag being named may start.
+        rows: Rows,
+        /// The row without an end tag that this tag must close.
+        unclosed: Option<u8>,
+    },
+    Row(Context, Rows),
+    /// In the page's last tag. Once that is closed, the lexer rests.
+    End(Lexer),
+}
+
+type Step = Option<(State, Label)>;
+
+impl Page<'_> {
+    fn is_complete(&self, context: &Context) -> bool {
+        self.follower.is_closed(context) && context.seen == self.needed
+    }
+
+    fn may_end(&self, state: &State) -> bool {
+        match state {
+            State::Outside { outside, .. } if self.markup.last_tag.is_none() => {
+                outside.lexer == Lexer::Text && self.is_complete(&outside.context)
+            }
+            _ => *state == State::End(Lexer::Text),
+        }
+    }
+
+    fn step(&self, state: &State, byte: u8, is_picked: bool) -> Step {
+        match *state {
+            State::Start => {
+                let start = State::Outside { outside: self.follower.start()?, rows: NO_ROWS, unclosed: None };
+                Some((self.step(&start, byte, is_picked)?.0, self.lead.map_or(Label::None, Label::End)))
+            }
+            State::Outside { outside, .. }
+                if is_picked && !matches!((outside.lexer, byte), (Lexer::Text | Lexer::Open, b'<')) =>
+            {
+                None
+            }
+            State::Outside { outside, rows, unclosed } => {
+                self.outside(outside, rows, unclosed, byte, is_picked)
+            }
+            State::Row(context, rows) => self.in_row(context, rows, byte, is_picked),
+            State::End(_) if is_picked => None,
+            State::End(Lexer::Text) => Some((*state, Label::None)),
+            State::End(lexer) => {
+                Some((State::End(lexer.step(self.markup.dialect, byte, &mut |_| Some(()))?), Label::None))
+            }
+        }
+    }
+
+    fn outside(
+        &self,
+        outside: Outside,
+        rows: Rows,
+        mut unclosed: Option<u8>,
+        byte: u8,
+        is_picked: bool,
+    ) -> Step {
+        let must_be_row = |name: &str, context: &Context| {
+            let of_all = self.rows.iter().filter(|it| it.unit.takes_all && it.row.name() == name);
+            { of_all }.any(|it| self.follower.holds(context, it.unit))
+        };
+        let was_open = outside.lexer == Lexer::Open;
+        let (outside, named) = self.follower.step(outside, byte, must_be_row)?;
+        let closers = unclosed.map(|index| self.rows[usize::from(index)].row.closers);
+        let closes = |name: &str| closers.is_none_or(|closers| closers.contains(&name));
+        if outside.lexer == Lexer::Open {
+            (!was_open || unclosed.is_none()).then_some(())?;
+            return self.open(outside, unclosed, closes, is_picked);
+        }
+        let (rows, label) = self.step_rows(rows, byte, false);
+        if let Some(named) = named {
+            closes(named.name).then_some(())?;
+            unclosed = None;
+            if named.is_stopped {
+                return self.go_on(outside.context, rows).map(|state| (state, label));
+            }
+            let is_last =
+                named.name.strip_prefix('/').is_some_and(|it| self.markup.last_tag.as_deref() == Some(it));
+            if is_last && self.follower.is_closed(&outside.context) {
+                return self
+                    .is_complete(&outside.context)
+                    .then_some((State::End(outside.lexer), Label::None));
+            }
+        }
+        let may_be_tag = matches!(outside.lexer, Lexer::EndOpen | Lexer::Name(_));
+        (unclosed.is_none() || may_be_tag)
+            .then_some((State::Outside { outside, rows, unclosed }, Label::None))
+    }
+
+    /// Starts the readers of the rows that a `<` may start: taken ones if it is picked, or else skipped ones.
+    fn open(
+        &self,
+        outside: Outside,
+        unclosed: Option<u8>,
+        closes: impl Fn(&str) -> bool,
+        is_picked: bool,
+    ) -> Step {
+        // A pick that could end a table's titles does, so that all its rows have one context.
+        let after_titles = self.follower.before(outside, "tr");
+        let mut rows = NO_ROWS;
+        for (state, it) in rows.iter_mut().zip(&self.rows) {
+            if it.is_taken == is_picked
+                && closes(it.row.name())
+                && let Some(context) = self.follower.before(outside, it.row.name())
+                && (!is_picked || Some(context) == after_titles)
+                && self.follower.holds(&context, it.unit)
+            {
+                *state = it.reader.step(0, b'<', is_picked)?.0 as u16;
+            }
+        }
+        let state = if is_picked {
+            self.go_on(after_titles?, rows)?
+        } else {
+            State::Outside { outside, rows, unclosed }
+        };
+        Some((state, Label::None))
+    }
+
+    /// Rows' names and opening picks leave one taken row before any label, and the skipped rows of one list
+    /// have the same labels.
+    fn step_rows(&self, mut rows: Rows, byte: u8, is_picked: bool) -> (Rows, Label) {
+        let mut label = Label::None;
+        for (state, it) in rows.iter_mut().zip(&self.rows).filter(|(state, _)| **state != 0) {
+            let step = it.reader.step((*state).into(), byte, is_picked);
+            *state = step.map_or(0, |step| step.0 as u16);
+            label = step.map_or(label, |step| step.1);
+        }
+        (rows, label)
+    }
+
+    /// The first row that is whole, among those that have an end tag, or those that have none.
+    fn whole(&self, rows: &Rows, has_end_tag: bool) -> Option<(usize, &RowReader<'_>)> {
+        self.rows.iter().enumerate().find(|&(index, it)| {
+            rows[index] != 0
+                && it.row.closers.is_empty() == has_end_tag
+                && it.reader.accepts(rows[index].into())
+        })
+    }
+
+    fn go_on(&self, context: Context, rows: Rows) -> Option<State> {
+        match self.whole(&rows, true) {
+            Some((_, row)) => {
+                Some(State::Outside { outside: row.leave(context), rows: NO_ROWS, unclosed: None })
+            }
+            None => (rows != NO_ROWS).then_some(State::Row(context, rows)),
+        }
+    }
+
+    fn in_row(&self, context: Context, rows: Rows, byte: u8, is_picked: bool) -> Step {
+        let (next, label) = self.step_rows(rows, byte, is_picked);
+        if next != NO_ROWS {
+            return Some((self.go_on(context, next)?, label));
+        }
+        // A row without an end tag ends with the `<` of its closer, which may be the next row's.
+        let reopen = |rows: &Rows| {
+            let (index, row) = self.whole(rows, false)?;
+            Some(self.outside(row.leave(context), NO_ROWS, Some(index as u8), b'<', is_picked)?.0)
+        };
+        if is_picked {
+            (byte == b'<').then_some(())?;
+            let (rows, label) = self.step_rows(rows, byte, false);
+            Some((reopen(&rows)?, label))
+        } else {
+            self.step(&reopen(&rows)?, byte, false)
+        }
+    }
+}
+
+impl RowReader<'_> {
+    /// The state after the row. A row is balanced, so it opens and closes nothing.
+    fn leave(&self, mut context: Context) -> Outside {
+        if self.has_heading {
+            context.forget_heading();
+        }
+        Outside::new(context)
+    }
+}

@@ -1,0 +1,313 @@
+//! The reader of one row, from its `<` on. A page's reader has a copy of it for each context that it can
+//! stand in, so it is built and minimised apart.
+
+use blindnotary_zk::relation::reading::{Field, Label, Reader, ReadingError};
+
+use super::Target;
+use super::lexer::{Event, Lexer};
+use super::names::{Kinds, Prefix};
+use super::script::{InScript, ScriptMachine};
+use super::text::{Effect, TextMachine, TextState};
+use crate::Escapes;
+use crate::markup::Dialect;
+use crate::markup::language::{Classes, Content, Held, MAX_REMEMBERED_CLASSES, Part, Row, Unit};
+
+pub struct RowMachine<'a> {
+    dialect: Dialect,
+    row: &'a Row,
+    parts: Vec<PartMachine<'a>>,
+    /// Whether each of the row's first bytes must be picked.
+    opening: Vec<bool>,
+    /// Gets an empty value for the row.
+    tally: Option<Field>,
+    pub kinds: Kinds,
+}
+
+struct PartMachine<'a> {
+    part: &'a Part,
+    /// The names of the held attributes.
+    names: Vec<&'a str>,
+    values: Vec<ValueMachine<'a>>,
+    /// A bit for each attribute that must be there.
+    needed: u8,
+    content: ContentMachine<'a>,
+}
+
+enum ValueMachine<'a> {
+    Refused,
+    Text(TextMachine),
+    /// With all allowed classes, the needed ones first.
+    Classes(&'a Classes, Vec<&'a str>),
+}
+
+enum ContentMachine<'a> {
+    Text(TextMachine),
+    Raw,
+    Script(ScriptMachine<'a>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct State {
+    lexer: Lexer,
+    /// How many of the opening bytes have been read.
+    opened: u8,
+    part: u8,
+    at: At,
+    /// The needed attributes that this tag has had.
+    seen: u8,
+    ending: Option<Field>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum At {
+    Start,
+    /// After this many bytes of the tag's name.
+    Name(u8),
+    /// Before or in an attribute's name.
+    Attribute(Prefix),
+    Free,
+    Value(u8, TextState),
+    /// With a bit for each needed class that was seen, or their number.
+    Class(u8, Prefix, u8),
+    /// In an end tag, after its name.
+    Closing,
+    Text(TextState),
+    Raw,
+    Script(InScript),
+    End,
+}
+
+impl<'a> RowMachine<'a> {
+    pub fn of(
+        target: &mut Target,
+        dialect: Dialect,
+        unit: &'a Unit,
+        row: &'a Row,
+        is_taken: bool,
+        tally: Option<Field>,
+    ) -> Result<Self, ReadingError> {
+        let mut kinds = Lexer::kinds(dialect);
+        let mut parts = Vec::new();
+        for part in &row.parts {
+            parts.push(PartMachine::of(target, unit, part, &mut kinds)?);
+        }
+        // After `<b>`, the fourth byte may be a value's last.
+        let len = if row.name().len() == 1 { 3 } else { 4 };
+        let opening =
+            (0..len).map(|offset| is_taken && unit.opening_picks().any(|it| it == offset)).collect();
+        Ok(Self { dialect, row, parts, opening, tally, kinds })
+    }
+
+    /// The reader accepts the row up to its last `>`. If the row's end tag is left out, it accepts it up to
+    /// the `<` after its last text.
+    pub fn reader(&self) -> Result<Reader, ReadingError> {
+        Reader::explore(
+            |byte| self.kinds.of(byte),
+            State { lexer: Lexer::Text, opened: 0, part: 0, at: At::Start, seen: 0, ending: None },
+            |&state, byte, is_picked| self.step(state, byte, is_picked),
+            |state| {
+                let is_before_closer =
+                    state.lexer == Lexer::Open && self.is_last(state) && self.text_may_end(state);
+                (state.at == At::End || is_before_closer).then_some(Label::None)
+            },
+        )
+    }
+
+    fn part(&self, state: &State) -> &PartMachine<'a> {
+        &self.parts[usize::from(state.part)]
+    }
+
+    fn is_last(&self, state: &State) -> bool {
+        usize::from(state.part) + 1 == self.parts.len()
+    }
+
+    /// The text or the value that is being read.
+    fn text(&self, state: &State) -> Option<(&TextMachine, TextState)> {
+        let part = self.part(state);
+        match (state.at, &part.content) {
+            (At::Text(at), ContentMachine::Text(text)) => Some((text, at)),
+            (At::Value(index, at), _) if let ValueMachine::Text(text) = &part.values[usize::from(index)] => {
+                Some((text, at))
+            }
+            _ => None,
+        }
+    }
+
+    fn text_may_end(&self, state: &State) -> bool {
+        self.text(state).is_some_and(|(text, at)| text.may_end(at))
+    }
+
+    fn step(&self, mut state: State, byte: u8, mut is_picked: bool) -> Option<(State, Label)> {
+        if let Some(&must_be_picked) = self.opening.get(usize::from(state.opened)) {
+            state.opened += 1;
+            (std::mem::take(&mut is_picked) == must_be_picked).then_some(())?;
+        }
+        let text = self.text(&state);
+        if state.at == At::End || is_picked && text.is_none() && !matches!(state.at, At::Script(_)) {
+            return None;
+        }
+        let filler = text.map_or(Label::None, |(text, at)| text.filler(at));
+        let mut effect = Effect { is_picked, label: state.ending.map_or(filler, Label::End), ending: None };
+        state.lexer =
+            state.lexer.step(self.dialect, byte, &mut |event| self.on(&mut state, event, &mut effect))?;
+        state.ending = effect.ending;
+        // The page's reader takes over at a closer, and a script's value ends before its end tag starts.
+        let is_beyond = match state.at {
+            At::Script(at) => !at.allows(state.lexer),
+            _ => state.lexer == Lexer::EndOpen && self.is_last(&state),
+        };
+        (!effect.is_picked && !is_beyond).then_some((state, effect.label))
+    }
+
+    fn on(&self, state: &mut State, event: Event, effect: &mut Effect) -> Option<()> {
+        let machine = self.part(state);
+        let name = machine.part.name.as_bytes();
+        state.at = match (state.at, event) {
+            (At::Start, Event::Open { is_end: false }) => At::Name(0),
+            (At::Text(_), Event::Open { is_end }) => {
+                self.text_may_end(state).then_some(())?;
+                state.part += 1;
+                self.parts.get(usize::from(state.part)).filter(|next| next.part.is_end == is_end)?;
+                At::Name(0)
+            }
+            (At::Text(at), _) => At::Text(self.text(state)?.0.step(at, event, effect)?),
+            (At::Name(len), Event::Name(byte)) if name.get(usize::from(len)) == Some(&byte) => {
+                At::Name(len + 1)
+            }
+            (At::Name(len), Event::TagNamed) if usize::from(len) == name.len() => {
+                if let (0, Some(tally)) = (state.part, self.tally) {
+                    effect.label = Label::End(tally);
+                }
+                if machine.part.is_end { At::Closing } else { At::Attribute(Prefix::default()) }
+            }
+            (At::Attribute(_) | At::Closing, Event::Close { is_empty }) => {
+                return self.close(state, is_empty);
+            }
+            (At::Attribute(_) | At::Free | At::Value(..) | At::Class(..), _) => {
+                machine.on(state, event, effect)?
+            }
+            (At::Raw, Event::RawEnd) => self.end_raw(state),
+            (At::Closing | At::Raw, _) => state.at,
+            (At::Script(at), _) if let ContentMachine::Script(script) = &machine.content => match event {
+                Event::Raw(byte) => At::Script(script.step(at, byte, effect)?),
+                _ => at.may_end().then(|| self.end_raw(state))?,
+            },
+            _ => return None,
+        };
+        Some(())
+    }
+
+    fn end_raw(&self, state: &mut State) -> At {
+        state.part += 1;
+        At::Closing
+    }
+
+    fn close(&self, state: &mut State, is_empty: bool) -> Option<()> {
+        let PartMachine { part, needed, content, .. } = self.part(state);
+        (std::mem::take(&mut state.seen) == *needed).then_some(())?;
+        state.at = match content {
+            _ if self.is_last(state) && self.row.closers.is_empty() => At::End,
+            ContentMachine::Text(text) => At::Text(text.start()),
+            ContentMachine::Raw => At::Raw,
+            ContentMachine::Script(script) => At::Script(script.start()),
+        };
+        if !is_empty || part.is_end || self.dialect.is_void(&part.name) {
+            return Some(());
+        }
+        // `<a/>` is `<a></a>`.
+        (state.at == At::Raw || self.text_may_end(state)).then_some(())?;
+        state.part += 1;
+        self.row.parts.get(usize::from(state.part)).filter(|next| next.is_end && next.name == part.name)?;
+        self.close(state, false)
+    }
+}
+
+impl<'a> PartMachine<'a> {
+    fn of(
+        target: &mut Target,
+        unit: &'a Unit,
+        part: &'a Part,
+        kinds: &mut Kinds,
+    ) -> Result<Self, ReadingError> {
+        let shape = target.shape;
+        let text = |text: &_, kinds: &mut Kinds| {
+            TextMachine::of(shape, text, Escapes::Markup).inspect(|text| text.split(kinds))
+        };
+        let blank = Default::default();
+        let mut values = Vec::new();
+        let mut needed = 0;
+        for (index, (_, held)) in part.attributes.iter().enumerate() {
+            needed |= u8::from(held.is_needed()) << index;
+            values.push(match held {
+                Held::Absent => ValueMachine::Refused,
+                Held::Blank => ValueMachine::Text(text(&blank, kinds)?),
+                Held::Value(value) => ValueMachine::Text(text(value, kinds)?),
+                Held::Classes(classes) => {
+                    let allowed = classes.needed.iter().chain(&classes.optional).chain(&unit.ignored);
+                    let allowed: Vec<&str> = allowed.map(String::as_str).collect();
+                    kinds.split_names(&allowed, u8::clone);
+                    ValueMachine::Classes(classes, allowed)
+                }
+            });
+        }
+        let names: Vec<&str> = part.attributes.iter().map(|(name, _)| name.as_str()).collect();
+        kinds.split_names(&[&names[..], &[&part.name]].concat(), u8::to_ascii_lowercase);
+        let content = match &part.content {
+            Content::Text(content) => ContentMachine::Text(text(content, kinds)?),
+            Content::Raw => ContentMachine::Raw,
+            Content::Script(script) => ContentMachine::Script(ScriptMachine::of(target, script, kinds)?),
+        };
+        Ok(Self { part, names, values, needed, content })
+    }
+
+    /// Reads the tag's attributes.
+    fn on(&self, state: &mut State, event: Event, effect: &mut Effect) -> Option<At> {
+        let between = At::Attribute(Prefix::default());
+        let value = |index: u8| &self.values[usize::from(index)];
+        Some(match (state.at, event) {
+            (At::Attribute(prefix), Event::Name(byte)) => At::Attribute(prefix.step(&self.names, byte)),
+            (At::Attribute(prefix), _) => {
+                let Some(index) = prefix.whole(&self.names) else { return Some(At::Free) };
+                (state.seen >> index & 1 == 0).then_some(())?;
+                state.seen |= 1 << index & self.needed;
+                match &self.values[index] {
+                    ValueMachine::Refused => return None,
+                    ValueMachine::Text(text) => At::Value(index as u8, text.start()),
+                    ValueMachine::Classes(..) => At::Class(index as u8, Prefix::default(), 0),
+                }
+            }
+            (At::Value(index, at), _) if let ValueMachine::Text(text) = value(index) => match event {
+                Event::AttributeEnd => text.may_end(at).then_some(between)?,
+                _ => At::Value(index, text.step(at, event, effect)?),
+            },
+            (At::Class(index, prefix, seen), _)
+                if let ValueMachine::Classes(classes, allowed) = value(index) =>
+            {
+                let after_class = || after_class(classes, allowed, prefix, seen);
+                match event {
+                    Event::Text(byte) if byte.is_ascii_whitespace() => {
+                        At::Class(index, Prefix::default(), after_class()?.0)
+                    }
+                    Event::Text(byte) => At::Class(index, prefix.step(allowed, byte), seen),
+                    _ => after_class()?.1.then_some(between)?,
+                }
+            }
+            (_, Event::AttributeEnd) => between,
+            _ => At::Free,
+        })
+    }
+}
+
+/// What has been seen once a class ends, and whether that is all that is needed.
+fn after_class(classes: &Classes, allowed: &[&str], class: Prefix, seen: u8) -> Option<(u8, bool)> {
+    let needed = classes.needed.len();
+    let is_counted = needed > MAX_REMEMBERED_CLASSES;
+    let all = if is_counted { needed as u8 } else { (1 << needed) - 1 };
+    let seen = match class.whole(allowed) {
+        Some(index) if index < needed && is_counted => all.min(seen + 1),
+        Some(index) if index < needed => seen | 1 << index,
+        None if class != Prefix::default() && !classes.is_open => return None,
+        _ => seen,
+    };
+    Some((seen, seen == all))
+}

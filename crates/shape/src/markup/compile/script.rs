@@ -1,0 +1,88 @@
+//! Reads a script that has a JSON value in it.
+
+use blindnotary_zk::relation::reading::ReadingError;
+
+use super::Target;
+use super::lexer::{InRaw, Lexer};
+use super::names::Kinds;
+use super::text::Effect;
+use crate::compile::json::{Automaton, State};
+use crate::markup::language::Script;
+
+const END_TAG: &[u8] = b"</script";
+
+pub struct ScriptMachine<'a> {
+    script: &'a Script,
+    json: Automaton,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum InScript {
+    /// After this many bytes of the text before the value.
+    Before(u16),
+    Json(State),
+    After(u16),
+    EndTag(u16),
+    Free,
+}
+
+impl InScript {
+    /// The value may have no `</` and no `<!`, so that the lexer adds few states to its strings'.
+    pub fn allows(self, lexer: Lexer) -> bool {
+        !matches!(self, Self::Json(_)) || matches!(lexer, Lexer::Raw { at: InRaw::Plain | InRaw::Less, .. })
+    }
+
+    pub fn may_end(self) -> bool {
+        matches!(self, Self::EndTag(_) | Self::Free)
+    }
+}
+
+impl<'a> ScriptMachine<'a> {
+    pub fn of(target: &mut Target, script: &'a Script, kinds: &mut Kinds) -> Result<Self, ReadingError> {
+        let json = Automaton::of(target.shape, target.layout, target.request, &script.json)?;
+        let of_json = json.kinds();
+        kinds.split(|byte| of_json[usize::from(byte)]);
+        kinds.split_names(&[&script.before, &script.after], u8::clone);
+        Ok(Self { script, json })
+    }
+
+    pub fn start(&self) -> InScript {
+        self.advance(InScript::Before(0))
+    }
+
+    fn advance(&self, at: InScript) -> InScript {
+        match at {
+            InScript::Before(len) if usize::from(len) == self.script.before.len() => {
+                InScript::Json(self.json.start())
+            }
+            InScript::Json(state) if self.json.is_whole(state) => self.advance(InScript::After(0)),
+            InScript::After(len) if usize::from(len) == self.script.after.len() => {
+                if self.script.is_open {
+                    InScript::Free
+                } else {
+                    InScript::EndTag(0)
+                }
+            }
+            _ => at,
+        }
+    }
+
+    pub fn step(&self, at: InScript, byte: u8, effect: &mut Effect) -> Option<InScript> {
+        let next =
+            |text: &[u8], len: u16, byte: u8| (text.get(usize::from(len)) == Some(&byte)).then_some(len + 1);
+        Some(self.advance(match at {
+            InScript::Json(state) => {
+                let (state, label) = self.json.step(state, byte, std::mem::take(&mut effect.is_picked))?;
+                effect.label = label;
+                InScript::Json(state)
+            }
+            InScript::Before(_) | InScript::After(_) | InScript::EndTag(0) if byte.is_ascii_whitespace() => {
+                at
+            }
+            InScript::Before(len) => InScript::Before(next(self.script.before.as_bytes(), len, byte)?),
+            InScript::After(len) => InScript::After(next(self.script.after.as_bytes(), len, byte)?),
+            InScript::EndTag(len) => InScript::EndTag(next(END_TAG, len, byte.to_ascii_lowercase())?),
+            InScript::Free => at,
+        }))
+    }
+}

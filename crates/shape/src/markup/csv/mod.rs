@@ -1,0 +1,113 @@
+//! Shapes of CSV files. Each cell is a text with holes, as in markup.
+
+pub mod compile;
+pub mod read;
+
+use super::language::{MAX_COLUMNS, Text};
+use super::parse::text::{self, Place};
+use crate::language::{End, Shape, Take};
+use crate::parse::list;
+use crate::parse::source::{Object, Source};
+use crate::{Escapes, ShapeError};
+
+/// The most kinds of line to skip, with the one that a field's `skip` gives.
+const MAX_SKIPS: usize = 4;
+
+#[derive(Clone, Debug)]
+pub struct Csv {
+    pub place: String,
+    separator: u8,
+    /// How many free lines stand before the titles.
+    preamble: usize,
+    titles: Vec<Text>,
+    row: Vec<Text>,
+    skips: Vec<Vec<Text>>,
+    /// The line which shows that the file wasn't cut. Its first byte is picked.
+    pub last_line: Option<Vec<Text>>,
+    /// Without a list, each page gives one row.
+    pub list: Option<usize>,
+    takes_all: bool,
+    /// What it holds, as the shape's text has it, by its place there.
+    pub constants: Vec<(String, String)>,
+}
+
+impl Csv {
+    /// Parses the `csv` of the next request of `shape`.
+    pub fn parse(shape: &mut Shape, source: &Source) -> Result<Self, ShapeError> {
+        let mut object = source.object()?;
+        let held = ["columns", "row", "skip"].iter().filter_map(|&key| object.members.get(key));
+        let constants = held.map(|it| (it.place.clone(), it.json.raw.to_owned())).collect();
+        let separator = object.optional("separator", |source| match source.text()?.as_bytes() {
+            &[separator @ (b',' | b';' | b'\t' | b'|')] => Ok(separator),
+            _ => Err(source.error("expected a comma, a semicolon, a tab or a bar")),
+        })?;
+        let preamble = object.optional("preamble", |it| it.number(0..=32))?.unwrap_or(0);
+        let titles = line(&object.needed("columns")?, &mut text::no_field)?;
+
+        let last_line = object.optional("last_line", |it| line(it, &mut text::no_field))?;
+
+        let (declared, _) = list::take_from(&mut object, &source.place, shape)?;
+        let takes_all = matches!(declared.take, Take::All(End::FewerThan(_)));
+        source
+            .require(takes_all || !matches!(declared.take, Take::All(_)), "in CSV, `end` is `fewer_than`")?;
+        let list = (declared.take != Take::One).then_some(shape.lists.len());
+        shape.lists.extend(list.map(|_| declared));
+
+        let cells = object.needed("row")?;
+        let row = line(&cells, &mut |name| shape.place_field(name, list, Escapes::Csv))?;
+        cells.require(row.len() == titles.len(), "expected a cell for each of `columns`")?;
+        row.iter().try_for_each(|cell| text::check(shape, cell)).map_err(|cause| cells.error(cause))?;
+        let skips = if takes_all { skips(shape, &mut object, &cells, &row)? } else { Vec::new() };
+        let (place, separator) = (source.place.clone(), separator.unwrap_or(b','));
+        let csv =
+            Self { place, separator, preamble, titles, row, skips, last_line, list, takes_all, constants };
+        if let Some(list) = list {
+            shape.lists[list].skips = !csv.skips.is_empty();
+            shape.lists[list].own_picks = csv.row_picks();
+        }
+        let is_counted = list.is_none_or(|list| shape.lists[list].most_tallied().is_some());
+        cells.require(
+            !is_counted
+                || csv.row.iter().any(|cell| cell.fields().all(|field| !shape.fields[field].is_copied())),
+            "a proof counts these rows on a byte that no value needs, so some cell must have no field",
+        )?;
+        object.finish().map(|()| csv)
+    }
+
+    /// The picks that a page needs outside its list.
+    pub fn picks(&self) -> usize {
+        usize::from(self.last_line.is_some()) + if self.list.is_none() { self.row_picks() } else { 0 }
+    }
+
+    /// The picks of a taken row: the line break before it, and the last byte of each value.
+    fn row_picks(&self) -> usize {
+        1 + self.row.iter().flat_map(Text::fields).count()
+    }
+}
+
+fn line(source: &Source, place: &mut Place) -> Result<Vec<Text>, ShapeError> {
+    source.items(MAX_COLUMNS)?.iter().map(|cell| text::of(cell, Escapes::Csv, place)).collect()
+}
+
+fn skips(
+    shape: &Shape,
+    object: &mut Object,
+    source: &Source,
+    row: &[Text],
+) -> Result<Vec<Vec<Text>>, ShapeError> {
+    let mut skips = Vec::new();
+    for source in object.optional("skip", |it| it.items(MAX_SKIPS - 1))?.unwrap_or_default() {
+        let cells = line(&source, &mut text::no_field)?;
+        let differs = |(one, other)| text::differ(shape, one, other, Escapes::Csv);
+        source.require(
+            cells.len() != row.len() || cells.iter().zip(row).any(differs),
+            "it must differ from `row` in its length or a constant, or the borrower could skip any row",
+        )?;
+        skips.push(cells);
+    }
+    if row.iter().flat_map(Text::fields).any(|field| !shape.fields[field].kind.skip().is_empty()) {
+        let cells: Result<_, _> = row.iter().map(|cell| text::skipped(shape, cell)).collect();
+        skips.push(cells.map_err(|cause| source.error(cause))?);
+    }
+    Ok(skips)
+}

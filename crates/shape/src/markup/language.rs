@@ -1,0 +1,259 @@
+//! A valid shape of a page of markup.
+
+use super::{Dialect, HEADINGS};
+use crate::NewName;
+use crate::language::{Kind, Node};
+use crate::like::{DateLike, Piece};
+
+/// The most units of a page.
+pub const MAX_UNITS: usize = 8;
+
+/// The most rows of a page's units, those to skip included.
+pub const MAX_KINDS_OF_ROW: usize = 16;
+
+/// The most different headings of a page's units, and likewise of their lists of titles.
+pub const MAX_CAPTIONS: usize = 4;
+
+pub const MAX_COLUMNS: usize = 32;
+
+/// The most ancestors that a unit names.
+pub const MAX_ANCESTORS: usize = 4;
+
+/// Up to this many needed classes of a tag are each looked for. More are counted, since each one that a
+/// reader remembers doubles its states.
+pub const MAX_REMEMBERED_CLASSES: usize = 3;
+
+#[derive(Clone, Debug)]
+pub struct Markup {
+    pub place: String,
+    pub dialect: Dialect,
+    pub units: Vec<Unit>,
+    /// One tree for all units. A parent comes before its children.
+    pub ancestors: Vec<Ancestor>,
+    pub headings: Vec<Text>,
+    /// Each table's column titles.
+    pub tables: Vec<Vec<Text>>,
+    /// The name of the end tag which shows that the page wasn't cut. What follows it is free.
+    pub last_tag: Option<String>,
+    /// What the units hold, as the shape's text has it, by its place there.
+    pub constants: Vec<(String, String)>,
+}
+
+impl Markup {
+    /// Allows a new class in a unit's rows, or frees a new key in its script.
+    pub fn ignore(&mut self, new: &NewName) -> bool {
+        self.units.iter_mut().any(|unit| {
+            let is_class = !new.name.is_empty() && !new.name.contains(|c: char| c.is_ascii_whitespace());
+            if unit.place == new.place && is_class {
+                unit.ignored.push(new.name.clone());
+                return true;
+            }
+            let mut parts = unit.row.parts.iter_mut();
+            parts.any(|part| {
+                if let Content::Script(script) = &mut part.content { script.json.ignore(new) } else { false }
+            })
+        })
+    }
+
+    /// The picks that a page needs outside its lists.
+    pub fn picks(&self) -> usize {
+        self.units.iter().filter(|unit| unit.list.is_none()).map(Unit::picks).sum()
+    }
+
+    /// The ancestor with this index, and then those around it.
+    pub fn chain(&self, innermost: Option<usize>) -> impl Iterator<Item = usize> {
+        std::iter::successors(innermost, |&index| self.ancestors[index].parent)
+    }
+}
+
+/// A row, and where it must stand.
+#[derive(Clone, Debug)]
+pub struct Unit {
+    pub place: String,
+    /// An index into the page's ancestors.
+    pub inside: Option<usize>,
+    /// An index into the page's headings.
+    pub heading: Option<usize>,
+    /// An index into the page's tables.
+    pub table: Option<usize>,
+    /// Without a list, each page gives one row.
+    pub list: Option<usize>,
+    pub takes_all: bool,
+    pub row: Row,
+    pub skips: Vec<Row>,
+    /// Tells it from the other units whose rows start with the same two letters.
+    pub rank: usize,
+    /// The classes that its tags may have besides their own.
+    pub ignored: Vec<String>,
+}
+
+impl Unit {
+    /// The offsets from a row's `<` that are picked to take it: 0, and one for each bit of the rank.
+    pub fn opening_picks(&self) -> impl Iterator<Item = usize> {
+        (0..4).filter(|offset| (2 * self.rank + 1) >> offset & 1 == 1)
+    }
+
+    /// The picks of a taken row. The last byte of each value has one too.
+    pub fn picks(&self) -> usize {
+        self.opening_picks().count() + self.row.fields().count()
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = &Row> {
+        [&self.row].into_iter().chain(&self.skips)
+    }
+}
+
+/// An element that a unit is inside.
+#[derive(Clone, Debug)]
+pub struct Ancestor {
+    pub parent: Option<usize>,
+    pub name: String,
+    /// Attributes' names and values. Each class is an entry of its own.
+    pub marks: Vec<(String, String)>,
+    /// How deep other elements with its name may nest inside it.
+    pub nesting: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Row {
+    pub place: String,
+    /// The first is a start tag. An element that isn't void has an end tag, even if it was written `<a/>`.
+    pub parts: Vec<Part>,
+    /// If the row's own end tag is left out, the tags that may follow its last text.
+    pub closers: &'static [&'static str],
+}
+
+impl Row {
+    pub fn name(&self) -> &str {
+        &self.parts[0].name
+    }
+
+    pub fn has_heading(&self) -> bool {
+        self.parts.iter().any(|part| HEADINGS.contains(&part.name.as_str()))
+    }
+
+    /// The fields of its texts and attributes.
+    pub fn fields(&self) -> impl Iterator<Item = usize> {
+        self.parts.iter().flat_map(Part::texts).flat_map(Text::fields)
+    }
+}
+
+/// A tag of a row, and what follows it.
+#[derive(Clone, Debug)]
+pub struct Part {
+    pub name: String,
+    pub is_end: bool,
+    /// Any other attribute is free.
+    pub attributes: Vec<(String, Held)>,
+    pub content: Content,
+}
+
+impl Part {
+    pub fn texts(&self) -> impl Iterator<Item = &Text> {
+        let values =
+            self.attributes.iter().map(|(_, held)| if let Held::Value(it) = held { Some(it) } else { None });
+        values.chain([if let Content::Text(text) = &self.content { Some(text) } else { None }]).flatten()
+    }
+}
+
+/// What is held of an attribute.
+#[derive(Clone, Debug)]
+pub enum Held {
+    Absent,
+    /// It is missing or empty.
+    Blank,
+    Value(Text),
+    Classes(Classes),
+}
+
+impl Held {
+    /// Whether the attribute must be there, and just once.
+    pub fn is_needed(&self) -> bool {
+        match self {
+            Self::Absent | Self::Blank => false,
+            Self::Value(_) => true,
+            Self::Classes(classes) => !classes.needed.is_empty(),
+        }
+    }
+}
+
+/// A tag's classes, as the page spells them.
+#[derive(Clone, Debug, Default)]
+pub struct Classes {
+    pub needed: Vec<String>,
+    pub optional: Vec<String>,
+    /// Whether any others may join them.
+    pub is_open: bool,
+}
+
+impl Classes {
+    pub fn allows(&self, class: &str) -> bool {
+        self.is_open || self.needed.iter().chain(&self.optional).any(|it| it == class)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Content {
+    Text(Text),
+    /// Free raw text.
+    Raw,
+    Script(Box<Script>),
+}
+
+/// A script with a JSON value in it.
+#[derive(Clone, Debug)]
+pub struct Script {
+    /// The script up to the value, without its white space.
+    pub before: String,
+    pub json: Node,
+    /// The script after the value, without its white space.
+    pub after: String,
+    /// Whether anything may follow that.
+    pub is_open: bool,
+}
+
+/// Constants with holes between them. Like a page's text, it has one space after each word.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Text {
+    pub start: String,
+    /// Each with the constant after it, which is never empty.
+    pub holes: Vec<(Hole, String)>,
+}
+
+impl Text {
+    pub fn any() -> Self {
+        Self { start: String::new(), holes: vec![(Hole::Any, " ".to_owned())] }
+    }
+
+    pub fn fields(&self) -> impl Iterator<Item = usize> {
+        self.holes
+            .iter()
+            .filter_map(|(hole, _)| if let Hole::Field(field) = hole { Some(*field) } else { None })
+    }
+
+    /// Whether one space can stand both before and after the `{any}` with this index, if that is empty.
+    pub fn shares_space(&self, index: usize) -> bool {
+        let before = index.checked_sub(1).map_or(&self.start, |before| &self.holes[before].1);
+        let after = &self.holes[index].1;
+        (before.is_empty() || before.ends_with(' '))
+            && after.starts_with(' ')
+            && (after != " " || index + 1 == self.holes.len())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Hole {
+    Any,
+    Field(usize),
+    /// A word for which a row is skipped, of the field with this index. It is its text's last hole.
+    Skip(usize),
+}
+
+/// Whether a value of this type ends where its spelling does. Any other ends at the constant after it.
+pub fn ends_itself(kind: &Kind) -> bool {
+    match kind {
+        Kind::Amount { .. } => true,
+        Kind::Date { like: DateLike::Calendar(calendar), .. } => !calendar.pieces.contains(&Piece::Any),
+        _ => false,
+    }
+}

@@ -1,0 +1,262 @@
+//! From a request's `markup` to valid units.
+
+mod row;
+pub(super) mod text;
+
+use super::language::{
+    Ancestor, MAX_ANCESTORS, MAX_CAPTIONS, MAX_COLUMNS, MAX_KINDS_OF_ROW, MAX_UNITS, Markup, Part, Row, Unit,
+};
+use super::{Dialect, Tag, tokens};
+use crate::language::{End, Kind, Node, Shape, Take};
+use crate::parse::source::{Object, Source};
+use crate::parse::{Paging, list, skeleton};
+use crate::{Escapes, ShapeError};
+
+/// The most attributes and classes that name one ancestor, and all of a page's.
+const MAX_MARKS: usize = 3;
+const MAX_ALL_MARKS: usize = 32;
+
+/// Parses the units of the next request of `shape`, and takes its `last_tag` from `request`.
+pub fn parse(
+    shape: &mut Shape,
+    source: &Source,
+    request: &mut Object,
+    dialect: Dialect,
+    paging: &mut Paging,
+) -> Result<Markup, ShapeError> {
+    let usual = (dialect == Dialect::Html).then(|| "html".to_owned());
+    let last_tag = request.optional("last_tag", |source| match source.json.raw {
+        "null" => Ok(None),
+        _ => Ok(Some(one_tag(source, true, "expected an end tag, or null")?.name)),
+    })?;
+    let (units, ancestors, headings, tables, constants) = Default::default();
+    let (place, last_tag) = (source.place.clone(), last_tag.unwrap_or(usual));
+    let markup = Markup { place, dialect, units, ancestors, headings, tables, last_tag, constants };
+    let mut parser = Parser { shape, markup, paging, flags: Vec::new() };
+    source.items(MAX_UNITS)?.iter().try_for_each(|unit| parser.add_unit(unit))?;
+
+    let Parser { mut markup, flags, .. } = parser;
+    for (place, pointer) in flags {
+        let is_flag = |unit: &Unit| unit.place == markup.place.clone() + &pointer && unit.list.is_none();
+        if !markup.units.iter().any(is_flag) {
+            return Err(ShapeError::new(
+                &place,
+                "expected a pointer into `markup`, such as /1, to a unit of one row",
+            ));
+        }
+    }
+    let rows = markup.units.iter().flat_map(Unit::rows).count();
+    source.require(
+        rows <= MAX_KINDS_OF_ROW,
+        format!("with those to skip, there may be {MAX_KINDS_OF_ROW} rows"),
+    )?;
+    let captions = markup.headings.len().max(markup.tables.len());
+    source.require(
+        captions <= MAX_CAPTIONS,
+        format!("there may be {MAX_CAPTIONS} headings, and as many tables"),
+    )?;
+    let marks: usize = markup.ancestors.iter().map(|it| it.marks.len()).sum();
+    source.require(
+        marks <= MAX_ALL_MARKS,
+        format!("the ancestors may have {MAX_ALL_MARKS} attributes and classes"),
+    )?;
+    for unit in &markup.units {
+        unit.rows().try_for_each(|row| check_in_context(&markup, unit, row))?;
+    }
+    rank(&mut markup.units)?;
+    for unit in &markup.units {
+        unit.list.into_iter().for_each(|list| shape.lists[list].own_picks = unit.picks());
+    }
+    Ok(markup)
+}
+
+struct Parser<'a> {
+    shape: &'a mut Shape,
+    markup: Markup,
+    paging: &'a mut Paging,
+    /// The pointers of lists' flags, each after its own place.
+    flags: Vec<(String, String)>,
+}
+
+impl Parser<'_> {
+    fn add_unit(&mut self, source: &Source) -> Result<(), ShapeError> {
+        let mut object = source.object()?;
+        let held =
+            ["inside", "heading", "columns", "row", "skip"].iter().filter_map(|&key| object.members.get(key));
+        self.markup.constants.extend(held.map(|it| (it.place.clone(), it.json.raw.to_owned())));
+
+        let caption = |source: &Source| text::of(source, Escapes::Markup, &mut text::no_field);
+        let inside = self.ancestors(&mut object)?;
+        let heading = object.optional("heading", caption)?.map(|it| index_in(&mut self.markup.headings, it));
+        let titles = object.optional("columns", |it| it.items(MAX_COLUMNS)?.iter().map(caption).collect())?;
+        let table = titles.map(|titles| index_in(&mut self.markup.tables, titles));
+
+        let is_declared = object.members.contains_key("take");
+        let list = self.list(source, &mut object)?;
+        let takes_all = list.is_some_and(|list| matches!(self.shape.lists[list].take, Take::All(_)));
+        let row = self.row(&mut object, list)?;
+        let is_capped = |field: usize| matches!(&self.shape.fields[field].kind, Kind::Amount { each, .. } if *each.end() != i128::MAX);
+        source.require(
+            is_declared || !row.fields().any(is_capped),
+            "`at_most` needs `take`: all, or one if the borrower may choose among the rows that fit",
+        )?;
+        let skips = if takes_all { self.skips(&mut object, &row)? } else { Vec::new() };
+        if let Some(list) = list {
+            self.shape.lists[list].skips = !skips.is_empty();
+        }
+        let (place, ignored) = (source.place.clone(), Vec::new());
+        self.markup.units.push(Unit {
+            place,
+            inside,
+            heading,
+            table,
+            list,
+            takes_all,
+            row,
+            skips,
+            rank: 0,
+            ignored,
+        });
+        object.finish()
+    }
+
+    fn list(&mut self, source: &Source, object: &mut Object) -> Result<Option<usize>, ShapeError> {
+        if !object.members.contains_key("take") {
+            return Ok(None);
+        }
+        let (list, evidence) = list::take_from(object, &source.place, self.shape)?;
+        match (list.take, evidence) {
+            (Take::One, _) => return Ok(None),
+            (Take::Some | Take::All(End::FewerThan(_)), _) => {}
+            (Take::All(End::Flag), Some(flag)) => self.flags.push((flag.place.clone(), flag.text()?)),
+            _ => return Err(source.error("in markup, `end` is a `flag` or `fewer_than`")),
+        }
+        self.shape.lists.push(list);
+        Ok(Some(self.shape.lists.len() - 1))
+    }
+
+    fn row(&mut self, object: &mut Object, list: Option<usize>) -> Result<Row, ShapeError> {
+        let mut json = None;
+        if let Some(source) = object.members.remove("json") {
+            source.require(list.is_none(), "a unit with `json` takes one row")?;
+            let lists = object.optional("lists", Source::object)?.unwrap_or_default();
+            json = Some(skeleton::parse(self.shape, &source, lists, self.paging)?);
+        }
+        self.markup.constants.extend(json.iter().flat_map(Node::constants));
+        let source = object.needed("row")?;
+        let mut place = |name: &str| self.shape.place_field(name, list, Escapes::Markup);
+        let row = row::parse(&source, self.markup.dialect, &mut place, &mut json)?;
+        source.require(json.is_none(), "a unit with `json` needs a script with {json}")?;
+        let checked = row.parts.iter().flat_map(Part::texts).try_for_each(|it| text::check(self.shape, it));
+        checked.map_err(|cause| source.error(cause)).map(|()| row)
+    }
+
+    fn skips(&self, object: &mut Object, taken: &Row) -> Result<Vec<Row>, ShapeError> {
+        let mut skips = Vec::new();
+        for source in object.optional("skip", |it| it.items(MAX_KINDS_OF_ROW))?.unwrap_or_default() {
+            let row = row::parse(&source, self.markup.dialect, &mut text::no_field, &mut None)?;
+            source.require(
+                row::differ(self.shape, &row, taken),
+                "it must differ from `row` in a tag, a class or a constant, or the borrower could skip any row",
+            )?;
+            skips.push(row);
+        }
+        if taken.fields().any(|field| !self.shape.fields[field].kind.skip().is_empty()) {
+            skips
+                .push(row::skipped(self.shape, taken).map_err(|cause| ShapeError::new(&taken.place, cause))?);
+        }
+        Ok(skips)
+    }
+
+    /// Adds a unit's ancestors to the page's tree, and returns the innermost.
+    fn ancestors(&mut self, object: &mut Object) -> Result<Option<usize>, ShapeError> {
+        let Some(sources) = object.optional("inside", |it| it.items(MAX_ANCESTORS))? else { return Ok(None) };
+        let declared = object.optional("nesting", |it| it.number(0..=32))?;
+        let Markup { ancestors, dialect, .. } = &mut self.markup;
+        let mut parent = None;
+        for source in &sources {
+            let Tag { name, attributes, .. } =
+                one_tag(source, false, "expected one start tag, without holes")?;
+            source.require(
+                !dialect.is_void(&name) && !dialect.is_raw(&name),
+                "this element has no tags inside",
+            )?;
+            let mut marks: Vec<(String, String)> = Vec::new();
+            for (name, value) in attributes {
+                let value = value.written();
+                let values =
+                    if name == "class" { value.split_ascii_whitespace().collect() } else { vec![&value[..]] };
+                marks.extend(values.into_iter().map(|value| (name.clone(), value.to_owned())));
+            }
+            marks.sort_unstable();
+            source.require(
+                marks.len() <= MAX_MARKS,
+                format!("name it by at most {MAX_MARKS} attributes or classes"),
+            )?;
+            let nesting = declared.unwrap_or(match (*dialect, name.as_str()) {
+                (Dialect::Html, "div") => 8,
+                (Dialect::Html, "html" | "body" | "main" | "form") | (Dialect::Xml, _) => 0,
+                _ => 2,
+            });
+            let known =
+                ancestors.iter().position(|it| (it.parent, &it.name, &it.marks) == (parent, &name, &marks));
+            parent = Some(known.unwrap_or_else(|| {
+                ancestors.push(Ancestor { parent, name, marks, nesting });
+                ancestors.len() - 1
+            }));
+            known
+                .into_iter()
+                .for_each(|index| ancestors[index].nesting = ancestors[index].nesting.max(nesting));
+        }
+        Ok(parent)
+    }
+}
+
+fn one_tag(source: &Source, is_end: bool, expected: &str) -> Result<Tag, ShapeError> {
+    let text = source.text()?;
+    match tokens(text.as_bytes(), Dialect::Xml).as_deref() {
+        Some([token]) if token.offset == 0 && token.span.is_empty() && token.tag.is_end == is_end => {
+            source.require(!text.contains(['{', '}']) && token.tag.name.len() <= row::MAX_NAME, expected)?;
+            Ok(token.tag.clone())
+        }
+        _ => Err(source.error(expected)),
+    }
+}
+
+fn index_in<T: PartialEq>(known: &mut Vec<T>, item: T) -> usize {
+    known.iter().position(|it| *it == item).unwrap_or_else(|| {
+        known.push(item);
+        known.len() - 1
+    })
+}
+
+/// Refuses a row that would change the context of what follows it unseen.
+fn check_in_context(markup: &Markup, unit: &Unit, row: &Row) -> Result<(), ShapeError> {
+    if let Some(it) = markup.ancestors.iter().find(|it| row::left_open(&row.parts, &it.name) != Some(0)) {
+        return Err(ShapeError::new(
+            &row.place,
+            format!("<{}> names an ancestor, so it needs its end tag", it.name),
+        ));
+    }
+    if unit.list.is_some() && unit.heading.is_some() && row.has_heading() {
+        let cause = "a row's own heading would be the next row's last, so name the list by `inside`";
+        return Err(ShapeError::new(&row.place, cause));
+    }
+    Ok(())
+}
+
+/// Numbers the units whose rows start alike. Lists come first, since a higher rank takes more picks.
+fn rank(units: &mut [Unit]) -> Result<(), ShapeError> {
+    let mut order: Vec<&mut Unit> = units.iter_mut().collect();
+    order.sort_by_key(|unit| unit.list.is_none());
+    let mut starts: Vec<Vec<u8>> = Vec::new();
+    for unit in order {
+        let start: Vec<u8> = unit.row.name().bytes().take(2).collect();
+        unit.rank = starts.iter().filter(|earlier| **earlier == start).count();
+        if start.len() == 1 && unit.rank >= 4 {
+            return Err(ShapeError::new(&unit.row.place, "only 4 rows may start with this tag"));
+        }
+        starts.push(start);
+    }
+    Ok(())
+}

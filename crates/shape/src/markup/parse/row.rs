@@ -1,0 +1,189 @@
+//! A row of markup, as a shape gives it.
+
+use super::text::{self, Place};
+use crate::language::{Node, Shape};
+use crate::markup::language::{Classes, Content, Held, Part, Row, Script, Text};
+use crate::markup::{Dialect, Spelled, Tag, tokens};
+use crate::parse::source::Source;
+use crate::{Escapes, ShapeError};
+
+/// The most bytes of a row.
+const MAX_ROW: usize = 4096;
+
+const MAX_TAGS: usize = 128;
+
+/// The most classes of a tag, and the most bytes of a class or of a name.
+const MAX_CLASSES: usize = 32;
+pub const MAX_NAME: usize = 128;
+
+/// The most held attributes of a tag, with `class`, `style` and `hidden`.
+const MAX_ATTRIBUTES: usize = 7;
+
+/// Parses a row. Its `{json}`, if it has one, takes `json`.
+pub fn parse(
+    source: &Source,
+    dialect: Dialect,
+    place: &mut Place,
+    json: &mut Option<Node>,
+) -> Result<Row, ShapeError> {
+    let written = source.json.quoted().and_then(crate::json::unescape).filter(|text| text.len() <= MAX_ROW);
+    let written =
+        written.ok_or_else(|| source.error(format!("expected a string of up to {MAX_ROW} bytes")))?;
+    let parts = parts(written.trim(), dialect, place, json).map_err(|cause| source.error(cause))?;
+    let closers = closers(&parts, dialect).map_err(|cause| source.error(cause))?;
+    Ok(Row { place: source.place.clone(), parts, closers })
+}
+
+fn parts(
+    written: &str,
+    dialect: Dialect,
+    place: &mut Place,
+    json: &mut Option<Node>,
+) -> Result<Vec<Part>, &'static str> {
+    let tokens = tokens(written.as_bytes(), dialect).ok_or("a tag, a comment or a script isn't closed")?;
+    if !tokens.first().is_some_and(|first| first.offset == 0 && !first.tag.is_end) {
+        return Err("a row starts with a start tag");
+    }
+    let mut parts = Vec::new();
+    for token in &tokens {
+        let Tag { name, is_end, is_empty, .. } = token.tag.clone();
+        let is_raw = !is_end && dialect.is_raw(&name);
+        let attributes = if is_end { Vec::new() } else { attributes(&token.tag, place)? };
+        let content = if is_raw && !is_empty {
+            raw(&name, &written[token.span.clone()], json)?
+        } else {
+            Content::Text(text::parse(&token.text, Escapes::Markup, place)?)
+        };
+        if is_empty && !dialect.is_void(&name) {
+            let nothing = if is_raw { Content::Raw } else { Content::Text(Text::default()) };
+            parts.push(Part { name: name.clone(), is_end, attributes, content: nothing });
+            parts.push(Part { name, is_end: true, attributes: Vec::new(), content });
+        } else {
+            parts.push(Part { name, is_end, attributes, content });
+        }
+    }
+    if parts.len() > MAX_TAGS || parts.iter().any(|part| part.name.len() > MAX_NAME) {
+        return Err("a row may have 128 tags, with names of 128 bytes");
+    }
+    Ok(parts)
+}
+
+fn attributes(tag: &Tag, place: &mut Place) -> Result<Vec<(String, Held)>, &'static str> {
+    let count = |name: &str| tag.attributes.iter().filter(|it| it.0 == name).count();
+    let unlisted =
+        [("class", Held::Classes(Classes::default())), ("style", Held::Blank), ("hidden", Held::Absent)];
+    let unlisted = unlisted.into_iter().filter(|(name, _)| count(name) == 0);
+    let mut held: Vec<_> = unlisted.map(|(name, held)| (name.to_owned(), held)).collect();
+    for (name, value) in &tag.attributes {
+        if count(name) > 1 || name.len() > MAX_NAME || name.contains(['{', '}']) {
+            return Err("an attribute's name stands once, has no braces, and may have 128 bytes");
+        } else if value.written() == "{any}" {
+            continue;
+        } else if name == "class" {
+            held.push((name.clone(), Held::Classes(classes(value)?)));
+        } else {
+            held.push((name.clone(), Held::Value(text::parse(value, Escapes::Markup, place)?)));
+        }
+    }
+    if held.len() > MAX_ATTRIBUTES {
+        return Err("a tag may hold 4 attributes besides class, style and hidden");
+    }
+    Ok(held)
+}
+
+fn classes(value: &Spelled) -> Result<Classes, &'static str> {
+    let mut classes = Classes::default();
+    for class in value.written().split_ascii_whitespace() {
+        if class == "{any}" {
+            classes.is_open = true;
+        } else if class.contains(['{', '}']) || class == "?" {
+            return Err("a class can't be a field, or be partly free");
+        } else if class.len() > MAX_NAME || classes.needed.len() + classes.optional.len() == MAX_CLASSES {
+            return Err("a tag may have 32 classes of 128 bytes");
+        } else if let Some(class) = class.strip_suffix('?') {
+            classes.optional.push(class.to_owned());
+        } else if !classes.needed.iter().any(|needed| needed == class) {
+            classes.needed.push(class.to_owned());
+        }
+    }
+    Ok(classes)
+}
+
+fn raw(element: &str, written: &str, json: &mut Option<Node>) -> Result<Content, &'static str> {
+    let written: String = written.split_ascii_whitespace().collect();
+    if written == "{any}" {
+        return Ok(Content::Raw);
+    }
+    let parts = written.split_once("{json}").filter(|_| element == "script" && !written.contains('<'));
+    let (before, after) = parts.ok_or("raw text must be {any}, or a script with {json} and without `<`")?;
+    let json = json.take().ok_or("{json} stands once in a unit's `row`, and needs the unit's `json`")?;
+    let closed = after.strip_suffix("{any}");
+    let after = closed.unwrap_or(after);
+    if before.contains("{any}") || after.contains("{any}") || after.contains("{json}") {
+        return Err("around {json}, only a script's end can be {any}");
+    }
+    Ok(Content::Script(
+        Script { before: before.into(), json, after: after.into(), is_open: closed.is_some() }.into(),
+    ))
+}
+
+/// How many elements with this name the row leaves open. `None` if it closes one that it didn't open.
+pub fn left_open(parts: &[Part], name: &str) -> Option<usize> {
+    let mut named = parts.iter().filter(|part| part.name == name);
+    named.try_fold(0_usize, |open, part| if part.is_end { open.checked_sub(1) } else { Some(open + 1) })
+}
+
+fn closers(parts: &[Part], dialect: Dialect) -> Result<&'static [&'static str], String> {
+    for Part { name, .. } in parts {
+        let may_stay_open = dialect.is_void(name) || !dialect.closers(name).is_empty();
+        if !left_open(parts, name).is_some_and(|open| open == 0 || may_stay_open) {
+            return Err(format!("<{name}> and </{name}> must come in pairs"));
+        }
+    }
+    let first = &parts[0].name;
+    let closers = if left_open(parts, first) == Some(0) { &[] } else { dialect.closers(first) };
+    let ends_with_tag =
+        matches!(&parts[parts.len() - 1].content, Content::Text(text) if *text == Text::default());
+    if closers.is_empty() && !ends_with_tag { Err("a row ends with a tag".into()) } else { Ok(closers) }
+}
+
+/// The row as it is when a word says to skip it.
+pub fn skipped(shape: &Shape, row: &Row) -> Result<Row, &'static str> {
+    let mut row = row.clone();
+    for part in &mut row.parts {
+        // Such a row often has other classes, as for a debit.
+        part.attributes.retain(|(_, held)| matches!(held, Held::Value(text) if text.fields().count() > 0));
+        for (_, held) in &mut part.attributes {
+            if let Held::Value(value) = held {
+                *value = text::skipped(shape, value)?;
+            }
+        }
+        if let Content::Text(content) = &mut part.content {
+            *content = text::skipped(shape, content)?;
+        }
+    }
+    Ok(row)
+}
+
+/// Whether it is plain that nothing fits both.
+pub fn differ(shape: &Shape, one: &Row, other: &Row) -> bool {
+    let texts = |one, other| text::differ(shape, one, other, Escapes::Markup);
+    let excludes = |one: &Held, other: &Held| match (one, other) {
+        (Held::Value(one), Held::Value(other)) => text::differ(shape, one, other, Escapes::Markup),
+        (Held::Value(one), Held::Blank) => text::differ(shape, one, &Text::default(), Escapes::Markup),
+        (Held::Value(_), Held::Absent) => true,
+        (Held::Classes(one), Held::Classes(other)) => one.needed.iter().any(|class| !other.allows(class)),
+        _ => false,
+    };
+    let shared = one.parts.len().min(other.parts.len());
+    let has_text = |row: &Row, index: usize| index + 1 < row.parts.len() || !row.closers.is_empty();
+    (0..shared).any(|index| {
+        let (left, right) = (&one.parts[index], &other.parts[index]);
+        let mut pairs = left.attributes.iter().flat_map(|left| right.attributes.iter().map(move |right| (left, right)));
+        (&left.name, left.is_end) != (&right.name, right.is_end)
+            || pairs.any(|(left, right)| left.0 == right.0 && (excludes(&left.1, &right.1) || excludes(&right.1, &left.1)))
+            || has_text(one, index)
+                && has_text(other, index)
+                && matches!((&left.content, &right.content), (Content::Text(left), Content::Text(right)) if texts(left, right))
+    }) || one.parts.len() != other.parts.len() && !one.closers.is_empty() && !other.closers.is_empty()
+}

@@ -1,0 +1,102 @@
+//! Texts with holes, as a shape gives them.
+
+use crate::language::{Kind, Shape};
+use crate::markup::language::{Hole, Text};
+use crate::markup::read::text::fit;
+use crate::markup::{Spelled, references};
+use crate::parse::source::Source;
+use crate::{Escapes, ShapeError};
+
+/// The most holes in one text.
+const MAX_HOLES: usize = 8;
+
+/// Gives the index of the field with a name, or says why it can't stand here.
+pub type Place<'a> = dyn FnMut(&str) -> Result<usize, &'static str> + 'a;
+
+pub fn no_field(_: &str) -> Result<usize, &'static str> {
+    Err("only {any} may stand here")
+}
+
+/// Parses a string that is one text.
+pub fn of(source: &Source, escapes: Escapes, place: &mut Place) -> Result<Text, ShapeError> {
+    let text = source.text()?;
+    parse(&Spelled::of(text.as_bytes(), 0..text.len()), escapes, place).map_err(|cause| source.error(cause))
+}
+
+pub fn parse(written: &Spelled, escapes: Escapes, place: &mut Place) -> Result<Text, &'static str> {
+    const BRACES: &str =
+        "a brace must be part of {any} or of a field; markup can spell others &#123; and &#125;";
+    let constant = |piece: &str| match escapes {
+        _ if piece.contains('}') => Err(BRACES),
+        Escapes::Markup => Ok(references::decode(piece)),
+        _ => Ok(piece.to_owned()),
+    };
+    let written = String::from_utf8_lossy(&written.bytes);
+    let mut pieces = written.split('{');
+    let mut text = Text { start: constant(pieces.next().unwrap_or_default())?, holes: Vec::new() };
+    for piece in pieces {
+        let (name, after) = piece.split_once('}').ok_or(BRACES)?;
+        if after.is_empty() || text.holes.len() == MAX_HOLES {
+            return Err("a text may have 8 holes, with some constant between each two");
+        }
+        text.holes
+            .push((if name == "any" { Hole::Any } else { Hole::Field(place(name)?) }, constant(after)?));
+    }
+    Ok(text)
+}
+
+/// Refuses a text in which a number could end in two places.
+pub fn check(shape: &Shape, text: &Text) -> Result<(), &'static str> {
+    let starts_with_digit = |text: &str| text.starts_with(|c: char| c.is_ascii_digit());
+    for (index, (hole, after)) in text.holes.iter().enumerate() {
+        let Hole::Field(field) = hole else { continue };
+        let is_last = index + 1 == text.holes.len();
+        let may_go_on = match &shape.fields[*field].kind {
+            Kind::Date { .. } => starts_with_digit(after),
+            Kind::Amount { like, .. } => {
+                let mut rests =
+                    like.group.iter().chain(&like.mark).filter_map(|&mark| after.strip_prefix(mark));
+                let mut signs = like.signs.iter().flat_map(|short| {
+                    like.signs
+                        .iter()
+                        .filter_map(|long| long.suffix.strip_prefix(&short.suffix))
+                        .filter(|it| !it.is_empty())
+                });
+                starts_with_digit(after)
+                    || signs.any(|sign| after.starts_with(sign) || sign.starts_with(after) && !is_last)
+                    || rests.any(|rest| starts_with_digit(rest) || rest.is_empty() && !is_last)
+            }
+            _ => false,
+        };
+        if may_go_on {
+            return Err("the text after an amount or a date could be part of it");
+        }
+    }
+    Ok(())
+}
+
+/// What a row has in place of `text` if it is skipped for a word. Only the way to that word is held.
+pub fn skipped(shape: &Shape, text: &Text) -> Result<Text, &'static str> {
+    let Some(word) = text.fields().find(|&field| !shape.fields[field].kind.skip().is_empty()) else {
+        return Ok(if text.holes.is_empty() { text.clone() } else { Text::any() });
+    };
+    if text.holes.last().is_some_and(|last| last.0 != Hole::Field(word)) || text.fields().count() > 1 {
+        return Err("a field with `skip` must be its text's only field, and its last hole");
+    }
+    let mut text = text.clone();
+    text.holes.iter_mut().rev().take(1).for_each(|last| last.0 = Hole::Skip(word));
+    Ok(text)
+}
+
+/// Whether it is plain that nothing fits both.
+pub fn differ(shape: &Shape, one: &Text, other: &Text, escapes: Escapes) -> bool {
+    let misses = |constant: &Text, text: &Text| {
+        let page = Spelled::of(constant.start.as_bytes(), 0..constant.start.len());
+        constant.holes.is_empty() && fit(shape, text, &page, escapes).is_err()
+    };
+    let end = |text: &Text| text.holes.last().map_or(&text.start, |last| &last.1).clone();
+    misses(one, other)
+        || misses(other, one)
+        || one.start.chars().zip(other.start.chars()).any(|(left, right)| left != right)
+        || end(one).chars().rev().zip(end(other).chars().rev()).any(|(left, right)| left != right)
+}

@@ -1,0 +1,175 @@
+//! Where a tag stands: inside which named ancestors, under which heading, and in which table.
+
+use super::text;
+use crate::language::Shape;
+use crate::markup::language::{Ancestor, MAX_COLUMNS, Markup, Text, Unit};
+use crate::markup::{Dialect, HEADINGS, Spelled, Tag};
+use crate::{Escapes, Fault};
+
+pub struct Context<'a> {
+    shape: &'a Shape,
+    markup: &'a Markup,
+    /// The open named ancestors, the outermost first, each with the open elements of its name inside it.
+    open: Vec<(usize, usize)>,
+    /// The shape's headings that the last heading fits.
+    headings: Vec<usize>,
+    /// The shape's tables whose titles the open table has.
+    tables: Vec<usize>,
+    /// Whether another table is open inside that one.
+    is_nested: bool,
+    caption: Caption,
+}
+
+/// The text that is being gathered.
+#[derive(Default)]
+enum Caption {
+    #[default]
+    None,
+    Heading(Spelled),
+    Titles(Vec<Spelled>),
+}
+
+impl<'a> Context<'a> {
+    pub fn new(shape: &'a Shape, markup: &'a Markup) -> Self {
+        let (open, headings, tables, caption) = Default::default();
+        Self { shape, markup, open, headings, tables, is_nested: false, caption }
+    }
+
+    /// The first of a unit's `inside`, `heading` and `columns` that doesn't hold here, counted from 0.
+    pub fn lacks(&self, unit: &Unit) -> Option<usize> {
+        let holds = [
+            unit.inside.is_none_or(|index| self.open.iter().any(|open| open.0 == index)),
+            unit.heading.is_none_or(|index| self.headings.contains(&index)),
+            unit.table.is_none_or(|index| self.tables.contains(&index) && !self.is_nested),
+        ];
+        holds.iter().position(|holds| !holds)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.open.is_empty() && self.tables.is_empty()
+    }
+
+    fn fits(&self, expected: &Text, found: &Spelled) -> bool {
+        text::fit(self.shape, expected, found, Escapes::Markup).is_ok()
+    }
+
+    /// A table's titles end at the edge of a row.
+    pub fn before(&mut self, tag: &Tag) {
+        let is_edge =
+            matches!((tag.name.as_str(), tag.is_end), ("tr", _) | ("tbody", false) | ("thead", true));
+        let (Caption::Titles(cells), true) = (&self.caption, is_edge) else { return };
+        let fits = |titles: &[Text]| {
+            titles.len() == cells.len()
+                && titles.iter().zip(cells).all(|(title, cell)| self.fits(title, cell))
+        };
+        self.tables =
+            (0..self.markup.tables.len()).filter(|&index| fits(&self.markup.tables[index])).collect();
+        if !self.tables.is_empty() || cells.len() > MAX_COLUMNS {
+            self.caption = Caption::None;
+        }
+    }
+
+    /// Passes a row. No heading or title counts that is in it or around it.
+    pub fn pass_row(&mut self, has_heading: bool) {
+        self.caption = Caption::None;
+        if has_heading {
+            self.headings.clear();
+        }
+    }
+
+    /// Passes a tag outside rows, and the text after it.
+    pub fn pass(&mut self, tag: &Tag, text: &Spelled) -> Result<(), Fault> {
+        self.follow_captions(tag)?;
+        match &mut self.caption {
+            _ if !tag.is_end && !tag.is_empty && self.markup.dialect.is_raw(&tag.name) => {}
+            Caption::Heading(heading) => heading.append(text),
+            Caption::Titles(cells) => cells.last_mut().into_iter().for_each(|cell| cell.append(text)),
+            Caption::None => {}
+        }
+        if !tag.is_end {
+            return self.enter(tag);
+        }
+        self.leave(&tag.name);
+        Ok(())
+    }
+
+    /// In XML, an empty element ends with its start tag.
+    pub fn after(&mut self, tag: &Tag) {
+        if tag.is_empty && self.markup.dialect == Dialect::Xml {
+            self.leave(&tag.name);
+        }
+    }
+
+    fn follow_captions(&mut self, tag: &Tag) -> Result<(), Fault> {
+        let markup = self.markup;
+        let name = tag.name.as_str();
+        let is_heading = HEADINGS.contains(&name) && !markup.headings.is_empty();
+        let is_table = name == "table" && !markup.tables.is_empty();
+        self.caption = match (std::mem::take(&mut self.caption), tag.is_end) {
+            (_, false) if is_heading => {
+                self.headings.clear();
+                Caption::Heading(Spelled::default())
+            }
+            (Caption::Heading(text), true) if is_heading => {
+                let indices = 0..markup.headings.len();
+                self.headings = indices.filter(|&index| self.fits(&markup.headings[index], &text)).collect();
+                Caption::None
+            }
+            (_, false) if is_table && self.tables.is_empty() => Caption::Titles(Vec::new()),
+            (_, false) if is_table && self.is_nested => return Err(Fault::Nesting),
+            (_, is_end) if is_table => {
+                if is_end && !self.is_nested {
+                    self.tables.clear();
+                }
+                self.is_nested = !is_end;
+                Caption::None
+            }
+            (Caption::Titles(mut cells), false) if matches!(name, "th" | "td") => {
+                cells.push(Spelled::default());
+                Caption::Titles(cells)
+            }
+            (_, false) if markup.dialect.is_raw(name) && name != "title" => Caption::None,
+            (caption, _) => caption,
+        };
+        Ok(())
+    }
+
+    /// The position in `open` of the innermost ancestor with this name.
+    fn innermost(&self, name: &str) -> Option<usize> {
+        self.open.iter().rposition(|&(index, _)| self.markup.ancestors[index].name == name)
+    }
+
+    fn enter(&mut self, tag: &Tag) -> Result<(), Fault> {
+        let parent = self.open.last().map(|open| open.0);
+        let ancestors = &self.markup.ancestors;
+        if let Some(index) = ancestors.iter().position(|it| it.parent == parent && is_named(it, tag)) {
+            self.open.push((index, 0));
+        } else if let Some(level) = self.innermost(&tag.name) {
+            let (index, depth) = &mut self.open[level];
+            *depth += 1;
+            if *depth > ancestors[*index].nesting {
+                return Err(Fault::Nesting);
+            }
+        }
+        Ok(())
+    }
+
+    fn leave(&mut self, name: &str) {
+        match self.innermost(name) {
+            Some(level) if self.open[level].1 > 0 => self.open[level].1 -= 1,
+            Some(level) => self.open.truncate(level),
+            None => {}
+        }
+    }
+}
+
+fn is_named(ancestor: &Ancestor, tag: &Tag) -> bool {
+    let has = |(attribute, expected): &(String, String)| {
+        let mut values = tag.attributes.iter().filter(|(name, _)| name == attribute);
+        values.any(|(_, value)| match attribute.as_str() {
+            "class" => value.words().any(|class| class == expected.as_bytes()),
+            _ => value.bytes.trim_ascii_end() == expected.as_bytes(),
+        })
+    };
+    ancestor.name == tag.name && ancestor.marks.iter().all(has)
+}

@@ -1,0 +1,216 @@
+//! The plain interpreter of markup.
+
+mod context;
+mod row;
+pub(super) mod text;
+
+use self::context::Context;
+use self::row::{Fit, Fitter};
+use super::Token;
+use super::language::{Markup, Unit};
+use super::tokens::tokens_so_far;
+use crate::interpret::{self, Matched};
+use crate::language::Shape;
+use crate::{Fault, Unmet};
+
+/// The keys that say where a unit stands, in the order in which a page must meet them.
+const KEYS: [&str; 4] = ["inside", "heading", "columns", "row"];
+
+/// Reads a page under `picks`. Without any, it chooses each single row as an honest borrower would, and
+/// offers every row of the lists.
+pub fn read(shape: &Shape, markup: &Markup, page: &[u8], picks: Option<&[usize]>) -> Result<Matched, Unmet> {
+    let (tokens, is_closed) = tokens_so_far(page, markup.dialect);
+    let walk = |progress: &mut [Progress]| {
+        let context = Context::new(shape, markup);
+        Walk { shape, markup, page, picks, context, progress, matched: Matched::default() }
+            .run(&tokens, is_closed)
+    };
+    let mut progress = vec![Progress::default(); markup.units.len()];
+    walk(&mut progress).or_else(|unmet| {
+        // A row with new classes will do only for a unit that has no other.
+        let lenient = |it: &Progress| Progress { takes_new_names: it.rows == 0, ..Progress::default() };
+        if picks.is_some() { Err(unmet) } else { walk(&mut Vec::from_iter(progress.iter().map(lenient))) }
+    })
+}
+
+/// How far a page has come towards having a unit.
+#[derive(Clone, Default)]
+struct Progress {
+    /// How many of [`KEYS`] have held at once.
+    keys: usize,
+    rows: usize,
+    /// Why the row that got furthest doesn't fit, after the number of its bytes that do.
+    nearest: Option<(usize, Unmet)>,
+    takes_new_names: bool,
+}
+
+struct Walk<'a> {
+    shape: &'a Shape,
+    markup: &'a Markup,
+    page: &'a [u8],
+    picks: Option<&'a [usize]>,
+    context: Context<'a>,
+    /// For each unit.
+    progress: &'a mut [Progress],
+    matched: Matched,
+}
+
+impl<'a> Walk<'a> {
+    fn run(mut self, mut tokens: &[Token], is_closed: bool) -> Result<Matched, Unmet> {
+        let markup = self.markup;
+        self.settle().map_err(|fault| Unmet::at(&markup.place, fault))?;
+        while let Some(Token { tag, text, offset, .. }) = tokens.first() {
+            let unmet = |fault| Unmet::at(&markup.place, fault).near(*offset);
+            self.context.before(tag);
+            self.settle().map_err(unmet)?;
+            if let Some((len, has_heading)) = self.row(tokens)? {
+                self.context.pass_row(has_heading);
+                tokens = &tokens[len..];
+                continue;
+            }
+            self.context.pass(tag, text).and_then(|()| self.settle()).map_err(unmet)?;
+            self.context.after(tag);
+            if tag.is_end && markup.last_tag.as_ref() == Some(&tag.name) && self.context.is_closed() {
+                return self.finish();
+            }
+            tokens = &tokens[1..];
+        }
+        if markup.last_tag.is_some() || !is_closed || !self.context.is_closed() {
+            return Err(Unmet::at(&markup.place, Fault::Cut).near(self.page.len()));
+        }
+        self.finish()
+    }
+
+    fn settle(&mut self) -> Result<(), Fault> {
+        let mut lists_of_all = 0;
+        for (unit, progress) in self.markup.units.iter().zip(&mut *self.progress) {
+            let lacks = self.context.lacks(unit);
+            progress.keys = progress.keys.max(lacks.unwrap_or(KEYS.len() - 1));
+            lists_of_all += usize::from(unit.takes_all && lacks.is_none());
+        }
+        if lists_of_all > 1 { Err(Fault::Repeated) } else { Ok(()) }
+    }
+
+    fn finish(mut self) -> Result<Matched, Unmet> {
+        for (unit, progress) in self.markup.units.iter().zip(self.progress) {
+            let missing = Unmet::at(&format!("{}/{}", unit.place, KEYS[progress.keys]), Fault::Missing);
+            match (unit.list, progress.rows) {
+                (None, 0) => return Err(progress.nearest.take().map_or(missing, |nearest| nearest.1)),
+                (None, 2..) => return Err(Unmet::Picks),
+                (Some(_), _) if unit.takes_all && KEYS[progress.keys] != "row" => return Err(missing),
+                // This row can't be picked, and only says why there is none.
+                (Some(list), 0) if !unit.takes_all => {
+                    let (offset, taken) = (self.page.len(), Err(missing.near(0)));
+                    self.matched.rows.push(interpret::Row { list, offset, taken, skipped: None });
+                }
+                _ => {}
+            }
+        }
+        Ok(self.matched)
+    }
+
+    fn fitter(&self, unit: &'a Unit) -> Fitter<'a> {
+        Fitter { shape: self.shape, dialect: self.markup.dialect, unit, page: self.page }
+    }
+
+    /// Fits a unit's own row, with the picks that take it.
+    fn take(&self, unit: &'a Unit, tokens: &[Token]) -> Result<Fit<'a>, Unmet> {
+        let mut fit = self.fitter(unit).fit(&unit.row, tokens)?;
+        // A list's row has its first pick as its offset.
+        let opening = unit.opening_picks().skip(unit.list.is_some().into());
+        fit.matched.picks.extend(opening.map(|offset| tokens[0].offset + offset));
+        Ok(fit)
+    }
+
+    /// Reads the taken or skipped row that `tokens` start with, if any. Returns how many tokens it has, and
+    /// whether a heading is among them.
+    fn row(&mut self, tokens: &[Token]) -> Result<Option<(usize, bool)>, Unmet> {
+        let Token { tag, offset, .. } = &tokens[0];
+        let may_start = |(_, unit): &(usize, &Unit)| {
+            !tag.is_end && unit.rows().any(|row| row.name() == tag.name) && self.context.lacks(unit).is_none()
+        };
+        let units: Vec<(usize, &Unit)> = self.markup.units.iter().enumerate().filter(may_start).collect();
+        let taken = match self.picks {
+            Some(picks) => self.picked(&units, tokens, picks)?,
+            None => self.chosen(&units, tokens),
+        };
+        let (index, fit, is_taken) = match (taken, units.iter().find(|(_, unit)| unit.takes_all)) {
+            (Some((index, fit)), _) => (index, fit, true),
+            (None, Some(&(index, unit))) => (index, self.skipped(unit, tokens)?, false),
+            (None, None) => return Ok(None),
+        };
+        self.progress[index].rows += 1;
+        match self.markup.units[index].list {
+            None => self.matched.absorb(fit.matched),
+            Some(list) => {
+                let read = Ok(fit.matched);
+                let (taken, skipped) =
+                    if is_taken { (read, Err(Unmet::Picks)) } else { (Err(Unmet::Picks), read) };
+                self.matched.rows.push(interpret::Row {
+                    list,
+                    offset: *offset,
+                    taken,
+                    skipped: Some(skipped),
+                });
+            }
+        }
+        Ok(Some((fit.len, fit.row.has_heading())))
+    }
+
+    fn picked(
+        &self,
+        units: &[(usize, &'a Unit)],
+        tokens: &[Token],
+        picks: &[usize],
+    ) -> Result<Option<(usize, Fit<'a>)>, Unmet> {
+        let is_picked = |(_, unit): &&(usize, &Unit)| {
+            unit.row.name() == tokens[0].tag.name
+                && unit.opening_picks().all(|it| picks.contains(&(tokens[0].offset + it)))
+        };
+        let picked = units.iter().filter(is_picked).max_by_key(|(_, unit)| unit.rank);
+        picked.map(|&(index, unit)| Ok((index, self.take(unit, tokens)?))).transpose()
+    }
+
+    /// The row that an honest borrower takes here for sure. Otherwise it is offered to lists that take some.
+    fn chosen(&mut self, units: &[(usize, &'a Unit)], tokens: &[Token]) -> Option<(usize, Fit<'a>)> {
+        let offset = tokens[0].offset;
+        for &(index, unit) in units {
+            if unit.list.is_some() || self.progress[index].rows > 0 {
+                continue;
+            }
+            let taken = self.take(unit, tokens);
+            let progress = &mut self.progress[index];
+            match taken {
+                Ok(fit) if progress.takes_new_names || fit.matched.new_names.is_empty() => {
+                    return Some((index, fit));
+                }
+                Err(unmet @ Unmet::At { spot: Some(spot), .. }) => {
+                    let tries = [(spot.offset - offset, unmet)].into_iter().chain(progress.nearest.take());
+                    progress.nearest = tries.max_by_key(|(len, _)| *len);
+                }
+                _ => {}
+            }
+        }
+        if let Some(&(index, unit)) = units.iter().find(|(_, unit)| unit.takes_all) {
+            let is_skipped = || self.skipped(unit, tokens).is_ok_and(|fit| fit.matched.new_names.is_empty());
+            let taken =
+                self.take(unit, tokens).ok().filter(|fit| fit.matched.new_names.is_empty() || !is_skipped());
+            return taken.map(|fit| (index, fit));
+        }
+        for &(index, unit) in units {
+            if let Some(list) = unit.list {
+                let taken = self.take(unit, tokens).map(|fit| fit.matched);
+                self.matched.rows.push(interpret::Row { list, offset, taken, skipped: None });
+                self.progress[index].rows += 1;
+            }
+        }
+        None
+    }
+
+    /// The shortest row to skip that fits. The error says why the unit's own row doesn't fit either.
+    fn skipped(&self, unit: &'a Unit, tokens: &[Token]) -> Result<Fit<'a>, Unmet> {
+        let fitting = unit.skips.iter().filter_map(|row| self.fitter(unit).fit(row, tokens).ok());
+        let best = fitting.min_by_key(|fit| (fit.matched.new_names.len(), fit.len));
+        best.ok_or_else(|| self.take(unit, tokens).err().unwrap_or(Unmet::Picks))
+    }
+}

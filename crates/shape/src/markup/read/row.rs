@@ -1,0 +1,120 @@
+//! Fits a page's tokens to a row.
+
+use serde::de::IgnoredAny;
+
+use super::text;
+use crate::interpret::{Matched, walk};
+use crate::language::Shape;
+use crate::markup::language::{
+    Classes, Content, Held, MAX_REMEMBERED_CLASSES, Part, Row, Script, Text, Unit,
+};
+use crate::markup::{Dialect, Spelled, Tag, Token};
+use crate::{Escapes, Fault, NewName, Unmet};
+
+pub struct Fitter<'a> {
+    pub shape: &'a Shape,
+    pub dialect: Dialect,
+    pub unit: &'a Unit,
+    pub page: &'a [u8],
+}
+
+/// A row that a page has.
+pub struct Fit<'a> {
+    pub row: &'a Row,
+    pub matched: Matched,
+    /// How many tokens it takes.
+    pub len: usize,
+}
+
+impl<'a> Fitter<'a> {
+    /// Fits the first of `tokens`.
+    pub fn fit(&self, row: &'a Row, tokens: &[Token]) -> Result<Fit<'a>, Unmet> {
+        let mut fit = Fit { row, matched: Matched::default(), len: 0 };
+        let unmet = |index: usize, fault| {
+            Unmet::at(&row.place, fault).near(tokens.get(index).map_or(self.page.len(), |token| token.offset))
+        };
+        // A token such as `<a/>` serves two parts.
+        let mut is_half_read = false;
+        for (index, part) in row.parts.iter().enumerate() {
+            let at = fit.len;
+            let is_part =
+                |it: &&Token| it.tag.name == part.name && (it.tag.is_end || is_half_read) == part.is_end;
+            let token = tokens.get(at).filter(is_part).ok_or_else(|| unmet(at, Fault::Differs))?;
+            self.attributes(part, &token.tag, &mut fit.matched).map_err(|fault| unmet(at, fault))?;
+            is_half_read = token.tag.is_empty && !part.is_end && !self.dialect.is_void(&part.name);
+            fit.len += usize::from(!is_half_read);
+            let in_text = |fault| unmet(at, fault).near(token.span.start);
+            match &part.content {
+                _ if index + 1 == row.parts.len() && row.closers.is_empty() => {}
+                Content::Raw => {}
+                Content::Text(text) if is_half_read => {
+                    self.text(text, &Spelled::default(), &mut fit.matched).map_err(in_text)?
+                }
+                Content::Text(text) => self.text(text, &token.text, &mut fit.matched).map_err(in_text)?,
+                Content::Script(script) => {
+                    let span = json_span(script, &self.page[token.span.clone()]).filter(|_| !is_half_read);
+                    let [start, end] =
+                        span.ok_or_else(|| in_text(Fault::Differs))?.map(|it| token.span.start + it);
+                    fit.matched.absorb(walk::json(self.shape, &script.json, &self.page[start..end], start)?);
+                }
+            }
+        }
+        let is_closer = |Token { tag, .. }: &Token| {
+            row.closers.contains(&format!("{}{}", if tag.is_end { "/" } else { "" }, tag.name).as_str())
+        };
+        let is_closed = row.closers.is_empty() || tokens.get(fit.len).is_some_and(is_closer);
+        if is_closed && !is_half_read { Ok(fit) } else { Err(unmet(fit.len, Fault::Differs)) }
+    }
+
+    fn text(&self, expected: &Text, found: &Spelled, matched: &mut Matched) -> Result<(), Fault> {
+        text::fit(self.shape, expected, found, Escapes::Markup).map(|found| matched.absorb(found))
+    }
+
+    fn attributes(&self, part: &Part, tag: &Tag, matched: &mut Matched) -> Result<(), Fault> {
+        for (name, held) in &part.attributes {
+            let values = Vec::from_iter(tag.attributes.iter().filter(|it| it.0 == *name).map(|it| &it.1));
+            match values.len() {
+                0 if held.is_needed() => return Err(Fault::Missing),
+                2.. if held.is_needed() => return Err(Fault::Repeated),
+                _ => values.into_iter().try_for_each(|value| match held {
+                    Held::Absent => Err(Fault::Differs),
+                    Held::Blank => self.text(&Text::default(), value, matched),
+                    Held::Value(text) => self.text(text, value, matched),
+                    Held::Classes(classes) => self.classes(classes, value, matched),
+                })?,
+            }
+        }
+        Ok(())
+    }
+
+    fn classes(&self, classes: &Classes, value: &Spelled, matched: &mut Matched) -> Result<(), Fault> {
+        let times = |class: &String| value.words().filter(|word| *word == class.as_bytes()).count();
+        let has_all = match classes.needed.len() {
+            ..=MAX_REMEMBERED_CLASSES => classes.needed.iter().all(|class| times(class) > 0),
+            len => classes.needed.iter().map(times).sum::<usize>() >= len,
+        };
+        for word in value.words().filter(|_| !classes.is_open) {
+            let name = String::from_utf8(word.to_vec()).map_err(|_| Fault::Differs)?;
+            if !classes.allows(&name) && !self.unit.ignored.contains(&name) {
+                matched.new_names.insert(NewName { place: self.unit.place.clone(), name });
+            }
+        }
+        if has_all { Ok(()) } else { Err(Fault::Missing) }
+    }
+}
+
+/// Where the value starts and ends in a script, if the rest of that is right.
+fn json_span(script: &Script, text: &[u8]) -> Option<[usize; 2]> {
+    fn after<'a>(text: &'a [u8], expected: &str) -> Option<&'a [u8]> {
+        let rest =
+            expected.bytes().try_fold(text, |rest, byte| rest.trim_ascii_start().strip_prefix(&[byte]));
+        rest.map(<[u8]>::trim_ascii_start)
+    }
+    let start = text.len() - after(text, &script.before)?.len();
+    let mut values = serde_json::Deserializer::from_slice(&text[start..]).into_iter::<IgnoredAny>();
+    values.next()?.ok()?;
+    let end = start + values.byte_offset();
+    let has_markup = text[start..end].windows(2).any(|pair| matches!(pair, b"</" | b"<!"));
+    let rest = after(&text[end..], &script.after)?;
+    (!has_markup && (script.is_open || rest.is_empty())).then_some([start, end])
+}

@@ -1,0 +1,58 @@
+//! Shapes of markup and CSV that their authors must mend.
+
+use blindnotary_shape::Shape;
+use serde_json::json;
+
+use super::shape_of;
+
+#[track_caller]
+fn refused(text: &str, cause: &str) {
+    let error = Shape::parse(text).and_then(|shape| shape.compile().map(|_| ())).expect_err(text);
+    assert!(error.cause.contains(cause), "{error} in {text}");
+}
+
+#[test]
+fn a_faulty_row_is_refused_with_its_cause() {
+    for (row, cause) in [
+        ("", "starts with a start tag"),
+        ("Hi <b>{holder}</b>", "starts with a start tag"),
+        ("<b>{holder}</b> x", "ends with a tag"),
+        ("<b>{holder}", "in pairs"),
+        ("<b>{holder}</b></div>", "in pairs"),
+        ("<b>{holder}</b", "isn't closed"),
+        ("<b>{holder}{any}</b>", "some constant between"),
+        ("<b>{nobody}</b>", "one of `fields`"),
+        ("<b>{holder</b>", "a brace"),
+        ("<b>{funds},{any}</b>", "could be part of it"),
+        ("<b>{funds}0</b>", "could be part of it"),
+        ("<b class='{kind}'></b>", "a class can't be a field"),
+        ("<b id=a id=b></b>", "stands once"),
+        ("<textarea>{holder}</textarea>", "raw text"),
+        ("<script>{json}</script>", "needs the unit's `json`"),
+    ] {
+        refused(&shape_of(json!({"markup": [{"row": row}]})), cause);
+    }
+}
+
+#[test]
+fn a_unit_that_could_mislead_is_refused() {
+    let all = |key: &str, value: serde_json::Value| {
+        let mut unit = json!({"take": "all", "most": 2, "end": {"fewer_than": 9}, "row": "<li><h3>Loan</h3>{debt}</li>"});
+        unit[key] = value;
+        shape_of(json!({"markup": [unit]}))
+    };
+    Shape::parse(&all("skip", json!(["<li><h3>Total</h3>{any}</li>"]))).unwrap();
+    refused(&all("skip", json!(["<li><h3>{any}</h3>{any}</li>"])), "could skip any row");
+    refused(&all("heading", json!("Loans")), "a row's own heading");
+    refused(&all("end", json!({"flag": "/0"})), "a unit of one row");
+    refused(&all("end", json!({"count": "/0"})), "`flag` or `fewer_than`");
+    refused(&all("inside", json!(["<ul id='{any}'>"])), "without holes");
+    refused(&all("inside", json!(["<ul class='a b c d'>"])), "at most 3");
+
+    let capped = |unit| shape_of(json!({"markup": [unit]})).replace("at_least", "at_most");
+    refused(&capped(json!({"row": "<b>{funds}</b>"})), "`at_most` needs `take`");
+    Shape::parse(&capped(json!({"row": "<b>{funds}</b>", "take": "one"}))).unwrap();
+
+    let csv = json!({"columns": ["A"], "row": ["{debt}"], "skip": [["{any}"]], "take": "all", "most": 2, "end": {"fewer_than": 9}});
+    refused(&shape_of(json!({"csv": csv})), "could skip any row");
+}

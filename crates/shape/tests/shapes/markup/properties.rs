@@ -1,0 +1,73 @@
+//! Truth, tolerance and privacy, on seeded shapes and pages.
+
+use serde_json::json;
+
+use super::generate::Case;
+use super::{Rig, listed};
+use crate::support::{CONTEXT, Rng, prove, relation};
+
+const SHAPES: usize = 12;
+
+/// The damaged pages for each shape.
+const PAGES: usize = 400;
+
+#[test]
+fn whatever_is_picked_the_reader_accepts_what_the_interpreter_does() {
+    for seed in 0..SHAPES {
+        let case = Case::new(seed);
+        let rig = Rig::new(case.request.clone());
+        let rng = &mut Rng::new(seed);
+        let accepted = (0..PAGES).filter(|_| rig.verdict(&case.damaged(rng)).is_ok()).count();
+        assert!((15..PAGES - 15).contains(&accepted), "{accepted} damaged pages met {}", rig.text);
+    }
+}
+
+#[test]
+fn what_is_free_changes_no_verdict_and_no_value() {
+    for seed in 0..SHAPES {
+        let case = Case::new(seed);
+        let rig = Rig::new(case.request.clone());
+        let rng = &mut Rng::new(seed);
+        let values = rig.accepts(&case.page(rng));
+        assert!(!values.contains("Eve"), "{values}");
+        for _ in 0..60 {
+            let page = case.page(rng);
+            assert_eq!(rig.accepts(&page), values, "{page}");
+        }
+    }
+}
+
+#[test]
+fn pages_with_one_length_and_one_shown_name_give_one_statement() {
+    let rig = Rig::new(json!({"markup": [
+        {"row": "<p>Hello, {named}! {any}</p>"},
+        {"columns": ["Balance"], "take": "some", "most": 2, "row": "<tr><td>{funds}</td></tr>"}]}));
+    let rng = &mut Rng::new(0);
+    let mut statement = |is_proved: bool| {
+        let (gap, note) = (" ".repeat(rng.below(9)), "x".repeat(rng.below(9)));
+        let rows: String =
+            (0..=rng.below(4)).map(|_| format!("<tr><td>${}</td></tr>", 5000 << rng.below(12))).collect();
+        let mut parts = [
+            format!("<p>{gap}Hello, {gap}Ada<!--{note}-->! {note}</p>"),
+            format!("<table><tr><th>Balance</tr>{rows}</table>"),
+        ];
+        rng.shuffle(&mut parts);
+        let page = format!("{:300}</html>", parts.concat());
+        let pages = rig.pages(&[page.as_bytes()]);
+        let picks = rig.shape.pick(&pages).unwrap();
+        let claim =
+            rig.claim(1, &rig.compiled.shown(&rig.compare(&[page.as_bytes()], &picks).unwrap())).unwrap();
+        assert_eq!(listed(&claim.shown), "named=Ada");
+        let reading = format!("{:?}", claim.reading);
+        let proof = is_proved.then(|| {
+            let relation = relation(claim, &rig.compiled.texts(pages));
+            let proof = prove(&relation, &picks).unwrap();
+            relation.verify(&CONTEXT, &proof).unwrap();
+            proof.len()
+        });
+        (reading, proof)
+    };
+    assert_eq!(statement(true), statement(true));
+    let first = statement(false);
+    (0..50).for_each(|_| assert_eq!(statement(false), first));
+}
