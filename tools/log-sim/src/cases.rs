@@ -32,6 +32,8 @@ pub enum Case {
     Restores,
     /// Any disks are rolled back in an outage, some seats stay away, and the operator may declare those gone.
     Rollbacks,
+    /// Every disk is rolled back, the log goes on, and then some seats get their later disks again.
+    Forward,
     /// Bits flip in the files of every replica.
     Damage,
     /// A leader that has been replaced gets its last acknowledgements late, and is asked about newer entries.
@@ -71,14 +73,14 @@ impl Case {
         event(format_args!("case: {self:?}"));
         let sites = match self {
             Rollbacks if chance(12) => &[0, 0, 0, 1, 1, 2, 2][..],
-            Restores | Rollbacks | Damage | Clones if chance(60) => &[0, 0, 1, 1, 2][..],
+            Restores | Rollbacks | Forward | Damage | Clones if chance(60) => &[0, 0, 1, 1, 2][..],
             LateSnapshotReply | OverwrittenRoster | EmptyWitness | TwoOldDisks => &[0, 0, 1, 1, 2][..],
             _ => &[0, 1, 2],
         };
         let distance_percent = match self {
             FarStraggler => 100,
             LateSnapshotReply => 25,
-            Rollbacks => pick(&[0, 0, 10, 100]),
+            Rollbacks | Forward => pick(&[0, 0, 10, 100]),
             _ => 0,
         };
         lay_out(distance_percent, pick(&[0, 3, 20]));
@@ -95,6 +97,7 @@ impl Case {
         let staged = match self {
             Restores => restores::play(&mut run).await,
             Rollbacks => rollbacks::play(&mut run).await,
+            Forward => rollbacks::go_forward(&mut run).await,
             Damage => damage::play(&mut run).await,
             Clones => clones::play(&mut run).await,
             DeposedLeader => deposed_leader(&run, &seats).await,

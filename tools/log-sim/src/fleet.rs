@@ -327,9 +327,13 @@ impl Seat {
 
     /// Rolls a stopped replica's whole disk back to its latest backup.
     pub fn roll_back(&self) {
+        self.put_back(&self.latest_backup().expect("it has been backed up"));
+    }
+
+    /// Gives a stopped replica the whole disk that it had at `backup`.
+    pub fn put_back(&self, backup: &Path) {
         event(format_args!("replica {} is rolled back", self.number));
-        let backup = self.latest_backup().expect("it has been backed up");
-        roll_back_disk(&backup, &self.data_dir()).expect("the folder can be copied");
+        roll_back_disk(backup, &self.data_dir()).expect("the folder can be copied");
         self.insert_disk();
     }
 

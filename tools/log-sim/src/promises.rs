@@ -34,7 +34,7 @@ pub enum Promise {
     Saved,
     /// After an outage the log doesn't go on while a seat is missing, until the operator's word.
     Waits,
-    /// A seat that was declared gone keeps the entries with receipts that the log lacks, and raises the alarm.
+    /// A disk that the log went on without keeps the entries with receipts that the log lacks, and raises the alarm.
     Kept,
     /// Whatever any replica showed as committed, at any time, is a prefix of the final log.
     OneOrder,

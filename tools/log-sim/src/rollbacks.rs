@@ -3,6 +3,7 @@
 //! - While a seat is missing and fewer than a quorum have run on, the log doesn't go on without the operator's word.
 //! - An entry with a receipt stays at its index if the disk of any seat that isn't declared gone still holds it.
 //! - If only a seat that is declared gone holds it, that seat keeps it aside on its return, and raises the alarm.
+//! - So does a disk from a history that all had forgotten, and the log loses nothing that it has confirmed since.
 
 use std::{collections::BTreeMap, path::Path, sync::atomic::Ordering::Relaxed};
 
@@ -12,7 +13,7 @@ use futures::future::join_all;
 use testbed::copy_folder;
 
 use crate::{
-    faults::{cut, heal, machines, partition},
+    faults::{change, cut, heal, machines, partition},
     fleet::{Ending, Fleet, Seat},
     notary::Work,
     promises::{Promise, broken},
@@ -58,6 +59,55 @@ pub async fn play(run: &mut Run) -> Option<()> {
         spread_entries(&run.fleet).await;
         outage(run).await;
         run.await_service().await;
+    }
+    Some(())
+}
+
+/// Has every disk go back, and a minority go forward again: to a log that runs, or in an outage.
+pub async fn go_forward(run: &mut Run) -> Option<()> {
+    run.resume_ms = RESUME_MS;
+    let fleet = run.fleet.clone();
+    let seats = fleet.shuffled(false);
+    let stop = async |seats: &[&Seat]| {
+        join_all(seats.iter().map(|seat| seat.stop(pick(&[Ending::Kill, Ending::PowerCut])))).await;
+    };
+    let backups = || seats.iter().map(|seat| seat.latest_backup()).collect::<Option<Vec<_>>>();
+    spread_entries(&fleet).await;
+    let earlier = backups()?;
+    heal(&machines(&seats), &machines(&seats));
+    // Outages give the history that will be forgotten later terms and claims.
+    for _ in 0..draw(0..4) {
+        stop(&seats).await;
+        seats.iter().for_each(|seat| seat.start());
+        run.await_service().await;
+    }
+    stop(&seats).await;
+    run.stop_notaries();
+    wait_ms(2500).await;
+    let forgotten = run.receipts();
+    seats.iter().for_each(|seat| world(|world| world.network.reset(seat.machine)));
+    seats.iter().for_each(|seat| seat.back_up());
+    let later = backups()?;
+    seats.iter().zip(earlier).for_each(|(seat, backup)| seat.put_back(&backup));
+    run.begin_history(&[0, 1], Work { gap_ms: 150, varied: false });
+    run.forget_signed_trees();
+    seats.iter().for_each(|seat| seat.start());
+    run.await_issuance("the log goes on from the earlier disks").await;
+    wait_ms(pick(&[0, 500, 8000])).await;
+
+    let forward = &seats[..draw(1..=seats.len() / 2)];
+    let stopped = if chance(70) { &seats[..] } else { forward };
+    stop(stopped).await;
+    let mut held = Vec::new();
+    for (seat, backup) in forward.iter().zip(later) {
+        seat.put_back(&backup);
+        change(seat, |machine| machine.is_harmed = true);
+        held.push(held_by(&forgotten, [&read_copy(&fleet, seat, &backup).await].into_iter()));
+    }
+    stopped.iter().for_each(|seat| seat.start());
+    run.await_service().await;
+    for (seat, held) in forward.iter().zip(held) {
+        check_kept(run, seat, held).await;
     }
     Some(())
 }

@@ -105,6 +105,7 @@ fn an_empty_heir_is_no_witness_for_its_seat() {
 fn no_entry_is_lost_while_one_of_its_holders_disks_is_intact() {
     play("two-old-disks");
     play("rollbacks");
+    play("forward");
 }
 
 #[test]

@@ -8,13 +8,11 @@ use tokio::time::timeout;
 
 use super::reader::Reader;
 use crate::{
+    consensus::counters,
     epochs::EpochMemory,
     protocol::needs::{Needs, name_seats},
 };
 
-/// A word's term counts tenths of a second from this time, the start of 2026. No log elects leaders at that pace, so
-/// the term is also beyond those that every answering disk has forgotten, and beyond any earlier word's.
-const TERMS_BEGIN_MS: u64 = 1_767_225_600_000;
 /// How far a word's term leaps if the clock gives none that is new.
 const LEAP: u64 = 1 << 16;
 
@@ -79,7 +77,7 @@ impl Survey {
 
     /// Says which seats the log waits for and what to do, if it waits.
     pub fn waiting_advice(&self) -> Option<String> {
-        self.least_needy()?.waiting_advice()
+        self.least_needy().into_iter().chain(self.current()).find_map(Needs::waiting_advice)
     }
 
     /// What the root must sign for the log to go on without `seats`. `now_ms` is this machine's clock.
@@ -98,7 +96,7 @@ impl Survey {
             return Err(GoneError::Answers(needs.seat));
         }
         let highest = self.current().map(|needs| needs.term).fold(0, u64::max);
-        let by_clock = now_ms.saturating_sub(TERMS_BEGIN_MS) / 100;
+        let by_clock = counters::by_clock(now_ms);
         Ok(GoneSeats {
             epoch: waiter.epoch,
             seats,

@@ -7,6 +7,15 @@
 /// What a replica accepts however far its clock is behind.
 const ALWAYS: u64 = 1 << 32;
 
+/// The start of 2026, from which [`by_clock`] counts.
+const BEGIN_MS: u64 = 1_767_225_600_000;
+
+/// A term, or a claim's number, beyond all that were used before `now_ms`, even if every disk has forgotten them. It
+/// counts tenths of a second, and no log elects leaders or starts replicas at that pace.
+pub(crate) fn by_clock(now_ms: u64) -> u64 {
+    now_ms.saturating_sub(BEGIN_MS) / 100
+}
+
 /// Refuses a message with this term or number.
 pub(crate) fn check(count: u64, now_ms: u64) -> Result<(), &'static str> {
     (count <= ALWAYS.saturating_add(now_ms)).then_some(()).ok_or("no honest term or claim is that high")

@@ -9,9 +9,9 @@
 //! *superseded* by the first message that does, answers none of them.
 //!
 //! The operator's word that a seat is gone travels in the same way, so every later leader knows of it, and shows it to that
-//! seat if it returns.
+//! seat if it returns. So does the term at which the log last resumed after an outage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindnotary_trust::MAX_REPLICAS;
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,11 @@ impl Starts {
         self.0.get(&RaftId::given_up(seat)).map(|claim| claim.number)
     }
 
+    /// The term at which the log last resumed after an outage.
+    pub fn resumed_at(&self) -> Option<u64> {
+        self.0.get(&RaftId::RESUMED).map(|claim| claim.number)
+    }
+
     /// Whether it has each claim of `other`, or a later one.
     pub fn covers(&self, other: &Self) -> bool {
         other.0.iter().all(|(id, claim)| self.0.get(id) >= Some(claim))
@@ -63,11 +68,16 @@ pub(crate) struct Register {
     own: Option<Claim>,
     /// What it showed when its latest candidacy began.
     term: Option<(Vote, Starts)>,
+    /// The tokens of the starts for which this disk has testified, or may have before this process.
+    witnessed: BTreeSet<u64>,
+    /// The latest term at which the log resumed without a testimony of this disk that it could rank.
+    passed_over: Option<u64>,
 }
 
 impl Register {
     pub fn new(id: RaftId, known: Starts) -> Self {
-        Self { id, known, own: None, term: None }
+        let witnessed = known.0.values().map(|claim| claim.token).collect();
+        Self { id, known, own: None, term: None, witnessed, passed_over: None }
     }
 
     pub fn known(&self) -> &Starts {
@@ -75,6 +85,12 @@ impl Register {
     }
 
     pub fn learn(&mut self, starts: &Starts) {
+        if let Some(resumed) = starts.0.get(&RaftId::RESUMED)
+            && Some(resumed) > self.known.0.get(&RaftId::RESUMED)
+            && !self.witnessed.contains(&resumed.token)
+        {
+            self.pass_over(resumed.number);
+        }
         for (&id, &claim) in &starts.0 {
             let known = self.known.0.entry(id).or_insert(claim);
             *known = claim.max(*known);
@@ -90,12 +106,34 @@ impl Register {
         self.known.given_up_at(seat)
     }
 
-    /// Whether a word has been used since `term`, so that the log may have lost that term's batches.
-    pub fn has_word_since(&self, term: u64) -> bool {
-        self.latest_word() >= Some(term)
+    /// Records that this disk testifies for the start with this token.
+    pub fn witness(&mut self, start: u64) {
+        self.witnessed.insert(start);
     }
 
-    fn latest_word(&self) -> Option<u64> {
+    /// Records that the log goes on from the testimonies for `start`, under leaders of later terms than `term`.
+    pub fn resume(&mut self, start: u64, term: u64) {
+        self.witness(start);
+        self.learn(&Starts([(RaftId::RESUMED, Claim { number: term, token: start })].into()));
+    }
+
+    /// Records that leaders after `term` may lack batches of this disk that were confirmed.
+    pub fn pass_over(&mut self, term: u64) {
+        self.passed_over = self.passed_over.max(Some(term));
+    }
+
+    /// The latest term at which the log went on without regard to this disk.
+    pub fn passed_over_at(&self) -> Option<u64> {
+        self.passed_over.max(self.given_up_at(self.id.seat()))
+    }
+
+    /// The latest term whose batches an outage may have taken from the log.
+    pub fn resumed_at(&self) -> Option<u64> {
+        self.known.resumed_at()
+    }
+
+    /// The term of the latest word that has been used.
+    pub fn latest_word(&self) -> Option<u64> {
         (0..MAX_REPLICAS).filter_map(|seat| self.given_up_at(seat)).max()
     }
 
@@ -110,12 +148,12 @@ impl Register {
 
     /// Claims the id, unless it holds it. Only a process that has yet to take part may, since a recovery must follow.
     ///
-    /// A seat that is declared gone may return with claims that all the others have forgotten. So the number is no lower
-    /// than the term of any word that has been used, or of the `word` that this start is about to use.
-    pub fn claim(&mut self, word: Option<u64>) -> Claim {
-        let least = word.max(self.latest_word()).unwrap_or(0);
+    /// A disk may return with claims that all the others have forgotten. So the number is no lower than the term at which
+    /// the log last resumed, or than the `term` at which this start is about to resume it.
+    pub fn claim(&mut self, term: Option<u64>) -> Claim {
+        let least = term.max(self.resumed_at()).unwrap_or(0);
         let next = self.known.0.get(&self.id).map_or(0, |last| last.number.saturating_add(1));
-        let held = self.holding().filter(|own| own.number >= least);
+        let held = self.holding().filter(|own| Some(own.number) >= term.max(self.latest_word()));
         let own = held.unwrap_or_else(|| Claim { number: next.max(least), token: rand::random() });
         self.known.0.insert(self.id, own);
         *self.own.insert(own)

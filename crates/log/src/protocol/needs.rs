@@ -18,7 +18,9 @@ pub struct Needs {
     pub nonce: Option<StartNonce>,
     /// The seats whose answer it lacks, if it waits for any.
     pub missing: Vec<u8>,
-    /// Whether it hears enough voters for the log to go on without those.
+    /// The seat of a leader that lacks entries which this replica knows to be confirmed, while that stops the log.
+    pub rival: Option<u8>,
+    /// Whether it hears enough voters for the log to go on without the missing seats.
     pub hears_quorum: bool,
     /// The folders, inside its data folder, with entries that the log may have lost.
     pub kept: Vec<String>,
@@ -27,7 +29,14 @@ pub struct Needs {
 impl Needs {
     /// Says which seats it waits for and what the operator can do, if it waits.
     pub fn waiting_advice(&self) -> Option<String> {
-        self.missing.first()?;
+        if self.missing.is_empty() {
+            let (own, rival) = (self.seat, self.rival?);
+            return Some(format!(
+                "the log waits because seats {own} and {rival} hold two histories: disks were rolled back, and later \
+                 some were put forward again. Stop seat {rival}, declare it gone, and give its data folder to \
+                 `blindnotary log recover`"
+            ));
+        }
         let named = name_seats(&self.missing);
         let remedy = if self.hears_quorum {
             let flags: String = self.missing.iter().map(|seat| format!(" --seat {seat}")).collect();

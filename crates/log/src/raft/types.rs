@@ -30,6 +30,8 @@ pub(crate) struct RaftId(u64);
 impl RaftId {
     /// Greater than every replica's id.
     pub const NOBODY: Self = Self(u64::MAX);
+    /// No replica's id. The claim to it records the term at which the log last resumed after an outage.
+    pub const RESUMED: Self = Self(1 << 63 | 1 << 8);
 
     pub fn founder(seat: u8) -> Self {
         Self(seat.into())

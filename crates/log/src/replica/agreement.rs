@@ -57,8 +57,8 @@ pub(super) async fn compare(core: Arc<Core>, claims: Claims) {
                 Ok(root) => root == theirs.root,
                 Err(_) => continue,
             };
-        // The operator's word may have come while this claim waited, and the log may have lost its entries.
-        if !agrees && predates_word(&core, applied) {
+        // An outage may have come while this claim waited, and the log may have lost its entries.
+        if !agrees && predates_outage(&core, applied) {
             continue;
         }
         if !agrees {
@@ -69,7 +69,7 @@ pub(super) async fn compare(core: Arc<Core>, claims: Claims) {
     }
 }
 
-/// Whether the operator has declared a seat gone since the batch `applied` was written.
-pub(super) fn predates_word(core: &Core, applied: Option<LogId>) -> bool {
-    applied.is_some_and(|id| core.peers.register.lock().has_word_since(id.leader_id.term))
+/// Whether the log has resumed after an outage since the batch `applied` was written.
+pub(super) fn predates_outage(core: &Core, applied: Option<LogId>) -> bool {
+    applied.is_some_and(|id| core.peers.register.lock().resumed_at() >= Some(id.leader_id.term))
 }

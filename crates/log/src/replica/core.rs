@@ -12,7 +12,7 @@ use std::{
 
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Digest, Epoch, Role};
-use openraft::{Instant as _, LogIdOptionExt, RaftMetrics, ServerState, async_runtime::WatchReceiver};
+use openraft::{Instant as _, RaftMetrics, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -113,7 +113,7 @@ pub(super) struct Core {
     pub caught_up: OnceLock<u64>,
     pub progress: watch::Receiver<Progress>,
     pub checkpoints: Checkpoints,
-    pub lag: Mutex<Lag>,
+    pub lag: Mutex<Lag<Option<LogId>>>,
     pub fitness: Mutex<Fitness>,
     /// Set while it finds out whether the log can spare it for a rebuild. It then shows itself as lagging.
     pub is_leaving: AtomicBool,
@@ -231,7 +231,7 @@ impl Core {
 
     fn lag(&self) -> Duration {
         let applied = self.progress.borrow().applied;
-        self.lag.lock().lately(applied.next_index())
+        self.lag.lock().lately(applied)
     }
 
     pub fn state(&self) -> State {

@@ -3,7 +3,6 @@
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use openraft::LogIdOptionExt;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::{
@@ -87,10 +86,10 @@ async fn greet(core: &Core, peer: &Peer) -> Option<Hello> {
 fn hear(core: &Core, claims: &Claims, hello: Hello) {
     core.peers.learn(&hello);
     // A replica that sees no commits may have been left over from before the log was restored.
-    // And a quorum may have signed what one from before the operator's word shows, though the log has lost that.
+    // And a quorum may have signed what one from before an outage shows, though the log has lost that.
     let applied = hello.health.applied;
-    if hello.health.state.is_current() && !agreement::predates_word(core, applied) {
-        core.lag.lock().hear(applied.next_index());
+    if hello.health.state.is_current() && !agreement::predates_outage(core, applied) {
+        core.lag.lock().hear(applied);
         hello.signed.into_iter().for_each(|signed| claims.offer(signed, applied));
     }
 }

@@ -42,18 +42,12 @@ impl Recorder {
     }
 }
 
-/// Why this log has gone on without entries that it may have had. Release 0.4.0 takes no part in a later epoch, but
-/// may run beside a seat that was given up. That loss is logged once no such replica answers.
+/// Why this log has gone on without entries that it may have had.
 pub(super) fn causes(core: &Core) -> impl Iterator<Item = LossCause> {
     let restore = core.epoch.as_ref().filter(|epoch| epoch.restore().is_some());
     let given_up =
         |seat| Some(LossCause::SeatGone { seat, term: core.peers.register.lock().given_up_at(seat)? });
-    let mut gone =
-        Vec::from_iter((0..core.credentials.certificate().cluster().replicas).filter_map(given_up));
-    let is_older = |id| core.peers.health(id).is_some_and(|health| health.level < level::LOSSES);
-    if !gone.is_empty() && core.peers.others().iter().any(|peer| is_older(peer.id)) {
-        gone.clear();
-    }
+    let gone = Vec::from_iter((0..core.credentials.certificate().cluster().replicas).filter_map(given_up));
     restore.map(|epoch| LossCause::Restore { epoch: epoch.number }).into_iter().chain(gone)
 }
 

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use super::{
     core::Core, cosigning::Signer, gossip, issuer::Issuer, salvage::Salvage, seats::Seating, twin::Keeper,
+    word,
 };
 use crate::{
     consensus::{counters, lineage::Lineage, starts::Starts},
@@ -71,7 +72,7 @@ impl PeerDesk {
         if request.bears_on_quorum() {
             let starts = starts.ok_or_else(|| text(Refusal::Outdated))?;
             self.core.peers.register.lock().learn(&starts);
-            self.keeper.keep(&self.core, &starts).await.map_err(text)?;
+            self.keeper.keep(&self.core, &starts, &self.salvage).await.map_err(text)?;
             let register = self.core.peers.register.lock();
             if register.is_superseded() {
                 return Err("another process has claimed its seat".into());
@@ -147,6 +148,7 @@ impl PeerDesk {
                 self.core.gate.lock().fence(rand::random());
             }
         }
+        self.core.peers.register.lock().witness(start);
         self.core.testimony().await.ok_or_else(|| "it is stopping".into())
     }
 
@@ -170,6 +172,11 @@ impl PeerDesk {
             self.salvage.guard(&message).await?;
         }
         match message {
+            RaftRequest::PreVote(request) | RaftRequest::Vote(request)
+                if !word::is_heeded_by(&self.core, request.vote.leader_id.node_id) =>
+            {
+                voted(refusal())
+            }
             RaftRequest::Append(mut request) => {
                 let leader = request.vote;
                 request.leader_commit = self.salvage.held_commit(&request);

@@ -268,7 +268,9 @@ impl Desk {
             self.core.raft()?.with_raft_state(|state| state.vote_last_modified()).await.ok().flatten();
         let new = since.is_none_or(|since| openraft::Instant::elapsed(&since) < REPORT_INTERVAL * 3 / 2);
         // In the first term no node can have reported to anyone else.
-        if new && self.core.inspect(|raft| raft.current_term) > Some(1) {
+        let is_founder = self.core.found.last.is_some_and(|last| last.index == 0);
+        let began_at = self.core.peers.register.lock().resumed_at().filter(|_| is_founder);
+        if new && self.core.inspect(|raft| raft.current_term) > began_at.map(|term| term + 1) {
             Err(Obstacle::NewLeader)
         } else {
             Ok(())

@@ -1,8 +1,8 @@
 //! Keeps the confirmed entries that this replica holds and the log lacks, as after the word that its seat was gone.
 //!
 //! If what it knows to be committed is not in the log, its whole folder goes to `forked/`. Its last batches may have
-//! been confirmed without its knowledge. So if its seat was given up, it copies those before a leader can overwrite them,
-//! and once it has caught up keeps in `lost/` what the log lacks of them.
+//! been confirmed without its knowledge. So if the log has resumed without this disk's testimony, it copies those before a
+//! leader can overwrite them, and once it has caught up keeps in `lost/` what the log lacks of them.
 
 use std::{collections::HashSet, io, path::PathBuf, sync::Arc, time::Duration};
 
@@ -19,6 +19,7 @@ use crate::{
     protocol::{
         message::{Reply, Request},
         peer::RaftRequest,
+        status::State,
     },
     raft::types::{LogId, RaftEntry, RaftId, Types},
     store::{
@@ -40,7 +41,7 @@ pub(super) struct Salvage {
     core: Arc<Core>,
     folder: PathBuf,
     log: RaftLog,
-    /// The term of the latest word for which the last batches are safe.
+    /// The term of the latest outage for which the last batches are safe.
     kept_for: Mutex<u64>,
     has_kept: Notify,
 }
@@ -56,7 +57,11 @@ impl Salvage {
         let core = &self.core;
         let own @ Seen { applied, .. } = committed(core);
         // Along one log, ids grow with the index. So a batch that breaks that order with a committed one is of another log.
-        let overrules = |id: LogId| applied.is_some_and(|last| id.index.cmp(&last.index) != id.cmp(&last));
+        let is_out_of_order = |id: LogId, last: LogId| id.index.cmp(&last.index) != id.cmp(&last);
+        let replaces = |id: LogId| self.log.id_at(id.index).is_some_and(|held| held != id);
+        let overrules = |id: LogId| {
+            applied.is_some_and(|last| is_out_of_order(id, last) || id.index <= last.index && replaces(id))
+        };
         let (leader, differs) = match message {
             RaftRequest::Append(request) => {
                 let mut ids = request.entries.iter().map(|entry| entry.log_id).chain(request.prev_log_id);
@@ -73,14 +78,11 @@ impl Salvage {
         };
         // A leader that has been replaced is refused by Raft, and its log proves nothing.
         if differs && core.testimony().await.is_some_and(|own| own.vote.leader_id <= leader.leader_id) {
-            fork(core);
+            give_way(core, leader.leader_id.node_id, own);
             return Err(FORKED.into());
         }
-        let word = core.peers.register.lock().given_up_at(core.id.seat());
-        match word.filter(|&term| leader.leader_id.term > term) {
-            Some(term) => self.keep_last_batches(term).await.map_err(|error| core.fail(error).to_string()),
-            None => Ok(()),
-        }
+        core.waiting.lock().rival.take_if(|seat| *seat != leader.leader_id.node_id.seat() || core.is_fresh());
+        self.keep_last_batches().await.map_err(|error| core.fail(error).to_string())
     }
 
     /// How much of what `request` calls committed this log holds. Raft would remember the rest, and if those batches
@@ -91,7 +93,9 @@ impl Salvage {
         request.leader_commit.min(self.log.last().filter(is_leaders))
     }
 
-    async fn keep_last_batches(&self, term: u64) -> io::Result<()> {
+    /// Copies the batches that it hasn't applied, once for each time that the log has resumed without regard to them.
+    pub async fn keep_last_batches(&self) -> io::Result<()> {
+        let Some(term) = self.core.peers.register.lock().passed_over_at() else { return Ok(()) };
         let mut kept_for = self.kept_for.lock().await;
         if *kept_for < term && self.log.last().is_some_and(|last| last.leader_id.term <= term) {
             let first = self.core.progress.borrow().applied.next_index();
@@ -125,11 +129,10 @@ impl Salvage {
     async fn check_all(&self) -> io::Result<()> {
         let (jobs, folder) = (&self.core.ledger.jobs, self.folder.clone());
         for term in jobs.run(move || lost::unchecked_terms(&folder)).await? {
-            // From then on the ledger has all that the log kept from before the word. An epoch that came since, and
+            // From then on the ledger has all that the log kept from before the outage. An epoch that came since, and
             // whose terms may be lower, kept no more.
             let is_current = |progress: &Progress| {
-                let is_of_this_epoch =
-                    self.core.peers.register.lock().given_up_at(self.core.id.seat()) >= Some(term);
+                let is_of_this_epoch = self.core.peers.register.lock().resumed_at() >= Some(term);
                 progress.at.is_some()
                     && progress.applied.is_some_and(|id| id.leader_id.term > term || !is_of_this_epoch)
             };
@@ -147,14 +150,14 @@ impl Salvage {
                 jobs.run(move || lost::settle_unread(&folder, term)).await?;
                 continue;
             }
-            let lacking = self.lacking(batches?).await?;
+            let lacking = self.lacking(term, batches?).await?;
             let entries = lacking.len();
             jobs.run(move || lost::settle(&folder, term, &lacking)).await?;
             if entries > 0 {
                 tracing::error!(
                     entries,
                     kept = %self.folder.join("lost").display(),
-                    "the log went on without this seat, and lacks entries that it held and that may have been \
+                    "the log went on without this disk, and lacks entries that it held and that may have been \
                      confirmed; log them again with `blindnotary log recover`"
                 );
             }
@@ -163,9 +166,14 @@ impl Salvage {
     }
 
     /// The entries of `batches` that the log lacks, but for those that it has judged and refused.
-    async fn lacking(&self, batches: Vec<Unchecked>) -> io::Result<Vec<Entry>> {
+    async fn lacking(&self, term: u64, batches: Vec<Unchecked>) -> io::Result<Vec<Entry>> {
         let mut dropped = Vec::new();
-        for Unchecked { id, entries } in batches {
+        let judged = match self.core.seen.filter(|seen| seen.size <= self.core.ledger.size()) {
+            Some(seen) if self.core.root_at(seen.size).await == Ok(seen.root) => seen.applied,
+            _ => None,
+        };
+        let judged = judged.filter(|id| id.leader_id.term <= term);
+        for Unchecked { id, entries } in batches.into_iter().filter(|batch| Some(batch.id) > judged) {
             let present = self.log.clone().try_get_log_entries(id.index..=id.index).await?;
             if present.first().is_none_or(|batch| batch.log_id != id) {
                 dropped.extend(entries);
@@ -238,6 +246,18 @@ async fn has_tree(core: &Core, replica: RaftId, tree: Seen) -> Option<bool> {
     match core.peers.shared(replica).ask(Request::Root(tree.size), PATIENCE).await {
         Ok(Reply::Root(root)) => Some(root == Some(tree.root)),
         _ => None,
+    }
+}
+
+/// Sets the folder aside if the log goes on without `own`: by the operator's word, or because `leader` commits without
+/// this replica. Otherwise the leader's may be the only disk of its history, and this replica waits.
+fn give_way(core: &Core, leader: RaftId, own: Seen) {
+    let word = core.peers.register.lock().latest_word();
+    let is_given_up = own.applied.is_some_and(|id| word >= Some(id.leader_id.term));
+    if is_given_up || core.peers.health(leader).is_some_and(|health| health.state == State::Leader) {
+        fork(core);
+    } else {
+        core.waiting.lock().rival = Some(leader.seat());
     }
 }
 

@@ -8,7 +8,10 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use tokio::{sync::Mutex, time::sleep};
 
-use super::core::{Core, Halt};
+use super::{
+    core::{Core, Halt},
+    salvage::Salvage,
+};
 use crate::{
     consensus::starts::Starts,
     error::ReplicaError,
@@ -37,10 +40,12 @@ impl Keeper {
     }
 
     /// Returns once the disk has `starts`, and so must come before any answer that counts.
-    pub async fn keep(&self, core: &Core, starts: &Starts) -> Result<(), Obstacle> {
+    pub async fn keep(&self, core: &Core, starts: &Starts, salvage: &Salvage) -> Result<(), Obstacle> {
         let mut saved = self.saved.lock().await;
         if !saved.covers(starts) {
             let (folder, known) = (self.folder.clone(), core.peers.register.lock().known().clone());
+            // After a crash, nothing else would show that this disk had missed an outage that `known` tells of.
+            salvage.keep_last_batches().await.map_err(|error| core.fail(error))?;
             let write = core.ledger.jobs.run(move || starts::write(&folder, &known).map(|()| known));
             *saved = write.await.map_err(|error| core.fail(error))?;
         }

@@ -2,6 +2,9 @@
 //!
 //! Any disk may have been rolled back since its replica last ran. The last entries may thus be on any one voter's disk
 //! alone, and every voter must answer, unless the operator has declared its seat gone.
+//!
+//! If all their holders have been rolled back, entries are lost unnoticed, and a disk that has them may yet return. So the
+//! log resumes at a term that the clocks give. No term is then used twice, and no such disk passes for the longest log.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -11,7 +14,7 @@ use tokio::time::timeout;
 
 use super::{core::Core, restore};
 use crate::{
-    consensus::{peers::Peer, starts::GivenUp},
+    consensus::{counters, peers::Peer, starts::GivenUp},
     protocol::peer::{PeerReply, PeerRequest, Standing, Testimony},
     raft::types::{LogId, RaftId, Vote},
 };
@@ -50,13 +53,17 @@ async fn ask_all(core: &Core) -> Option<Heard> {
     if !silent.is_empty() && word_term.is_none() {
         return Some(Heard::Missing(silent));
     }
+    let by_clock = counters::by_clock(core.batch_time().unwrap_or(0));
+    // Fixed once, since each rise of the term would end an election that slow disks have yet to finish.
+    let least = word_term.max(Some(*core.waiting.lock().term.get_or_insert(by_clock)));
     let start = {
         let mut register = core.peers.register.lock();
-        if core.raft().is_err() { register.claim(word_term) } else { register.holding()? }.token
+        if core.raft().is_err() { register.claim(least) } else { register.holding()? }.token
     };
     let asked = join_all(others.into_iter().map(|peer| hear(core, peer, start))).await;
     let own = (core.testimony().await?, core.standing());
-    let witnesses: Vec<_> = asked.into_iter().flatten().chain([own]).collect();
+    let (mut witnesses, resumed_at): (Vec<_>, Vec<_>) = asked.into_iter().flatten().unzip();
+    witnesses.push(own);
     (!core.peers.is_outdated()).then_some(())?;
 
     let testimonies = || witnesses.iter().map(|(testimony, _)| testimony);
@@ -75,19 +82,30 @@ async fn ask_all(core: &Core) -> Option<Heard> {
     let missing: BTreeSet<_> =
         longest.roster.voter_ids().filter(|&id| !answers(id)).map(RaftId::seat).collect();
     let missing = Vec::from_iter(missing);
-    if missing.is_empty() {
-        return Some(Heard::Enough(vote, longest.last));
+    // A disk that missed the last outage must hear of it, and keep its last batches, before this one takes its place.
+    let last_outage = core.peers.register.lock().resumed_at();
+    let was_used = last_outage < longest.last.map(|id| id.leader_id.term);
+    if was_used && resumed_at.iter().any(|known| *known < last_outage) {
+        return None;
     }
-    let word = core.waiting.lock().word_for(&missing);
-    Some(match word {
-        Some(word) => Heard::Enough(give_up(core, &word, &missing, vote), longest.last),
-        None => Heard::Missing(missing),
-    })
+    if !missing.is_empty() {
+        let Some(word) = core.waiting.lock().word_for(&missing) else { return Some(Heard::Missing(missing)) };
+        give_up(core, &word, &missing);
+    }
+    // The claims carry each replica's term and the word's, so those that recover together mostly agree on one.
+    let mut register = core.peers.register.lock();
+    let term = register.known().highest_number().max(least?).max(longest.last?.leader_id.term);
+    register.resume(start, term);
+    // Clocks that are behind the terms can't tell which of two histories is the later.
+    if least < core.found.last.map(|id| id.leader_id.term) {
+        register.pass_over(term);
+    }
+    let vote = std::cmp::max_by_key(vote, Vote::new(term, RaftId::NOBODY), |vote| vote.leader_id);
+    Some(Heard::Enough(vote, longest.last))
 }
 
-/// Records that `seats` are given up, and raises `vote` beyond the terms that their disks can hold. One of those that
-/// came back could otherwise pass for the longest log, and overwrite what has been confirmed since.
-fn give_up(core: &Core, word: &GoneWord, seats: &[u8], vote: Vote) -> Vote {
+/// Records that `seats` are given up.
+fn give_up(core: &Core, word: &GoneWord, seats: &[u8]) {
     let term = word.gone.term;
     let name = u64::from_le_bytes(std::array::from_fn(|at| word.digest()[at]));
     let mut register = core.peers.register.lock();
@@ -97,7 +115,6 @@ fn give_up(core: &Core, word: &GoneWord, seats: &[u8], vote: Vote) -> Vote {
         }
         register.give_up(GivenUp { seat, term, word: name });
     }
-    std::cmp::max_by_key(vote, Vote::new(term, RaftId::NOBODY), |vote| vote.leader_id)
 }
 
 /// Whether enough voters answer to elect a leader. A folder may have a vote and yet be no answer for its seat.
@@ -128,9 +145,10 @@ fn is_from_before(core: &Core, seat: u8) -> bool {
         .any(|it| !it.is_empty && core.peers.lineage.outdates(&it.lineage))
 }
 
-async fn hear(core: &Core, peer: Arc<Peer>, start: u64) -> Option<(Testimony, Standing)> {
+/// A witness's answer, and the term at which the log last resumed as far as it knows.
+async fn hear(core: &Core, peer: Arc<Peer>, start: u64) -> Option<((Testimony, Standing), Option<u64>)> {
     let reply = timeout(PATIENCE, peer.call(PeerRequest::Testify { start }, PATIENCE)).await;
     let Ok(Ok(PeerReply::Testified(testimony, standing, _, starts))) = reply else { return None };
     core.peers.register.lock().learn(&starts);
-    Some((testimony, standing))
+    Some(((testimony, standing), starts.resumed_at()))
 }

@@ -1,11 +1,17 @@
 //! The seats that a recovery waits for, and the operator's word that they are gone.
 
+use std::time::Duration;
+
 use blindnotary_trust::{GoneWord, StartNonce};
 
 use super::{core::Core, witnesses};
 use crate::{
     consensus::counters,
-    protocol::needs::{Needs, name_seats},
+    protocol::{
+        level,
+        needs::{Needs, name_seats},
+    },
+    raft::types::RaftId,
 };
 
 /// One start's wait.
@@ -13,13 +19,23 @@ pub(super) struct Waiting {
     nonce: StartNonce,
     /// The seats without whose answer the last round of questions failed.
     pub missing: Vec<u8>,
+    /// The seat of a leader that it won't follow, because that lacks entries which this replica knows to be confirmed.
+    pub rival: Option<u8>,
+    /// The term that the clocks gave when it first asked for testimonies.
+    pub term: Option<u64>,
     /// The latest word that names `nonce`.
     word: Option<GoneWord>,
 }
 
 impl Waiting {
     pub fn new() -> Self {
-        Self { nonce: StartNonce::from_bytes(rand::random()), missing: Vec::new(), word: None }
+        Self {
+            nonce: StartNonce::from_bytes(rand::random()),
+            missing: Vec::new(),
+            rival: None,
+            term: None,
+            word: None,
+        }
     }
 
     /// The word, if it gives up all of `seats`.
@@ -44,9 +60,25 @@ pub(super) fn hear(core: &Core, word: GoneWord) -> Result<(), String> {
     if !witnesses::hears_quorum(core) {
         return Err(format!("without {} there is no quorum", name_seats(&gone.seats)));
     }
+    let is_older = |id: &RaftId| {
+        core.peers.health_within(*id, Duration::MAX).is_some_and(|health| health.level < level::LOSSES)
+    };
+    let mut older = core.peers.others().into_iter().map(|peer| peer.id).filter(is_older).map(RaftId::seat);
+    if let Some(seat) = older.find(|seat| !gone.seats.contains(seat)) {
+        return Err(format!(
+            "release 0.4.0 can't note a loss, so upgrade the replica in seat {seat}, and then give the word again"
+        ));
+    }
     tracing::info!(seats = ?gone.seats, "the operator has declared seats gone");
     waiting.word = Some(word);
     Ok(())
+}
+
+/// Whether `candidate` would note the loss that a word may have caused. Release 0.4.0 would go on without, and could
+/// give a lost session a second commitment.
+pub(super) fn is_heeded_by(core: &Core, candidate: RaftId) -> bool {
+    let has_word = core.peers.register.lock().latest_word().is_some();
+    !has_word || core.peers.level(candidate) >= level::LOSSES
 }
 
 /// What it needs, but for [`Needs::kept`], which takes a look at the disk.
@@ -62,6 +94,7 @@ pub(super) fn needs(core: &Core) -> Needs {
             && core.peers.roster().voter_ids().filter(|id| id.seat() == core.id.seat()).eq([core.id]),
         nonce: is_recovering.then_some(waiting.nonce),
         missing: if is_recovering { waiting.missing.clone() } else { Vec::new() },
+        rival: waiting.rival.filter(|_| !core.is_fresh()),
         hears_quorum: witnesses::hears_quorum(core),
         kept: Vec::new(),
     }

@@ -1,7 +1,7 @@
-//! Entries that were set aside because the log went on without this seat.
+//! Entries that were set aside because the log went on without this disk.
 //!
 //! ```text
-//! unchecked/N   the batches that were not known to be committed when the word of term N was first heard of
+//! unchecked/N   the batches that were not known to be committed when the log had resumed at term N
 //! lost/N        those of their entries that the log turned out to lack, and the keys of those
 //! ```
 
@@ -35,13 +35,22 @@ pub(crate) fn keep_unchecked(folder: &Path, term: u64, batches: &[Unchecked]) ->
     keep(&folder.join(UNCHECKED), term, &batches)
 }
 
-/// The terms of the words whose batches await their check.
+/// The terms of the outages whose batches await their check.
 pub(crate) fn unchecked_terms(folder: &Path) -> io::Result<Vec<u64>> {
     Ok(numbered(&folder.join(UNCHECKED))?.into_iter().map(|(term, _)| term).collect())
 }
 
 pub(crate) fn read_unchecked(folder: &Path, term: u64) -> io::Result<Vec<Unchecked>> {
     read(&folder.join(UNCHECKED).join(term.to_string()))
+}
+
+/// The entries of all batches that await their check.
+pub(super) fn all_unchecked(folder: &Path) -> io::Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    for term in unchecked_terms(folder)? {
+        entries.extend(read_unchecked(folder, term)?.into_iter().flat_map(|batch| batch.entries));
+    }
+    Ok(entries)
 }
 
 /// Ends the check of `term`'s batches, of whose entries the log lacks `lost`. After a crash the check is made again.

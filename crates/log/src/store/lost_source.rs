@@ -76,13 +76,11 @@ impl LostPart {
 }
 
 /// A folder that may hold entries which the log has lost.
-pub struct LostSource(Contents);
-
-enum Contents {
-    /// A data folder, with the first index that hasn't been read and that the log doesn't share.
-    Ledger(Arc<Ledger>, u64),
-    /// A replica's `lost/`, until it has been read.
-    List(Vec<Entry>),
+pub struct LostSource {
+    /// A data folder's ledger, with the first index that hasn't been read and that the log doesn't share.
+    ledger: Option<(Arc<Ledger>, u64)>,
+    /// That folder's `unchecked/`, or else a replica's `lost/`, until it has been read.
+    list: Vec<Entry>,
 }
 
 impl LostSource {
@@ -100,7 +98,8 @@ impl LostSource {
     pub async fn open(path: &Path, root: RootKey, live: &Reader) -> Result<Self, LostSourceError> {
         let Some(label) = Label::read(path, root)? else {
             let entries = Some(read_lost(path)?).filter(|entries| !entries.is_empty());
-            return Ok(Self(Contents::List(entries.ok_or_else(|| io::Error::other("it holds no log"))?)));
+            let list = entries.ok_or_else(|| io::Error::other("it holds no log"))?;
+            return Ok(Self { ledger: None, list });
         };
         let mut folder = Folder::reopen(path, &label, folder::lock(path)?, |it| it.ledger.check_complete())?;
         folder.apply_rest().await?;
@@ -114,23 +113,21 @@ impl LostSource {
                 differing = size;
             }
         }
-        Ok(Self(Contents::Ledger(ledger, shared)))
+        Ok(Self { ledger: Some((ledger, shared)), list: lost::all_unchecked(path)? })
     }
 
     /// Every revocation that it holds. Call this before [`next`](Self::next).
     pub fn revocations(&self) -> Vec<Revocation> {
         let revocation =
             |entry: &Entry| if let Entry::Revocation(it) = entry { Some(*it.clone()) } else { None };
-        match &self.0 {
-            Contents::Ledger(ledger, _) => ledger.head().revocations.to_vec(),
-            Contents::List(entries) => entries.iter().filter_map(revocation).collect(),
-        }
+        let logged = self.ledger.iter().flat_map(|(ledger, _)| ledger.head().revocations.to_vec());
+        logged.chain(self.list.iter().filter_map(revocation)).collect()
     }
 
     /// The next few thousand entries, or `None` after the last.
     pub async fn next(&mut self) -> Result<Option<LostPart>, LostSourceError> {
-        match &mut self.0 {
-            Contents::Ledger(ledger, next) if *next < ledger.size() => {
+        match &mut self.ledger {
+            Some((ledger, next)) if *next < ledger.size() => {
                 let range = *next..ledger.size().min(*next + MAX_READ);
                 *next = range.end;
                 let read = move |ledger: &Ledger| {
@@ -138,14 +135,22 @@ impl LostSource {
                 };
                 Ok(Some(ledger.run(read).await?))
             }
-            Contents::List(entries) if !entries.is_empty() => {
-                let keys = entries.iter().cloned().filter_map(registered);
+            _ if self.list.is_empty() => Ok(None),
+            ledger => {
+                let keys = self.list.iter().cloned().filter_map(registered);
                 let keys: HashMap<_, _> = keys.map(|key| (key.id(), key)).collect();
-                Ok(Some(LostPart::of(entries.drain(..).map(|it| (None, it)), |id| {
-                    Ok(keys.get(&id).cloned())
-                })?))
+                let entries = std::mem::take(&mut self.list).into_iter().map(|entry| (None, entry));
+                let read = move |ledger: Option<&Ledger>| {
+                    LostPart::of(entries, |id| match (keys.get(&id), ledger) {
+                        (None, Some(ledger)) => ledger.key(id),
+                        (key, _) => Ok(key.cloned()),
+                    })
+                };
+                Ok(Some(match ledger {
+                    Some((ledger, _)) => ledger.run(move |ledger| read(Some(ledger))).await?,
+                    None => read(None)?,
+                }))
             }
-            _ => Ok(None),
         }
     }
 }

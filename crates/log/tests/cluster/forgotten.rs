@@ -1,15 +1,17 @@
 //! Histories that every disk which answers has forgotten.
 
-use std::fs;
+use std::{fs, sync::atomic::Ordering::Relaxed};
 
-use blindnotary_log::LogClient;
+use blindnotary_log::{LogClient, LostSource};
 use blindnotary_trust::Attestation;
 use testbed::{copy_folder, roll_back_disk};
 
 use crate::{
-    harness::{Cluster, a_while, until},
+    harness::{Cluster, a_while, deadline, until},
     restore::{backed_up_log, power_cut, run_ahead},
 };
+
+const HOUR_MS: i64 = 3_600_000;
 
 /// Stops every replica, and copies its disk to `NAME-SEAT`.
 fn snapshot(cluster: &mut Cluster, name: &str) {
@@ -39,46 +41,145 @@ pub async fn await_seen(cluster: &Cluster, seat: usize, attestation: &Attestatio
         .await;
 }
 
-/// All three disks go back, and confirm the attestation returned. In a power cut seat 0 then gets the disk that it had
-/// before, whose log ends in a later term.
-async fn one_disk_goes_forward_again() -> (Cluster, Attestation) {
+fn set_clocks(cluster: &Cluster, ahead_ms: i64) {
+    cluster.nodes.iter().for_each(|node| node.skew.store(ahead_ms, Relaxed));
+}
+
+/// A stopped log of three whose disks have all gone back. The snapshots `ahead` have the history that they forgot, in
+/// which more leaders were elected.
+struct TwoHistories {
+    cluster: Cluster,
+    forgotten: Attestation,
+    /// Confirmed after the disks went back.
+    confirmed: Attestation,
+}
+
+impl TwoHistories {
+    /// The forgotten history ends with an outage, in which all clocks are `ahead_ms` ahead.
+    async fn new(ahead_ms: i64) -> Self {
+        let mut cluster = snapshotted_log().await;
+        let forgotten = run_ahead(&mut cluster).await.remove(1);
+        for seat in 0..3 {
+            await_seen(&cluster, seat, &forgotten).await;
+        }
+        power_cut(&mut cluster, |cluster| set_clocks(cluster, ahead_ms));
+        cluster.await_leader().await;
+        power_cut(&mut cluster, |cluster| {
+            snapshot(cluster, "ahead");
+            (0..3).for_each(|seat| revert(cluster, "first", seat));
+            set_clocks(cluster, 0);
+        });
+        let confirmed = cluster.notary().await.issue(1).await.remove(0);
+        for seat in 0..3 {
+            await_seen(&cluster, seat, &confirmed).await;
+        }
+        (0..3).for_each(|seat| cluster.crash(seat));
+        Self { cluster, forgotten, confirmed }
+    }
+
+    /// No replica then knows that its last batches were confirmed, as after a power cut.
+    fn lose_seen(&self) {
+        for node in &self.cluster.nodes {
+            fs::remove_file(node.config.data_dir.join("seen")).unwrap();
+        }
+    }
+}
+
+/// Waits for the alarm of `seat`, stops it, and checks that `log recover` would find `attestation` in its data folder.
+async fn assert_recoverable(cluster: &mut Cluster, seat: usize, attestation: &Attestation) {
+    let kept = async || cluster.reader(seat).needs().await.ok()?.kept.pop();
+    until("it raises the alarm", kept).await;
+    cluster.await_leader().await;
+    cluster.crash(seat);
+    assert!(is_recoverable(cluster, seat, attestation).await);
+}
+
+async fn is_recoverable(cluster: &Cluster, seat: usize, attestation: &Attestation) -> bool {
+    let live = cluster.reader((seat + 1) % 3);
+    let mut entries = Vec::new();
+    for layer in LostSource::layers(&cluster.nodes[seat].config.data_dir) {
+        let mut source = LostSource::open(&layer, cluster.root.key(), &live).await.unwrap();
+        while let Some(part) = source.next().await.unwrap() {
+            entries.extend(part.entries);
+        }
+    }
+    entries.retain(|entry| entry.session == attestation.session);
+    entries.iter().any(|entry| entry.signed.is_none()) && entries.iter().any(|entry| entry.signed.is_some())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_from_a_forgotten_history_gives_way_in_a_power_cut_and_keeps_all_its_entries() {
+    for has_seen in [true, false] {
+        let log = TwoHistories::new(0).await;
+        revert(&log.cluster, "ahead", 0);
+        if !has_seen {
+            log.lose_seen();
+        }
+        let TwoHistories { mut cluster, forgotten, confirmed } = log;
+        (0..3).for_each(|seat| cluster.boot(seat));
+        let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
+        let found = log.attestation(confirmed.session, deadline()).await;
+        assert!(matches!(found, Ok(Some(_))), "the log keeps what two intact disks hold");
+        cluster.verify(&[confirmed]).await;
+        assert_recoverable(&mut cluster, 0, &forgotten).await;
+        assert!(cluster.survey().await.needs().all(|needs| needs.kept.is_empty()));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_that_goes_back_and_forward_within_one_history_raises_no_alarm() {
     let mut cluster = snapshotted_log().await;
-    run_ahead(&mut cluster).await;
+    let mut issued = cluster.notary().await.issue(1).await;
     power_cut(&mut cluster, |cluster| {
         snapshot(cluster, "ahead");
-        (0..3).for_each(|seat| revert(cluster, "first", seat));
+        revert(cluster, "first", 0);
     });
-    let confirmed = cluster.notary().await.issue(1).await.remove(0);
-    for seat in 1..3 {
-        await_seen(&cluster, seat, &confirmed).await;
-    }
+    issued.extend(cluster.notary().await.issue(1).await);
     power_cut(&mut cluster, |cluster| revert(cluster, "ahead", 0));
-    (cluster, confirmed)
+    cluster.verify(&issued).await;
+    assert!(cluster.survey().await.needs().all(|needs| needs.kept.is_empty()));
+}
+
+/// Waits until the log names `rival`, checks that it has given nothing up, and follows its advice.
+async fn give_up_rival(cluster: &mut Cluster, rival: usize) {
+    (0..3).for_each(|seat| cluster.boot(seat));
+    let remedy = format!("Stop seat {rival}, declare it gone");
+    let advice = async || cluster.survey().await.waiting_advice().filter(|it| it.contains(&remedy));
+    until("it names the seat", advice).await;
+    assert!(LogClient::anonymous(&cluster.addresses, cluster.root.key()).status(a_while()).await.is_err());
+    assert!(cluster.survey().await.needs().all(|needs| needs.kept.is_empty()));
+    cluster.crash(rival);
+    cluster.declare_gone(&[rival]).await;
+    cluster.await_leader().await;
+    cluster.boot(rival);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_disk_from_a_forgotten_history_erases_nothing_that_was_confirmed_since() {
-    let (mut cluster, confirmed) = one_disk_goes_forward_again().await;
-    // Once one has given up its folder, the other may never hear a leader.
-    let is_alarmed = async || cluster.survey().await.needs().any(|needs| needs.kept == ["forked"]);
-    until("one raises the alarm", async || is_alarmed().await.then_some(())).await;
-    (0..3).for_each(|seat| cluster.crash(seat));
-    for node in &cluster.nodes[1..] {
-        let holds = |folder: &str| {
-            let journal = fs::read(node.config.data_dir.join(folder).join("0000000000")).unwrap_or_default();
-            journal.windows(32).any(|window| window == confirmed.session.to_bytes())
-        };
-        assert!(holds("forked/batches") || holds("batches"));
-    }
+async fn the_log_waits_for_the_word_if_most_disks_are_from_a_forgotten_history() {
+    let TwoHistories { mut cluster, forgotten, confirmed } = TwoHistories::new(0).await;
+    (0..2).for_each(|seat| revert(&cluster, "ahead", seat));
+    give_up_rival(&mut cluster, 2).await;
+    cluster.verify(&[forgotten]).await;
+    assert_recoverable(&mut cluster, 2, &confirmed).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the log keeps what two intact disks hold")]
-async fn known_issue_a_disk_from_a_forgotten_history_outranks_intact_ones_in_a_power_cut() {
-    let (cluster, confirmed) = one_disk_goes_forward_again().await;
-    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
-    let found = log.attestation(confirmed.session, a_while()).await;
-    assert!(matches!(found, Ok(Some(_))), "the log keeps what two intact disks hold");
+async fn intact_disks_wait_for_the_word_if_wrong_clocks_rank_a_forgotten_history_first() {
+    let TwoHistories { mut cluster, forgotten, confirmed } = TwoHistories::new(HOUR_MS).await;
+    revert(&cluster, "ahead", 0);
+    give_up_rival(&mut cluster, 0).await;
+    cluster.verify(&[confirmed]).await;
+    assert_recoverable(&mut cluster, 0, &forgotten).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn intact_disks_that_know_of_no_commit_keep_their_entries_even_with_wrong_clocks() {
+    let log = TwoHistories::new(HOUR_MS).await;
+    log.lose_seen();
+    let TwoHistories { mut cluster, confirmed, .. } = log;
+    revert(&cluster, "ahead", 0);
+    (0..3).for_each(|seat| cluster.boot(seat));
+    assert_recoverable(&mut cluster, 1, &confirmed).await;
 }
 
 /// It remembers starts of the others that they have forgotten. If it took those for the later ones, it would have them

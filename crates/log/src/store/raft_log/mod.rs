@@ -131,6 +131,12 @@ impl RaftLog {
         unwritten.or(places.values().next_back().map(|place| place.log_id)).or(state.purged)
     }
 
+    /// The id of the batch at `index`, if it holds that.
+    pub fn id_at(&self, index: u64) -> Option<LogId> {
+        let Memory { places, tail, .. } = &*self.0.memory.lock();
+        tail.get(&index).map(|batch| batch.log_id).or(places.get(&index).map(|place| place.log_id))
+    }
+
     pub fn pace(&self) -> Pace {
         *self.0.pace.lock()
     }
