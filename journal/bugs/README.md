@@ -267,6 +267,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Two folders that a move had left behind passed for originals](folder-left-by-a-move.md)
 - [Four ways in which the log waits for an operator](halts-that-need-an-operator.md)
 - [After the operator's word, an old checkpoint made a sound replica set its folder aside](old-checkpoint-forks-a-sound-replica.md)
+- [A disk that went forward outranked intact ones](disk-goes-forward.md)
+- [Beside release 0.4.0, a lost session could get a second commitment](loss-waited-for-an-upgrade.md)
+- [A replica lagged behind a position that the log had lost](lagging-behind-a-lost-position.md)
 - [One rolled-back disk and one backup lost an entry](one-snapshot-and-one-backup.md)
 - [A folder that was set aside at a start was taken for lost](set-aside-folder-taken-for-lost.md)
 - [A stolen key's claims halted the log for good](stolen-claims-outlast-the-thief.md)

@@ -10,4 +10,4 @@ Nothing was erased, but the log lost a replica when it had none to spare.
 
 **Fix.** The same test is made again when the trees differ. A later checkpoint still finds a real fork.
 
-**Test.** `a_checkpoint_from_before_the_word_does_not_halt_a_replica_that_was_waiting_to_compare_it`, which replays that seed.
+**Test.** `a_checkpoint_from_before_the_word_does_not_halt_a_replica_that_was_waiting_to_compare_it`, which stages those steps. It first replayed that seed, whose trace any change to the log alters.

@@ -15,15 +15,6 @@ fn no_seed_breaks_a_promise() {
     assert_eq!(simulate(&["run", "--seeds", "300", "--jobs", "4"]), "300 passed, 0 failed\n");
 }
 
-/// In this seed a replica that lags has heard of a checkpoint, whose entries the operator's word then gives up.
-#[test]
-fn a_checkpoint_from_before_the_word_does_not_halt_a_replica_that_was_waiting_to_compare_it() {
-    assert!(
-        simulate(&["replay", "2638", "--log", "log_sim=info"])
-            .contains("the operator declares seats [0, 2] gone")
-    );
-}
-
 #[test]
 fn a_seed_repeats_its_trace_with_or_without_logging_and_no_other_seed_has_it() {
     let traces = (0..15).map(|seed| {

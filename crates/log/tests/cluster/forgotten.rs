@@ -1,10 +1,16 @@
 //! Histories that every disk which answers has forgotten.
 
-use std::{fs, sync::atomic::Ordering::Relaxed};
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use blindnotary_log::{LogClient, LostSource};
 use blindnotary_trust::Attestation;
-use testbed::{copy_folder, roll_back_disk};
+use testbed::{Call, copy_folder, roll_back_disk};
 
 use crate::{
     harness::{Cluster, a_while, deadline, until},
@@ -39,6 +45,16 @@ pub async fn await_seen(cluster: &Cluster, seat: usize, attestation: &Attestatio
     let seen = || postcard::from_bytes::<(u8, u32, u64)>(fs::read(&path).ok()?.get(12..)?).ok();
     until("it has noted the commit", async || seen().filter(|(.., size)| *size > attestation.receipt.index))
         .await;
+}
+
+/// Loses every batch that is sent to `seat`, until the flag returned is cleared.
+fn lose_batches(cluster: &Cluster, seat: usize) -> Arc<AtomicBool> {
+    let is_deaf = Arc::new(AtomicBool::new(true));
+    for from in (0..3).filter(|&from| from != seat) {
+        let is_deaf = is_deaf.clone();
+        cluster.guard(from, seat, move |call| call == Call::Store && is_deaf.load(Relaxed));
+    }
+    is_deaf
 }
 
 fn set_clocks(cluster: &Cluster, ahead_ms: i64) {
@@ -180,6 +196,47 @@ async fn intact_disks_that_know_of_no_commit_keep_their_entries_even_with_wrong_
     revert(&cluster, "ahead", 0);
     (0..3).for_each(|seat| cluster.boot(seat));
     assert_recoverable(&mut cluster, 1, &confirmed).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_checkpoint_from_before_the_word_does_not_halt_a_replica_that_was_waiting_to_compare_it() {
+    let mut cluster = snapshotted_log().await;
+    let notary = cluster.notary().await;
+    let [leader, holder, laggard] = cluster.seats().await[..] else { unreachable!() };
+    let greetings = cluster.count_calls(laggard, holder, Call::Hello);
+    let is_deaf = lose_batches(&cluster, laggard);
+    notary.issue(20).await;
+    // It greets again only once it has dealt with the last answer.
+    let before = greetings.load(Relaxed);
+    until("it has heard of them", async || (greetings.load(Relaxed) > before + 1).then_some(())).await;
+    [leader, holder].into_iter().for_each(|seat| cluster.crash(seat));
+    is_deaf.store(false, Relaxed);
+    revert(&cluster, "first", holder);
+    cluster.boot(holder);
+    cluster.declare_gone(&[leader]).await;
+    cluster.verify(&cluster.notary().await.issue(21).await).await;
+    assert!(cluster.survey().await.needs().all(|needs| needs.kept.is_empty()));
+}
+
+/// Seat 0 stops after the leader has overwritten its last batches, and before it has checked its copy of them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn last_batches_that_were_never_checked_can_be_recovered() {
+    let log = TwoHistories::new(0).await;
+    revert(&log.cluster, "ahead", 0);
+    log.lose_seen();
+    let TwoHistories { mut cluster, forgotten, .. } = log;
+    let is_deaf = lose_batches(&cluster, 0);
+    (0..3).for_each(|seat| cluster.boot(seat));
+    let folder = cluster.nodes[0].config.data_dir.clone();
+    let is_whole = |file: fs::DirEntry| file.file_name().to_str()?.parse::<u64>().ok();
+    let copy = async || fs::read_dir(folder.join("unchecked")).ok()?.flatten().find_map(is_whole);
+    let copy = folder.join("unchecked").join(until("it has copied them", copy).await.to_string());
+    let bytes = fs::read(&copy).unwrap();
+    is_deaf.store(false, Relaxed);
+    assert_recoverable(&mut cluster, 0, &forgotten).await;
+    fs::remove_dir_all(folder.join("lost")).ok();
+    fs::write(copy, bytes).unwrap();
+    assert!(is_recoverable(&cluster, 0, &forgotten).await);
 }
 
 /// It remembers starts of the others that they have forgotten. If it took those for the later ones, it would have them
