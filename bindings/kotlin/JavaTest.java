@@ -1,0 +1,59 @@
+// The built jar does the main job from Java, against the fleet and the bank that .ci/bindings starts.
+
+import static blindnotary.BlindnotaryKt.verify;
+
+import blindnotary.*;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+
+class JavaTest {
+    static String read(String name) throws IOException {
+        return Files.readString(Path.of(name));
+    }
+
+    static void same(Object got, Object expected) {
+        if (!expected.equals(got)) throw new AssertionError(got + " isn't " + expected);
+    }
+
+    static <Kind> Kind thrown(Class<Kind> kind, Callable<?> call) {
+        try {
+            throw new AssertionError("nothing was thrown for " + call.call());
+        } catch (Exception error) {
+            return kind.cast(error);
+        }
+    }
+
+    public static void main(String[] args) throws IOException, Failure {
+        String ca = read("bank/ca.pem");
+        String template = read("template.json");
+        List<String> trust = List.of(read("fleet/trust.json"));
+        List<String> none = List.of();
+        Resolve bank = new ResolveBuilder("*", Long.parseLong(System.getenv("BANK_PORT")), "127.0.0.1").build();
+        var settings = new ProverSettingsBuilder(List.of(read("fleet/client.toml"))).cacert(ca).resolve(List.of(bank));
+        byte[] proof;
+        try (Prover prover = new Prover(settings.build()); Budget budget = Unsigned.budget(0)) {
+            Map<String, String> login = Map.of("token", read("ann"));
+            List<String> allow = List.of("harbor.test", "reads");
+            var picks = Unsigned.picks(Map.of());
+            proof = prover.proveTemplate(template, login, "loan 1", picks, allow, none, null, null, none, false).getFile();
+            same(Unsigned.sessionsLost(budget), 0L);
+        }
+
+        Supplier<ExpectedBuilder> expected = () -> new ExpectedBuilder(trust).template(template).bind("loan 1").cacert(ca);
+        Verdict verdict = verify(proof, expected.get().build());
+        same(verdict.getValid(), true);
+        same(verdict.getFields(), Map.of("holder", read("ann.name")));
+        same(verdict.getJson().contains("\"time_ms\":" + Unsigned.timeMs(verdict)), true);
+        same(thrown(Failure.class, () -> verify(proof, expected.get().bind("loan 2").build())).reason(), "bind");
+        same(thrown(Failure.class, () -> verify(proof, expected.get().crl(none).build())).kind(), "usage");
+        same(Unsigned.status(expected.get().status(404).build()), 404L);
+        thrown(IllegalArgumentException.class, () -> expected.get().status(65536 + 200));
+        thrown(NullPointerException.class, () -> expected.get().cacert(null));
+        System.out.println("The jar proves and verifies from Java.");
+    }
+}
