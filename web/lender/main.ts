@@ -114,7 +114,9 @@ async function keepTrue(turn: number, draw: (judged: Judged) => HTMLElement): Pr
     if (turn !== latest) return;
     checkedAt = Date.now();
     const drawn = draw(judged);
-    if (headings(drawn) !== headings(result)) result.replaceChildren(...drawn.childNodes);
+    // Drawing it all again would close what the officer has opened.
+    if (headings(drawn) === headings(result)) result.querySelector("time")?.replaceWith(drawn.querySelector("time")!);
+    else result.replaceChildren(...drawn.childNodes);
     if (judged.failure) return;
   }
 }

@@ -2,16 +2,18 @@
 
 import assert from "node:assert/strict";
 import { createServer } from "node:http";
-import { after, test } from "node:test";
+import { after, before, test } from "node:test";
 
-import { BRANDS, Browser, textOf } from "./browser.js";
-import { listen, start, startDemo, stopAll } from "./stage.js";
+import { BRANDS, Browser, look, textOf } from "./browser.js";
+import { type Demo, listen, start, startDemo, stopAll } from "./stage.js";
 
+let demo: Demo;
+
+before(async () => (demo = await startDemo()));
 after(stopAll);
 
 for (const brand of BRANDS) {
-  test(`${brand}: a page that no later one replaces withdraws its figures`, async (t) => {
-    const demo = await startDemo();
+  test(`${brand}: the page fits, and withdraws its figures if no later one replaces it`, async (t) => {
     const { url } = await start("blindnotary", "status", "--serve", "--dir", demo.dir, "--json").next<{
       url: string;
     }>();
@@ -31,6 +33,9 @@ for (const brand of BRANDS) {
     const fresh = await textAfter(9_000);
     assert.match(fresh, /Counts are since/);
     assert.doesNotMatch(fresh, /out of date/);
+    await look(page, `${brand}-fleet`, 1200);
+    const cutOff = await page.$$eval("main *", (all) => all.filter((it) => it.scrollWidth > it.clientWidth + 1).length);
+    assert.equal(cutOff, 0);
     const stale = await textAfter(11_000);
     assert.match(stale, /This page is out of date/);
     assert.doesNotMatch(stale, /Counts are since/);

@@ -43,7 +43,7 @@ uxNmfyni8TcM
 
 /** Gives the page `moveClock`, which its worker obeys too. */
 const MOVABLE_CLOCK = `{
-  const move = "(ms) => { const now = Date.now; Date.now = () => now() + ms }";
+  const move = "(ms) => { const now = (self.realNow ??= Date.now); Date.now = () => now() + ms }";
   const obey = "addEventListener('message', ({ data }) => data.moved && (" + move + ")(data.moved));";
   window.Blob = class extends Blob {
     constructor(parts, options) { super([obey, ...parts], options) }
@@ -621,7 +621,7 @@ for (const brand of BRANDS) {
       assert.doesNotMatch(await verdict(await openAccount(), "Met"), /days old/);
     });
 
-    test("a green verdict goes once its proof is too old", async () => {
+    test("a proof's age moves on, and its green verdict goes once it is too old", async () => {
       const page = await browser.openApart("about:blank");
       await page.evaluateOnNewDocument(MOVABLE_CLOCK);
       await page.goto(pageAt("own"));
@@ -629,6 +629,8 @@ for (const brand of BRANDS) {
       await choose(page, "#template", demo.file("harbor-app.json"));
       await type(page, "#bind", LOAN);
       await verdict(page, "Met");
+      await page.evaluate("moveClock(5 * 3600_000)");
+      await see(page, /Made\s+5 hours ago/);
       await page.evaluate("moveClock(25 * 3600_000)");
       await verdict(page, "Not met: it is too old");
     });

@@ -272,6 +272,7 @@ async fn the_fleets_page_is_green_only_while_every_enrolled_node_is_well() {
     stage.run(&[&["enroll", "--dir", "."][..], &relay].concat()).ok();
     says(r#"class="margin bad">No relay serves"#).await;
     says("No relay reports from: ").await;
+    says("Dead relays: late.").await;
 
     stage.cluster.kill(NOTARY).unwrap();
     says(r#"class="margin bad">No notary serves: no proofs are issued."#).await;

@@ -3,6 +3,7 @@
 mod page;
 mod summary;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindnotary_log::{LogClient, LogError, Needs, NotaryLoad, Refusal, Status, WallClock};
@@ -28,14 +29,21 @@ pub struct Enrolled {
     pub notaries: Vec<String>,
     /// The relays' addresses.
     pub relays: Vec<String>,
+    /// Every relay's certificate, revoked or not.
+    pub relay_certificates: Vec<Certificate>,
     /// Every ticket issuer, revoked or not.
     pub issuers: Vec<Certificate>,
 }
 
 impl From<&FleetDir> for Enrolled {
     fn from(dir: &FleetDir) -> Self {
-        let issuers = dir.certificates(|member| member.role() == Role::TicketIssuer);
-        Self { notaries: dir.notaries.clone(), relays: dir.relays.clone(), issuers }
+        let of = |role| dir.certificates(|member| member.role() == role);
+        Self {
+            notaries: dir.notaries.clone(),
+            relays: dir.relays.clone(),
+            relay_certificates: of(Role::Relay),
+            issuers: of(Role::TicketIssuer),
+        }
     }
 }
 
@@ -56,6 +64,8 @@ pub struct Overview {
     pub relays: Vec<LiveRelay>,
     /// The enrolled addresses from which no relay reports.
     pub silent_relays: Vec<String>,
+    /// If there are any, the names of the enrolled relays that neither report nor are revoked.
+    pub dead_relays: Vec<String>,
     /// Whether every enrolled ticket issuer is revoked.
     pub issuers_revoked: bool,
     /// Whether the credentials that asked are revoked. [`dead`](Self::dead) is then unknown.
@@ -139,6 +149,12 @@ impl Overview {
             let is_silent = |addr: &&String| heard().all(|heard| heard != *addr);
             expected.iter().filter(is_silent).cloned().collect()
         };
+        let silent_relays: Vec<_> = silent(&enrolled.relays);
+        let dead_relays: BTreeSet<_> = (enrolled.relay_certificates.iter())
+            .filter(|relay| !silent_relays.is_empty() && !log.is_revoked(relay))
+            .map(|relay| relay.name().to_owned())
+            .filter(|name| live.iter().all(|node| node.name != *name))
+            .collect();
         let of = |role| live.iter().filter(move |node| node.role == role);
         Ok(Self {
             margin: status.margin(),
@@ -147,7 +163,8 @@ impl Overview {
             silent: silent(&enrolled.notaries),
             dead,
             relays: of(Role::Relay).map(LiveRelay::new).collect(),
-            silent_relays: silent(&enrolled.relays),
+            silent_relays,
+            dead_relays: dead_relays.into_iter().collect(),
             issuers_revoked: enrolled.issuers.iter().map(|issuer| log.is_revoked(issuer)).min() == Some(true),
             caller_revoked,
             lost_entries: Vec::new(),

@@ -90,17 +90,21 @@ fn contents(fleet: &Overview) -> Markup {
         dl { @for (name, value) in fleet.totals() { div { dt { (name) } dd { (value) } } } }
         @for table in fleet.tables() {
             h2 { (table.title) }
-            .scroll { table {
+            table {
                 tr { @for heading in table.headings { th { (heading) } } }
-                @for node in &table.rows { (row(node)) }
-            } }
+                @for node in &table.rows { (row(table.headings, node)) }
+            }
         }
         p { "Counts are since each notary started. A wait runs from admission to attestation, less the server's response, and covers the last minute." }
     }
 }
 
-fn row(node: &Row) -> Markup {
-    html! { tr class=(if node.serves { "good" } else { "bad" }) { @for cell in &node.cells { td { (cell) } } } }
+fn row(headings: &[&str], node: &Row) -> Markup {
+    html! {
+        tr class=(if node.serves { "good" } else { "bad" }) {
+            @for (heading, cell) in headings.iter().zip(&node.cells) { td data-heading=(heading) { (cell) } }
+        }
+    }
 }
 
 #[cfg(test)]
@@ -110,6 +114,6 @@ mod tests {
     #[test]
     fn a_nodes_text_stays_text() {
         let node = Row { serves: true, cells: vec!["<img src=x>".into()] };
-        assert!(row(&node).into_string().contains("&lt;img src=x&gt;"));
+        assert!(row(&["Notary"], &node).into_string().contains("&lt;img src=x&gt;"));
     }
 }

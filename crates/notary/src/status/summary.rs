@@ -87,6 +87,7 @@ impl Overview {
         for (what, nodes) in [
             ("Dead notaries", &self.dead),
             ("No notary reports from", &self.silent),
+            ("Dead relays", &self.dead_relays),
             ("No relay reports from", &self.silent_relays),
         ] {
             problems.extend((!nodes.is_empty()).then(|| format!("{what}: {}.", nodes.join(", "))));
