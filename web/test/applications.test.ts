@@ -46,6 +46,10 @@ function serveSinglePageBank(): void {
   };
 }
 
+test("no ask is signed with a value beyond the signed range", async () => {
+  await assert.rejects(market.ask(totalOfAtLeast("20001")), /from 1000 to 20000/);
+});
+
 for (const brand of BRANDS) {
   describe(brand, () => {
     let browser: Browser;
@@ -67,7 +71,6 @@ for (const brand of BRANDS) {
 
     test("a value beyond the signed range is refused, whoever signs the ask", async () => {
       const template = totalOfAtLeast("20001");
-      await assert.rejects(market.ask(template), /from 1000 to 20000/);
       await request(browser, market.origin, market.forge(await market.ask(totalOfAtLeast("9010")), { template }));
       const flow = await browser.tab(FLOW);
       await press(flow, "Details");

@@ -1,110 +1,200 @@
 // How the example decides, and keeps its decisions. These borrowers prove with the package, and need no browser.
 
 import assert from "node:assert/strict";
-import fs from "node:fs";
+import { spawnSync } from "node:child_process";
+import fs, { writeFileSync } from "node:fs";
 import { syncBuiltinESMExports } from "node:module";
-import { relative } from "node:path";
-import { after, before, test } from "node:test";
-
-import { proveTemplate } from "blindnotary";
+import { join, relative } from "node:path";
+import { after, before, beforeEach, test } from "node:test";
 
 import { compareNames, mayBeOnePerson } from "../../examples/ledgerlight/src/names.js";
-import { officerPage } from "../../examples/ledgerlight/src/pages.js";
+import { officerPage } from "../../examples/ledgerlight/src/office.js";
+import type { Visit } from "../../examples/ledgerlight/src/replies.js";
 import { Store } from "../../examples/ledgerlight/src/store.js";
-import { Harbor } from "./harbor.js";
-import { type Demo, startDemo, stopAll } from "./stage.js";
+import { Customer, Ledgerlight } from "./customer.js";
+import { type Demo, startDemo, stopAll, web } from "./stage.js";
 
+const QUARTER_HOUR_MS = 15 * 60_000;
 const OTHER_LOAN = /Someone of this name has a loan/;
 
 let demo: Demo;
+let site: Ledgerlight;
 
 before(async () => (demo = await startDemo()));
+beforeEach(async () => (site = await Ledgerlight.start(demo)));
 after(stopAll);
-
-class Customer {
-  readonly #headers = { Cookie: `customer=${crypto.randomUUID()}` };
-
-  #send(path: string, body?: BodyInit): Promise<Response> {
-    return fetch(demo.marketplace + path, { method: body ? "POST" : "GET", body, headers: this.#headers });
-  }
-
-  async open(applicant: string, bank = 0): Promise<string> {
-    const opened = await this.#send("/applications", JSON.stringify({ applicant, bank }));
-    return ((await opened.json()) as { reference: string }).reference;
-  }
-
-  /** Applies with the login of `user`. */
-  async apply(applicant: string, user: string): Promise<{ reference: string; outcome: string }> {
-    const reference = await this.open(applicant);
-    const { proof } = await proveTemplate(demo.read("harbor-app.json"), {
-      willReview: true,
-      config: demo.read("client.toml"),
-      cacert: demo.read("ca.pem"),
-      resolve: { [`api.harbor.test:${demo.port}`]: "127.0.0.1" },
-      bind: reference,
-      allow: ["harbor.test", "reads"],
-      login: { vars: { token: (await new Harbor(demo).session(user)).token } },
-    });
-    const decided = await this.#send(`/applications/${reference}/proof`, proof);
-    return { reference, outcome: ((await decided.json()) as { outcome: string }).outcome };
-  }
-
-  /** The card that the page shows after a reload. */
-  async card(): Promise<string | undefined> {
-    return /data-decided="(\w*)"/.exec(await (await this.#send("/")).text())?.[1];
-  }
-}
-
-function asOfficer(path: string, method: string): Promise<Response> {
-  const headers = { Authorization: `Basic ${btoa(`officer:${demo.officer_password}`)}`, Origin: demo.marketplace };
-  return fetch(`${demo.marketplace}/officer${path}`, { method, headers });
-}
-
-async function officersCard(reference: string): Promise<string> {
-  return (await (await asOfficer("", "GET")).text()).split("<article").find((card) => card.includes(reference))!;
-}
 
 test("a decision shows after a reload, though a later application was abandoned", async () => {
   for (const [applicant, card] of [
     ["Bob Barnes", "declined"],
     ["Eve E. Evans", "declined_by_officer"],
   ] as const) {
-    const customer = new Customer();
+    const customer = new Customer(site);
     await customer.open(applicant, 0);
     await customer.open(applicant, 1);
     assert.equal(await customer.card(), "");
     const { reference, outcome } = await customer.apply(applicant, card === "declined" ? "ann" : "eve");
-    if (outcome === "referred") await asOfficer(`/${reference}/declined`, "POST");
+    if (outcome === "referred") await site.asOfficer(`/${reference}/declined`, "POST");
     assert.equal(await customer.card(), card);
   }
 });
 
-test("only an officer undoes an officer's decline, and a mistyped name costs nothing", async (t) => {
-  // The other tests give loans to these holders.
-  const shared = demo;
-  t.after(() => (demo = shared));
-  demo = await startDemo();
-  const customer = new Customer();
-  await asOfficer(`/${(await customer.apply("Ann B. Archer", "ann")).reference}/declined`, "POST");
-  for (const again of [customer, new Customer()]) {
+test("only an officer undoes an officer's decline, and a mistyped name costs nothing", async () => {
+  const customer = new Customer(site);
+  await site.asOfficer(`/${(await customer.apply("Ann B. Archer", "ann")).reference}/declined`, "POST");
+  for (const again of [customer, new Customer(site)]) {
     const { reference, outcome } = await again.apply("Ann Archer", "ann");
     assert.equal(outcome, "referred");
-    assert.match(await officersCard(reference), /A loan officer has declined someone of this name/);
+    assert.match(await site.officersCard(reference), /A loan officer has declined someone of this name/);
   }
-  const carla = new Customer();
+  const carla = new Customer(site);
   assert.equal((await carla.apply("Bob Barnes", "carla")).outcome, "declined");
   assert.equal((await carla.apply("Carla Nunez", "carla")).outcome, "approved");
 });
 
 test("the officer is told of the holder's other loan, whichever came first and however the name was typed", async () => {
-  const first = await new Customer().apply("Ann B. Archer", "ann");
-  assert.doesNotMatch(await officersCard(first.reference), OTHER_LOAN);
-  const later = [await new Customer().apply("AnnArcher", "ann"), await new Customer().apply("Ann Archer", "ann")];
+  const first = await new Customer(site).apply("Ann B. Archer", "ann");
+  assert.doesNotMatch(await site.officersCard(first.reference), OTHER_LOAN);
+  const later = [
+    await new Customer(site).apply("AnnArcher", "ann"),
+    await new Customer(site).apply("Ann Archer", "ann"),
+  ];
   for (const { reference, outcome } of [first, ...later]) {
     assert.equal(outcome, "referred");
-    assert.match(await officersCard(reference), OTHER_LOAN);
+    assert.match(await site.officersCard(reference), OTHER_LOAN);
   }
-  assert.equal((await new Customer().apply("Carla Nunez", "carla")).outcome, "approved");
+  assert.equal((await new Customer(site).apply("Carla Nunez", "carla")).outcome, "approved");
+});
+
+test("a rich friend's login gets no loan, and the officer sees why", async () => {
+  await new Customer(site).apply("Ann Archer", "ann");
+  site.nowMs++;
+  assert.equal((await new Customer(site).apply("<u>Bob</u> Barnes", "ann")).outcome, "declined");
+  const page = await (await site.asOfficer("", "GET")).text();
+  assert.match(page, /Declined[^]*&lt;u&gt;Bob&lt;\/u&gt; Barnes[^]*Ann Archer[^]*at least 5000[^]*Approved/);
+  assert.equal((await site.asOfficer("", "GET", "wrong")).status, 401);
+});
+
+test("Ledgerlight refuses a proof that it has seen, and one for another application", async () => {
+  const [ann, stranger] = [new Customer(site), new Customer(site)];
+  const { reference } = await ann.apply("Ann Archer", "ann");
+  const proof = fs.readFileSync(join(site.site.settings.data, `${reference}.proof`));
+  const again = await stranger.send(`/applications/${reference}/proof`, proof);
+  assert.deepEqual([again.status, await again.text()], [409, "This proof has been used before."]);
+  for (const bank of [0, 1]) {
+    const other = await stranger.open("Ann Archer", bank);
+    assert.equal((await stranger.send(`/applications/${other}/proof`, proof)).status, 422);
+  }
+  assert.equal((await stranger.send("/applications", "{")).status, 400);
+});
+
+test("a decision keeps why it was referred, closes the customer's other application, and is made once", async () => {
+  const customer = new Customer(site);
+  const other = await customer.open("Ann B. Archer", 1);
+  assert.match(await site.officersCard(other), /Waiting for the bank/);
+  const { reference } = await customer.apply("Ann B. Archer", "ann");
+  await site.asOfficer(`/${reference}/approved`, "POST");
+  const second = await site.asOfficer(`/${reference}/declined`, "POST");
+  assert.equal(second.status, 409);
+  assert.match(await second.text(), /Ann B\. Archer was approved already[^]*<h1>Applications/);
+  assert.match(await site.officersCard(reference), /Approved[^]*By a loan officer[^]*The names differ/);
+  assert.match(await site.officersCard(other), /Closed/);
+});
+
+/** An application from a phone, and a computer that hasn't opened its link yet. */
+async function fromPhone(applicant: string, phone = new Customer(site)) {
+  const { link } = (await phone.call("/handover", { applicant, bank: 0 })).handover!;
+  const computer = new Customer(site);
+  return {
+    phone,
+    computer,
+    link,
+    take: (browser = computer) => browser.call<Visit>(`${link}/visit`, {}),
+    enter: async (code: string, browser = phone) => (await browser.call("/handover/code", { code })).handover?.step,
+    mayLogIn: async (browser = computer) => (await browser.send(`${link}/ask`, "{}")).ok,
+    logIn: async (user: string) =>
+      computer.finish((await computer.call<{ reference: string }>(`${link}/ask`, {})).reference, user),
+  };
+}
+
+test("a link serves one computer, after the phone has entered its code, and outlasts restarts", async () => {
+  const { phone, computer, link, take, enter, mayLogIn, logIn } = await fromPhone("Ann Archer");
+  const stranger = new Customer(site);
+  // Neither a preview of the link nor another site's form spends it.
+  await stranger.send(link);
+  assert.equal((await stranger.send(`${link}/visit`, "{}", "http://localhost")).status, 403);
+  assert.equal(await mayLogIn(), false);
+  site.restart();
+  const { step, applicant, code } = await take();
+  assert.deepEqual([step, applicant], ["code", "Ann Archer"]);
+  site.restart();
+  assert.equal((await take(stranger)).step, "expired");
+  assert.equal((await take()).code, code);
+  await enter(code, computer);
+  assert.equal(await mayLogIn(), false);
+  assert.deepEqual(await phone.call("/outcome"), { handover: { step: "code", link, applicant, bank: 0 } });
+  assert.equal((await take(phone)).code, "");
+
+  assert.equal(await enter(code), "login");
+  assert.deepEqual([await mayLogIn(stranger), await mayLogIn(phone)], [false, false]);
+  assert.equal((await logIn("ann")).outcome, "approved");
+  assert.deepEqual([await phone.card(), await computer.card(), await mayLogIn()], ["approved", "", false]);
+  await stranger.send(link);
+  assert.doesNotMatch(stranger.heard, /Archer/);
+});
+
+test("each step of a link has 15 minutes, and no more", async () => {
+  for (const late of [0, 1, 2, undefined]) {
+    const { phone, take, enter, mayLogIn } = await fromPhone("Ann Archer");
+    const wait = (step: number) => (site.nowMs += QUARTER_HOUR_MS - (step === late ? 0 : 1));
+    wait(0);
+    const { step, code } = await take();
+    wait(1);
+    const entered = await enter(code);
+    wait(2);
+    const passed = [step === "code", entered === "login", await mayLogIn()];
+    assert.deepEqual(
+      passed,
+      [0, 1, 2].map((step) => step < (late ?? 3)),
+    );
+    assert.equal((await phone.call("/outcome")).handover?.step, late === undefined ? "login" : "expired");
+  }
+});
+
+test("the fifth wrong code ends a link", async () => {
+  for (const [mistakes, step] of [
+    [4, "login"],
+    [5, "locked"],
+  ] as const) {
+    const { take, enter, mayLogIn } = await fromPhone("Ann Archer");
+    const { code } = await take();
+    await Promise.all(Array.from({ length: mistakes }, () => enter(`${code}0`)));
+    site.restart();
+    assert.deepEqual([await enter(code.replace(/^.../, "$& ")), await mayLogIn()], [step, step === "login"]);
+  }
+});
+
+test("a new link, or starting again, ends the last", async () => {
+  const first = await fromPhone("Ann Archer");
+  await first.enter((await first.take()).code);
+  const second = await fromPhone("Bob Barnes", first.phone);
+  assert.deepEqual([await first.mayLogIn(), (await second.take()).applicant], [false, "Bob Barnes"]);
+  assert.deepEqual(await first.phone.call("/handover/cancel", {}), {});
+  assert.equal((await second.take()).step, "expired");
+});
+
+test("another holder's proof by a link goes to an officer, and the phone hears nothing that it shows", async () => {
+  const { phone, link, take, enter, logIn } = await fromPhone("Bob Barnes");
+  await enter((await take()).code);
+  const { reference, outcome } = await logIn("eve");
+  assert.equal(outcome, "referred");
+  assert.match(
+    await site.officersCard(reference),
+    /For you to decide[^]*Eve Evans[^]*another name\. It came by a link/,
+  );
+  assert.deepEqual(await phone.call("/outcome"), { outcome: "referred" });
+  for (const path of ["/", link, `${link}/visit`, `/applications/${reference}/outcome`]) await phone.send(path);
+  assert.doesNotMatch(phone.heard, /Evans|at least|another name|LL-[\da-f]{20}/);
 });
 
 test("the officer is told of an applicant's other loan, however the second bank spells the holder", () => {
@@ -175,4 +265,35 @@ test("each new folder and each rename is synced in its parent before the store r
   t.after(() => (t.mock.restoreAll(), syncBuiltinESMExports()));
   new Store(`${fs.realpathSync(demo.dir)}/new/data`).open("customer", "Ann", "{}");
   assert.deepEqual(steps, ["sync /new", "sync /", "sync /new/data", "name /new/data/LL.json", "sync /new/data"]);
+});
+
+test("Ledgerlight doesn't start with a template that no borrower could use, or without a password or a way to install", () => {
+  const settings = JSON.parse(demo.read("ledgerlight.json")) as object;
+  const template = demo.read("harbor-classic.json");
+  writeFileSync(demo.file("renamed.json"), template.replace('"holder"', '"name"'));
+  writeFileSync(demo.file("constant.json"), template.replace('"form": "name"', '"equals": "Ann"'));
+  writeFileSync(demo.file("unsigned.json"), JSON.stringify({ ...JSON.parse(template), signature: undefined }));
+  writeFileSync(demo.file("edited.json"), template.replace('"5000"', '"6000"'));
+  const fields = { holder: { select: "/name" }, balance: { select: "/balance", at_least: "5000" } };
+  writeFileSync(demo.file("open.json"), JSON.stringify({ version: 1, requests: [{ url: demo.bank, fields }] }));
+  writeFileSync(demo.file("formless.json"), template.replace('"form": "name",', ""));
+  writeFileSync(demo.file("first.json"), demo.read("harbor-app.json").replace(/\[\?[^\]]*\]/, "[0]"));
+  for (const [change, words] of [
+    [{ templates: ["formless.json"] }, /no proof of formless\.json would be valid, .*needs "form"/],
+    [{ templates: ["first.json"] }, /no proof of first\.json would be valid, since balance rests on an index/],
+    [{ templates: ["open.json"] }, /no proof of open\.json would be valid/],
+    [{ templates: ["unsigned.json"] }, /unsigned\.json: an extension runs only signed templates/],
+    [{ templates: ["edited.json"] }, /edited\.json: .*changed since it was signed/],
+    [{ officerPassword: "" }, /officerPassword must be/],
+    [{ officerPassword: undefined }, /officerPassword must be/],
+    [{ templates: ["renamed.json"] }, /renamed\.json must show one text in a field named holder/],
+    [{ templates: ["constant.json"] }, /constant\.json must show/],
+    [{ install: "/" }, /install\.chromium must be/],
+  ] as const) {
+    writeFileSync(demo.file("wrong.json"), JSON.stringify({ ...settings, ...change }));
+    const server = join(web, "../examples/ledgerlight/dist/server.js");
+    const { status, stderr } = spawnSync("node", [server, demo.file("wrong.json")], { encoding: "utf8" });
+    assert.equal(status, 2);
+    assert.match(stderr, words);
+  }
 });

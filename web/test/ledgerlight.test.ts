@@ -1,9 +1,8 @@
 // The example marketplace, from its page to a decided loan, as `blindnotary demo --browser` sets it up.
 
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
-import { readdirSync, readFileSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
+import { execFileSync } from "node:child_process";
+import { readFileSync, writeFileSync } from "node:fs";
 import { after, afterEach, before, describe, test } from "node:test";
 
 import type { Page } from "puppeteer-core";
@@ -22,11 +21,14 @@ import {
   textsOf,
   type,
 } from "./browser.js";
+import { Ledgerlight } from "./customer.js";
 import { Gate } from "./gate.js";
 import { BANK, decide, FLOW, proved } from "./market.js";
 import { type Demo, startDemo, stopAll, until, web } from "./stage.js";
 
 const JARGON = /notar|ticket|relay|selector|proof|session|template|[<{]/i;
+const PHONE = { width: 375, height: 553, isMobile: true, hasTouch: true };
+const IPHONE = "Mozilla/5.0 (iPhone; CPU iPhone OS 18_0 like Mac OS X) FxiOS/140.0 Mobile/15E148";
 
 /** Each browser has its own, since a holder gets one loan. */
 let demo: Demo;
@@ -37,8 +39,10 @@ function isInFront(page: Page): Promise<unknown> {
   return until("the tab to come to the front", () => page.evaluate(() => document.visibilityState === "visible"));
 }
 
-async function officersPage(password = demo.officer_password): Promise<Response> {
-  return fetch(`${demo.marketplace}/officer`, { headers: { Authorization: `Basic ${btoa(`officer:${password}`)}` } });
+async function officersPage(): Promise<Response> {
+  return fetch(`${demo.marketplace}/officer`, {
+    headers: { Authorization: `Basic ${btoa(`officer:${demo.officer_password}`)}` },
+  });
 }
 
 for (const brand of BRANDS) {
@@ -116,25 +120,12 @@ for (const brand of BRANDS) {
       });
     }
 
-    test("a rich friend's login gets no loan, and the officer sees why", async () => {
-      const ledgerlight = await browser.open(demo.marketplace);
-      await type(ledgerlight, "input", "<u>Bob</u> Barnes");
-      await press(ledgerlight, "Confirm with my bank");
-      const flow = await browser.tab(FLOW);
-      await press(flow, "Agree and log in");
-      await logIn(await browser.tab(BANK), "ann");
-      await see(flow, "Ann Archer");
-      await decide(flow, "Share");
-      await see(ledgerlight, "We couldn't match the account's holder with your name.");
-
-      const officer = await openOffice();
-      assert.match(await see(officer, "Declined"), /<u>Bob<\/u> Barnes[^]*Ann Archer[^]*at least 5000[^]*Approved/);
-      await look(officer, `${brand}-officer`);
-      assert.equal((await officersPage("wrong")).status, 401);
-    });
-
     test("a double click makes one application, a reload keeps its decision, and no second loan follows", async () => {
-      const other = await browser.open(demo.marketplace);
+      const listening = await browser.open(demo.marketplace);
+      // Like a frozen tab, this one misses the news.
+      const other = await browser.open("about:blank");
+      await other.evaluateOnNewDocument("window.BroadcastChannel = class { postMessage() {} }");
+      await other.goto(demo.marketplace);
       const twice = async (page: Page, words: string) =>
         (await control(page, words)).evaluate((button) => (button.click(), button.click()));
       // Eve has two checking accounts.
@@ -145,6 +136,7 @@ for (const brand of BRANDS) {
       await flowEnds();
       await ledgerlight.reload();
       assert.doesNotMatch(await see(ledgerlight, "Your loan is approved."), /Confirm with my bank/);
+      await see(listening, "Your loan is approved.");
       await press(other, "Confirm with my bank");
       await see(other, "Your loan is approved.");
       assert.deepEqual(await browser.tabs(FLOW), []);
@@ -185,7 +177,7 @@ for (const brand of BRANDS) {
       await see(ledgerlight, "Your loan is approved.");
     });
 
-    test("a proof is uploaded again if the back end is away when it is shared", async () => {
+    test("a proof is uploaded again if the back end is away when it is shared, and its decision shows without the cookie", async () => {
       const { ledgerlight, flow, bank } = await apply("Somebody Else");
       await ledgerlight.evaluate(`{
         const troubles = [() => Promise.reject(new TypeError("refused")), async () => new Response("", { status: 502 })];
@@ -193,6 +185,7 @@ for (const brand of BRANDS) {
         troubles.push((path, options) => real(path, options).then(() => Promise.reject(new TypeError("reply lost"))));
         window.fetch = (path, options) => ((path.endsWith("/proof") && troubles.shift()) || real)(path, options);
       }`);
+      await browser.driver.deleteCookie(...(await browser.driver.cookies()).filter(({ name }) => name === "customer"));
       await logIn(bank, "ann");
       await decide(flow, "Share");
       await see(ledgerlight, "We couldn't match the account's holder with your name.");
@@ -218,6 +211,11 @@ test("the page gives up on a back end that doesn't answer, and its button works 
   const page = await browser.open(gate.url.replace("ws://127.0.0.1", "http://localhost"));
   await control(page, "Confirm with my bank");
   gate.mode = "hung";
+  // Every limit of up to 20 s runs out at once.
+  await page.evaluate(`{
+    const { timeout } = AbortSignal;
+    AbortSignal.timeout = (ms) => (ms <= 20_000 ? timeout.call(AbortSignal, 0) : new AbortController().signal);
+  }`);
   await press(page, "Confirm with my bank");
   await see(page, "Something went wrong on our side.");
   gate.reset();
@@ -239,61 +237,82 @@ test("without the extension, the page offers it, or a desktop on a phone", async
     assert.ok(zip.equals(readFileSync(demo.file(`extension/${brand}-1.0.zip`))));
   }
   await page.goto(demo.marketplace);
-  for (const [userAgent, words] of [
-    ["Mozilla/5.0 (Linux; Android 10; K) Chrome/150.0.0.0 Mobile Safari/537.36", "Open this page on a computer"],
-    [
-      "Mozilla/5.0 (iPhone; CPU iPhone OS 18_0 like Mac OS X) FxiOS/140.0 Mobile/15E148",
-      "Open this page on a computer",
-    ],
-    ["Mozilla/5.0 (Android 15; Mobile; rv:150.0) Gecko/150.0 Firefox/150.0", "This needs our browser extension."],
+  await page.setViewport(PHONE);
+  for (const [userAgent, status] of [
+    ["Mozilla/5.0 (Linux; Android 10; K) Chrome/150.0.0.0 Mobile Safari/537.36", "unsupported"],
+    [IPHONE, "unsupported"],
+    ["Mozilla/5.0 (Android 15; Mobile; rv:150.0) Gecko/150.0 Firefox/150.0", "not_installed"],
+    // With "Desktop site".
+    ["Mozilla/5.0 (X11; Linux x86_64) Chrome/150.0.0.0 Safari/537.36", "unsupported"],
+    ["Mozilla/5.0 (X11; Linux x86_64; rv:150.0) Gecko/20100101 Firefox/150.0", "not_installed"],
   ] as const) {
     await page.setUserAgent({ userAgent });
     await page.reload();
-    await see(page, words);
+    assert.equal(await page.evaluate('import("blindnotary/page").then((it) => it.extensionStatus())'), status);
+    await see(page, "log in at your bank on a computer");
   }
+  const listed = await Ledgerlight.start(demo);
+  listed.site.installers.find(({ browser }) => browser === "firefox")!.store = listed.origin;
+  await page.goto(listed.origin);
+  await see(page, "This needs our browser extension.");
 });
 
-test("Ledgerlight refuses a proof that it has seen, and one for another application", async () => {
-  const file = readdirSync(demo.file("applications")).find((name) => name.endsWith(".proof"))!;
-  const body = readFileSync(demo.file(`applications/${file}`));
-  const post = (path: string, body: BodyInit) => fetch(demo.marketplace + path, { method: "POST", body });
-  const again = await post(`/applications/${file.replace(".proof", "")}/proof`, body);
-  assert.deepEqual([again.status, await again.text()], [409, "This proof has been used before."]);
-  for (const bank of [0, 1]) {
-    const opened = await post("/applications", JSON.stringify({ applicant: "Ann Archer", bank }));
-    const { reference } = (await opened.json()) as { reference: string };
-    assert.equal((await post(`/applications/${reference}/proof`, body)).status, 422);
-  }
-  assert.equal((await post("/applications", "{")).status, 400);
-});
+/** Fails unless all of the card is on a small phone's screen. With SCREENSHOTS set, it keeps a picture there. */
+async function onScreen(phone: Page, id: string): Promise<void> {
+  await phone.bringToFront();
+  await phone.waitForSelector(`#${id}`, { visible: true });
+  const { top, bottom } = await phone.$eval(`#${id}`, (card) => card.getBoundingClientRect().toJSON() as DOMRect);
+  assert.ok(top >= 0 && Math.floor(bottom) <= PHONE.height, `${id} is from ${top} to ${bottom}`);
+  assert.equal(await phone.evaluate(() => document.documentElement.scrollWidth), PHONE.width);
+  if (process.env.SCREENSHOTS) await phone.screenshot({ path: `${process.env.SCREENSHOTS}/phone-${id}.png` });
+}
 
-test("Ledgerlight doesn't start with a template that no borrower could use, or without a password or a way to install", () => {
-  const settings = JSON.parse(demo.read("ledgerlight.json")) as object;
-  const template = demo.read("harbor-classic.json");
-  writeFileSync(demo.file("renamed.json"), template.replace('"holder"', '"name"'));
-  writeFileSync(demo.file("constant.json"), template.replace('"form": "name"', '"equals": "Ann"'));
-  writeFileSync(demo.file("unsigned.json"), JSON.stringify({ ...JSON.parse(template), signature: undefined }));
-  writeFileSync(demo.file("edited.json"), template.replace('"5000"', '"6000"'));
-  const fields = { holder: { select: "/name" }, balance: { select: "/balance", at_least: "5000" } };
-  writeFileSync(demo.file("open.json"), JSON.stringify({ version: 1, requests: [{ url: demo.bank, fields }] }));
-  writeFileSync(demo.file("formless.json"), template.replace('"form": "name",', ""));
-  writeFileSync(demo.file("first.json"), demo.read("harbor-app.json").replace(/\[\?[^\]]*\]/, "[0]"));
-  for (const [change, words] of [
-    [{ templates: ["formless.json"] }, /no proof of formless\.json would be valid, .*needs "form"/],
-    [{ templates: ["first.json"] }, /no proof of first\.json would be valid, since balance rests on an index/],
-    [{ templates: ["open.json"] }, /no proof of open\.json would be valid/],
-    [{ templates: ["unsigned.json"] }, /unsigned\.json: an extension runs only signed templates/],
-    [{ templates: ["edited.json"] }, /edited\.json: .*changed since it was signed/],
-    [{ officerPassword: "" }, /officerPassword must be/],
-    [{ officerPassword: undefined }, /officerPassword must be/],
-    [{ templates: ["renamed.json"] }, /renamed\.json must show one text in a field named holder/],
-    [{ templates: ["constant.json"] }, /constant\.json must show/],
-    [{ install: "/" }, /install\.chromium must be/],
-  ] as const) {
-    writeFileSync(demo.file("wrong.json"), JSON.stringify({ ...settings, ...change }));
-    const server = join(web, "../examples/ledgerlight/dist/server.js");
-    const { status, stderr } = spawnSync("node", [server, demo.file("wrong.json")], { encoding: "utf8" });
-    assert.equal(status, 2);
-    assert.match(stderr, words);
-  }
+test("a borrower applies on her phone, logs in on her computer, and sees the decision on her phone", async (t) => {
+  const own = await Ledgerlight.start(demo);
+  const settings = { ...(JSON.parse(demo.read("extension.json")) as object), origins: [own.origin] };
+  writeFileSync(demo.file("own.json"), JSON.stringify(settings));
+  execFileSync("npm", ["run", "--silent", "--prefix", web, "extension", "--", "own.json", "own"], { cwd: demo.dir });
+  const browser = await Browser.launch("chromium", demo, demo.file("own/chromium"));
+  t.after(() => browser.driver.close());
+
+  const phone = await browser.openApart("about:blank");
+  await phone.setViewport(PHONE);
+  await phone.setUserAgent({ userAgent: IPHONE });
+  await phone.goto(own.origin);
+  await onScreen(phone, "unsupported");
+  await type(phone, "#applicant", "  ");
+  await press(phone, "Get a link");
+  await see(phone, "Please give your name.");
+  await type(phone, "#applicant", "Ann Archer");
+  await press(phone, "Get a link");
+  await onScreen(phone, "link");
+  await phone.reload();
+  await onScreen(phone, "link");
+
+  const computer = await browser.open(await phone.$eval("input#address", ({ value }) => value));
+  await press(computer, "Continue on this computer");
+  assert.doesNotMatch(await see(computer, "This loan is for Ann Archer."), /Confirm with my bank/);
+  await look(computer, "computer-code");
+  await onScreen(phone, "code");
+  await type(phone, "#typed", "1");
+  await press(phone, "Check the code");
+  await see(phone, "That isn't the code.");
+  await type(phone, "#typed", await textOf(computer, "#digits"));
+  await press(phone, "Check the code");
+  await onScreen(phone, "login");
+
+  // The back end can't take the proof until the computer's page has been reloaded.
+  own.site.settings.trust = "missing.json";
+  await press(computer, "Confirm with my bank");
+  const flow = await browser.tab(FLOW);
+  await press(flow, "Agree and log in");
+  await logIn(await browser.tab(BANK), "ann");
+  await decide(flow, "Share");
+  await see(computer, "Sending your details.");
+  await computer.reload();
+  await see(computer, "Sending your details.");
+  own.site.settings.trust = "trust.json";
+  await see(computer, "Your loan is approved.");
+  await onScreen(phone, "approved");
+  assert.deepEqual(browser.errors, []);
 });

@@ -1,72 +1,112 @@
-// The script of the borrower's page.
+// The script of the page where a borrower applies.
 
-import { extensionStatus, requestProof, type SignedAsk } from "blindnotary/page";
+import { extensionStatus } from "blindnotary/page";
 
-const CALL_MS = 20_000;
-const UPLOAD_MS = 300_000;
-const PAUSE_MS = 1000;
-/** What a proxy answers while the back end is away. */
-const AWAY = [502, 503, 504];
+import { type Asked, call, confirmWithBank, element, explain, pause, showCard, uploadUnsent } from "./borrower.js";
+import type { Progress } from "./replies.js";
 
-const form = document.querySelector("form")!;
+/** The cards that wait for the computer or for an officer. */
+const AWAITING = ["link", "code", "login", "referred"];
+
+const form = element<HTMLFormElement>("application");
 const button = form.querySelector("button")!;
-const outcomes = document.querySelector<HTMLElement>("#outcomes")!;
+const otherTabs = new BroadcastChannel("decisions");
+let asking = new AbortController();
+let shown = "";
 
-function show(outcome: string): void {
-  for (const card of outcomes.querySelectorAll<HTMLElement>(".card")) card.hidden = card.id !== outcome;
-  form.hidden = outcome === "approved" || outcome === "referred";
+function show(card: string): void {
+  shown = card;
+  form.hidden = card === "approved" || AWAITING.includes(card);
+  showCard(card);
 }
 
-async function replyOf<Reply>(response: Response): Promise<Reply> {
-  if (!response.ok) throw new Error(await response.text());
-  return (await response.json()) as Reply;
+/** What this browser needs. A phone can add an extension only from a store. */
+function browserCard(): string {
+  const status = extensionStatus();
+  const isPhone = /Android/.test(navigator.userAgent) || matchMedia("(pointer: coarse)").matches;
+  return status === "not_installed" && isPhone && form.dataset.inStore !== "true" ? "unsupported" : status;
 }
 
-async function call<Reply>(path: string, body?: BodyInit): Promise<Reply> {
-  return replyOf(await fetch(path, { method: body ? "POST" : "GET", body, signal: AbortSignal.timeout(CALL_MS) }));
-}
-
-/** This page has the only copy of the proof, so it outwaits a restart. The back end takes no proof twice. */
-async function upload(path: string, proof: BodyInit): Promise<{ outcome: string }> {
-  const signal = AbortSignal.timeout(UPLOAD_MS);
-  for (;;) {
-    const response = await fetch(path, { method: "POST", body: proof, signal }).catch(() => signal.throwIfAborted());
-    // An earlier try was decided, and its reply was lost.
-    if (response?.status === 409) return call("/outcome");
-    if (response && !AWAY.includes(response.status)) return replyOf(response);
-    await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
-  }
+/** Fills in a saved application, and returns the id of the card to show. */
+function resume({ outcome, handover }: Progress): string {
+  if (!handover) return outcome ?? browserCard();
+  if (handover.step === shown) return shown;
+  element<HTMLInputElement>("address").value = handover.link;
+  element<HTMLInputElement>("applicant").value = handover.applicant;
+  element<HTMLSelectElement>("bank").selectedIndex = Math.max(handover.bank, 0);
+  element<HTMLFormElement>("code").reset();
+  element("wrong").textContent = "";
+  element("send").textContent = "share" in navigator ? "Send it to myself" : "Copy the link";
+  return handover.step;
 }
 
 /** Resolves with the id of the card to show. */
 async function apply(fields: FormData): Promise<string> {
-  if (extensionStatus() !== "ready") return extensionStatus();
-  const application = JSON.stringify({ applicant: fields.get("applicant"), bank: Number(fields.get("bank")) });
-  const { reference, signed } = await call<{ reference: string; signed: SignedAsk }>("/applications", application);
-  show("waiting");
-  const answer = await requestProof(signed);
-  if (answer.status === "shared") {
-    show("sending");
-    return (await upload(`/applications/${reference}/proof`, answer.proof)).outcome;
-  }
-  if (answer.status !== "not_shared" || !answer.report) return answer.status;
-  await call(`/applications/${reference}/report`, JSON.stringify(answer.report));
-  return "reported";
+  const application = { applicant: fields.get("applicant"), bank: Number(fields.get("bank")) };
+  if (extensionStatus() !== "ready") return resume(await call<Progress>("/handover", application));
+  asking = new AbortController();
+  return confirmWithBank(await call<Asked>("/applications", application), asking.signal);
 }
 
 /** The back end has the last word: another tab may have got the loan, or its reply may have been lost. */
-async function loanOr(card: string): Promise<string> {
-  const { outcome } = await call<{ outcome?: string }>("/outcome").catch(() => ({ outcome: undefined }));
-  return outcome === "approved" || outcome === "referred" ? outcome : card;
+async function loan(): Promise<string | undefined> {
+  const { outcome } = await call<Progress>("/outcome").catch((): Progress => ({}));
+  return outcome === "approved" || outcome === "referred" ? outcome : undefined;
+}
+
+async function conclude(card: string): Promise<void> {
+  show((await loan()) ?? card);
+  otherTabs.postMessage("look again");
 }
 
 form.onsubmit = async (event) => {
   event.preventDefault();
   // A second ask would end the first.
   button.disabled = true;
-  const card = await apply(new FormData(form)).catch((error: unknown) => (console.warn(error), "failed"));
-  show(await loanOr(card));
+  await conclude(await apply(new FormData(form)).catch(explain));
   button.disabled = false;
 };
-show(outcomes.dataset.decided || extensionStatus());
+
+otherTabs.onmessage = async () => {
+  const card = await loan();
+  if (!card) return;
+  asking.abort();
+  show(card);
+};
+
+element("send").onclick = async () => {
+  const address = element<HTMLInputElement>("address");
+  address.select();
+  // Closing the phone's list of apps is no error.
+  if (typeof navigator.share === "function") return navigator.share({ url: address.value }).catch(() => {});
+  await navigator.clipboard.writeText(address.value);
+  element("send").textContent = "Copied";
+};
+
+element("code").onsubmit = async (event) => {
+  event.preventDefault();
+  try {
+    show(resume(await call<Progress>("/handover/code", { code: element<HTMLInputElement>("typed").value })));
+    element("wrong").textContent = "That isn't the code. Please try again.";
+  } catch {
+    element("wrong").textContent = "We couldn't check the code. Please try again.";
+  }
+};
+
+for (const restart of document.querySelectorAll<HTMLElement>(".restart")) {
+  restart.onclick = async () => show(await call<Progress>("/handover/cancel", {}).then(resume, explain));
+}
+
+show(resume(JSON.parse(form.dataset.progress!) as Progress));
+if (extensionStatus() !== "ready") button.textContent = "Get a link to finish on a computer";
+const delivered = await uploadUnsent();
+if (delivered) await conclude(delivered);
 button.disabled = false;
+
+for (; ; await pause()) {
+  const before = shown;
+  if (document.hidden || !AWAITING.includes(before)) continue;
+  const progress = await call<Progress>("/outcome").catch(() => undefined);
+  // A press meanwhile has brought later news.
+  if (progress && shown === before) show(resume(progress));
+}

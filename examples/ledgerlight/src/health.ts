@@ -16,8 +16,8 @@ export interface Health {
 }
 
 /** Of the last day. An application counts for one report at most, however often it was sent. */
-export function healthOf({ title, template }: Bank, applications: Application[]): Health {
-  const since = new Date(Date.now() - DAY_MS).toISOString();
+export function healthOf({ title, template }: Bank, applications: Application[], nowMs: number): Health {
+  const since = new Date(nowMs - DAY_MS).toISOString();
   const own = applications.filter((application) => application.template === template);
   const proofs = own.flatMap(({ decision }) => (decision && decision.at > since ? [decision] : []));
   const reports = own.flatMap(({ report }) => (report && report.at > since ? [report] : []));

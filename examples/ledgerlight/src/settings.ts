@@ -35,36 +35,59 @@ export interface Bank {
   hash: string;
 }
 
-const file = process.argv[2] ?? "ledgerlight.json";
-export const settings = JSON.parse(readFileSync(file, "utf8")) as Settings;
-export const path = (...names: string[]) => resolve(dirname(file), ...names);
-export const read = (...names: string[]) => readFileSync(path(...names), "utf8");
+/** Where a browser gets the extension: the store's address, or the zip file's bytes. */
+export interface Installer {
+  browser: string;
+  label: string;
+  store?: string;
+  zip?: Uint8Array<ArrayBuffer>;
+}
+
+export interface Site {
+  settings: Settings;
+  banks: Bank[];
+  installers: Installer[];
+  /** The path of a file that the settings name. */
+  path: (...names: string[]) => string;
+  /** Its text as it is now. */
+  read: (...names: string[]) => string;
+  askFor: (template: string, bind: string) => Promise<SignedAsk>;
+}
 
 function refuse(problem: string): never {
-  console.error(`error: ${problem}`);
-  process.exit(2);
+  throw new Error(problem);
 }
 
-if (typeof settings.officerPassword !== "string" || !settings.officerPassword.trim()) {
-  refuse("the setting officerPassword must be a password, or anyone could decide loans");
+export async function loadSite(file: string): Promise<Site> {
+  const path: Site["path"] = (...names) => resolve(dirname(file), ...names);
+  const read: Site["read"] = (...names) => new TextDecoder().decode(readFileSync(path(...names)));
+  const settings = JSON.parse(read(resolve(file))) as Settings;
+  if (typeof settings.officerPassword !== "string" || !settings.officerPassword.trim()) {
+    refuse("the setting officerPassword must be a password, or anyone could decide loans");
+  }
+  const { origin, notaries, relays } = settings;
+  const issuer = { key: read(settings.issuer, "identity.key"), certificate: read(settings.issuer, "identity.cert") };
+  const askFor: Site["askFor"] = (template, bind) =>
+    signAsk({ issuer, tenant: "ledgerlight", template, bind, origin, notaries, relays });
+
+  /** Signs an ask, and reads it as an extension would that trusts the template's signer. */
+  async function tryAsk(template: string): Promise<void> {
+    const signed = await askFor(template, "trial");
+    const { signature } = JSON.parse(template) as { signature: { key: string } };
+    await readAsk(signed, { trust: [read(settings.trust)], templateKeys: [signature.key], origin });
+  }
+
+  const banks = await Promise.all(settings.templates.map((name) => readBank(name, read(name), tryAsk)));
+  const installers = Object.entries(BROWSERS).map(([browser, label]): Installer => {
+    const place = settings.install?.[browser as keyof typeof BROWSERS];
+    if (!place) refuse(`the setting install.${browser} must be the extension's address in the store, or its zip file`);
+    if (place.startsWith("https://")) return { browser, label, store: place };
+    return { browser, label, zip: new Uint8Array(readFileSync(path(place))) };
+  });
+  return { settings, banks, installers, path, read, askFor };
 }
 
-const { origin, notaries, relays } = settings;
-const issuer = { key: read(settings.issuer, "identity.key"), certificate: read(settings.issuer, "identity.cert") };
-
-export function askFor(template: string, bind: string): Promise<SignedAsk> {
-  return signAsk({ issuer, tenant: "ledgerlight", template, bind, origin, notaries, relays });
-}
-
-/** Signs an ask, and reads it as an extension would that trusts the template's signer. */
-async function tryAsk(template: string): Promise<void> {
-  const signed = await askFor(template, "trial");
-  const { signature } = JSON.parse(template) as { signature: { key: string } };
-  await readAsk(signed, { trust: [read(settings.trust)], templateKeys: [signature.key], origin });
-}
-
-async function readBank(name: string): Promise<Bank> {
-  const template = read(name);
+async function readBank(name: string, template: string, tryAsk: (template: string) => Promise<void>): Promise<Bank> {
   const { title, hash, requests, openQuestions } = await readTemplate(template);
   const holder = requests.flatMap(({ fields }) => fields).find((field) => field.name === "holder");
   if (!holder || holder.all || (holder.atLeast ?? holder.atMost ?? holder.equals ?? holder.equalsHole) !== undefined) {
@@ -74,15 +97,3 @@ async function readBank(name: string): Promise<Bank> {
   await tryAsk(template).catch((error: Error) => refuse(`no borrower could use ${name}: ${error.message}`));
   return { title: title ?? "A bank", template, hash };
 }
-
-export const banks = await Promise.all(settings.templates.map(readBank));
-
-/** For each browser, the store's address or the zip file's bytes. */
-export const installers = Object.entries(BROWSERS).map(([browser, label]) => {
-  const place = settings.install?.[browser as keyof typeof BROWSERS];
-  if (!place) refuse(`the setting install.${browser} must be the extension's address in the store, or its zip file`);
-  const source: { store?: string; zip?: Uint8Array<ArrayBuffer> } = place.startsWith("https://")
-    ? { store: place }
-    : { zip: new Uint8Array(readFileSync(path(place))) };
-  return { browser, label, ...source };
-});

@@ -15,6 +15,7 @@ import { dirname, join } from "node:path";
 
 import type { FailureReport } from "blindnotary";
 
+import type { Handover } from "./handover.js";
 import { compareNames, mayBeOnePerson } from "./names.js";
 
 /** `referred` waits for a loan officer. */
@@ -29,6 +30,8 @@ export interface Decision {
   outcome: Outcome;
   /** For the officer. */
   reason: string;
+  /** Once an officer has decided, why it was referred. */
+  referral?: string;
   holder: string;
   /** What else the proof establishes, in sentences. */
   facts: string[];
@@ -46,13 +49,20 @@ export interface Application {
   opened: string;
   /** The last failure that the borrower chose to report. */
   report?: { failure: FailureReport["failure"]; at: string };
+  /** The link for finishing on a computer. A customer has one at most. */
+  handover?: Handover;
+  /** Whether any link has let another browser log in for it. */
+  wasHandedOver?: boolean;
   decision?: Decision & { at: string };
 }
 
 export class Store {
   readonly #applications = new Map<string, Application>();
 
-  constructor(readonly folder: string) {
+  constructor(
+    readonly folder: string,
+    readonly now: () => number = Date.now,
+  ) {
     const first = mkdirSync(folder, { recursive: true });
     for (let made = folder; first && made.startsWith(first); made = dirname(made)) syncFolder(dirname(made));
     // The last run may have been killed between a rename and its sync.
@@ -67,7 +77,7 @@ export class Store {
   open(customer: string, applicant: string, template: string): Application {
     const same = this.of(customer).find((it) => !it.decision && it.applicant === applicant && it.template === template);
     const reference = `LL-${randomBytes(10).toString("hex")}`;
-    return same ?? this.#save({ reference, customer, applicant, template, opened: now() });
+    return same ?? this.#save({ reference, customer, applicant, template, opened: this.#date() });
   }
 
   find(reference: string): Application | undefined {
@@ -123,11 +133,26 @@ export class Store {
   }
 
   decide(application: Application, decision: Decision): void {
-    this.#save({ ...application, decision: { ...decision, at: application.decision?.at ?? now() } });
+    this.#save({ ...application, decision: { ...decision, at: application.decision?.at ?? this.#date() } });
   }
 
   report(application: Application, failure: FailureReport["failure"]): void {
-    this.#save({ ...application, report: { failure, at: now() } });
+    this.#save({ ...application, report: { failure, at: this.#date() } });
+  }
+
+  /** Replaces the application's link, or ends it. */
+  setHandover(application: Application, handover: Handover | undefined): void {
+    if (handover === application.handover) return;
+    this.#save({ ...application, handover, wasHandedOver: application.wasHandedOver || handover?.isConfirmed });
+  }
+
+  /** The decision that has ended an application: its own, or its customer's loan under another reference. */
+  endOf({ decision, customer }: Application): Decision | undefined {
+    return decision ?? [this.decisionOf(customer)].find(isStanding);
+  }
+
+  #date(): string {
+    return new Date(this.now()).toISOString();
   }
 
   #save(application: Application): Application {
@@ -159,8 +184,4 @@ function syncFolder(folder: string): void {
   } finally {
     closeSync(handle);
   }
-}
-
-function now(): string {
-  return new Date().toISOString();
 }

@@ -43,6 +43,8 @@ export type Answer =
 export interface RequestOptions {
   /** The oldest build of the marketplace's extension that will do, such as "1.2". */
   minVersion?: string;
+  /** Withdraws the ask. The answer is then `not_shared`. */
+  signal?: AbortSignal;
 }
 
 /** The events on `document` that page and extension exchange. Each one's detail is JSON text. */
@@ -51,6 +53,7 @@ export const EVENTS = {
   here: "blindnotary:here",
   ask: "blindnotary:ask",
   answer: "blindnotary:answer",
+  cancel: "blindnotary:cancel",
 } as const;
 
 /** The version of those events. */
@@ -74,6 +77,7 @@ export function requestProof(signed: SignedAsk, options: RequestOptions = {}): P
   }
   const status = extensionStatus(options);
   if (status !== "ready") return Promise.resolve({ status });
+  if (options.signal?.aborted) return Promise.resolve({ status: "not_shared" });
   const id = crypto.randomUUID();
   return new Promise((resolve) => {
     const stop = listen<{ id: string; proof?: string; report?: FailureReport }>(
@@ -85,13 +89,20 @@ export function requestProof(signed: SignedAsk, options: RequestOptions = {}): P
         else resolve({ status: "shared", proof: Uint8Array.from(atob(proof), (byte) => byte.charCodeAt(0)) });
       },
     );
+    options.signal?.addEventListener("abort", () => {
+      stop();
+      tell(EVENTS.cancel, { id });
+      resolve({ status: "not_shared" });
+    });
     tell(EVENTS.ask, { id, signed: { ask: signed.ask, ticket: signed.ticket, otherTickets: signed.otherTickets } });
   });
 }
 
 /** Firefox everywhere but on iOS, and Chromium's family on a desktop. */
 function runsExtensions(agent: string): boolean {
-  return /\bFirefox\//.test(agent) || (/Chrome\//.test(agent) && !/Android|Mobile/.test(agent));
+  // With "Desktop site", Android calls itself Linux, but is still worked by a finger.
+  const isPhone = /Android|Mobile/.test(agent) || (/Linux/.test(agent) && matchMedia("(pointer: coarse)").matches);
+  return /\bFirefox\//.test(agent) || (/Chrome\//.test(agent) && !isPhone);
 }
 
 /** @internal */

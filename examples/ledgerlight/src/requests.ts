@@ -1,0 +1,41 @@
+// Reading a borrower's request.
+
+import { randomUUID } from "node:crypto";
+
+import type { Context } from "hono";
+import { bodyLimit } from "hono/body-limit";
+import { getCookie, setCookie } from "hono/cookie";
+import { HTTPException } from "hono/http-exception";
+
+import type { Site } from "./settings.js";
+import { type Application, isStanding, type Store } from "./store.js";
+
+export const small = bodyLimit({ maxSize: 1000 });
+
+/** A cookie stands in for your own login. */
+export function customerOf(c: Context, { settings }: Site): string {
+  const customer = getCookie(c, "customer") || randomUUID();
+  const secure = settings.origin.startsWith("https:");
+  setCookie(c, "customer", customer, { httpOnly: true, sameSite: "Lax", secure, maxAge: 365 * 24 * 3600 });
+  c.header("Cache-Control", "no-store");
+  return customer;
+}
+
+export function fieldsOf(c: Context): Promise<Record<string, unknown>> {
+  return c.req.json<object | null>().then(
+    (fields) => ({ ...fields }),
+    () => ({}),
+  );
+}
+
+/** Saves the form. A real marketplace takes the name from its own check of who the applicant is, never from a form. */
+export async function openApplication(c: Context, site: Site, store: Store): Promise<Application> {
+  const { applicant, bank } = await fieldsOf(c);
+  const template = typeof bank === "number" ? site.banks[bank]?.template : undefined;
+  if (typeof applicant !== "string" || !applicant.trim())
+    throw new HTTPException(400, { message: "Please give your name." });
+  if (!template) throw new HTTPException(400, { message: "Please choose your bank." });
+  const customer = customerOf(c, site);
+  if (isStanding(store.decisionOf(customer))) throw new HTTPException(409, { message: "You have applied already." });
+  return store.open(customer, applicant.trim(), template);
+}
