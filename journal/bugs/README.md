@@ -350,6 +350,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A node whose standard error had stalled never exited](no-exit-with-stalled-stderr.md)
 - [A Node program never ended after leaving a frozen relay](node-never-exits.md)
 - [A notary or a relay stayed `starting` beside a healthy log](node-stays-starting.md)
+- [The fleet's page didn't fit, and a proof's age stood still](screens-stand-still.md)
 
 ## The example marketplace
 
@@ -363,6 +364,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A middle initial hid the holder's first loan from the officer](example-second-loan-unflagged.md)
 - [In the example, one typed name sent every later borrower to an officer](example-typed-name-refers-everyone.md)
 - [An applicant could undo an officer's decline](officers-decline-undone.md)
+- [The example dropped a shared proof, and its screens hid causes](example-drops-a-proof.md)
 
 ## Tests and tools
 

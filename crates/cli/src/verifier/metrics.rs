@@ -53,7 +53,11 @@ impl Metrics {
             let fleets = trust.iter().flat_map(|fleets| fleets.iter());
             if let Some(issued_ms) = fleets.map(|fleet| fleet.issued_ms().unwrap_or(0)).min() {
                 let age = crate::now().saturating_sub(Duration::from_millis(issued_ms));
-                gauges.push(("trust_age_seconds", "The age of the oldest trust file", age.as_secs_f64()));
+                gauges.push((
+                    "trust_age_seconds",
+                    "The oldest trust file's age; from 1970 if undated",
+                    age.as_secs_f64(),
+                ));
             }
             gauges
         });
