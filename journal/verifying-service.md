@@ -40,7 +40,7 @@ The nodes' HTTP server cut each connection after 60 s, even in mid-request, and 
 |---|--:|--:|--:|
 | A sum in JSON | 58.1, 53.4 | 74.9, 69.1 | 56.1, 53.5 |
 | Two linked pages | 61.0, 55.8 | 79.6, 72.5 | 60.8, 54.8 |
-| HTML | 16.0, 15.5 | 18.9, 17.6 | |
+| HTML | 16.0, 15.5 | 18.9, 17.6 | 15.8, 15.4 |
 
 The service adds 1 to 4 ms a proof, which includes the report that the library's side doesn't make. We didn't split that further. One core a proof is cheaper, but lengthens each wait, and 40,000 proofs a day leave a service idle. So the default stays.
 

@@ -104,7 +104,7 @@ mod tests {
             std::thread::sleep(DATE_STEP / 10);
         }
         let watched = Watched::default();
-        let read = || watched.get(&[&path], |_| files::read_text(&path, 3)).unwrap();
+        let read = || watched.get(&[&path], || files::read_text(&path, 3)).unwrap();
         assert!(Arc::ptr_eq(&read(), &read()));
         fs::rename(&next, &path).unwrap();
         assert_eq!(*read(), "new");
