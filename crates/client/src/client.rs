@@ -1,9 +1,9 @@
 //! The library's entry point.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use blindnotary_proof::{Template, TemplateCapture};
-use blindnotary_session::{Mode, Plan, borrower};
+use blindnotary_session::{Mode, Plan};
 use blindnotary_tls::Roots;
 
 use crate::{
@@ -12,18 +12,18 @@ use crate::{
     context::Context,
     error::{Error, Kind, Party},
     fetch::{
-        Expected, Fetch,
+        Expected, Fetch, Prepared,
         budget::{Budget, Budgets},
         login::LoginSignal,
     },
-    fleet::{Admitted, Fleet, access::Access, claims::Claims, turns::Turns},
+    fleet::{Fleet, access::Access, claims::Claims, turns::Turns},
+    machine::Roster,
     options::{Options, Proved},
     page,
     platform::{Platform, random},
     progress::Progress,
     request::{MAX_REQUEST, Request},
     server::survey::Surveys,
-    session::Start,
     template::{self, Fleets, Login, Share, TemplateOptions},
 };
 
@@ -38,13 +38,6 @@ pub struct Client<P> {
     fleets: Vec<Arc<Access>>,
     /// The only addresses to dial, if the caller named them.
     fixed: Option<Vec<String>>,
-}
-
-/// A session whose set-up is done, waiting for its request. Dropping it frees the notary.
-pub struct Prepared<P: Platform> {
-    fleet: Fleet,
-    /// There is none if the fleet had no room to spare.
-    session: Option<(Admitted<P>, borrower::Prepared)>,
 }
 
 #[cfg(feature = "tokio")]
@@ -140,7 +133,7 @@ impl<P: Platform> Client<P> {
     /// After a failure, do as [`Error::advice`] says.
     pub async fn prove(&self, request: &Request, options: &Options) -> Result<Proved, Error> {
         let fleet = self.fleet(0, None, Turns::default())?;
-        self.ahead_of(Box::pin(page::prove(Fetch::new(&self.context, &fleet), request, options))).await
+        self.ahead_of(Box::pin(page::prove(Fetch::new(&self.context, fleet), request, options))).await
     }
 
     /// Does the heavy part of a session ahead of time, for a request of up to `request_bytes` bytes.
@@ -173,30 +166,19 @@ impl<P: Platform> Client<P> {
         let fleet = self.fleet(0, None, Turns::default())?;
         let capacity = request_bytes.clamp(1, MAX_REQUEST);
         let plan = Plan::new(mode, capacity).map_err(Error::usage)?;
-        fleet.chooser.lock().await_login();
-        let mut fetch = Fetch::new(&self.context, &fleet);
-        let session =
-            match Box::pin(fetch.prepare(plan, PREPARING_PATIENCE.min(self.context.retry_for), pending()))
-                .await
-            {
-                Err(error) if error.is_refusal() => None,
-                session => session.map_err(|error| fetch.attempts.conclude(error))?,
-            };
-        drop(fetch);
-        Ok(Prepared { fleet, session })
+        let patience = PREPARING_PATIENCE.min(self.context.retry_for);
+        Box::pin(Fetch::new(&self.context, fleet).prepare(plan, patience)).await
     }
 
     /// Like [`prove`](Self::prove), starting with a prepared session. If that has lapsed, or doesn't
     /// fit the request or its server, a new one takes its place.
     pub async fn prove_prepared(
         &self,
-        Prepared { fleet, session }: Prepared<P>,
+        prepared: Prepared<P>,
         request: &Request,
         options: &Options,
     ) -> Result<Proved, Error> {
-        fleet.end_login(&*self.context.platform).await;
-        let mut fetch = Fetch::new(&self.context, &fleet);
-        fetch.unused = session.map(|(session, state)| (session, Start::Prepared(state.into())));
+        let fetch = Fetch::resume(&self.context, prepared);
         self.ahead_of(Box::pin(page::prove(fetch, request, options))).await
     }
 
@@ -217,7 +199,7 @@ impl<P: Platform> Client<P> {
         let target = self.context.target(&name, expected.port(), expected.is_only_tls13());
         let capacity = request_bytes.min(MAX_REQUEST);
         let expected = Expected { target, capacity, repeatable: expected.is_repeatable() };
-        let fetch = Fetch::new(&self.context, &fleet);
+        let fetch = Fetch::new(&self.context, fleet);
         self.ahead_of(Box::pin(page::prove_after_login(fetch, expected, signal, request, options))).await
     }
 
@@ -250,11 +232,11 @@ impl<P: Platform> Client<P> {
             let index = fleet_of[*fetch];
             let siblings = Claims::joint(group.iter().map(|&request| &claims[request][index]));
             shunned.iter().for_each(|name| siblings.release(name));
-            let fleet = self
-                .fleet(index, (template.fetches() > wanted).then_some(siblings), turns[index].clone())
-                .expect("each fleet lists a notary");
-            shunned.iter().for_each(|name| fleet.chooser.lock().mark_used(name));
-            fleet
+            let siblings = (template.fetches() > wanted).then_some(siblings);
+            let (fleet, mut roster) =
+                self.fleet(index, siblings, turns[index].clone()).expect("each fleet lists a notary");
+            shunned.iter().for_each(|name| roster.chooser.mark_used(name));
+            (fleet, roster)
         };
         let trust = self.fleets[..wanted].iter().map(|access| access.trust.clone()).collect();
         let proof = template::prove(&self.context, Fleets { for_share, trust }, template, login, options);
@@ -284,7 +266,7 @@ impl<P: Platform> Client<P> {
         }
     }
 
-    fn fleet(&self, index: usize, siblings: Option<Claims>, turns: Turns) -> Result<Fleet, Error> {
+    fn fleet(&self, index: usize, siblings: Option<Claims>, turns: Turns) -> Result<(Fleet, Roster), Error> {
         let access = self.fleets[index].clone();
         let addresses = self.addresses(index)?;
         let Context { memory, platform, .. } = &self.context;
@@ -292,7 +274,9 @@ impl<P: Platform> Client<P> {
             Some(_) => Chooser::fixed(addresses, Memory::default(), platform.now()),
             None => Chooser::new(addresses, memory.clone(), u64::from_le_bytes(random()), platform.now()),
         };
-        Ok(Fleet::new(access, chooser, siblings, turns))
+        let mut roster = Roster::new(access.trust.root(), chooser, memory.clone());
+        roster.siblings = siblings;
+        Ok((Fleet::new(access, turns), roster))
     }
 }
 

@@ -8,7 +8,8 @@
 //! | Module | Job |
 //! |---|---|
 //! | `page`, `template` | Turn what the caller asked for into requests, and their answers into a proof |
-//! | `fetch` | Gets one request answered, through sessions that fail, within the bound on a notary's guesses |
+//! | `fetch` | Gets one request answered, by driving the machine on a platform |
+//! | [`machine`] | Decides, with no I/O, on notaries, spares and retries, within the bound on a notary's guesses |
 //! | `session` | One session's life, from the set-up to the attestation |
 //! | `fleet` | Dials notaries, gets admitted, and notices when one fails |
 //! | [`choice`] | Decides, with no I/O, which notary or relay to dial and to take |
@@ -23,6 +24,9 @@ mod context;
 mod error;
 mod fetch;
 mod fleet;
+#[cfg(test)]
+mod imports;
+pub mod machine;
 mod options;
 mod page;
 mod platform;
@@ -38,10 +42,11 @@ pub use blindnotary_proof::{
     Values, Verified,
 };
 pub use blindnotary_tls::Roots;
-pub use client::{Client, Prepared};
+pub use client::Client;
 pub use config::{Config, ConfigError};
 pub use error::{Advice, Error, Kind, Party, RequestError};
 pub use fetch::{
+    Prepared,
     budget::{Budget, Budgets},
     effects::Effects,
     login::LoginSignal,

@@ -42,7 +42,7 @@ pub async fn prove_after_login<P: Platform>(
         Ok((request, budget, started))
     };
     let cued = fetch.stand_by(expected, &login, cue).await.flatten();
-    let (request, budget, started) = cued.map_err(|error| fetch.attempts.conclude(error))?;
+    let (request, budget, started) = cued.map_err(|error| fetch.attempts().conclude(error))?;
     prove_since(started, fetch, budget, &request, options).await
 }
 
@@ -62,7 +62,7 @@ async fn prove_since<P: Platform>(
     request: &Request,
     options: &Options,
 ) -> Result<Proved, Error> {
-    let Fetch { context, fleet, .. } = fetch;
+    let context = fetch.context;
     fetch.take_login(Attempts::new(budget, request.own_budget().is_some()));
     let secrets = request.secrets_under(&options.disclosure);
     let mut hop = Hop { request: request.clone(), options: options.clone(), secrets, redirects: 0 };
@@ -78,14 +78,14 @@ async fn prove_since<P: Platform>(
                 }
             }
         };
-        hop.finish(fleet, *fetched)
+        hop.finish(&fetch.fleet, *fetched)
     };
     match outcome.await {
         Ok(proved) => {
             let elapsed = context.platform.now() - started;
             Ok(Proved { stats: Stats { redirects: hop.redirects, elapsed, ..fetch.stats() }, ..proved })
         }
-        Err(error) => Err(fetch.attempts.conclude(error)),
+        Err(error) => Err(fetch.attempts().conclude(error)),
     }
 }
 

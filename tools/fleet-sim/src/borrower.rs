@@ -1,206 +1,291 @@
-//! A borrower, who drives the client's chooser as the client does.
+//! A borrower, who drives the client's machine on the model.
 //!
 //! A notary acts at the moment when the borrower hears of it. That shifts its clock by half a round trip, and
 //! leaves a greeting's load as old, by the time of the hello, as it really is.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
-use blindnotary_client::choice::{Chooser, Memory, PATIENCE, Purpose, Reply, Search, Step};
+use blindnotary_client::choice::{Chooser, Memory, PATIENCE, Reply};
+use blindnotary_client::machine::{
+    self, Action, DIAL, Demand, Ending, Expectation, GLANCE, Link, Machine, Roster, Work,
+};
+use blindnotary_client::{Error, Kind, Party, Secrets};
 use blindnotary_notary::admission::{Full, Owner};
-use blindnotary_wire::{Load, Reason, Refusal};
+use blindnotary_trust::RootKey;
+use blindnotary_wire::{Load, Priority, Reason, Refusal};
+use futures::FutureExt;
 use rand::RngExt;
 
-use crate::notary::Notary;
+use crate::connection::Connection;
+use crate::notary::{self, Notary, Stretch};
 use crate::report::Visit;
 use crate::world::{self, Agenda, Fleet};
 
-/// How long a dial may go unanswered.
-const DIAL_LIMIT: Duration = Duration::from_secs(8);
-/// How long a notary may be silent before it is left.
-pub(crate) const SILENCE: Duration = Duration::from_secs(1);
-
-/// What happens to a borrower. A number is a notary's.
+/// What happens on one of a borrower's connections.
 pub(crate) enum Event {
-    /// The time that the search named has come.
-    Wake,
     /// A greeting is due.
-    Greeting(usize),
-    DialFailed(usize),
+    Greeting,
+    DialFailed,
     /// The answer to a hello is due.
-    Answer(usize),
-    HelloFailed(usize),
-    SessionFailed(usize),
-    Proved(usize),
+    Answer(Priority),
+    /// The session has got as far as it was told to.
+    Done,
+    Evicted,
+    /// Nothing more will come.
+    Silence,
+    Proved,
 }
 
 /// How to reach a borrower who is in a session.
 #[derive(Clone, Copy)]
 pub(crate) struct Contact {
     id: usize,
-    round: u32,
-    /// Given if the session is prepared during a login.
-    pub login_ends: Option<Duration>,
+    link: Link,
 }
 
 impl Contact {
     pub fn event(self, event: Event) -> world::Event {
-        world::Event::Borrower { id: self.id, round: self.round, event }
+        world::Event::Borrower { id: self.id, link: self.link, event }
     }
 }
 
 pub(crate) struct Borrower {
     id: usize,
-    /// Counts the times that it has closed its connections.
-    pub round: u32,
     visit: Visit,
-    chooser: Chooser,
-    search: Search<'static>,
-    wake_at: Option<Duration>,
-    is_logging_in: bool,
-    /// Whether a hello has left, and neither it nor its session has come to nothing.
-    is_engaged: bool,
+    machine: Machine,
+    connections: BTreeMap<Link, Connection>,
+    is_fetching: bool,
+    /// The tick that is in the agenda and still wanted.
+    pub tick_at: Option<Duration>,
 }
 
 impl Borrower {
     /// A cold start: it remembers nothing of any notary.
     pub fn arrive(id: usize, visit: Visit, fleet: &Fleet, agenda: &mut Agenda) -> Self {
-        let mut chooser = Chooser::new(&fleet.listed, Memory::default(), agenda.rng.random(), agenda.now);
-        let search = Search::new(Purpose::Session, if visit.began_early { Duration::MAX } else { PATIENCE });
-        let is_logging_in = visit.began_early;
-        if is_logging_in {
-            chooser.await_login();
+        let (memory, now) = (Memory::default(), agenda.now);
+        let chooser = Chooser::new(&fleet.listed, memory.clone(), agenda.rng.random(), now);
+        let machine = Machine::new(Roster::new(RootKey::from_bytes([0; 32]), chooser, memory));
+        let mut borrower =
+            Self { id, visit, machine, connections: BTreeMap::new(), is_fetching: false, tick_at: Some(now) };
+        if visit.began_early {
+            borrower.machine.stand_by(now, true, true);
             agenda.at(visit.arrived, world::Event::LoginEnds(id));
+        } else {
+            borrower.fetch(now);
         }
-        let borrower =
-            Self { id, round: 0, visit, chooser, search, wake_at: None, is_logging_in, is_engaged: false };
-        agenda.after(Duration::ZERO, borrower.contact().event(Event::Wake));
+        agenda.at(now, world::Event::Tick(id));
         borrower
     }
 
-    /// Starts from cold, unless it has a session. A hello under way is seen through first.
-    pub fn end_login(&mut self, agenda: &mut Agenda) {
-        if self.is_logging_in && !self.is_engaged && agenda.now >= self.visit.arrived {
-            self.is_logging_in = false;
-            self.chooser.end_login(self.visit.arrived);
-            self.search = Search::new(Purpose::Session, PATIENCE);
-            agenda.after(Duration::ZERO, self.hang_up().event(Event::Wake));
-        }
+    /// Like [`tell`](Self::tell), for the end of its login.
+    pub fn end_login(&mut self, fleet: &mut Fleet, agenda: &mut Agenda) -> Option<Visit> {
+        self.machine.handle(agenda.now, machine::Event::LoginEnded);
+        self.tell(machine::Event::Cued, fleet, agenda)
     }
 
-    /// Returns how its visit went, once that is over.
-    pub fn handle(&mut self, event: Event, fleet: &mut Fleet, agenda: &mut Agenda) -> Option<Visit> {
-        let now = agenda.now;
-        match event {
-            Event::Wake => {}
-            Event::Greeting(id) if fleet.notaries[id].lost_at.is_some() => {
-                agenda.after(DIAL_LIMIT, self.contact().event(Event::DialFailed(id)));
+    /// Like [`tell`](Self::tell), for what happens on a connection.
+    pub fn handle(
+        &mut self,
+        link: Link,
+        event: Event,
+        fleet: &mut Fleet,
+        agenda: &mut Agenda,
+    ) -> Option<Visit> {
+        let contact = Contact { id: self.id, link };
+        let connection = self.connections.get_mut(&link)?;
+        let id = connection.notary;
+        let is_lost = fleet.notaries[id].lost_at.is_some();
+        let event = match event {
+            Event::Greeting if is_lost => {
+                agenda.after(DIAL - connection.dial_time, contact.event(Event::DialFailed));
                 return None;
             }
-            Event::Greeting(id) => {
-                let others = fleet.others(id, &mut agenda.rng);
+            Event::Greeting => {
                 self.visit.greetings += 1;
-                let is_closed = fleet.is_closed(now);
-                let notary = &mut fleet.notaries[id];
-                let load = if is_closed { Load::CLOSED } else { notary.greet(now) };
-                let region = Some(fleet.scenario.distances.names()[notary.region].clone());
-                let reply = Reply { name: notary.name.clone(), region, load, others };
-                self.search.answered(&mut self.chooser, &notary.address(), &reply, now);
+                machine::Event::Greeted(link, greeting(id, fleet, agenda))
             }
-            Event::DialFailed(id) => {
-                self.search.failed(&mut self.chooser, &fleet.notaries[id].address(), true, now);
+            Event::DialFailed => {
+                machine::Event::DialFailed { link, error: failure(Kind::Unreachable), worth_retrying: false }
             }
-            Event::Answer(id) if fleet.notaries[id].lost_at.is_some() => {
-                agenda.after(SILENCE, self.contact().event(Event::HelloFailed(id)));
-                return None;
+            Event::Answer(priority) if !is_lost => self.answer(contact, priority, fleet, agenda),
+            Event::Answer(_) | Event::Silence => {
+                connection.is_silent = true;
+                machine::Event::Tick
             }
-            Event::Answer(id) => {
-                self.ask(id, fleet, agenda).err().map(|full| self.refused(id, full, fleet, agenda))?
+            Event::Done => machine::Event::Done(link),
+            Event::Evicted => connection.fail(link, failure(Kind::NotaryLost)),
+            Event::Proved => {
+                self.visit.near = fleet.notaries[id].region == self.visit.region;
+                machine::Event::Ended(link, Ending::Served { caught: None })
             }
-            Event::HelloFailed(id) => {
-                self.chooser.failed_hello(&fleet.notaries[id].name);
-                self.chooser.failed(&fleet.notaries[id].address(), now);
-            }
-            Event::SessionFailed(id) => {
-                self.chooser.mark_used(&fleet.notaries[id].name);
-                self.chooser.doubt(&fleet.notaries[id].address(), now);
-                self.search = Search::new(Purpose::Session, PATIENCE);
-            }
-            Event::Proved(id) => {
-                let near = fleet.notaries[id].region == self.visit.region;
-                return Some(Visit { wait: Some(now - self.visit.arrived), near, ..self.visit });
-            }
-        }
-        self.is_engaged = false;
-        self.end_login(agenda);
-        self.search(fleet, agenda)
-    }
-
-    /// Does as the search says, until it must wait.
-    fn search(&mut self, fleet: &Fleet, agenda: &mut Agenda) -> Option<Visit> {
-        let region = self.visit.region;
-        // A round trip varies a little, as it does on a real link.
-        let reach = |address: &str, agenda: &mut Agenda| {
-            let id = Notary::at(address);
-            (id, fleet.round_trip(region, id) + Duration::from_micros(agenda.rng.random_range(0..4000)))
         };
-        loop {
-            match self.search.next(&mut self.chooser, agenda.now) {
-                Step::Dial(address) => {
-                    let (id, round_trip) = reach(&address, agenda);
-                    agenda.after(2 * round_trip, self.contact().event(Event::Greeting(id)));
-                    continue;
-                }
-                Step::Wait(until) => {
-                    if let Some(until) = until.filter(|until| self.wake_at.replace(*until) != Some(*until)) {
-                        agenda.at(until, self.contact().event(Event::Wake));
-                    }
-                }
-                Step::Rest(until) => agenda.at(until, self.hang_up().event(Event::Wake)),
-                Step::Take(address) => {
-                    self.is_engaged = true;
-                    let (id, round_trip) = reach(&address, agenda);
-                    agenda.after(round_trip, self.hang_up().event(Event::Answer(id)));
-                }
-                Step::GiveUp(_) if self.is_logging_in => _ = self.hang_up(),
-                Step::GiveUp(_) => return Some(self.visit),
-            }
-            return None;
-        }
+        self.tell(event, fleet, agenda)
     }
 
-    fn ask(&mut self, id: usize, fleet: &mut Fleet, agenda: &mut Agenda) -> Result<(), Full> {
-        let priority = self.chooser.priority(self.search.is_low_priority(), agenda.now);
-        if fleet.is_closed(agenda.now) {
-            return Err(Full { reason: Reason::LogUnavailable, retry_after: Duration::from_secs(1) });
+    /// Tells the machine, and does as it says until it must wait. Returns how the visit went, once that is over.
+    pub fn tell(&mut self, event: machine::Event, fleet: &mut Fleet, agenda: &mut Agenda) -> Option<Visit> {
+        let now = agenda.now;
+        for (&link, connection) in &mut self.connections {
+            self.machine.observe(link, connection.health(&fleet.notaries, now));
         }
+        let mut events = vec![event];
+        while let Some(event) = events.pop().or_else(|| self.give_up_a_silent_one()) {
+            if let machine::Event::Done(link) = &event {
+                self.connection(*link).rest();
+            }
+            self.machine.handle(now, event);
+            while let Some(action) = self.machine.next_action() {
+                match action {
+                    Action::Finish(Ok(())) if !self.is_fetching => {
+                        events.clear();
+                        self.fetch(now);
+                    }
+                    Action::Finish(outcome) => {
+                        let wait = outcome.ok().map(|()| now - self.visit.arrived);
+                        return Some(Visit { wait, refusals: self.machine.refusals(), ..self.visit });
+                    }
+                    action => events.extend(self.carry_out(action, fleet, agenda)),
+                }
+            }
+        }
+        let glance = self.connections.values().any(Connection::waits_in_vain).then_some(now + GLANCE);
+        let tick_at = self.machine.deadline().into_iter().chain(glance).min();
+        if let Some(time) = tick_at.filter(|_| tick_at != self.tick_at) {
+            agenda.at(time, world::Event::Tick(self.id));
+        }
+        self.tick_at = tick_at;
+        None
+    }
+
+    fn fetch(&mut self, now: Duration) {
+        self.is_fetching = true;
+        let demand = Demand {
+            secrets: Secrets::Random,
+            only_once: None,
+            expectation: Expectation::EAGER,
+            patience: PATIENCE,
+        };
+        self.machine.fetch(now, demand);
+    }
+
+    /// Returns the action's answer, if that takes no time.
+    fn carry_out(
+        &mut self,
+        action: Action,
+        fleet: &mut Fleet,
+        agenda: &mut Agenda,
+    ) -> Option<machine::Event> {
+        let (id, region) = (self.id, self.visit.region);
+        // A round trip varies a little, as it does on a real link.
+        let mut round_trip = |notary| {
+            fleet.round_trip(region, notary) + Duration::from_micros(agenda.rng.random_range(0..4000))
+        };
+        match action {
+            Action::AwaitPermit(request) => {
+                return request.granted().now_or_never().map(machine::Event::Permit);
+            }
+            Action::CheckLogin => return Some(machine::Event::LoginAtStake(false)),
+            Action::Plan(_) => return Some(machine::Event::Planned(Ok(notary::plan()))),
+            Action::AwaitTurn { link, patience } => {
+                self.connection(link).patience = patience;
+                return Some(machine::Event::Turn(link, None));
+            }
+            Action::Work(link, work) => return self.work(link, work, fleet, agenda),
+            Action::GiveUp(link, error) => return Some(self.connection(link).fail(link, error)),
+            Action::Dial { link, address, .. } => {
+                let notary = Notary::at(&address);
+                let dial_time = 2 * round_trip(notary);
+                self.connections.insert(link, Connection::new(notary, dial_time));
+                agenda.after(dial_time, Contact { id, link }.event(Event::Greeting));
+            }
+            Action::Hello { link, priority, .. } => {
+                let round_trip = round_trip(self.connection(link).notary);
+                agenda.after(round_trip, Contact { id, link }.event(Event::Answer(priority)));
+            }
+            Action::Close(link) => {
+                let connection = self.connections.remove(&link)?;
+                fleet.notaries[connection.notary].leave(connection.slot?, agenda);
+            }
+            // Its borrowers give no notice of a login's end, have no relays, and lose no attestation.
+            Action::AwaitSubmission(_) | Action::OfferSpare(_) | Action::LookUp(_) | Action::EndLookup => {}
+            Action::Propose(_) | Action::Leave(_) | Action::Report(_) | Action::Finish(_) => {}
+        }
+        None
+    }
+
+    fn work(
+        &mut self,
+        link: Link,
+        work: Work,
+        fleet: &mut Fleet,
+        agenda: &mut Agenda,
+    ) -> Option<machine::Event> {
+        let connection = self.connection(link);
+        let stretch = match work {
+            Work::SetUp => Some(Stretch::SetUp),
+            Work::Complete => Some(Stretch::Bulk),
+            Work::Run(..) => Some(Stretch::Whole),
+            Work::Hold { .. } => None,
+            Work::Inspect { .. } | Work::Handshake(_) => return Some(machine::Event::Done(link)),
+        };
+        if let Some((slot, stretch)) = connection.slot.zip(stretch) {
+            fleet.notaries[connection.notary].work(slot, stretch, agenda);
+        }
+        connection.begin(link, work)
+    }
+
+    fn give_up_a_silent_one(&mut self) -> Option<machine::Event> {
+        let (&link, connection) = self.connections.iter_mut().find(|(_, it)| it.is_gone())?;
+        Some(connection.fail(link, failure(Kind::NotarySilent)))
+    }
+
+    /// The notary's answer to a hello.
+    fn answer(
+        &mut self,
+        contact: Contact,
+        priority: Priority,
+        fleet: &mut Fleet,
+        agenda: &mut Agenda,
+    ) -> machine::Event {
+        let id = self.connection(contact.link).notary;
         let address = (self.visit.region << 20) as u32 + self.id as u32 % fleet.scenario.addresses;
         let origin = IpAddr::from(Ipv4Addr::from_bits(address)).into();
         let owner = Owner { tenant: self.visit.tenant.to_string().into(), origin };
         let round_trip = fleet.round_trip(self.visit.region, id);
-        fleet.notaries[id].admit(owner, priority, self.contact(), round_trip, agenda)
-    }
-
-    fn refused(&mut self, id: usize, full: Full, fleet: &Fleet, agenda: &mut Agenda) {
-        let hint = full.retry_after.mul_f64(agenda.rng.random_range(0.5..1.5));
-        let others = fleet.others(id, &mut agenda.rng);
-        let refusal = Refusal { reason: full.reason, retry_after_ms: Some(hint.as_millis() as u32), others };
-        let hint = self.chooser.refused(&fleet.notaries[id].address(), &refusal, agenda.now);
-        self.search.refused(&self.chooser, hint);
-        self.visit.refusals += 1;
-    }
-
-    /// Closes its dials, so that nothing more comes of them.
-    fn hang_up(&mut self) -> Contact {
-        (self.round, self.wake_at) = (self.round + 1, None);
-        self.contact()
-    }
-
-    fn contact(&self) -> Contact {
-        Contact {
-            id: self.id,
-            round: self.round,
-            login_ends: self.is_logging_in.then_some(self.visit.arrived),
+        let admitted = match fleet.is_closed(agenda.now) {
+            true => Err(Full { reason: Reason::LogUnavailable, retry_after: Duration::from_secs(1) }),
+            false => fleet.notaries[id].admit(owner, priority, contact, round_trip, agenda),
+        };
+        match admitted {
+            Ok(slot) => {
+                self.connection(contact.link).slot = Some(slot);
+                machine::Event::Admitted(contact.link)
+            }
+            Err(Full { reason, retry_after }) => {
+                let hint = retry_after.mul_f64(agenda.rng.random_range(0.5..1.5));
+                let others = fleet.others(id, &mut agenda.rng);
+                let refusal = Refusal { reason, retry_after_ms: Some(hint.as_millis() as u32), others };
+                machine::Event::Refused(contact.link, refusal)
+            }
         }
     }
+
+    fn connection(&mut self, link: Link) -> &mut Connection {
+        self.connections.get_mut(&link).expect("the machine names only open links")
+    }
+}
+
+fn greeting(id: usize, fleet: &mut Fleet, agenda: &mut Agenda) -> Reply {
+    let others = fleet.others(id, &mut agenda.rng);
+    let is_closed = fleet.is_closed(agenda.now);
+    let notary = &mut fleet.notaries[id];
+    let load = if is_closed { Load::CLOSED } else { notary.greet(agenda.now) };
+    let region = Some(fleet.scenario.distances.names()[notary.region].clone());
+    Reply { name: notary.name.clone(), region, load, others }
+}
+
+fn failure(kind: Kind) -> Error {
+    Error::new(kind, Party::Notary, kind.name()).transient()
 }

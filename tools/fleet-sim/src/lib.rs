@@ -1,16 +1,17 @@
 //! A fleet and its borrowers in simulated time. The same seed gives the same run.
 //!
-//! Every decision about where a session runs is the product's own: each borrower has the client's
-//! [`Chooser`](blindnotary_client::choice::Chooser), and each notary the node's
+//! Every decision about where a session runs, and what follows its failure, is the product's own: each borrower has the client's
+//! [`Machine`](blindnotary_client::machine::Machine), and each notary the node's
 //! [`Admission`](blindnotary_notary::admission::Admission). The rest is a model:
 //!
 //! | Module | Models |
 //! |---|---|
-//! | `borrower` | Dials, hellos, and leaving a notary that has gone silent |
+//! | `borrower`, `connection` | How long dials and hellos take, and what the borrower hears from a notary |
 //! | `notary` | One core, one link, and the steps of a session that compete for them |
 //! | `world` | The clock, arrivals, the log's list of live notaries, and faults |
 
 mod borrower;
+mod connection;
 mod notary;
 mod report;
 mod scenario;

@@ -11,16 +11,16 @@ use std::time::Duration;
 use blindnotary_notary::Capacity;
 use blindnotary_notary::admission::{Admission, Full, Order, Owner, Progress, Slot};
 use blindnotary_session::{Cost, Mode, Plan};
-use blindnotary_wire::{HEARTBEAT, Load, Priority};
+use blindnotary_wire::{HEARTBEAT, Load, Priority, Traffic};
 use rand::{Rng, RngExt};
 
-use crate::borrower::{self, Contact, SILENCE};
+use crate::borrower::{self, Contact};
 use crate::scenario::Scenario;
 use crate::world::{self, ACCESS, Agenda};
 
-const STEPS: u32 = 22;
-/// The steps whose round trips a prepared session has behind it. It has done the arithmetic and the bytes of all.
-const PREPARED_STEPS: u32 = 5;
+pub(crate) const STEPS: u32 = 22;
+/// The steps before the key exchange. A prepared session has their round trips behind it, and has done the arithmetic and the bytes of all.
+pub(crate) const SET_UP_STEPS: u32 = 5;
 const REQUEST_BYTES: usize = 2048;
 /// The bytes a second that a borrower can receive.
 const BORROWER_RATE: f64 = 12.5e6;
@@ -46,9 +46,26 @@ pub(crate) enum Event {
     Attested,
 }
 
+/// How far a session is to go.
+#[derive(Clone, Copy)]
+pub(crate) enum Stretch {
+    SetUp,
+    Bulk,
+    Whole,
+}
+
+/// That of every session.
+pub(crate) fn plan() -> Plan {
+    Plan::new(Mode::default(), REQUEST_BYTES).expect("the reference case has a plan")
+}
+
 struct Session {
     borrower: Contact,
     round_trip: Duration,
+    admitted: Duration,
+    /// Whether it was asked for during a login.
+    is_prepared: bool,
+    stretch: Stretch,
     /// The steps whose bytes are ready, and those whose bytes have arrived.
     computed: u32,
     delivered: u32,
@@ -81,7 +98,7 @@ pub(crate) struct Notary {
 
 impl Notary {
     pub fn new(id: usize, scenario: &Scenario) -> Self {
-        let cost = Plan::new(Mode::default(), REQUEST_BYTES).expect("the reference case has a plan").cost();
+        let cost = plan().cost();
         // A capacity is measured with about three greetings for each proof.
         let capacity = scenario.capacity[id % scenario.capacity.len()];
         Self {
@@ -136,17 +153,53 @@ impl Notary {
         borrower: Contact,
         round_trip: Duration,
         agenda: &mut Agenda,
-    ) -> Result<(), Full> {
+    ) -> Result<Slot, Full> {
         let cost = self.cost;
         let admitted = self.ledger(agenda.now).admit(owner, cost, priority).map(|slot| {
             let (computed, delivered, spent, held, parked) = Default::default();
-            self.sessions
-                .insert(slot, Session { borrower, round_trip, computed, delivered, spent, held, parked });
-            self.runnable.insert(slot);
+            let session = Session {
+                borrower,
+                round_trip,
+                admitted: agenda.now,
+                is_prepared: priority.is_ahead(),
+                stretch: Stretch::SetUp,
+                computed,
+                delivered,
+                spent,
+                held,
+                parked,
+            };
+            self.sessions.insert(slot, session);
             agenda.after(HEARTBEAT, self.event(slot, Event::Heartbeat));
+            slot
         });
         self.carry_on(agenda);
         admitted
+    }
+
+    /// Takes a session further.
+    pub fn work(&mut self, slot: Slot, stretch: Stretch, agenda: &mut Agenda) {
+        let Some(session) = self.sessions.get_mut(&slot) else { return };
+        session.stretch = stretch;
+        self.ledger(agenda.now);
+        self.go_on(slot, agenda);
+        self.carry_on(agenda);
+    }
+
+    /// The borrower has hung up.
+    pub fn leave(&mut self, slot: Slot, agenda: &mut Agenda) {
+        let Some(session) = self.sessions.remove(&slot) else { return };
+        self.ledger(agenda.now).leave(slot, Some(session.spent));
+        self.runnable.remove(&slot);
+        self.carry_on(agenda);
+    }
+
+    /// What a session's borrower has received by `now`, counting a byte for each heartbeat.
+    pub fn traffic(&self, slot: Slot, now: Duration) -> Option<Traffic> {
+        let session = self.sessions.get(&slot)?;
+        let heartbeats = 1 + (now - session.admitted).div_duration_f64(HEARTBEAT) as u64;
+        let received = progress(session, self.cost).delivered + heartbeats;
+        Some(Traffic { received, round_trips: session.delivered, ..Traffic::default() })
     }
 
     /// Falls silent, until its borrowers have left.
@@ -155,7 +208,7 @@ impl Notary {
         self.runnable.clear();
         for (slot, session) in std::mem::take(&mut self.sessions) {
             self.admission.leave(slot, Some(session.spent));
-            agenda.after(SILENCE, session.borrower.event(borrower::Event::SessionFailed(self.id)));
+            agenda.at(agenda.now, session.borrower.event(borrower::Event::Silence));
         }
     }
 
@@ -173,22 +226,16 @@ impl Notary {
                 self.occupy_core(KERNEL_WORK / f64::from(STEPS), now);
                 self.send(slot, agenda);
             }
-            Event::Delivered if session.delivered + 1 < STEPS => {
+            Event::Delivered => {
                 session.delivered += 1;
-                self.runnable.insert(slot);
-                if session.delivered == PREPARED_STEPS {
+                if session.delivered == SET_UP_STEPS {
                     self.admission.wake(slot);
                 }
-            }
-            Event::Delivered => {
-                session.delivered = STEPS;
-                self.admission.progress(slot, progress(session, self.cost));
-                self.admission.shrink(slot, spent);
-                let request_leaves = match borrower.login_ends {
-                    Some(end) => end.max(now) + round_trip * (STEPS - PREPARED_STEPS),
-                    None => now,
-                };
-                agenda.at(request_leaves + BORROWER_TIME + round_trip, self.event(slot, Event::Committed));
+                if session.delivered == STEPS {
+                    self.admission.progress(slot, progress(session, self.cost));
+                    self.admission.shrink(slot, spent);
+                }
+                self.go_on(slot, agenda);
             }
             Event::Heartbeat if session.delivered < STEPS => {
                 self.admission.progress(slot, progress(session, self.cost));
@@ -206,10 +253,25 @@ impl Notary {
             Event::Attested => {
                 self.sessions.remove(&slot);
                 self.admission.leave(slot, Some(spent));
-                agenda.at(now, borrower.event(borrower::Event::Proved(self.id)));
+                agenda.at(now, borrower.event(borrower::Event::Proved));
             }
         }
         self.carry_on(agenda);
+    }
+
+    /// Begins a session's next step, or ends its stretch.
+    fn go_on(&mut self, slot: Slot, agenda: &mut Agenda) {
+        let Session { borrower, round_trip, is_prepared, stretch, delivered, .. } = self.sessions[&slot];
+        match (stretch, delivered) {
+            (Stretch::SetUp, SET_UP_STEPS) | (Stretch::Bulk, STEPS) => {
+                agenda.at(agenda.now, borrower.event(borrower::Event::Done))
+            }
+            (Stretch::Whole, STEPS) => {
+                let round_trips = 1 + if is_prepared { STEPS - SET_UP_STEPS } else { 0 };
+                agenda.after(BORROWER_TIME + round_trip * round_trips, self.event(slot, Event::Committed));
+            }
+            _ => _ = self.runnable.insert(slot),
+        }
     }
 
     fn ledger(&mut self, now: Duration) -> &mut Admission {
@@ -229,7 +291,7 @@ impl Notary {
                 && let Some(session) = self.sessions.remove(&slot)
             {
                 self.runnable.remove(&slot);
-                agenda.at(agenda.now, session.borrower.event(borrower::Event::SessionFailed(self.id)));
+                agenda.at(agenda.now, session.borrower.event(borrower::Event::Evicted));
             }
             self.sessions.entry(slot).and_modify(|session| session.held = order == Order::Hold);
             self.send(slot, agenda);
@@ -256,7 +318,7 @@ impl Notary {
         let receiving = Duration::from_secs_f64(self.cost.traffic as f64 / BORROWER_RATE) / STEPS;
         // Bytes stream ahead of the answers, so the slowest of the three sets a step's length.
         let answer = ACCESS + (session.round_trip - ACCESS).mul_f64(SLOW_START);
-        let answer = session.borrower.login_ends.map_or(answer, |_| answer * PREPARED_STEPS / STEPS);
+        let answer = if session.is_prepared { answer * SET_UP_STEPS / STEPS } else { answer };
         let done = self.link_busy_until.max(agenda.now + answer.max(receiving));
         agenda.at(done, self.event(slot, Event::Delivered));
     }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
+use blindnotary_client::machine::{self, Link};
 use blindnotary_notary::admission::Slot;
 use blindnotary_wire::Peer;
 use rand::distr::{Distribution, weighted::WeightedIndex};
@@ -37,15 +38,17 @@ pub(crate) enum Event {
     },
     /// The login of the borrower with this number ends.
     LoginEnds(usize),
+    /// A time has come that the borrower with this number asked for.
+    Tick(usize),
     /// The log hears the notaries' loads.
     Reports,
     /// The notary with this number falls silent, or comes back.
     Loss(usize),
     Return(usize),
-    /// Something happens to the borrower with this number, unless it has since left this round.
+    /// Something happens to the borrower with this number, on one of its connections.
     Borrower {
         id: usize,
-        round: u32,
+        link: Link,
         event: borrower::Event,
     },
     /// Something happens to a session at a notary.
@@ -124,6 +127,23 @@ impl Fleet<'_> {
     }
 }
 
+/// Those who are still waiting, and the visits of all, by their numbers.
+#[derive(Default)]
+struct Borrowers {
+    present: HashMap<usize, Borrower>,
+    visits: Vec<Visit>,
+}
+
+impl Borrowers {
+    /// Lets a borrower `act`, unless it has left. It leaves if that gives its visit's outcome.
+    fn step(&mut self, id: usize, act: impl FnOnce(&mut Borrower) -> Option<Visit>) {
+        if let Some(visit) = self.present.get_mut(&id).and_then(act) {
+            self.visits[id] = visit;
+            self.present.remove(&id);
+        }
+    }
+}
+
 /// Runs a scenario until its last borrower has a proof or has failed.
 pub fn run(scenario: &Scenario) -> Result<Report> {
     scenario.check()?;
@@ -150,8 +170,7 @@ pub fn run(scenario: &Scenario) -> Result<Report> {
         }
     }
 
-    let mut borrowers = HashMap::new();
-    let mut visits = Vec::new();
+    let mut borrowers = Borrowers::default();
     while let Some(((now, _), event)) = agenda.events.pop_first() {
         agenda.now = now;
         match event {
@@ -164,36 +183,35 @@ pub fn run(scenario: &Scenario) -> Result<Report> {
                 if scenario.prepared > 0 && agenda.rng.random_ratio(scenario.prepared, 100) {
                     (visit.arrived, visit.began_early) = (now + scenario.login, true);
                 }
-                borrowers.insert(visits.len(), Borrower::arrive(visits.len(), visit, &fleet, &mut agenda));
-                visits.push(visit);
+                let id = borrowers.visits.len();
+                borrowers.present.insert(id, Borrower::arrive(id, visit, &fleet, &mut agenda));
+                borrowers.visits.push(visit);
                 let next = now + Duration::from_secs_f64(-(1.0 - agenda.rng.random::<f64>()).ln() / rate);
                 if next < end {
                     agenda.at(next, Event::Arrival { in_burst });
                 }
             }
-            Event::LoginEnds(id) => {
-                borrowers.get_mut(&id).into_iter().for_each(|it| it.end_login(&mut agenda));
-            }
+            Event::LoginEnds(id) => borrowers.step(id, |it| it.end_login(&mut fleet, &mut agenda)),
+            Event::Tick(id) => borrowers.step(id, |it| {
+                it.tick_at.take_if(|time| *time == now)?;
+                it.tell(machine::Event::Tick, &mut fleet, &mut agenda)
+            }),
             Event::Reports => {
                 fleet.hear_reports(now);
                 fleet.notaries.iter_mut().for_each(|notary| notary.drift(&mut agenda.rng));
-                if now < scenario.duration || !borrowers.is_empty() {
+                if now < scenario.duration || !borrowers.present.is_empty() {
                     agenda.after(REPORT_INTERVAL, Event::Reports);
                 }
             }
             Event::Loss(id) => fleet.notaries[id].lose(&mut agenda),
             Event::Return(id) => fleet.notaries[id].lost_at = None,
-            Event::Borrower { id, round, event } => {
-                let Some(borrower) = borrowers.get_mut(&id).filter(|it| it.round == round) else { continue };
-                if let Some(visit) = borrower.handle(event, &mut fleet, &mut agenda) {
-                    visits[id] = visit;
-                    borrowers.remove(&id);
-                }
+            Event::Borrower { id, link, event } => {
+                borrowers.step(id, |it| it.handle(link, event, &mut fleet, &mut agenda))
             }
             Event::Session { notary, slot, event } => {
                 fleet.notaries[notary].handle(slot, event, &fleet.stall, &mut agenda);
             }
         }
     }
-    Ok(Report { regions: regions.to_vec(), tenants: scenario.tenants.len(), visits })
+    Ok(Report { regions: regions.to_vec(), tenants: scenario.tenants.len(), visits: borrowers.visits })
 }

@@ -6,6 +6,7 @@ use blindnotary_trust::RootKey;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::Distance;
+use crate::{Error, Kind, Party};
 
 /// How long a dial's time is believed. The device may move to another network.
 const MEASURED_FOR: Duration = Duration::from_secs(600);
@@ -75,7 +76,17 @@ impl Memory {
         }
     }
 
-    pub(crate) fn was_caught(&self, root: RootKey, name: &str) -> bool {
+    /// Fails if the notary has been caught in another session.
+    pub(crate) fn check_standing(&self, root: RootKey, name: &str, address: &str) -> Result<(), Error> {
+        if !self.was_caught(root, name) {
+            return Ok(());
+        }
+        let message =
+            format!("the notary {name} ({address}) misbehaved in an earlier session, so it gets no other");
+        Err(Error::new(Kind::NotaryMisbehaved, Party::Notary, message))
+    }
+
+    fn was_caught(&self, root: RootKey, name: &str) -> bool {
         self.notes().caught.iter().any(|(other, caught)| *other == root && caught == name)
     }
 

@@ -70,11 +70,11 @@ const AWAY_WEIGHT: u64 = 4;
 
 /// Why a node is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose<'a> {
+pub enum Purpose {
     /// A notary for a session.
     Session,
-    /// A session to stand in for the one at the notary of this name. Only a fresh notary will do.
-    Spare(&'a str),
+    /// A session to stand in for the one that [`Chooser::cover`] named. Only a fresh notary will do.
+    Spare,
     /// Any notary can fetch an attestation, which is checked anyway.
     Lookup,
     /// A relay for one connection to a server.
@@ -101,6 +101,11 @@ impl Reply {
     }
 }
 
+/// How long a notary that has refused for now is left alone.
+pub(crate) fn hint_of(refusal: &Refusal) -> Duration {
+    Duration::from_millis(refusal.retry_after_ms.unwrap_or(1000).max(100).into())
+}
+
 /// What one request has learned about the nodes that could serve it.
 pub struct Chooser {
     nodes: Vec<Node>,
@@ -112,6 +117,8 @@ pub struct Chooser {
     used: Vec<String>,
     /// Notaries that were caught misbehaving, or failed too many hellos.
     banned: Vec<String>,
+    /// The notary of the session that a spare is wanted for.
+    covered: Option<String>,
     /// The notary of each hello that was neither admitted nor refused.
     failed_hellos: Vec<String>,
     /// How many dials have failed at addresses that were only hearsay.
@@ -224,7 +231,7 @@ impl Chooser {
 
     fn empty(memory: Memory, seed: u64, fixed: bool) -> Self {
         let (nodes, used, banned, failed_hellos, wait) = Default::default();
-        Self { nodes, memory, seed, fixed, used, banned, failed_hellos, false_leads: 0, wait }
+        Self { nodes, memory, seed, fixed, used, banned, covered: None, failed_hellos, false_leads: 0, wait }
     }
 
     /// Whether the borrower's own list has this address.
@@ -303,7 +310,7 @@ impl Chooser {
 
     /// The notary refused for now. Returns how long it is left alone.
     pub fn refused(&mut self, address: &str, refusal: &Refusal, now: Duration) -> Duration {
-        let hint = Duration::from_millis(refusal.retry_after_ms.unwrap_or(1000).max(100).into());
+        let hint = hint_of(refusal);
         let closed = matches!(refusal.reason, Reason::Draining | Reason::LogUnavailable);
         let load = self.node(address).and_then(|node| node.load).unwrap_or(Load::FULL);
         self.pardon_one(address, &refusal.others, now);
@@ -355,6 +362,11 @@ impl Chooser {
     /// The notary may have tested a guess, so it gets another session only if no other seems to be in service.
     pub fn mark_used(&mut self, name: &str) {
         self.used.push(name.to_owned());
+    }
+
+    /// The next search for a [spare](Purpose::Spare) is for a session at this notary.
+    pub fn cover(&mut self, name: &str) {
+        self.covered = Some(name.to_owned());
     }
 
     /// The notary gets no more sessions.
@@ -474,7 +486,9 @@ impl Chooser {
             let may_serve = node.failures < MAX_FAILURES && !self.is_banned(node) && !is_false_lead;
             match purpose {
                 Purpose::Session => may_serve,
-                Purpose::Spare(of) => may_serve && !self.is_used(node) && node.name.as_deref() != Some(of),
+                Purpose::Spare => {
+                    may_serve && !self.is_used(node) && (node.name.is_none() || node.name != self.covered)
+                }
                 // These have a deadline of their own, and may be a proof's only chance.
                 Purpose::Lookup | Purpose::Relay => true,
             }

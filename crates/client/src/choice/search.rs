@@ -55,8 +55,8 @@ pub enum GiveUp {
 }
 
 /// One search for a node. Call [`next`](Self::next), do as it says, report what came of it, and repeat.
-pub struct Search<'a> {
-    purpose: Purpose<'a>,
+pub struct Search {
+    purpose: Purpose,
     /// How long to wait for room.
     patience: Duration,
     /// When the first round began that was refused.
@@ -109,10 +109,10 @@ impl Candidate {
     }
 }
 
-impl<'a> Search<'a> {
+impl Search {
     /// A search that waits for room for as long as `patience`. Only one for a session ever waits, or has a
     /// second round.
-    pub fn new(purpose: Purpose<'a>, patience: Duration) -> Self {
+    pub fn new(purpose: Purpose, patience: Duration) -> Self {
         let (began, not_before, round) = Default::default();
         Self {
             purpose,
@@ -400,8 +400,7 @@ impl<'a> Search<'a> {
     fn better_answer_until(&self, chooser: &Chooser, best: &Candidate) -> Duration {
         let pending =
             self.round.dials.iter().rfind(|dial| dial.pending && dial.began <= self.round.last_rival);
-        let Some(last) = pending.filter(|_| matches!(self.purpose, Purpose::Session | Purpose::Spare(_)))
-        else {
+        let Some(last) = pending.filter(|_| matches!(self.purpose, Purpose::Session | Purpose::Spare)) else {
             return Duration::ZERO;
         };
         let due = last.began + best.dial_time;

@@ -339,16 +339,14 @@ fn a_second_address_does_not_make_a_notary_another() {
     nodes[1].reply.name = "n0-0".into();
     let mut borrower = Borrower::fixed(&nodes);
     borrower.find(Session, &nodes).unwrap();
-    assert_eq!(borrower.find(Spare("n0-0"), &nodes).unwrap().reply.name, "n0-2");
+    borrower.chooser.cover("n0-0");
+    assert_eq!(borrower.find(Spare, &nodes).unwrap().reply.name, "n0-2");
 
     let mut borrower = Borrower::fixed(&nodes);
     borrower.chooser.mark_used("n0-0");
     assert_eq!(borrower.find(Session, &nodes).unwrap().reply.name, "n0-2");
-    assert_eq!(
-        borrower.find(Spare("n0-2"), &nodes).err(),
-        Some(GiveUp::NoneLeft),
-        "a spare at a used notary"
-    );
+    borrower.chooser.cover("n0-2");
+    assert_eq!(borrower.find(Spare, &nodes).err(), Some(GiveUp::NoneLeft), "a spare at a used notary");
 }
 
 #[test]

@@ -182,14 +182,15 @@ pub struct Permit {
 }
 
 /// A session in which the notary can test a guess. The key exchange can't begin without one. However it is
-/// dropped, as by cancelling, it counts against the login, unless it was [cleared](Self::clear).
+/// dropped, as by cancelling, it counts against the login, unless its notary has passed every check.
 pub struct Exposure(Permit);
 
 impl Permit {
-    pub fn view(&self) -> StageView {
+    pub(crate) fn view(&self) -> StageView {
         self.stage.clone()
     }
 
+    /// Call it before the first message of the key exchange leaves.
     pub fn expose(mut self) -> Exposure {
         self.reach(Stage::Exposed);
         Exposure(self)
@@ -211,12 +212,12 @@ impl Exposure {
     }
 
     /// Stops counting a session whose notary has passed its check. Its request will need a new permit.
-    pub fn pause(mut self, _: &borrower::Ready) {
+    pub(crate) fn pause(mut self, _: &borrower::Ready) {
         self.0.reach(Stage::SetUp);
     }
 
     /// Ends the session at no cost to the login.
-    pub fn clear(mut self, _: Passed) {
+    pub(crate) fn clear(mut self, _: Passed) {
         let has_left = self.0.stage.get() == Stage::Sent;
         self.0.reach(if has_left { Stage::Cleared } else { Stage::Withheld });
     }

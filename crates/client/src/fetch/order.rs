@@ -1,6 +1,6 @@
 //! What one fetch is for.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use blindnotary_proof::{Binding, Disclosure, Draft, HeadStart, Recording, Template};
 use blindnotary_tls::{Intermediate, ServerName};
@@ -9,6 +9,7 @@ use zeroize::Zeroizing;
 use crate::{
     context::Context,
     fetch::secrets::Secrets,
+    machine::Demand,
     request::MAX_REQUEST,
     server::{Target, response::Expectation, silence::SharedSilence},
     template::TemplateOptions,
@@ -78,9 +79,15 @@ impl Order<'_> {
         self.methods.len() > 1
     }
 
-    /// How the response ends if the request is sent only once.
-    pub fn only_chance(&self) -> Expectation {
-        self.shared_silence.as_deref().map_or(Expectation::ONCE, Expectation::once_among)
+    /// What the machine needs to know of it. It waits for room as long as `patience`.
+    pub fn demand(&self, patience: Duration) -> Demand {
+        let expectation = match (self.repeatable, self.is_shared()) {
+            (false, _) => self.shared_silence.as_deref().map_or(Expectation::ONCE, Expectation::once_among),
+            (true, true) => Expectation::SHARED,
+            (true, false) => Expectation::EAGER,
+        };
+        let only_once = (!self.repeatable).then(|| self.methods[0].clone());
+        Demand { secrets: self.secrets, only_once, expectation, patience }
     }
 
     /// The record with the marker, if that could help and do no harm. A lone repeatable request needs none, since

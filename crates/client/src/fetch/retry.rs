@@ -1,4 +1,4 @@
-//! The rules for trying again: a state machine without I/O, one for each request of a proof.
+//! The rules for trying again, and the record of one request that they go by.
 
 use crate::{
     error::{Advice, Error, Kind, Party},
@@ -31,6 +31,29 @@ pub struct Attempts {
     setbacks: Vec<Setback>,
     /// The method of a request that mustn't be sent twice, once it may have arrived.
     delivered: Option<String>,
+}
+
+/// Asks a login's budget for one more session.
+pub struct PermitRequest {
+    budget: Budget,
+    secrets: Secrets,
+}
+
+impl PermitRequest {
+    /// Waits until the login's other sessions leave room for one more to fail. Fails once the budget is spent.
+    pub async fn granted(self) -> Result<Permit, Error> {
+        self.budget.permit(self.secrets).await.ok_or_else(|| {
+            let message = "no more sessions with this login may fail";
+            Error::new(Kind::LoginSpent, Party::Local, message)
+        })
+    }
+}
+
+impl Default for Attempts {
+    /// Those of a request whose login isn't known yet.
+    fn default() -> Self {
+        Self::new(Budget::default(), false)
+    }
 }
 
 impl Attempts {
@@ -85,12 +108,8 @@ impl Attempts {
         }
     }
 
-    /// Waits until the budget allows one more session.
-    pub async fn permit(&self) -> Result<Permit, Error> {
-        self.budget.permit(self.secrets).await.ok_or_else(|| {
-            let message = "no more sessions with this login may fail";
-            Error::new(Kind::LoginSpent, Party::Local, message)
-        })
+    pub fn request_permit(&self) -> PermitRequest {
+        PermitRequest { budget: self.budget.clone(), secrets: self.secrets }
     }
 
     /// Whether no other session could follow the next one, should that fail once a guess was possible.
@@ -117,7 +136,7 @@ impl Attempts {
                 setback.error.cause(),
                 Kind::RelayLost | Kind::Paused | Kind::HungUp | Kind::Unshared
             );
-        if !another_may_do_better || (setback.stage == Stage::Sent && !repeatable) {
+        if !another_may_do_better || (setback.stage >= Stage::Sent && !repeatable) {
             return Err(setback.error);
         }
         if self.left() == 0 || self.setbacks.len() + 1 >= MAX_FAILED {

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use blindnotary_trust::{MAX_TICKET_LEN, Role, RootKey, Ticket, Trust};
+use blindnotary_wire::Reason;
 use futures_rustls::TlsConnector;
 
 use super::reach::Reach;
@@ -37,8 +38,11 @@ impl Access {
         })
     }
 
-    /// Adds what is wrong with the ticket at the time `now`, which a notary doesn't say.
+    /// If a notary refused the ticket, adds what is wrong with it at the time `now`, which the notary doesn't say.
     pub fn explain_ticket(&self, refusal: Error, now: Duration) -> Error {
+        if (refusal.party(), refusal.kind()) != (Party::Notary, Reason::TicketInvalid.label()) {
+            return refusal;
+        }
         match Ticket::verify(&self.ticket, &self.trust.root(), now.as_millis() as u64) {
             Ok(_) => refusal.noting("its issuer may have been revoked"),
             Err(cause) => refusal.noting(cause),

@@ -1,4 +1,4 @@
-//! Carrying out a [`Search`] on a platform.
+//! Carrying out the [`Search`] for a relay on a platform.
 
 use parking_lot::{Mutex, MutexGuard};
 
@@ -17,7 +17,7 @@ pub struct DialError {
     pub worth_retrying: bool,
 }
 
-/// A chooser that several searches use at once.
+/// A chooser that a search and its dials use at once.
 pub struct SharedChooser(Mutex<Chooser>);
 
 impl SharedChooser {
@@ -29,14 +29,13 @@ impl SharedChooser {
         self.0.lock()
     }
 
-    /// Dials until `search` takes a connection. `failed` hears of each dial that fails, and `resting` of each pause.
+    /// Dials until `search` takes a connection. `failed` hears of each dial that fails.
     pub async fn find<T, F: Future<Output = Result<(T, Reply), DialError>>>(
         &self,
         platform: &impl Platform,
-        search: &mut Search<'_>,
+        search: &mut Search,
         dial: impl Fn(String) -> F,
         mut failed: impl FnMut(Error),
-        resting: impl Fn(),
     ) -> Result<T, GiveUp> {
         let mut dials = FuturesUnordered::new();
         let mut answered = Vec::new();
@@ -53,7 +52,6 @@ impl SharedChooser {
                 Step::Rest(until) => {
                     dials.clear();
                     answered.clear();
-                    resting();
                     platform.sleep(until - now).await;
                     continue;
                 }

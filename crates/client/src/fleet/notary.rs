@@ -16,30 +16,25 @@ use blindnotary_session::{
     borrower::{self, Failure},
 };
 use blindnotary_trust::SessionId;
-use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Load, Message, Side};
+use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Message, Side};
 use futures::FutureExt;
 use futures_rustls::{TlsConnector, client::TlsStream};
 use parking_lot::Mutex;
 
 use super::{
     dialling::DialError,
-    pulse::{DOUBT, ENOUGH, GLANCE, Pulse, until},
+    pulse::{DIAL, DOUBT, Pulse, until},
 };
 use crate::{
     Error, Kind, Party, Platform,
     choice::Reply,
+    machine::Health,
     platform::{
         meter::{Meter, Metered},
         race, within,
     },
 };
 
-/// From dialling to the greeting.
-const DIAL: Duration = Duration::from_secs(8);
-/// The silence, beyond the link's own delay, after which a notary counts as gone even with no spare.
-const SILENCE: Duration = Duration::from_secs(1);
-/// The silence that is put up with where no other session can follow. The borrower is told within 10 s.
-pub const LAST_SILENCE: Duration = Duration::from_millis(9500);
 /// How long a server is kept waiting for the request, from the connection on. A bank allows 30 s.
 const SERVERS_WAIT: Duration = Duration::from_secs(28);
 /// How far a session's time may be from this machine's: more than a wrong time zone explains.
@@ -70,28 +65,16 @@ impl Phase {
     }
 }
 
-/// What seems to be wrong with a session's notary or relay.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Doubt {
-    /// A heartbeat is overdue, or the connection has failed.
-    Silent,
-    /// It sends, but too little. The borrower's own link may be the cause.
-    Slow,
-}
-
 /// A notary that has proved its name and sent its greeting.
 pub struct Notary<P: Platform> {
     pub address: String,
     /// The name in its certificate.
     pub name: String,
-    pub region: Option<String>,
     /// From dialling to the greeting: two round trips.
     pub dial_time: Duration,
     pub link: Connection<TlsStream<Metered<P::Stream>>>,
     /// By how much to stretch the silence that is put up with.
     pub patience: u32,
-    /// The wait that the load in its greeting announced.
-    queue: Duration,
     pulse: Mutex<Pulse>,
     irreplaceable: AtomicBool,
     platform: Arc<P>,
@@ -157,8 +140,6 @@ impl<P: Platform> Notary<P> {
                         dial_time: platform.now() - started,
                         link,
                         patience: 1,
-                        region: greeting.region.clone(),
-                        queue: Duration::from_millis(greeting.load.min(Load::FULL).0.into()),
                         pulse: Mutex::default(),
                         irreplaceable: false.into(),
                         platform: platform.clone(),
@@ -235,47 +216,23 @@ impl<P: Platform> Notary<P> {
         self.irreplaceable.load(Relaxed)
     }
 
-    /// Any reason for doubt, by limits that are stretched `patience` times. Slowness counts only if the caller
-    /// `minds_speed`. Only the session reads, so it must be polled beside this.
-    pub fn doubt(&self, patience: u32, minds_speed: bool) -> Option<Doubt> {
-        let pulse = self.pulse(None);
-        if self.link.fault().is_some() || pulse.unheard >= DOUBT * patience * patience {
-            return Some(Doubt::Silent);
+    /// How it is doing. Only the session reads, so that must be polled beside whoever asks.
+    pub fn health(&self) -> Health {
+        Health {
+            pulse: self.pulse(None),
+            is_broken: self.link.fault().is_some(),
+            is_irreplaceable: self.is_irreplaceable(),
+            relay_unheard: Duration::ZERO,
         }
-        // A new connection takes a few round trips to reach its speed.
-        let delay = self.dial_time.clamp(GLANCE, SILENCE) * 2;
-        (minds_speed && pulse.behind >= (DOUBT + delay + self.queue) * patience).then_some(Doubt::Slow)
     }
 
-    /// Returns once there is reason for [doubt](Self::doubt).
-    pub async fn falters(&self, minds_speed: bool) -> Doubt {
-        until(&*self.platform, || self.doubt(1, minds_speed)).await
-    }
-
-    /// Whether it is being heard from, and has caught up if the caller `minds_speed`.
-    pub fn is_well(&self, minds_speed: bool) -> bool {
-        let pulse = self.pulse(None);
-        pulse.unheard < DOUBT && (pulse.behind < DOUBT || !minds_speed) && self.link.fault().is_none()
-    }
-
-    /// Whether it has been silent for long enough to be given up for a spare that is set up.
-    pub fn is_long_silent(&self) -> bool {
-        self.pulse(None).unheard >= ENOUGH * self.patience && !self.is_irreplaceable()
-    }
-
-    /// Whether the session has lagged for long enough to be given up for a faster one.
-    pub fn is_far_behind(&self) -> bool {
-        self.pulse(None).is_far_behind(self.queue) && !self.is_irreplaceable()
-    }
-
-    /// The error of a session that is given up for being slow.
-    pub fn outrun(&self) -> Error {
-        let Self { name, address, .. } = self;
-        let (kind, how) = match self.pulse(None).unheard < DOUBT {
-            true => (Kind::NotarySlow, "was too slow"),
-            false => (Kind::NotarySilent, "went silent"),
-        };
-        Error::new(kind, Party::Notary, format!("the notary {name} ({address}) {how}")).transient()
+    /// Returns once a heartbeat is overdue, or the connection has failed.
+    pub async fn falters(&self) {
+        until(&*self.platform, || {
+            let health = self.health();
+            (health.is_broken || health.pulse.unheard >= DOUBT).then_some(())
+        })
+        .await
     }
 
     /// The pulse as of now, at which `phase` begins, if one does.
@@ -319,9 +276,8 @@ impl<P: Platform> Notary<P> {
     async fn guard<T>(&self, phase: Phase, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
         self.pulse(Some(phase));
         let silence = until(&*self.platform, || {
-            let usual = (SILENCE + self.dial_time.min(SILENCE)) * self.patience;
-            let limit = if self.is_irreplaceable() { LAST_SILENCE } else { usual.min(LAST_SILENCE) };
-            (self.pulse(None).silent >= limit)
+            self.pulse(None)
+                .is_gone(self.dial_time, self.patience, self.is_irreplaceable())
                 .then(|| Err(self.error(Kind::NotarySilent, Party::Notary, phase, "it went silent")))
         });
         let work = race(work, silence);

@@ -12,12 +12,18 @@ pub const GLANCE: Duration = Duration::from_millis(50);
 pub const DOUBT: Duration = HEARTBEAT.saturating_add(GLANCE);
 /// The silence or lag after which a spare that is set up may take over: three heartbeats.
 pub const ENOUGH: Duration = HEARTBEAT.saturating_mul(3);
+/// The longest time from dialling a notary to its greeting.
+pub const DIAL: Duration = Duration::from_secs(8);
+/// The silence, beyond the link's own delay, after which a notary counts as gone even with no spare.
+pub const SILENCE: Duration = Duration::from_secs(1);
+/// The silence that is put up with where no other session can follow. The borrower is told within 10 s.
+pub const LAST_SILENCE: Duration = Duration::from_millis(9500);
 /// The download, in bytes a second, below which a session falls behind. At 8 Mbit/s one takes 6 to 15 s.
 const LEAST_RATE: f64 = 1e6;
 /// Fewer bytes than this at one glance are a heartbeat, or little more.
 const BARE: u64 = 128;
 
-/// The measures run on across a session's phases.
+/// What the bytes on one connection show of the other end. The measures run on across a session's phases.
 #[derive(Clone, Copy, Default)]
 pub struct Pulse {
     /// How long the borrower has waited to read since the last byte.
@@ -39,6 +45,18 @@ pub struct Pulse {
 }
 
 impl Pulse {
+    /// The bytes that have come.
+    pub fn received(&self) -> u64 {
+        self.seen.received
+    }
+
+    /// Whether a notary whose dial took `dial_time` has been silent for so long that it counts as gone, even with no
+    /// spare. `patience` stretches the limit.
+    pub fn is_gone(&self, dial_time: Duration, patience: u32, is_irreplaceable: bool) -> bool {
+        let usual = (SILENCE + dial_time.min(SILENCE)) * patience;
+        self.silent >= if is_irreplaceable { LAST_SILENCE } else { usual.min(LAST_SILENCE) }
+    }
+
     /// Whether the session has lagged for long enough to be given up, at a notary that announced this `queue`. One that
     /// is only busy goes on at full speed when the session's turn comes, so it gets as long as any may keep a newcomer.
     pub fn is_far_behind(&self, queue: Duration) -> bool {

@@ -1,10 +1,11 @@
 //! A notary is asked one thing at a time, or a hello could cross a refusal and ignore its hint.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc};
 
-use blindnotary_wire::Refusal;
 use futures::lock;
 use parking_lot::Mutex;
+
+use crate::machine::Refused;
 
 /// Held from a hello or a lookup to its answer. It keeps the notary's last refusal.
 pub type Turn = lock::OwnedMutexGuard<Option<Refused>>;
@@ -14,13 +15,6 @@ pub type Turn = lock::OwnedMutexGuard<Option<Refused>>;
 pub struct Turns(Arc<Mutex<HashMap<String, Queue>>>);
 
 type Queue = Arc<lock::Mutex<Option<Refused>>>;
-
-pub struct Refused {
-    pub refusal: Refusal,
-    pub at: Duration,
-    /// When its hint has passed.
-    pub until: Duration,
-}
 
 impl Turns {
     pub fn take(&self, notary: &str) -> impl Future<Output = Turn> {

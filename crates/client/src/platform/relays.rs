@@ -60,9 +60,8 @@ impl Relays {
                 telling = Some(error);
             }
         };
-        let found = chooser
-            .find(platform, &mut Search::new(Purpose::Relay, Duration::ZERO), dial, failed, || {})
-            .await;
+        let found =
+            chooser.find(platform, &mut Search::new(Purpose::Relay, Duration::ZERO), dial, failed).await;
         found.map_err(|_| {
             self.cut_off().clear();
             telling.unwrap_or_else(|| down("no relay is listed"))

@@ -1,7 +1,7 @@
 //! Ways to wait for several things at once.
 
 use std::{
-    future::{pending, poll_fn},
+    future::poll_fn,
     pin::{Pin, pin},
     time::Duration,
 };
@@ -27,12 +27,6 @@ pub async fn within<T>(
         Either::Left((output, _)) => Some(output),
         Either::Right(_) => None,
     }
-}
-
-/// Keeps `work` going, and never ends.
-pub async fn meanwhile<T>(work: impl Future<Output = ()>) -> T {
-    work.await;
-    pending().await
 }
 
 /// The output of `work`. Until then `side` is kept going too.

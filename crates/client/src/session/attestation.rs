@@ -9,6 +9,7 @@ use blindnotary_trust::{Attestation, Digest};
 use blindnotary_wire::Message;
 use futures::{
     FutureExt,
+    channel::oneshot,
     future::{Either, maybe_done, select},
     try_join,
 };
@@ -18,7 +19,11 @@ use crate::{
     Error, Kind, Platform, Progress,
     answer::ResponseSummary,
     fetch::Drafting,
-    fleet::notary::{LAST_SILENCE, Phase},
+    fleet::{
+        lookup::{Sought, Wanted},
+        notary::Phase,
+        pulse::LAST_SILENCE,
+    },
     platform::{output, race, within},
 };
 
@@ -96,34 +101,31 @@ impl<P: Platform> Session<'_, P> {
     /// The session's last message or, if that is lost, the same from the log.
     async fn attestation(&self, digest: Digest) -> Result<Attested, Error> {
         let Self { context, fleet, admitted, .. } = *self;
-        let is_ours = |attestation: &Attestation| {
-            attestation
-                .verify(&fleet.access.trust)
-                .is_ok_and(|attested| (attested.session, attested.digest) == (admitted.id, digest))
-        };
+        let sought = Sought { session: admitted.id, digest };
         let sent = context.platform.now();
         let lookup = pin!(async {
-            fleet.chooser.lock().doubt(&admitted.notary.address, context.platform.now());
             let (wait, grace) = match admitted.notary.is_irreplaceable() {
                 true => (LAST_SILENCE, Duration::ZERO),
                 false => (BRIEF_LOOKUP, LOOKUP_GRACE),
             };
             let until = sent + wait;
             let limit = until.saturating_sub(context.platform.now()) + grace;
-            within(&*context.platform, limit, fleet.look_up(context, admitted.id, until, is_ours))
-                .await
-                .flatten()
+            let (reply, found) = oneshot::channel();
+            self.lookups.unbounded_send(Wanted { sought, until, reply }).ok()?;
+            within(&*context.platform, limit, found).await?.ok()
         });
         let mut reply = pin!(maybe_done(admitted.notary.receive(Phase::ATTESTATION).map(|reply| {
             match reply? {
-                Message::Attestation(attestation) if is_ours(&attestation) => Ok(*attestation),
+                Message::Attestation(attestation) if sought.is(&attestation, &fleet.access.trust) => {
+                    Ok(*attestation)
+                }
                 _ => Err(admitted
                     .notary
                     .misbehaved(Phase::ATTESTATION, "it sent no valid attestation of this session")),
             }
         })));
         // The log is asked from the first overdue heartbeat on, while the notary may still answer.
-        race(reply.as_mut(), admitted.notary.falters(false).map(drop)).await;
+        race(reply.as_mut(), admitted.notary.falters()).await;
         match select(pin!(output(reply)), lookup).await {
             Either::Left((Ok(attestation), _)) | Either::Right((Some(attestation), _)) => {
                 Ok((attestation, None))

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use blindnotary_proof::Pipeline;
+use futures::channel::mpsc;
 
 use crate::{
     Platform,
     context::Context,
     fetch::Order,
-    fleet::{Admitted, Fleet},
+    fleet::{Admitted, Fleet, lookup::Wanted},
     server::{relay::RelayWatch, response::Expectation},
 };
 
@@ -16,6 +17,8 @@ use crate::{
 pub struct Session<'a, P: Platform> {
     pub context: &'a Context<P>,
     pub fleet: &'a Fleet,
+    /// Takes the request for an attestation that is late.
+    pub lookups: &'a mpsc::UnboundedSender<Wanted>,
     pub admitted: &'a Admitted<P>,
     /// Watches the relay while the response is awaited, if the request may be sent again.
     pub relay: &'a Arc<RelayWatch>,

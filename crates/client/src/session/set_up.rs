@@ -57,33 +57,8 @@ pub enum Dialling {
 }
 
 impl<P: Platform> Admitted<P> {
-    /// Runs what is left of the whole set-up.
-    pub async fn set_up(
-        &self,
-        context: &Context<P>,
-        start: Start<'_, P>,
-    ) -> Result<borrower::Prepared, Error> {
-        let prepared = match start {
-            Start::Cold(proposal) => {
-                self.report(context);
-                self.finish_set_up(context, self.begin_set_up(context, proposal).await?).await?.0
-            }
-            Start::Prepared(prepared) => *prepared,
-            Start::Ready(_) => unreachable!("a ready session is past its set-up"),
-        };
-        self.complete(prepared).await
-    }
-
     /// Runs as much of the set-up as a cold start would before its key exchange, and reports nothing.
-    pub async fn stand_by<'a>(
-        &self,
-        context: &Context<P>,
-        proposal: borrower::Proposal,
-    ) -> Result<Start<'a, P>, Error> {
-        Ok(Start::Prepared(self.set_up_enough(context, proposal).await?.into()))
-    }
-
-    async fn set_up_enough(
+    pub async fn set_up_enough(
         &self,
         context: &Context<P>,
         proposal: borrower::Proposal,
@@ -138,7 +113,7 @@ impl<P: Platform> Admitted<P> {
     }
 
     /// Moves the rest of the bulk now.
-    async fn complete(&self, prepared: borrower::Prepared) -> Result<borrower::Prepared, Error> {
+    pub async fn complete(&self, prepared: borrower::Prepared) -> Result<borrower::Prepared, Error> {
         self.notary.step(Phase::SETUP, prepared.complete(&mut self.notary.link.clone())).await
     }
 

@@ -42,6 +42,7 @@ use crate::{
     error::Error,
     fetch::{Expected, Fetch, budget::Budget, login::AwaitedLogin, retry::Attempts},
     fleet::Fleet,
+    machine::Roster,
     options::Proved,
     platform::{Platform, along_with, output, race, within},
     progress::{Progress, Stats},
@@ -88,7 +89,7 @@ pub struct Fleets<F> {
 
 pub async fn prove<P: Platform>(
     context: &Context<P>,
-    Fleets { for_share, trust }: Fleets<impl Fn(&Share) -> Fleet>,
+    Fleets { for_share, trust }: Fleets<impl Fn(&Share) -> (Fleet, Roster)>,
     template: &Template,
     login: impl Future<Output = Result<Login, Error>>,
     options: &TemplateOptions,
@@ -180,13 +181,13 @@ async fn rehearse<P: Platform>(context: &Context<P>, template: &Template, sharin
 /// Keeps a session for a share, and fetches it once it is cued.
 async fn fetch_on_cue<P: Platform>(
     context: &Context<P>,
-    fleet: Fleet,
+    fleet: (Fleet, Roster),
     template: &Template,
     (share, capacity): (Share, usize),
     login: &AwaitedLogin<'_>,
     cued: oneshot::Receiver<Cue<'_>>,
 ) -> Ended {
-    let mut fetch = Fetch::new(context, &fleet);
+    let mut fetch = Fetch::new(context, fleet);
     let outcome = async {
         let request = &template.requests()[share.group[0]];
         let name = request.host().parse()?;
@@ -206,7 +207,7 @@ async fn fetch_on_cue<P: Platform>(
         }
     }
     .await;
-    Ended { share, stats: fetch.stats(), attempts: fetch.attempts, outcome }
+    Ended { share, stats: fetch.stats(), attempts: std::mem::take(fetch.attempts()), outcome }
 }
 
 async fn disclose<P: Platform>(

@@ -1,0 +1,95 @@
+//! What the machine's task is about, in the terms that its driver needs: the server, the request and the login.
+
+use std::{future::pending, time::Duration};
+
+use blindnotary_session::Plan;
+use blindnotary_tls::Terms;
+use futures::{channel::mpsc, lock};
+
+use super::{budget::Permit, login::AwaitedLogin, order::Order};
+use crate::{Error, Platform, context::Context, fleet::lookup::Wanted, platform::within, server::Target};
+
+/// How long a notary that is ready waits for a server's first answer. After that the cheapest mode is
+/// assumed, since nearly every server has it, and a wrong guess costs only the start of a set-up.
+const GRACE: Duration = Duration::from_millis(25);
+
+/// What is known of a request before its login.
+#[derive(Clone, Copy)]
+pub struct Expected<'a> {
+    pub target: Target<'a>,
+    /// The most bytes that it may have.
+    pub capacity: usize,
+    pub repeatable: bool,
+}
+
+pub enum Goal<'a> {
+    Prepare,
+    StandBy {
+        expected: Expected<'a>,
+        login: &'a AwaitedLogin<'a>,
+        /// How many of the login's submissions have been acted on.
+        heeded: lock::Mutex<u32>,
+    },
+    Fetch {
+        order: &'a Order<'a>,
+        /// Where a session asks for an attestation that is late.
+        lookups: mpsc::UnboundedSender<Wanted>,
+    },
+}
+
+impl<'a> Goal<'a> {
+    pub fn order(&self) -> &'a Order<'a> {
+        match self {
+            Self::Fetch { order, .. } => order,
+            _ => unreachable!("only a fetch has a request"),
+        }
+    }
+
+    pub fn target<P>(&self, context: &'a Context<P>) -> Target<'a> {
+        match self {
+            Self::StandBy { expected, .. } => expected.target,
+            _ => self.order().target(context),
+        }
+    }
+
+    /// The plan of a session for a server that takes these terms.
+    pub fn plan<P: Platform>(&self, context: &'a Context<P>, terms: Terms) -> Result<Plan, Error> {
+        let capacity = match self {
+            Self::StandBy { expected, .. } => expected.capacity,
+            _ => {
+                let habits = context.known_habits(self.target(context));
+                let may_mark = habits.is_none_or(|habits| habits.marker_answer().is_some());
+                let order = self.order();
+                order.marked().filter(|_| may_mark).map_or(0, <[_]>::len).max(order.record.len())
+            }
+        };
+        Plan::new(terms.mode, capacity).map_err(Error::usage)
+    }
+
+    /// The `guess`, unless the `survey` ends within a moment or is known to matter.
+    pub async fn confirm<P: Platform>(
+        &self,
+        context: &'a Context<P>,
+        guess: Plan,
+        survey: impl Future<Output = Result<Terms, Error>>,
+    ) -> Result<Plan, Error> {
+        let target = self.target(context);
+        let mut survey = std::pin::pin!(survey);
+        let terms = match within(&*context.platform, GRACE, survey.as_mut()).await {
+            Some(terms) => terms?,
+            None if !target.only_tls13 && !context.surveys.has_heard_from(target) => return Ok(guess),
+            None => survey.await?,
+        };
+        self.plan(context, terms)
+    }
+
+    /// Waits until a prepared session should do its handshake.
+    pub async fn submission(&self) -> Permit {
+        let Self::StandBy { login, heeded, .. } = self else { return pending().await };
+        login.permit(&mut *heeded.lock().await).await
+    }
+
+    pub fn is_login_at_stake(&self) -> bool {
+        matches!(self, Self::StandBy { login, .. } if login.is_at_stake())
+    }
+}
