@@ -56,6 +56,8 @@ mod roster;
 mod spare;
 mod standby;
 mod state;
+#[cfg(test)]
+mod tests;
 
 use std::{task::Poll, time::Duration};
 

@@ -2,3 +2,11 @@
 
 /// Shows that a session's notary passed every check, and that the server's records have their right tags.
 pub struct Passed(pub(super) ());
+
+#[cfg(test)]
+impl Passed {
+    /// For a test's model of a session.
+    pub fn assumed() -> Self {
+        Self(())
+    }
+}
