@@ -5,7 +5,7 @@ use std::{
     future::{pending, poll_fn},
     pin::Pin,
     sync::Arc,
-    task::{self, Poll},
+    task::{self, Poll, ready},
 };
 
 use blindnotary_session::borrower::Proposal;
@@ -109,9 +109,15 @@ impl<'a, 'b, P: Platform> Driver<'a, 'b, P> {
                     return outcome.map(|()| self.served).map_err(explain);
                 }
             }
-            let done = poll_fn(|context| match news.poll_next_unpin(context) {
-                Poll::Ready(Some(done)) => Poll::Ready(done),
-                _ => jobs.poll(context),
+            let done = poll_fn(|context| {
+                if let Poll::Ready(Some(done)) = news.poll_next_unpin(context) {
+                    return Poll::Ready(done);
+                }
+                match jobs.poll(context) {
+                    // A job may just have sent news, which must not wait behind the tick.
+                    Poll::Pending => ready!(news.poll_next_unpin(context)).map_or(Poll::Pending, Poll::Ready),
+                    done => done,
+                }
             });
             let deadline = machine.deadline();
             let tick = async {
