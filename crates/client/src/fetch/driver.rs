@@ -144,9 +144,11 @@ impl<'a, 'b, P: Platform> Driver<'a, 'b, P> {
     ) -> Option<Result<(), Error>> {
         const IS_CHOSEN: &str = "a notary is asked in its turn";
         let Self { context, goal, .. } = *self;
-        let begins_session =
-            matches!(action, Action::Plan(Planning::Guess) | Action::Work(_, Work::Inspect { .. }));
-        if begins_session && goal.order().marked().is_some() && !jobs.running.contains_key(&Key::Rehearsal) {
+        let begins_session = matches!(
+            action,
+            Action::Plan(Planning::Guess | Planning::Certain) | Action::Work(_, Work::Inspect { .. })
+        );
+        if begins_session && goal.may_need_marker() && !jobs.running.contains_key(&Key::Rehearsal) {
             jobs.start(Key::Rehearsal, Job::Rehearse);
         }
         match action {

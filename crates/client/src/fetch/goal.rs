@@ -89,6 +89,15 @@ impl<'a> Goal<'a> {
         login.permit(&mut *heeded.lock().await).await
     }
 
+    /// Whether the server's habits matter, so that a rehearsal should find them out.
+    pub fn may_need_marker(&self) -> bool {
+        match self {
+            Self::Prepare => false,
+            Self::StandBy { expected, .. } => !expected.repeatable,
+            Self::Fetch { order, .. } => order.marked().is_some(),
+        }
+    }
+
     pub fn is_login_at_stake(&self) -> bool {
         matches!(self, Self::StandBy { login, .. } if login.is_at_stake())
     }

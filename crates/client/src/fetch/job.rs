@@ -70,13 +70,13 @@ pub enum Done<P: Platform> {
 
 impl<'a, P: Platform> Job<'a, P> {
     pub async fn run(self, context: &'a Context<P>, fleet: &Fleet, goal: &Goal<'_>) -> Done<P> {
-        let survey = || Box::pin(context.surveys.terms(&*context.platform, goal.target(context)));
+        let survey = || context.surveys.terms(&*context.platform, goal.target(context));
         Done::Event(match self {
             Self::Tell(event) => event,
             Self::Permit(request) => Event::Permit(request.granted().await),
             Self::Submission => Event::Permit(Ok(goal.submission().await)),
             Self::Rehearse => {
-                Box::pin(context.habits(goal.target(context))).await;
+                context.habits(goal.target(context)).await;
                 Event::Tick
             }
             Self::Survey(surveyed) => {
@@ -111,7 +111,7 @@ impl<'a, P: Platform> Job<'a, P> {
                     Err(rebuff) => rebuffed(link, rebuff),
                 }
             }
-            Self::Work(link, held, work) => match Box::pin(held.work(context, fleet, goal, work)).await {
+            Self::Work(link, held, work) => match held.work(context, fleet, goal, work).await {
                 Ok(Worked::Done) => Event::Done(link),
                 Ok(Worked::Lapsed) => Event::Lapsed(link),
                 Ok(Worked::Ran(Outcome::Served(served))) => return Done::Served(link, served),

@@ -118,19 +118,14 @@ impl<'a, P: Platform> Fetch<'a, P> {
             tell(if cued.is_ok() { Event::Cued } else { Event::CalledOff });
             Ok(cued)
         };
-        // A request that gets one session may need the marker. What the rehearsal finds is remembered for it.
+        // A request that gets one session may need the marker.
         if !expected.repeatable {
             expected.capacity += marker_room(&expected.target.authority());
         }
         expected.capacity = expected.capacity.min(MAX_REQUEST);
-        let rehearsal = async {
-            if !expected.repeatable {
-                context.habits(expected.target).await;
-            }
-        };
         let goal = Goal::StandBy { expected, login, heeded: 0.into() };
-        let keeping = Box::pin(self.drive(&goal, news.map(Done::Event)));
-        try_join!(waiting, along_with(keeping, rehearsal)).map(|(cued, _)| cued)
+        let keeping = self.drive(&goal, news.map(Done::Event));
+        try_join!(waiting, keeping).map(|(cued, _)| cued)
     }
 
     /// Runs sessions until one is served, or no other may follow.
@@ -138,7 +133,7 @@ impl<'a, P: Platform> Fetch<'a, P> {
         self.machine.fetch(self.context.platform.now(), order.demand(self.context.retry_for));
         let (lookups, wanted) = mpsc::unbounded();
         let goal = Goal::Fetch { order, lookups };
-        let served = Box::pin(self.drive(&goal, wanted.map(Done::Wanted))).await?;
+        let served = self.drive(&goal, wanted.map(Done::Wanted)).await?;
         Ok(served.unwrap_or(Served::Apart))
     }
 

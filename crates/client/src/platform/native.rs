@@ -10,6 +10,7 @@ use blindnotary_net::{
     Endpoint,
     web::{self, Carrier},
 };
+use futures::future::BoxFuture;
 use tokio::{
     net::{TcpStream, lookup_host},
     time::Instant,
@@ -96,6 +97,10 @@ impl Platform for Tokio {
     }
 }
 
-async fn connect(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
-    blindnotary_net::connect_to_any(addresses).await.inspect(blindnotary_net::congestion::prefer_bbr)
+/// Its type is erased, since it ends the deepest chain of futures in a proof. To check that a caller's future is
+/// `Send`, the compiler follows that chain, and by default only so far.
+fn connect(addresses: Vec<SocketAddr>) -> BoxFuture<'static, io::Result<TcpStream>> {
+    Box::pin(async {
+        blindnotary_net::connect_to_any(addresses).await.inspect(blindnotary_net::congestion::prefer_bbr)
+    })
 }
