@@ -156,11 +156,15 @@ impl Automaton {
             (Escape::None, _) | (Escape::Backslash, b'"' | b'\\' | b'/') => byte,
             (Escape::Backslash, b'n' | b'r' | b't') => b' ',
             // A free part's quotes and brackets count however they are spelled.
-            (Escape::Backslash, b'u') if state.at != At::Before => return wait(Escape::Zeros(0)),
+            (Escape::Backslash, b'u') => return wait(Escape::Zeros(0)),
             (Escape::Zeros(zeros @ ..2), b'0') => return wait(Escape::Zeros(zeros + 1)),
             (Escape::Zeros(2), b'2' | b'5' | b'7') => return wait(Escape::Ascii(byte - b'0')),
             (Escape::Zeros(_), _) if byte.is_ascii_hexdigit() => b'?',
-            (Escape::Ascii(high), _) => high << 4 | char::from(byte).to_digit(16)? as u8,
+            (Escape::Ascii(high), _) => {
+                // A value must not start so, since its slot would get the page's byte.
+                let meant = high << 4 | char::from(byte).to_digit(16)? as u8;
+                if is_bare(meant) { b'?' } else { meant }
+            }
             _ => return None,
         };
         self.read(State { escape: Escape::None, ..state }, byte, picked)

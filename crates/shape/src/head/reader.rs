@@ -116,7 +116,7 @@ impl Lines {
             }
             (At::Start(at), _) => {
                 let (at, out) = self.start.step(at, byte)?;
-                to(At::Start(at), out.label(self.public))
+                Some((State { at: At::Start(at), ..state }, out.label(self.public)))
             }
             (At::End, _) | (At::LineStart { may_fold: false }, b' ' | b'\t') => None,
             (At::LineStart { .. }, b'\r' | b'\n') => to(At::End, Label::None),

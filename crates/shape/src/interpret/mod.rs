@@ -33,13 +33,15 @@ pub struct Matched {
     pub flags: Vec<(usize, bool)>,
     pub cursor: Option<String>,
     pub new_names: BTreeSet<NewName>,
+    /// While it is being matched, the first test that failed. Any other fault says more, and so comes first.
+    pub failed_test: Option<Unmet>,
     /// The offsets that must be picked to read it, besides a row's own.
     pub picks: Vec<usize>,
 }
 
 impl Matched {
     pub fn absorb(&mut self, other: Self) {
-        let Self { values, rows, ones, counts, flags, cursor, new_names, picks } = other;
+        let Self { values, rows, ones, counts, flags, cursor, new_names, picks, failed_test: _ } = other;
         self.values.extend(values);
         self.rows.extend(rows);
         self.ones.extend(ones);

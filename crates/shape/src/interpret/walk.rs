@@ -66,7 +66,7 @@ impl<'a> Walk<'a> {
     fn matched(&self, pairs: &[(&Node, &Json)], depth: usize) -> Result<Matched, Unmet> {
         let mut matched = Matched::default();
         pairs.iter().try_for_each(|(node, json)| self.value(node, json, depth, &mut matched))?;
-        Ok(matched)
+        matched.failed_test.take().map_or(Ok(matched), Err)
     }
 
     fn value(&self, node: &Node, json: &Json, depth: usize, out: &mut Matched) -> Result<(), Unmet> {
@@ -101,7 +101,10 @@ impl<'a> Walk<'a> {
             }
             _ => {
                 let unmet = |fault| Unmet::at(&node.place, fault).near(self.offset(json.raw));
-                self.scalar(&node.form, json, out).map_err(unmet)?;
+                match self.scalar(&node.form, json, out) {
+                    Err(Fault::Test) => _ = out.failed_test.get_or_insert(unmet(Fault::Test)),
+                    read => read.map_err(unmet)?,
+                }
             }
         }
         Ok(())

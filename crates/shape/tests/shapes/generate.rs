@@ -67,6 +67,10 @@ enum Node {
     Count,
     Object(Vec<(&'static str, Node)>),
     Rows(Box<Node>),
+    Items(Vec<Node>),
+    Quoted(Box<Node>),
+    /// A list of which one row is taken.
+    One(Box<Node>),
 }
 
 /// A random shape of one request with one list.
@@ -110,7 +114,9 @@ impl Model {
         let root = if top.len() > 2 { Node::Object(top) } else { object(rng, &mut names, top) };
 
         let mut fields = Map::new();
-        let request = json!({"json": root.declare(&mut fields), "lists": {"/list": list}, "pages": pages});
+        let mut lists = json!({"/list": list});
+        let request =
+            json!({"json": root.declare("", &mut fields, &mut lists), "lists": lists, "pages": pages});
         fields["pay"][if takes_all { "sum_at_most" } else { "sum_at_least" }] = json!("100");
         if skips {
             fields["kind"]["skip"] = json!(["FEE", "Zinsä*"]);
@@ -140,9 +146,12 @@ fn object(rng: &mut Rng, names: &mut usize, mut members: Vec<(&'static str, Node
     rng.shuffle(&mut keys);
     members.extend(keys[1..=rng.below(3)].iter().map(|&key| (key, Node::Free)));
     *names += 1;
-    let held = match rng.below(6) {
+    let held = match rng.below(9) {
         0 => Node::Constant(rng.choose(&["null", "12", r#""USD""#, r#""a/ü""#, "[]"])),
         1 if *names < 3 => object(rng, names, Vec::new()),
+        2 if *names < 3 => Node::Items(vec![Node::Free, object(rng, names, Vec::new())]),
+        3 if *names == 1 => Node::Quoted(object(rng, names, Vec::new()).into()),
+        4 if *names < 3 => Node::One(object(rng, names, Vec::new()).into()),
         _ => Node::Field(format!("f{names}"), rng.choose(&TYPES)),
     };
     members.push((keys[0], held));
@@ -150,16 +159,27 @@ fn object(rng: &mut Rng, names: &mut usize, mut members: Vec<(&'static str, Node
 }
 
 impl Node {
-    fn declare(&self, fields: &mut Map<String, Value>) -> Value {
+    fn declare(&self, pointer: &str, fields: &mut Map<String, Value>, lists: &mut Value) -> Value {
+        match self {
+            Self::Field(name, (declared, ..)) => {
+                drop(fields.insert(name.clone(), serde_json::from_str(declared).unwrap()))
+            }
+            Self::One(_) => lists[pointer] = json!({"take": "one"}),
+            _ => {}
+        }
+        let mut inner = |key: &str, node: &Node| {
+            node.declare(&format!("{pointer}/{}", key.replace('/', "~1")), fields, lists)
+        };
         match self {
             Self::Free | Self::Count => json!("{any}"),
             Self::Constant(text) => serde_json::from_str(text).unwrap(),
-            Self::Field(name, (declared, ..)) => {
-                fields.insert(name.clone(), serde_json::from_str(declared).unwrap());
-                json!(format!("{{{name}}}"))
+            Self::Field(name, _) => json!(format!("{{{name}}}")),
+            Self::Object(members) => members.iter().map(|(key, node)| (*key, inner(key, node))).collect(),
+            Self::Rows(row) | Self::One(row) => json!([inner("0", row)]),
+            Self::Items(items) => {
+                items.iter().enumerate().map(|(at, item)| inner(&at.to_string(), item)).collect()
             }
-            Self::Object(members) => members.iter().map(|(key, node)| (*key, node.declare(fields))).collect(),
-            Self::Rows(row) => json!([row.declare(fields)]),
+            Self::Quoted(node) => json!({"{json}": inner("{json}", node)}),
         }
     }
 }
@@ -200,6 +220,17 @@ impl Writer<'_> {
             Node::Field(..) if self.skipping => self.free(1),
             Node::Field(_, (_, right, _)) => values.choose(right).into(),
             Node::Object(members) => self.object(members, in_row),
+            Node::Items(items) => {
+                let items = items.iter().map(|item| self.write(item, in_row)).collect();
+                self.joined('[', items, ']')
+            }
+            Node::Quoted(node) => json!(self.write(node, in_row)).to_string(),
+            Node::One(row) => {
+                let mut rows: Vec<String> = (0..self.looks.below(3)).map(|_| self.free(2)).collect();
+                rows.push(self.write(row, in_row));
+                self.looks.shuffle(&mut rows);
+                self.joined('[', rows, ']')
+            }
             Node::Rows(row) => {
                 let mut rows = Vec::new();
                 for _ in 0..self.rows {

@@ -1,8 +1,12 @@
 //! Shapes as their users meet them: the language, the interpreter, and the compiled readers beside it.
 
+mod changed;
 mod generate;
+mod heads;
 mod income;
 mod language;
+mod lists;
+mod lying;
 mod markup;
 mod mend;
 mod pages;

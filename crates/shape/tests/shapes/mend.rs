@@ -3,9 +3,9 @@
 use serde::de::IgnoredAny;
 use serde_json::Value;
 
-/// `page` with `0` for each malformed part that the request's skeleton frees, if it is JSON then.
+/// `page` with `0` for each part that the request's skeleton frees, if it is JSON then.
 ///
-/// Only the picks tell whether a row is free, so any malformed row is replaced.
+/// Only the picks tell whether a row is free, so every row is replaced.
 pub fn mended(request: &Value, page: &[u8]) -> Option<Vec<u8>> {
     let mended = mend(&request["json"], page.trim_ascii())?;
     is_json(&mended).then_some(mended)
@@ -16,14 +16,27 @@ fn is_json(text: &[u8]) -> bool {
 }
 
 fn mend(skeleton: &Value, text: &[u8]) -> Option<Vec<u8>> {
-    if is_json(text) {
-        return Some(text.to_vec());
+    if let Some(inner) = skeleton.get("{json}") {
+        // The string's own escapes may be malformed in a free part too.
+        let Ok(text) = serde_json::from_slice::<String>(text) else { return Some(b"0".to_vec()) };
+        return mend(inner, text.trim().as_bytes()).filter(|mended| is_json(mended));
     }
     if skeleton == "{any}" {
         return Some(b"0".to_vec());
     }
+    if !skeleton.is_object() && !skeleton.is_array() {
+        return Some(text.to_vec());
+    }
     let [open, inside @ .., close] = text else { return None };
+    if inside.trim_ascii().is_empty() {
+        return Some(text.to_vec());
+    }
     let entry = |entry: &[u8]| match (skeleton, &split(entry, b':')[..]) {
+        (Value::Object(members), [[b'"', .., b'"'], [_, ..]])
+            if members.keys().any(|it| it.starts_with('{')) =>
+        {
+            Some(br#""":0"#.to_vec())
+        }
         (Value::Object(members), [key, value]) => {
             let skeleton = members.get(&serde_json::from_slice::<String>(key).ok()?)?;
             Some([*key, &b":"[..], &mend(skeleton, value)?].concat())

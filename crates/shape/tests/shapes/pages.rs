@@ -38,13 +38,13 @@ fn spending(more: &str, bet: u32, rows: usize) -> String {
 fn an_error_after_the_json_is_not_hidden() {
     let rig = debts(json!("{holder}"));
     let page = r#"{"holder":"Ann Lee","rows":[]}"#;
-    rig.accepts(&format!("{page}\n"));
+    rig.accepts(&format!("\u{feff}{page}\n"));
     for after in ["<br /><b>Fatal error</b>: Uncaught PDOException: timeout", "{}", ",", "\0"] {
         rig.refuses(&format!("{page}{after}"), PAGE, Fault::NotJson);
     }
     rig.refuses(&format!("Warning: {page}"), PAGE, Fault::NotJson);
     rig.refuses(r#"{"holder":"Ann Lee","rows":[],"ads":[Warning: timeout]}"#, PAGE, Fault::NotJson);
-    rig.refuses(&page[..page.len() - 1], PAGE, Fault::NotJson);
+    (0..page.len()).for_each(|len| rig.refuses(&page[..len], PAGE, Fault::NotJson));
 }
 
 #[test]

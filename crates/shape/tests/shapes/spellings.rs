@@ -58,6 +58,69 @@ fn amounts_are_read_by_their_like() {
 }
 
 #[test]
+fn amounts_have_their_banks_signs_groups_and_decimals() {
+    for (like, negative, right, units, wrong) in [
+        ("$1,234.56", "($1,234.56)", "($1,000.5)", -100_050, "($1,000.5"),
+        ("1 234,56 CR", "1 234,56 DR", "2 000 DR", -200_000, "2 000"),
+        ("1 234,56", "1 234,56 S", "2 000 S", -200_000, "-2 000 S"),
+        ("1.234,56", "1.234,56-", "1234,5", 123_450, "12.34"),
+        ("+1234.56", "-1234.56", "-7", -700, "7"),
+        ("₹1,234.56", "₹1,234.56 Dr", r"\u2212\u20b91,23,45,678", -1_234_567_800, "₹123,45,678"),
+        ("1234.56*", "1234.56-", "+0.30999999999999994", 30, "0.301e2"),
+    ] {
+        let field =
+            Lone::new(json!({"type": "amount", "like": like, "negative": negative, "at_most": "9999"}));
+        let right = format!("\"{right}\"");
+        assert_eq!(field.value(&right), Some(Value::Amount(units)), "{right}");
+        assert_eq!(field.value(format!("\"{wrong}\"")), None, "{wrong}");
+        field.vary(&right);
+    }
+}
+
+#[test]
+fn a_date_in_any_spelling_meets_its_bounds_to_the_day() {
+    let czech = "leden únor březen duben květen červen červenec srpen září říjen listopad prosinec";
+    for (like, [early, first, last, late]) in [
+        ("12/31/26", ["2/28/24", "2/29/24", "7/1/26", "7/2/26"]),
+        ("31 prosinec 2026", ["28 únor 2024", "29 u\u{301}nor 2024", "30 červen 2026", "2 červenec 2026"]),
+        (
+            "*, 31 Dec 2026 *",
+            [
+                "Wed, 28 Feb 2024 GMT",
+                r"Thu, 29 Feb 2024 1:00\u202fPM",
+                "Wed, 1 Jul 2026 +0100",
+                "Thu, 1 Oct 2026 Z",
+            ],
+        ),
+        ("20261231", ["20240228", "20240229", "20260701", "20261101"]),
+        ("1798675200", ["1709164799", "1709164800", "1782950399", "1782950400"]),
+        (
+            "/Date(1798675200000)/",
+            [
+                "/Date(1709164799999)/",
+                r"\/Date(1709164800000)\/",
+                "/Date(1782950399999)/",
+                "/Date(1782950400000)/",
+            ],
+        ),
+    ] {
+        let mut field = json!({"type": "date", "like": like, "from": "2024-02-29", "to": "2026-07-01"});
+        if like.contains("prosinec") {
+            field["months"] = czech.split(' ').collect();
+        }
+        let hidden = Lone::new(field.clone());
+        field["show"] = json!(true);
+        let shown = Lone::new(field);
+        let spell =
+            |text: &str| if text.parse::<u64>().is_ok() { text.to_owned() } else { format!("\"{text}\"") };
+        assert_eq!(shown.value(spell(first)), Some(Value::Date(jiff::civil::date(2024, 2, 29))), "{like}");
+        let fits = [early, first, last, late].map(|text| hidden.value(spell(text)).is_some());
+        assert_eq!(fits, [false, true, true, false], "{like}");
+        hidden.vary(&spell(first));
+    }
+}
+
+#[test]
 fn dates_are_read_by_their_like() {
     for (like, right, wrong) in [
         ("2026-12-31", "2025-11-03", "2025-11-03T00"),

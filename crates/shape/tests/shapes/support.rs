@@ -184,6 +184,35 @@ impl Rig {
         Ok(self.read(&pages, &picks).unwrap())
     }
 
+    /// Compares the interpreter and the readers on near misses of an accepted page and of its picks.
+    pub fn vary(&self, page: &str) {
+        let rng = &mut Rng::new(0);
+        let honest = self.pick(&[page.as_bytes()]).unwrap();
+        for offset in 0..page.len() {
+            let mut picks = std::collections::BTreeSet::from([Pick { page: 0, offset }]);
+            picks = &picks ^ &honest.iter().copied().collect();
+            let mut picks = Vec::from_iter(picks);
+            drop(self.read(&[page.as_bytes()], &picks));
+            picks.retain(|pick| pick.offset == offset || !rng.one_in(3));
+            drop(self.read(&[page.as_bytes()], &picks));
+        }
+        for _ in 0..1500 {
+            let mut varied = page.as_bytes().to_vec();
+            crate::generate::mutate(rng, &mut varied);
+            let same = varied.iter().zip(page.bytes()).take_while(|(new, old)| *new == old).count();
+            let moved = |&Pick { offset, .. }: &Pick| Pick {
+                page: 0,
+                offset: if offset < same {
+                    offset
+                } else {
+                    (offset + varied.len()).saturating_sub(page.len())
+                },
+            };
+            drop(self.read(&[&varied], &Vec::from_iter(honest.iter().map(moved))));
+            drop(self.honest(&[plain(&[&varied])]));
+        }
+    }
+
     #[track_caller]
     pub fn accepts(&self, page: &str) -> Fields {
         self.verdict(page).unwrap_or_else(|unmet| panic!("{unmet}: {page}"))
@@ -202,7 +231,8 @@ fn part(slot: &[u8], tag: u8) -> i16 {
 pub fn braces(pages: &[&[u8]]) -> Vec<Pick> {
     let all =
         (0..pages.len()).flat_map(|page| (0..pages[page].len()).map(move |offset| Pick { page, offset }));
-    all.filter(|pick| pages[pick.page][pick.offset] == b'{').collect()
+    all.filter(|pick| pages[pick.page][pick.offset] == b'{' || pages[pick.page][pick.offset] == b'[')
+        .collect()
 }
 
 /// The relation that the claim holds of these texts, which it has only encrypted.

@@ -1,0 +1,70 @@
+//! For each check that a shape compiles to, a false page that breaks it alone, and so would pass without it.
+
+use blindnotary_shape::Shown;
+use blindnotary_zk::relation::reading::Mismatch;
+use serde_json::json;
+
+use crate::lists::{chain, paged};
+use crate::support::Rig;
+
+/// Each lie has pages, with the cursors that they were requested with. Every check but the last, which is on
+/// the heads, must be the only one that some lie breaks.
+fn assert_each_is_needed(rig: &Rig, lies: &[Vec<(&str, String)>]) {
+    let mut needed = Vec::new();
+    for lie in lies {
+        let pages = &chain(&Vec::from_iter(lie.iter().map(|(sent, body)| (*sent, body.as_str()))));
+        assert!(rig.compare(pages, &[]).is_err(), "{lie:?}");
+
+        let mut reading = rig.claim(pages, &Shown::new()).unwrap().reading;
+        let texts = rig.compiled.texts(pages.to_vec());
+        let Err(Mismatch::Check { check }) = reading.interpret(&texts, &[]) else { panic!("{lie:?}") };
+        reading.checks.remove(check);
+        assert_eq!(reading.interpret(&texts, &[]).err(), None, "{lie:?}");
+        needed.resize(reading.checks.len(), false);
+        needed[check] = true;
+    }
+    assert!(!needed.contains(&false), "{needed:?}");
+}
+
+#[test]
+fn every_check_on_rows_stops_a_lie() {
+    let rig = Rig::new(json!({
+        "requests": [{"json": ["{any}", [{"id": "{tx}", "on": "{day}", "sum": "{pay}", "side": "C"}]],
+                      "lists": {"/1": {"take": "all", "most": 3, "distinct": "tx", "end": {"count": "/0"}}}}],
+        "fields": {"tx": {"type": "id"}, "day": {"type": "date", "like": "31.12.26", "from": "2026-10-01"},
+                   "pay": {"type": "amount", "like": "1234", "sum_at_least": "100"}}}));
+    let page = r#"[2,[{"id":"a/1","on":"1.10.26","sum":60,"side":"C"},{"side":"C","sum":40,"on":"2.10.26","id":"b"}]]"#;
+    rig.accepts(page);
+    let lies = [
+        ("[2,", "[3,"),
+        (r#","id":"b""#, ""),
+        (r#""on":"2.10.26","#, ""),
+        (r#""side":"C","#, ""),
+        (r#""sum":40"#, r#""sum":20,"sum":20"#),
+        ("2.10.26", "30.9.26"),
+        ("40", "39"),
+        (r#""b""#, r#""a\/1""#),
+    ];
+    assert_each_is_needed(&rig, &lies.map(|(from, to)| vec![("", page.replace(from, to))]));
+}
+
+#[test]
+fn every_check_across_pages_stops_a_lie() {
+    let rig = paged(json!({"flag": "/more"}), json!(false));
+    let lies = [
+        ("'of':7,'more':true,'rows':[],'next':1", "2", "'of':7,'more':false,'rows':[]"),
+        ("'of':7,'more':true,'rows':[]", "1", "'of':7,'more':false,'rows':[],'next':1"),
+        ("'of':7,'more':true,'rows':[],'next':1", "1", "'of':7,'more':true,'rows':[]"),
+        ("'of':7,'more':true,'more':false,'rows':[],'next':1", "1", "'of':7,'rows':[]"),
+        ("'of':7,'more':true,'rows':[],'next':1", "1", "'of':8,'more':false,'rows':[]"),
+        ("'of':7,'of':7,'more':true,'rows':[],'next':1", "1", "'more':false,'rows':[]"),
+        ("'of':7,'more':true,'rows':[],'rows':[],'next':1", "1", "'of':7,'more':false"),
+        ("'of':7,'more':true,'rows':[{}],'next':1", "1", "'of':7,'more':false,'rows':[]"),
+        ("'of':7,'more':true,'rows':[{'owed':50}],'next':1", "1", "'of':7,'more':false,'rows':[{'owed':51}]"),
+    ];
+    let body = |members: &str| format!("{{{}}}", members.replace('\'', "\""));
+    assert_each_is_needed(
+        &rig,
+        &lies.map(|(first, sent, second)| vec![("", body(first)), (sent, body(second))]),
+    );
+}
