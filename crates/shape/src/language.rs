@@ -6,7 +6,7 @@ use jiff::civil::Date;
 
 use crate::escapes::{Escapes, forms};
 use crate::head::Head;
-use crate::like::{AmountLike, DateLike};
+use crate::like::{AmountLike, DateLike, Piece};
 use crate::markup::csv::Csv;
 use crate::markup::language::Markup;
 
@@ -113,6 +113,8 @@ pub enum Form {
     Object(Vec<(String, Node)>),
     /// A list with exactly these items.
     Items(Vec<Node>),
+    /// A page's value between two texts that keep it from running as a script.
+    Guarded([String; 2], Box<Node>),
     /// A string whose text is JSON.
     Quoted(Box<Node>),
     /// The list with this index. If it has a `key`, it is an object, whose members are the rows.
@@ -139,7 +141,7 @@ impl Node {
         match &mut self.form {
             Form::Object(members) => members.iter_mut().for_each(|(_, node)| node.visit(visit)),
             Form::Items(items) => items.iter_mut().for_each(|node| node.visit(visit)),
-            Form::Quoted(node) | Form::Rows { row: node, .. } => node.visit(visit),
+            Form::Guarded(_, node) | Form::Quoted(node) | Form::Rows { row: node, .. } => node.visit(visit),
             _ => {}
         }
     }
@@ -243,6 +245,16 @@ pub struct Field {
 }
 
 impl Field {
+    /// Whether equal values have equal slots, so that it can tell rows apart.
+    pub fn can_be_distinct(&self) -> bool {
+        match &self.kind {
+            Kind::Date { like: DateLike::Calendar(it), .. } => {
+                !(self.show && it.pieces.contains(&Piece::Any))
+            }
+            kind => matches!(kind, Kind::Id),
+        }
+    }
+
     /// Whether a proof holds its values' bytes. A row's hidden word needs none, since the reader tests it.
     pub fn is_copied(&self) -> bool {
         self.show || !matches!((&self.kind, &self.home), (Kind::Word { .. }, Home::List(_)))
@@ -282,17 +294,26 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// The least that the values must add up to.
-    pub fn least_total(&self) -> Option<i128> {
+    /// What the values must at least add up to, once each is multiplied by the sign that comes with it. The
+    /// sign is negative for a bank that writes income below zero.
+    pub fn least_total(&self) -> Option<(i128, i128)> {
         match self {
-            Self::Amount { total, .. } => Some(*total.start()).filter(|&least| least != i128::MIN),
+            Self::Amount { total, .. } if *total.start() != i128::MIN => Some((*total.start(), 1)),
+            Self::Amount { each, total, .. } if *each.end() <= 0 && *total.end() < 0 => {
+                Some((-total.end(), -1))
+            }
             _ => None,
         }
     }
 
-    /// Whether the values' sum has an upper bound.
+    /// Whether the values' sum has a bound that leaving rows out helps to meet.
     pub fn caps_total(&self) -> bool {
-        matches!(self, Self::Amount { total, .. } if *total.end() != i128::MAX)
+        let Self::Amount { total, .. } = self else { return false };
+        match self.least_total() {
+            Some((_, -1)) => false,
+            Some((..0, _)) => true,
+            _ => *total.end() != i128::MAX,
+        }
     }
 
     /// The words for which a row is skipped.

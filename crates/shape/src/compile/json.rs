@@ -106,7 +106,15 @@ impl Automaton {
             Expects::Token(token) => Some([&token.quoted, &token.bare]),
             _ => None,
         });
+        let names = |part: &Part, byte: u8| match &part.expects {
+            Expects::Exactly(named, _) => *named == byte,
+            Expects::Ways(ways) => {
+                ways.iter().any(|way| matches!(way, Way::Byte(named, ..) if *named == byte))
+            }
+            _ => false,
+        };
         kinds(machines.flatten(), |byte| match byte {
+            _ if self.parts.iter().any(|part| names(part, byte)) => byte,
             _ if b"{}[]:,\"\\ /nrtu".contains(&byte)
                 || byte.is_ascii_hexdigit()
                 || BYTE_ORDER_MARK.contains(&byte) =>
@@ -138,6 +146,9 @@ impl Automaton {
             }
             (Expects::Free { .. }, At::Bare(_)) if is_bare(byte) => to(state.at, Label::None),
             (Expects::Free { then, .. }, At::Bare(_)) => self.step(before(*then), byte, false),
+            (&Expects::Exactly(expected, then), _) => {
+                (byte == expected && !picked).then_some((before(then), Label::None))
+            }
             _ if !part.is_quoted => self.read(state, byte, picked),
             _ => self.unescape(state, byte, picked),
         }
@@ -182,7 +193,7 @@ impl Automaton {
                 Way::Enter(next) => self.read(before(next), byte, picked),
                 Way::Pick(next) => self.read(before(next), byte, false).filter(|_| picked),
             }),
-            (Expects::Unquote(_), ..) => None,
+            (Expects::Unquote(_) | Expects::Exactly(..), ..) => None,
             _ if picked => None,
             (Expects::Token(_), _, b'"') => to(At::Quoted(0)),
             (Expects::Token(_), ..) => self.step(State { at: At::Bare(0), ..state }, byte, false),

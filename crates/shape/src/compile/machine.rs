@@ -173,10 +173,9 @@ impl Machine {
             steps.sort_by_key(|step| step.0);
             for steps in steps.chunk_by(|left, right| left.0 == right.0) {
                 let (byte, _, out) = steps[0];
-                assert!(
-                    steps.iter().all(|step| step.2 == out),
-                    "a byte's output must not depend on later bytes"
-                );
+                if steps.iter().any(|step| step.2 != out) {
+                    return Err(ReadingError::Ambiguous);
+                }
                 let targets = by_targets.entry(steps.iter().map(|step| step.1).collect());
                 let target = *targets.or_insert_with_key(|targets| {
                     *by_set.entry(closure(&choices, targets, &mut is_reached)).or_insert_with_key(|set| {

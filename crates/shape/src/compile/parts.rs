@@ -27,6 +27,8 @@ pub enum Expects {
     Free { depth: u8, is_key: bool, then: usize },
     /// What a machine accepts.
     Token(Token),
+    /// This byte, with no white space before it, and then the part with this index.
+    Exactly(u8, usize),
     /// White space, and the last quote of the string that this JSON is in. The part with this index follows.
     Unquote(usize),
 }
@@ -117,6 +119,12 @@ impl<'a> Parts<'a> {
         self.ways(within, [Way::Byte(byte, Label::None, then)])
     }
 
+    fn text(&mut self, within: Within, text: &str, then: usize) -> usize {
+        let [first, rest @ ..] = text.as_bytes() else { return then };
+        let rest = rest.iter().rfold(then, |then, &byte| self.add(within, Expects::Exactly(byte, then)));
+        self.byte(within, *first, rest)
+    }
+
     fn free(&mut self, within: Within, then: usize) -> usize {
         let depth = MAX_DEPTH.saturating_sub(within.depth) as u8;
         self.add(within, Expects::Free { depth, is_key: false, then })
@@ -148,6 +156,11 @@ impl<'a> Parts<'a> {
             Form::Items(items) => return self.items(items, within.deeper(), then),
             Form::Rows { list, key, row } => {
                 return self.rows(*list, key.as_deref(), row, within.deeper(), then);
+            }
+            Form::Guarded([before, after], inner) => {
+                let last = self.text(within, after, then);
+                let first = self.value(inner, within, last)?;
+                return Ok(self.text(within, before, first));
             }
             Form::Quoted(inner) => {
                 let inside = Within { escapes: Escapes::JsonTwice, ..within };
@@ -277,16 +290,21 @@ impl<'a> Parts<'a> {
         let later = self.ways(within, later);
         self.close_loop(after, [Way::Byte(b',', tally, later), Way::Byte(close, tally, then)]);
 
+        // A row without fields has only this list to show that it was taken.
+        let is_counted =
+            |per: &Per| matches!(*per, Per::Row(outer) if self.shape.fields_of(outer).next().is_none());
+        let mark = ending(within.per.filter(is_counted).map(|per| self.layout.mark(per)));
         if list.take != Take::One {
             let first = self.ways(within, [Way::Byte(close, Label::None, then), Way::Enter(later)]);
-            return Ok(self.byte(within, open, first));
+            let empty = self.byte(within, b']', then);
+            return Ok(self.ways(within, [Way::Byte(open, mark, first), Way::Byte(b'[', mark, empty)]));
         }
         // The list can't end before its one row.
         let before = self.ways(within, []);
         let first = [Way::Pick(taken), other(self, before)?];
         let first = self.ways(within, first);
         self.close_loop(before, [Way::Byte(b',', Label::None, first)]);
-        Ok(self.byte(within, open, first))
+        Ok(self.ways(within, [Way::Byte(open, mark, first)]))
     }
 }
 

@@ -187,7 +187,10 @@ fn numbered(part: DatePart, numbers: impl Iterator<Item = u8>, fewest: usize) ->
         (b'0' + number % 10, Out::digit(part, if part == DatePart::Month { *number } else { number % 10 }))
     };
     let decade = |numbers: &[u8]| {
-        let tens = Pattern::Byte(vec![last(&(numbers[0] / 10))]);
+        // A day then has one spelling, once its fillers are dropped.
+        let is_padding = numbers[0] < 10 && part != DatePart::Year;
+        let tens =
+            Pattern::Byte(vec![if is_padding { (b'0', Out::FILLER) } else { last(&(numbers[0] / 10)) }]);
         let tens = if numbers[0] < 10 && fewest < 2 { tens.optional() } else { tens };
         tens.then(Pattern::Byte(numbers.iter().map(last).collect()))
     };

@@ -110,12 +110,14 @@ impl Shape {
     fn select_rows(&self, index: usize, mut rows: Vec<&Choice>) -> Selection {
         let list = &self.lists[index];
         let sum = self.fields_of(index).find_map(|(index, field)| Some((index, field.kind.least_total()?)));
-        let (amount, least_total) = sum.unzip();
+        let (amount, goal) = sum.unzip();
+        let (least_total, sign) = goal.unwrap_or((0, 0));
         let taking = |rows: &[&Choice]| {
-            let total: i128 = rows.iter().filter_map(|row| row.value(amount)).map(Found::units).sum();
+            let total: i128 =
+                rows.iter().filter_map(|row| row.value(amount)).map(|it| sign * it.units()).sum();
             let mut selection = self.select(Some(index), rows);
             selection.picks.extend(rows.iter().flat_map(|row| &row.picks));
-            selection.misses += usize::from(rows.len() < list.least) + usize::from(Some(total) < least_total);
+            selection.misses += usize::from(rows.len() < list.least) + usize::from(total < least_total);
             selection.total += total;
             selection
         };
@@ -180,7 +182,7 @@ impl<'a> Chooser<'a> {
     fn worth(&self, row: &Choice) -> i128 {
         let worth = |(field, found): &&(usize, Found)| {
             let kind = &self.shape.fields[*field].kind;
-            found.units() * (i128::from(kind.least_total().is_some()) - i128::from(kind.caps_total()))
+            found.units() * kind.least_total().map_or(-i128::from(kind.caps_total()), |(_, sign)| sign)
         };
         row.values.iter().map(worth).sum()
     }

@@ -39,7 +39,11 @@ impl Field {
         match &self.kind {
             Kind::Id => bare.bytes().all(|byte| byte.is_ascii_digit()),
             Kind::Word { take, skip } => {
-                take.iter().chain(skip).any(|it| it.text == bare && it.may_be_bare())
+                let (words, word) =
+                    (|| take.iter().chain(skip), Word { text: bare.into(), is_prefix: false });
+                word.may_be_bare()
+                    && words().any(Word::may_be_bare)
+                    && words().all(|it| !it.is_prefix || !it.fits(bare))
             }
             Kind::Date { like, .. } => is_number && like.is_plain(),
             Kind::Amount { like, .. } => is_number && like.is_plain(),

@@ -10,6 +10,15 @@ use crate::{Escapes, Fault, MAX_DEPTH, NewName, Unmet};
 
 /// Matches `text`, which is one JSON value and starts at the offset `base` of its page.
 pub fn json(shape: &Shape, node: &Node, text: &[u8], base: usize) -> Result<Matched, Unmet> {
+    if let Form::Guarded([before, after], inner) = &node.form {
+        let is_text = |byte: &u8| !b" \t\r\n".contains(byte);
+        let start = text.iter().position(is_text).unwrap_or(0);
+        let end = text.iter().rposition(is_text).map_or(0, |last| last + 1);
+        let inside =
+            text[start..end].strip_prefix(before.as_bytes()).and_then(|it| it.strip_suffix(after.as_bytes()));
+        let inside = inside.ok_or_else(|| Unmet::at(&node.place, Fault::Differs).near(base + start))?;
+        return json(shape, inner, inside, base + start + before.len());
+    }
     let walk = Walk { shape, text, base, quoted: None };
     walk.matched(&[(node, &walk.parse(node, 0)?)], 0)
 }
@@ -81,7 +90,8 @@ impl<'a> Walk<'a> {
                     .zip(items)
                     .try_for_each(|(node, item)| self.value(node, item, depth + 1, out))?;
             }
-            (Form::Rows { list, key: None, row }, Inside::Items(items)) => {
+            // PHP writes an empty object as an empty list.
+            (Form::Rows { list, key, row }, Inside::Items(items)) if key.is_none() || items.is_empty() => {
                 self.rows(*list, row, items.iter().map(|item| (None, item)), depth + 1, out);
             }
             (Form::Rows { list, key: Some(key), row }, Inside::Members(members)) => {

@@ -46,7 +46,13 @@ pub fn take_from<'a>(
             list.most = list.most.min(size - 1);
         }
         list.least = object.optional("least", |it| it.number(fewest..=list.most))?.unwrap_or(fewest);
-        list.distinct = object.optional("distinct", |source| id(source, &shape.fields))?;
+        list.distinct = object.optional("distinct", |source| {
+            let name = source.text()?;
+            let index = shape.fields.iter().position(|field| field.name == name && field.can_be_distinct());
+            index.ok_or_else(|| {
+                source.error("expected the name of an id, or of a calendar date that shows no time")
+            })
+        })?;
     }
     Ok((list, evidence))
 }
@@ -86,9 +92,10 @@ pub fn check(shape: &Shape, index: usize) -> Result<(), ShapeError> {
     } else if list.distinct.is_some_and(|field| shape.fields[field].home != Home::List(index)) {
         "`distinct` must name a field of its row"
     } else if floors > 0 && list.distinct.is_none() {
-        "`sum_at_least` needs `distinct`, or one row could count twice"
+        "a sum that must reach a bound needs `distinct`, or one row could count twice"
     } else if shape.may_omit(list) && count(Kind::caps_total) > 0 {
-        "`sum_at_most` needs `\"take\": \"all\"`, also in any list around it, or the borrower could leave rows out"
+        "a cap on a sum needs `\"take\": \"all\"`, also in any list around it, or the borrower \
+         could leave rows out"
     } else if picks_freely && skips > 0 {
         "`skip` needs `\"take\": \"all\"`"
     } else if picks_freely && floors > 1 {

@@ -65,7 +65,8 @@ impl Shape {
             Body::Csv(Csv::parse(self, &csv)?)
         } else {
             let lists = object.optional("lists", Source::object)?.unwrap_or_default();
-            Body::Json(skeleton::parse(self, &object.needed("json")?, lists, &mut paging)?)
+            let node = skeleton::parse(self, &object.needed("json")?, lists, &mut paging)?;
+            Body::Json(skeleton::guarded(node, &mut object)?)
         };
         let cursor = paging.cursor;
         let spans_pages = |take: Take| match take {

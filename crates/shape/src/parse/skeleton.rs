@@ -56,6 +56,18 @@ pub fn parse(
     Ok(node)
 }
 
+/// Puts a page's skeleton inside the request's `guard`, if it has one.
+pub fn guarded(node: Node, request: &mut Object) -> Result<Node, ShapeError> {
+    let Some(source) = request.members.remove("guard") else { return Ok(node) };
+    let text = source.text()?;
+    let (before, after) =
+        text.split_once("{json}").ok_or_else(|| source.error("expected a text such as while(1);{json}"))?;
+    let texts = [before, after].map(|text| text.trim_ascii().to_owned());
+    source.require(!texts.concat().contains(char::is_control), "a guard can't have control characters")?;
+    let form = Form::Guarded(texts, node.into());
+    Ok(Node { place: source.place, form })
+}
+
 struct Parser<'a> {
     shape: &'a mut Shape,
     /// The lists that haven't been met yet, by their places in the skeleton, with their indices.
@@ -87,7 +99,12 @@ impl Parser<'_> {
             }
             Inside::Items(_) => {
                 let items = source.items(MAX_ITEMS)?;
-                Form::Items(items.iter().map(|item| self.node(item, within)).collect::<Result<_, _>>()?)
+                let items: Vec<Node> =
+                    items.iter().map(|item| self.node(item, within)).collect::<Result<_, _>>()?;
+                // Only an object has a mark that tells which page a cursor is on.
+                let has_cursor = items.iter().any(|item| matches!(item.form, Form::Cursor(_)));
+                source.require(!has_cursor, "a cursor must be the value of a key")?;
+                Form::Items(items)
             }
             Inside::Nothing if source.json.quoted().is_some() => {
                 self.string(source, &source.text()?, within)?

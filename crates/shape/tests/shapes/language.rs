@@ -103,6 +103,9 @@ fn a_list_must_support_what_is_claimed_of_it() {
         /fields/day | {"type": "amount", "like": "1234", "sum_at_least": "1"} | $list | only one sum
         "#,
     );
+    let paged =
+        with(with(example(), "/requests/0/cursor", json!("next")), "/requests/0/json/links", json!("{next}"));
+    assert_errors(&paged, r#"$/json/links | ["{next}"] | = | the value of a key"#);
     let list = json!({"take": "all", "most": 9, "distinct": "tx", "end": {"flag": "/currency"}});
     let all = with(with(example(), "/requests/0/pages", Value::Null), "/requests/0/lists/~1rows", list);
     assert_errors(
@@ -140,6 +143,13 @@ fn a_shape_that_no_proof_can_hold_fails_to_compile() {
         "/requests",
         "bytes of room",
     );
+}
+
+#[test]
+fn a_spelling_that_no_reader_can_follow_fails_to_compile() {
+    let months = Vec::from_iter((1..=12).map(|month| format!("{month}月")));
+    let day = json!({"type": "date", "like": "2026 3112月", "months": months});
+    assert_error(&with(example(), "/fields/day", day).to_string(), "/requests", "left to right");
 }
 
 #[test]

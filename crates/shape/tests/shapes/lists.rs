@@ -53,6 +53,7 @@ fn a_cap_covers_every_row_of_every_day() {
     let rig = Rig::new(text.clone());
     let page = r#"[{"more":false,"tx":[[7995,"a",60],[null,[],"x"]]},{"tx":[[5411,0,9],["7995",{},40]],"more":false}]"#;
     assert_eq!(spellings(&rig.accepts(page), "bet"), ["60", "40"]);
+    assert!(matches!(rig.verdict(&page.replace("5411", "5412")), Err(blindnotary_shape::Unmet::NewNames(_))));
     rig.refuses(&page.replace("40", "41"), "/fields/bet", Fault::Total);
     rig.refuses(&page.replace(",40", ",40,1"), "/requests/0/json/0/tx/0", Fault::Differs);
     rig.vary(page);
@@ -118,6 +119,32 @@ fn a_row_may_hold_forty_keys() {
         Rig::new(json!({"requests": [{"json": [row], "lists": lists}], "fields": {"id": {"type": "id"}}}));
     rig.accepts(&page);
     rig.refuses(&page.replace(r#""key39":39"#, r#""key38":38"#), "/requests/0/lists/", Fault::NoRow);
+}
+
+#[test]
+fn income_below_zero_is_summed_over_different_days() {
+    let mut text = json!({
+        "requests": [{"json": [["{day}", "{pay}"]], "lists": {"": {"take": "some", "most": 2, "distinct": "day"}}}],
+        "fields": {"day": {"type": "date", "like": "12/31/2026 *"},
+                   "pay": {"type": "amount", "like": "1234", "at_most": "0", "sum_at_most": "-100"}}});
+    let rig = Rig::new(text.clone());
+    let page = r#"[["1/5/2026 9:00",-1],["1/5/2026 9:00",-50],["11/5/2026 9:00",-50]]"#;
+    assert_eq!(spellings(&rig.accepts(page), "pay"), ["-50"; 2]);
+    rig.refuses(&page.replace("11/5/2026 9", r"01\/05/2026 10"), "/fields/pay", Fault::Total);
+
+    text["fields"]["pay"] = sum_at_least("-100");
+    assert!(parse(&text).unwrap_err().cause.contains("leave rows out"));
+}
+
+#[test]
+fn rows_without_fields_are_counted_too() {
+    let rig = Rig::new(json!({
+        "requests": [{"json": [{"{any}": "{bet}"}],
+                      "lists": {"": {"take": "all", "most": 9, "end": {"fewer_than": 3}},
+                                "/0": {"take": "all", "most": 4, "end": {"fewer_than": 9}}}}],
+        "fields": {"bet": {"type": "amount", "like": "1234", "sum_at_most": "100"}}}));
+    rig.vary(r#"[{"a":1},[]]"#);
+    rig.refuses(r#"[{"a":1},[],{}]"#, "/requests/0/lists/", Fault::NoEnd);
 }
 
 /// All debts on up to three pages total at most 100.

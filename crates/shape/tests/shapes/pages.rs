@@ -48,6 +48,23 @@ fn an_error_after_the_json_is_not_hidden() {
 }
 
 #[test]
+fn only_a_declared_guard_may_stand_around_the_json() {
+    for guard in [")]}',\n{json}", "/*APP%{json}%APP*/"] {
+        let rig = Rig::new(
+            json!({"requests": [{"guard": guard, "json": ["{id}"], "lists": {"": {"take": "one"}}}],
+                                  "fields": {"id": {"type": "id"}}}),
+        );
+        let page = format!(" {} ", guard.replace("{json}", "[null,7]"));
+        assert_eq!(rig.accepts(&page)["id"][0].spelling, "7");
+        for other in ["[7]".to_owned(), format!("{} {}", &page[..2], &page[2..]), format!("{page}!")] {
+            assert!(rig.verdict(&other).is_err());
+            let pick = blindnotary_shape::Pick { page: 0, offset: other.find('7').unwrap() };
+            assert!(rig.read(&[other.as_bytes()], &[pick]).is_err());
+        }
+    }
+}
+
+#[test]
 fn a_placeholder_does_not_pass_for_a_holder() {
     let page = |holder: &str| format!(r#"{{"holder":{holder},"rows":[]}}"#);
     let rig = debts(json!("{holder}"));
@@ -158,7 +175,7 @@ fn pages_have_limits() {
         |depth| format!(r#"{{"holder":"Ann","rows":[],"ads":{}{}}}"#, "[".repeat(depth), "]".repeat(depth));
     rig.accepts(&nested(63));
     rig.refuses(&nested(64), PAGE, Fault::TooDeep);
-    rig.refuses(&nested(100_000), PAGE, Fault::TooDeep);
+    assert_eq!(rig.read(&[nested(100_000).as_bytes()], &[]), Err(crate::support::at(PAGE, Fault::TooDeep)));
     let rows = |count| format!(r#"{{"holder":"Ann","rows":[{}]}}"#, vec![r#"{"owed":1}"#; count].join(","));
     rig.accepts(&rows(8));
     rig.refuses(&rows(9), LIST, Fault::TooManyRows);

@@ -16,6 +16,9 @@ pub enum ReadingError {
     /// No text at all is accepted.
     #[error("the reader accepts no page")]
     AcceptsNothing,
+    /// What a byte adds to a value depends on later bytes.
+    #[error("a value's spelling can't be read from left to right")]
+    Ambiguous,
     /// A value's byte can be followed by something other than its next byte or its end.
     #[error("the reader can leave a value of field {} without ending it", .0.0)]
     UnendedValue(Field),
