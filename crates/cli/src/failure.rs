@@ -101,7 +101,13 @@ impl From<blindnotary_client::Error> for Failure {
             blindnotary_client::Kind::Usage if error.advice() != Advice::CheckOutcome => Self::usage(&error),
             kind => Self::new(kind.name(), error.party(), &error),
         };
-        let failure = failure.advising(error.advice());
+        let mut failure = failure.advising(error.advice());
+        if let Some(mismatch) = error.mismatch().map(|it| serde_json::json!(it)) {
+            failure.message += &format!(
+                ". If you like, send the template's author this, which has no text of yours: {mismatch}"
+            );
+            failure = failure.with("mismatch", mismatch);
+        }
         if error.is_refusal() { Self { exit_code: 75, ..failure } } else { failure }
     }
 }

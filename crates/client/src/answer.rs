@@ -33,7 +33,9 @@ impl ResponseSummary {
                 cause if cause.starts_with(&answer) => format!("{cause}; {remedy}"),
                 cause => format!("{answer}: {cause}; {remedy}"),
             };
-            return Error::new(Kind::Status, Party::Server, message).advising(advice);
+            // An expired login or a busy server says nothing of the template.
+            let mismatch = error.mismatch.filter(|_| advice == Advice::FixInput);
+            return Error::new(Kind::Status, Party::Server, message).advising(advice).reporting(mismatch);
         }
         let lacks_field = error.kind == blindnotary_proof::Kind::Selector;
         if lacks_field && (self.asks_for_password || (self.is_html && !wants_html)) {

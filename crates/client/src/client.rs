@@ -230,7 +230,12 @@ impl<P: Platform> Client<P> {
         let claims: Vec<_> = template.requests().iter().map(per_fleet).collect();
         let for_share = |Share { group, fetch, shunned }: &Share| {
             let index = fleet_of[*fetch];
-            let siblings = Claims::joint(group.iter().map(|&request| &claims[request][index]));
+            let siblings = match template.shape() {
+                Some(_) => {
+                    claims[0][index].of_set(*fetch, fleet_of.iter().filter(|&&it| it == index).count())
+                }
+                None => Claims::joint(group.iter().map(|&request| &claims[request][index])),
+            };
             shunned.iter().for_each(|name| siblings.release(name));
             let siblings = (template.fetches() > wanted).then_some(siblings);
             let (fleet, mut roster) =

@@ -2,7 +2,7 @@
 
 use std::{fmt, io, sync::Arc, time::Duration};
 
-use blindnotary_proof::{Capture, Kept, TemplateCapture};
+use blindnotary_proof::{Capture, Kept, Mismatch, TemplateCapture};
 use blindnotary_tls as tls;
 use serde::Serialize;
 
@@ -160,6 +160,7 @@ pub struct Error {
     kept: Option<Sessions>,
     reason: Option<&'static str>,
     field: Option<Box<str>>,
+    mismatch: Option<Box<Mismatch>>,
 }
 
 #[derive(Clone)]
@@ -184,6 +185,7 @@ impl Error {
             kept: None,
             reason: None,
             field: None,
+            mismatch: None,
         }
     }
 
@@ -210,6 +212,16 @@ impl Error {
     /// The name of the template's field that it is about, if any.
     pub fn field(&self) -> Option<&str> {
         self.field.as_deref()
+    }
+
+    /// Where and how a page departs from its template, with no text of the page. Pass it on to the template's author
+    /// only if the borrower agrees.
+    pub fn mismatch(&self) -> Option<&Mismatch> {
+        self.mismatch.as_deref()
+    }
+
+    pub(crate) fn reporting(self, mismatch: Option<Box<Mismatch>>) -> Self {
+        Self { mismatch, ..self }
     }
 
     /// Whose doing it was.
@@ -314,6 +326,7 @@ impl From<blindnotary_proof::Error> for Error {
             _ => Self {
                 reason: error.reason,
                 field: error.field.as_deref().map(Box::from),
+                mismatch: error.mismatch.clone(),
                 ..Self::new(error.kind(), Party::Local, error)
             },
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use blindnotary_client::{ConfigError, Error, Party, RequestError};
+use blindnotary_proof::Mismatch;
 use serde::{Deserialize, Serialize};
 
 /// A refusal of a proof, or a failure to make one. Its parts are those of the command's `--json`.
@@ -19,6 +20,7 @@ struct Parts {
     advice: String,
     retry_after_ms: Option<u64>,
     message: String,
+    mismatch: Option<Mismatch>,
 }
 
 /// The failure that gave this text in `to_json`, perhaps in another process.
@@ -42,6 +44,12 @@ impl Failure {
     /// Which expectation is unmet, such as `bind`, or for a template's bound `unmet`.
     pub fn reason(&self) -> Option<String> {
         self.0.reason.clone()
+    }
+
+    /// Where and how a page departs from its template, as JSON with no text of the page. Pass it on only if the borrower
+    /// agrees.
+    pub fn mismatch(&self) -> Option<String> {
+        self.0.mismatch.as_ref().map(|mismatch| serde_json::json!(mismatch).to_string())
     }
 
     /// `local`, `borrower`, `notary`, `log`, `server` or `relay`.
@@ -78,6 +86,7 @@ impl From<Error> for Failure {
             advice: error.advice().name().into(),
             retry_after_ms: error.retry_after().map(|wait| wait.as_millis() as u64),
             message: error.to_string(),
+            mismatch: error.mismatch().cloned(),
         }))
     }
 }

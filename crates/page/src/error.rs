@@ -39,7 +39,14 @@ pub enum Kind {
 impl Kind {
     /// An error of this kind.
     pub fn error(self, message: impl Display) -> Error {
-        Error { kind: self, message: message.to_string(), missing: None, reason: None, field: None }
+        Error {
+            kind: self,
+            message: message.to_string(),
+            missing: None,
+            reason: None,
+            field: None,
+            mismatch: None,
+        }
     }
 
     /// Fails with `message` unless `holds`.
@@ -61,6 +68,19 @@ pub struct Error {
     pub reason: Option<&'static str>,
     /// The name of the template's field that it is about.
     pub field: Option<String>,
+    /// What a template's author may be told of it, if the borrower agrees.
+    pub mismatch: Option<Box<Mismatch>>,
+}
+
+/// Where and how a page departs from its template. It has no text of the page, and no outcome of a test.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Mismatch {
+    /// The hash of the template without its lender's values, in hexadecimal.
+    pub template: String,
+    /// A JSON pointer into the template.
+    pub place: String,
+    /// The kind of failure, such as `missing` or `type`.
+    pub kind: String,
 }
 
 /// A value, or the check that failed.
@@ -96,6 +116,11 @@ impl Error {
     /// Names the cause within its kind.
     pub fn because(self, reason: &'static str) -> Self {
         Self { reason: Some(reason), ..self }
+    }
+
+    /// Adds the report for the template's author.
+    pub fn reporting(self, mismatch: Mismatch) -> Self {
+        Self { mismatch: Some(mismatch.into()), ..self }
     }
 
     /// Says which of a template's fields was being read.

@@ -15,6 +15,7 @@ use crate::{
     evidence::Transcript,
     findings::Findings,
     selector::Part,
+    shaped::Established,
 };
 
 /// All that a proof shows. It dereferences to the [`View`] of its first page, and `Display` lays all
@@ -23,12 +24,14 @@ pub struct Contents {
     /// Never empty.
     pub(crate) views: Vec<View>,
     pub(crate) findings: Option<Findings>,
+    /// Only a proof of format 5 has this.
+    pub(crate) established: Option<Established>,
     pub(crate) needs_consent: Vec<ConsentItem>,
 }
 
 impl Contents {
     pub(crate) fn new(views: Vec<View>, findings: Option<Findings>) -> Self {
-        Self { views, findings, needs_consent: Vec::new() }
+        Self { views, findings, established: None, needs_consent: Vec::new() }
     }
 
     /// Each fetch of each request. Several may share a session.
@@ -46,6 +49,7 @@ impl Contents {
         let is_binary = self.findings.as_ref().is_some_and(|findings| findings.is_binary(name));
         Kind::Selector.unless(!is_binary, format_args!("{name} isn't text, so ask for the body's bytes"))?;
         let texts = self.findings.as_ref().and_then(|findings| findings.texts(name));
+        let texts = texts.or_else(|| self.established.as_ref()?.texts(name));
         texts.ok_or_else(|| Kind::Selector.error(format!("the proof has no shown field called {name}")))
     }
 
@@ -54,8 +58,8 @@ impl Contents {
     pub fn page_of_body(&self) -> Result<&View> {
         let requests = self.template().map_or(&[][..], Template::requests);
         let has_body = |view: &&View| {
-            requests.len() <= 1
-                || requests[view.fetch.request].fields().iter().any(|it| it.selector.part == Part::Body)
+            (requests.len() <= 1 && view.fetch.request == 0)
+                || requests[view.origin].fields().iter().any(|it| it.selector.part == Part::Body)
         };
         let mut pages = self.views.iter().filter(has_body);
         let page = pages.next().filter(|first| pages.all(|it| it.fetch.request == first.fetch.request));
@@ -103,6 +107,7 @@ impl Contents {
         if let Some(findings) = &self.findings {
             report.also_shown = self.views.iter().flat_map(View::also_shown).collect();
             findings.fill(&mut report);
+            self.established.iter().for_each(|it| it.fill(&findings.template, &mut report));
             report.sessions = self.views.iter().map(View::session_report).collect();
         }
         Ok(report)
@@ -121,6 +126,7 @@ impl fmt::Display for Contents {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Some(findings) = &self.findings else { return self.views[0].fmt(f) };
         self.views.iter().try_for_each(|view| writeln!(f, "{view}\n"))?;
-        findings.fmt(f)
+        findings.fmt(f)?;
+        self.established.iter().try_for_each(|it| it.write(&findings.template, f))
     }
 }

@@ -25,6 +25,12 @@ pub(crate) struct Redacted {
 }
 
 impl Redacted {
+    /// Each byte, if it is disclosed.
+    pub fn each_byte(&self) -> impl Iterator<Item = Option<u8>> {
+        let mut hidden = self.hidden.iter().cloned().flatten().peekable();
+        self.bytes.iter().enumerate().map(move |(at, &byte)| hidden.next_if_eq(&at).is_none().then_some(byte))
+    }
+
     /// The longest runs of disclosed bytes, in order.
     pub fn shown(&self) -> impl Iterator<Item = Range<usize>> {
         let starts = [0].into_iter().chain(self.hidden.iter().map(|run| run.end));

@@ -28,6 +28,7 @@ pub(crate) struct Body {
 }
 
 /// What the walks through a body gave.
+#[derive(Default)]
 pub(crate) struct Walk {
     pub values: Vec<(Selector, Value)>,
     /// The checks that it fails, for which a lender refuses it and an auditor doesn't.

@@ -47,6 +47,7 @@ mod policy;
 mod reading;
 mod redirect;
 mod relation;
+mod shaped;
 mod sharing;
 mod shell;
 #[cfg(test)]
@@ -62,7 +63,7 @@ use blindnotary_page::{body as page, error, http, selector, tape};
 pub use blindnotary_statement::{
     Facts, Statement, Timed, client_random, fingerprint_block, received_hash, sent_hash,
 };
-pub use blindnotary_template::{self as template, MaxAge, Pins, Template, Values};
+pub use blindnotary_template::{self as template, Amendment, MaxAge, Pins, Template, Values};
 pub use blindnotary_tls::Roots;
 pub use blindnotary_trust::Trust;
 pub use blindnotary_zk::relation::HeadStart;
@@ -78,7 +79,7 @@ pub use draft::{
     template::{Choices, learn},
     trial::{TriedField, TriedMatch, TriedPage},
 };
-pub use error::{Error, Kind};
+pub use error::{Error, Kind, Mismatch};
 pub use evidence::{Recording, WriteKeys};
 pub use format::MAX_FILE;
 pub use headers::is_usual_accept;
@@ -89,6 +90,7 @@ pub use policy::{
 };
 pub use redirect::Redirected;
 pub use selector::Selector;
+pub use shaped::{IgnoredName, Pages};
 pub use shell::shell_word;
 pub use verified::Verified;
 pub use verify::{attestations, named_server, verify};

@@ -7,14 +7,14 @@ use blindnotary_tls::Roots;
 use blindnotary_trust::{Attestation, Trust};
 
 use crate::{
-    Form, Policy, Verified,
-    claim::Claim,
+    Contents, Form, Policy, Verified,
+    claim::{Claim, stored_template},
     error::{Kind, Result},
-    format::Parsed,
+    format::{Parsed, is_shaped},
     policy::check_link_across_relations,
     reading::Reading,
     tape::Effort,
-    verified::{Verdict, check_attestations},
+    verified::{Verdict, Witness, check_attestations},
 };
 
 /// Checks a proof against `policy`, at `now_ms` milliseconds since 1970.
@@ -22,15 +22,9 @@ use crate::{
 /// An error of [`Kind::Policy`](crate::Kind::Policy) means that the proof is genuine, but isn't what the lender expects.
 /// No bytes make this panic, and its work is bounded by [`crate::MAX_FILE`] and by one limit on reading all pages.
 pub fn verify(proof: &[u8], policy: &Policy, now_ms: u64) -> Result<Verified> {
-    let Parsed { claim, context, zero_knowledge, attestations, is_altered } = Parsed::new(proof)?;
-    let transcripts = claim.transcripts();
-    // The attestations come first, so that no parser of pages sees what no notary saw.
-    let witnesses = check_attestations(&transcripts, &attestations, &policy.trust)?;
     let roots = if policy.is_inspection() { &policy.roots.ignoring_key_usage() } else { &policy.roots };
-    let Reading { relations, mut contents } = read(&claim, &policy.form, roots)?;
-    contents.check_handshakes(&transcripts, roots)?;
-    relations.verify(&context, &zero_knowledge)?;
-    Kind::Format.unless(!is_altered, "the proof was changed after it was made")?;
+    let open = if is_shaped(proof) { open_shaped } else { open_selected };
+    let Genuine { mut contents, witnesses, has_split_relations } = open(proof, policy, roots)?;
     // The same template can have its keys in any order, and that of the findings is the lender's to choose.
     if let (Form::Template(expected), Some(findings)) = (&policy.form, &mut contents.findings)
         && expected.hash() == findings.template.hash()
@@ -40,12 +34,61 @@ pub fn verify(proof: &[u8], policy: &Policy, now_ms: u64) -> Result<Verified> {
     let mut verified = Verified::new(contents, witnesses);
     let cautions = policy.check(&verified, now_ms)?;
     let valid = policy.gives_valid();
-    if !policy.is_inspection() && relations.are_several() {
+    if !policy.is_inspection() && has_split_relations {
         check_link_across_relations(&verified)?;
     }
     verified.verdict =
         Some(Verdict { valid, cautions, now_ms, get: policy.get.clone(), at_least: policy.at_least.clone() });
     Ok(verified)
+}
+
+/// A proof that is genuine, whatever a lender expects.
+struct Genuine {
+    contents: Contents,
+    witnesses: Vec<Witness>,
+    /// Whether one set of pages took several relations.
+    has_split_relations: bool,
+}
+
+const ALTERED: &str = "the proof was changed after it was made";
+
+/// Opens a proof of format 5. Only the lender's own template is compiled, and only for pages of its own bank, unless
+/// the proof is merely inspected.
+fn open_shaped(proof: &[u8], policy: &Policy, roots: &Roots) -> Result<Genuine> {
+    let Parsed { claim, context, zero_knowledge, attestations, is_altered } = Parsed::shaped(proof)?;
+    let transcripts = claim.transcripts();
+    let witnesses = check_attestations(&transcripts, &attestations, &policy.trust)?;
+    Kind::Format.unless(!is_altered, ALTERED)?;
+    let template = stored_template(&claim.template)?;
+    let another = |problem: &str| Err(Kind::Statement.error(problem).because("template"));
+    let template = match &policy.form {
+        Form::Template(expected) if expected.hash() == template.hash() => {
+            template.sharing_readers_of(expected)
+        }
+        Form::Template(_) => {
+            return another("the proof was made from another template, or from this one with other values");
+        }
+        Form::Url(_) => return another("the proof was made from a template; give yours with --template"),
+        Form::Inspect { .. } => template,
+    };
+    let peers = claim.check_handshakes(&template, roots)?;
+    let mut reading = claim.read(&template)?;
+    reading.verify(&context, &zero_knowledge)?;
+    reading.contents.views.iter_mut().for_each(|view| view.peer = Some(peers[view.fetch.session].clone()));
+    Ok(Genuine { contents: reading.contents, witnesses, has_split_relations: false })
+}
+
+/// Opens a proof of formats 1 to 4.
+fn open_selected(proof: &[u8], policy: &Policy, roots: &Roots) -> Result<Genuine> {
+    let Parsed { claim, context, zero_knowledge, attestations, is_altered } = Parsed::new(proof)?;
+    let transcripts = claim.transcripts();
+    // The attestations come first, so that no parser of pages sees what no notary saw.
+    let witnesses = check_attestations(&transcripts, &attestations, &policy.trust)?;
+    let Reading { relations, mut contents } = read(&claim, &policy.form, roots)?;
+    contents.check_handshakes(&transcripts, roots)?;
+    relations.verify(&context, &zero_knowledge)?;
+    Kind::Format.unless(!is_altered, ALTERED)?;
+    Ok(Genuine { contents, witnesses, has_split_relations: relations.are_several() })
 }
 
 /// Reads `claim`. One that is sure to be refused gets little effort, which is enough to tell of most such proofs
@@ -79,6 +122,10 @@ fn read(claim: &Claim, form: &Form, roots: &Roots) -> Result<Reading> {
 /// The host that a proof's first request names. Only [`verify`] establishes that this host answered, and
 /// only the lender can tell whether it is a bank.
 pub fn named_server(proof: &[u8], trust: &[Trust]) -> Result<String> {
+    if is_shaped(proof) {
+        attestations(proof, trust)?;
+        return Ok(stored_template(&Parsed::shaped(proof)?.claim.template)?.requests()[0].host().to_owned());
+    }
     let Parsed { claim, attestations, .. } = Parsed::new(proof)?;
     check_attestations(&claim.transcripts(), &attestations, trust)?;
     Ok(claim.read()?.contents.server())
@@ -86,6 +133,10 @@ pub fn named_server(proof: &[u8], trust: &[Trust]) -> Result<String> {
 
 /// The attestation of each of a proof's sessions, checked against `trust`. Nothing else in the proof is checked.
 pub fn attestations(proof: &[u8], trust: &[Trust]) -> Result<Vec<Attestation>> {
+    if is_shaped(proof) {
+        let Parsed { claim, attestations, .. } = Parsed::shaped(proof)?;
+        return check_attestations(&claim.transcripts(), &attestations, trust).map(|_| attestations);
+    }
     let Parsed { claim, attestations, .. } = Parsed::new(proof)?;
     check_attestations(&claim.transcripts(), &attestations, trust)?;
     Ok(attestations)

@@ -4,6 +4,7 @@ use blindnotary_page::{
     error::{Kind, Result},
     selector::Landmark,
 };
+use blindnotary_shape::Shape;
 
 use crate::{field::Field, hole::Part, request::Request, template::Template};
 
@@ -14,12 +15,13 @@ impl Template {
             Kind::Usage
                 .unless(holds, format_args!("one session can't carry the requests {group:?}: {problem}"))
         };
-        let is_known = !group.is_empty() && group.iter().all(|&index| index < self.requests.len());
+        let count = self.all_requests().count();
+        let is_known = !group.is_empty() && group.iter().all(|&index| index < count);
         Kind::Usage.unless(is_known, "a session must carry requests that the template has")?;
-        Kind::Usage.unless(group.len() <= self.requests.len(), "a session can't carry a request twice")?;
-        let first = &self.requests[group[0]];
+        Kind::Usage.unless(group.len() <= count, "a session can't carry a request twice")?;
+        let first = self.request(group[0]);
         for (position, &index) in group.iter().enumerate() {
-            let request = &self.requests[index];
+            let request = self.request(index);
             check(!group[..position].contains(&index), "one comes twice")?;
             check(request.url.authority() == first.url.authority(), "they go to different servers")?;
             // A server that answers fewer requests than it got may have run them all.
@@ -39,7 +41,7 @@ impl Template {
     /// that servers expect one with, and holes without spaces, which can't spell a request line. Some servers
     /// send a body in answer to HEAD, which would be taken for the next response.
     pub fn may_be_followed(&self, index: usize) -> bool {
-        let request = &self.requests[index];
+        let request = self.request(index);
         let has_space =
             |part: &Part| matches!(part, Part::Hole(name, _) if self.hole(name).alphabet.contains(b' '));
         match request.body.as_ref().filter(|_| request.has_body()) {
@@ -51,7 +53,10 @@ impl Template {
     /// Whether the request `later` may come after the request `earlier` in a session, as far as the template tells.
     /// Its page must have another status or lack a landmark of the earlier one, or the server might have swapped them.
     pub fn may_precede(&self, earlier: usize, later: usize) -> bool {
-        let [earlier, later] = [earlier, later].map(|index| &self.requests[index]);
+        let [earlier, later] = [earlier, later].map(|index| self.request(index));
+        if let Some(shape) = self.shape() {
+            return earlier.may_precede_in(shape, later);
+        }
         let has_own = earlier.landmarks().any(|it| later.landmarks().all(|other| other != it));
         !earlier.may_log_in(later) && (has_own || earlier.status != later.status)
     }
@@ -63,6 +68,18 @@ impl Template {
 }
 
 impl Request {
+    /// [`Template::may_precede`] for pages of this `shape`. Numbered pages of one list may come in any order, unless
+    /// their rows are shown, since the report is then the same.
+    pub fn may_precede_in(&self, shape: &Shape, later: &Self) -> bool {
+        let shows_rows =
+            || shape.fields().any(|it| it.show && it.in_list && it.requests.contains(&self.origin));
+        let is_order_harmless = match self.origin == later.origin {
+            true => self.cursor.is_none() && !shows_rows(),
+            false => shape.tells_apart(self.origin, later.origin),
+        };
+        is_order_harmless && !self.may_log_in(later)
+    }
+
     /// What every page that answers it has, by the fields that it requires.
     pub fn landmarks(&self) -> impl Iterator<Item = Landmark> {
         let is_required = |field: &&Field| {

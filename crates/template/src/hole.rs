@@ -23,13 +23,44 @@ pub struct Hole {
     pub fresh: bool,
     /// The author's word that a few lucky guesses could find it, however long it is. Its requests may lose one session.
     pub guessable: bool,
+    /// What the author declares it to be. Only version 3 can.
+    pub secret: Option<Secret>,
     /// For the link, the author's word that no two customers have one value, however few digits it has.
     pub unique: bool,
     /// Whether the template gives its alphabet and its length.
     pub has_own_form: bool,
 }
 
+/// An author's word on how secret a hole's value is. It can only add to the protection that the value's place gives it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Secret {
+    /// A secret that nobody could guess, such as a session's token.
+    Random,
+    /// A secret that a few lucky guesses could find, such as a password.
+    Guessable,
+    /// No secret, such as an account's number.
+    Public,
+}
+
+impl std::str::FromStr for Secret {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Self::Err> {
+        match text {
+            "random" => Ok(Self::Random),
+            "guessable" => Ok(Self::Guessable),
+            "public" => Ok(Self::Public),
+            _ => Err("expected random, guessable or public"),
+        }
+    }
+}
+
 impl Hole {
+    /// Whether the author declares it a secret.
+    pub fn is_declared_secret(&self) -> bool {
+        self.secret.is_some_and(|secret| secret != Secret::Public)
+    }
+
     /// Fails unless `value` can fill the hole. The message doesn't quote it.
     pub fn check(&self, value: &[u8]) -> Result<()> {
         self.check_length(value.len())?;

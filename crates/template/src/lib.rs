@@ -20,6 +20,7 @@
 
 mod age;
 mod alphabet;
+mod amendment;
 mod chosen;
 mod faults;
 mod field;
@@ -33,6 +34,7 @@ mod logins;
 mod mistakes;
 mod observe;
 mod open;
+mod pages;
 mod parse;
 mod pins;
 mod recording;
@@ -47,9 +49,11 @@ mod wire;
 
 pub use age::MaxAge;
 pub use alphabet::Alphabet;
+pub use amendment::Amendment;
+pub use blindnotary_shape as shape;
 pub use field::{ANY_MEMBERS, Field, Test};
 pub use form::TextForm;
-pub use hole::{Hole, Place};
+pub use hole::{Hole, Place, Secret};
 pub use inputs::Input;
 pub use logins::is_login_cookie;
 pub use mistakes::{Mistake, Mistakes};

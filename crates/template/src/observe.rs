@@ -47,7 +47,7 @@ impl Template {
     /// If `observed` has the host, method, path and body of the request with this index, takes from it all
     /// the values that it has for that request's holes. Otherwise it takes none, and says so.
     pub fn take(&self, index: usize, observed: &Observed, values: &mut Values) -> bool {
-        let request = &self.requests[index];
+        let request = self.request(index);
         let Some(found) = in_url_and_body(request, observed) else { return false };
         found.iter().for_each(|(name, value)| values.set(name, value));
         take_headers(request, observed, values);

@@ -42,6 +42,10 @@ pub struct Request {
     pub(crate) require_tls13: bool,
     pub(crate) fields: Vec<Field>,
     pub(crate) neighbours: Neighbours,
+    pub(crate) origin: usize,
+    pub(crate) page: usize,
+    pub(crate) cursor: Option<String>,
+    pub(crate) given_holes: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -202,7 +206,17 @@ impl Request {
 
     /// Whether a required field of the response equals the hole `name`.
     pub fn answers(&self, name: &str) -> bool {
-        self.fields.iter().any(|field| field.hole() == Some(name) && !field.optional)
+        self.given_holes().any(|given| given == name)
+    }
+
+    /// Whether any field of the response, even an optional one, equals the hole `name`.
+    pub fn may_give(&self, name: &str) -> bool {
+        self.answers(name) || self.fields.iter().any(|field| field.hole() == Some(name))
+    }
+
+    /// The holes whose values every response to it gives.
+    pub fn given_holes(&self) -> impl Iterator<Item = &str> {
+        self.given_holes.iter().map(String::as_str)
     }
 }
 

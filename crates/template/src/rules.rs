@@ -22,13 +22,28 @@ pub(crate) const ABSENT_FROM_ANY_PAGE: &str = "a login page or an error would pr
 impl Template {
     /// Fails if a proof of this template could mislead. Authors, provers and lenders all make this check.
     pub fn check_rules(&self) -> Result<(), Mistakes> {
+        self.check_request_rules()?;
+        self.shape().map_or(Ok(()), |_| self.compiled().map(drop))
+    }
+
+    /// [`Template::check_rules`] without compiling a shape, which takes a while.
+    pub fn check_request_rules(&self) -> Result<(), Mistakes> {
         let mut mistakes = Mistakes::default();
-        self.check_link_by_login(&mut mistakes);
+        if self.shape().is_none() {
+            self.check_link_by_login(&mut mistakes);
+        }
         self.check_link_by_field(&mut mistakes);
         for (index, request) in self.requests.iter().enumerate() {
             let at = format!("requests[{index}]");
             check_graphql_extensions(request, &at, &mut mistakes);
             self.check_uploads(request, &at, &mut mistakes);
+            if self.shape().is_some() {
+                self.pages_of(index).skip(1).take(1).for_each(|later| {
+                    check_graphql_extensions(self.request(later), &format!("{at}.pages"), &mut mistakes);
+                    self.check_uploads(self.request(later), &format!("{at}.pages"), &mut mistakes);
+                });
+                continue;
+            }
             let in_body = || request.fields.iter().filter(|field| field.selector.is_in_body());
             let binds_body = |(place, decision): (&String, &Decision)| {
                 *decision != Decision::Any && HeaderPlace::of(place).is_none()
@@ -115,12 +130,16 @@ impl Template {
     /// choose.
     pub(crate) fn hole_for_upload<'r>(&self, request: &'r Request) -> Option<&'r str> {
         let is_customer = |name: &str| self.link() == Some(name) && self.is_handed_out(name);
+        let is_banks_cursor = |name: &str| {
+            request.cursor() == Some(name)
+                && self.shape().is_some_and(|shape| shape.follows_cursor(request.origin))
+        };
         // A bank's own header, such as `X-Document`, may name a file as well as a path does.
         let in_headers = request.holes().filter(|(_, place)| {
             matches!(place, Place::Header(header) if !has_secrets_name(header) && !is_browsers_header(header))
         });
         let mut chosen = request.steering_holes().chain(in_headers.map(|(name, _)| name));
-        chosen.find(|name| !request.no_uploads && !is_customer(name))
+        chosen.find(|name| !request.no_uploads && !is_customer(name) && !is_banks_cursor(name))
     }
 
     /// Whether a response gives the hole `name` a value that the borrower neither sent there nor picked. Two requests
@@ -128,7 +147,9 @@ impl Template {
     fn is_handed_out(&self, name: &str) -> bool {
         let given = |request| {
             let names = Request::fields(request).iter().filter(|it| !it.any).filter_map(|it| it.hole());
-            names.filter(move |name| request.holes().all(|(sent, _)| sent != *name))
+            // Of a shape's fields, only the link is sure to be in no row that the borrower picks.
+            let link = request.given_holes().filter(|&name| self.version >= 3 && self.link() == Some(name));
+            names.chain(link).filter(move |name| request.holes().all(|(sent, _)| sent != *name))
         };
         let mut waiting = BTreeSet::from_iter(self.requests.iter().flat_map(given));
         let is_given = waiting.contains(name);
@@ -143,9 +164,11 @@ impl Template {
     /// A mask or a placeholder is the same for many customers, and a value that the server copies from the request is
     /// the borrower's to choose. Either would tie any two people.
     fn check_link_by_field(&self, mistakes: &mut Mistakes) {
-        let Some(link) = self.link().filter(|_| self.is_strict && self.requests.len() > 1) else { return };
+        let Some(link) = self.link().filter(|_| self.is_strict && self.all_requests().count() > 1) else {
+            return;
+        };
         mistakes.unless(
-            self.hole(link).has_own_form || !self.requests.iter().any(|request| request.answers(link)),
+            self.version >= 3 || self.hole(link).has_own_form || !self.requests.iter().any(|request| request.answers(link)),
             &format!("holes.{link}"),
             "a mask or a placeholder would link any two customers, so give the \"alphabet\" and the \"length\" that \
              every customer's value has, as narrowly as you can",

@@ -3,15 +3,12 @@
 use blindnotary_page::error::{Kind, Result};
 use blindnotary_trust::{PublicKey, SecretKey};
 
-use crate::template::{Template, hash_of};
+use crate::template::Template;
 
 impl Template {
     /// The same template with `key`'s signature, in place of any other.
     pub fn signed(&self, key: &SecretKey) -> Self {
-        Self {
-            signature: Some((key.public(), key.sign_template(&hash_of(self.signed_members())))),
-            ..self.clone()
-        }
+        Self { signature: Some((key.public(), key.sign_template(&self.signed_hash()))), ..self.clone() }
     }
 
     /// Fails if the template would show a hole that stands where a login would. Provers refuse such a value
@@ -42,7 +39,7 @@ impl Template {
         if !trusted.contains(&key) {
             return Err(refused(&format!("the template is signed by {key}, which isn't a trusted key")));
         }
-        key.verify_template(&hash_of(self.signed_members()), &signature)
+        key.verify_template(&self.signed_hash(), &signature)
             .map_err(|_| refused("the template has changed since it was signed"))
     }
 }

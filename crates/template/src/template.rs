@@ -1,6 +1,6 @@
 //! A whole template, and the order in which its requests can be sent.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use blindnotary_trust::{PublicKey, Signature};
 use sha2::{Digest, Sha256};
@@ -12,6 +12,7 @@ use crate::{
     hole::Hole,
     inputs::{Date, Input},
     json::Json,
+    pages::Pages,
     request::Request,
     values::Values,
 };
@@ -22,6 +23,7 @@ pub struct Template {
     /// Its members as they were written, without the signature.
     pub(crate) members: Vec<(String, Json)>,
     pub(crate) signature: Option<(PublicKey, Signature)>,
+    pub(crate) version: u8,
     pub(crate) is_strict: bool,
     pub(crate) title: Option<String>,
     pub(crate) login: Option<String>,
@@ -37,10 +39,18 @@ pub struct Template {
     /// See [`Template::with_inner_equals`].
     pub(crate) inner_equals: bool,
     pub(crate) requests: Vec<Request>,
+    /// The requests for every page after a declared request's first.
+    pub(crate) later_pages: Vec<Request>,
+    pub(crate) pages: Option<Arc<Pages>>,
 }
 
 impl Template {
-    /// Whether it is of version 2, which refuses a page that has something which the author hasn't accounted for.
+    /// The version of its language: 1, 2 or 3.
+    pub fn version(&self) -> u8 {
+        self.version
+    }
+
+    /// Whether it is of version 2 or later, which refuses a page that has something which the author hasn't accounted for.
     pub fn is_strict(&self) -> bool {
         self.is_strict
     }
@@ -60,7 +70,7 @@ impl Template {
         self.max_age
     }
 
-    /// The name of the hole that ties several requests to one person.
+    /// The name of the hole, or in version 3 of the field, that ties several requests to one person.
     pub fn link(&self) -> Option<&str> {
         self.link.as_deref()
     }
@@ -85,7 +95,7 @@ impl Template {
         &self.requests
     }
 
-    /// The fields of all requests. No two have one name.
+    /// The fields of all requests. No two have one name. Those of version 3 are in [`Template::shape`] instead.
     pub fn fields(&self) -> impl Iterator<Item = &Field> {
         self.requests.iter().flat_map(Request::fields)
     }
@@ -109,6 +119,11 @@ impl Template {
         hash_of(self.members.clone())
     }
 
+    /// What its author signs: the hash without the lender's values, which is the same for every application.
+    pub fn signed_hash(&self) -> [u8; 32] {
+        hash_of(self.signed_members())
+    }
+
     /// The members that a signature covers: all but the lender's values.
     pub(crate) fn signed_members(&self) -> Vec<(String, Json)> {
         self.members.iter().filter(|(key, _)| key != "values").cloned().collect()
@@ -128,7 +143,7 @@ impl Template {
 
     /// Whether `values` fill every hole of the request with this index.
     pub fn is_ready(&self, index: usize, values: &Values) -> bool {
-        self.requests[index].holes().all(|(name, _)| values.get(name).is_some())
+        self.request(index).holes().all(|(name, _)| values.get(name).is_some())
     }
 
     /// The holes that need a value before every request can be sent, beyond those that responses will give.
@@ -144,13 +159,13 @@ impl Template {
             let next = (0..waiting.len()).min_by_key(|&index| lacks(waiting[index], &known)).unwrap_or(0);
             let request = waiting.remove(next);
             missing.extend(request.holes().map(|(name, _)| name).filter(|name| known.insert(name)));
-            known.extend(request.fields.iter().filter_map(Field::hole));
+            known.extend(request.fields.iter().filter_map(Field::hole).chain(request.given_holes()));
         }
         missing
     }
 }
 
-pub(crate) fn hash_of(members: Vec<(String, Json)>) -> [u8; 32] {
+fn hash_of(members: Vec<(String, Json)>) -> [u8; 32] {
     let canonical = Json::Object(members).sorted().compact();
     Sha256::new().chain_update("blindnotary template v1\n").chain_update(canonical).finalize().into()
 }

@@ -307,7 +307,7 @@ impl Template {
     }
 
     fn requests_of(&self, group: &[usize]) -> Vec<&Request> {
-        group.iter().map(|&index| &self.requests[index]).collect()
+        group.iter().map(|&index| self.request(index)).collect()
     }
 
     /// Checks that `bytes` are exactly the requests with these indexes and perhaps the marker, and finds each value.
@@ -321,7 +321,7 @@ impl Template {
         hidden: Option<&[Range<usize>]>,
     ) -> Result<Located<'_>> {
         self.check_group(group)?;
-        let first = &self.requests[group[0]];
+        let first = self.request(group[0]);
         let marker = marker(&first.url.authority());
         // At most one reading fits, since the last request says `Connection: close` in only one.
         let plain = self.locate_exactly(group, (bytes, hidden), None);
@@ -339,7 +339,7 @@ impl Template {
         (bytes, hidden): (&[u8], Option<&[Range<usize>]>),
         marker: Option<&str>,
     ) -> Result<Located<'_>> {
-        let request = &self.requests[group[0]];
+        let request = self.request(group[0]);
         let mut matcher =
             Matcher { template: self, request, bytes, hidden, at: 0, found: Vec::new(), body_len: b"" };
         let mut fillings = Vec::new();

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::account::Account;
 use crate::message::{HTML, JSON, Page, Request};
 use crate::sessions::Sessions;
-use crate::{Login, graphql, pages};
+use crate::{Login, graphql, pages, statement};
 
 /// What the single-page site posts to `/graphql`, as `{"query":QUERY,"variables":{"customer":ID}}`.
 pub const GRAPHQL_QUERY: &str = "query Overview($customer: ID!) { customer(id: $customer) { id name accounts { type currency balance } } }";
@@ -68,6 +68,10 @@ fn route(request: &Request, path: &str, peer: IpAddr, sessions: &Sessions) -> Pa
         }
         ("GET", ["v2", "customers", _, "accounts"], _) => {
             error(403, "Forbidden", "These aren't your accounts.")
+        }
+        ("GET", ["v2", "statement"], Some(login)) => {
+            let page = statement::page(login, request.target.split_once('?').unwrap_or_default().1);
+            page.map_or_else(|| error(404, "Not Found", "There is no such page."), ok)
         }
         ("POST", ["graphql"], Some(login)) => ok(query(&body, login)),
         _ => error(404, "Not Found", "There is no such resource."),

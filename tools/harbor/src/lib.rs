@@ -64,6 +64,7 @@ mod reseal;
 mod response;
 mod sessions;
 mod site;
+mod statement;
 mod tls;
 
 use std::io;

@@ -21,6 +21,7 @@ mod real_curl;
 mod recovery;
 #[path = "../rig/mod.rs"]
 mod rig;
+mod shapes;
 mod sharing;
 mod sick;
 mod slow;

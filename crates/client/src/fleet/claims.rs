@@ -13,12 +13,25 @@ use parking_lot::{Mutex, MutexGuard};
 /// For each of a session's requests, the names of the notaries that are serving it, or have served it. Clones
 /// share them.
 #[derive(Clone)]
-pub struct Claims(Vec<Arc<Mutex<HashSet<String>>>>);
+pub struct Claims {
+    holds: Vec<Arc<Mutex<Holds>>>,
+    set: Option<Set>,
+}
+
+/// For each session, its notary's name and the index of its [`Set`].
+type Holds = Vec<(String, Option<usize>)>;
+
+/// One of several whole sets of pages, whose sessions may share notaries only with each other.
+#[derive(Clone, Copy)]
+struct Set {
+    index: usize,
+    among: usize,
+}
 
 impl Default for Claims {
     /// Those of one request.
     fn default() -> Self {
-        Self(vec![Arc::default()])
+        Self { holds: vec![Arc::default()], set: None }
     }
 }
 
@@ -32,29 +45,48 @@ pub struct Claim {
 impl Claims {
     /// Those of a session that carries several requests.
     pub fn joint<'a>(each: impl Iterator<Item = &'a Self>) -> Self {
-        Self(each.flat_map(|claims| claims.0.clone()).collect())
+        Self { holds: each.flat_map(|claims| claims.holds.clone()).collect(), set: None }
+    }
+
+    /// Those of a session for the set of pages with this index, `among` so many sets in its fleet.
+    pub fn of_set(&self, index: usize, among: usize) -> Self {
+        Self { holds: self.holds.clone(), set: Some(Set { index, among }) }
     }
 
     /// There is none if another fetch of any of the requests has this notary. One task makes all of a proof's claims.
     pub fn claim(self, name: &str) -> Option<Claim> {
-        if self.names().any(|names| names.contains(name)) {
+        if !self.holds().all(|holds| self.is_free(name, &holds)) {
             return None;
         }
-        for mut names in self.names() {
-            names.insert(name.to_owned());
+        for mut holds in self.holds() {
+            holds.push((name.to_owned(), self.set.map(|set| set.index)));
         }
         Some(Claim { claims: self, name: name.to_owned(), kept: false.into() })
     }
 
     /// Ends a hold on this notary, also one that was kept, since its session is being replaced.
     pub fn release(&self, name: &str) {
-        for mut names in self.names() {
-            names.remove(name);
+        for mut holds in self.holds() {
+            if let Some(at) = holds.iter().position(|(held, _)| held == name) {
+                holds.remove(at);
+            }
         }
     }
 
-    fn names(&self) -> impl Iterator<Item = MutexGuard<'_, HashSet<String>>> {
-        self.0.iter().map(|names| names.lock())
+    fn is_free(&self, name: &str, holds: &Holds) -> bool {
+        match (holds.iter().find(|(held, _)| held == name), self.set) {
+            (Some((_, holder)), set) => set.is_some_and(|set| *holder == Some(set.index)),
+            (None, None) => true,
+            // A set takes a second notary only once every set has one, or it might take another's only choice.
+            (None, Some(set)) => {
+                let holders: HashSet<_> = holds.iter().filter_map(|(_, holder)| *holder).collect();
+                !holders.contains(&set.index) || holders.len() == set.among
+            }
+        }
+    }
+
+    fn holds(&self) -> impl Iterator<Item = MutexGuard<'_, Holds>> {
+        self.holds.iter().map(|names| names.lock())
     }
 }
 

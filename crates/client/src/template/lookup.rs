@@ -7,10 +7,7 @@ use blindnotary_proof::{Completeness, Template, Values, completeness, learn, tem
 use blindnotary_tls::{Details, Plaintext};
 use futures::future::join_all;
 
-use super::{
-    requests::{explain, target_of},
-    sharing::answers,
-};
+use super::requests::{explain, target_of};
 use crate::{
     answer::ResponseSummary,
     context::Context,
@@ -81,7 +78,8 @@ pub async fn look_up<'a, P: Platform>(
             fetched = fetch(context, connect(context, request).await, request, &bytes).await;
         }
         let Some((answer, plaintext)) = fetched else { continue };
-        let unknown = Vec::from_iter(answers(request).filter(|name| foreseen.values.get(name).is_none()));
+        let unknown =
+            Vec::from_iter(request.given_holes().filter(|name| foreseen.values.get(name).is_none()));
         learn(template, index, &plaintext, &mut foreseen.values)
             .map_err(|error| explain(request, answer, error))?;
         foreseen.sources.extend(unknown.into_iter().map(|name| (name.to_owned(), index)));
@@ -101,7 +99,7 @@ pub fn likely_len(template: &Template, index: usize, values: &Values) -> usize {
 }
 
 /// The whole response to a request, unless its connection fails.
-async fn fetch<P: Platform>(
+pub async fn fetch<P: Platform>(
     context: &Context<P>,
     direct: Option<Direct<'_, P>>,
     request: &Request,
@@ -130,7 +128,7 @@ async fn connect_all<'a, P: Platform>(
 }
 
 /// A connection to a server that the template would accept for this request.
-async fn connect<'a, P: Platform>(context: &'a Context<P>, request: &Request) -> Option<Direct<'a, P>> {
+pub async fn connect<'a, P: Platform>(context: &'a Context<P>, request: &Request) -> Option<Direct<'a, P>> {
     let name = request.host().parse().ok()?;
     let direct = Box::pin(context.connect_directly(target_of(context, &name, request))).await.ok()?;
     objections(request, direct.collector.details()).is_empty().then_some(direct)

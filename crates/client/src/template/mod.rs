@@ -3,6 +3,7 @@
 mod draft;
 mod lookup;
 mod options;
+mod paging;
 mod requests;
 mod run;
 mod secrets;
@@ -19,7 +20,7 @@ use blindnotary_trust::Trust;
 use futures::{
     FutureExt,
     channel::oneshot,
-    future::{join_all, maybe_done},
+    future::{join, join_all, maybe_done},
 };
 
 pub use self::{
@@ -106,6 +107,8 @@ pub async fn prove<P: Platform>(
         Ok::<_, Error>((values, attempts, started))
     }));
 
+    let mut compiling = pin!(maybe_done(compile(context, template)));
+
     // While the login is pending, sessions are prepared for the groups that it will most likely allow.
     let from_login = template.missing(&Values::default());
     let likely = Sharing::new(template, |name| from_login.contains(&name));
@@ -115,7 +118,7 @@ pub async fn prove<P: Platform>(
     if let Some(pipelines) = &pipelines {
         sessions.open_all(&likely, pipelines, |index| template.request_len(index));
         let ahead = lookup::connect_ahead(context, (template, &likely.sources), awaited, &mut held);
-        sessions.beside(race(login.as_mut(), ahead)).await?;
+        sessions.beside(along_with(race(login.as_mut(), ahead), compiling.as_mut())).await?;
     }
     let (values, attempts, started) = output(login).await?;
 
@@ -131,7 +134,8 @@ pub async fn prove<P: Platform>(
         let known = found.map_or(&values, |found| &found.values);
         sessions.open_all(&sharing, pipelines, |index| lookup::likely_len(template, index, known));
     }
-    let (foreseen, failure) = match sessions.beside(output(looking.as_mut())).await? {
+    let (found, compiled) = sessions.beside(join(output(looking.as_mut()), output(compiling))).await?;
+    let (foreseen, failure) = match compiled.and(found) {
         Ok(foreseen) => (foreseen, None),
         Err(error) => (Default::default(), Some(error)),
     };
@@ -139,12 +143,30 @@ pub async fn prove<P: Platform>(
 
     let mut run = Run::new((template, options), values, foreseen, attempts, context.platform.now());
     let proved = async {
-        let stats = sessions.finish(&mut run, failure).await?;
+        let mut stats = sessions.finish(&mut run, failure).await?;
+        loop {
+            let shares = Box::pin(run.further_shares(context)).await?;
+            if shares.is_empty() {
+                break;
+            }
+            sessions.open_further(shares, &run);
+            stats.add(sessions.finish(&mut run, None).await?);
+        }
         let proved = disclose(context, trust, template, options, std::mem::take(&mut run.fetched)).await?;
         let (elapsed, effects) = (context.platform.now() - started, run.attempts.effects());
         Ok(Proved { stats: Stats { elapsed, effects, ..stats }, ..proved })
     };
     proved.await.map_err(|error| run.attempts.conclude(error))
+}
+
+/// Builds the readers of a template's shape, so that they are ready when its pages are.
+async fn compile<P: Platform>(context: &Context<P>, template: &Template) -> Result<(), Error> {
+    if template.shape().is_none() {
+        return Ok(());
+    }
+    let template = template.clone();
+    let compiled = context.platform.compute(move || template.compiled().map(drop)).await;
+    compiled.map_err(|mistakes| Error::usage(format!("the template is invalid: {mistakes}")))
 }
 
 /// Checks the login's values, and finds its budget.
@@ -189,7 +211,7 @@ async fn fetch_on_cue<P: Platform>(
 ) -> Ended {
     let mut fetch = Fetch::new(context, fleet);
     let outcome = async {
-        let request = &template.requests()[share.group[0]];
+        let request = template.request(share.group[0]);
         let name = request.host().parse()?;
         let expected = Expected {
             target: target_of(context, &name, request),
@@ -218,7 +240,8 @@ async fn disclose<P: Platform>(
     mut fetched: Vec<(Share, Box<Fetched>)>,
 ) -> Result<Proved<TemplateCapture>, Error> {
     fetched.sort_by_key(|(share, _)| (share.group[0], share.fetch));
-    let checked = fetched[0].1.checked.take();
+    // A first session makes the proof early, in case it is the only one.
+    let checked = fetched[0].1.checked.take().filter(|_| fetched.len() == 1);
     let (groups, captures) =
         fetched.into_iter().map(|(share, fetched)| (share.group, fetched.capture)).unzip();
     let capture = TemplateCapture { template: template.clone(), captures, groups };

@@ -35,7 +35,7 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
     let is_named = |request: &Request| allowed_hosts(choices).any(|allowed| names_server(allowed, request));
     let refuse = |problem: String| Err(Error::new("credential", Party::Local, problem));
     let (mut spent, mut unspent) = (Vec::new(), Vec::from_iter(&choices.allow));
-    for (index, request) in template.requests().iter().enumerate() {
+    for (index, request) in template.all_requests().enumerate() {
         let host = request.host();
         if let Some(value) = rules.stray_value(index, choices).filter(|_| !is_named(request)) {
             return refuse(format!(
@@ -67,7 +67,7 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
         }
     }
     // A bank may act on a GET too, and only the borrower can vouch that it doesn't.
-    let requests = template.requests().iter().enumerate().filter(|&(index, request)| {
+    let requests = template.all_requests().enumerate().filter(|&(index, request)| {
         rules.carries_value(request) && rules.made(index).next().is_none() && !is_action_allowed(request)
     });
     let (asks, flags): (Vec<_>, Vec<_>) =
@@ -227,7 +227,7 @@ impl Rules<'_> {
                 covers(url.host(), request.host()) && (is_any_port || url.port() == request.port())
             })
         });
-        (is_named && self.template.requests().iter().all(|request| site_of(request.host()) == site))
+        (is_named && self.template.all_requests().all(|request| site_of(request.host()) == site))
             || self.seen_to(request).any(|seen| evidence(&seen))
     }
 
@@ -243,7 +243,7 @@ impl Rules<'_> {
 
     /// In words, a value that request `index` would carry to where it isn't known to belong.
     fn stray_value(&self, index: usize, choices: &Choices) -> Option<String> {
-        let request = &self.template.requests()[index];
+        let request = self.template.request(index);
         // Saved cookies are seen with no method. A browser has some for any site, so they name no bank. They only let
         // what a server's own response gives go back there.
         let is_named = self.is_at_bank(request, choices, |seen| !seen.method.is_empty());
@@ -252,8 +252,8 @@ impl Rules<'_> {
             let value = self.values.get(name);
             let is_taken = !self.seen.is_empty() && value.is_none_or(|value| self.values.was_seen(value));
             let is_own = |other: &Request| url_of(other).authority() == url_of(request).authority();
-            let gives = |other: &&Request| other.fields().iter().any(|field| field.hole() == Some(name));
-            let goes_back = value.is_none() && self.template.requests().iter().filter(gives).all(is_own);
+            let gives = |other: &&Request| other.may_give(name);
+            let goes_back = value.is_none() && self.template.all_requests().filter(gives).all(is_own);
             let is_banks = if goes_back { is_known } else { is_named };
             let may_move = is_banks && !(is_taken && self.must_stay(name));
             if !may_move && !value.is_some_and(|value| self.was_seen_at(index, name, place, value)) {
@@ -268,7 +268,7 @@ impl Rules<'_> {
     }
 
     fn was_seen_at(&self, index: usize, name: &str, place: &Place, value: &str) -> bool {
-        let mut to_host = self.seen_to(&self.template.requests()[index]);
+        let mut to_host = self.seen_to(self.template.request(index));
         match place {
             Place::Header(header) => {
                 to_host.any(|seen| seen.header(header).any(|text| text.ends_with(value)))
@@ -284,10 +284,11 @@ impl Rules<'_> {
     /// on one host, or within one site if it is the link in paths and bodies, such as a customer's number.
     fn must_stay(&self, name: &str) -> bool {
         let mut uses = Vec::new();
-        for request in self.template.requests() {
+        for request in self.template.all_requests() {
             let places = request.holes().filter(|(other, _)| *other == name).map(|(_, place)| place);
-            let answers = request.fields().iter().filter(|field| field.hole() == Some(name));
-            uses.extend(places.chain(answers.map(|_| &Place::Field)).map(|place| (request, place)));
+            uses.extend(
+                places.chain(request.may_give(name).then_some(&Place::Field)).map(|place| (request, place)),
+            );
         }
         let is_plain_link = self.template.link() == Some(name)
             && !uses.iter().any(|(_, place)| matches!(place, Place::Query(_)));
@@ -302,10 +303,10 @@ impl Rules<'_> {
     /// so it must stay on its own server, and in requests that only read.
     fn may_be_renewed(&self, name: &str) -> bool {
         let requests = self.template.requests();
-        let gives = |request: &&Request| request.fields().iter().any(|field| field.hole() == Some(name));
+        let gives = |request: &&Request| request.may_give(name);
         let Some(giver) = requests.iter().find(gives) else { return false };
         let server = url_of(giver).authority();
-        let stays_home = requests.iter().enumerate().all(|(index, request)| {
+        let stays_home = self.template.all_requests().enumerate().all(|(index, request)| {
             let is_at_home = url_of(request).authority() == server;
             let takes = request.holes().any(|(other, _)| other == name);
             (is_at_home || !(takes || gives(&request))) && (!takes || self.only_reads(index))
@@ -321,12 +322,12 @@ impl Rules<'_> {
 
     /// Whether the form of request `index` says that it changes nothing.
     fn only_reads(&self, index: usize) -> bool {
-        let request = &self.template.requests()[index];
+        let request = self.template.request(index);
         let url = url_of(request);
         let (path, query) = url.path_and_query();
         let is_get = ["GET", "HEAD"].contains(&request.method());
         // A response may yet give a hole another value.
-        let is_given = |name: &str| self.template.fields().any(|field| field.hole() == Some(name));
+        let is_given = |name: &str| self.template.all_requests().any(|request| request.may_give(name));
         let value_of = |name: &str| self.values.get(name).filter(|_| !is_given(name));
         let acts = request.parts().any(|part| names_action(&part, value_of));
         let is_graphql = request.method() == "POST"
@@ -344,7 +345,7 @@ impl Rules<'_> {
     }
 
     fn is_same(&self, index: usize, seen: &Observed<'_>) -> bool {
-        let (request, mut found) = (&self.template.requests()[index], Values::default());
+        let (request, mut found) = (self.template.request(index), Values::default());
         if !self.template.take(index, seen, &mut found) {
             return false;
         }

@@ -76,6 +76,14 @@ where
         }
     }
 
+    /// Opens a session for each of these shares, whose values `run` has.
+    pub fn open_further(&mut self, shares: Vec<Share>, run: &Run<'a>) {
+        for share in shares {
+            let capacity = run.record_len(&share);
+            self.open(share, capacity, None);
+        }
+    }
+
     fn open(&mut self, share: Share, capacity: usize, inherited: Option<Attempts>) {
         let (cue, cued) = oneshot::channel();
         self.open.push((self.start)(share.clone(), capacity.min(MAX_REQUEST), cued));
@@ -95,7 +103,7 @@ where
 
     /// Runs every session to its end, and returns what they cost. After a `failure` those under way are seen
     /// through. Dropped, each would cost the login a session.
-    pub async fn finish(mut self, run: &mut Run<'a>, mut failure: Option<Error>) -> Result<Stats, Error> {
+    pub async fn finish(&mut self, run: &mut Run<'a>, mut failure: Option<Error>) -> Result<Stats, Error> {
         let mut total = Stats::default();
         let mut may_renew = true;
         loop {

@@ -37,12 +37,14 @@ impl Sharing {
         let gives_more = |request: &Request, known: &BTreeSet<&str>| {
             is_ready(request, known)
                 && can_be_source(template, request)
-                && answers(request).any(|name| !known.contains(name))
+                && request.given_holes().any(|name| !known.contains(name))
         };
         let mut sources = Vec::new();
         while let Some(index) = requests.iter().position(|request| gives_more(request, &known)) {
-            sources
-                .push((index, Vec::from_iter(answers(&requests[index]).filter(|name| known.insert(name)))));
+            sources.push((
+                index,
+                Vec::from_iter(requests[index].given_holes().filter(|name| known.insert(name))),
+            ));
         }
 
         let server = |index: usize| {
@@ -100,15 +102,13 @@ impl Sharing {
 
 /// Whether another request should follow this one in a session. Some proxies now and then end the response to a
 /// body that is kept alive early, as if it were whole. Only JSON shows that, since its containers must close.
-fn may_be_followed(template: &Template, index: usize) -> bool {
-    let request = &template.requests()[index];
+pub fn may_be_followed(template: &Template, index: usize) -> bool {
+    let request = template.request(index);
+    if let Some(shape) = template.shape() {
+        return template.may_be_followed(index) && shape.shows_end(request.origin());
+    }
     let is_json = |field: &Field| field.selector.is_in_body() && !field.selector.is_html();
     template.may_be_followed(index) && (!request.has_body() || request.fields().iter().all(is_json))
-}
-
-/// The holes that a request's response must give.
-pub fn answers(request: &Request) -> impl Iterator<Item = &str> {
-    request.fields().iter().filter_map(Field::hole).filter(|name| request.answers(name))
 }
 
 /// Whether a second sending of the request can be expected to work, and to give the same values.
@@ -116,7 +116,7 @@ fn can_be_source(template: &Template, request: &Request) -> bool {
     let is_answered = |name: &str| template.requests().iter().any(|other| other.answers(name));
     let may_be_spent =
         |name: &str| template.hole(name).fresh || (is_answered(name) && !is_stable(template, name));
-    !request.holes().map(|(name, _)| name).chain(answers(request)).any(may_be_spent)
+    !request.holes().map(|(name, _)| name).chain(request.given_holes()).any(may_be_spent)
 }
 
 /// Whether every response is likely to give a hole the same value. The link must have one value. Another value

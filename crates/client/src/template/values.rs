@@ -70,7 +70,9 @@ impl Request {
 
 /// Fails unless the values will do, so that no request is spent in vain.
 pub fn check(template: &Template, values: &Values, choices: &Choices) -> Result<(), Error> {
-    template.check_rules().map_err(|mistakes| Error::usage(format!("the template is unsafe: {mistakes}")))?;
+    template
+        .check_request_rules()
+        .map_err(|mistakes| Error::usage(format!("the template is unsafe: {mistakes}")))?;
     let places = || template.requests().iter().flat_map(|request| request.holes());
     let describe = |name: &str| match places().find(|(other, _)| *other == name) {
         Some((_, place)) => format!("{{{{{name}}}}} ({place})"),

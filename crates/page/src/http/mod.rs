@@ -10,7 +10,7 @@ use std::ops::Range;
 
 pub use pipeline::{Pipeline, Responses, marker, with_marker};
 pub use request::Request;
-pub use response::{Framing, Head, Response};
+pub use response::{Framing, Head, NO_CODING, Response};
 
 use crate::{
     error::{Error, Kind, Result},

@@ -13,7 +13,7 @@ const MAX_INTERIM: usize = 64;
 
 /// What servers write where a coding belongs, and mean none by. Browsers ignore any name that they don't know,
 /// but one that is unknown here might be a real compression, whose bytes would be read as text.
-const NO_CODING: [&str; 9] =
+pub const NO_CODING: [&str; 9] =
     ["", "identity", "none", "binary", "7bit", "8bit", "utf-8", "utf8", "iso-8859-1"];
 
 /// A status line and its headers.

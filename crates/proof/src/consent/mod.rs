@@ -13,7 +13,10 @@ mod search;
 mod sent;
 mod texts;
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 pub use codes::has_code;
 pub(crate) use codes::has_code_in_source;
@@ -105,10 +108,7 @@ pub(crate) fn check(contents: &mut Contents, private: &Private, given: Given) ->
     contents.findings.as_ref().map_or(Ok(()), members::check)?;
     let mut all = items::list(contents, private);
     all.extend(sent);
-    // Having called a value no secret, the borrower isn't asked about it again.
-    all.retain(|item| !private.secrets.is_released(item, given.no_secrets));
-    contents.needs_consent = all.into_iter().map(ConsentItem::shortened).collect();
-    if given.will_review { Ok(()) } else { contents.check_consent(given.agree) }
+    contents.ask(all, &private.secrets, given)
 }
 
 /// Fails if no borrower could agree to these fields, where there is no proof.
@@ -118,6 +118,19 @@ pub(crate) fn check_fields(secrets: &SentValues, findings: &Findings, no_secrets
 }
 
 impl Contents {
+    /// Notes that these `items` need consent, and fails unless it is `given` or will be asked for.
+    pub(crate) fn ask(
+        &mut self,
+        mut items: BTreeSet<ConsentItem>,
+        sent: &SentValues,
+        given: Given,
+    ) -> Result<()> {
+        // Having called a value no secret, the borrower isn't asked about it again.
+        items.retain(|item| !sent.is_released(item, given.no_secrets));
+        self.needs_consent = items.into_iter().map(ConsentItem::shortened).collect();
+        if given.will_review { Ok(()) } else { self.check_consent(given.agree) }
+    }
+
     /// What this proof shows only with the borrower's consent. A lender's reading of the proof has none.
     pub fn needs_consent(&self) -> &[ConsentItem] {
         &self.needs_consent
@@ -155,7 +168,7 @@ fn digest(bytes: &[u8]) -> String {
 }
 
 impl ConsentItem {
-    fn new(kind: ConsentKind, about: impl Into<String>, text: impl Into<String>) -> Self {
+    pub(crate) fn new(kind: ConsentKind, about: impl Into<String>, text: impl Into<String>) -> Self {
         Self { kind, about: about.into(), text: text.into() }
     }
 

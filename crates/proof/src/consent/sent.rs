@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use blindnotary_template::{Place, Template, Values};
+use blindnotary_template::{Filling, Place, Secret, Template, Values};
 use percent_encoding::percent_decode;
 use zeroize::Zeroizing;
 
@@ -114,15 +114,35 @@ impl SentValues {
         let is_login = places
             .any(|(other, place)| other == name && matches!(place, Place::Cookie(_) | Place::Header(_)));
         let start = self.0.len();
-        if is_login {
+        let hole = template.hole(name);
+        if is_login || hole.is_declared_secret() {
             self.add(HOLE, name, value, Secrecy::Always);
             self.add(HOLE, name, after_scheme(value), Secrecy::Always);
-        } else if !template.hole(name).shown {
+        } else if !hole.shown && hole.secret != Some(Secret::Public) {
             self.add(HOLE, name, value, Secrecy::IfLong);
-        } else if template.fields().all(|field| field.hole() != Some(name)) {
+        } else if template.requests().iter().all(|request| !request.may_give(name)) {
             self.add_codes(HOLE, name, &String::from_utf8_lossy(value));
         }
         self.0[start..].iter_mut().for_each(|sent| sent.may_be_tested = is_link && !is_login);
+    }
+
+    /// Adds one value of the record that was `sent`.
+    pub fn add_filling(&mut self, template: &Template, filling: &Filling, sent: &[u8]) {
+        let value = &sent[filling.range.clone()];
+        let is_cursor = template.requests().iter().any(|request| request.cursor() == Some(&filling.name));
+        match filling.hole {
+            // A cursor is the page's own text, and is often made of a row's id or date.
+            Some(_) if is_cursor => {}
+            Some(hole) => self.add_hole(template, &hole.name, value),
+            None => self.add(COOKIE, &filling.name, value, Secrecy::IfLong),
+        }
+    }
+
+    /// Adds the cookies that a response's `head` sets.
+    pub fn add_head(&mut self, head: &[u8]) {
+        const NAME: &[u8] = b"set-cookie:";
+        let lines = head.split(|&byte| byte == b'\n').filter_map(|line| line.split_at_checked(NAME.len()));
+        lines.filter(|(name, _)| name.eq_ignore_ascii_case(NAME)).for_each(|(_, pair)| self.add_cookie(pair));
     }
 
     /// Adds the cookies that the response in `text` sets.
@@ -239,26 +259,52 @@ impl SentValues {
                 .into_iter()
                 .map(|at| kept[at])
         };
-        // A short value, such as a locale or a year, is in the usual headers by chance.
-        let in_heads =
-            find(texts::in_heads(contents)).filter(|sent| sent.value.len() >= CODE_LEN / 2 && sent.is_secret);
+        let in_heads = find(texts::in_heads(contents)).filter(|sent| sent.counts_in_head());
         let shown = find(texts::shown(contents, private)).chain(in_heads).map(|sent| (sent, "show"));
         let cut = texts::with_hidden_runs(contents, private).flat_map(|(value, runs)| {
             &search.find(value) - &BTreeSet::from_iter(runs.flat_map(|run| search.find(run)))
         });
         let tested = find(texts::tested(contents, private)).chain(cut.map(|at| kept[at]));
         let tested = tested.filter(|sent| !sent.may_be_tested);
-        let found = Vec::from_iter(shown.chain(tested.map(|sent| (sent, "test"))));
-        refuse_secrets(found.iter().copied())?;
-        let items = found.into_iter().map(|(Sent { what, name, value, .. }, _)| {
-            let about = format!("what your request has in the {what} {name}");
-            ConsentItem::new(ConsentKind::Sent, about, String::from_utf8_lossy(value))
+        judge(shown.chain(tested.map(|sent| (sent, "test"))).collect())
+    }
+
+    /// Like [`Self::find_in`], given the texts that are shown, the headers that are stated, and the texts that are tested.
+    pub(crate) fn find_among(
+        &self,
+        texts: [Vec<String>; 3],
+        no_secrets: &[String],
+    ) -> Result<Vec<ConsentItem>> {
+        let kept = self.kept(no_secrets);
+        if kept.is_empty() {
+            return Ok(Vec::new());
+        }
+        let search = search_for(&kept)?;
+        let [shown, in_heads, tested] = texts.map(|texts| {
+            let found = BTreeSet::from_iter(texts.iter().flat_map(|text| search.find(text.as_bytes())));
+            found.into_iter().map(|at| kept[at])
         });
-        Ok(items.collect())
+        let shown = shown.chain(in_heads.filter(|sent| sent.counts_in_head())).map(|sent| (sent, "show"));
+        judge(shown.chain(tested.map(|sent| (sent, "test"))).collect())
     }
 }
 
+/// Fails if any of the values is a secret, and otherwise gives an item for each.
+fn judge(found: Vec<(&Sent, &str)>) -> Result<Vec<ConsentItem>> {
+    refuse_secrets(found.iter().copied())?;
+    let items = found.into_iter().map(|(Sent { what, name, value, .. }, _)| {
+        let about = format!("what your request has in the {what} {name}");
+        ConsentItem::new(ConsentKind::Sent, about, String::from_utf8_lossy(value))
+    });
+    Ok(items.collect())
+}
+
 impl Sent {
+    /// A short value, such as a locale or a year, is in the usual headers by chance.
+    fn counts_in_head(&self) -> bool {
+        self.value.len() >= CODE_LEN / 2 && self.is_secret
+    }
+
     fn is_among(&self, names: &[String]) -> bool {
         names.iter().any(|name| match self.what {
             HEADER => name.eq_ignore_ascii_case(&self.name),

@@ -57,7 +57,7 @@ impl Recording {
 pub struct Draft {
     /// Without the server's records, which `unsigned` holds.
     transcripts: Vec<Transcript>,
-    reading: Reading,
+    contents: Contents,
     unsigned: Unsigned,
     zero_knowledge: Vec<u8>,
 }
@@ -79,13 +79,24 @@ impl Draft {
         drop(claim);
         unsigned.check_room(reading.relations.proof_len())?;
         let zero_knowledge = reading.relations.prove(head_start, recordings, &unsigned.context())?;
-        Ok(Self { transcripts, reading, unsigned, zero_knowledge })
+        Ok(Self { transcripts, contents: reading.contents, unsigned, zero_knowledge })
+    }
+
+    /// A draft whose zero-knowledge part has been made.
+    pub(crate) fn proved(
+        transcripts: &[&Transcript],
+        contents: Contents,
+        unsigned: Unsigned,
+        zero_knowledge: Vec<u8>,
+    ) -> Self {
+        let transcripts = transcripts.iter().map(|&it| Transcript { records: Vec::new(), ..it.clone() });
+        Self { transcripts: transcripts.collect(), contents, unsigned, zero_knowledge }
     }
 
     /// Checks, as a lender will, that the proof is genuine, except for its attestations. Its
     /// zero-knowledge part was checked as it was made.
     pub fn check(mut self, roots: &Roots) -> Result<Checked> {
-        self.reading.contents.check_handshakes(&Vec::from_iter(&self.transcripts), roots)?;
+        self.contents.check_handshakes(&Vec::from_iter(&self.transcripts), roots)?;
         Ok(Checked(self))
     }
 
@@ -93,7 +104,7 @@ impl Draft {
         for (transcript, attestation) in self.transcripts.iter().zip(attestations) {
             transcript.check_subject(attestation)?;
         }
-        Ok((self.unsigned.complete(&self.zero_knowledge, attestations), self.reading.contents))
+        Ok((self.unsigned.complete(&self.zero_knowledge, attestations), self.contents))
     }
 }
 

@@ -20,7 +20,7 @@ use crate::{
     http::{Header, Response, Responses},
     link::LinkForm,
     selector::Part,
-    sharing,
+    shaped, sharing,
     tape::{Effort, Tape},
 };
 
@@ -46,7 +46,7 @@ pub struct Choices {
 }
 
 impl Choices {
-    fn given(&self) -> Given<'_> {
+    pub(crate) fn given(&self) -> Given<'_> {
         Given { no_secrets: &self.show_credentials, agree: &self.agree, will_review: self.will_review }
     }
 
@@ -65,6 +65,10 @@ impl Recording {
     ///
     /// It judges no bound. If the next request depended on one, whoever sees the traffic could tell the outcome.
     pub fn learn(&self, template: &Template, group: &[usize], values: &mut Values) -> Result<()> {
+        if let Some(mut pages) = shaped::Pages::new(template) {
+            pages.add_session(group, self)?;
+            return pages.learn(group, values);
+        }
         let texts = self.decrypt()?;
         let requests = groups::requests(template, group);
         for (position, page) in pages(template, group, &texts)?.iter().enumerate() {
@@ -96,6 +100,10 @@ fn check_sharing((request, earlier): (&Request, &[&Request]), page: Page) -> Res
 ///
 /// No proof rests on that response: a lender compares the holes with the pages that a notary attested.
 pub fn learn(template: &Template, index: usize, plaintext: &Plaintext, values: &mut Values) -> Result<()> {
+    if let Some(mut pages) = shaped::Pages::new(template) {
+        pages.add_unattested(index, &template.fill(index, values)?, plaintext)?;
+        return pages.learn(&[index], values);
+    }
     let method = template.requests()[index].method();
     let page = Response::walk(&mut Tape::open(&plaintext.data), method, plaintext.close_notify())?;
     picks(template, index, (&page, &plaintext.data), &Choices::default(), values).map(drop)
@@ -147,6 +155,9 @@ impl Draft {
         choices: &Choices,
         preview: impl FnOnce(&Contents),
     ) -> Result<Self> {
+        if template.shape().is_some() {
+            return shaped::plan::draft(head_start, template, (recordings, groups), choices, preview);
+        }
         let (claim, private) = plan(template, recordings, groups, choices)?;
         let mut reading = claim.read()?;
         consent::check(&mut reading.contents, &private, choices.given())?;

@@ -2,6 +2,7 @@
 //! this folder; the rest of the crate sees two plaintexts with gaps.
 
 mod handshake;
+mod plaintexts;
 mod recording;
 mod records;
 
@@ -11,6 +12,7 @@ use blindnotary_tls::{
     record::{ContentType, MASK_COUNTER, MAX_PLAINTEXT, counter_block},
 };
 use blindnotary_trust::{Attestation, SessionId};
+pub(crate) use plaintexts::cipher_of;
 pub(crate) use recording::Texts;
 pub use recording::{Recording, WriteKeys};
 pub(crate) use records::{Ending, Received, Typed};

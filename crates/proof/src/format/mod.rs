@@ -5,7 +5,7 @@ pub(crate) mod v1;
 
 use blindnotary_tls::MAX_RESPONSE_WIRE;
 use blindnotary_trust::canonical;
-pub(crate) use proof::{Parsed, Unsigned};
+pub(crate) use proof::{Parsed, Unsigned, is_shaped};
 use serde::{Serialize, de};
 
 use crate::error::{Kind, Result};

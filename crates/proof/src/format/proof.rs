@@ -13,9 +13,13 @@ use super::{Format, MAX_FILE, Versioned, v1};
 use crate::{
     claim::Claim,
     error::{Kind, Result},
+    shaped,
 };
 
-const PROOF: Format = Format { name: "proof", magic: b"BNPROOF", version: 4 };
+/// The format for templates of version 3.
+const SHAPED: Format = Format { name: "proof", magic: b"BNPROOF", version: 5 };
+/// The format for selectors.
+const PROOF: Format = Format { version: 4, ..SHAPED };
 
 /// The first version with a seal.
 const SEALED: u8 = 4;
@@ -35,6 +39,14 @@ impl Unsigned {
         Self {
             bytes: PROOF.encode(claim),
             sessions: claim.sessions().len(),
+            seal: Some(SecretKey::generate()),
+        }
+    }
+
+    pub fn of_shaped(claim: &shaped::claim::Claim) -> Self {
+        Self {
+            bytes: SHAPED.encode(claim),
+            sessions: claim.sessions.len(),
             seal: Some(SecretKey::generate()),
         }
     }
@@ -82,8 +94,8 @@ impl Unsigned {
 }
 
 /// A proof in its one encoding, of which nothing else has been checked.
-pub(crate) struct Parsed {
-    pub claim: Claim,
+pub(crate) struct Parsed<C = Claim> {
+    pub claim: C,
     pub context: [u8; 32],
     pub zero_knowledge: Vec<u8>,
     pub attestations: Vec<Attestation>,
@@ -91,28 +103,69 @@ pub(crate) struct Parsed {
     pub is_altered: bool,
 }
 
-type Later = (Claim, ByteBuf, Vec<Attestation>);
+/// What a proof's file holds before its seal, from version 2 on.
+type Later<C> = (C, ByteBuf, Vec<Attestation>);
+
+type Seal = Option<(PublicKey, Signature)>;
+
+/// Whether these bytes call themselves a proof of format 5.
+pub(crate) fn is_shaped(bytes: &[u8]) -> bool {
+    bytes.get(SHAPED.magic.len()) == Some(&SHAPED.version)
+}
+
+fn split_seal(bytes: &[u8]) -> (&[u8], Seal) {
+    let is_sealed =
+        bytes.get(PROOF.magic.len()) >= Some(&SEALED) && bytes.len() > PROOF.magic.len() + SEAL_LEN;
+    let (bytes, seal) = bytes.split_at(bytes.len() - if is_sealed { SEAL_LEN } else { 0 });
+    (bytes, canonical::decode(seal).ok())
+}
 
 impl Parsed {
+    /// Reads a proof of formats 1 to 4.
     pub fn new(bytes: &[u8]) -> Result<Self> {
-        let is_sealed =
-            bytes.get(PROOF.magic.len()) >= Some(&SEALED) && bytes.len() > PROOF.magic.len() + SEAL_LEN;
-        let (bytes, seal) = bytes.split_at(bytes.len() - if is_sealed { SEAL_LEN } else { 0 });
-        let seal = canonical::decode::<(PublicKey, Signature)>(seal).ok();
-        match PROOF.decode::<v1::Proof, Later>(bytes)? {
+        Kind::Format.unless(!is_shaped(bytes), "this proof has no selectors")?;
+        let (bytes, seal) = split_seal(bytes);
+        match SHAPED.decode::<v1::Proof, Later<Claim>>(bytes)? {
             Versioned::V1(proof) => proof.into_parsed(bytes),
-            Versioned::Later(version, (claim, zero_knowledge, attestations)) => Ok(Self {
-                claim: claim.of_edition(match version {
+            Versioned::Later(version, (claim, zero_knowledge, attestations)) => {
+                let claim = claim.of_edition(match version {
                     2 => Edition::V2,
                     3 => Edition::V3,
                     _ => Edition::V4,
-                }),
-                context: context(before(bytes, &(&zero_knowledge, &attestations)), seal.map(|(key, _)| key)),
-                is_altered: version >= SEALED
-                    && seal.is_none_or(|(key, it)| key.verify_seal(&digest(bytes), &it).is_err()),
-                zero_knowledge: zero_knowledge.into_vec(),
-                attestations,
-            }),
+                });
+                Ok(Self::of(version, (claim, zero_knowledge, attestations), (bytes, seal)))
+            }
+        }
+    }
+}
+
+impl Parsed<shaped::claim::Claim> {
+    /// Reads a proof of format 5.
+    pub fn shaped(bytes: &[u8]) -> Result<Self> {
+        let (bytes, seal) = split_seal(bytes);
+        match SHAPED.decode::<(), _>(bytes)? {
+            Versioned::Later(version, value) if version == SHAPED.version => {
+                Ok(Self::of(version, value, (bytes, seal)))
+            }
+            _ => Err(Kind::Format.error("this proof has no shape")),
+        }
+    }
+}
+
+impl<C> Parsed<C> {
+    /// `bytes` are the file's before its seal.
+    fn of(
+        version: u8,
+        (claim, zero_knowledge, attestations): Later<C>,
+        (bytes, seal): (&[u8], Seal),
+    ) -> Self {
+        Self {
+            claim,
+            context: context(before(bytes, &(&zero_knowledge, &attestations)), seal.map(|(key, _)| key)),
+            is_altered: version >= SEALED
+                && seal.is_none_or(|(key, it)| key.verify_seal(&digest(bytes), &it).is_err()),
+            zero_knowledge: zero_knowledge.into_vec(),
+            attestations,
         }
     }
 }

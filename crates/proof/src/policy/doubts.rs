@@ -21,7 +21,7 @@ pub(crate) struct Doubt {
 }
 
 impl Doubt {
-    fn new(reason: &'static str, problem: impl Into<String>) -> Self {
+    pub(super) fn new(reason: &'static str, problem: impl Into<String>) -> Self {
         Self { reason, problem: problem.into() }
     }
 
@@ -35,6 +35,9 @@ impl Policy {
     /// Every doubt about a proof that meets this policy otherwise.
     pub(super) fn doubts(&self, proof: &Verified) -> Result<Vec<Doubt>> {
         match (&self.form, &proof.findings) {
+            (Form::Template(template), _) if template.shape().is_some() => {
+                self.doubts_of_shape(template, proof)
+            }
             (Form::Template(template), Some(findings)) if template.is_strict() => {
                 of_version_2(template, findings, proof.views(), &self.certificate)
             }
@@ -67,7 +70,11 @@ fn names(view: &View) -> Result<&[String]> {
 }
 
 /// The lender's own pin of a key does as well as the template's.
-fn check_key_pin(request: &Request, view: &View, lenders: &Pins) -> Result<std::result::Result<(), String>> {
+pub(super) fn check_key_pin(
+    request: &Request,
+    view: &View,
+    lenders: &Pins,
+) -> Result<std::result::Result<(), String>> {
     let names = names(view)?;
     Ok(request.check_key_pin(names).or_else(|_| lenders.check_key_pin(request.host(), names)))
 }

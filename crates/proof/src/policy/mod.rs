@@ -7,12 +7,13 @@ mod options;
 mod page;
 mod placeholders;
 mod server;
+mod shaped;
 mod template;
 mod time;
 
 use std::time::Duration;
 
-use blindnotary_template::{MaxAge, Pins, Template};
+use blindnotary_template::{Amendment, MaxAge, Pins, Template};
 use blindnotary_tls::{Roots, ServerName};
 use blindnotary_trust::Trust;
 pub use options::VerifyOptions;
@@ -52,6 +53,9 @@ pub struct Policy {
     /// Whether to accept what a template of version 2 can't check: a sum, a whole list, an absence, an index, JSON in a
     /// script, or text after a page's JSON. A true page can then mislead, as one does that lists an account twice.
     pub allow_v2_template: bool,
+    /// The author's amendments of the template. Without them, a proof that ignores a new name is refused with the reason
+    /// `changed`.
+    pub amendments: Vec<Amendment>,
     /// Whether it is enough that the proof is genuine and of the expected pages. It is then never valid, and its cautions
     /// say what else would have refused it.
     pub inspect: bool,
@@ -94,6 +98,7 @@ impl Policy {
             allow_unreadable_date: false,
             allow_v1_template: false,
             allow_v2_template: false,
+            amendments: Vec::new(),
             inspect: false,
             certificate: Pins::default(),
             handshake: HandshakeRules::default(),
@@ -160,10 +165,11 @@ impl Policy {
         }
         self.check_binding(proof.bind())?;
         let requests = proof.template().map_or(&[][..], Template::requests);
+        let has_several_pages = proof.views().iter().any(|view| view.fetch.request > 0);
         let has_time_limit =
-            matches!(self.max_age, MaxAge::Limit(_)) || (requests.len() > 1 && !self.is_inspection());
+            matches!(self.max_age, MaxAge::Limit(_)) || (has_several_pages && !self.is_inspection());
         for view in proof.views() {
-            let is_allowed = requests.get(view.fetch.request).is_some_and(|it| it.allows_unreadable_date());
+            let is_allowed = requests.get(view.origin).is_some_and(|it| it.allows_unreadable_date());
             if has_time_limit {
                 let stamps = Stamps::of(view)?;
                 stamps.check_readable(is_allowed || self.allow_unreadable_date)?;

@@ -69,6 +69,9 @@ macro_rules! with_verify_options {
             /// Accept a sum, a whole list, an absence, an index or JSON in a script, which a template of version 2 can't
             /// check. The verdict then has a caution.
             allow_v2_template: bool = false, (long);
+            /// Accept a proof that ignores the new names in this amendment, which the template's author signed. Such a
+            /// proof is otherwise refused with the reason "changed".
+            amendments: Vec<File> = [], (long = "amendment", value_name = "FILE");
         }
     };
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindnotary_template::{MaxAge, Template};
+use blindnotary_template::{Amendment, MaxAge, Template};
 use blindnotary_tls::Roots;
 use blindnotary_trust::Trust;
 use serde::{Deserialize, Deserializer, de};
@@ -91,6 +91,14 @@ impl Policy {
             _ => return Err(usage(FORMS)),
         };
         options.adjust(&mut policy.form)?;
+        for text in &options.amendments {
+            let Form::Template(template) = &policy.form else {
+                return Err(usage("an amendment goes with a template"));
+            };
+            let amendment = Amendment::parse(text)?;
+            amendment.check(template)?;
+            policy.amendments.push(amendment);
+        }
         policy.trust = trust;
         if let Some(pem) = &options.cacert {
             policy.roots = Roots::from_pem(pem.as_bytes()).map_err(usage)?;

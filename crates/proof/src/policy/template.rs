@@ -52,10 +52,11 @@ pub(crate) fn check_sessions(template: &Template, proof: &Verified, rules: Hands
     }
     // Any session may then have handed out a credential, and with a certificate it would have had two logins.
     let answers_link = |request: &Request| template.link().is_some_and(|link| request.answers(link));
-    let is_tied_by_credential =
-        template.requests().len() > 1 && !template.requests().iter().all(answers_link);
-    let fetches = template.fetches();
-    for (request, views) in template.requests().iter().zip(proof.views().chunks(fetches)) {
+    let is_tied_by_credential = template.version() < 3
+        && template.requests().len() > 1
+        && !template.requests().iter().all(answers_link);
+    for views in proof.views().chunk_by(|one, other| one.fetch.request == other.fetch.request) {
+        let request = template.request(views[0].fetch.request);
         let rules = HandshakeRules {
             allow_no_alpn: rules.allow_no_alpn || request.allows_no_alpn(),
             require_tls13: rules.require_tls13 || request.requires_tls13(),
@@ -67,11 +68,16 @@ pub(crate) fn check_sessions(template: &Template, proof: &Verified, rules: Hands
             template
                 .check_wildcard(request, &view.checked_peer()?.names)
                 .map_err(|it| unmet("certificate", it))?;
-            check_response_kind(request, view)?;
+            if template.shape().is_none() {
+                check_response_kind(request, view)?;
+            }
             let may_know_client = view.peer.as_ref().is_none_or(|peer| peer.may_know_client);
             let problem = "the server asked for a certificate, which may have been another person's than the link. \
                  At such a server, the template must link its pages by a field of each";
             expect("certificate", !(is_tied_by_credential && may_know_client), problem)?;
+        }
+        if template.shape().is_some() {
+            continue;
         }
         let witnesses = Vec::from_iter(views.iter().map(|view| proof.witness(view)));
         let notaries = witnesses.iter().map(|it| it.attested.notary_key).collect::<HashSet<_>>().len();
@@ -85,7 +91,10 @@ pub(crate) fn check_sessions(template: &Template, proof: &Verified, rules: Hands
             expect(what, found >= needed, problem)?;
         }
     }
-    check_window(proof.views(), fetches)
+    if template.shape().is_some() {
+        super::shaped::check_notaries(template, proof)?;
+    }
+    check_window(proof.views())
 }
 
 /// For a proof of several relations, fails if its link rests on one notary though its template asks for more.

@@ -171,14 +171,14 @@ pub(super) fn check_age(view: &View, limit: Duration, now_ms: u64) -> Result<()>
     expect("clock", ahead_ms <= MAX_AHEAD_MS, problem)
 }
 
-/// Fails unless the pages of different requests were made within the window. Each request has `fetches` views.
+/// Fails unless the pages of different requests were made within the window.
 ///
 /// Two pages of one session are compared like any others, so such a session itself lasts no longer than the window. A
 /// borrower could otherwise stop reading the first page, move the money, and then let the second be served.
-pub(super) fn check_window(views: &[View], fetches: usize) -> Result<()> {
-    for (index, earlier) in views.iter().enumerate() {
-        let mut others = views.iter().enumerate().filter(|(other, _)| other / fetches != index / fetches);
-        others.try_for_each(|(_, later)| check_apart(earlier, later))?;
+pub(super) fn check_window(views: &[View]) -> Result<()> {
+    for earlier in views {
+        let mut others = views.iter().filter(|other| other.fetch.request != earlier.fetch.request);
+        others.try_for_each(|later| check_apart(earlier, later))?;
     }
     Ok(())
 }

@@ -47,6 +47,7 @@ impl TemplateClaim {
         let problem = "the proof is in a format that is older than its template";
         Kind::Format.unless(self.edition >= Edition::V3 || !template.has_new_keys(), problem)?;
         Kind::Format.unless(self.edition >= Edition::V4 || !template.is_strict(), problem)?;
+        Kind::Format.unless(template.version() < 3, problem)?;
         let opened: Vec<_> = self.sessions.iter().map(Evidence::open).collect::<Result<_>>()?;
         let mut linker = Linker {
             template: &template,
@@ -200,6 +201,7 @@ impl<'t, 'e> Linker<'t, 'e> {
             walked.body,
         );
         view.fetch = self.fetches[number];
+        view.origin = view.fetch.request;
         for ((field, answer), count) in request.fields().iter().zip(walked.answers).zip(walked.counts) {
             self.findings.add_count(field, count);
             let texts = match answer {

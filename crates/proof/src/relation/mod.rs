@@ -7,7 +7,6 @@ mod sealed;
 
 use std::collections::HashMap;
 
-use blindnotary_tls::Suite;
 use blindnotary_trust::SessionId;
 use blindnotary_zk::relation::{Byte, Cipher, HeadStart, Key, MAX_BLOCKS, MAX_BLOCKS_V1, Plain, Relation};
 
@@ -15,6 +14,7 @@ pub(crate) use self::{direction::Direction, sealed::Sealed};
 use crate::{
     Statement,
     error::{Kind, Result},
+    evidence::cipher_of,
     fingerprint_block,
 };
 
@@ -51,11 +51,7 @@ impl Pin {
             Side::Client => statement.client_fingerprint,
             Side::Server => statement.server_fingerprint,
         };
-        let cipher = match statement.exchange.mode().suite {
-            Suite::Tls12Aes128 | Suite::Tls13Aes128 => Cipher::Aes128,
-            Suite::Tls12Aes256 => Cipher::Aes256,
-        };
-        Self { session: statement.session, side, cipher, fingerprint }
+        Self { session: statement.session, side, cipher: cipher_of(statement), fingerprint }
     }
 }
 

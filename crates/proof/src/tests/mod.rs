@@ -13,6 +13,7 @@ mod modes;
 mod reports;
 mod requests;
 mod selectors;
+mod shaped;
 mod stored;
 mod templates;
 mod verdicts;

@@ -2,6 +2,7 @@
 
 mod display;
 mod handshake;
+mod hidden;
 mod report;
 mod shown;
 mod wording;
@@ -42,6 +43,10 @@ pub struct View {
     session: SessionId,
     /// Which of a template's requests this is, and where in the proof's sessions it lies.
     pub(crate) fetch: Fetch,
+    /// The index of the declared request that it is a page of.
+    pub(crate) origin: usize,
+    /// In format 5, which of the template's whole sets of pages it belongs to.
+    pub(crate) copy: usize,
     bind: Option<String>,
     fields: Fields,
     layout: Request,
@@ -73,40 +78,55 @@ impl View {
         body: Body,
     ) -> Self {
         let line = |range| display::inline(&received.pieces(range, UTF_8));
-        let request = RequestReport {
-            method: layout.method.clone(),
-            target: display::inline(&sent.pieces(layout.target.clone(), UTF_8)),
-            headers: sent.headers(&layout.headers),
-            body: sent.pieces(layout.body.clone(), UTF_8),
-        };
         let interim = response.interim.iter().map(|head| ResponseReport {
             status_line: line(head.line.clone()),
             headers: received.headers(&head.headers),
             ..ResponseReport::default()
         });
         let extensions = response.extensions.iter().map(|range| received.pieces(range.clone(), UTF_8));
-        let is_text = |piece: &Piece| matches!(piece, Piece::Text(_));
+        let report = ResponseReport {
+            interim: interim.collect(),
+            status_line: line(response.head.line.clone()),
+            headers: received.headers(&response.head.headers),
+            body: Vec::new(),
+            chunk_extensions: extensions.filter(|pieces| pieces.iter().any(is_text)).collect(),
+            trailers: received.headers(&response.trailers),
+        };
+        Self {
+            fields: fields.clone(),
+            ..Self::of(evidence, (sent, layout), (response.head.status, report), body)
+        }
+    }
+
+    /// The view of a page of which no field was selected.
+    fn of(
+        evidence: &Evidence,
+        (sent, layout): (&Redacted, Request),
+        (status, response): (u16, ResponseReport),
+        body: Body,
+    ) -> Self {
+        let request = RequestReport {
+            method: layout.method.clone(),
+            target: display::inline(&sent.pieces(layout.target.clone(), UTF_8)),
+            headers: sent.headers(&layout.headers),
+            body: sent.pieces(layout.body.clone(), UTF_8),
+        };
         Self {
             session: evidence.transcript.session(),
             bind: evidence.transcript.binding.text.clone(),
-            fields: fields.clone(),
+            fields: Fields::default(),
             request_body: request.body.iter().all(is_text).then(|| sent.bytes[layout.body.clone()].to_vec()),
             statement_version: evidence.transcript.statement.version(),
             fetch: Fetch::default(),
+            origin: 0,
+            copy: 0,
             has_lone_login: false,
             peer: None,
             times: evidence.transcript.statement.times(),
             layout,
             request,
-            status: response.head.status,
-            response: ResponseReport {
-                interim: interim.collect(),
-                status_line: line(response.head.line.clone()),
-                headers: received.headers(&response.head.headers),
-                body: Vec::new(),
-                chunk_extensions: extensions.filter(|pieces| pieces.iter().any(is_text)).collect(),
-                trailers: received.headers(&response.trailers),
-            },
+            status,
+            response,
             body_encoding: body.page.display_encoding(&body.text.bytes, &body.text.hidden),
             body,
             key_disclosed: evidence.discloses_key(),
@@ -287,6 +307,10 @@ impl View {
         let chosen = if asked.is_empty() { &self.fields.reveal[..] } else { &[] };
         asked.iter().chain(chosen.iter().filter(is_field))
     }
+}
+
+fn is_text(piece: &Piece) -> bool {
+    matches!(piece, Piece::Text(_))
 }
 
 fn undisclosed() -> Error {

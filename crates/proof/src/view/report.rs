@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::{AlsoShown, Finding, TlsReport, View};
-use crate::{ConsentItem, Selector, Threshold, error::Result, selector::Part};
+use crate::{ConsentItem, IgnoredName, Selector, Threshold, error::Result, selector::Part};
 
 /// A stretch of text, or a gap: `{"text": "…"}` or `{"hidden": 12}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -55,6 +55,9 @@ pub struct Report {
     pub chosen: BTreeMap<String, String>,
     /// The template that the proof was made from.
     pub template: Option<TemplateReport>,
+    /// The names that the pages may have besides the template's. In a valid proof, amendments cover them all.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ignored: Vec<IgnoredName>,
     /// With a template, every fetch of every request, in the template's order. Several may name one session.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sessions: Vec<SessionReport>,
@@ -211,6 +214,7 @@ impl View {
             holes: BTreeMap::new(),
             chosen: BTreeMap::new(),
             template: None,
+            ignored: Vec::new(),
             sessions: Vec::new(),
             trust: None,
             cautions: Vec::new(),
@@ -225,7 +229,7 @@ impl View {
             time: self.time(),
             time_ms: self.session.time_ms(),
             session: self.session,
-            request_index: self.fetch.request,
+            request_index: self.origin,
             position: self.fetch.position,
             log_index: None,
             notary: None,

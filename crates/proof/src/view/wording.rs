@@ -26,12 +26,15 @@ pub struct Finding {
     pub text: String,
     /// Which of several matches it is about: `each of 2`, or `1 of 3, picked by the borrower`.
     pub scope: Option<String>,
-    /// How many matches the field has in the page.
+    /// How many matches the field has in the page. It is 0 for a list whose rows a proof of format 5 hides.
     pub matches: usize,
     /// Whether the borrower picked one of them.
     pub picked: bool,
     #[serde(skip)]
     value: String,
+    /// Whether `value` has its own verb.
+    #[serde(skip)]
+    is_sentence: bool,
 }
 
 /// What a [`Finding`] establishes.
@@ -100,7 +103,15 @@ impl Finding {
             matches: scope.matches,
             picked: scope.picked,
             value,
+            is_sentence: false,
         }
+    }
+
+    /// That a hidden field passes the tests which `sentence` states. It starts with the field's name.
+    pub(crate) fn of_test(names: (&str, &str), kind: FindingKind, sentence: &str, scope: Scope) -> Self {
+        let value = marked(sentence.strip_prefix(names.0).unwrap_or(sentence).trim_start());
+        let text = format!("{} {value}", escape(names.1));
+        Self { text, value, is_sentence: true, ..Self::new(names, kind, "", scope) }
     }
 
     pub(crate) fn shown(selector: &Selector, text: &str) -> Self {
@@ -123,7 +134,7 @@ impl Finding {
 /// As a line for a terminal.
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [heading, sign, _] = self.kind.words();
+        let [heading, sign, _] = if self.is_sentence { ["Tested", " ", ""] } else { self.kind.words() };
         write!(f, "{heading:<10}{}{sign}{}", quoted(&self.label), self.value)
     }
 }

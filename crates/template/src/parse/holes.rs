@@ -1,15 +1,20 @@
 //! Giving each hole an alphabet that can leave none of its places.
 
+use blindnotary_shape::Shape;
+
 use super::object::Object;
 use crate::{
     alphabet::Alphabet,
     field::Field,
-    hole::{Hole, Part, Place},
+    hole::{Hole, Part, Place, Secret},
+    json::Json,
     mistakes::Mistakes,
     request::Request,
+    template::Template,
 };
 
 const KEYS: &[&str] = &["alphabet", "length", "shown", "fresh", "guessable", "unique"];
+const KEYS_SINCE_3: &[&str] = &["secret", "alphabet", "length", "shown", "fresh"];
 const MAX_LENGTH: usize = 8192;
 const MAX_HOLES: usize = 64;
 
@@ -17,7 +22,7 @@ const MAX_HOLES: usize = 64;
 /// value in a cookie or the query may by default have `=` anywhere.
 pub(super) fn read(
     top: &Object,
-    requests: &[Request],
+    requests: &[&Request],
     whole: bool,
     inner_equals: bool,
     mistakes: &mut Mistakes,
@@ -26,7 +31,10 @@ pub(super) fn read(
     for request in requests {
         let in_fields = request.fields.iter().filter_map(Field::hole).map(|name| (name, &Place::Field));
         for (name, place) in request.holes().chain(in_fields) {
-            let default = default_alphabet(request, place);
+            let default = match request.cursor() {
+                Some(cursor) if cursor == name => cursor_alphabet(place),
+                _ => default_alphabet(request, place),
+            };
             match uses.iter_mut().find(|(other, ..)| *other == name) {
                 Some((_, places, common)) => {
                     places.push(place);
@@ -43,13 +51,44 @@ pub(super) fn read(
         let is_used = uses.iter().any(|(other, ..)| other == name);
         mistakes.unless(is_used, &format!("holes.{name}"), "no request or field has this hole");
     }
+    let declares = top.get("version") == Some(&Json::Number(3.into()));
     let holes = uses.iter().map(|(name, places, default)| {
         let at = format!("holes.{name}");
         let json = described.as_ref().and_then(|object| object.get(name));
-        let object = json.and_then(|json| Object::with_keys(json, at.clone(), KEYS, mistakes));
-        hole(name, places, *default, inner_equals, &object.unwrap_or(Object { at, members: &[] }), mistakes)
+        let json = json.map(|json| match json {
+            Json::String(_) if declares => Json::Object(vec![("secret".to_owned(), json.clone())]),
+            _ => json.clone(),
+        });
+        let keys = if declares { KEYS_SINCE_3 } else { KEYS };
+        let object = json.as_ref().and_then(|json| Object::with_keys(json, at.clone(), keys, mistakes));
+        let object = object.unwrap_or(Object { at, members: &[] });
+        let hole = hole(name, places, *default, inner_equals, &object, mistakes);
+        let is_cursor = requests.iter().any(|request| request.cursor() == Some(name));
+        Hole { fresh: hole.fresh || is_cursor, ..hole }
     });
     holes.collect()
+}
+
+/// Checks each hole of version 3 that gets its value from the field of its name.
+pub(super) fn check_against_fields(template: &Template, shape: &Shape, mistakes: &mut Mistakes) {
+    for field in shape.fields() {
+        let Some(hole) = template.holes.iter().find(|hole| hole.name == field.name) else { continue };
+        let at = format!("holes.{}", hole.name);
+        mistakes.unless(!hole.fresh, &at, "a fresh value differs in each session, so no field can give it");
+        let problem = format_args!("the field {} gives it its value, and so must be of type id", field.name);
+        mistakes.unless(field.is_id, &at, problem);
+        let problem = format_args!("it is a secret, so the field {} can't be shown", field.name);
+        mistakes.unless(!(hole.is_declared_secret() && field.show), &at, problem);
+    }
+}
+
+/// A cursor is the bank's own text, which the prover escapes in a query or a form.
+fn cursor_alphabet(place: &Place) -> Alphabet {
+    match place {
+        Place::Query(_) | Place::Form(_) => Alphabet::WORD.with(b".~%"),
+        Place::Path => place.widest_alphabet().without(b"."),
+        _ => place.widest_alphabet(),
+    }
 }
 
 fn default_alphabet(request: &Request, place: &Place) -> Alphabet {
@@ -86,6 +125,7 @@ fn hole(
         && object.get("alphabet").is_none()
         && !places.contains(&&Place::Field);
     let default = if is_searched { default.without(b"=") } else { default };
+    let secret: Option<Secret> = object.parsed("secret", mistakes);
     let hole = Hole {
         name: name.to_owned(),
         alphabet: (object.parsed("alphabet", mistakes)).unwrap_or(default),
@@ -93,7 +133,8 @@ fn hole(
         padded,
         shown: object.flag("shown", mistakes).unwrap_or(false),
         fresh: object.flag("fresh", mistakes).unwrap_or(false),
-        guessable: object.flag("guessable", mistakes).unwrap_or(false),
+        guessable: object.flag("guessable", mistakes).unwrap_or(secret == Some(Secret::Guessable)),
+        secret,
         unique: object.flag("unique", mistakes).unwrap_or(false),
         has_own_form: ["alphabet", "length"].iter().all(|key| object.get(key).is_some()),
     };
@@ -113,5 +154,10 @@ fn hole(
     );
     let problem = "a fresh value differs in each session, so no field can be said to equal it";
     mistakes.unless(!(hole.fresh && places.contains(&&Place::Field)), &object.at("fresh"), problem);
+    mistakes.unless(
+        !(hole.shown && hole.is_declared_secret()),
+        &object.at("shown"),
+        "a secret can't be shown",
+    );
     hole
 }

@@ -59,37 +59,54 @@ fn input(name: &str, json: &Json, values: &Object, mistakes: &mut Mistakes) -> O
 /// be checked. The names of those that have a place join `used`.
 pub(super) fn fill<'i>(request: &Json, inputs: &'i [Input], used: &mut HashSet<&'i str>) -> Json {
     let mut request = request.clone();
-    let mut fill = |key: &str, json: &mut Json| {
-        let Json::String(text) = json else { return };
-        // The lender has no say in the host.
-        let start = match key {
-            "url" => text.match_indices('/').nth(2).map_or(text.len(), |(at, _)| at),
-            _ => 0,
-        };
-        for input in inputs {
-            let place = format!("{{{{{}}}}}", input.name);
-            let value = input.value.clone().unwrap_or_else(|| match &input.limits {
-                Limits::Integer(range) if key == "at_most" => range.end().to_string(),
-                Limits::Integer(range) => range.start().to_string(),
-                Limits::DaysAgo(_) => "1970-01-01".to_owned(),
-            });
-            used.extend(text[start..].contains(&place).then_some(input.name.as_str()));
-            text.replace_range(start.., &text[start..].replace(&place, &value));
-        }
-    };
     for (key, json) in members(&mut request) {
         match key.as_str() {
-            "url" | "body" => fill(key, json),
-            "fields" => members(json)
-                .flat_map(|(_, field)| members(field))
-                .filter(|(key, _)| ["at_least", "at_most", "equals"].contains(&key.as_str()))
-                .for_each(|(key, json)| fill(key, json)),
+            "url" | "body" => fill_text(key, json, inputs, used),
+            "pages" => *json = fill(json, inputs, used),
+            "fields" => *json = fill_fields(json, inputs, used),
             _ => {}
         }
     }
     request
 }
 
-fn members(json: &mut Json) -> impl Iterator<Item = &mut (String, Json)> {
+/// Like [`fill`], for the tests of an object of fields.
+pub(super) fn fill_fields<'i>(fields: &Json, inputs: &'i [Input], used: &mut HashSet<&'i str>) -> Json {
+    const TESTS: [&str; 7] = ["at_least", "at_most", "equals", "sum_at_least", "sum_at_most", "from", "to"];
+    let mut fields = fields.clone();
+    members(&mut fields)
+        .flat_map(|(_, field)| members(field))
+        .filter(|(key, _)| TESTS.contains(&key.as_str()))
+        .for_each(|(key, json)| fill_text(key, json, inputs, used));
+    fields
+}
+
+fn fill_text<'i>(key: &str, json: &mut Json, inputs: &'i [Input], used: &mut HashSet<&'i str>) {
+    let Json::String(text) = json else { return };
+    let is_upper_bound = ["at_most", "sum_at_most", "to"].contains(&key);
+    for input in inputs {
+        let value = input.value.clone().unwrap_or_else(|| match &input.limits {
+            Limits::Integer(range) if is_upper_bound => range.end().to_string(),
+            Limits::Integer(range) => range.start().to_string(),
+            Limits::DaysAgo(_) if is_upper_bound => "9999-12-31".to_owned(),
+            Limits::DaysAgo(_) => "1970-01-01".to_owned(),
+        });
+        let has_place = replace(key, text, &format!("{{{{{}}}}}", input.name), &value);
+        used.extend(has_place.then_some(input.name.as_str()));
+    }
+}
+
+/// Puts `value` for each `place` in the text under `key`, but for a URL's host. Says whether there was any.
+pub(super) fn replace(key: &str, text: &mut String, place: &str, value: &str) -> bool {
+    let start = match key {
+        "url" => text.match_indices('/').nth(2).map_or(text.len(), |(at, _)| at),
+        _ => 0,
+    };
+    let has_place = text[start..].contains(place);
+    text.replace_range(start.., &text[start..].replace(place, value));
+    has_place
+}
+
+pub(super) fn members(json: &mut Json) -> impl Iterator<Item = &mut (String, Json)> {
     if let Json::Object(members) = json { members.iter_mut() } else { Default::default() }
 }

@@ -6,16 +6,18 @@ mod inputs;
 mod link;
 mod neighbours;
 mod object;
+mod pages;
 mod places;
 mod request;
 
-use std::collections::HashSet;
+use std::{collections::HashSet, sync::Arc};
 
 use object::Object;
+use pages::Declared;
 
 use crate::{
     MAX_FETCHES, MAX_FIELDS, MAX_REQUESTS, MAX_TEMPLATE, field::Field, json::Json, mistakes::Mistakes,
-    template::Template, url::Url,
+    request::Request, template::Template, url::Url,
 };
 
 const KEYS: &[&str] = &[
@@ -51,7 +53,7 @@ impl Template {
             return self;
         }
         let top = Object { at: String::new(), members: &self.members };
-        let holes = holes::read(&top, &self.requests, true, true, &mut Mistakes::default());
+        let holes = holes::read(&top, &Vec::from_iter(&self.requests), true, true, &mut Mistakes::default());
         Self { holes, inner_equals: true, ..self }
     }
 }
@@ -64,16 +66,11 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
     }
     let json = Json::parse(text.trim_start_matches('\u{feff}'));
     let json = mistakes.note("", json.map_err(|error| format!("the template isn't valid JSON: {error}")))?;
-    let top = Object::with_keys(&json, String::new(), KEYS, mistakes)?;
+    // The keys of an unknown version aren't mistakes, so this comes first.
+    let version = version(&Object::open(&json, String::new(), mistakes)?, mistakes)?;
+    let keys = [KEYS, if version >= 3 { &["fields"] } else { &[] }].concat();
+    let top = Object::with_keys(&json, String::new(), &keys, mistakes)?;
     top.require("version", mistakes);
-    let is_strict = top.get("version") == Some(&Json::Number(2.into()));
-    if let Some(version) = top.get("version").filter(|it| !is_strict && **it != Json::Number(1.into())) {
-        // The keys of another version aren't mistakes.
-        mistakes.0.clear();
-        mistakes
-            .add("version", format_args!("this program reads versions 1 and 2, not {}", version.compact()));
-        return None;
-    }
     top.text("$schema", mistakes);
     top.require("requests", mistakes);
     let listed = top.list("requests", mistakes);
@@ -85,10 +82,15 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
     let inputs = inputs::read(&top, mistakes);
     let mut used = HashSet::new();
     let filled = listed.into_iter().map(|(at, json)| (at, inputs::fill(json, &inputs, &mut used)));
-    let requests: Vec<_> = filled.filter_map(|(at, json)| request::read(&json, at, mistakes)).collect();
+    let filled = Vec::from_iter(filled);
+    let Declared { requests, later_pages, pages } = match version {
+        3.. => pages::read(&top, &filled, (&inputs, &mut used), mistakes),
+        _ => selecting_requests(filled, mistakes),
+    };
+    let all_requests = Vec::from_iter(requests.iter().chain(&later_pages));
     for name in inputs.iter().map(|input| input.name.as_str()) {
         // Anywhere else it would be a hole, which the borrower fills.
-        let is_hole = requests.iter().flat_map(|request| request.holes()).any(|(hole, _)| hole == name);
+        let is_hole = all_requests.iter().flat_map(|request| request.holes()).any(|(hole, _)| hole == name);
         let problem =
             "an input must stand in a URL after its host, a body, a bound or equals, and nowhere else";
         mistakes.unless(used.contains(name) && !is_hole, &format!("inputs.{name}"), problem);
@@ -102,7 +104,8 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
             ["key", "value"].into_iter().for_each(|key| signature.require(key, mistakes));
             signature.parsed("key", mistakes).zip(signature.parsed("value", mistakes))
         }),
-        is_strict,
+        version,
+        is_strict: version >= 2,
         title: top.text("title", mistakes).map(str::to_owned),
         login: login(&top, mistakes),
         max_age: top.parsed("max_age", mistakes).unwrap_or_default(),
@@ -110,17 +113,37 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
         link_by_login: top.flag("link_by_login", mistakes).unwrap_or(false),
         notaries: top.number("notaries", 1..=MAX_FETCHES, mistakes).unwrap_or(1),
         fleets: top.number("fleets", 1..=MAX_FETCHES, mistakes).unwrap_or(1),
-        holes: holes::read(&top, &requests, requests_are_whole, false, mistakes),
+        holes: holes::read(&top, &all_requests, requests_are_whole, false, mistakes),
         inner_equals: false,
         expires: top.parsed("expires", mistakes),
         inputs,
         requests,
+        later_pages,
+        pages: pages.map(Arc::new),
     };
     if requests_are_whole {
-        link::check(&template, mistakes);
+        match template.shape() {
+            Some(shape) => holes::check_against_fields(&template, shape, mistakes),
+            None => link::check(&template, mistakes),
+        }
         check_requests(&template, mistakes);
     }
     Some(template)
+}
+
+/// A missing version counts as 1, so that the other mistakes are found too.
+fn version(top: &Object, mistakes: &mut Mistakes) -> Option<u8> {
+    let Some(stated) = top.get("version") else { return Some(1) };
+    let known = (1..=3_u8).find(|&version| *stated == Json::Number(version.into()));
+    let problem = || format!("this program reads versions 1 to 3, not {}", stated.compact());
+    mistakes.note("version", known.ok_or_else(problem))
+}
+
+/// The requests of version 1 or 2.
+fn selecting_requests(listed: Vec<(String, Json)>, mistakes: &mut Mistakes) -> Declared {
+    let requests = listed.into_iter().filter_map(|(at, json)| request::read(&json, at, true, mistakes));
+    let requests = requests.enumerate().map(|(origin, request)| Request { origin, ..request });
+    Declared { requests: requests.collect(), later_pages: Vec::new(), pages: None }
 }
 
 fn login(top: &Object, mistakes: &mut Mistakes) -> Option<String> {
@@ -131,6 +154,8 @@ fn login(top: &Object, mistakes: &mut Mistakes) -> Option<String> {
 }
 
 fn check_requests(template: &Template, mistakes: &mut Mistakes) {
+    let problem = "version 3 links pages only by a field that names the customer in each";
+    mistakes.unless(template.version < 3 || !template.link_by_login, "link_by_login", problem);
     let count = template.fields().count();
     mistakes.unless(
         count <= MAX_FIELDS,

@@ -31,15 +31,14 @@ const KEYS: &[&str] = &[
     "no_uploads",
     "refuses_others",
     "allow_unreadable_date",
-    "fragment",
     "optional_cookies",
     "repeatable",
     "certificate",
     "allow_no_alpn",
     "require_tls13",
-    "fields",
-    "neighbours",
 ];
+/// The keys with which versions 1 and 2 say what the page holds.
+const SELECTING_KEYS: &[&str] = &["fields", "neighbours", "fragment"];
 /// Headers that the prover writes itself, or can't send.
 const RESERVED: &[&str] = &["host", "content-length", "connection", "accept-encoding", "transfer-encoding"];
 
@@ -51,9 +50,16 @@ struct Headers {
     content_type: String,
 }
 
-pub(super) fn read(json: &Json, at: String, mistakes: &mut Mistakes) -> Option<Request> {
+/// Whether a request has this key in every version.
+pub(super) fn is_own_key(key: &str) -> bool {
+    KEYS.contains(&key)
+}
+
+/// A request that `selects` is of version 1 or 2.
+pub(super) fn read(json: &Json, at: String, selects: bool, mistakes: &mut Mistakes) -> Option<Request> {
     let mistakes_before = mistakes.0.len();
-    let object = Object::with_keys(json, at, KEYS, mistakes)?;
+    let keys = [KEYS, if selects { SELECTING_KEYS } else { &[] }].concat();
+    let object = Object::with_keys(json, at, &keys, mistakes)?;
     let method = object.text("method", mistakes).unwrap_or("GET");
     let is_method = !method.is_empty() && method.bytes().all(|byte| byte.is_ascii_uppercase());
     mistakes.unless(is_method, &object.at("method"), "expected a method in capitals, such as GET or POST");
@@ -73,7 +79,9 @@ pub(super) fn read(json: &Json, at: String, mistakes: &mut Mistakes) -> Option<R
     let [allow_no_alpn, require_tls13, no_uploads, allow_unreadable_date] =
         ["allow_no_alpn", "require_tls13", "no_uploads", "allow_unreadable_date"]
             .map(|key| object.flag(key, mistakes).unwrap_or(false));
-    let fields = fields::read(&object, mistakes);
+    let fields = if selects { fields::read(&object, mistakes) } else { Vec::new() };
+    let required = fields.iter().filter(|field| !field.optional);
+    let given_holes = required.filter_map(|field| Some(field.hole()?.to_owned())).collect();
     let request = Request {
         method: method.to_owned(),
         url: url?,
@@ -95,6 +103,10 @@ pub(super) fn read(json: &Json, at: String, mistakes: &mut Mistakes) -> Option<R
         require_tls13,
         fields,
         neighbours: neighbours::read(&object, mistakes),
+        origin: 0,
+        page: 0,
+        cursor: None,
+        given_holes,
     };
     if mistakes.0.len() == mistakes_before {
         // Whatever a verifier would refuse of any request, such as a header that names another host.

@@ -1,0 +1,138 @@
+//! Templates of version 3, from `prove` to `verify`.
+
+use blindnotary_client::Template;
+use blindnotary_proof::Amendment;
+use blindnotary_trust::SecretKey;
+use serde_json::{Value, json};
+
+use crate::rig::{Ran, Stage};
+
+impl Stage {
+    fn api_request(&self, path: &str, skeleton: Value) -> Value {
+        json!({"url": format!("https://api.harbor.test:{}/v2/{path}", self.bank.addr().port()),
+            "headers": {"Authorization": "Bearer {{token}}"}, "content_type": "application/json", "json": skeleton})
+    }
+
+    /// A template for salaries that total at least `least`. Each of the bank's five pages has 5,000.
+    fn income(&self, query: &str, pages: Value, least: &str) -> Value {
+        let row = json!({"id": "{tx}", "on": "{day}", "code": "{kind}", "amount": "{pay}", "memo": "{any}"});
+        let skeleton = json!({"name": "{holder}", "customer": "{owner}", "currency": "USD", "next": "{any}", "rows": [row]});
+        let mut request = self.api_request(&format!("statement?{query}"), skeleton);
+        request["pages"] = pages;
+        request["lists"] = json!({"/rows": {"take": "some", "most": 12, "distinct": "tx"}});
+        json!({"version": 3, "holes": {"token": "random"}, "link": "owner", "requests": [request], "fields": {
+            "holder": {"type": "name", "show": true},
+            "owner": {"type": "id"}, "tx": {"type": "id", "longest": 8},
+            "day": {"type": "date", "like": "2026-12-31", "from": "2026-01-01"},
+            "kind": {"type": "word", "take": ["SALARY"], "longest": 8},
+            "pay": {"type": "amount", "like": "1234.56", "sum_at_least": least}}})
+    }
+
+    fn prove_shape(&self, template: &Value) -> Ran {
+        self.write("template.json", &template.to_string());
+        self.prove_template(&["--var", &self.token_flag(), "--will-review"])
+    }
+
+    /// Proves and verifies `template`, and returns how many sessions and pages the proof has.
+    #[track_caller]
+    fn sessions_and_pages(&self, template: &Value) -> (usize, usize) {
+        let proved = self.prove_shape(template).ok();
+        let report = self.verify_template(&[]).ok();
+        assert_eq!((&report["valid"], &report["fields"]["holder"]), (&json!(true), &json!(self.login.name)));
+        assert!(!self.proof_holds(&self.login.token) && !self.proof_holds(&self.login.customer));
+        assert!(proved["advice"].is_null(), "a session was lost: {proved}");
+        (proved["sessions"].as_array().unwrap().len(), report["sessions"].as_array().unwrap().len())
+    }
+}
+
+#[test]
+fn a_statement_is_paged_until_its_total_is_met_and_later_pages_share_a_session() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --only tls13 --tickets");
+    assert_eq!(stage.sessions_and_pages(&stage.income("page={{page}}", json!(6), "5000")), (1, 1));
+    assert_eq!(stage.bank.exchanges().len(), 1);
+    assert_eq!(
+        stage.sessions_and_pages(&stage.income("page={{page}}&framing=chunked", json!(6), "20000")),
+        (2, 4)
+    );
+    stage.change_bank("--key p256 --pipelined close");
+    assert_eq!(stage.sessions_and_pages(&stage.income("page={{page}}", json!(6), "15000")), (3, 3));
+}
+
+#[test]
+fn a_borrower_is_told_that_they_fall_short_only_at_the_lists_end() {
+    let stage = Stage::new(1, &[]);
+    for (query, pages, may_go_on) in [("", 6, false), ("&beyond=404", 6, false), ("", 3, true)] {
+        let template = stage.income(&format!("page={{{{page}}}}{query}"), json!(pages), "25000.01");
+        let ran = stage.prove_shape(&template);
+        let message = ran.refused(1, "the total fails")["message"].to_string();
+        assert_eq!(message.contains("may go on"), may_go_on, "{message}");
+        assert!(ran.json(1)["mismatch"].is_null());
+    }
+    assert_eq!(stage.metric("admitted"), 3.0, "pages that can't help get no session");
+}
+
+#[test]
+fn a_whole_statement_is_read_by_its_cursors() {
+    let stage = Stage::new(1, &[]);
+    let mut template = stage.income("page=3", Value::Null, "15000");
+    let request = &mut template["requests"][0];
+    let later = request["url"].as_str().unwrap().replace("page=3", "after={{next}}");
+    request["pages"] = json!({"most": 4, "cursor": "next", "url": later});
+    request["json"]["next"] = "{next}".into();
+    request["lists"]["/rows"] = json!({"take": "all", "most": 8, "distinct": "tx", "end": {"cursor": true}});
+    template["fields"]["kind"]["skip"] = json!(["CARD"]);
+    template["fields"]["pay"]["sum_at_most"] = "15000".into();
+    assert_eq!(stage.sessions_and_pages(&template), (3, 3));
+}
+
+#[test]
+fn a_field_fills_a_later_request_in_one_session_or_through_two_notaries() {
+    let stage = Stage::new(2, &[]);
+    let me = json!({"id": "{owner}", "name": "{holder}", "email": "{any}", "visit": "{any}"});
+    let account = json!({"number": "{any}", "type": "CHECKING", "currency": "USD", "balance": "{funds}",
+        "cents": "{any}", "limit": "{any}"});
+    let mut accounts = stage
+        .api_request("customers/{{owner}}/accounts", json!({"customer": "{owner}", "accounts": [account]}));
+    accounts["lists"] = json!({"/accounts": {"take": "some", "most": 1}});
+    accounts["refuses_others"] = true.into();
+    let mut template = json!({"version": 3, "link": "owner", "requests": [stage.api_request("me", me), accounts],
+        "fields": {"owner": {"type": "id"}, "holder": {"type": "name", "show": true},
+            "funds": {"type": "amount", "like": "$1,234.56", "at_least": "5000"}}});
+    assert_eq!(stage.sessions_and_pages(&template), (1, 2));
+    template["notaries"] = 2.into();
+    assert_eq!(stage.sessions_and_pages(&template), (4, 4));
+}
+
+#[test]
+fn a_changed_page_is_proved_with_consent_and_amended_and_a_broken_one_is_reported() {
+    let stage = Stage::new(1, &[]);
+    let author = SecretKey::generate();
+    let template = |skeleton| {
+        json!({"version": 3, "requests": [stage.api_request("me", skeleton)],
+            "fields": {"holder": {"type": "name", "show": true}}})
+    };
+    let lacking_a_key = template(json!({"id": "{any}", "name": "{holder}", "email": "{any}"}));
+    let signed = Template::parse(&lacking_a_key.to_string()).unwrap().signed(&author);
+    stage.write("template.json", &signed.to_json());
+    let refusal =
+        stage.prove_template(&["--var", &stage.token_flag(), "--keep", "kept"]).refused(1, "\"visit\"");
+    let digest = &refusal["message"].as_str().unwrap().split("--agree ").nth(1).unwrap()[..16];
+    stage.run(&["disclose", "kept", "-o", "page.proof", "--agree", digest]).ok();
+
+    let verdict = stage.verify_template(&[]).json(1);
+    assert_eq!(
+        [&verdict["valid"], &verdict["genuine"], &verdict["reason"]],
+        [&json!(false), &json!(true), &json!("changed")]
+    );
+    let names: Vec<_> =
+        serde_json::from_value(stage.verify_template(&["--inspect"]).ok()["ignored"].take()).unwrap();
+    stage.write("amendment.json", &Amendment::sign(&signed, names, &author).to_json());
+    assert_eq!(stage.verify_template(&["--amendment", "amendment.json"]).ok()["valid"], true);
+
+    let renamed =
+        template(json!({"id": "{any}", "full_name": "{holder}", "email": "{any}", "visit": "{any}"}));
+    let hash = hex::encode(Template::parse(&renamed.to_string()).unwrap().signed_hash());
+    let expected = json!({"template": hash, "place": "/requests/0/json/full_name", "kind": "missing"});
+    assert_eq!(stage.prove_shape(&renamed).json(1)["mismatch"], expected);
+}

@@ -1,0 +1,56 @@
+//! What a proof of format 5 tells its lender, judged for the borrower: no secret is shown or tested, and each test and
+//! each shown text needs consent.
+
+use blindnotary_template::Template;
+
+use super::{findings::text_of, plan::Plan};
+use crate::{ConsentItem, ConsentKind, Contents, consent::Given, error::Result};
+
+/// Judges all that the proof would disclose, and notes in `contents` what needs consent.
+pub(super) fn check(
+    contents: &mut Contents,
+    (template, plan): (&Template, &Plan),
+    given: Given,
+) -> Result<()> {
+    let shape = template.shape().expect("a plan's template has a shape");
+    let mut items = Vec::new();
+    let mut shown = Vec::new();
+    let mut tested = Vec::new();
+    for (place, value) in shape.constants() {
+        let about = "that your page has the template's value";
+        items.push(ConsentItem::new(ConsentKind::Test, about, format!("{value} at {place}")));
+        tested.push(value);
+    }
+
+    for field in shape.fields() {
+        let label = template.label(&field.name);
+        let values = plan.fields.iter().flat_map(|fields| fields.get(&field.name)).flatten();
+        if field.show {
+            let about = format!("the text of {label}");
+            items.extend(values.clone().map(|it| ConsentItem::new(ConsentKind::Text, &about, text_of(it))));
+            shown.extend(values.map(text_of));
+        } else if !field.is_id {
+            // An id is only ever compared with other hidden values. Any other type is a test in itself.
+            tested.extend(values.map(text_of));
+        }
+        let about = format!("that {label} passes a test");
+        let says_more = field.is_tested() || !field.show;
+        items.extend(says_more.then(|| ConsentItem::new(ConsentKind::Test, about, &field.sentence)));
+    }
+    for (name, value) in contents.findings.iter().flat_map(|findings| findings.all_holes()) {
+        items.push(ConsentItem::new(ConsentKind::Hole, format!("your request's value for {name}"), value));
+        shown.push(value.clone());
+    }
+    for new in &plan.claim.ignored {
+        let about = "a name that your page has and the template doesn't know, without its value";
+        items.push(ConsentItem::new(ConsentKind::Extra, about, &new.name));
+        shown.push(new.name.clone());
+    }
+    // Each text may be one piece of a login.
+    shown.push(shown.join(" "));
+
+    let heads = plan.claim.sessions.iter().flat_map(|session| &session.heads);
+    let in_heads = heads.flat_map(|head| &head.headers).map(|header| header.value.clone()).collect();
+    items.extend(plan.secrets.find_among([shown, in_heads, tested], given.no_secrets)?);
+    contents.ask(items.into_iter().collect(), &plan.secrets, given)
+}

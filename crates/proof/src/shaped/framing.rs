@@ -1,0 +1,309 @@
+//! HTTP/1.1 framing (RFC 9112): where each response's head and body lie in a session's stream.
+//!
+//! Prover and verifier make the same walk. The verifier has zeros for hidden bytes, and no zero is any part of the
+//! framing, so a proof that hides too much doesn't walk. One that hides too little differs from [`Layout::hidden`].
+
+use std::ops::Range;
+
+use blindnotary_template::{
+    Request,
+    shape::{Header, public_headers},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    claim::few,
+    error::{Error, Kind, Result},
+    http::{NO_CODING, number},
+};
+
+/// How the answer to the marker starts. The rest of it stays hidden.
+const STATUS_LINE: &[u8] = b"HTTP/1.";
+/// The name under which the version of HTTP is stated, as if it were a header.
+const VERSION: &str = "http";
+/// The most line breaks and blanks that may stray after a response.
+const MAX_STRAY: usize = 16;
+
+/// What a proof states of a hidden head. The shape's reader proves it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Head {
+    /// Its bytes, with those of any interim heads.
+    pub len: u32,
+    /// Its headers for framing and age.
+    #[serde(deserialize_with = "few")]
+    pub headers: Vec<Header>,
+}
+
+/// A request, as far as it decides how its response is framed.
+pub(crate) struct Asked<'t> {
+    pub request: &'t Request,
+    /// Whether its page's reader refuses a body that is cut short.
+    pub shows_end: bool,
+}
+
+/// All that a server sent in one session.
+pub(crate) struct Stream<'a> {
+    pub data: &'a [u8],
+    /// Whether close_notify follows.
+    pub is_closed: bool,
+    /// Whether the marker followed the requests.
+    pub has_marker: bool,
+}
+
+/// Where everything lies in a stream.
+#[derive(Default)]
+pub(crate) struct Layout {
+    pub responses: Vec<Response>,
+    /// The framing itself, in order.
+    disclosed: Vec<Range<usize>>,
+    /// Chunks' extensions and trailers. They are hidden, and must be proved to have no line break.
+    pub free_lines: Vec<Range<usize>>,
+}
+
+pub(crate) struct Response {
+    pub stated: Head,
+    pub head: Range<usize>,
+    /// The body's pieces, without the chunks' framing.
+    pub body: Vec<Range<usize>>,
+}
+
+/// What says where a body ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Framing {
+    Length(u64),
+    Chunked,
+    Close,
+}
+
+impl Head {
+    /// The head at the start of `text`, of which nothing is hidden.
+    pub fn of(text: &[u8]) -> Result<Self> {
+        let len = final_head(text).ok_or_else(|| Error::incomplete(None))?.end;
+        let headers = public_headers(&text[..len]).ok_or_else(|| malformed("has a malformed head"))?;
+        Ok(Self { len: len as u32, headers })
+    }
+
+    /// The version of HTTP, such as `1.1`.
+    pub fn version(&self) -> String {
+        self.list(VERSION).concat()
+    }
+
+    /// The name and the value of each header.
+    pub fn stated(&self) -> impl Iterator<Item = (&str, &str)> {
+        let headers = self.headers.iter().filter(|header| header.name != VERSION);
+        headers.map(|header| (header.name.as_str(), header.value.trim()))
+    }
+
+    /// The items of every header with this name, in lower case.
+    fn list(&self, name: &str) -> Vec<String> {
+        let values = self.headers.iter().filter(|header| header.name == name);
+        values.flat_map(|it| it.value.split(',')).map(|item| item.trim().to_ascii_lowercase()).collect()
+    }
+
+    fn announces_close(&self) -> bool {
+        let has = |option: &str| self.list("connection").iter().any(|item| item == option);
+        has("close") || (self.version() == "1.0" && !has("keep-alive"))
+    }
+
+    fn framing(&self, request: &Request) -> Result<Framing> {
+        if request.method() == "HEAD" || matches!(request.status(), 204 | 304) {
+            return Ok(Framing::Length(0));
+        }
+        let codings =
+            |name| Vec::from_iter(self.list(name).into_iter().filter(|it| !NO_CODING.contains(&&**it)));
+        let transfer = codings("transfer-encoding");
+        if !codings("content-encoding").is_empty() || transfer.iter().any(|coding| coding != "chunked") {
+            return Err(malformed("is compressed, though it was asked not to be").because("compressed"));
+        }
+        if !transfer.is_empty() {
+            let is_old = self.version() == "1.0";
+            return if is_old { Err(malformed("is HTTP/1.0, but has chunks")) } else { Ok(Framing::Chunked) };
+        }
+        let mut lengths =
+            Vec::from_iter(self.list("content-length").iter().map(|it| number(it.as_bytes(), 10)));
+        lengths.dedup();
+        match lengths[..] {
+            [] => Ok(Framing::Close),
+            [Some(length)] => Ok(Framing::Length(length)),
+            _ => Err(malformed("has a malformed Content-Length")),
+        }
+    }
+}
+
+/// Where the first head of `text` lies whose status isn't 1xx.
+fn final_head(text: &[u8]) -> Option<Range<usize>> {
+    let mut head = 0..0;
+    for line in text.split_inclusive(|&byte| byte == b'\n') {
+        head.end += line.len();
+        if matches!(line, b"\r\n" | b"\n") {
+            if text.get(head.start + "HTTP/1.1 ".len()) != Some(&b'1') {
+                return Some(head);
+            }
+            head.start = head.end;
+        }
+    }
+    None
+}
+
+/// The final status of the response at the start of `text`.
+pub(crate) fn status_of(text: &[u8]) -> Option<u16> {
+    let digits = text[final_head(text)?].get("HTTP/1.1 ".len()..)?.get(..3)?;
+    number(digits, 10).map(|status| status as u16)
+}
+
+fn malformed(problem: &str) -> Error {
+    Kind::Response.error(format!("the server's response {problem}"))
+}
+
+/// The refusal of pages that might be proved with a session for each.
+pub(crate) fn unshared(cause: &str) -> Error {
+    Kind::Response.error(format!("{cause}, so these requests can't share a session")).because("pipelining")
+}
+
+impl Stream<'_> {
+    /// Finds exactly one whole response for each request. `head_at` is given a response's position among them and its
+    /// first byte's in the stream.
+    pub fn walk(&self, asked: &[Asked], head_at: impl Fn(usize, usize) -> Result<Head>) -> Result<Layout> {
+        let mut walker = Walker { data: self.data, at: 0, layout: Layout::default() };
+        for (position, Asked { request, shows_end }) in asked.iter().enumerate() {
+            let stated = head_at(position, walker.at)?;
+            let head = walker.take(stated.len.into())?;
+            let framing = stated.framing(request)?;
+            // An application can miscount a length, but chunks are counted by libraries.
+            let is_end_sure = *shows_end || matches!(framing, Framing::Chunked | Framing::Length(0));
+            let is_last = position + 1 == asked.len();
+            if !is_last && (!is_end_sure || framing == Framing::Close || stated.announces_close()) {
+                return Err(unshared("nothing shows where a page ends and the next begins"));
+            }
+            let body = match framing {
+                Framing::Length(length) => vec![walker.take(length)?],
+                Framing::Chunked => walker.chunks()?,
+                // A server that gives a response up closes in the same way.
+                Framing::Close if self.is_closed && is_end_sure => {
+                    vec![walker.take(walker.rest().len() as u64)?]
+                }
+                Framing::Close => {
+                    let problem =
+                        "only the close of the connection ends the body, so it may have been cut short";
+                    return Err(Kind::Response.error(problem).because("end"));
+                }
+            };
+            walker.stray();
+            if is_last {
+                // Otherwise the marker's answer may have filled up a page that was cut short.
+                let may_lack_answer = is_end_sure || self.is_closed || stated.announces_close();
+                walker.end(self.has_marker, may_lack_answer)?;
+            }
+            walker.layout.responses.push(Response { stated, head, body });
+        }
+        Ok(walker.layout)
+    }
+}
+
+impl Layout {
+    /// The runs that a proof hides of a stream of `len` bytes: all but the framing.
+    pub fn hidden(&self, len: usize) -> Vec<Range<usize>> {
+        let starts = [0].into_iter().chain(self.disclosed.iter().map(|run| run.end));
+        let ends = self.disclosed.iter().map(|run| run.start).chain([len]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|run| !run.is_empty()).collect()
+    }
+}
+
+impl Response {
+    /// The body, out of the whole `stream`.
+    pub fn gather<T: Clone>(&self, stream: &[T]) -> Vec<T> {
+        self.body.iter().flat_map(|piece| &stream[piece.clone()]).cloned().collect()
+    }
+}
+
+struct Walker<'a> {
+    data: &'a [u8],
+    at: usize,
+    layout: Layout,
+}
+
+impl<'a> Walker<'a> {
+    fn rest(&self) -> &'a [u8] {
+        &self.data[self.at..]
+    }
+
+    /// Passes over `len` hidden bytes.
+    fn take(&mut self, len: u64) -> Result<Range<usize>> {
+        let left = self.rest().len() as u64;
+        if len > left {
+            return Err(Error::incomplete(None));
+        }
+        let start = self.at;
+        self.at += len as usize;
+        Ok(start..self.at)
+    }
+
+    /// Passes over the next `len` bytes, which are there and are disclosed.
+    fn disclose(&mut self, len: usize) -> &'a [u8] {
+        let run = self.at..self.at + len;
+        self.at = run.end;
+        self.layout.disclosed.extend((len > 0).then(|| run.clone()));
+        &self.data[run]
+    }
+
+    fn stray(&mut self) {
+        self.disclose(
+            self.rest().iter().take(MAX_STRAY).take_while(|byte| b"\r\n \t".contains(byte)).count(),
+        );
+    }
+
+    /// Passes over the hidden rest of a line and its disclosed end, and says whether there was any rest.
+    fn line(&mut self) -> Result<bool> {
+        let len = memchr::memchr2(b'\r', b'\n', self.rest()).ok_or_else(|| Error::incomplete(None))?;
+        let hidden = self.take(len as u64)?;
+        self.layout.free_lines.extend((len > 0).then_some(hidden));
+        self.line_end().map(|()| len > 0)
+    }
+
+    fn line_end(&mut self) -> Result<()> {
+        if !self.rest().starts_with(b"\r\n") {
+            return Err(malformed("has a chunk whose line doesn't end in CR LF"));
+        }
+        self.disclose(2);
+        Ok(())
+    }
+
+    /// Passes over all chunks and the trailers, and returns the chunks' data.
+    fn chunks(&mut self) -> Result<Vec<Range<usize>>> {
+        let mut pieces = Vec::new();
+        loop {
+            let is_in_size = |byte: &&u8| byte.is_ascii_hexdigit() || b" \t".contains(byte);
+            let digits = self.disclose(self.rest().iter().take_while(is_in_size).count());
+            let size =
+                number(digits.trim_ascii_end(), 16).ok_or_else(|| malformed("has a malformed chunk size"))?;
+            if self.rest().starts_with(b";") {
+                self.disclose(1);
+                self.line()?;
+            } else {
+                self.line_end()?;
+            }
+            if size == 0 {
+                while self.line()? {}
+                return Ok(pieces);
+            }
+            pieces.push(self.take(size)?);
+            self.line_end()?;
+        }
+    }
+
+    /// Checks that nothing follows the last response but the marker's answer.
+    fn end(&mut self, has_marker: bool, may_lack_answer: bool) -> Result<()> {
+        match self.rest() {
+            [] if has_marker && !may_lack_answer => Err(Error::incomplete(None)),
+            [] => Ok(()),
+            rest if has_marker && rest.starts_with(STATUS_LINE) => {
+                self.disclose(STATUS_LINE.len());
+                Ok(())
+            }
+            _ => {
+                Err(malformed("is followed by more than its framing says, which may be an error")
+                    .because("end"))
+            }
+        }
+    }
+}

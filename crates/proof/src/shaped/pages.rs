@@ -1,0 +1,232 @@
+//! The borrower's pages in the clear: what they give later requests, and whether more are needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindnotary_template::{
+    Located, Place, Template, Values,
+    shape::{Fields, NewName, Page, Peek, Pick, Shape, Unmet},
+};
+use blindnotary_tls::Plaintext;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use zeroize::Zeroizing;
+
+use super::{
+    framing::{Head, Layout, Stream, status_of},
+    sharing,
+    unmet::{self, refusal},
+};
+use crate::{
+    Recording,
+    error::{Kind, Result},
+};
+
+/// What a cursor has escaped in a URL or a form.
+const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+
+type Text = Zeroizing<Vec<u8>>;
+
+/// The pages that one fetch of a template of version 3 has so far.
+#[derive(Clone)]
+pub struct Pages<'t> {
+    template: &'t Template,
+    shape: &'t Shape,
+    /// By their requests' indexes.
+    pages: BTreeMap<usize, Page<Text>>,
+    /// The declared requests whose servers have said that there is no further page.
+    ended: BTreeSet<usize>,
+}
+
+/// How pages meet their template.
+pub(crate) struct Met {
+    pub picks: Vec<Pick>,
+    /// Every field, shown or not.
+    pub fields: Fields,
+    /// The names that had to be ignored.
+    pub ignored: BTreeSet<NewName>,
+}
+
+impl<'t> Pages<'t> {
+    /// No pages yet. There is nothing for a template of version 1 or 2.
+    pub fn new(template: &'t Template) -> Option<Self> {
+        Some(Self { template, shape: template.shape()?, pages: BTreeMap::new(), ended: BTreeSet::new() })
+    }
+
+    /// Adds the pages of a session that carried the requests in `group`.
+    pub fn add_session(&mut self, group: &[usize], recording: &Recording) -> Result<()> {
+        let texts = recording.decrypt()?;
+        self.add(group, &texts.request, (texts.data(), texts.closed)).map(drop)
+    }
+
+    /// Adds the page that came over an ordinary connection, when request `index` was `sent` with these bytes.
+    pub fn add_unattested(&mut self, index: usize, sent: &[u8], response: &Plaintext) -> Result<()> {
+        self.add(&[index], sent, (&response.data, response.close_notify())).map(drop)
+    }
+
+    /// Adds the responses to a record of requests, and returns where everything lies in both.
+    pub(crate) fn add(
+        &mut self,
+        group: &[usize],
+        sent: &[u8],
+        (data, is_closed): (&[u8], bool),
+    ) -> Result<(Located<'t>, Layout)> {
+        let located = self.template.locate(group, sent, None)?;
+        let asked = sharing::asked(self.template, self.shape, group);
+        let layout =
+            Stream { data, is_closed, has_marker: located.has_marker }.walk(&asked, |position, at| {
+                // An error's page may be framed in any way, and its status says more.
+                status_of(&data[at..])
+                    .map_or(Ok(()), |it| unmet::check_status(self.template, asked[position].request, it))?;
+                Head::of(&data[at..])
+            })?;
+        for ((&index, response), fillings) in group.iter().zip(&layout.responses).zip(&located.fillings) {
+            let is_cursor = |name: &str| self.template.request(index).cursor() == Some(name);
+            let cursor = fillings.iter().find(|it| it.hole.is_some_and(|hole| is_cursor(&hole.name)));
+            let page = Page {
+                head: data[response.head.clone()].to_vec().into(),
+                body: response.gather(data).into(),
+                cursor: cursor.map_or(Vec::new(), |it| sent[it.range.clone()].to_vec()).into(),
+            };
+            self.pages.insert(index, page);
+        }
+        Ok((located, layout))
+    }
+
+    /// Checks each page of `group` by itself, and sets each hole that it gives. It judges no total.
+    ///
+    /// # Panics
+    /// If one of those pages wasn't added.
+    pub fn learn(&self, group: &[usize], values: &mut Values) -> Result<()> {
+        for index in group {
+            let request = self.template.request(*index);
+            let peek = self.shape.peek(request.origin(), &borrowed(&self.pages[index]));
+            let peek = peek.map_err(|unmet| refusal(self.template, &unmet))?;
+            for (name, found) in
+                request.given_holes().filter_map(|it| Some((it, peek.fields.get(it)?.first()?)))
+            {
+                if request.page() == 0 || self.template.link() == Some(name) {
+                    set_hole(self.template, values, name, &found.spelling)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Sets the cursor for request `index`, if the page before has given one.
+    pub fn set_cursor(&self, index: usize, values: &mut Values) {
+        let request = self.template.request(index);
+        let before = self.template.pages_of(request.origin()).take(request.page()).last();
+        if let (Some(name), Some(cursor)) = (request.cursor(), before.and_then(|it| self.peek(it)?.cursor)) {
+            values.set(name, &self.spell_cursor(name, &cursor));
+        }
+    }
+
+    fn peek(&self, index: usize) -> Option<Peek> {
+        self.shape.peek(self.template.request(index).origin(), &borrowed(self.pages.get(&index)?)).ok()
+    }
+
+    /// Whether a declared request has several pages, and its list may go on beyond those that are there.
+    fn may_go_on(&self, origin: usize) -> bool {
+        let pages = || self.template.pages_of(origin);
+        let last = pages().take_while(|it| self.pages.contains_key(it)).last();
+        let has_cursor = self.template.request(origin).cursor().is_some();
+        let goes_on = |peek: Peek| if has_cursor { peek.cursor.is_some() } else { peek.rows > 0 };
+        pages().count() > 1
+            && !self.ended.contains(&origin)
+            && last.and_then(|it| self.peek(it)).is_some_and(goes_on)
+    }
+
+    /// Whether the page of request `index` is there, and so is every page before it.
+    pub fn reaches(&self, index: usize) -> bool {
+        let pages = self.template.pages_of(self.template.request(index).origin());
+        pages.take_while(|it| self.pages.contains_key(it)).any(|it| it == index)
+    }
+
+    /// Notes that the list which request `index` asks for has no further page.
+    pub fn end(&mut self, index: usize) {
+        self.ended.insert(self.template.request(index).origin());
+    }
+
+    /// The index of the request for a further page, if these pages fail a test that it may help to pass.
+    pub fn wanted(&self) -> Option<usize> {
+        self.template.all_requests().nth(self.pages.len())?;
+        let unmet = self.solve(BTreeSet::new()).err()?;
+        let mut lacking = self.open_lists(&unmet).flat_map(|origin| self.template.pages_of(origin));
+        lacking.find(|index| !self.pages.contains_key(index))
+    }
+
+    /// Fails unless the pages can be proved, and gives the names that the proof would have to ignore.
+    pub fn check(&self) -> Result<BTreeSet<NewName>> {
+        self.meet(BTreeSet::new()).map(|met| met.ignored)
+    }
+
+    /// Whether the pages of `group` can be proved from one session. A new name can make two pages look alike.
+    pub fn may_share(&self, group: &[usize]) -> bool {
+        if group.len() == 1 {
+            return true;
+        }
+        let shape = self.check().ok().and_then(|ignored| self.shape.ignoring(&ignored).ok());
+        sharing::check(self.template, shape.as_ref().unwrap_or(self.shape), group).is_ok()
+    }
+
+    /// Finds the rows to pick. It ignores the names in `ignored`, and any others that it must.
+    pub(crate) fn meet(&self, ignored: BTreeSet<NewName>) -> Result<Met> {
+        self.solve(ignored).map_err(|unmet| {
+            let unmet = self.shape.cause(&self.in_order(), unmet);
+            match self.open_lists(&unmet).next() {
+                Some(_) => unmet::on_these_pages(self.template, &unmet),
+                None => refusal(self.template, &unmet),
+            }
+        })
+    }
+
+    /// The pages of each declared request, as far as none is missing.
+    fn in_order(&self) -> Vec<Vec<Page<&[u8]>>> {
+        let of_request =
+            |origin| self.template.pages_of(origin).map_while(|it| self.pages.get(&it)).map(borrowed);
+        (0..self.template.requests().len()).map(|origin| of_request(origin).collect()).collect()
+    }
+
+    fn solve(&self, mut ignored: BTreeSet<NewName>) -> std::result::Result<Met, Unmet> {
+        let pages = self.in_order();
+        loop {
+            let shape = self.shape.ignoring(&ignored).map_err(|_| Unmet::NewNames(ignored.clone()))?;
+            match shape.pick(&pages) {
+                Ok(picks) => return Ok(Met { fields: shape.read(&pages, &picks)?, picks, ignored }),
+                Err(Unmet::NewNames(names)) if !names.is_subset(&ignored) => ignored.extend(names),
+                Err(unmet) => return Err(unmet),
+            }
+        }
+    }
+
+    /// The declared requests with several pages whose lists may go on, and might then mend `unmet`.
+    fn open_lists(&self, unmet: &Unmet) -> impl Iterator<Item = usize> {
+        let origins =
+            if unmet.more_pages_may_help() { unmet::origins(self.shape, unmet) } else { Vec::new() };
+        origins.into_iter().filter(|&origin| self.may_go_on(origin))
+    }
+
+    fn spell_cursor(&self, name: &str, cursor: &str) -> String {
+        let mut places = self.template.all_requests().flat_map(|request| request.holes());
+        match places.find(|(hole, _)| *hole == name) {
+            Some((_, Place::Query(_) | Place::Form(_))) => utf8_percent_encode(cursor, RESERVED).to_string(),
+            _ => cursor.to_owned(),
+        }
+    }
+}
+
+fn borrowed(page: &Page<Text>) -> Page<&[u8]> {
+    Page { head: &page.head, body: &page.body, cursor: &page.cursor }
+}
+
+/// Sets a hole to the `text` of the field of its name.
+fn set_hole(template: &Template, values: &mut Values, name: &str, text: &str) -> Result<()> {
+    let hole = template.hole(name);
+    if values.get(name).is_some_and(|value| value != text) {
+        let problem =
+            format!("it isn't what {hole} is elsewhere, so the page is of another account or person");
+        return Err(Kind::Selector.error(problem).because("link").of_field(name));
+    }
+    hole.check(text.as_bytes()).map_err(|error| Kind::Selector.error(error).of_field(name))?;
+    values.set(name, text);
+    Ok(())
+}

@@ -1,0 +1,136 @@
+//! The prover's side: from sessions to a claim, and to the proof of it.
+
+use std::collections::BTreeSet;
+
+use blindnotary_template::{
+    Template,
+    shape::{Fields, Pick, Shown},
+};
+
+use super::{
+    Pages,
+    claim::{Claim, Session, ShownField, VersionedEvidence, fetches},
+    consent,
+    reading::Reading,
+};
+use crate::{
+    Choices, Contents, Draft, HeadStart, Recording,
+    consent::SentValues,
+    error::{Kind, Result},
+    format::Unsigned,
+};
+
+/// A claim, and what only its prover knows.
+pub(crate) struct Plan {
+    pub claim: Claim,
+    /// Those of each fetch.
+    pub picks: Vec<Vec<Pick>>,
+    /// Every field of each fetch, shown or not.
+    pub fields: Vec<Fields>,
+    pub secrets: SentValues,
+}
+
+/// Makes all of a proof but its attestations. `preview` is given what it will show, before the slow part.
+pub(crate) fn draft(
+    head_start: HeadStart,
+    template: &Template,
+    (recordings, groups): (&[&Recording], &[Vec<usize>]),
+    choices: &Choices,
+    preview: impl FnOnce(&Contents),
+) -> Result<Draft> {
+    choices.check_picks(template)?;
+    let plan = Plan::new(template, recordings, groups)?;
+    let mut reading = plan.claim.read(template)?;
+    consent::check(&mut reading.contents, (template, &plan), choices.given())?;
+    preview(&reading.contents);
+    let unsigned = Unsigned::of_shaped(&plan.claim);
+    unsigned.check_room(reading.proof_len())?;
+    let zero_knowledge = reading.prove(head_start, recordings, &plan.picks, &unsigned.context())?;
+    Ok(Draft::proved(&plan.claim.transcripts(), reading.contents, unsigned, zero_knowledge))
+}
+
+impl Plan {
+    pub fn new(template: &Template, recordings: &[&Recording], groups: &[Vec<usize>]) -> Result<Self> {
+        let mut secrets = SentValues::default();
+        let (sessions, fetches) = sessions(template, recordings, groups, &mut secrets)?;
+
+        // Every fetch is read with one shape, which ignores what any of them needs.
+        let mut ignored = BTreeSet::new();
+        for pages in &fetches[1..] {
+            ignored = pages.meet(ignored)?.ignored;
+        }
+        let (mut picks, mut fields) = (Vec::new(), Vec::new());
+        for pages in &fetches {
+            let met = pages.meet(ignored)?;
+            picks.push(met.picks);
+            fields.push(met.fields);
+            ignored = met.ignored;
+        }
+
+        let compiled = template.compiled().map_err(|mistakes| Kind::Usage.error(mistakes))?;
+        let shown: Shown = compiled.shown(&fields[0]);
+        let agree = fields.iter().all(|other| compiled.shown(other) == shown);
+        Kind::Selector.unless(agree, "two fetches of the pages disagree on what is shown")?;
+        let claim = Claim {
+            template: template.to_json(),
+            sessions,
+            shown: shown.into_iter().map(|(name, values)| ShownField { name, values }).collect(),
+            ignored: ignored.into_iter().collect(),
+        };
+        Ok(Self { claim, picks, fields, secrets })
+    }
+}
+
+/// Each session with all hidden that a verifier can do without, and the pages of each fetch. What was sent joins
+/// `secrets`.
+pub(crate) fn sessions<'t>(
+    template: &'t Template,
+    recordings: &[&Recording],
+    groups: &[Vec<usize>],
+    secrets: &mut SentValues,
+) -> Result<(Vec<Session>, Vec<Pages<'t>>)> {
+    let problem = format_args!("the template needs {} sessions, not {}", groups.len(), recordings.len());
+    Kind::Usage.unless(groups.len() == recordings.len(), problem)?;
+    let fetches = fetches(template, &Vec::from_iter(groups.iter().map(Vec::as_slice)), Kind::Usage)?;
+    let empty = Pages::new(template).ok_or_else(|| Kind::Usage.error("the template has no shape"))?;
+    let mut pages = vec![empty; fetches.len()];
+    let mut sessions = Vec::new();
+    for (index, (recording, group)) in recordings.iter().zip(groups).enumerate() {
+        let fetch = fetches.iter().position(|it| it.contains(&index)).expect("each session is of one fetch");
+        let texts = recording.decrypt()?;
+        let (located, layout) = pages[fetch].add(group, &texts.request, (texts.data(), texts.closed))?;
+        let fillings = located.fillings.concat();
+        fillings.iter().for_each(|it| secrets.add_filling(template, it, &texts.request));
+        layout.responses.iter().for_each(|it| secrets.add_head(&texts.data()[it.head.clone()]));
+        let hidden = fillings.into_iter().filter(|filling| filling.hole.is_none_or(|hole| !hole.shown));
+        let in_request = Vec::from_iter(hidden.map(|filling| filling.range));
+        let evidence = recording.evidence(&texts, &in_request, &layout.hidden(texts.data_len))?;
+        sessions.push(Session {
+            evidence: VersionedEvidence::V1(evidence),
+            requests: group.clone(),
+            heads: layout.responses.into_iter().map(|response| response.stated).collect(),
+        });
+    }
+    Ok((sessions, pages))
+}
+
+impl Reading {
+    /// Proves each fetch's relation, with that fetch's `picks`.
+    pub fn prove(
+        &self,
+        mut head_start: HeadStart,
+        recordings: &[&Recording],
+        picks: &[Vec<Pick>],
+        context: &[u8; 32],
+    ) -> Result<Vec<u8>> {
+        let mut proofs = Vec::new();
+        for ((relation, sessions), picks) in self.relations.iter().zip(picks) {
+            let keys = Vec::from_iter(sessions.iter().flat_map(|&session| recordings[session].write_keys()));
+            let proof = relation.prove_picking(&mut head_start, &keys, picks, context);
+            proofs.extend(
+                proof.map_err(|error| Kind::Disclosure.error(error).about("the proof can't be made"))?,
+            );
+        }
+        Ok(proofs)
+    }
+}

@@ -1,0 +1,86 @@
+//! Every way in which a server may frame a page, and those that leave its end in doubt.
+
+use blindnotary_tls::{Mode, Suite};
+
+use super::*;
+
+const MARKERS_ANSWER: &str =
+    "HTTP/1.1 200 OK\r\nSet-Cookie: visit=8f2a6c1e9b7d4035\r\nContent-Length: 9\r\n\r\n";
+
+fn chunked(extension: &str, trailers: &str) -> String {
+    let chunks = FUNDED
+        .as_bytes()
+        .chunks(13)
+        .map(|it| format!("{:X}{extension}\r\n{}\r\n", it.len(), str::from_utf8(it).unwrap()));
+    format!(
+        "HTTP/1.1 200 OK\r\n{JSON}Transfer-Encoding: chunked\r\n\r\n{}0\r\n{trailers}\r\n",
+        String::from_iter(chunks)
+    )
+}
+
+#[test]
+fn a_whole_page_proves_however_it_is_framed() {
+    let mut loan = Loan::new(&funds());
+    for response in [
+        page(FUNDED) + "\r\n",
+        format!("HTTP/1.1 103 Early Hints\r\nLink: </a.css>\r\n\r\n{}", page(FUNDED)),
+        page_with("Content-Encoding: identity\r\nConnection: close\r\n", FUNDED),
+        chunked("", ""),
+        chunked(";signature=private", "Server-Timing: private\r\n"),
+    ] {
+        let proof = loan.only(&response).proof().unwrap();
+        assert!(loan.verify(&proof).unwrap().is_valid() && !contains(&proof, "private"), "{response}");
+    }
+}
+
+#[test]
+fn every_suite_proves() {
+    let mut loan = Loan::new(&funds());
+    for (suite, flags) in [(Suite::Tls12Aes256, "--only aes256"), (Suite::Tls13Aes128, "--only tls13")] {
+        loan.world = World::in_mode(Mode::ALL.into_iter().find(|mode| mode.suite == suite).unwrap(), flags);
+        loan.only(&page(FUNDED)).assert_valid();
+    }
+}
+
+#[test]
+fn a_body_that_only_the_close_ends_needs_close_notify() {
+    let mut loan = Loan::new(&funds());
+    let response = format!("HTTP/1.0 200 OK\r\n{JSON}\r\n{FUNDED}");
+    assert_eq!(reason(loan.only(&response).proof()), "end");
+    loan.closes = true;
+    loan.only(&response).assert_valid();
+}
+
+#[test]
+fn the_markers_answer_stays_hidden_and_nothing_else_may_follow() {
+    let mut loan = Loan::new(&funds());
+    assert_eq!(reason(loan.only(&(page(FUNDED) + MARKERS_ANSWER)).proof()), "end");
+    loan.has_marker = true;
+    let proof = loan.only(&(page(FUNDED) + MARKERS_ANSWER)).proof().unwrap();
+    assert!(loan.verify(&proof).unwrap().is_valid() && !contains(&proof, "visit"));
+    loan.only(&page(FUNDED)).assert_valid();
+}
+
+#[test]
+fn a_response_that_is_cut_compressed_or_framed_two_ways_is_refused() {
+    let mut loan = Loan::new(&funds());
+    for whole in [page(FUNDED), chunked("", "")] {
+        for lacking in [1, 2, 5, FUNDED.len() + 3] {
+            assert!(loan.only(&whole[..whole.len() - lacking]).proof().is_err(), "{lacking} of {whole}");
+        }
+    }
+    assert_eq!(reason(loan.only(&page_with("Content-Encoding: gzip\r\n", FUNDED)).proof()), "compressed");
+    refused(loan.only(&page_with("Content-Length: 2\r\n", FUNDED)).proof(), Kind::Response, "Content-Length");
+    refused(loan.only(&chunked("", "").replace("1.1", "1.0")).proof(), Kind::Response, "HTTP/1.0");
+}
+
+#[test]
+fn records_beyond_the_limit_are_refused_before_any_relation_is_built() {
+    let mut loan = Loan::new(&funds());
+    loan.has_marker = true;
+    let request = loan.template.fill_group(&[0], &loan.values, true).unwrap();
+    let large =
+        loan.world.exchange(&*request, page(FUNDED) + MARKERS_ANSWER + &"x".repeat(4 << 20)).recording;
+    loan.fetch_with(&[0], "", |it| *it = Recording { binding: it.binding.clone(), ..large });
+    refused(loan.lie(|_| {}), Kind::TooLarge, "limit of 4 MiB");
+}

@@ -1,0 +1,104 @@
+//! What a template of version 3 says of its pages: their shape, and the requests for a list's later pages.
+
+use std::sync::OnceLock;
+
+use blindnotary_shape::{Compiled, Shape, ShapeError};
+
+use crate::{mistakes::Mistakes, request::Request, template::Template};
+
+/// A template's shape, with its readers once somebody has needed them.
+pub(crate) struct Pages {
+    shape: Shape,
+    /// Each field's name, and what people call it.
+    labels: Vec<(String, String)>,
+    compiled: OnceLock<Result<Compiled, ShapeError>>,
+}
+
+impl Pages {
+    pub fn new(shape: Shape, labels: Vec<(String, String)>) -> Self {
+        Self { shape, labels, compiled: OnceLock::new() }
+    }
+}
+
+impl std::fmt::Debug for Pages {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.shape.fmt(f)
+    }
+}
+
+impl Template {
+    /// The shape of its pages. Only a template of version 3 has one.
+    pub fn shape(&self) -> Option<&Shape> {
+        self.pages.as_ref().map(|pages| &pages.shape)
+    }
+
+    /// The readers of its shape. They are built at the first call, and clones of the template share them.
+    pub fn compiled(&self) -> Result<&Compiled, Mistakes> {
+        let mut mistakes = Mistakes::default();
+        let Some(pages) = &self.pages else {
+            mistakes.add("version", "only a template of version 3 has a shape");
+            return Err(mistakes);
+        };
+        pages.compiled.get_or_init(|| pages.shape.compile()).as_ref().map_err(|error| {
+            mistakes.add_of_shape(error);
+            mistakes
+        })
+    }
+
+    /// The same template, which shares the readers of `known` if that has the same hash.
+    pub fn sharing_readers_of(self, known: &Self) -> Self {
+        if self.hash() == known.hash() { Self { pages: known.pages.clone(), ..self } } else { self }
+    }
+
+    /// What people call the field of its shape that has this name.
+    pub fn label<'a>(&'a self, name: &'a str) -> &'a str {
+        let mut labels = self.pages.iter().flat_map(|pages| &pages.labels);
+        labels.find(|(field, _)| field == name).map_or(name, |(_, label)| label)
+    }
+
+    /// The request with this index. Those beyond [`Template::requests`] ask for later pages.
+    ///
+    /// # Panics
+    /// If the index is none that [`Template::pages_of`] gives.
+    pub fn request(&self, index: usize) -> &Request {
+        self.all_requests().nth(index).expect("the index is a request's")
+    }
+
+    /// The index of the request for each page that the declared request `origin` may have, in the pages' order.
+    pub fn pages_of(&self, origin: usize) -> impl Iterator<Item = usize> {
+        self.all_requests().enumerate().filter(move |(_, it)| it.origin == origin).map(|(index, _)| index)
+    }
+
+    /// The declared requests, and then those for later pages.
+    pub fn all_requests(&self) -> impl Iterator<Item = &Request> {
+        self.requests.iter().chain(&self.later_pages)
+    }
+}
+
+impl Request {
+    /// The index among [`Template::requests`] of the request whose page this one asks for.
+    pub fn origin(&self) -> usize {
+        self.origin
+    }
+
+    /// Which of those pages it asks for, from 0.
+    pub fn page(&self) -> usize {
+        self.page
+    }
+
+    /// The hole in which each later page's request sends what the page before gave.
+    pub fn cursor(&self) -> Option<&str> {
+        self.cursor.as_deref()
+    }
+}
+
+impl Mistakes {
+    /// Adds a shape's fault, with its JSON pointer spelled as other places are.
+    pub(crate) fn add_of_shape(&mut self, error: &ShapeError) {
+        let steps = error.place.split('/').skip(1).map(|step| match step.parse::<usize>() {
+            Ok(index) => format!("[{index}]"),
+            Err(_) => format!(".{}", step.replace("~1", "/").replace("~0", "~")),
+        });
+        self.add(String::from_iter(steps).trim_start_matches('.'), &error.cause);
+    }
+}

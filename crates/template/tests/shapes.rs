@@ -1,0 +1,135 @@
+//! Templates of version 3.
+
+use blindnotary_template::{SCHEMA, Secret, Template, Values};
+use serde_json::{Value, json};
+
+fn income() -> Value {
+    json!({"version": 3, "holes": {"token": "random"}, "link": "owner",
+        "inputs": {"since": {"type": "date", "days_ago": [89, 92]}},
+        "requests": [{
+            "url": "https://bank.example/tx?page={{page}}", "pages": 3,
+            "headers": {"Authorization": "Bearer {{token}}"},
+            "content_type": "application/json",
+            "json": {"name": "{holder}", "customer": "{owner}", "next": "{any}",
+                "rows": [{"id": "{tx}", "on": "{day}", "amount": "{pay}"}]},
+            "lists": {"/rows": {"take": "some", "most": 16, "distinct": "tx"}}}],
+        "fields": {
+            "holder": {"type": "name", "show": true, "label": "Name"},
+            "owner": {"type": "id"}, "tx": {"type": "id"},
+            "day": {"type": "date", "like": "2026-12-31", "from": "{{since}}"},
+            "pay": {"type": "amount", "like": "1234.56", "sum_at_least": "9000"}}})
+}
+
+/// The example with a value at each of these pointers. A null takes the key away.
+fn with(changes: &[(&str, Value)]) -> Value {
+    let mut template = income();
+    for (pointer, value) in changes {
+        let (parent, key) = pointer.rsplit_once('/').unwrap();
+        let object = template.pointer_mut(parent).unwrap().as_object_mut().unwrap();
+        object.insert(key.to_owned(), value.clone());
+        object.retain(|_, value| !value.is_null());
+    }
+    template
+}
+
+fn parse(template: &Value) -> Template {
+    let validator = jsonschema::validator_for(&serde_json::from_str(SCHEMA).unwrap()).unwrap();
+    validator.validate(template).unwrap();
+    Template::parse(&template.to_string()).unwrap()
+}
+
+fn urls(template: &Template) -> Vec<String> {
+    template
+        .pages_of(0)
+        .map(|index| template.request(index).url().replace("https://bank.example", ""))
+        .collect()
+}
+
+#[test]
+fn each_page_has_a_request_of_its_own() {
+    let template = parse(&income());
+    template.check_rules().unwrap();
+    assert_eq!(urls(&template), ["/tx?page=1", "/tx?page=2", "/tx?page=3"]);
+    assert_eq!((template.requests().len(), template.missing(&Values::default())), (1, vec!["token"]));
+    let by_offset = with(&[("/requests/0/pages", json!({"most": 3, "first": 0, "step": 50}))]);
+    assert_eq!(urls(&parse(&by_offset)), ["/tx?page=0", "/tx?page=50", "/tx?page=100"]);
+    let by_cursor = parse(&with(&[
+        ("/requests/0/url", json!("https://bank.example/tx")),
+        (
+            "/requests/0/pages",
+            json!({"most": 2, "cursor": "next", "url": "https://bank.example/tx?after={{next}}"}),
+        ),
+        ("/requests/0/json/next", json!("{next}")),
+    ]));
+    assert_eq!(urls(&by_cursor), ["/tx", "/tx?after={{next}}"]);
+    assert_eq!(by_cursor.missing(&Values::default()), ["token"]);
+}
+
+#[test]
+fn inputs_labels_and_secrets_reach_their_places() {
+    let template = parse(&income());
+    let filled = template.with_values(&[("since".to_owned(), "2026-10-09".to_owned())]).unwrap();
+    let day = filled.shape().unwrap().fields().find(|field| field.name == "day").unwrap();
+    assert_eq!(day.tests["from"], ["2026-10-09"]);
+    assert!(filled.hash() != template.hash() && filled.signed_hash() == template.signed_hash());
+    assert_eq!([template.label("holder"), template.label("pay")], ["Name", "pay"]);
+    assert_eq!(template.hole("token").secret, Some(Secret::Random));
+    assert!(
+        parse(&with(&[("/holes/token", json!({"secret": "guessable", "length": 6}))]))
+            .hole("token")
+            .guessable
+    );
+}
+
+#[test]
+fn each_mistake_is_named_with_its_place() {
+    let later = |url: &str| vec![("/requests/0/pages", json!({"most": 2, "url": url}))];
+    for (changes, expected) in [
+        (vec![("/fields", Value::Null)], "fields: this key is required"),
+        (vec![("/link", Value::Null)], "need a `link`"),
+        (vec![("/link_by_login", json!(true))], "link_by_login: version 3 links pages only by a field"),
+        (vec![("/fields/pay/like", json!("lots"))], "fields.pay.like: expected"),
+        (vec![("/fields/pay/label", json!(7))], "fields.pay.label: expected a string"),
+        (vec![("/fields/day/from", Value::Null)], "inputs.since: an input must stand"),
+        (vec![("/requests/0/content_type", Value::Null)], "requests[0].content_type: this key is required"),
+        (vec![("/requests/0/neighbours", json!({}))], "requests[0].neighbours: "),
+        (vec![("/requests/0/json/rate", json!(1.5))], "may not keep its spelling"),
+        (
+            vec![("/requests/0/url", json!("https://bank.example/tx"))],
+            "requests[0].pages: the URL or the body needs",
+        ),
+        (vec![("/requests/0/url", json!("https://{{page}}.example/tx"))], "the URL's host"),
+        (vec![("/requests/0/pages", json!(33))], "requests[0].pages: expected a whole number"),
+        (later("https://other.example/tx"), "from the first page's server"),
+        (later("https://bank.example/tx?as={{user}}"), "only the first page's holes"),
+        (
+            vec![("/requests/0/pages", json!({"most": 2, "cursor": "next"}))],
+            "with {{next}}, which the first lacks",
+        ),
+        (vec![("/holes/token", json!("secret"))], "holes.token.secret: expected random, guessable or public"),
+        (vec![("/holes/token", json!({"secret": "random", "shown": true}))], "a secret can't be shown"),
+        (
+            vec![
+                ("/requests/0/url", json!("https://bank.example/{{owner}}?page={{page}}")),
+                ("/holes/owner", json!("random")),
+                ("/fields/owner/show", json!(true)),
+            ],
+            "holes.owner: it is a secret",
+        ),
+        (
+            vec![("/requests/0/url", json!("https://bank.example/{{pay}}?page={{page}}"))],
+            "must be of type id",
+        ),
+    ] {
+        let mistakes = Template::parse(&with(&changes).to_string()).unwrap_err().to_string();
+        assert!(mistakes.contains(expected), "{changes:?}: {mistakes}");
+    }
+}
+
+#[test]
+fn the_rules_for_uploads_and_for_a_link_that_is_sent_still_hold() {
+    let broken =
+        |url: &str| parse(&with(&[("/requests/0/url", json!(url))])).check_rules().unwrap_err().to_string();
+    assert!(broken("https://bank.example/{{file}}?page={{page}}").contains("no_uploads"));
+    assert!(broken("https://bank.example/{{owner}}?page={{page}}").contains("refuses_others"));
+}
