@@ -1,6 +1,5 @@
 //! Regular languages over bytes, as minimal deterministic automata.
 
-use std::collections::HashMap;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -126,13 +125,13 @@ impl fmt::Debug for Automaton {
 
 /// Numbers distinct values from 0, in the order in which they first appear.
 pub(super) struct Numbering<T> {
-    numbers: HashMap<T, usize>,
+    numbers: foldhash::HashMap<T, usize>,
     pub values: Vec<T>,
 }
 
 impl<T: Clone + Eq + Hash> Numbering<T> {
     pub fn new() -> Self {
-        Self { numbers: HashMap::new(), values: Vec::new() }
+        Self { numbers: Default::default(), values: Vec::new() }
     }
 
     pub fn number(&mut self, value: T) -> usize {

@@ -2,8 +2,9 @@
 
 use blindnotary_zk::relation::reading::ReadingError;
 
+use super::kinds::{Kinds, SPACES, split_each, split_letters};
 use super::lexer::{Event, Lexer};
-use super::names::{Kinds, Prefix};
+use super::names::Prefix;
 use super::text::{Effect, TextMachine, TextState};
 use crate::Escapes;
 use crate::language::Shape;
@@ -105,7 +106,6 @@ pub struct Follower<'a> {
     /// All ancestors' marks: the ancestor's index, the attribute and its value.
     marks: Vec<(usize, &'a str, &'a [u8])>,
     attributes: Vec<&'a str>,
-    pub kinds: Kinds,
 }
 
 impl<'a> Follower<'a> {
@@ -143,12 +143,36 @@ impl<'a> Follower<'a> {
             .collect();
         let attributes: Vec<&str> = marks.iter().map(|mark| mark.1).collect();
 
-        let mut kinds = Lexer::kinds(markup.dialect);
-        kinds.split_names(&tags, u8::to_ascii_lowercase);
-        kinds.split_names(&attributes, u8::to_ascii_lowercase);
-        kinds.split_names(&marks.iter().map(|mark| mark.2).collect::<Vec<_>>(), u8::clone);
-        headings.iter().chain(&tables).flatten().for_each(|text| text.split(&mut kinds));
-        Ok(Self { markup, headings, tables, tags, marks, attributes, kinds })
+        Ok(Self { markup, headings, tables, tags, marks, attributes })
+    }
+
+    pub fn split(&self, state: &Outside, kinds: &mut Kinds) {
+        state.lexer.split(kinds);
+        if let (Some(caption @ Caption { cells: 1.., .. }), Some(late)) =
+            (state.caption, state.lexer.before_text())
+        {
+            for (at, cells) in caption.texts.iter().zip(self.captions(caption.is_heading)) {
+                at.iter().for_each(|&at| cells[usize::from(caption.cells) - 1].split(at, late, kinds));
+            }
+        }
+        let start = Prefix::default();
+        match (state.tag, state.lexer) {
+            (_, Lexer::Open) => split_letters(kinds, start.next(&self.tags)),
+            (_, Lexer::EndOpen) => split_letters(kinds, start.step(&self.tags, b'/').next(&self.tags)),
+            (InTag::Name(prefix), _) => split_letters(kinds, prefix.next(&self.tags)),
+            (InTag::Ancestor { at, .. }, _) => match at {
+                InMark::Name(prefix) => split_letters(kinds, prefix.next(&self.attributes)),
+                _ if state.lexer.is_after_attribute() => split_letters(kinds, start.next(&self.attributes)),
+                InMark::Value { len, .. } => {
+                    kinds.split(SPACES);
+                    split_each(
+                        kinds,
+                        self.marks.iter().flat_map(|mark| mark.2.iter().copied().skip(len.into()).take(2)),
+                    );
+                }
+            },
+            _ => {}
+        }
     }
 
     pub fn start(&self) -> Option<Outside> {
@@ -161,6 +185,15 @@ impl<'a> Follower<'a> {
         unit.heading.is_none_or(|index| context.headings >> index & 1 == 1)
             && unit.table.is_none_or(|index| context.tables >> index & 1 == 1 && !context.is_nested)
             && unit.inside.is_none_or(|index| self.open(context).any(|it| it == index))
+            && (unit.takes_all
+                || unit.inside == self.open(context).next() && unit.table.is_some() == (context.tables != 0))
+    }
+
+    /// A bit for each of the shape's tables that some unit has under one of these headings, or under none.
+    fn wanted(&self, headings: u8) -> u8 {
+        let units =
+            self.markup.units.iter().filter(|unit| unit.heading.is_none_or(|it| headings >> it & 1 == 1));
+        units.filter_map(|unit| unit.table).fold(0, |tables, table| tables | 1 << table)
     }
 
     /// Whether no named ancestor or table is open.
@@ -258,13 +291,17 @@ impl<'a> Follower<'a> {
         match (role, &mut state.caption) {
             (Role::Heading, caption) => {
                 context.headings = 0;
-                *caption = Some(self.start_caption(true));
+                *caption = (context.tables == 0).then(|| self.start_caption(true, u8::MAX)).flatten();
+                context.tables &= self.wanted(0);
+                context.is_nested &= context.tables != 0;
             }
             (Role::HeadingEnd, Some(caption)) if caption.is_heading => {
                 context.headings = self.fitting(caption);
                 state.caption = None;
             }
-            (Role::Table, caption) if context.tables == 0 => *caption = Some(self.start_caption(false)),
+            (Role::Table, caption) if context.tables == 0 => {
+                *caption = self.start_caption(false, self.wanted(context.headings))
+            }
             (Role::Table, _) if context.is_nested => return None,
             (Role::Table, caption) => {
                 context.is_nested = true;
@@ -386,9 +423,11 @@ impl<'a> Follower<'a> {
         if is_heading { &self.headings } else { &self.tables }
     }
 
-    fn start_caption(&self, is_heading: bool) -> Caption {
-        let texts = std::array::from_fn(|index| Some(self.captions(is_heading).get(index)?[0].start()));
-        Caption { is_heading, cells: is_heading.into(), texts }
+    /// `wanted` has a bit for each of the shape's captions to look for.
+    fn start_caption(&self, is_heading: bool, wanted: u8) -> Option<Caption> {
+        let cells = |index: usize| self.captions(is_heading).get(index).filter(|_| wanted >> index & 1 == 1);
+        let texts = std::array::from_fn(|index| Some(cells(index)?[0].start()));
+        (wanted != 0).then_some(Caption { is_heading, cells: is_heading.into(), texts })
     }
 
     /// What stands before a table's first cell is free.

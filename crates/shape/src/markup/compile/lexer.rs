@@ -1,7 +1,8 @@
 //! The HTML standard's tokenizer as a finite automaton. It keeps no names, and reports what each byte is.
 
-use super::names::{Kinds, Prefix};
-use crate::markup::tokens::{CDATA, continues_word, is_continuation, starts_word};
+use super::kinds::{ByteSet, Kinds, SPACES, split_each, split_letters};
+use super::names::Prefix;
+use crate::markup::tokens::CDATA;
 use crate::markup::{Dialect, RAW};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,17 +113,59 @@ fn ends_name(byte: u8) -> bool {
 }
 
 impl Lexer {
-    /// The bytes that the lexer, and the rule on comments inside words, tell apart.
-    pub fn kinds(dialect: Dialect) -> Kinds {
-        let mut kinds = Kinds::ONE;
-        kinds.split(|byte| (byte.is_ascii_whitespace(), byte.is_ascii_alphabetic()));
-        kinds.split(|byte| (starts_word(byte), continues_word(byte), is_continuation(byte)));
-        kinds.split_names(&[b"<>/!?-='\""], u8::clone);
-        match dialect {
-            Dialect::Html => kinds.split_names(&RAW, u8::to_ascii_lowercase),
-            Dialect::Xml => kinds.split_names(&[CDATA, b"]"], u8::clone),
+    /// Parts the bytes that the lexer itself tells apart.
+    pub fn split(self, kinds: &mut Kinds) {
+        const LETTERS: ByteSet = ByteSet::of(b"abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ");
+        let punctuation: &[u8] = match self {
+            Self::Text => b"<",
+            Self::Open | Self::EndOpen => {
+                kinds.split(LETTERS);
+                split_letters(kinds, Prefix::default().next(&RAW));
+                if self == Self::Open { b"</!?" } else { b">" }
+            }
+            Self::Name(raw) => {
+                kinds.split(SPACES);
+                split_letters(kinds, raw.next(&RAW));
+                b"/>"
+            }
+            Self::Tag(InTag::Quoted(quote), _) => &[quote],
+            Self::Tag(at, _) => {
+                kinds.split(SPACES);
+                if at == InTag::BeforeValue { b">'\"" } else { b"/>=" }
+            }
+            Self::Declaration(len) => &[b'-', b'>', CDATA[usize::from(len)]],
+            Self::Comment(at) => {
+                if at == InComment::End {
+                    b"->!"
+                } else {
+                    b"->"
+                }
+            }
+            Self::Cdata(_) => b"]>",
+            Self::Raw { element, at: InRaw::Start(len) | InRaw::End(len), .. } => {
+                kinds.split(ByteSet::of(b" \t\n\x0c\r/>"));
+                split_letters(kinds, RAW[usize::from(element)].bytes().nth(len.into()));
+                b"<-/>"
+            }
+            Self::Raw { at: InRaw::Less, .. } => b"<-/!sS",
+            Self::Raw { .. } => b"<->",
+        };
+        split_each(kinds, punctuation.iter().copied());
+    }
+
+    /// If the next byte can be text, the earlier ones that would then be [`Event::Late`].
+    pub fn before_text(self) -> Option<&'static [u8]> {
+        match self {
+            Self::Text | Self::Tag(InTag::BeforeValue | InTag::Quoted(_) | InTag::Unquoted, _) => Some(b""),
+            Self::Open => Some(b"<"),
+            Self::Cdata(brackets) => Some(&b"]]"[..brackets.into()]),
+            _ => None,
         }
-        kinds
+    }
+
+    /// Whether the next byte can end an attribute that has no value, and start another.
+    pub fn is_after_attribute(self) -> bool {
+        matches!(self, Self::Tag(InTag::AfterName, _))
     }
 
     pub fn step(self, dialect: Dialect, byte: u8, sink: &mut impl Sink) -> Option<Self> {

@@ -1,8 +1,9 @@
 //! The reader of a page of markup. It follows the context, and hands each row to that row's own reader.
 
 mod context;
+pub(super) mod kinds;
 pub(super) mod lexer;
-pub(super) mod names;
+mod names;
 mod row;
 mod script;
 pub(super) mod text;
@@ -10,6 +11,7 @@ pub(super) mod text;
 use blindnotary_zk::relation::reading::{Field, Label, Reader, ReadingError};
 
 use self::context::{Context, Follower, Outside};
+use self::kinds::{ByteSet, Inner, Kinds, explore, split_each};
 use self::lexer::Lexer;
 use self::row::RowMachine;
 use super::language::{MAX_KINDS_OF_ROW, Markup, Row, Unit};
@@ -44,7 +46,6 @@ impl Target<'_> {
 pub fn reader(mut target: Target, markup: &Markup) -> Result<Reader, ReadingError> {
     let follower = Follower::of(target.shape, markup)?;
     let lead = target.lead();
-    let mut kinds = follower.kinds;
     let mut rows = Vec::new();
     let mut needed = 0;
     for (index, unit) in markup.units.iter().enumerate() {
@@ -53,7 +54,6 @@ pub fn reader(mut target: Target, markup: &Markup) -> Result<Reader, ReadingErro
         for (number, row) in unit.rows().enumerate() {
             let is_taken = number == 0;
             let machine = RowMachine::of(&mut target, markup.dialect, unit, row, is_taken, tally)?;
-            kinds.split(|byte| machine.kinds.of(byte));
             rows.push(RowReader {
                 unit,
                 row,
@@ -64,8 +64,8 @@ pub fn reader(mut target: Target, markup: &Markup) -> Result<Reader, ReadingErro
         }
     }
     let page = Page { markup, follower, rows, needed, lead };
-    Reader::explore(
-        |byte| kinds.of(byte),
+    explore(
+        |state, is_picked, kinds| page.split(state, is_picked, kinds),
         State::Start,
         |state, byte, is_picked| page.step(state, byte, is_picked),
         |state| page.may_end(state).then_some(Label::None),
@@ -86,7 +86,7 @@ struct RowReader<'a> {
     row: &'a Row,
     is_taken: bool,
     has_heading: bool,
-    reader: Reader,
+    reader: Inner,
 }
 
 /// The state of each row's reader. No reader returns to its state 0, so that stands for none.
@@ -122,6 +122,30 @@ impl Page<'_> {
                 outside.lexer == Lexer::Text && self.is_complete(&outside.context)
             }
             _ => *state == State::End(Lexer::Text),
+        }
+    }
+
+    fn split(&self, state: &State, is_picked: bool, kinds: &mut Kinds) {
+        let split_rows = |rows: &Rows, kinds: &mut Kinds| {
+            let active = rows.iter().zip(&self.rows).filter(|(state, _)| **state != 0);
+            active.for_each(|(&state, it)| it.reader.split(state, is_picked, kinds));
+        };
+        match state {
+            State::Start => split_each(kinds, *b"<"),
+            State::Outside { .. } if is_picked => kinds.keep(ByteSet::of(b"<")),
+            State::Outside { outside, rows, .. } => {
+                self.follower.split(outside, kinds);
+                split_rows(rows, kinds);
+            }
+            State::Row(context, rows) => {
+                split_rows(rows, kinds);
+                if is_picked {
+                    split_each(kinds, *b"<");
+                } else if let Some(outside) = self.reopen(*context, rows, false) {
+                    self.split(&outside, false, kinds);
+                }
+            }
+            State::End(lexer) => lexer.split(kinds),
         }
     }
 
@@ -206,7 +230,7 @@ impl Page<'_> {
                 && (!is_picked || Some(context) == after_titles)
                 && self.follower.holds(&context, it.unit)
             {
-                *state = it.reader.step(0, b'<', is_picked)?.0 as u16;
+                *state = it.reader.step(0, b'<', is_picked)?.0;
             }
         }
         let state = if is_picked {
@@ -222,8 +246,8 @@ impl Page<'_> {
     fn step_rows(&self, mut rows: Rows, byte: u8, is_picked: bool) -> (Rows, Label) {
         let mut label = Label::None;
         for (state, it) in rows.iter_mut().zip(&self.rows).filter(|(state, _)| **state != 0) {
-            let step = it.reader.step((*state).into(), byte, is_picked);
-            *state = step.map_or(0, |step| step.0 as u16);
+            let step = it.reader.step(*state, byte, is_picked);
+            *state = step.map_or(0, |step| step.0);
             label = step.map_or(label, |step| step.1);
         }
         (rows, label)
@@ -232,9 +256,7 @@ impl Page<'_> {
     /// The first row that is whole, among those that have an end tag, or those that have none.
     fn whole(&self, rows: &Rows, has_end_tag: bool) -> Option<(usize, &RowReader<'_>)> {
         self.rows.iter().enumerate().find(|&(index, it)| {
-            rows[index] != 0
-                && it.row.closers.is_empty() == has_end_tag
-                && it.reader.accepts(rows[index].into())
+            rows[index] != 0 && it.row.closers.is_empty() == has_end_tag && it.reader.accepts(rows[index])
         })
     }
 
@@ -252,18 +274,20 @@ impl Page<'_> {
         if next != NO_ROWS {
             return Some((self.go_on(context, next)?, label));
         }
-        // A row without an end tag ends with the `<` of its closer, which may be the next row's.
-        let reopen = |rows: &Rows| {
-            let (index, row) = self.whole(rows, false)?;
-            Some(self.outside(row.leave(context), NO_ROWS, Some(index as u8), b'<', is_picked)?.0)
-        };
         if is_picked {
             (byte == b'<').then_some(())?;
             let (rows, label) = self.step_rows(rows, byte, false);
-            Some((reopen(&rows)?, label))
+            Some((self.reopen(context, &rows, true)?, label))
         } else {
-            self.step(&reopen(&rows)?, byte, false)
+            self.step(&self.reopen(context, &rows, false)?, byte, false)
         }
+    }
+
+    /// A row without an end tag ends with the `<` of its closer, which may be the next row's. This is the
+    /// state after that `<`, outside the row.
+    fn reopen(&self, context: Context, rows: &Rows, is_picked: bool) -> Option<State> {
+        let (index, row) = self.whole(rows, false)?;
+        Some(self.outside(row.leave(context), NO_ROWS, Some(index as u8), b'<', is_picked)?.0)
     }
 }
 

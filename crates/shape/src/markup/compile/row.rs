@@ -1,11 +1,12 @@
 //! The reader of one row, from its `<` on. A page's reader has a copy of it for each context that it can
 //! stand in, so it is built and minimised apart.
 
-use blindnotary_zk::relation::reading::{Field, Label, Reader, ReadingError};
+use blindnotary_zk::relation::reading::{Field, Label, ReadingError};
 
 use super::Target;
+use super::kinds::{ByteSet, Inner, Kinds, SPACES, explore, split_each, split_letters};
 use super::lexer::{Event, Lexer};
-use super::names::{Kinds, Prefix};
+use super::names::Prefix;
 use super::script::{InScript, ScriptMachine};
 use super::text::{Effect, TextMachine, TextState};
 use crate::Escapes;
@@ -20,7 +21,6 @@ pub struct RowMachine<'a> {
     opening: Vec<bool>,
     /// Gets an empty value for the row.
     tally: Option<Field>,
-    pub kinds: Kinds,
 }
 
 struct PartMachine<'a> {
@@ -86,23 +86,22 @@ impl<'a> RowMachine<'a> {
         is_taken: bool,
         tally: Option<Field>,
     ) -> Result<Self, ReadingError> {
-        let mut kinds = Lexer::kinds(dialect);
         let mut parts = Vec::new();
         for part in &row.parts {
-            parts.push(PartMachine::of(target, unit, part, &mut kinds)?);
+            parts.push(PartMachine::of(target, unit, part)?);
         }
         // After `<b>`, the fourth byte may be a value's last.
         let len = if row.name().len() == 1 { 3 } else { 4 };
         let opening =
             (0..len).map(|offset| is_taken && unit.opening_picks().any(|it| it == offset)).collect();
-        Ok(Self { dialect, row, parts, opening, tally, kinds })
+        Ok(Self { dialect, row, parts, opening, tally })
     }
 
     /// The reader accepts the row up to its last `>`. If the row's end tag is left out, it accepts it up to
     /// the `<` after its last text.
-    pub fn reader(&self) -> Result<Reader, ReadingError> {
-        Reader::explore(
-            |byte| self.kinds.of(byte),
+    pub fn reader(&self) -> Result<Inner, ReadingError> {
+        let reader = explore(
+            |state, is_picked, kinds| self.split(state, is_picked, kinds),
             State { lexer: Lexer::Text, opened: 0, part: 0, at: At::Start, seen: 0, ending: None },
             |&state, byte, is_picked| self.step(state, byte, is_picked),
             |state| {
@@ -110,7 +109,45 @@ impl<'a> RowMachine<'a> {
                     state.lexer == Lexer::Open && self.is_last(state) && self.text_may_end(state);
                 (state.at == At::End || is_before_closer).then_some(Label::None)
             },
-        )
+        );
+        Inner::new(reader?)
+    }
+
+    fn split(&self, state: &State, is_picked: bool, kinds: &mut Kinds) {
+        let (machine, text) = (self.part(state), self.text(state));
+        let may_be_picked = usize::from(state.opened) < self.opening.len()
+            || matches!(state.at, At::Script(_))
+            || text.is_some_and(|(_, at)| at.is_in_value()) && state.lexer.before_text().is_some();
+        if is_picked && !may_be_picked {
+            return kinds.keep(ByteSet::default());
+        }
+        state.lexer.split(kinds);
+        if let Some(((text, at), late)) = text.zip(state.lexer.before_text()) {
+            text.split(at, late, kinds);
+        }
+        if state.lexer.is_after_attribute() {
+            split_letters(kinds, Prefix::default().next(&machine.names));
+        }
+        let letter =
+            |part: u8, index: u8| self.row.parts.get(usize::from(part))?.name.bytes().nth(index.into());
+        match state.at {
+            At::Start => split_letters(kinds, letter(0, 0)),
+            At::Text(_) if matches!(state.lexer, Lexer::Open | Lexer::EndOpen) => {
+                split_letters(kinds, letter(state.part + 1, 0))
+            }
+            At::Name(len) => split_letters(kinds, letter(state.part, len)),
+            At::Attribute(prefix) => split_letters(kinds, prefix.next(&machine.names)),
+            At::Class(index, prefix, _)
+                if let ValueMachine::Classes(_, allowed) = &machine.values[usize::from(index)] =>
+            {
+                kinds.split(SPACES);
+                split_each(kinds, prefix.next(allowed));
+            }
+            At::Script(at) if let ContentMachine::Script(script) = &machine.content => {
+                script.split(at, kinds)
+            }
+            _ => {}
+        }
     }
 
     fn part(&self, state: &State) -> &PartMachine<'a> {
@@ -143,7 +180,7 @@ impl<'a> RowMachine<'a> {
             (std::mem::take(&mut is_picked) == must_be_picked).then_some(())?;
         }
         let text = self.text(&state);
-        if state.at == At::End || is_picked && text.is_none() && !matches!(state.at, At::Script(_)) {
+        if state.at == At::End {
             return None;
         }
         let filler = text.map_or(Label::None, |(text, at)| text.filler(at));
@@ -223,16 +260,9 @@ impl<'a> RowMachine<'a> {
 }
 
 impl<'a> PartMachine<'a> {
-    fn of(
-        target: &mut Target,
-        unit: &'a Unit,
-        part: &'a Part,
-        kinds: &mut Kinds,
-    ) -> Result<Self, ReadingError> {
+    fn of(target: &mut Target, unit: &'a Unit, part: &'a Part) -> Result<Self, ReadingError> {
         let shape = target.shape;
-        let text = |text: &_, kinds: &mut Kinds| {
-            TextMachine::of(shape, text, Escapes::Markup).inspect(|text| text.split(kinds))
-        };
+        let text = |text: &_| TextMachine::of(shape, text, Escapes::Markup);
         let blank = Default::default();
         let mut values = Vec::new();
         let mut needed = 0;
@@ -240,22 +270,22 @@ impl<'a> PartMachine<'a> {
             needed |= u8::from(held.is_needed()) << index;
             values.push(match held {
                 Held::Absent => ValueMachine::Refused,
-                Held::Blank => ValueMachine::Text(text(&blank, kinds)?),
-                Held::Value(value) => ValueMachine::Text(text(value, kinds)?),
+                Held::Blank => ValueMachine::Text(text(&blank)?),
+                Held::Value(value) => ValueMachine::Text(text(value)?),
                 Held::Classes(classes) => {
                     let allowed = classes.needed.iter().chain(&classes.optional).chain(&unit.ignored);
                     let allowed: Vec<&str> = allowed.map(String::as_str).collect();
-                    kinds.split_names(&allowed, u8::clone);
+
                     ValueMachine::Classes(classes, allowed)
                 }
             });
         }
         let names: Vec<&str> = part.attributes.iter().map(|(name, _)| name.as_str()).collect();
-        kinds.split_names(&[&names[..], &[&part.name]].concat(), u8::to_ascii_lowercase);
+
         let content = match &part.content {
-            Content::Text(content) => ContentMachine::Text(text(content, kinds)?),
+            Content::Text(content) => ContentMachine::Text(text(content)?),
             Content::Raw => ContentMachine::Raw,
-            Content::Script(script) => ContentMachine::Script(ScriptMachine::of(target, script, kinds)?),
+            Content::Script(script) => ContentMachine::Script(ScriptMachine::of(target, script)?),
         };
         Ok(Self { part, names, values, needed, content })
     }

@@ -3,8 +3,8 @@
 use blindnotary_zk::relation::reading::ReadingError;
 
 use super::Target;
+use super::kinds::{Kinds, SPACES, split_each, split_letters};
 use super::lexer::{InRaw, Lexer};
-use super::names::Kinds;
 use super::text::Effect;
 use crate::compile::json::{Automaton, State};
 use crate::markup::language::Script;
@@ -14,6 +14,7 @@ const END_TAG: &[u8] = b"</script";
 pub struct ScriptMachine<'a> {
     script: &'a Script,
     json: Automaton,
+    of_json: Kinds,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -38,12 +39,21 @@ impl InScript {
 }
 
 impl<'a> ScriptMachine<'a> {
-    pub fn of(target: &mut Target, script: &'a Script, kinds: &mut Kinds) -> Result<Self, ReadingError> {
+    pub fn of(target: &mut Target, script: &'a Script) -> Result<Self, ReadingError> {
         let json = Automaton::of(target.shape, target.layout, target.request, &script.json)?;
-        let of_json = json.kinds();
-        kinds.split(|byte| of_json[usize::from(byte)]);
-        kinds.split_names(&[&script.before, &script.after], u8::clone);
-        Ok(Self { script, json })
+        let kinds = json.kinds();
+        Ok(Self { script, json, of_json: Kinds::by(|byte| kinds[usize::from(byte)]) })
+    }
+
+    pub fn split(&self, at: InScript, kinds: &mut Kinds) {
+        kinds.split(SPACES);
+        match at {
+            InScript::Before(len) => split_each(kinds, self.script.before.bytes().nth(len.into())),
+            InScript::Json(_) => kinds.split_like(&self.of_json),
+            InScript::After(len) => split_each(kinds, self.script.after.bytes().nth(len.into())),
+            InScript::EndTag(len) => split_letters(kinds, END_TAG.get(usize::from(len)).copied()),
+            InScript::Free => {}
+        }
     }
 
     pub fn start(&self) -> InScript {

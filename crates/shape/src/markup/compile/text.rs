@@ -1,11 +1,13 @@
 //! Matches a text or an attribute's value, and labels its fields.
 
+use std::sync::LazyLock;
+
 use blindnotary_zk::relation::reading::{Field, Label, ReadingError};
 
+use super::kinds::{ByteSet, Inner, Kinds, SPACES};
 use super::lexer::Event;
-use super::names::Kinds;
-use crate::compile::machine::{Machine, Out, Pattern};
-use crate::compile::spelling;
+use crate::compile::machine::{Out, Pattern};
+use crate::compile::{slot, spelling};
 use crate::escapes::Escapes;
 use crate::language::Shape;
 use crate::markup::language::{Hole, Text, ends_itself};
@@ -19,7 +21,7 @@ pub struct TextMachine {
 struct Segment {
     value: Option<Value>,
     /// Reads the constant, and the hole too unless that is a field.
-    rest: Machine,
+    rest: Inner,
     /// The state in which `rest` starts.
     start: u16,
     /// Whether `rest` reads a hole, in which a comment may split a word.
@@ -28,9 +30,9 @@ struct Segment {
 
 struct Value {
     field: Field,
-    machine: Machine,
+    machine: Inner,
     /// Finds the constant's first occurrence, so that the prover can't end the value at a later one.
-    search: Option<Machine>,
+    search: Option<Inner>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +43,12 @@ pub struct TextState {
     /// The state of the value's machine, or of `rest`.
     state: u16,
     search: u16,
+}
+
+impl TextState {
+    pub fn is_in_value(self) -> bool {
+        self.phase != Phase::Rest
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -87,32 +95,35 @@ fn constant(text: &str, escapes: Escapes) -> Pattern {
 impl TextMachine {
     pub fn of(shape: &Shape, text: &Text, escapes: Escapes) -> Result<Self, ReadingError> {
         let constant = |text: &str| constant(text, escapes);
-        let exact =
-            |value, text| Ok(Segment { value, rest: Machine::of(constant(text))?, start: 0, is_free: false });
+        let exact = |value, text| {
+            Ok(Segment { value, rest: Inner::of(constant(text), None)?, start: 0, is_free: false })
+        };
         let mut segments = vec![exact(None, &text.start)?];
         for (index, (hole, after)) in text.holes.iter().enumerate() {
-            let search = || Machine::of(anything().then(constant(after)));
+            let search = || Inner::of(anything().then(constant(after)), None);
             segments.push(match hole {
                 Hole::Any => {
                     let rest = search()?;
-                    let start =
-                        rest.step(0, b' ').filter(|_| text.shares_space(index)).map_or(0, |step| step.0);
+                    let start = rest
+                        .step(0, b' ', false)
+                        .filter(|_| text.shares_space(index))
+                        .map_or(0, |step| step.0);
                     Segment { value: None, rest, start, is_free: true }
                 }
                 Hole::Skip(field) => {
                     let words = spelling::one_of(shape.fields[*field].kind.skip(), escapes);
                     Segment {
                         value: None,
-                        rest: Machine::of(words.then(constant(after)))?,
+                        rest: Inner::of(words.then(constant(after)), None)?,
                         start: 0,
                         is_free: true,
                     }
                 }
                 Hole::Field(index) => {
                     let field = &shape.fields[*index];
-                    let machine = Machine::of(spelling::value(field, escapes))?;
+                    let machine = Inner::of(spelling::value(field, escapes), Some(slot(*index)))?;
                     let search = (!ends_itself(&field.kind)).then(search).transpose()?;
-                    exact(Some(Value { field: Field(*index as u8), machine, search }), after)?
+                    exact(Some(Value { field: slot(*index), machine, search }), after)?
                 }
             });
         }
@@ -123,10 +134,24 @@ impl TextMachine {
         Ok(Self { segments })
     }
 
-    pub fn split(&self, kinds: &mut Kinds) {
-        for segment in &self.segments {
-            let of_value = segment.value.iter().flat_map(|value| value.search.iter().chain([&value.machine]));
-            of_value.chain([&segment.rest]).for_each(|machine| kinds.split_machine(machine));
+    /// Parts the bytes that the text tells apart, once the `late` ones have come.
+    pub fn split(&self, at: TextState, late: &[u8], kinds: &mut Kinds) {
+        static WORDS: LazyLock<[ByteSet; 3]> =
+            LazyLock::new(|| [starts_word, continues_word, is_continuation].map(ByteSet::such));
+        let step = |at, &byte| self.step(at, Event::Late(byte), &mut { Effect::NONE });
+        let Some(at) = late.iter().try_fold(at, step) else { return };
+        let segment = &self.segments[usize::from(at.segment)];
+        let words = match at.last {
+            Last::WordAndComment | Last::OtherAndComment => &WORDS[..],
+            _ => &WORDS[..usize::from(!segment.is_free)],
+        };
+        words.iter().chain([&SPACES]).for_each(|&set| kinds.split(set));
+        match &segment.value {
+            Some(value) if at.is_in_value() => value.machine.split(at.state, false, kinds),
+            _ => segment.rest.split(at.state, false, kinds),
+        }
+        if let Some(Value { search: Some(search), .. }) = &segment.value {
+            search.split(at.search, false, kinds);
         }
     }
 
@@ -142,7 +167,7 @@ impl TextMachine {
     }
 
     fn is_whole(&self, at: TextState) -> bool {
-        at.phase == Phase::Rest && self.segments[usize::from(at.segment)].rest.accepts(at.state).is_some()
+        at.phase == Phase::Rest && self.segments[usize::from(at.segment)].rest.accepts(at.state)
     }
 
     /// Goes on to the next segment as soon as this one is whole.
@@ -201,11 +226,11 @@ impl TextMachine {
                 }
                 next = value.step(next, byte, effect)?;
             }
-            _ => next.state = segment.rest.step(at.state, byte)?.0,
+            _ => next.state = segment.rest.step(at.state, byte, false)?.0,
         }
         if let Some(Value { search: Some(search), .. }) = &segment.value {
-            next.search = search.step(at.search, byte)?.0;
-            if search.accepts(next.search).is_some() && !self.is_whole(next) {
+            next.search = search.step(at.search, byte, false)?.0;
+            if search.accepts(next.search) && !self.is_whole(next) {
                 return None;
             }
         }
@@ -216,9 +241,9 @@ impl TextMachine {
 impl Value {
     /// A pick marks the value's last byte.
     fn step(&self, at: TextState, byte: u8, effect: &mut Effect) -> Option<TextState> {
-        let (state, out) = self.machine.step(at.state, byte)?;
-        let out = if (out, byte) == (Out::Copy, b' ') { Out::Write(b' ') } else { out };
-        effect.label = out.label(self.field);
+        let (state, label) = self.machine.step(at.state, byte, false)?;
+        effect.label =
+            if let (Label::Copy(field), b' ') = (label, byte) { Label::Write(field, b' ') } else { label };
         if !std::mem::take(&mut effect.is_picked) {
             return Some(TextState {
                 phase: Phase::Value { is_copied: effect.label != Label::None },
@@ -226,7 +251,7 @@ impl Value {
                 ..at
             });
         }
-        self.machine.accepts(state)?;
+        self.machine.accepts(state).then_some(())?;
         effect.ending = Some(self.field);
         Some(TextState { phase: Phase::Rest, last: Last::Other, state: 0, ..at })
     }

@@ -5,8 +5,8 @@ use blindnotary_zk::relation::reading::{Field, Label, Reader, ReadingError};
 use super::{Csv, MAX_SKIPS};
 use crate::Escapes;
 use crate::markup::compile::Target;
+use crate::markup::compile::kinds::{Kinds, explore, split_each};
 use crate::markup::compile::lexer::Event;
-use crate::markup::compile::names::Kinds;
 use crate::markup::compile::text::{Effect, TextMachine, TextState};
 use crate::markup::language::Text;
 
@@ -22,18 +22,8 @@ pub fn reader(mut target: Target, csv: &Csv) -> Result<Reader, ReadingError> {
     let tally = target.tally(csv.list, lead);
     let file = File { csv, titles: vec![line(&csv.titles)?], row: vec![line(&csv.row)?], skips, last, tally };
 
-    let mut kinds = Kinds::ONE;
-    kinds.split(|byte| byte.is_ascii_whitespace());
-    kinds.split_names(&[&[csv.separator, b'"', b'\r', b'\n'], BYTE_ORDER_MARK], u8::clone);
-    file.titles
-        .iter()
-        .chain(&file.row)
-        .chain(&file.skips)
-        .chain(&file.last)
-        .flatten()
-        .for_each(|cell| cell.split(&mut kinds));
-    Reader::explore(
-        |byte| kinds.of(byte),
+    explore(
+        |state, _, kinds| file.split(state, kinds),
         State { at: At::Mark(0), ending: lead, ..before(first(csv.preamble)) },
         |&state, byte, is_picked| file.step(state, byte, is_picked),
         |&state| {
@@ -109,6 +99,16 @@ impl File<'_> {
             Line::Last => Some(&self.last),
             Line::Beyond => Some(&[]),
             _ => None,
+        }
+    }
+
+    fn split(&self, state: &State, kinds: &mut Kinds) {
+        split_each(kinds, [self.csv.separator, b'"', b'\r', b'\n']);
+        if matches!(state.at, At::Mark(_) | At::BeforeLine) {
+            split_each(kinds, 0..=u8::MAX);
+        }
+        for (text, cells) in state.texts.iter().zip(self.alternatives(state.line).unwrap_or_default()) {
+            text.iter().for_each(|&at| cells[usize::from(state.cell)].split(at, b"", kinds));
         }
     }
 

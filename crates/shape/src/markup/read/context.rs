@@ -36,13 +36,25 @@ impl<'a> Context<'a> {
     }
 
     /// The first of a unit's `inside`, `heading` and `columns` that doesn't hold here, counted from 0.
+    ///
+    /// Only a list of all rows reaches into an ancestor or a table that another unit names and it doesn't.
     pub fn lacks(&self, unit: &Unit) -> Option<usize> {
         let holds = [
-            unit.inside.is_none_or(|index| self.open.iter().any(|open| open.0 == index)),
+            unit.inside == self.open.last().map(|open| open.0)
+                || unit.takes_all
+                    && unit.inside.is_none_or(|index| self.open.iter().any(|open| open.0 == index)),
             unit.heading.is_none_or(|index| self.headings.contains(&index)),
-            unit.table.is_none_or(|index| self.tables.contains(&index) && !self.is_nested),
+            unit.table.map_or(unit.takes_all || self.tables.is_empty(), |index| {
+                self.tables.contains(&index) && !self.is_nested
+            }),
         ];
         holds.iter().position(|holds| !holds)
+    }
+
+    /// Whether some unit has this table under the last heading, or under none.
+    fn wants(&self, table: usize) -> bool {
+        let mut units = self.markup.units.iter().filter(|unit| unit.table == Some(table));
+        units.any(|unit| unit.heading.is_none_or(|index| self.headings.contains(&index)))
     }
 
     pub fn is_closed(&self) -> bool {
@@ -62,8 +74,9 @@ impl<'a> Context<'a> {
             titles.len() == cells.len()
                 && titles.iter().zip(cells).all(|(title, cell)| self.fits(title, cell))
         };
-        self.tables =
-            (0..self.markup.tables.len()).filter(|&index| fits(&self.markup.tables[index])).collect();
+        self.tables = (0..self.markup.tables.len())
+            .filter(|&index| self.wants(index) && fits(&self.markup.tables[index]))
+            .collect();
         if !self.tables.is_empty() || cells.len() > MAX_COLUMNS {
             self.caption = Caption::None;
         }
@@ -108,7 +121,11 @@ impl<'a> Context<'a> {
         self.caption = match (std::mem::take(&mut self.caption), tag.is_end) {
             (_, false) if is_heading => {
                 self.headings.clear();
-                Caption::Heading(Spelled::default())
+                // A heading inside a named table ends the last one, and fits none.
+                let tables = std::mem::take(&mut self.tables);
+                self.tables = tables.iter().copied().filter(|&table| self.wants(table)).collect();
+                self.is_nested &= !self.tables.is_empty();
+                if tables.is_empty() { Caption::Heading(Spelled::default()) } else { Caption::None }
             }
             (Caption::Heading(text), true) if is_heading => {
                 let indices = 0..markup.headings.len();

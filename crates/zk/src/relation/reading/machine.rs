@@ -14,7 +14,7 @@ pub const PICKED: u16 = 1 << 8;
 pub const END: u16 = 1 << 9;
 
 /// A step on any symbol from `first` up to, but not including, `end`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 pub struct Edge {
     pub first: u16,
     pub end: u16,

@@ -49,6 +49,7 @@ mod copying;
 mod distinct;
 mod error;
 mod gaps;
+mod kinds;
 mod machine;
 mod minimal;
 mod plan;
@@ -68,6 +69,7 @@ use std::ops::RangeInclusive;
 
 pub use self::check::{Check, Date, DatePart};
 pub use self::error::{Mismatch, ReadingError};
+pub use self::kinds::{ByteSet, Kinds};
 pub(super) use self::plan::Plan;
 pub(super) use self::prover::prove;
 pub use self::reader::{Label, Reader};

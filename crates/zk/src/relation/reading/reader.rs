@@ -5,7 +5,8 @@ use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::machine::{END, Edge, Graph, PICKED, push_edge};
+use super::kinds::{ByteSet, Kinds, gather};
+use super::machine::{END, Edge, Graph, PICKED};
 use super::{Field, MAX_STATES, ReadingError, minimal};
 use crate::relation::automaton::{Numbering, RECENT};
 
@@ -48,7 +49,7 @@ impl Label {
         }
     }
 
-    fn encoded(self) -> [u8; 3] {
+    pub(super) fn encoded(self) -> [u8; 3] {
         match self {
             Self::None => [0; 3],
             Self::Copy(field) => [1, field.0, 0],
@@ -84,42 +85,56 @@ impl Reader {
         step: impl Fn(&S, u8, bool) -> Option<(S, Label)>,
         finish: impl Fn(&S) -> Option<Label>,
     ) -> Result<Self, ReadingError> {
-        let bytes: Vec<u8> = (0..=u8::MAX).collect();
-        let mut kinds = Numbering::new();
-        let mut samples: Vec<u8> = Vec::new();
-        let mut ranges: Vec<(u16, u16, usize)> = Vec::new();
-        for range in bytes.chunk_by(|&left, &right| kind(left) == kind(right)) {
-            let number = kinds.number(kind(range[0]));
-            if number == samples.len() {
-                samples.push(range[0]);
-            }
-            ranges.push((range[0].into(), u16::from(range[0]) + range.len() as u16, number));
-        }
+        let all = Kinds::by(kind);
+        Self::explore_by_state(|_, _, kinds| kinds.0.clone_from(&all.0), start, step, finish)
+    }
 
+    /// Like [`Reader::explore`], but with kinds for each state, which is faster if they are few.
+    ///
+    /// `split` gets a state, whether the byte is picked, and one kind of all bytes, which it must split until
+    /// `step` treats the bytes of each kind alike.
+    pub fn explore_by_state<S: Clone + Eq + Hash>(
+        split: impl Fn(&S, bool, &mut Kinds),
+        start: S,
+        step: impl Fn(&S, u8, bool) -> Option<(S, Label)>,
+        finish: impl Fn(&S) -> Option<Label>,
+    ) -> Result<Self, ReadingError> {
         // `None` is the state after the page's end.
         let mut states = Numbering::new();
         states.number(Some(start));
         let done = states.number(None) as u32;
         let mut graph = Graph::default();
+        let mut kinds = Kinds(Vec::new());
+        let mut steps = Vec::new();
+        let mut edges: Vec<Edge> = Vec::new();
         while let Some(state) = states.values.get(graph.states()).cloned() {
             ReadingError::limit("states before equal ones are merged", states.values.len(), MAX_EXPLORED)?;
             ReadingError::limit("transitions", graph.edges().len(), MAX_EDGES)?;
-            let mut edges: Vec<Edge> = Vec::new();
-            let mut recent = [0; RECENT];
+            let mut recent = [graph.states(); RECENT];
             for (state, base) in state.iter().flat_map(|state| [(state, 0), (state, PICKED)]) {
-                let mut number = |(next, label)| (states.number_near(Some(next), &mut recent) as u32, label);
-                let steps: Vec<Option<(u32, Label)>> =
-                    samples.iter().map(|&byte| step(state, byte, base == PICKED).map(&mut number)).collect();
-                for &(first, end, kind) in &ranges {
-                    if let Some((target, label)) = steps[kind] {
-                        push_edge(&mut edges, Edge { first: base + first, end: base + end, target, label });
+                kinds.reset();
+                split(state, base == PICKED, &mut kinds);
+                for &kind in &kinds.0 {
+                    if let Some((next, label)) =
+                        kind.lowest().and_then(|byte| step(state, byte, base == PICKED))
+                    {
+                        gather(&mut steps, (states.number_near(Some(next), &mut recent) as u32, label), kind);
                     }
                 }
+                for ((target, label), bytes) in steps.drain(..) {
+                    edges.extend(bytes.ranges().map(|it| Edge {
+                        first: base + it.start,
+                        end: base + it.end,
+                        target,
+                        label,
+                    }));
+                }
             }
+            edges.sort_unstable_by_key(|edge| edge.first);
             if let Some(label) = state.as_ref().map_or(Some(Label::None), &finish) {
                 edges.push(Edge { first: END, end: END + 1, target: done, label });
             }
-            graph.push(edges);
+            graph.push(edges.drain(..));
         }
         let (graph, done) = minimal::of(&graph, done).ok_or(ReadingError::AcceptsNothing)?;
         Self::checked(graph, done)
@@ -197,6 +212,17 @@ impl Reader {
     /// Whether a page may end in `state`.
     pub fn accepts(&self, state: u32) -> bool {
         self.graph.step(state, END).is_some()
+    }
+
+    /// The kinds of bytes that a state tells apart.
+    pub fn kinds(&self, state: u32, picked: bool) -> Kinds {
+        let base = if picked { PICKED } else { 0 };
+        let mut sets = Vec::new();
+        for edge in self.graph.from(state).iter().filter(|edge| edge.end > base && edge.first < base + 256) {
+            let bytes = ByteSet::range(edge.first.saturating_sub(base)..edge.end - base);
+            gather(&mut sets, (edge.target, edge.label), bytes);
+        }
+        Kinds(sets.into_iter().map(|(_, set)| set).collect())
     }
 
     /// How many states it has once equivalent ones are merged, besides the one after the page's end.
