@@ -40,6 +40,8 @@ pub struct Spelled {
     pub(super) bytes: Vec<u8>,
     /// One for each byte.
     origins: Vec<Origin>,
+    /// Whether one of its comments is a malformed end tag, such as `</>`.
+    pub(super) has_broken_tag: bool,
     follows_comment: bool,
 }
 
@@ -298,6 +300,7 @@ impl Emitter for Collector<'_> {
     }
 
     fn emit_current_comment(&mut self) {
+        self.at.text.has_broken_tag |= self.page[self.at.opened..].starts_with(b"</");
         self.keep_text();
     }
 
@@ -312,6 +315,7 @@ impl Emitter for Collector<'_> {
     fn emit_error(&mut self, error: Error) {
         // `</>` gives no token.
         if error == Error::MissingEndTagName {
+            self.at.text.has_broken_tag = true;
             self.keep_text();
         }
     }

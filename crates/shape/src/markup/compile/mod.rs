@@ -103,6 +103,8 @@ enum State {
         rows: Rows,
         /// The row without an end tag that this tag must close.
         unclosed: Option<u8>,
+        /// The longer rows to skip that go on if it doesn't.
+        longer: Rows,
     },
     Row(Context, Rows),
     /// In the page's last tag. Once that is closed, the lexer rests.
@@ -152,7 +154,12 @@ impl Page<'_> {
     fn step(&self, state: &State, byte: u8, is_picked: bool) -> Step {
         match *state {
             State::Start => {
-                let start = State::Outside { outside: self.follower.start()?, rows: NO_ROWS, unclosed: None };
+                let start = State::Outside {
+                    outside: self.follower.start()?,
+                    rows: NO_ROWS,
+                    unclosed: None,
+                    longer: NO_ROWS,
+                };
                 Some((self.step(&start, byte, is_picked)?.0, self.lead.map_or(Label::None, Label::End)))
             }
             State::Outside { outside, .. }
@@ -160,9 +167,13 @@ impl Page<'_> {
             {
                 None
             }
-            State::Outside { outside, rows, unclosed } => {
-                self.outside(outside, rows, unclosed, byte, is_picked)
-            }
+            State::Outside { outside, rows, unclosed, longer } => self.or_longer(
+                self.outside(outside, rows, unclosed, byte, is_picked),
+                outside.context,
+                longer,
+                byte,
+                is_picked,
+            ),
             State::Row(context, rows) => self.in_row(context, rows, byte, is_picked),
             State::End(_) if is_picked => None,
             State::End(Lexer::Text) => Some((*state, Label::None)),
@@ -209,7 +220,7 @@ impl Page<'_> {
         }
         let may_be_tag = matches!(outside.lexer, Lexer::EndOpen | Lexer::Name(_));
         (unclosed.is_none() || may_be_tag)
-            .then_some((State::Outside { outside, rows, unclosed }, Label::None))
+            .then_some((State::Outside { outside, rows, unclosed, longer: NO_ROWS }, Label::None))
     }
 
     /// Starts the readers of the rows that a `<` may start: taken ones if it is picked, or else skipped ones.
@@ -236,7 +247,7 @@ impl Page<'_> {
         let state = if is_picked {
             self.go_on(after_titles?, rows)?
         } else {
-            State::Outside { outside, rows, unclosed }
+            State::Outside { outside, rows, unclosed, longer: NO_ROWS }
         };
         Some((state, Label::None))
     }
@@ -262,25 +273,35 @@ impl Page<'_> {
 
     fn go_on(&self, context: Context, rows: Rows) -> Option<State> {
         match self.whole(&rows, true) {
-            Some((_, row)) => {
-                Some(State::Outside { outside: row.leave(context), rows: NO_ROWS, unclosed: None })
-            }
+            Some((_, row)) => Some(State::Outside {
+                outside: row.leave(context),
+                rows: NO_ROWS,
+                unclosed: None,
+                longer: NO_ROWS,
+            }),
             None => (rows != NO_ROWS).then_some(State::Row(context, rows)),
         }
     }
 
     fn in_row(&self, context: Context, rows: Rows, byte: u8, is_picked: bool) -> Step {
-        let (next, label) = self.step_rows(rows, byte, is_picked);
-        if next != NO_ROWS {
-            return Some((self.go_on(context, next)?, label));
+        let left = match (is_picked, byte) {
+            (false, _) => self.reopen(context, &rows, false).and_then(|state| self.step(&state, byte, false)),
+            (true, b'<') => {
+                let (rows, label) = self.step_rows(rows, byte, false);
+                self.reopen(context, &rows, true).map(|state| (state, label))
+            }
+            (true, _) => None,
+        };
+        self.or_longer(left, context, rows, byte, is_picked)
+    }
+
+    /// Takes a step that leaves a row, if there is one. Until its tag proves to be a closer, `rows` go on too.
+    fn or_longer(&self, mut left: Step, context: Context, rows: Rows, byte: u8, is_picked: bool) -> Step {
+        let (rows, label) = self.step_rows(rows, byte, is_picked);
+        if let Some((State::Outside { unclosed: Some(_), longer, .. }, _)) = &mut left {
+            *longer = rows;
         }
-        if is_picked {
-            (byte == b'<').then_some(())?;
-            let (rows, label) = self.step_rows(rows, byte, false);
-            Some((self.reopen(context, &rows, true)?, label))
-        } else {
-            self.step(&self.reopen(context, &rows, false)?, byte, false)
-        }
+        left.or_else(|| Some((self.go_on(context, rows)?, label)))
     }
 
     /// A row without an end tag ends with the `<` of its closer, which may be the next row's. This is the

@@ -62,7 +62,10 @@ impl<'a> Fitter<'a> {
         let is_closer = |Token { tag, .. }: &Token| {
             row.closers.contains(&format!("{}{}", if tag.is_end { "/" } else { "" }, tag.name).as_str())
         };
-        let is_closed = row.closers.is_empty() || tokens.get(fit.len).is_some_and(is_closer);
+        let is_closed = row.closers.is_empty()
+            || tokens.get(fit.len).is_some_and(is_closer)
+                && !is_half_read
+                && !tokens[fit.len - 1].text.has_broken_tag;
         if is_closed && !is_half_read { Ok(fit) } else { Err(unmet(fit.len, Fault::Differs)) }
     }
 

@@ -195,11 +195,13 @@ fn a_list_of_all_rows_leaves_none_out() {
 
 #[test]
 fn a_row_without_its_end_tag_runs_up_to_a_closer() {
-    let rig =
-        Rig::new(json!({"markup": [{"columns": ["Owed"], "take": "all", "most": 3, "end": {"fewer_than": 4},
-                                          "row": "<tr><td>{debt}", "skip": ["<tr><td>None"]}]}));
+    let rig = Rig::new(
+        json!({"markup": [{"columns": ["Owed"], "take": "all", "most": 3, "end": {"fewer_than": 4},
+                                          "row": "<tr><td>{debt}", "skip": ["<tr><td>None", "<tr><td>None<td>yet"]}]}),
+    );
     let page = |rows: &str| format!("<table><tr><th>Owed{rows}</table></html>");
     assert_eq!(rig.accepts(&page("<tr><td>$1<tr><td>None<tr><td>$2")), "debt=100 debt=200");
+    assert_eq!(rig.accepts(&page("<tr><td>None<tr><td>None<td>yet<tr><td>None")), "");
     rig.refuses(&page("<tr><td>$1<td>million"), "markup/0/row", Fault::Differs);
     rig.refuses(&page("<tr><td>$1</td><td>million"), "markup/0/row", Fault::Differs);
     rig.refuses(&page(&"<tr><td>None".repeat(4)), "markup/0", Fault::NoEnd);
