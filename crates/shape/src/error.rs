@@ -115,7 +115,9 @@ pub enum Fault {
     NotJson,
     #[error("the page nests more than {MAX_DEPTH} deep")]
     TooDeep,
-    #[error("the page ends before its last tag, or inside a tag, a comment, a quote or a named ancestor")]
+    #[error(
+        "the page lacks its `last_tag` or `last_line`, or leaves a tag, a quote or a named ancestor open"
+    )]
     Cut,
     #[error("elements nest deeper than `nesting` allows in a named ancestor, or tables do in a named table")]
     Nesting,

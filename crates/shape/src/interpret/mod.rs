@@ -91,7 +91,7 @@ impl Shape {
         let is_last = matched.flags.iter().any(|&(list, flag)| self.lists[list].is_last(flag));
         Ok(Peek {
             fields: fields.filter(|(_, values)| !values.is_empty()).collect(),
-            rows: matched.rows.len(),
+            rows: matched.rows.iter().filter(|row| row.offset < page.body.len()).count(),
             cursor: matched.cursor.filter(|_| !is_last),
         })
     }

@@ -144,7 +144,7 @@ impl Lexer {
             Self::Cdata(_) => b"]>",
             Self::Raw { element, at: InRaw::Start(len) | InRaw::End(len), .. } => {
                 kinds.split(ByteSet::of(b" \t\n\x0c\r/>"));
-                split_letters(kinds, RAW[usize::from(element)].bytes().nth(len.into()));
+                split_letters(kinds, RAW[usize::from(element)].as_bytes().get(usize::from(len)).copied());
                 b"<-/>"
             }
             Self::Raw { at: InRaw::Less, .. } => b"<-/!sS",

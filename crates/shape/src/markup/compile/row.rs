@@ -128,8 +128,9 @@ impl<'a> RowMachine<'a> {
         if state.lexer.is_after_attribute() {
             split_letters(kinds, Prefix::default().next(&machine.names));
         }
-        let letter =
-            |part: u8, index: u8| self.row.parts.get(usize::from(part))?.name.bytes().nth(index.into());
+        let letter = |part: u8, index: u8| {
+            self.row.parts.get(usize::from(part))?.name.as_bytes().get(usize::from(index)).copied()
+        };
         match state.at {
             At::Start => split_letters(kinds, letter(0, 0)),
             At::Text(_) if matches!(state.lexer, Lexer::Open | Lexer::EndOpen) => {

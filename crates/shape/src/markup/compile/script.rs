@@ -48,9 +48,13 @@ impl<'a> ScriptMachine<'a> {
     pub fn split(&self, at: InScript, kinds: &mut Kinds) {
         kinds.split(SPACES);
         match at {
-            InScript::Before(len) => split_each(kinds, self.script.before.bytes().nth(len.into())),
+            InScript::Before(len) => {
+                split_each(kinds, self.script.before.as_bytes().get(usize::from(len)).copied())
+            }
             InScript::Json(_) => kinds.split_like(&self.of_json),
-            InScript::After(len) => split_each(kinds, self.script.after.bytes().nth(len.into())),
+            InScript::After(len) => {
+                split_each(kinds, self.script.after.as_bytes().get(usize::from(len)).copied())
+            }
             InScript::EndTag(len) => split_letters(kinds, END_TAG.get(usize::from(len)).copied()),
             InScript::Free => {}
         }

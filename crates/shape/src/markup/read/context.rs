@@ -102,15 +102,12 @@ impl<'a> Context<'a> {
         if !tag.is_end {
             return self.enter(tag);
         }
-        self.leave(&tag.name);
-        Ok(())
+        self.leave(&tag.name)
     }
 
     /// In XML, an empty element ends with its start tag.
-    pub fn after(&mut self, tag: &Tag) {
-        if tag.is_empty && self.markup.dialect == Dialect::Xml {
-            self.leave(&tag.name);
-        }
+    pub fn after(&mut self, tag: &Tag) -> Result<(), Fault> {
+        if tag.is_empty && self.markup.dialect == Dialect::Xml { self.leave(&tag.name) } else { Ok(()) }
     }
 
     fn follow_captions(&mut self, tag: &Tag) -> Result<(), Fault> {
@@ -145,7 +142,10 @@ impl<'a> Context<'a> {
                 cells.push(Spelled::default());
                 Caption::Titles(cells)
             }
-            (_, false) if markup.dialect.is_raw(name) && name != "title" => Caption::None,
+            (Caption::Titles(cells), _) if cells.is_empty() => Caption::Titles(cells),
+            (_, false) if markup.dialect == Dialect::Html && matches!(name, "script" | "textarea") => {
+                Caption::None
+            }
             (caption, _) => caption,
         };
         Ok(())
@@ -171,12 +171,14 @@ impl<'a> Context<'a> {
         Ok(())
     }
 
-    fn leave(&mut self, name: &str) {
+    fn leave(&mut self, name: &str) -> Result<(), Fault> {
         match self.innermost(name) {
             Some(level) if self.open[level].1 > 0 => self.open[level].1 -= 1,
+            Some(level) if level + 1 < self.open.len() => return Err(Fault::Cut),
             Some(level) => self.open.truncate(level),
             None => {}
         }
+        Ok(())
     }
 }
 

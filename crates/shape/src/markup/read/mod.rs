@@ -69,7 +69,7 @@ impl<'a> Walk<'a> {
                 continue;
             }
             self.context.pass(tag, text).and_then(|()| self.settle()).map_err(unmet)?;
-            self.context.after(tag);
+            self.context.after(tag).map_err(unmet)?;
             if tag.is_end && markup.last_tag.as_ref() == Some(&tag.name) && self.context.is_closed() {
                 return self.finish();
             }

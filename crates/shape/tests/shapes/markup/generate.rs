@@ -42,7 +42,7 @@ fn holder(rng: &mut Rng) -> Sample {
         ),
         (
             json!({"row": "<script id='me'>window.me = {json}; {any}</script>", "json": {"name": "{holder}"}}),
-            "<script id='me'@> window.me={\"name\": \"Ada < Bo\"};\nif (a<b) go()</script>",
+            "<script id='me'@> window.me={\"name\": \"Ada < Bo\"};\nif (a<1) go()</script>",
             "<b>Eve</b>",
         ),
     ];
@@ -180,8 +180,7 @@ impl Speller<'_> {
     fn spell(&mut self, mut outline: &str) -> String {
         let mut page = String::from(self.rng.choose(&["", "\u{feff}"]));
         while let Some(c) = outline.chars().next() {
-            let is_tag =
-                c == '<' && outline[1..].starts_with(char::is_alphabetic) && !outline.starts_with("<b)");
+            let is_tag = c == '<' && outline[1..].starts_with(char::is_alphabetic);
             let len = if is_tag { outline.find('>').unwrap() + 1 } else { c.len_utf8() };
             page += &match c {
                 '<' if is_tag => self.tag(&outline[1..len - 1]),

@@ -45,6 +45,9 @@ fn a_row_counts_only_in_its_place() {
         rig.refuses(&home().replace(ROW, &hidden), "markup/0/row", Fault::Missing);
         rig.accepts(&home().replace(ROW, &(hidden + ROW)));
     }
+    rig.accepts(
+        &home().replace("<table>", "<table><script>x</script>").replace("<th>", "<style>x</style><th>"),
+    );
     rig.accepts(&home().replace(ROW, &format!("<tr><td><table><tr><td><div><div></div></div></table>{ROW}")));
     rig.refuses(&home().replace("<h2>", "<div><div><div></div></div></div><h2>"), "markup", Fault::Nesting);
 }
@@ -86,6 +89,13 @@ fn a_cut_page_is_refused() {
     for cut in ["", "</nav><", "</nav><!--", "</nav><a b='>", "</nav><script>"] {
         fragment.refuses(&format!("<nav><b>A</b>{cut}"), "markup", Fault::Cut);
     }
+}
+
+#[test]
+fn a_sibling_cannot_pass_for_an_ancestor_whose_end_tag_is_left_out() {
+    let rig = Rig::new(json!({"markup": [{"inside": ["<ul>", "<li id=me>"], "row": "<b>{holder}</b>"}]}));
+    assert_eq!(rig.accepts("<ul><li id=me><b>Ada</b></li><li><b>Eve</b></ul></html>"), "holder=Ada");
+    rig.refuses("<ul><li id=me><li><b>Eve</b></ul></html>", "markup", Fault::Cut);
 }
 
 #[test]

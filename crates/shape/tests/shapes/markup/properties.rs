@@ -71,3 +71,24 @@ fn pages_with_one_length_and_one_shown_name_give_one_statement() {
     let first = statement(false);
     (0..50).for_each(|_| assert_eq!(statement(false), first));
 }
+
+/// Stored proofs verify only as long as their shapes give the same readers and rooms.
+#[test]
+fn readings_stay_the_same() {
+    let pinned = |seed: usize| {
+        let reading = Rig::new(Case::new(seed).request).claim(1, &Default::default()).unwrap().reading;
+        let widths = Vec::from_iter(reading.fields.iter().map(|room| room.width));
+        format!("{} {} {widths:?}", hex::encode(&reading.readers[0].digest()[..8]), reading.most_picks)
+    };
+    assert_eq!(
+        Vec::from_iter((0..6).map(pinned)),
+        [
+            "3dc929822cda2da6 5 [30, 256, 72, 0, 3]",
+            "76c0d2c292da6cd0 11 [30, 256, 0, 0, 0, 3]",
+            "6719bd0c8c208c9d 17 [39, 256, 0, 30, 72, 0, 3]",
+            "c24bfc11dd7855ee 7 [30, 256, 72, 0, 3]",
+            "a2fe16ceb9b262d3 15 [30, 256, 0, 0, 0, 3]",
+            "87b0fa437123696b 12 [15, 18, 48, 3]"
+        ]
+    );
+}

@@ -1,5 +1,8 @@
 //! Follows the page outside rows: the named ancestors, the last heading and the table's titles.
 
+mod ancestors;
+mod captions;
+
 use blindnotary_zk::relation::reading::ReadingError;
 
 use super::kinds::{Kinds, SPACES, split_each, split_letters};
@@ -24,7 +27,7 @@ pub struct Context {
     tables: u8,
     /// Whether another table is open inside that one.
     is_nested: bool,
-    /// A bit for each unit that may give no value, once the page has had it.
+    /// A bit for each unit that takes all rows, once the page has had its place.
     pub seen: u8,
 }
 
@@ -94,6 +97,7 @@ enum Role {
     TableEnd,
     Cell,
     RowEdge,
+    /// Raw text that a caption may not have, since each space in that would need its states.
     Script,
 }
 
@@ -125,7 +129,7 @@ impl<'a> Follower<'a> {
             tags.extend(["th", "td", "tbody", "/thead"].map(String::from));
         }
         if markup.dialect == Dialect::Html {
-            tags.extend(["script", "style", "textarea"].map(String::from));
+            tags.extend(["script", "textarea"].map(String::from));
         }
         tags.extend(elements.iter().flat_map(|name| [name.to_string(), format!("/{name}")]));
         for unit in &markup.units {
@@ -248,7 +252,7 @@ impl<'a> Follower<'a> {
             b"/table" if has_tables => Role::TableEnd,
             b"th" | b"td" => Role::Cell,
             b"tr" | b"/tr" | b"tbody" | b"/thead" => Role::RowEdge,
-            b"script" | b"style" | b"textarea" if self.markup.dialect == Dialect::Html => Role::Script,
+            b"script" | b"textarea" if self.markup.dialect == Dialect::Html => Role::Script,
             _ => Role::None,
         }
     }
@@ -273,7 +277,7 @@ impl<'a> Follower<'a> {
                 let name = &self.markup.ancestors[usize::from(like)].name;
                 self.enter(&mut state.context, name, met)?;
                 if is_empty && self.markup.dialect == Dialect::Xml {
-                    self.leave(&mut state.context, name);
+                    self.leave(&mut state.context, name)?;
                 }
             }
             (_, Event::Close { .. }) => state.tag = InTag::No,
@@ -314,12 +318,12 @@ impl<'a> Follower<'a> {
                 *caption = None;
             }
             (Role::Cell, Some(caption)) if !caption.is_heading => state.caption = self.next_cell(*caption),
-            (Role::Script, caption) => *caption = None,
+            (Role::Script, caption @ Some(Caption { cells: 1.., .. })) => *caption = None,
             _ => {}
         }
 
         if let Some(name) = name.strip_prefix('/') {
-            self.leave(context, name);
+            self.leave(context, name)?;
         } else if let Some(like) = self.markup.ancestors.iter().position(|it| it.name == name) {
             if self.markup.dialect == Dialect::Html && self.children(context, name).next().is_none() {
                 return self.enter(context, name, 0);
@@ -337,135 +341,6 @@ impl<'a> Follower<'a> {
         let here: u8 = here.map(|(index, _)| 1 << index).sum();
         context.seen |= here;
         (here.count_ones() <= 1).then_some(())
-    }
-
-    /// The ancestors with this name that may open here.
-    fn children(&self, context: &Context, name: &str) -> impl Iterator<Item = usize> {
-        let parent = context.inside.map(usize::from);
-        let ancestors = self.markup.ancestors.iter().enumerate();
-        ancestors.filter(move |(_, it)| it.parent == parent && it.name == name).map(|(index, _)| index)
-    }
-
-    /// The innermost open ancestor with this name, and how many are around it.
-    fn innermost(&self, context: &Context, name: &str) -> Option<(usize, usize)> {
-        let index = self.open(context).find(|&index| self.markup.ancestors[index].name == name)?;
-        Some((index, self.markup.chain(Some(index)).count() - 1))
-    }
-
-    fn enter(&self, context: &mut Context, name: &str, met: u32) -> Option<()> {
-        let child =
-            self.children(context, name).find(|&child| self.marks_where(|mark| mark.0 == child) & !met == 0);
-        if let Some(child) = child {
-            context.inside = Some(child as u8);
-        } else if let Some((index, level)) = self.innermost(context, name) {
-            context.depths[level] += 1;
-            (usize::from(context.depths[level]) <= self.markup.ancestors[index].nesting).then_some(())?;
-        }
-        self.settle(context)
-    }
-
-    fn leave(&self, context: &mut Context, name: &str) {
-        let Some((index, level)) = self.innermost(context, name) else { return };
-        if context.depths[level] > 0 {
-            context.depths[level] -= 1;
-        } else {
-            context.inside = self.markup.ancestors[index].parent.map(|parent| parent as u8);
-            context.depths[level..].fill(0);
-        }
-    }
-
-    fn marks_where(&self, test: impl Fn(&(usize, &str, &[u8])) -> bool) -> u32 {
-        self.marks.iter().enumerate().filter(|(_, mark)| test(mark)).map(|(index, _)| 1 << index).sum()
-    }
-
-    fn read_marks(&self, context: &Context, like: u8, met: u32, at: InMark, event: Event) -> (u32, InMark) {
-        let start = |all| InMark::Value { marks: all, all, len: 0, is_spaced: false };
-        match (at, event) {
-            (InMark::Name(prefix), Event::Name(byte)) => {
-                (met, InMark::Name(prefix.step(&self.attributes, byte)))
-            }
-            (InMark::Name(prefix), _) => {
-                let attribute = prefix.whole(&self.attributes).map(|index| self.attributes[index]);
-                let name = &self.markup.ancestors[usize::from(like)].name;
-                let may_open = |index| self.children(context, name).any(|child| child == index);
-                (met, start(self.marks_where(|mark| Some(mark.1) == attribute && may_open(mark.0)) & !met))
-            }
-            (InMark::Value { marks, all, len, is_spaced }, _) => {
-                let whole = || met | marks & self.marks_where(|mark| mark.2.len() == usize::from(len));
-                let is_class = all & self.marks_where(|mark| mark.1 == "class") != 0;
-                match event {
-                    Event::Text(byte) if !byte.is_ascii_whitespace() => {
-                        let bytes = &[b' ', byte][usize::from(!is_spaced)..];
-                        let goes_on =
-                            |value: &[u8]| value.get(len.into()..).is_some_and(|it| it.starts_with(bytes));
-                        let marks = marks & self.marks_where(|mark| goes_on(mark.2));
-                        let len = if marks == 0 { 0 } else { len + bytes.len() as u8 };
-                        (
-                            met,
-                            InMark::Value {
-                                marks,
-                                all: if is_class { all } else { 0 },
-                                len,
-                                is_spaced: false,
-                            },
-                        )
-                    }
-                    Event::Text(_) if is_class => (whole(), start(all & !whole())),
-                    Event::Text(_) => (met, InMark::Value { marks, all, len, is_spaced: len > 0 }),
-                    _ => (whole(), InMark::Name(Prefix::default())),
-                }
-            }
-        }
-    }
-
-    /// Each of the shape's headings, or each of its tables' titles.
-    fn captions(&self, is_heading: bool) -> &[Vec<TextMachine>] {
-        if is_heading { &self.headings } else { &self.tables }
-    }
-
-    /// `wanted` has a bit for each of the shape's captions to look for.
-    fn start_caption(&self, is_heading: bool, wanted: u8) -> Option<Caption> {
-        let cells = |index: usize| self.captions(is_heading).get(index).filter(|_| wanted >> index & 1 == 1);
-        let texts = std::array::from_fn(|index| Some(cells(index)?[0].start()));
-        (wanted != 0).then_some(Caption { is_heading, cells: is_heading.into(), texts })
-    }
-
-    /// What stands before a table's first cell is free.
-    fn read_caption(&self, state: &mut Outside, step: impl Fn(&TextMachine, TextState) -> Option<TextState>) {
-        let Some(caption @ Caption { cells: 1.., .. }) = &mut state.caption else { return };
-        for (at, cells) in caption.texts.iter_mut().zip(self.captions(caption.is_heading)) {
-            *at = at.and_then(|at| step(&cells[usize::from(caption.cells) - 1], at));
-        }
-        state.caption.take_if(|caption| caption.texts.iter().all(Option::is_none));
-    }
-
-    fn next_cell(&self, mut caption: Caption) -> Option<Caption> {
-        let started = usize::from(caption.cells);
-        for (at, cells) in caption.texts.iter_mut().zip(&self.tables) {
-            let fitted = at.filter(|&at| started == 0 || cells[started - 1].may_end(at));
-            *at = fitted.and(cells.get(started)).map(TextMachine::start);
-        }
-        caption.cells += 1;
-        caption.texts.iter().any(Option::is_some).then_some(caption)
-    }
-
-    /// A bit for each of the shape's captions that may end here.
-    fn fitting(&self, caption: &Caption) -> u8 {
-        let fits = |at: Option<TextState>, cells: &[TextMachine]| {
-            cells.len() == usize::from(caption.cells)
-                && at.is_some_and(|at| cells[cells.len() - 1].may_end(at))
-        };
-        let captions = self.captions(caption.is_heading).iter().enumerate();
-        captions.map(|(index, cells)| u8::from(fits(caption.texts[index], cells)) << index).sum()
-    }
-
-    fn end_titles(&self, state: &mut Outside) -> Option<()> {
-        let titles = state.caption.filter(|caption| !caption.is_heading);
-        if let Some(tables @ 1..) = titles.map(|titles| self.fitting(&titles)) {
-            state.context.tables = tables;
-            state.caption = None;
-        }
-        self.settle(&mut state.context)
     }
 }
 

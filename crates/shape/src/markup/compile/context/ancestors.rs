@@ -1,0 +1,92 @@
+//! Recognises the named ancestors, and counts the elements that share their names.
+
+use super::{Context, Event, Follower, InMark, Prefix};
+
+impl Follower<'_> {
+    /// The ancestors with this name that may open here.
+    pub(super) fn children(&self, context: &Context, name: &str) -> impl Iterator<Item = usize> {
+        let parent = context.inside.map(usize::from);
+        let ancestors = self.markup.ancestors.iter().enumerate();
+        ancestors.filter(move |(_, it)| it.parent == parent && it.name == name).map(|(index, _)| index)
+    }
+
+    /// The innermost open ancestor with this name, and how many are around it.
+    fn innermost(&self, context: &Context, name: &str) -> Option<(usize, usize)> {
+        let index = self.open(context).find(|&index| self.markup.ancestors[index].name == name)?;
+        Some((index, self.markup.chain(Some(index)).count() - 1))
+    }
+
+    pub(super) fn enter(&self, context: &mut Context, name: &str, met: u32) -> Option<()> {
+        let child =
+            self.children(context, name).find(|&child| self.marks_where(|mark| mark.0 == child) & !met == 0);
+        if let Some(child) = child {
+            context.inside = Some(child as u8);
+        } else if let Some((index, level)) = self.innermost(context, name) {
+            context.depths[level] += 1;
+            (usize::from(context.depths[level]) <= self.markup.ancestors[index].nesting).then_some(())?;
+        }
+        self.settle(context)
+    }
+
+    /// An ancestor needs its own end tag. Without one, its next sibling would seem to be inside it.
+    pub(super) fn leave(&self, context: &mut Context, name: &str) -> Option<()> {
+        let Some((index, level)) = self.innermost(context, name) else { return Some(()) };
+        if context.depths[level] > 0 {
+            context.depths[level] -= 1;
+            return Some(());
+        }
+        let parent = self.markup.ancestors[index].parent.map(|parent| parent as u8);
+        (std::mem::replace(&mut context.inside, parent) == Some(index as u8)).then_some(())
+    }
+
+    fn marks_where(&self, test: impl Fn(&(usize, &str, &[u8])) -> bool) -> u32 {
+        self.marks.iter().enumerate().filter(|(_, mark)| test(mark)).map(|(index, _)| 1 << index).sum()
+    }
+
+    pub(super) fn read_marks(
+        &self,
+        context: &Context,
+        like: u8,
+        met: u32,
+        at: InMark,
+        event: Event,
+    ) -> (u32, InMark) {
+        let start = |all| InMark::Value { marks: all, all, len: 0, is_spaced: false };
+        match (at, event) {
+            (InMark::Name(prefix), Event::Name(byte)) => {
+                (met, InMark::Name(prefix.step(&self.attributes, byte)))
+            }
+            (InMark::Name(prefix), _) => {
+                let attribute = prefix.whole(&self.attributes).map(|index| self.attributes[index]);
+                let name = &self.markup.ancestors[usize::from(like)].name;
+                let may_open = |index| self.children(context, name).any(|child| child == index);
+                (met, start(self.marks_where(|mark| Some(mark.1) == attribute && may_open(mark.0)) & !met))
+            }
+            (InMark::Value { marks, all, len, is_spaced }, _) => {
+                let whole = || met | marks & self.marks_where(|mark| mark.2.len() == usize::from(len));
+                let is_class = all & self.marks_where(|mark| mark.1 == "class") != 0;
+                match event {
+                    Event::Text(byte) if !byte.is_ascii_whitespace() => {
+                        let bytes = &[b' ', byte][usize::from(!is_spaced)..];
+                        let goes_on =
+                            |value: &[u8]| value.get(len.into()..).is_some_and(|it| it.starts_with(bytes));
+                        let marks = marks & self.marks_where(|mark| goes_on(mark.2));
+                        let len = if marks == 0 { 0 } else { len + bytes.len() as u8 };
+                        (
+                            met,
+                            InMark::Value {
+                                marks,
+                                all: if is_class { all } else { 0 },
+                                len,
+                                is_spaced: false,
+                            },
+                        )
+                    }
+                    Event::Text(_) if is_class => (whole(), start(all & !whole())),
+                    Event::Text(_) => (met, InMark::Value { marks, all, len, is_spaced: len > 0 }),
+                    _ => (whole(), InMark::Name(Prefix::default())),
+                }
+            }
+        }
+    }
+}
