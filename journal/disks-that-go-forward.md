@@ -20,6 +20,16 @@ The review had turned the last one down, since it trusts clocks and races for te
 - Wrong clocks cost time or a `log recover`, and erase nothing. A replica whose known commits a leader lacks now sets its folder aside only if that leader commits without it, or after a word. Otherwise it waits, and `status` names the seat.
 - A process reads the clocks once, and numbers its claim by that. The term is the highest claim, which every witness has heard, so replicas that recover together mostly pick one term.
 
+The race was real all the same. `log-sim pause` measured it:
+
+| Version | Runs that halted with syncs of 800 ms | Receipts after an outage across regions, 16 seeds |
+|---|---|---|
+| Before | 0 of 100 | 1.41 to 1.90 s |
+| My first | 11 of 48 | Not measured |
+| The outage's term is saved beside the election, and no answer waits for it. I had wrongly blamed those syncs | 21 of 100 | Not measured |
+| A repeated round no longer takes its term from the longest log, which had unseated each new leader | 1 of 100 | 1.83 to 2.38 s |
+| A replica takes the term of one that asked it under a second ago | 0 of 64 | 1.46 to 1.90 s |
+
 ## Which last batches are kept
 
 A replica can't tell whether its last batches were confirmed, since `seen` lags and is never synced.

@@ -56,7 +56,7 @@ pub async fn measure(
         let other = seats.iter().find(|seat| seat.site() != leader.site()).expect("there are three regions");
         fleet.term_after(other, 0).await.expect("it is running")
     };
-    let first_term = term().await;
+    let mut first_term = term().await;
     let mut notaries: Vec<_> = run.notaries.iter().collect();
     event(format_args!("loss: {loss:?}"));
     match loss {
@@ -76,6 +76,11 @@ pub async fn measure(
         }
     }
     let lost_ms = now_ms();
+    if loss == Loss::Outage {
+        // The log resumes at a term from the clocks, and elections count from the first replica's.
+        let resumed = select_all(seats.iter().map(|seat| Box::pin(fleet.term_after(seat, first_term))));
+        first_term = resumed.await.0.unwrap_or(first_term);
+    }
     let first = async |wanted: fn(&Status) -> bool| {
         let wanted = |status: &Status| status.term > first_term && wanted(status);
         let seen = select_all(seats.iter().map(|seat| Box::pin(fleet.await_status(seat, wanted))));

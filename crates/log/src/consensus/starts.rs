@@ -55,9 +55,10 @@ impl Starts {
         self.0.get(&RaftId::RESUMED).map(|claim| claim.number)
     }
 
-    /// Whether it has each claim of `other`, or a later one.
+    /// Whether it has each claim of `other`, or a later one. No answer waits for the term of an outage to be known or saved,
+    /// since that spreads during an election, which slow disks would then never finish.
     pub fn covers(&self, other: &Self) -> bool {
-        other.0.iter().all(|(id, claim)| self.0.get(id) >= Some(claim))
+        other.0.iter().all(|(id, claim)| *id == RaftId::RESUMED || self.0.get(id) >= Some(claim))
     }
 }
 

@@ -191,14 +191,19 @@ impl Replica {
         let claims = Claims::default();
         let seating = Arc::new(Seating::new(core.clone()));
         let (signer, to_share) = Signer::new(core.clone());
-        let keeper = twin::Keeper::new(config.data_dir.clone(), folder.starts);
         let salvage = Arc::new(Salvage::new(core.clone(), config.data_dir.clone(), folder.raft_log.clone()));
+        let keeper = Arc::new(twin::Keeper::new(
+            core.clone(),
+            salvage.clone(),
+            config.data_dir.clone(),
+            folder.starts,
+        ));
         let peer_desk = PeerDesk::new(
             core.clone(),
             issuer.clone(),
             seating.clone(),
             signer.clone(),
-            keeper,
+            keeper.clone(),
             salvage.clone(),
         );
         let desk = Desk::new(core.clone(), issuer, board.clone(), peer_desk, config.data_dir.clone());
@@ -214,6 +219,7 @@ impl Replica {
         let reports = core.ledger.jobs.watch_reports();
         tasks.spawn(repair::run(core.clone(), config.data_dir.clone(), folder.raft_log.clone(), reports));
         tasks.spawn(salvage::note_commits(core.clone(), config.data_dir.clone()));
+        tasks.spawn(keeper.keep_outages());
         tasks.spawn(salvage.check_kept());
         tasks.spawn(restore::watch(core.clone(), config.data_dir.clone(), greeting));
         let stamp = Stamp::of(&config, core.id.seat(), &core.peers.lineage);

@@ -31,7 +31,7 @@ pub(super) struct PeerDesk {
     issuer: Issuer,
     seating: Arc<Seating>,
     signer: Signer,
-    keeper: Keeper,
+    keeper: Arc<Keeper>,
     salvage: Arc<Salvage>,
     /// The latest start of each seat that this replica has borne witness for.
     witnessed: Mutex<HashMap<u8, u64>>,
@@ -43,7 +43,7 @@ impl PeerDesk {
         issuer: Issuer,
         seating: Arc<Seating>,
         signer: Signer,
-        keeper: Keeper,
+        keeper: Arc<Keeper>,
         salvage: Arc<Salvage>,
     ) -> Self {
         Self { core, issuer, seating, signer, keeper, salvage, witnessed: Mutex::default() }
@@ -72,7 +72,12 @@ impl PeerDesk {
         if request.bears_on_quorum() {
             let starts = starts.ok_or_else(|| text(Refusal::Outdated))?;
             self.core.peers.register.lock().learn(&starts);
-            self.keeper.keep(&self.core, &starts, &self.salvage).await.map_err(text)?;
+            if let PeerRequest::Testify { start } = request {
+                let claim = starts.0.values().find(|claim| claim.token == start);
+                let mut waiting = self.core.waiting.lock();
+                waiting.others_term = waiting.others_term.max(claim.map(|claim| claim.number));
+            }
+            self.keeper.keep(&starts).await.map_err(text)?;
             let register = self.core.peers.register.lock();
             if register.is_superseded() {
                 return Err("another process has claimed its seat".into());

@@ -24,30 +24,55 @@ use crate::{
 };
 
 const PAUSE: Duration = Duration::from_millis(250);
+/// Far shorter than the wait before an election.
+const LOOK: Duration = Duration::from_millis(25);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The leader may still go by what this replica, or its last process, said a moment ago. This many answers outlast that.
 const CONFIRMATIONS: u32 = 16;
 
 /// Keeps the claims on the disk, since a process that is cut off may outlast every other.
 pub(super) struct Keeper {
+    core: Arc<Core>,
+    salvage: Arc<Salvage>,
     folder: PathBuf,
-    saved: Mutex<Starts>,
+    saved: parking_lot::Mutex<Starts>,
+    writing: Mutex<()>,
 }
 
 impl Keeper {
-    pub fn new(folder: PathBuf, saved: Starts) -> Self {
-        Self { folder, saved: Mutex::new(saved) }
+    pub fn new(core: Arc<Core>, salvage: Arc<Salvage>, folder: PathBuf, saved: Starts) -> Self {
+        Self { core, salvage, folder, saved: saved.into(), writing: Mutex::default() }
     }
 
     /// Returns once the disk has `starts`, and so must come before any answer that counts.
-    pub async fn keep(&self, core: &Core, starts: &Starts, salvage: &Salvage) -> Result<(), Obstacle> {
-        let mut saved = self.saved.lock().await;
-        if !saved.covers(starts) {
+    pub async fn keep(&self, starts: &Starts) -> Result<(), Obstacle> {
+        self.save_unless(|saved| saved.covers(starts)).await
+    }
+
+    /// Saves the term of each outage, beside the election that follows it.
+    pub async fn keep_outages(self: Arc<Self>) {
+        loop {
+            sleep(LOOK).await;
+            let resumed_at = self.core.peers.register.lock().resumed_at();
+            if self.save_unless(|saved| saved.resumed_at() >= resumed_at).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn save_unless(&self, suffices: impl Fn(&Starts) -> bool) -> Result<(), Obstacle> {
+        if suffices(&self.saved.lock()) {
+            return Ok(());
+        }
+        let _one_at_a_time = self.writing.lock().await;
+        if !suffices(&self.saved.lock()) {
+            let core = &self.core;
             let (folder, known) = (self.folder.clone(), core.peers.register.lock().known().clone());
             // After a crash, nothing else would show that this disk had missed an outage that `known` tells of.
-            salvage.keep_last_batches().await.map_err(|error| core.fail(error))?;
+            self.salvage.keep_last_batches().await.map_err(|error| core.fail(error))?;
             let write = core.ledger.jobs.run(move || starts::write(&folder, &known).map(|()| known));
-            *saved = write.await.map_err(|error| core.fail(error))?;
+            let known = write.await.map_err(|error| core.fail(error))?;
+            *self.saved.lock() = known;
         }
         Ok(())
     }

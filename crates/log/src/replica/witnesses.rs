@@ -35,7 +35,7 @@ pub(super) async fn ask(core: &Core) -> Heard {
 
 async fn ask_all(core: &Core) -> Option<Heard> {
     // An empty disk has a new id, which is no voter: it can only wait for a leader.
-    core.found.last?;
+    let own_term = core.found.last?.leader_id.term;
     // An adopted folder waits for its epoch to begin, and no word helps it.
     core.peers.lineage.has_begun().then_some(())?;
     // Only a leader can show that this folder's history is still the log.
@@ -54,8 +54,7 @@ async fn ask_all(core: &Core) -> Option<Heard> {
         return Some(Heard::Missing(silent));
     }
     let by_clock = counters::by_clock(core.batch_time().unwrap_or(0));
-    // Fixed once, since each rise of the term would end an election that slow disks have yet to finish.
-    let least = word_term.max(Some(*core.waiting.lock().term.get_or_insert(by_clock)));
+    let least = word_term.max(Some(core.waiting.lock().term(by_clock)));
     let start = {
         let mut register = core.peers.register.lock();
         if core.raft().is_err() { register.claim(least) } else { register.holding()? }.token
@@ -94,10 +93,10 @@ async fn ask_all(core: &Core) -> Option<Heard> {
     }
     // The claims carry each replica's term and the word's, so those that recover together mostly agree on one.
     let mut register = core.peers.register.lock();
-    let term = register.known().highest_number().max(least?).max(longest.last?.leader_id.term);
+    let term = register.known().highest_number().max(least?).max(own_term);
     register.resume(start, term);
     // Clocks that are behind the terms can't tell which of two histories is the later.
-    if least < core.found.last.map(|id| id.leader_id.term) {
+    if word_term.max(Some(by_clock)) < Some(own_term) {
         register.pass_over(term);
     }
     let vote = std::cmp::max_by_key(vote, Vote::new(term, RaftId::NOBODY), |vote| vote.leader_id);

@@ -14,6 +14,9 @@ use crate::{
     raft::types::RaftId,
 };
 
+/// One second's worth of terms. No log resumes, confirms an entry and is rolled back within that.
+const TOGETHER: u64 = 10;
+
 /// One start's wait.
 pub(super) struct Waiting {
     nonce: StartNonce,
@@ -22,7 +25,9 @@ pub(super) struct Waiting {
     /// The seat of a leader that it won't follow, because that lacks entries which this replica knows to be confirmed.
     pub rival: Option<u8>,
     /// The term that the clocks gave when it first asked for testimonies.
-    pub term: Option<u64>,
+    term: Option<u64>,
+    /// The highest such term among the starts for which it has testified.
+    pub others_term: Option<u64>,
     /// The latest word that names `nonce`.
     word: Option<GoneWord>,
 }
@@ -34,8 +39,16 @@ impl Waiting {
             missing: Vec::new(),
             rival: None,
             term: None,
+            others_term: None,
             word: None,
         }
+    }
+
+    /// The term at which it would resume the log. It is fixed once, and is that of a replica which has only just asked, if
+    /// any. A second term would cost the election another round.
+    pub fn term(&mut self, by_clock: u64) -> u64 {
+        let shared = self.others_term.filter(|term| by_clock.saturating_sub(*term) <= TOGETHER);
+        *self.term.get_or_insert(shared.unwrap_or(by_clock))
     }
 
     /// The word, if it gives up all of `seats`.
