@@ -126,8 +126,8 @@ impl Lines {
             (At::Name(at), b':') if let Some(index) = self.names.accepts(at) => {
                 let rest = &self.rests[index];
                 let at = if rest.colon == Label::None { At::Blanks(index) } else { At::Rest(index, 0) };
-                let is_repeated = rest.field.is_some() && state.seen & rest.bit != 0;
-                (!is_repeated).then_some((State { at, seen: state.seen | rest.bit, ..state }, rest.colon))
+                // A field's header can't come twice, since the field has room for one value from each page.
+                Some((State { at, seen: state.seen | rest.bit, ..state }, rest.colon))
             }
             (At::Name(at), _) => {
                 to(self.names.step(at, byte).map_or(At::Free, |it| At::Name(it.0)), Label::None)

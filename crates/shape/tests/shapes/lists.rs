@@ -37,6 +37,8 @@ fn each_account_gives_one_of_its_balances() {
     let page = r#"[{"id":1,"balances":[{"type":"limit","sum":900},{"type":"booked","sum":60},{"type":"booked","sum":59}]},
         {"id":2,"balances":[]}, {"balances":[{"sum":40,"type":"booked"},0],"id":3}]"#;
     assert_eq!(spellings(&rig.accepts(page), "funds"), ["60", "40"]);
+    let twice = r#"[^{"id":1,"balances":[^{"type":"booked","sum":60},^{"type":"booked","sum":59}]}]"#;
+    assert_eq!(rig.marked(twice), Err(at("/requests/0/lists/~10~1balances", Fault::TooManyRows)));
     rig.refuses(&page.replace("40", "39"), "/fields/funds", Fault::Total);
     rig.vary(page);
 }
@@ -71,6 +73,8 @@ fn an_object_lists_rows_by_identifier() {
         "fields": {"account": {"type": "id"}, "funds": sum_at_least("100"), "rate": {"type": "id"}}}));
     let page = r#"{"by": {"a/1": {"sum": 50}, "a\/2": {"sum": 50}}, "n": 2, "rates": {"x": [1], "y": 5}}"#;
     assert_eq!(rig.accepts(page)["account"][1].value, Value::Text("a/2".into()));
+    assert!(rig.marked(&page.replace(r#""y""#, r#"^"y""#)).is_ok());
+    assert!(rig.marked(&page.replace(r#""y""#, r#"7: 1, ^"y""#)).is_err());
     rig.refuses(&page.replace("/2", "/1"), "/requests/0/lists/~1by", Fault::SameRow);
     rig.vary(page);
 }
@@ -88,6 +92,7 @@ fn json_goes_on_inside_a_string() {
     assert_eq!(rig.accepts(&page)["holder"][0].value, Value::Text("Zoë \"Z\\".into()));
     rig.accepts(&page.replace(r#"\"no\""#, r#"\u005b\u0022],\u005C\"\u0022]"#));
     rig.refuses(&page.replace("} ", "} 1"), "/requests/0/json/d/{json}", Fault::NotJson);
+    rig.refuses(&page.replace("60", r"\u002d60"), "/fields/pay", Fault::Total);
     rig.vary(&page);
 
     ["holder", "tx", "pay"].iter().for_each(|name| text["fields"][name]["show"] = json!(true));

@@ -4,6 +4,7 @@ use blindnotary_crypto::{Aes, Gf128, Prg};
 use blindnotary_shape::{
     Claim, ClaimError, Compiled, Fault, Fields, Page, Pages, Pick, Shape, Shown, Unmet, Value, public_headers,
 };
+use blindnotary_zk::relation::reading::Room;
 use blindnotary_zk::relation::{Cipher, HeadStart, Plain, Relation};
 
 use crate::mend;
@@ -106,7 +107,14 @@ impl Rig {
     pub fn compare(&self, pages: &Pages, picks: &[Pick]) -> Result<Fields, Unmet> {
         let fields = reported(self.shape.read(pages, picks));
         let shown = fields.as_ref().map(|fields| self.compiled.shown(fields)).unwrap_or_default();
-        let Ok(Claim { reading, .. }) = self.claim(pages, &shown) else { return Err(fields.unwrap_err()) };
+        let Ok(Claim { mut reading, .. }) = self.claim(pages, &shown) else {
+            return Err(fields.unwrap_err());
+        };
+        if pages.iter().flatten().any(|page| public_headers(page.head).is_none()) {
+            // A liar would state whatever headers the reader finds. Their room and their check are the last.
+            *reading.fields.last_mut().unwrap() = Room { width: 256, values: 0..=64 };
+            reading.checks.pop();
+        }
         let texts = self.compiled.texts(pages.to_vec());
         let slots = reading.interpret(&texts, picks);
         let texts = || texts.iter().map(|text| text.escape_ascii().to_string()).collect::<Vec<_>>();
@@ -182,6 +190,15 @@ impl Rig {
             }
         })?;
         Ok(self.read(&pages, &picks).unwrap())
+    }
+
+    /// Reads a page in which a `^` stands before each picked byte.
+    pub fn marked(&self, marked: &str) -> Result<Fields, Unmet> {
+        let picks = marked
+            .match_indices('^')
+            .enumerate()
+            .map(|(earlier, (at, _))| Pick { page: 0, offset: at - earlier });
+        self.read(&[marked.replace('^', "").as_bytes()], &Vec::from_iter(picks))
     }
 
     /// Compares the interpreter and the readers on near misses of an accepted page and of its picks.

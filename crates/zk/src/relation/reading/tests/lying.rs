@@ -223,6 +223,8 @@ fn no_two_values_can_be_the_same() {
     reading.fields[0].values = 0..=7;
     let values = ["", "\0b", "a", "a\0a", "ab", "ba", "abcdefgh"];
     let page = |values: &[&str]| values.iter().map(|value| format!("^{value}\n")).collect::<String>();
+    let (mut case, witness) = honest(&reading, page(&["abcdefgh", "abcdefgi"]));
+    assert_eq!(case.verdict_on(&witness), Ok(()));
     for later in 0..7 {
         let (mut case, witness) = honest(&reading, page(&values[..=later]));
         assert_eq!(case.verdict_on(&witness), Ok(()));
