@@ -281,10 +281,15 @@ mod tests {
         };
         let stranger = SigningKey::generate(&fleet.root.enroll("other", Role::Notary, None).unwrap());
         let successor = SigningKey::generate(&fleet.notary);
-        let signature = key.sign(&session, &[2; 32]);
+        let signature = key.sign(&session, &[2; 32], None);
         let forged = &Entry::Attestation { session, digest: [1; 32], key_id: key.id(), signature };
         let no = Verdict::Refuse;
-        let cases: [(&[&Entry], &Entry, Verdict); 15] = [
+        let [pinned, pinned_otherwise] = &[3, 4].map(|it| key.attest_with(session, [1; 32], Some([it; 32])));
+        let cases: [(&[&Entry], &Entry, Verdict); 19] = [
+            (&[registered, committed], pinned, Verdict::Append),
+            (&[registered], pinned, no(Refusal::NoCommitment)),
+            (&[registered, committed, pinned], pinned_otherwise, no(Refusal::Conflict)),
+            (&[registered, committed, attested], pinned, no(Refusal::Conflict)),
             (&[registered, committed], attested, Verdict::Append),
             (&[registered, committed, attested, retired], attested, Verdict::Repeat(2)),
             (&[committed], &Entry::Commitment { session, digest: [2; 32] }, no(Refusal::Conflict)),

@@ -87,7 +87,7 @@ mod tests {
                     session,
                     digest,
                     key_id: known.id(),
-                    signature: unknown.sign(&session, &digest),
+                    signature: unknown.sign(&session, &digest, None),
                 },
                 _ => known.attest(session, digest),
             }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Entry, Error, KeyCertificate, KeyId, PublicKey, Receipt, SessionId, Signature, Trust};
+use crate::{Digest, Endorsement, Entry, Error, KeyCertificate, KeyId, PublicKey, Receipt, SessionId, Trust};
 
 /// A notary's signature on a session's digest, with the key's chain and the log's receipt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,7 +12,7 @@ pub struct Attestation {
     /// The salted digest of its statement.
     pub digest: Digest,
     /// The notary's signature.
-    pub signature: Signature,
+    pub signature: Endorsement,
     /// The key that signed, and its chain.
     pub key: KeyCertificate,
     /// The receipt for [`entry`](Self::entry).

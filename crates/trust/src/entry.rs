@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Error, KeyCertificate, KeyId, Loss, Recovered, Revocation, SessionId, Signature, SigningKey,
+    Digest, Endorsement, Error, KeyCertificate, KeyId, Loss, Recovered, Revocation, SessionId, SigningKey,
     canonical,
 };
 
@@ -30,7 +30,7 @@ pub enum Entry {
         /// The key that signed.
         key_id: KeyId,
         /// Its signature on the session and digest.
-        signature: Signature,
+        signature: Endorsement,
     },
     /// A signing key becomes active.
     KeyRegistered(Box<KeyCertificate>),
@@ -97,6 +97,12 @@ impl Entry {
 impl SigningKey {
     /// Signs a session's digest, as the entry to append.
     pub fn attest(&self, session: SessionId, digest: Digest) -> Entry {
-        Entry::Attestation { session, digest, key_id: self.id(), signature: self.sign(&session, &digest) }
+        self.attest_with(session, digest, None)
+    }
+
+    /// Signs a session's digest and any [key digest](Endorsement::key_digest), as the entry to append.
+    pub fn attest_with(&self, session: SessionId, digest: Digest, key_digest: Option<Digest>) -> Entry {
+        let signature = self.sign(&session, &digest, key_digest);
+        Entry::Attestation { session, digest, key_id: self.id(), signature }
     }
 }

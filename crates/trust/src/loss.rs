@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attestation, Digest, Entry, Error, KeyCertificate, Revocation, Root, RootKey, SessionId, Signature,
-    canonical,
+    Attestation, Digest, Endorsement, Entry, Error, KeyCertificate, Revocation, Root, RootKey, SessionId,
+    Signature, canonical,
 };
 
 const LABEL: &str = "recovered entry v1";
@@ -55,7 +55,7 @@ pub struct LostSignature {
     /// The key that signed. It is carried here, since its registration may be lost too and must not make it active again.
     pub key: KeyCertificate,
     /// Its signature on the session and digest.
-    pub signature: Signature,
+    pub signature: Endorsement,
     /// Where the attestation was in the history that is lost, if that is known.
     pub former_index: Option<u64>,
 }

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::fixed::fixed_bytes;
 use crate::{
-    Certificate, Digest, Error, Identity, PublicKey, Role, RootKey, SecretKey, SessionId, Signature,
-    canonical,
+    Certificate, Digest, Endorsement, Error, Identity, PublicKey, Role, RootKey, SecretKey, SessionId,
+    Signature, canonical,
 };
 
 fixed_bytes!(
@@ -34,12 +34,12 @@ impl KeyCertificate {
         &self,
         session: &SessionId,
         digest: &Digest,
-        signature: &Signature,
+        Endorsement { signature, key_digest }: &Endorsement,
     ) -> Result<(), Error> {
         if session.node() != self.node.node_id() {
             return Err(Error::ForeignSession);
         }
-        self.key.verify("attestation", &attestation_message(session, digest), signature)
+        self.key.verify("attestation", &attestation_message(session, digest, *key_digest), signature)
     }
 
     /// The key's name.
@@ -79,9 +79,12 @@ impl SigningKey {
         self.certificate.id()
     }
 
-    /// Signs a session's digest.
-    pub fn sign(&self, session: &SessionId, digest: &Digest) -> Signature {
-        self.secret.sign(&attestation_message(session, digest))
+    /// Signs a session's digest, and its [key digest](Endorsement::key_digest) if it has one.
+    pub fn sign(&self, session: &SessionId, digest: &Digest, key_digest: Option<Digest>) -> Endorsement {
+        Endorsement {
+            signature: self.secret.sign(&attestation_message(session, digest, key_digest)),
+            key_digest,
+        }
     }
 }
 
@@ -89,6 +92,9 @@ fn key_message(node: &Certificate, key: &PublicKey) -> Vec<u8> {
     canonical::labelled("signing key v1", &(node, key))
 }
 
-fn attestation_message(session: &SessionId, digest: &Digest) -> Vec<u8> {
-    canonical::labelled("attestation v1", &(session, digest))
+fn attestation_message(session: &SessionId, digest: &Digest, key_digest: Option<Digest>) -> Vec<u8> {
+    match key_digest {
+        None => canonical::labelled("attestation v1", &(session, digest)),
+        Some(key_digest) => canonical::labelled("attestation v2", &(session, digest, key_digest)),
+    }
 }

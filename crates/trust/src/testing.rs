@@ -80,7 +80,12 @@ impl Fleet {
 
     /// A logged attestation, valid if `session` came from [`session`](Self::session).
     pub fn attest(&self, session: SessionId, digest: Digest) -> Attestation {
-        let entry = self.signing_key.attest(session, digest);
+        self.attest_with(session, digest, None)
+    }
+
+    /// Like [`attest`](Self::attest), for a session that may have a key digest.
+    pub fn attest_with(&self, session: SessionId, digest: Digest, key_digest: Option<Digest>) -> Attestation {
+        let entry = self.signing_key.attest_with(session, digest, key_digest);
         Attestation::new(&entry, self.signing_key.certificate().clone(), self.receipt(&entry))
             .expect("our own key")
     }

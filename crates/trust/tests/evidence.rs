@@ -322,3 +322,31 @@ fn a_revocation_by_index_is_not_read_from_the_form_of_the_others() {
     // The first would be written in a form that can't be read. Release 0.3.0 may have stored the second in a batch.
     assert_eq!([Scope::FromIndex(0), Scope::Retired].map(read), [false, true]);
 }
+
+#[test]
+fn a_key_digest_is_signed_logged_and_recovered_with_its_attestation() {
+    let fleet = Fleet::new();
+    let attestation = fleet.attest_with(fleet.session(1_800_000_000_000), DIGEST, Some([8; 32]));
+    let bytes = canonical::encode(&attestation);
+    let accepts = |bytes: &[u8]| {
+        canonical::decode::<Attestation>(bytes).is_ok_and(|it| it.verify(&fleet.trust()).is_ok())
+    };
+    assert!(accepts(&bytes));
+    // The session, the digest, the signature and the key digest.
+    for at in 0..160 {
+        let mut changed = bytes.clone();
+        changed[at] ^= 0x80;
+        assert!(!accepts(&changed), "byte {at}");
+    }
+    for key_digest in [None, Some([9; 32])] {
+        let signature = Endorsement { key_digest, ..attestation.signature };
+        assert!(attestation.key.verify_attestation(&attestation.session, &DIGEST, &signature).is_err());
+        let signed_again = fleet.signing_key.attest_with(attestation.session, DIGEST, key_digest);
+        assert!(attestation.receipt.verify(&fleet.root.key(), &signed_again).is_err());
+    }
+    let [_, lost] = LostEntry::both_of(&attestation);
+    let recovered = fleet.root.recover(lost);
+    assert_eq!(recovered.verify(&fleet.root.key()), Ok(()));
+    let leaf = Entry::Recovered(recovered.into()).to_leaf();
+    assert_eq!(*Entry::from_leaf(&leaf).unwrap().original(), attestation.entry());
+}

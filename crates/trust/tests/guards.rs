@@ -191,7 +191,7 @@ fn a_revocation_by_index_keeps_its_signed_message() {
 fn an_attestations_signature_covers_its_session_and_its_digest() {
     let fleet = Fleet::new();
     let session = fleet.session(1);
-    let signature = fleet.signing_key.sign(&session, &[1; 32]);
+    let signature = fleet.signing_key.sign(&session, &[1; 32], None);
     let verify =
         |session, digest| fleet.signing_key.certificate().verify_attestation(&session, &digest, &signature);
     assert_eq!(verify(session, [1; 32]), Ok(()));

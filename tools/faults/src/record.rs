@@ -372,6 +372,8 @@ pub struct Line {
     pub session: Option<SessionId>,
     /// Its digest.
     pub digest: Option<String>,
+    /// An attestation's second digest, of the server's key.
+    pub key_digest: Option<String>,
     /// The key that it concerns.
     pub key_id: Option<String>,
 }

@@ -115,7 +115,9 @@ impl Notary {
         self.append(&Entry::Commitment { session, digest }, &[]).await?;
         let committed_ms = now_ms();
         let key = self.key.lock().clone();
-        let entry = key.attest(session, digest);
+        // Half of the sessions have a key digest, as those of TLS 1.3 do.
+        let key_digest = (digest[0] < 128).then(|| digest.map(|byte| !byte));
+        let entry = key.attest_with(session, digest, key_digest);
         // Its key may have been retired meanwhile.
         let receipt = self.append(&entry, &[Refusal::KeyNotActive]).await?;
         let attestation = Attestation::new(&entry, key.certificate().clone(), receipt);

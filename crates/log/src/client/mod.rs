@@ -153,6 +153,11 @@ impl LogClient {
         self.covers(&attestation.receipt, &entry).then_some(Some(attestation))
     }
 
+    /// Fails with [`Refusal::Outdated`] until every live replica can read an attestation that has a key digest.
+    pub async fn check_key_digests(&self, deadline: Instant) -> Result<(), LogError> {
+        self.ask(Request::KeyDigests, deadline, |reply| matches!(reply, Reply::Reminded).then_some(())).await
+    }
+
     /// The calling notary's keys that are not retired, among the last 256 that it registered.
     pub async fn active_keys(&self, deadline: Instant) -> Result<Vec<KeyId>, LogError> {
         self.ask(

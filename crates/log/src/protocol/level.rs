@@ -7,5 +7,7 @@
 pub(crate) const OLDEST: u8 = 4;
 /// From this level on, a replica reads the entries that note a loss or recover what was lost.
 pub(crate) const LOSSES: u8 = 5;
+/// From this level on, a replica reads an attestation that has a key digest.
+pub(crate) const KEY_DIGESTS: u8 = 5;
 /// This release's level.
 pub(crate) const CURRENT: u8 = 5;

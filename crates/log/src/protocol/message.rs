@@ -86,6 +86,8 @@ pub(crate) enum Request {
     Epochs(Box<Known>),
     /// About entries that the log has lost.
     Lost(LostRequest),
+    /// Asks whether the log takes attestations that have a key digest.
+    KeyDigests,
 }
 
 impl Request {
@@ -94,6 +96,7 @@ impl Request {
         match self {
             Self::Needs | Self::Gone(_) | Self::Epochs(_) => 5,
             Self::Lost(_) => level::LOSSES,
+            Self::KeyDigests => level::KEY_DIGESTS,
             _ => level::OLDEST,
         }
     }

@@ -23,6 +23,7 @@ use crate::{
     judge::{History, Refusal, Subject},
     protocol::{
         bookmark::Bookmark,
+        level,
         load::REPORT_INTERVAL,
         message::{MAX_READ, Obstacle, Reply, Request},
         needs::Needs,
@@ -223,6 +224,7 @@ impl Desk {
             Request::Census => Ok(self.with_revocations(Box::pin(gossip::census(core)).await, None)),
             Request::Namesakes(_) if caller.is_none() => Err(Refusal::NotYours.into()),
             Request::Namesakes(name) => Ok(Reply::Namesakes(Box::pin(self.namesakes(name)).await?)),
+            Request::KeyDigests => Ok(self.check_key_digests().map(|()| Reply::Reminded)?),
             Request::ActiveKeys => {
                 Ok(Reply::Keys(core.ledger.active_keys(self.in_role(caller, &[Role::Notary])?.key())))
             }
@@ -299,6 +301,14 @@ impl Desk {
         of_session && self.core.is_taking_over() || self.core.state() == State::Leader
     }
 
+    /// Fails while a live replica couldn't read a key digest. A silent seat holds up no session: if it returns with
+    /// an older release, it stays behind until it is upgraded.
+    fn check_key_digests(&self) -> Result<(), Refusal> {
+        let peers = &self.core.peers;
+        let mut live = peers.others().into_iter().filter_map(|peer| peers.health(peer.id));
+        live.all(|health| health.level >= level::KEY_DIGESTS).then_some(()).ok_or(Refusal::Outdated)
+    }
+
     async fn append(&self, caller: Option<&Certificate>, entry: Entry) -> Result<Reply, No> {
         let core = &self.core;
         let member = self.member(caller);
@@ -325,6 +335,9 @@ impl Desk {
             return Err(Refusal::NotYours.into());
         }
         check_form(&entry, &core.credentials.root())?;
+        if matches!(entry, Entry::Attestation { signature, .. } if signature.key_digest.is_some()) {
+            self.check_key_digests()?;
+        }
         let commits = matches!(entry, Entry::Commitment { .. });
         let (_, verdict) = self.issuer.submit(Some(entry)).await?;
         // Its revocation may have been ahead of it, and not yet applied.

@@ -61,7 +61,14 @@ fn confirmation(append: &Append) -> Option<Confirmed<'_>> {
     let (index, head) = append.receipt.as_ref()?;
     let session = Some(append.session);
     let digest = Some(append.digest.clone());
-    let entry = Line { index: *index, kind: Line::COMMITMENT.to_owned(), session, digest, key_id: None };
+    let entry = Line {
+        index: *index,
+        kind: Line::COMMITMENT.to_owned(),
+        session,
+        digest,
+        key_digest: None,
+        key_id: None,
+    };
     Some(Confirmed { at: append.ended, entry, head })
 }
 

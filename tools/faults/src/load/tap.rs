@@ -194,12 +194,13 @@ fn note_message(call: &mut Call, at: Ms, message: &Message) {
         }
         Message::Abort(why) => call.abort = Some(why.label().to_owned()),
         Message::Attestation(attestation) => {
-            let Attestation { session, digest, key, receipt, .. } = &**attestation;
+            let Attestation { session, digest, signature, key, receipt } = &**attestation;
             let entry = Line {
                 index: receipt.index,
                 kind: Line::ATTESTATION.to_owned(),
                 session: Some(*session),
                 digest: Some(hex::encode(digest)),
+                key_digest: signature.key_digest.map(hex::encode),
                 key_id: Some(key.id().to_string()),
             };
             call.attested = Some(Attested { at, entry, head: (&receipt.checkpoint).into() });

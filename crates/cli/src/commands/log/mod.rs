@@ -240,7 +240,12 @@ fn describe(index: u64, entry: &Entry) -> Value {
     let mut line = match entry {
         Entry::Commitment { session, digest } => json!({ "session": session, "digest": hex::encode(digest) }),
         Entry::Attestation { session, digest, key_id, signature } => {
-            json!({ "session": session, "digest": hex::encode(digest), "key_id": key_id, "signature": signature })
+            let mut line = json!({ "session": session, "digest": hex::encode(digest), "key_id": key_id });
+            line["signature"] = json!(signature.signature);
+            if let Some(key_digest) = signature.key_digest {
+                line["key_digest"] = hex::encode(key_digest).into();
+            }
+            line
         }
         Entry::KeyRegistered(key) => json!({ "key_id": key.id(), "notary": key.node().name() }),
         Entry::KeyRetired { key_id } => json!({ "key_id": key_id }),

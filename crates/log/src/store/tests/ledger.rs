@@ -226,7 +226,7 @@ fn a_long_list_comes_in_pages() {
     let dir = tempfile::tempdir().unwrap();
     let ledger = open(&fleet, dir.path(), 12);
     let key = &fleet.signing_key;
-    let signature = key.sign(&fleet.session(0), &[0; 32]);
+    let signature = key.sign(&fleet.session(0), &[0; 32], None);
     let attest =
         |_| Entry::Attestation { session: fleet.session(5), digest: [0; 32], key_id: key.id(), signature };
     let entries: Vec<_> = [registered(key)].into_iter().chain((0..9000).map(attest)).collect();
@@ -244,7 +244,7 @@ fn every_query_of_a_log_of_many_segments_agrees_with_a_scan() {
     let fleet = Fleet::new();
     let notaries = ["busy", "calm"].map(|name| fleet.root.enroll(name, Role::Notary, None).unwrap());
     let keys = notaries.each_ref().map(SigningKey::generate);
-    let signature = keys[0].sign(&fleet.session(0), &[0; 32]);
+    let signature = keys[0].sign(&fleet.session(0), &[0; 32], None);
     let attest = |turn: u64| {
         let key = &keys[usize::from(turn.is_multiple_of(7))];
         let time_ms = NOW + turn % 30_000 + turn * 7919 % 500;
