@@ -119,7 +119,8 @@ fn main() -> Result {
         seed("tls_client", [&[mode as u8], &heard[..]].concat())?;
         let recording = record(&bank, Mode::ALL[mode], &fleet, path, wishes)?;
         let digest = recording.statement.digest(&recording.statement_salt);
-        let attestation = fleet.attest(recording.statement.session, digest);
+        let key_digest = recording.statement.key_digest(&recording.statement_salt);
+        let attestation = fleet.attest_with(recording.statement.session, digest, key_digest);
         let capture = Capture::new(recording, attestation);
         seed("tls_transcript", &capture.recording.handshake)?;
         seed("claim", fuzzing::plan(&capture.recording, &disclosure(wishes))?)?;

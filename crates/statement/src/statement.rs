@@ -23,8 +23,11 @@ pub enum Statement {
     /// values are compared in every notary's session. Only the notary chooses the version, so a borrower
     /// can't choose the older rules.
     V3(Timed),
-    /// Version 3, which only a proof of format 4 may hold.
+    /// Version 3, which no proof before format 4 may hold.
     V4(Timed),
+    /// Version 4, of a session whose notary learned the server's IV and fingerprint only after the release. Its
+    /// [`digest`](Self::digest) leaves those two out, and its [`key_digest`](Self::key_digest) covers them.
+    V5(Timed),
 }
 
 /// A session's [`Facts`], tied to its id and to the notary's clock.
@@ -40,6 +43,26 @@ pub struct Timed {
     pub committed_ms: u64,
 }
 
+impl Timed {
+    /// Every field but the server's IV and fingerprint, in order.
+    fn encode_without_server_key(&self) -> Vec<u8> {
+        let Self { facts, random_salt, sent_ms, committed_ms } = self;
+        let Facts {
+            session,
+            exchange,
+            client_iv,
+            server_iv: _,
+            client_fingerprint,
+            server_fingerprint: _,
+            sent_hash,
+            received_hash,
+            binding,
+        } = facts;
+        let facts = (session, exchange, client_iv, client_fingerprint, sent_hash, received_hash, binding);
+        canonical::encode(&(facts, random_salt, sent_ms, committed_ms))
+    }
+}
+
 impl Statement {
     /// The digest that is logged and signed. The salt keeps the log's readers from testing guesses.
     pub fn digest(&self, salt: &[u8; 32]) -> Digest {
@@ -48,7 +71,15 @@ impl Statement {
             Self::V2(_) => hash("blindnotary statement v2", &[salt, &canonical::encode(self)]),
             Self::V3(_) => hash("blindnotary statement v3", &[salt, &canonical::encode(self)]),
             Self::V4(_) => hash("blindnotary statement v4", &[salt, &canonical::encode(self)]),
+            Self::V5(timed) => hash("blindnotary statement v5", &[salt, &timed.encode_without_server_key()]),
         }
+    }
+
+    /// The second digest, which an attestation of version 5 must have and no other may.
+    pub fn key_digest(&self, salt: &[u8; 32]) -> Option<Digest> {
+        let Self::V5(_) = self else { return None };
+        let server_key = canonical::encode(&(self.server_iv, self.server_fingerprint));
+        Some(hash("blindnotary server key v1", &[salt, &self.digest(salt), &server_key]))
     }
 
     /// The version's number, from 1.
@@ -58,13 +89,14 @@ impl Statement {
             Self::V2(_) => 2,
             Self::V3(_) => 3,
             Self::V4(_) => 4,
+            Self::V5(_) => 5,
         }
     }
 
     fn timed(&self) -> Option<&Timed> {
         match self {
             Self::V1(_) => None,
-            Self::V2(timed) | Self::V3(timed) | Self::V4(timed) => Some(timed),
+            Self::V2(timed) | Self::V3(timed) | Self::V4(timed) | Self::V5(timed) => Some(timed),
         }
     }
 
@@ -91,7 +123,8 @@ impl Deref for Statement {
         let (Self::V1(facts)
         | Self::V2(Timed { facts, .. })
         | Self::V3(Timed { facts, .. })
-        | Self::V4(Timed { facts, .. })) = self;
+        | Self::V4(Timed { facts, .. })
+        | Self::V5(Timed { facts, .. })) = self;
         facts
     }
 }
@@ -101,7 +134,8 @@ impl DerefMut for Statement {
         let (Self::V1(facts)
         | Self::V2(Timed { facts, .. })
         | Self::V3(Timed { facts, .. })
-        | Self::V4(Timed { facts, .. })) = self;
+        | Self::V4(Timed { facts, .. })
+        | Self::V5(Timed { facts, .. })) = self;
         facts
     }
 }

@@ -210,8 +210,10 @@ impl Transcript {
 
     /// Checks that `attestation` is about this transcript, whoever signed it.
     pub fn check_subject(&self, attestation: &Attestation) -> Result<()> {
-        let subject = (self.session(), self.statement.digest(&self.statement_salt));
+        let Self { statement, statement_salt: salt, .. } = self;
+        let subject = (self.session(), statement.digest(salt), statement.key_digest(salt));
+        let attested = (attestation.session, attestation.digest, attestation.signature.key_digest);
         let problem = "the attestation is for another statement";
-        Kind::Attestation.unless((attestation.session, attestation.digest) == subject, problem)
+        Kind::Attestation.unless(attested == subject, problem)
     }
 }

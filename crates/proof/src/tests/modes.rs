@@ -80,6 +80,37 @@ fn a_statement_cannot_pass_as_the_version_whose_random_is_free() {
     refused(world.prove(&capture, &Disclosure::body()), Kind::Attestation, "another statement");
 }
 
+/// The logged commitment doesn't pin the server's key, so a borrower can commit to records under any that it likes.
+#[test]
+fn only_the_attested_key_digest_says_which_key_and_iv_are_the_servers() {
+    let world = tls13("");
+    let connection = world.connect();
+    let own = world.connect().keys;
+    let honest = connection.keys.clone();
+    let others = [
+        blindnotary_tls::Keys { server_key: own.server_key, ..honest.clone() },
+        blindnotary_tls::Keys { server_iv: own.server_iv, ..honest.clone() },
+    ];
+    for keys in others {
+        let page = keys.server_cipher().seal(ApplicationData, 0, &ok("", b"1000000"));
+        let mut capture = world.record(&connection, GET.as_bytes(), page);
+        capture.recording.keys = (&keys).into();
+        let statement = &mut capture.recording.statement;
+        statement.server_iv = keys.server_iv;
+        statement.server_fingerprint = statement.fingerprint(&keys.server_key);
+        refused(world.prove(&capture, &Disclosure::body()), Kind::Attestation, "another statement");
+
+        let digest = capture.attestation.digest;
+        capture.attestation = world.fleet.attest(connection.session, digest);
+        refused(world.prove(&capture, &Disclosure::body()), Kind::Attestation, "another statement");
+
+        // Nothing else stands in the way.
+        let capture = world.attest(capture.recording);
+        assert_eq!(capture.attestation.digest, digest);
+        assert!(world.prove(&capture, &Disclosure::body()).is_ok());
+    }
+}
+
 #[test]
 fn every_mode_hides_and_shows_and_holds_the_borrower_to_the_text() {
     for world in worlds() {
