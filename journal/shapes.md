@@ -84,8 +84,8 @@ Seventeen faults were then put into the new rules and the compiler, one at a tim
 
 ## What remains
 
-- A cursor inside an address, or taken from the last row's id. JSONP whose name varies.
-- JSON that isn't UTF-8, amounts with an exponent, and `null` for an empty list. All are refused.
+- A cursor that is the last row's id. JSONP whose name varies.
+- JSON that isn't UTF-8, and amounts with an exponent. Both are refused.
 - Escaped digits in amounts and dates, and in `{json}` a held quote as `\u0022` or a cursor of `""`. The interpreter accepts these and the readers don't, so the prover's error has no place.
 - Picks in nested lists are greedy, and can miss a choice that exists.
 - A review of `Follows`, `Counted` and gaps by someone who didn't write them.

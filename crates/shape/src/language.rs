@@ -57,6 +57,8 @@ pub struct Request {
 pub struct Cursor {
     /// An id that isn't among the shape's fields.
     pub field: Field,
+    /// If the page gives the next one's whole address, the key in its query whose value this is.
+    pub parameter: Option<String>,
     /// How a request spells it.
     pub escapes: Escapes,
     /// Whether each page must be requested with it. Only a list that takes all rows needs that.
@@ -183,6 +185,8 @@ pub struct List {
     pub distinct: Option<usize>,
     /// Whether [`Take::All`] may leave rows out. The rows that it takes are then picked.
     pub skips: bool,
+    /// Whether JSON may have `null` for it, which then has no rows.
+    pub or_null: bool,
     /// The picks of each taken row, if its format always needs some.
     pub own_picks: usize,
 }

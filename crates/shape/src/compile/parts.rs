@@ -119,9 +119,14 @@ impl<'a> Parts<'a> {
         self.ways(within, [Way::Byte(byte, Label::None, then)])
     }
 
+    fn exactly(&mut self, within: Within, bytes: &[u8], then: usize) -> usize {
+        bytes.iter().rfold(then, |then, &byte| self.add(within, Expects::Exactly(byte, then)))
+    }
+
+    /// Like [`Self::exactly`], after any white space.
     fn text(&mut self, within: Within, text: &str, then: usize) -> usize {
         let [first, rest @ ..] = text.as_bytes() else { return then };
-        let rest = rest.iter().rfold(then, |then, &byte| self.add(within, Expects::Exactly(byte, then)));
+        let rest = self.exactly(within, rest, then);
         self.byte(within, *first, rest)
     }
 
@@ -173,7 +178,12 @@ impl<'a> Parts<'a> {
                 // In a string, an empty cursor's last backslash could as well start a value.
                 let empty = if within.escapes == Escapes::Json { literal("\"") } else { Pattern::NEVER };
                 let none = ([empty, literal("null").or(literal("false"))], (Label::None, then));
-                let some = (patterns(&cursor.field, within), (Label::End(cursors.given), then));
+                let in_address = |key| {
+                    [within.closed(spelling::in_address(key, within.escapes), Out::FILLER), Pattern::NEVER]
+                };
+                let value =
+                    cursor.parameter.as_deref().map_or_else(|| patterns(&cursor.field, within), in_address);
+                let some = (value, (Label::End(cursors.given), then));
                 return self.token(within, Some(cursors.given), vec![none, some]);
             }
             Form::Free | Form::Cursor(_) => return Ok(self.free(within, then)),
@@ -297,7 +307,11 @@ impl<'a> Parts<'a> {
         if list.take != Take::One {
             let first = self.ways(within, [Way::Byte(close, Label::None, then), Way::Enter(later)]);
             let empty = self.byte(within, b']', then);
-            return Ok(self.ways(within, [Way::Byte(open, mark, first), Way::Byte(b'[', mark, empty)]));
+            let mut ways = vec![Way::Byte(open, mark, first), Way::Byte(b'[', mark, empty)];
+            if list.or_null {
+                ways.push(Way::Byte(b'n', mark, self.exactly(within, b"ull", then)));
+            }
+            return Ok(self.ways(within, ways));
         }
         // The list can't end before its one row.
         let before = self.ways(within, []);

@@ -116,6 +116,29 @@ fn id(escapes: Escapes) -> Pattern {
     before.then(among(char::is_ascii_alphanumeric)).then(after)
 }
 
+/// An address whose query has `key`. The slot gets that key's first value, and fillers for all that follows.
+pub fn in_address(key: &str, escapes: Escapes) -> Pattern {
+    let but = |those: &[char], out: Out| {
+        Pattern::Either(
+            ('!'..='~').filter(|c| !those.contains(c)).map(|c| escapes.char(c, out, out)).collect(),
+        )
+    };
+    let start = format!("{key}=");
+    let departs =
+        start.char_indices().map(|(at, c)| escapes.text(&start[..at]).then(but(&[c, '&'], Out::Nothing)));
+    let ends_early = (0..start.len()).map(|at| escapes.text(&start[..at]));
+    let other = Pattern::Either(departs.collect()).then(but(&['&'], Out::Nothing).repeated());
+    let plain = decoded(('!'..='~').filter(|&c| Escapes::Url.allows(c)), escapes);
+    let encoded = (' '..='~').map(|c| Escapes::Url.escaped(c, Out::FILLER, Out::Write(c as u8)));
+    let in_value = Pattern::Either(encoded.chain([plain]).collect());
+    Pattern::InTurn(vec![
+        but(&['?'], Out::Nothing).repeated().then(escapes.text("?")),
+        other.or(Pattern::Either(ends_early.collect())).then(escapes.text("&")).repeated(),
+        escapes.text(&start).then(in_value.clone()).then(in_value.repeated()),
+        fillers("&", escapes).then(but(&[], Out::FILLER).repeated()).optional(),
+    ])
+}
+
 /// Keeps the digits, and writes `-` for the sign and `.` for the decimal mark. All else becomes a filler,
 /// since a dot between thousands or a digit inside an escape would change the amount.
 fn amount(like: &AmountLike, sign: &Sign, escapes: Escapes) -> Pattern {

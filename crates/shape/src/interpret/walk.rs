@@ -139,10 +139,21 @@ impl<'a> Walk<'a> {
             Form::Count(list) => out.counts.push((*list, json.raw.parse().map_err(|_| Fault::Differs)?)),
             Form::Flag(list) => out.flags.push((*list, json.raw.parse().map_err(|_| Fault::Differs)?)),
             Form::Cursor(_) if ["null", "false", "\"\""].contains(&json.raw) => {}
+            Form::Cursor(cursor) if cursor.is_proved && out.cursor.is_some() => return Err(Fault::Repeated),
+            Form::Cursor(cursor) if let Some(key) = &cursor.parameter => {
+                let found = json.quoted().and_then(|address| in_address(address, key));
+                match found {
+                    None if cursor.is_proved => return Err(Fault::Type),
+                    Some((_, len)) if cursor.is_proved && len > cursor.field.longest => {
+                        return Err(Fault::TooWide);
+                    }
+                    _ => out.cursor = found.map(|(value, _)| value),
+                }
+            }
+            Form::Rows { list, .. } if self.shape.lists[*list].or_null && json.raw == "null" => {}
             Form::Cursor(cursor) if !cursor.is_proved => {
                 out.cursor = text().or(cursor.field.may_be(json.raw).then(|| json.raw.to_owned()));
             }
-            Form::Cursor(_) if out.cursor.is_some() => return Err(Fault::Repeated),
             Form::Cursor(cursor) if !is_bare || cursor.field.may_be(json.raw) => {
                 let Value::Text(text) = cursor.field.read(spelling, escapes)?.value else {
                     return Err(Fault::Type);
@@ -201,6 +212,18 @@ impl<'a> Walk<'a> {
             });
         }
     }
+}
+
+/// The first value of `key` in the query of an address, and how many bytes of the spelling are left at its start.
+fn in_address(spelling: &str, key: &str) -> Option<(String, usize)> {
+    let (address, sources) = traced(spelling);
+    let mut pairs = address.split_once('?')?.1.split('&');
+    let found = pairs.find_map(|pair| pair.strip_prefix(key)?.strip_prefix('='))?;
+    let value = Escapes::Url
+        .decode(found)
+        .filter(|it| !it.is_empty() && it.chars().all(|c| matches!(c, ' '..='~')))?;
+    let left = spelling.len() - sources[found.as_ptr().addr() - address.as_ptr().addr()];
+    address.bytes().all(|byte| byte.is_ascii_graphic()).then_some((value, left))
 }
 
 /// The text of a well-formed string, and for each of its bytes and its end, where their spelling starts.

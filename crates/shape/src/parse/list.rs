@@ -10,8 +10,11 @@ const MAX_PAGE_SIZE: usize = 1000;
 /// Parses a list of the next request. If its end is a flag or a count, that one's pointer comes with it.
 pub fn parse<'a>(source: &Source<'a>, shape: &Shape) -> Result<(List, Option<Source<'a>>), ShapeError> {
     let mut object = source.object()?;
-    let list = take_from(&mut object, &source.place, shape)?;
-    object.finish().map(|()| list)
+    let (mut list, evidence) = take_from(&mut object, &source.place, shape)?;
+    if list.take != Take::One {
+        list.or_null = object.optional("or_null", Source::flag)?.unwrap_or(false);
+    }
+    object.finish().map(|()| (list, evidence))
 }
 
 /// Like [`parse`], but leaves the keys that aren't a list's in `object`.
@@ -37,6 +40,7 @@ pub fn take_from<'a>(
         most: 0,
         distinct: None,
         skips: false,
+        or_null: false,
         own_picks: 0,
     };
     if take != Take::One {

@@ -141,7 +141,13 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         longest_in_markup: longest,
         escapes: Escapes::Json,
     };
-    Ok(Some(Cursor { field, escapes: escapes.unwrap_or(Escapes::Url), is_proved: false, ends: false }))
+    Ok(Some(Cursor {
+        field,
+        parameter: None,
+        escapes: escapes.unwrap_or(Escapes::Url),
+        is_proved: false,
+        ends: false,
+    }))
 }
 
 fn check_home(field: &Field) -> Result<(), ShapeError> {

@@ -194,9 +194,19 @@ impl Parser<'_> {
         if name == "any" {
             return Ok(Form::Free);
         }
-        if let Some(cursor) = self.cursor.take_if(|cursor| cursor.field.name == name && within.list.is_none())
-        {
-            return Ok(Form::Cursor(cursor.into()));
+        if let Some(cursor) = self.cursor.clone().filter(|_| within.list.is_none()) {
+            let parameter =
+                text.strip_prefix('?').and_then(|it| it.strip_suffix(&format!("={{{}}}", cursor.field.name)));
+            let is_key =
+                |key: &str| key.len() <= 40 && key.chars().all(|c| c.is_ascii_graphic() && !"&=".contains(c));
+            source.require(
+                parameter.is_none_or(|key| is_key(key) && within.escapes == Escapes::Json),
+                "expected a query's key of up to 40 bytes, as the address spells it, outside {json}",
+            )?;
+            if parameter.is_some() || cursor.field.name == name {
+                self.cursor = None;
+                return Ok(Form::Cursor(Cursor { parameter: parameter.map(str::to_owned), ..cursor }.into()));
+            }
         }
         let field = self.shape.place_field(name, within.list, within.escapes);
         field.map(Form::Field).map_err(|cause| source.error(cause))

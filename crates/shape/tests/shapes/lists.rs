@@ -3,7 +3,8 @@
 use blindnotary_shape::{Escapes, Fault, Fields, Page, Shown, Value};
 use serde_json::json;
 
-use crate::support::{CONTEXT, HEAD, Rig, at, parse, prove, relation};
+use crate::generate::mutate;
+use crate::support::{CONTEXT, HEAD, Rig, Rng, at, parse, prove, relation};
 
 fn spellings<'a>(fields: &'a Fields, name: &str) -> Vec<&'a str> {
     fields[name].iter().map(|found| found.spelling.as_str()).collect()
@@ -197,6 +198,35 @@ fn cursors_leave_no_page_out() {
         assert_eq!(rig.honest(&chain(&[first, second])), Err(at(place, Fault::NoEnd)));
         assert_eq!(rig.honest(&chain(&[first])), Err(at(place, Fault::NoEnd)));
     }
+}
+
+#[test]
+fn a_cursor_may_stand_in_an_address_and_a_last_page_may_have_null_for_its_rows() {
+    let strict = paged(json!({"cursor": true}), json!("{any}"));
+    let last = r#"{"of":7,"next":null,"rows":null}"#;
+    strict.refuses(last, "/requests/0/json/rows", Fault::Differs);
+    let mut text = strict.text;
+    text["requests"][0]["json"]["next"] = json!("?p%5Bafter%5D={next}");
+    text["requests"][0]["lists"]["/rows"]["or_null"] = json!(true);
+    let rig = Rig::new(text);
+    rig.vary(last);
+
+    let read = |sent: &str, address: &str| {
+        rig.honest(&chain(&[("", &format!(r#"{{"of":7,"rows":[],"next":"{address}"}}"#)), (sent, last)]))
+    };
+    let address = r"\/tx?xp%5Bafter%5D=1&p&\u0026p%5Bafter%5D=a\/%3d\u0026p%5Ba=2";
+    assert!(read("a%2F=", address).is_ok());
+    assert_eq!(read("1", address), Err(at("/requests/0/cursor", Fault::Cursor)));
+    assert_eq!(read("2", "?p%5Bafter%5D=1&p%5Bafter%5D=2"), Err(at("/requests/0/cursor", Fault::Cursor)));
+    assert_eq!(read("a/=", &format!("{address}000000")), Err(at("/requests/0/json/next", Fault::TooWide)));
+    rig.refuses(&last.replacen("null", r#""/tx?page=2""#, 1), "/requests/0/json/next", Fault::Type);
+    let rng = &mut Rng::new(0);
+    let is_accepted = |_: &usize| {
+        let mut varied = address.as_bytes().to_vec();
+        mutate(rng, &mut varied);
+        read("a/=", &String::from_utf8_lossy(&varied)).is_ok()
+    };
+    assert!((100..900).contains(&(0..1000).filter(is_accepted).count()));
 }
 
 #[test]
