@@ -37,6 +37,7 @@ const UNMET: Record<string, string> = {
   notaries: "it lacks an independent check",
   fleets: "it lacks an independent check",
   link: "its pages may be of two people",
+  changed: "the bank has changed its page",
   window: "its pages were fetched too far apart",
 };
 
@@ -93,6 +94,7 @@ export function verdict(
 const INSTEAD: Record<string, string> = {
   v1_template: "Get a template of version 2 from whoever wrote yours, and ask for a new proof that is made with it.",
   v2_template: "A new proof won't help. Check this another way, or accept the risk under “More settings”.",
+  changed: "A new proof with this template won't help. Ask whoever wrote it to look at the change.",
   part: "Get a template for this bank, and ask for a new proof that is made with it.",
   bound: "Get a template for this bank and amount, and ask for a new proof that is made with it.",
 };

@@ -7,6 +7,8 @@ import { syncBuiltinESMExports } from "node:module";
 import { join, relative } from "node:path";
 import { after, before, beforeEach, test } from "node:test";
 
+import { EVENTS, PROTOCOL, requestProof } from "blindnotary/page";
+
 import { compareNames, mayBeOnePerson } from "../../examples/ledgerlight/src/names.js";
 import { officerPage } from "../../examples/ledgerlight/src/office.js";
 import type { Visit } from "../../examples/ledgerlight/src/replies.js";
@@ -99,6 +101,23 @@ test("a decision keeps why it was referred, closes the customer's other applicat
   assert.match(await second.text(), /Ann B\. Archer was approved already[^]*<h1>Applications/);
   assert.match(await site.officersCard(reference), /Approved[^]*By a loan officer[^]*The names differ/);
   assert.match(await site.officersCard(other), /Closed/);
+});
+
+test("a page that withdraws its ask tells the extension which, and stops waiting", async (t) => {
+  const document = new EventTarget();
+  Object.assign(globalThis, { document });
+  t.after(() => Reflect.deleteProperty(globalThis, "document"));
+  const detail = JSON.stringify({ protocol: PROTOCOL, version: "1" });
+  document.addEventListener(EVENTS.hello, () => document.dispatchEvent(new CustomEvent(EVENTS.here, { detail })));
+  const ids: string[] = [];
+  const note = (event: Event) => ids.push((JSON.parse((event as CustomEvent<string>).detail) as { id: string }).id);
+  for (const name of [EVENTS.ask, EVENTS.cancel]) document.addEventListener(name, note);
+  const asking = new AbortController();
+  const ask = () => requestProof({ ask: "", ticket: "" }, { signal: asking.signal });
+  const answer = ask();
+  asking.abort();
+  assert.deepEqual([await answer, await ask()], [{ status: "not_shared" }, { status: "not_shared" }]);
+  assert.deepEqual(ids, [ids[0], ids[0]]);
 });
 
 /** An application from a phone, and a computer that hasn't opened its link yet. */

@@ -41,8 +41,8 @@ pub struct Args {
     #[arg(long, value_name = "ADDR", num_args = 0..=1, default_missing_value = "0", value_parser = address)]
     #[arg(conflicts_with_all = ["proof", "bind", "body_out"])]
     pub serve: Option<SocketAddr>,
-    /// Hold each NAME.json in this folder as a template, for requests to name
-    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["proof", "template", "url", "server"])]
+    /// Hold each NAME.json in this folder as a template, for requests to name. Its amendments are NAME/*.json
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["proof", "template", "amendments", "url", "server"])]
     templates: Option<PathBuf>,
     /// Verify this many proofs at once [default: one for each core]
     #[arg(long, value_name = "N", conflicts_with = "proof")]

@@ -85,7 +85,7 @@ components:
       properties:
         valid: { type: boolean, description: Always false. }
         genuine: { type: boolean, description: True if the proof is genuine but isn't what you expect. }
-        reason: { type: string, description: "The unmet expectation, such as `bind`, `age` or `revoked`." }
+        reason: { type: string, description: "The unmet expectation, such as `bind`, `age`, `changed` or `revoked`." }
         error: { $ref: "#/components/schemas/Problem" }
     Problem:
       type: object
@@ -123,6 +123,12 @@ components:
               items:
                 type: object
                 properties: { text: { type: string }, count: { type: integer } }
+            ignored:
+              type: array
+              description: The names that the bank has added to its pages. In a valid proof, amendments cover them all.
+              items:
+                type: object
+                properties: { place: { type: string }, name: { type: string } }
             needs_consent: { type: array, items: { type: object }, description: Empty for a lender. }
             cautions:
               type: array

@@ -44,7 +44,7 @@ impl Policies {
     pub fn open(mut expected: Expected, folder: Option<PathBuf>) -> Result<Self, Failure> {
         let trust_files = std::mem::take(&mut expected.trust);
         let templates = match &folder {
-            Some(folder) => templates_in(folder)?.into_iter().map(Some).collect(),
+            Some(folder) => json_files(folder)?.into_iter().map(Some).collect(),
             None => vec![expected.template.clone()],
         };
         if templates.is_empty() {
@@ -120,7 +120,7 @@ impl Policies {
             }
         };
         // The folder's own list is searched, so no request's text becomes a path.
-        let listed = templates_in(folder)?;
+        let listed = json_files(folder)?;
         let found = listed.into_iter().find(|path| path.file_stem().is_some_and(|stem| stem == name));
         found
             .map(Some)
@@ -129,7 +129,11 @@ impl Policies {
 
     fn hold(&self, template: Option<PathBuf>, trust: &[Trust]) -> Result<Arc<Policy>, Failure> {
         let watched = self.held.lock().entry(template.clone()).or_default().clone();
-        let expected = Expected { template, ..self.expected.clone() };
+        let mut expected = Expected { template, ..self.expected.clone() };
+        let beside = self.folder.as_ref().and(expected.template.as_ref()).map(|path| path.with_extension(""));
+        if let Some(folder) = beside.filter(|path| path.is_dir()) {
+            expected.amendments = json_files(&folder)?;
+        }
         watched.get(&expected.paths(), || {
             let options = VerifyOptions {
                 trust: trust.iter().map(|fleet| Trust::new(fleet.root()).to_json()).collect(),
@@ -161,9 +165,9 @@ impl Policies {
 }
 
 /// Each `NAME.json` in the folder that isn't hidden.
-fn templates_in(folder: &Path) -> Result<Vec<PathBuf>, Failure> {
+fn json_files(folder: &Path) -> Result<Vec<PathBuf>, Failure> {
     let entries = fs::read_dir(folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let is_template = |name: &str| name.ends_with(".json") && !name.starts_with('.');
+    let is_wanted = |name: &str| name.ends_with(".json") && !name.starts_with('.');
     let entries = entries.map_err(|error| files::failure("read", folder, error))?.into_iter();
-    Ok(entries.filter(|it| it.file_name().to_str().is_some_and(is_template)).map(|it| it.path()).collect())
+    Ok(entries.filter(|it| it.file_name().to_str().is_some_and(is_wanted)).map(|it| it.path()).collect())
 }

@@ -129,10 +129,33 @@ fn a_changed_page_is_proved_with_consent_and_amended_and_a_broken_one_is_reporte
         serde_json::from_value(stage.verify_template(&["--inspect"]).ok()["ignored"].take()).unwrap();
     stage.write("amendment.json", &Amendment::sign(&signed, names, &author).to_json());
     assert_eq!(stage.verify_template(&["--amendment", "amendment.json"]).ok()["valid"], true);
+    check_service_takes_amendment(&stage);
 
     let renamed =
         template(json!({"id": "{any}", "full_name": "{holder}", "email": "{any}", "visit": "{any}"}));
     let hash = hex::encode(Template::parse(&renamed.to_string()).unwrap().signed_hash());
     let expected = json!({"template": hash, "place": "/requests/0/json/full_name", "kind": "missing"});
     assert_eq!(stage.prove_shape(&renamed).json(1)["mismatch"], expected);
+}
+
+/// A running service refuses the changed proof until the amendment is put beside its template.
+fn check_service_takes_amendment(stage: &Stage) {
+    let at = |name| stage.cluster.path(name);
+    std::fs::create_dir_all(at("templates/harbor.v3")).unwrap();
+    for name in ["templates/harbor.v3.json", "templates/other.json"] {
+        std::fs::copy(at("template.json"), at(name)).unwrap();
+    }
+    let flags = "--trust trust.json --cacert ca.pem --templates templates".split(' ');
+    let service =
+        testbed::Verifier::start(env!("CARGO_BIN_EXE_blindnotary"), stage.cluster.dir(), flags).unwrap();
+    let bind = stage.verify_template(&["--inspect"]).ok()["bind"].as_str().unwrap().replace(' ', "+");
+    let ask = |name: &str| {
+        let query = format!("template={name}&bind={bind}");
+        let (status, body) =
+            service.connect().unwrap().verify(&query, &std::fs::read(at("page.proof")).unwrap()).unwrap();
+        (status, serde_json::from_slice::<Value>(&body).unwrap()["reason"].take())
+    };
+    assert_eq!(ask("harbor.v3"), (422, json!("changed")));
+    std::fs::copy(at("amendment.json"), at("templates/harbor.v3/visit.json")).unwrap();
+    assert_eq!([ask("harbor.v3"), ask("other")], [(200, Value::Null), (422, json!("changed"))]);
 }
