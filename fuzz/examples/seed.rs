@@ -143,7 +143,26 @@ fn main() -> Result {
         seed("control", [&(message.len() as u32).to_be_bytes(), message.as_bytes()].concat())?;
     }
     seed_templates()?;
+    seed_shaped_claims()?;
     seed_fleet(&fleet, &captures[0])
+}
+
+fn seed_shaped_claims() -> Result {
+    const TEMPLATE: &str = r#"{"version":3,"requests":[{"url":"harbor.test/","content_type":"text/json",
+        "json":{"n":"{name}"}}],"fields":{"name":{"type":"name","show":true}}}"#;
+    let template = blindnotary_proof::Template::parse(TEMPLATE)?;
+    let request = template.fill(0, &Default::default())?;
+    for rest in [
+        "Age: 1\r\nContent-Length: 15\r\n\r\n{\"n\":\"A\",\"x\":1}",
+        "Transfer-Encoding: chunked\r\n\r\n9;a\r\n{\"n\":\"A\"}\r\n0\r\nT: 1\r\n\r\n",
+    ] {
+        let response = format!("HTTP/1.1 200 OK\r\nContent-Type: text/json\r\n{rest}");
+        let mut recording = blindnotary_fuzz::FIXTURE.carrying(&request, response.as_bytes());
+        recording.binding = blindnotary_proof::Binding::for_template("loan", &template);
+        seed("shaped_claim", fuzzing::plan_shaped(&template, &[&recording], &[vec![0]])?)?;
+        seed("template", [TEMPLATE, "1", "", &response].map(str::as_bytes).join(&SEPARATOR))?;
+    }
+    Ok(())
 }
 
 fn seed_templates() -> Result {

@@ -44,5 +44,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         if let Ok(claim) = fuzzing::plan_template(&template, &[&recording], &[vec![index]]) {
             fuzzing::read(&claim).expect("a planned claim decodes").iter().for_each(inspect);
         }
+        if let Ok(claim) = fuzzing::plan_shaped(&template, &[&recording], &[vec![index]]) {
+            fuzzing::read_shaped(&claim).expect("a planned claim decodes").iter().for_each(inspect);
+        }
     }
 });

@@ -4,7 +4,11 @@
 use blindnotary_trust::canonical;
 
 use crate::{
-    Choices, Contents, Disclosure, Error, Recording, Template, claim::Claim, received_hash, sent_hash,
+    Choices, Contents, Disclosure, Error, Recording, Template,
+    claim::{Claim, stored_template},
+    evidence::Transcript,
+    received_hash, sent_hash,
+    shaped::{self, claim::VersionedEvidence},
 };
 
 /// The encoded claim that a proof with this disclosure would start with.
@@ -25,11 +29,34 @@ pub fn plan_template(
 /// The verifier's reading of an encoded claim, whose hashes are first made to fit. `None` if it doesn't decode.
 pub fn read(claim: &[u8]) -> Option<Result<Contents, Error>> {
     let mut claim: Claim = canonical::decode(claim).ok()?;
-    for evidence in claim.sessions_mut() {
-        let transcript = &mut evidence.transcript;
-        transcript.statement.binding = transcript.binding.digest();
-        transcript.statement.sent_hash = sent_hash(&transcript.finished, &transcript.request);
-        transcript.statement.received_hash = received_hash(&transcript.received_salt, &transcript.records);
-    }
+    claim.sessions_mut().iter_mut().for_each(|evidence| fit_hashes(&mut evidence.transcript));
     Some(claim.read().map(|reading| reading.contents))
+}
+
+/// Like [`plan_template`], in format 5.
+pub fn plan_shaped(
+    template: &Template,
+    recordings: &[&Recording],
+    groups: &[Vec<usize>],
+) -> Result<Vec<u8>, Error> {
+    Ok(canonical::encode(&shaped::plan::Plan::new(template, recordings, groups)?.claim))
+}
+
+/// Like [`read`], in format 5. The sessions are also bound to the claim's template.
+pub fn read_shaped(claim: &[u8]) -> Option<Result<Contents, Error>> {
+    let mut claim: shaped::claim::Claim = canonical::decode(claim).ok()?;
+    Some(stored_template(&claim.template).and_then(|template| {
+        for session in &mut claim.sessions {
+            let VersionedEvidence::V1(evidence) = &mut session.evidence;
+            evidence.transcript.binding.template = Some(template.hash());
+            fit_hashes(&mut evidence.transcript);
+        }
+        claim.read(&template).map(|reading| reading.contents)
+    }))
+}
+
+fn fit_hashes(transcript: &mut Transcript) {
+    transcript.statement.binding = transcript.binding.digest();
+    transcript.statement.sent_hash = sent_hash(&transcript.finished, &transcript.request);
+    transcript.statement.received_hash = received_hash(&transcript.received_salt, &transcript.records);
 }

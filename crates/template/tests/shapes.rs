@@ -86,6 +86,14 @@ fn each_mistake_is_named_with_its_place() {
     let later = |url: &str| vec![("/requests/0/pages", json!({"most": 2, "url": url}))];
     for (changes, expected) in [
         (vec![("/fields", Value::Null)], "fields: this key is required"),
+        (vec![("/requests/0/pages", json!(32)), ("/notaries", json!(3))], "may fetch 96 pages"),
+        (
+            vec![
+                ("/requests/0/url", json!("https://bank.example/{{owner}}?page={{page}}")),
+                ("/holes/owner", json!("guessable")),
+            ],
+            "would test a guess",
+        ),
         (vec![("/link", Value::Null)], "need a `link`"),
         (vec![("/link_by_login", json!(true))], "link_by_login: version 3 links pages only by a field"),
         (vec![("/fields/pay/like", json!("lots"))], "fields.pay.like: expected"),

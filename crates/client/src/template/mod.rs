@@ -13,7 +13,7 @@ mod sharing;
 mod trial;
 mod values;
 
-use std::{pin::pin, time::Duration};
+use std::{cmp::Reverse, pin::pin, time::Duration};
 
 use blindnotary_proof::{Template, TemplateCapture, Values};
 use blindnotary_trust::Trust;
@@ -240,6 +240,12 @@ async fn disclose<P: Platform>(
     mut fetched: Vec<(Share, Box<Fetched>)>,
 ) -> Result<Proved<TemplateCapture>, Error> {
     fetched.sort_by_key(|(share, _)| (share.group[0], share.fetch));
+    if template.shape().is_some() {
+        // A session counts for the first fetch that lacks its pages, so a fetch with more pages must come earlier.
+        let mut pages = vec![0; template.fetches()];
+        fetched.iter().for_each(|(share, _)| pages[share.fetch] += share.group.len());
+        fetched.sort_by_key(|(share, _)| (Reverse(pages[share.fetch]), share.fetch));
+    }
     // A first session makes the proof early, in case it is the only one.
     let checked = fetched[0].1.checked.take().filter(|_| fetched.len() == 1);
     let (groups, captures) =

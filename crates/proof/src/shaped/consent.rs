@@ -34,6 +34,10 @@ pub(super) fn check(
             tested.extend(values.map(text_of));
         }
         let about = format!("that {label} passes a test");
+        if template.holes().iter().any(|hole| hole.name == field.name) {
+            let text = format!("{} is what your request sent", field.name);
+            items.push(ConsentItem::new(ConsentKind::Test, &about, text));
+        }
         let says_more = field.is_tested() || !field.show;
         items.extend(says_more.then(|| ConsentItem::new(ConsentKind::Test, about, &field.sentence)));
     }

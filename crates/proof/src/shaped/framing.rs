@@ -177,7 +177,13 @@ impl Stream<'_> {
             }
             let body = match framing {
                 Framing::Length(length) => vec![walker.take(length)?],
-                Framing::Chunked => walker.chunks()?,
+                Framing::Chunked if *shows_end || request.is_fragment() => walker.chunks()?,
+                // A server may send the last chunk for an application that has crashed.
+                Framing::Chunked => {
+                    let problem = "neither a Content-Length nor the page's own text shows that it is whole. If this \
+                                   bank never sends a part of it, the template must say \"fragment\": true";
+                    return Err(Kind::Response.error(problem).because("end"));
+                }
                 // A server that gives a response up closes in the same way.
                 Framing::Close if self.is_closed && is_end_sure => {
                     vec![walker.take(walker.rest().len() as u64)?]

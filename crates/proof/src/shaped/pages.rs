@@ -1,6 +1,9 @@
 //! The borrower's pages in the clear: what they give later requests, and whether more are needed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use blindnotary_template::{
     Located, Place, Template, Values,
@@ -71,13 +74,15 @@ impl<'t> Pages<'t> {
     ) -> Result<(Located<'t>, Layout)> {
         let located = self.template.locate(group, sent, None)?;
         let asked = sharing::asked(self.template, self.shape, group);
-        let layout =
-            Stream { data, is_closed, has_marker: located.has_marker }.walk(&asked, |position, at| {
-                // An error's page may be framed in any way, and its status says more.
-                status_of(&data[at..])
-                    .map_or(Ok(()), |it| unmet::check_status(self.template, asked[position].request, it))?;
-                Head::of(&data[at..])
-            })?;
+        let current = Cell::new(asked[0].request);
+        let stream = Stream { data, is_closed, has_marker: located.has_marker };
+        let layout = stream.walk(&asked, |position, at| {
+            current.set(asked[position].request);
+            // An error's page may be framed in any way, and its status says more.
+            status_of(&data[at..]).map_or(Ok(()), |status| unmet::check_status(current.get(), status))?;
+            Head::of(&data[at..])
+        });
+        let layout = layout.map_err(|error| unmet::of_response(self.template, current.get(), error))?;
         for ((&index, response), fillings) in group.iter().zip(&layout.responses).zip(&located.fillings) {
             let is_cursor = |name: &str| self.template.request(index).cursor() == Some(name);
             let cursor = fillings.iter().find(|it| it.hole.is_some_and(|hole| is_cursor(&hole.name)));

@@ -34,12 +34,19 @@ pub(super) fn on_these_pages(template: &Template, unmet: &Unmet) -> Error {
 }
 
 /// Fails unless `status` is the one that `request` expects.
-pub(super) fn check_status(template: &Template, request: &Request, status: u16) -> Result<()> {
+pub(super) fn check_status(request: &Request, status: u16) -> Result<()> {
     let problem = format_args!("the server answered with status {status}, not {}", request.status());
-    Kind::Response.unless(status == request.status(), problem).map_err(|error| {
-        let place = format!("/requests/{}/status", request.origin());
-        error.because("status").reporting(report(template, &place, "status"))
-    })
+    Kind::Response.unless(status == request.status(), problem).map_err(|error| error.because("status"))
+}
+
+/// Adds a report to an `error` about the status or the framing of the response to `request`.
+pub(super) fn of_response(template: &Template, request: &Request, error: Error) -> Error {
+    let (step, kind) = match (error.kind, error.reason) {
+        (Kind::Response, Some("status")) => ("/status", "status"),
+        (Kind::Response, reason) => ("", reason.unwrap_or("not_http")),
+        _ => return error,
+    };
+    error.reporting(report(template, &format!("/requests/{}{step}", request.origin()), kind))
 }
 
 /// The declared requests whose pages `unmet` is about.

@@ -77,6 +77,7 @@ pub(super) fn check_against_fields(template: &Template, shape: &Shape, mistakes:
         mistakes.unless(!hole.fresh, &at, "a fresh value differs in each session, so no field can give it");
         let problem = format_args!("the field {} gives it its value, and so must be of type id", field.name);
         mistakes.unless(field.is_id, &at, problem);
+        mistakes.unless(!hole.guessable, &at, "comparing it with the page's field would test a guess at it");
         let problem = format_args!("it is a secret, so the field {} can't be shown", field.name);
         mistakes.unless(!(hole.is_declared_secret() && field.show), &at, problem);
     }

@@ -20,6 +20,9 @@ use crate::{
     request::Request, template::Template, url::Url,
 };
 
+/// The most pages of a proof, each of which may need a session.
+const MAX_FETCHED: usize = 64;
+
 const KEYS: &[&str] = &[
     "$schema",
     "version",
@@ -156,6 +159,10 @@ fn login(top: &Object, mistakes: &mut Mistakes) -> Option<String> {
 fn check_requests(template: &Template, mistakes: &mut Mistakes) {
     let problem = "version 3 links pages only by a field that names the customer in each";
     mistakes.unless(template.version < 3 || !template.link_by_login, "link_by_login", problem);
+    let pages = template.all_requests().count() * template.fetches();
+    let problem =
+        format_args!("they may fetch {pages} pages through all notaries, and the limit is {MAX_FETCHED}");
+    mistakes.unless(pages <= MAX_FETCHED, "requests", problem);
     let count = template.fields().count();
     mistakes.unless(
         count <= MAX_FIELDS,

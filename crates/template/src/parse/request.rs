@@ -31,6 +31,7 @@ const KEYS: &[&str] = &[
     "no_uploads",
     "refuses_others",
     "allow_unreadable_date",
+    "fragment",
     "optional_cookies",
     "repeatable",
     "certificate",
@@ -38,7 +39,7 @@ const KEYS: &[&str] = &[
     "require_tls13",
 ];
 /// The keys with which versions 1 and 2 say what the page holds.
-const SELECTING_KEYS: &[&str] = &["fields", "neighbours", "fragment"];
+const SELECTING_KEYS: &[&str] = &["fields", "neighbours"];
 /// Headers that the prover writes itself, or can't send.
 const RESERVED: &[&str] = &["host", "content-length", "connection", "accept-encoding", "transfer-encoding"];
 

@@ -135,3 +135,21 @@ fn the_fields_of_a_picked_row_are_of_that_one_row() {
         refused(loan.lie(|plan| plan.picks[0] = vec![Pick { page: 0, offset }]), Kind::Disclosure, UNPROVED);
     }
 }
+
+#[test]
+fn a_proof_of_a_name_shows_no_markup() {
+    let mut loan = Loan::new(&json!({"version": 3, "fields": {"holder": {"type": "name", "show": true}},
+        "requests": [{"url": "https://harbor.test/", "content_type": "text/html",
+            "markup": [{"inside": ["<div id='profile'>"], "row": "<p class='name'>{holder}</p>"}]}]}));
+    let between = |before: &str, after: &str| {
+        let body = format!(
+            "<html><body>{before}<div id=profile><p class=name>Ann  Archer</p></div>{after}</body></html>"
+        );
+        String::from_utf8(ok("Content-Type: text/html\r\n", body.as_bytes())).unwrap()
+    };
+    loan.assert_alike([
+        between("<arrears-notice></arrears-notice>", ""),
+        between("", "<a href=/offers>Good offers!!</a>"),
+    ]);
+    assert_eq!(loan.prove().unwrap().field("holder").unwrap(), ["Ann Archer"]);
+}

@@ -84,3 +84,23 @@ fn records_beyond_the_limit_are_refused_before_any_relation_is_built() {
     loan.fetch_with(&[0], "", |it| *it = Recording { binding: it.binding.clone(), ..large });
     refused(loan.lie(|_| {}), Kind::TooLarge, "limit of 4 MiB");
 }
+
+/// A debt of 500,000 that is cut short is one of 5.
+#[test]
+fn a_page_that_does_not_show_its_end_needs_a_length_or_the_authors_word() {
+    let mut template = json!({"version": 3, "fields": {"debt": {"type": "amount", "like": "1234", "at_most": "1000"}},
+        "requests": [{"url": "https://harbor.test/", "content_type": "text/csv", "csv": {"columns": ["Debt"], "row": ["{debt}"], "take": "some", "most": 1}}]});
+    let response = |rest: &str| format!("HTTP/1.1 200 OK\r\nContent-Type: text/csv\r\n{rest}");
+    let in_chunks = response("Transfer-Encoding: chunked\r\n\r\n7\r\nDebt\n5\n\r\n0\r\n\r\n");
+    let with_length = response("Content-Length: 7\r\n\r\nDebt\n5\n");
+    let mut loan = Loan::new(&template);
+    loan.only(&with_length).assert_valid();
+    assert_eq!(reason(loan.only(&in_chunks).proof()), "end");
+    loan.has_marker = true;
+    refused(loan.only(&with_length).proof(), Kind::Incomplete, "cut short");
+    loan.only(&(with_length + MARKERS_ANSWER)).assert_valid();
+    loan.closes = true;
+    assert_eq!(reason(loan.only(&response("\r\nDebt\n5\n")).proof()), "end");
+    template["requests"][0]["fragment"] = true.into();
+    Loan::new(&template).only(&in_chunks).assert_valid();
+}
