@@ -166,6 +166,35 @@ class Package(unittest.TestCase):
         )
         self.assertIn(item.text.encode(), agreed.file)
 
+    def test_a_shape_is_met_changed_or_reported(self) -> None:
+        def template(**skeleton: str) -> str:
+            request = {
+                "url": URL,
+                "headers": {"Authorization": "Bearer {{token}}"},
+                "content_type": "application/json",
+                "json": {"id": "{any}", "email": "{any}", **skeleton},
+            }
+            fields = {"holder": {"type": "name", "show": True}}
+            return json.dumps({"version": 3, "requests": [request], "fields": fields})
+
+        def prove(text: str) -> tuple[bytes, Expected]:
+            proof = PROVER.prove_template(
+                text, {"token": read("ann")}, "loan 8", allow=ALLOW, will_review=True
+            )
+            expected = Expected(trust=TRUST, cacert=CA, template=text, bind="loan 8")
+            return proof.file, expected
+
+        verdict = verify(*prove(template(name="{holder}", visit="{any}")))
+        self.assertTrue(verdict.valid)
+        self.assertEqual(verdict.fields, {"holder": read("ann.name")})
+        changed = self.refusal(*prove(template(name="{holder}")))
+        self.assertEqual(changed, ("policy", "changed"))
+        with self.assertRaises(Failure) as caught:
+            prove(template(full_name="{holder}"))
+        self.assertEqual(
+            json.loads(caught.exception.mismatch() or "")["kind"], "missing"
+        )
+
     def test_a_proof_can_start_before_the_login(self) -> None:
         pending = PROVER.start_template(TEMPLATE, "loan 4", allow=ALLOW)
         pending.login_submitted()

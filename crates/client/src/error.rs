@@ -155,7 +155,7 @@ pub struct Error {
     kind: Kind,
     party: Party,
     advice: Advice,
-    message: String,
+    message: Box<str>,
     refusal: bool,
     kept: Option<Sessions>,
     reason: Option<&'static str>,
@@ -180,7 +180,7 @@ impl Error {
             kind: kind.into(),
             party,
             advice,
-            message: message.to_string(),
+            message: message.to_string().into(),
             refusal: false,
             kept: None,
             reason: None,
@@ -284,12 +284,17 @@ impl Error {
     }
 
     pub(crate) fn noting(self, remark: impl fmt::Display) -> Self {
-        Self { message: format!("{}; {remark}", self.message), ..self }
+        Self { message: format!("{}; {remark}", self.message).into(), ..self }
     }
 
     /// Says first what happened before.
     pub(crate) fn after(self, earlier: &Self) -> Self {
-        Self { kind: earlier.kind, party: earlier.party, message: format!("{earlier}; then {self}"), ..self }
+        Self {
+            kind: earlier.kind,
+            party: earlier.party,
+            message: format!("{earlier}; then {self}").into(),
+            ..self
+        }
     }
 
     /// The failure that a [`Platform`](crate::Platform) wrapped in an I/O error, if it did.

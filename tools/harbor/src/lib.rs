@@ -31,6 +31,7 @@
 //! | `GET /v2/sessions` | The same again: a page that echoes a credential |
 //! | `DELETE /v2/sessions` | Ends the login |
 //! | `GET /v2/me` | `/id`, `/name`, `/email`, and `/visit`, which is new each time |
+//! | `GET /v2/statement?page=N`, or `?after=CURSOR` | `/customer`, `/name`, `/currency`, the cursor `/next`, and 20 of 100 `/rows`, each with `id`, `on`, `code`, `amount` and `memo`. Every tenth is a `SALARY` of 2,500 |
 //! | `GET /v2/customers/ID/accounts` | `/customer`, and `/accounts` in a new order each time, each with `number`, `type`, `currency`, `balance` (`"$1,234.56"`), `cents` and `limit`. 403 for another's ID |
 //! | `POST /graphql` | `/data/customer` with `id`, `name`, `email` and `accounts`. Aliases work. The page sends [`GRAPHQL_QUERY`] with `variables.customer` |
 //!

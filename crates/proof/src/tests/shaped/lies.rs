@@ -246,3 +246,22 @@ fn a_template_of_version_3_has_no_proof_in_an_older_format() {
     let proof = crate::tests::liar::proof(&capture.captures[0], &claim);
     refused(loan.verify(&proof), Kind::Format, "older than its template");
 }
+
+/// A forger can seal whatever it likes, so the reader of claims gets any bytes.
+#[test]
+fn no_change_to_what_is_stated_of_a_page_leaves_a_claim_true() {
+    let mut loan = Loan::new(&funds());
+    let plan = loan.only(&page_with("Age: 7\r\n", FUNDED)).plan();
+    let bytes = blindnotary_trust::canonical::encode(&plan.claim);
+    let Claim { sessions, shown, ignored, .. } = &plan.claim;
+    let stated =
+        blindnotary_trust::canonical::encode(&(&sessions[0].requests, &sessions[0].heads, shown, ignored));
+    for (at, flip) in
+        (bytes.len() - stated.len()..bytes.len()).flat_map(|at| [1, 0x20, 0x80].map(|it| (at, it)))
+    {
+        let mut changed = bytes.clone();
+        changed[at] ^= flip;
+        let Ok(claim) = blindnotary_trust::canonical::decode(&changed) else { continue };
+        assert!(loan.lie(|plan| plan.claim = claim).is_err(), "byte {at} with {flip}");
+    }
+}
