@@ -42,7 +42,7 @@ The nodes' HTTP server cut each connection after 60 s, even in mid-request, and 
 | Two linked pages | 61.0, 55.8 | 79.6, 72.5 | 60.8, 54.8 |
 | HTML | 16.0, 15.5 | 18.9, 17.6 | 15.8, 15.4 |
 
-The service adds 1 to 4 ms a proof, which includes the report that the library's side doesn't make. We didn't split that further. One core a proof is cheaper, but lengthens each wait, and 40,000 proofs a day leave a service idle. So the default stays.
+A later run with 8 clients gave 74.4, 66.1; 78.9, 65.0; and 17.2, 16.7, of which the least is 82%. The service adds 1 to 4 ms a proof, which includes the report that the library's side doesn't make. We didn't split that further. One core a proof is cheaper, but lengthens each wait, and 40,000 proofs a day leave a service idle. So the default stays.
 
 With `--jobs 2`, 600 requests at once gave 308 verdicts and 292 answers of `busy`. Sixteen uploads of 150 MiB at once gave 4 refusals and 12 of `busy`, with a peak of 710 MiB. No connection was reset.
 
