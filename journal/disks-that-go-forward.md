@@ -40,6 +40,11 @@ A replica can't tell whether its last batches were confirmed, since `seen` lags 
 | Keep whatever a leader cuts after any outage | Built. It raised an alarm in 22 of 400 seeds, nearly all without a disk that went forward. I had guessed that retries would get such entries logged |
 | **Keep them if a recovery didn't hear this disk,** or if the clocks are behind its terms | Chosen. No such alarm in the first 300 seeds. Each recovery leaves its term and its asker's token among the claims, and a disk knows for whom it has testified |
 
+The chosen rule still raises a needless alarm in about 4 seeds of 1,500. In the three that I read, a replica got a backup from before an outage, whose last batches the log lacks. That disk looks just like one that went
+forward. The simulation counts the alarm as a failure, and I haven't changed that.
+
+A replica that refused a leader's batches at first still answered its heartbeats, which kept a leader in place that could commit nothing. Seed 16 of the case `forward` found that.
+
 A wrong guess: that the guard already protected known commits. It only compared the order of two ids, so a probe with a lower term and a lower index passed, and Raft cut the log there. The test with wrong
 clocks found that. The guard now looks at the batch that the id would replace. `log recover` also reads `unchecked/`, for a replica that never catches up.
 

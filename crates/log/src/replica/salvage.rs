@@ -21,7 +21,7 @@ use crate::{
         peer::RaftRequest,
         status::State,
     },
-    raft::types::{LogId, RaftEntry, RaftId, Types},
+    raft::types::{LeaderId, LogId, RaftEntry, RaftId, Types},
     store::{
         files::damage,
         folder::Flaw,
@@ -76,12 +76,17 @@ impl Salvage {
             }
             _ => return Ok(()),
         };
+        // Its heartbeats are refused too, or they could keep it in a place where it can commit nothing.
+        let differs = differs || core.waiting.lock().rival == Some(leader.leader_id);
         // A leader that has been replaced is refused by Raft, and its log proves nothing.
         if differs && core.testimony().await.is_some_and(|own| own.vote.leader_id <= leader.leader_id) {
-            give_way(core, leader.leader_id.node_id, own);
+            give_way(core, leader.leader_id, own);
             return Err(FORKED.into());
         }
-        core.waiting.lock().rival.take_if(|seat| *seat != leader.leader_id.node_id.seat() || core.is_fresh());
+        core.waiting
+            .lock()
+            .rival
+            .take_if(|rival| rival.node_id.seat() != leader.leader_id.node_id.seat() || core.is_fresh());
         self.keep_last_batches().await.map_err(|error| core.fail(error).to_string())
     }
 
@@ -251,13 +256,13 @@ async fn has_tree(core: &Core, replica: RaftId, tree: Seen) -> Option<bool> {
 
 /// Sets the folder aside if the log goes on without `own`: by the operator's word, or because `leader` commits without
 /// this replica. Otherwise the leader's may be the only disk of its history, and this replica waits.
-fn give_way(core: &Core, leader: RaftId, own: Seen) {
+fn give_way(core: &Core, leader: LeaderId, own: Seen) {
     let word = core.peers.register.lock().latest_word();
     let is_given_up = own.applied.is_some_and(|id| word >= Some(id.leader_id.term));
-    if is_given_up || core.peers.health(leader).is_some_and(|health| health.state == State::Leader) {
+    if is_given_up || core.peers.health(leader.node_id).is_some_and(|health| health.state == State::Leader) {
         fork(core);
     } else {
-        core.waiting.lock().rival = Some(leader.seat());
+        core.waiting.lock().rival = Some(leader);
     }
 }
 

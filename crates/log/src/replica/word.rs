@@ -11,7 +11,7 @@ use crate::{
         level,
         needs::{Needs, name_seats},
     },
-    raft::types::RaftId,
+    raft::types::{LeaderId, RaftId},
 };
 
 /// One second's worth of terms. No log resumes, confirms an entry and is rolled back within that.
@@ -22,8 +22,8 @@ pub(super) struct Waiting {
     nonce: StartNonce,
     /// The seats without whose answer the last round of questions failed.
     pub missing: Vec<u8>,
-    /// The seat of a leader that it won't follow, because that lacks entries which this replica knows to be confirmed.
-    pub rival: Option<u8>,
+    /// A leader that it won't follow, because that lacks entries which this replica knows to be confirmed.
+    pub rival: Option<LeaderId>,
     /// The term that the clocks gave when it first asked for testimonies.
     term: Option<u64>,
     /// The highest such term among the starts for which it has testified.
@@ -107,7 +107,7 @@ pub(super) fn needs(core: &Core) -> Needs {
             && core.peers.roster().voter_ids().filter(|id| id.seat() == core.id.seat()).eq([core.id]),
         nonce: is_recovering.then_some(waiting.nonce),
         missing: if is_recovering { waiting.missing.clone() } else { Vec::new() },
-        rival: waiting.rival.filter(|_| !core.is_fresh()),
+        rival: waiting.rival.filter(|_| !core.is_fresh()).map(|leader| leader.node_id.seat()),
         hears_quorum: witnesses::hears_quorum(core),
         kept: Vec::new(),
     }
