@@ -39,7 +39,7 @@ impl Shape {
         Compiled::of(self).map_err(|error| {
             ShapeError::new(
                 "/requests",
-                format!("{error}; make more parts {{any}}, or take fewer rows or words"),
+                format!("{error}; make more parts {{any}}, lower `nesting`, or take fewer rows or words"),
             )
         })
     }

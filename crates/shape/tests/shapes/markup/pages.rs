@@ -28,6 +28,8 @@ fn a_row_counts_only_in_its_place() {
     for (old, new, key) in [
         ("id='accounts'", "id='accounts old'", "inside"),
         ("id='accounts'", "data-id='accounts'", "inside"),
+        ("id='accounts'", "id='account'", "inside"),
+        ("<th>Account<", "<th><", "columns"),
         ("<h2>", "</div><div><h2>", "heading"),
         ("savings", "savings <i>of others</i>", "heading"),
         ("<table>", "<h3>Loans</h3><table>", "columns"),
@@ -61,6 +63,7 @@ fn a_rows_tags_texts_style_and_classes_are_held() {
         (" class='balance'", "", Fault::Missing),
         ("class='balance'", "class=''", Fault::Missing),
         ("class='balance'", "class='debit' class='balance'", Fault::Repeated),
+        (">$8,200.50</td>", "/>", Fault::Differs),
         ("$8,200.50", "<s>$8,200.50</s>", Fault::Differs),
         ("$8,200.50", "$8,200.50 owed", Fault::Type),
         ("$8,200.50", "$8<!-- -->200", Fault::Type),
@@ -200,6 +203,7 @@ fn a_list_of_all_rows_leaves_none_out() {
     assert!(matches!(rig.verdict(page(&loan.replace("Open", "Sold")).as_bytes()), Err(Unmet::NewNames(_))));
     rig.refuses(&page(&format!("{loan}<li><i>In default</i></li>")), "markup/0/row", Fault::Differs);
     rig.refuses(&page(loan).replace("loans", "offers"), "markup/0/inside", Fault::Missing);
+    rig.refuses(&page(loan).replace(">Next</a>", "/>"), "markup/1/row", Fault::Differs);
     rig.refuses(&page(loan).replace("disabled", ""), "markup/1/row", Fault::Missing);
 }
 
@@ -215,6 +219,20 @@ fn a_row_without_its_end_tag_runs_up_to_a_closer() {
     rig.refuses(&page("<tr><td>$1<td>million"), "markup/0/row", Fault::Differs);
     rig.refuses(&page("<tr><td>$1</td><td>million"), "markup/0/row", Fault::Differs);
     rig.refuses(&page(&"<tr><td>None".repeat(4)), "markup/0", Fault::NoEnd);
+}
+
+#[test]
+fn a_picked_row_closes_no_row_that_it_could_be_part_of() {
+    let rig = Rig::new(json!({"markup": [{"row": "<li>{funds}"}, {"row": "<b>{holder}</b>"}]}));
+    rig.accepts("<li>$6,000<li><b>Ada</b></html>");
+    rig.refuses("<li>$6,000<b>owed</b></html>", "markup/0/row", Fault::Differs);
+}
+
+#[test]
+fn many_classes_come_in_any_order_but_none_may_be_dropped() {
+    let rig = Rig::new(json!({"markup": [{"row": "<b class='a b c credit'>{funds}</b>"}]}));
+    rig.accepts("<b class='credit c a b'>$6,000</b></html>");
+    rig.refuses("<b class='a b c'>$6,000</b></html>", "markup/0/row", Fault::Missing);
 }
 
 #[test]
