@@ -1,6 +1,6 @@
 //! Shapes of HTML, XML and CSV pages. `docs/spec/markup.md` has their language.
 //!
-//! [`tokens`] gives a page as a shape sees it, for tools that draft shapes.
+//! [`tokens()`] gives a page as a shape sees it, for tools that draft shapes.
 
 pub(crate) mod compile;
 pub(crate) mod csv;
