@@ -1,5 +1,7 @@
 //! AES between two engines, from their first OT to both checks, with one party lying.
 
+mod tower;
+
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aes::{Aes128, Aes256};
 use blindnotary_crypto::{Gf128, Prg};
@@ -8,7 +10,7 @@ use blindnotary_mpc::Error;
 use crate::Role::{self, Borrower, Notary};
 use crate::testing::cheat::{Change, Deviation, Kind, SCRIPT, Script};
 use crate::testing::{End, both, ends};
-use crate::{Cipher, Demand, Engine, KeySize, Stream};
+use crate::{Cipher, Demand, Engine, KeySize, SboxKind, Stream};
 
 /// What the borrower sends with its side of the linear test.
 const MESSAGE: [u8; 48] = [0x5a; 48];
@@ -16,13 +18,15 @@ const LINEAR_TEST: &str = "side of the linear test";
 
 #[derive(Clone, Copy, Debug)]
 struct Case {
+    kind: SboxKind,
     size: KeySize,
     fold: bool,
     capacity: u32,
     blocks: u32,
 }
 
-const PLAIN: Case = Case { size: KeySize::Aes128, fold: false, capacity: 2, blocks: 2 };
+const PLAIN: Case =
+    Case { kind: SboxKind::Table, size: KeySize::Aes128, fold: false, capacity: 2, blocks: 2 };
 const FOLDED: Case = Case { fold: true, ..PLAIN };
 
 impl Case {
@@ -64,7 +68,8 @@ impl Case {
     /// The borrower ends with the blocks, and the notary with the borrower's message.
     async fn program(self, mut engine: Engine, link: &mut End<'_>) -> Result<Vec<u8>, Error> {
         let role = engine.party.role;
-        let mut cipher = Cipher::start(&mut engine, link, self.size, &Self::streams(self.capacity)).await?;
+        let mut cipher =
+            Cipher::start(&mut engine, link, self.kind, self.size, &Self::streams(self.capacity)).await?;
         if self.fold {
             cipher.fold(&mut engine, link).await?;
             cipher.rest();
@@ -96,11 +101,28 @@ impl Case {
 
     fn run_with(self, script: Script) -> Outcome {
         SCRIPT.set(script);
-        let demand = Cipher::demand(self.size, &Self::streams(self.capacity)) + Demand::each(8 * 64);
+        let demand =
+            Cipher::demand(self.kind, self.size, &Self::streams(self.capacity)) + Demand::each(8 * 64);
         let mut ends = ends(&|_, _, _| ());
         let [borrower, notary] =
             both(&mut ends, demand, async |engine, link| self.program(engine, link).await);
         Outcome { borrower, notary, script: SCRIPT.take(), sent: ends.map(|end| end.sent) }
+    }
+
+    /// The borrower must draw this many seeds, each after the notary has committed the wires that it tests.
+    fn assert_seeds_follow_commitments(self, seeds: usize) {
+        let seen = self.run(None).script.seen;
+        let times = |role, kind| {
+            (0..seen.len()).filter(|&i| (seen[i].0, seen[i].1) == (role, kind)).collect::<Vec<_>>()
+        };
+        let drawn = times(Borrower, Kind::Seed);
+        assert_eq!(drawn.iter().map(|&i| &seen[i].2).collect::<std::collections::HashSet<_>>().len(), seeds);
+        let commitments = times(Notary, Kind::Commitment);
+        for (round, &seed) in drawn[..seeds - 1].iter().enumerate() {
+            // The notary's first commitment is to its share of the keys, and then there is one in each flight.
+            assert!(seed > times(Notary, Kind::Announcement)[round + 1] && seed > commitments[round + 2]);
+        }
+        assert!(drawn.last() > commitments.last() && drawn.last() > times(Notary, Kind::Offsets).last());
     }
 
     /// For each of a party's values of this kind, flips of its first bit and of seeded ones.
@@ -157,7 +179,7 @@ fn honest_parties_agree_with_the_standard_library() {
         for (fold, capacity, blocks) in
             [(false, 1, 1), (false, 40, 3), (true, 1, 1), (true, 40, 9), (true, 40, 2), (true, 260, 260)]
         {
-            let case = Case { size, fold, capacity, blocks };
+            let case = Case { size, fold, capacity, blocks, ..PLAIN };
             let outcome = case.run(None);
             assert!(outcome.is_right(case), "{case:?}");
             let folded = !outcome.script.values(Notary, Kind::Offsets)[0].is_empty();
@@ -254,18 +276,7 @@ fn a_borrower_that_spoils_the_fold_changes_none_of_the_notarys_commitments() {
 #[test]
 fn a_stages_seed_is_drawn_after_the_notary_has_committed_its_wires() {
     for (case, seeds) in [(PLAIN, 9), (Case { size: KeySize::Aes256, ..PLAIN }, 13), (FOLDED, 1)] {
-        let seen = case.run(None).script.seen;
-        let times = |role, kind| {
-            (0..seen.len()).filter(|&i| (seen[i].0, seen[i].1) == (role, kind)).collect::<Vec<_>>()
-        };
-        let drawn = times(Borrower, Kind::Seed);
-        assert_eq!(drawn.iter().map(|&i| &seen[i].2).collect::<std::collections::HashSet<_>>().len(), seeds);
-        let commitments = times(Notary, Kind::Commitment);
-        for (round, &seed) in drawn[..seeds - 1].iter().enumerate() {
-            // The notary's first commitment is to its share of the keys, and then there is one in each flight.
-            assert!(seed > times(Notary, Kind::Announcement)[round + 1] && seed > commitments[round + 2]);
-        }
-        assert!(drawn.last() > commitments.last() && drawn.last() > times(Notary, Kind::Offsets).last());
+        case.assert_seeds_follow_commitments(seeds);
     }
 }
 

@@ -180,11 +180,16 @@ impl Engine {
         seed: Gf128,
         part: &mut impl Tested,
     ) -> Result<(), Error> {
+        self.test_part(seed, part);
+        let added = if self.party.role == Role::Notary { WIDTH * viewed_len(&part.choices()) } else { 0 };
+        self.party.channel.hasten(link, added).await
+    }
+
+    /// Tests a part of a group before the whole is on the list, and leaves its bulk to the channel's pace.
+    pub(super) fn test_part(&mut self, seed: Gf128, part: &mut impl Tested) {
         let (side, _) = &mut **self.list.checks.as_mut().expect("the checks have started");
         side.reseed(seed);
         side.fold(&mut self.party, part);
-        let added = if self.party.role == Role::Notary { WIDTH * viewed_len(&part.choices()) } else { 0 };
-        self.party.channel.hasten(link, added).await
     }
 
     /// Draws both proofs' masks, unless that has been done. No commitment may be under way.

@@ -44,7 +44,7 @@ use std::mem::take;
 use blindnotary_crypto::Gf128;
 use blindnotary_mpc::{Error, Link};
 
-pub use self::aes::{Cipher, KeySize, Stream};
+pub use self::aes::{Cipher, KeySize, SboxKind, Stream};
 pub use self::channel::{Channel, Incoming, Outgoing};
 pub use self::connect::Connecting;
 use self::extension::Extension;

@@ -2,6 +2,7 @@
 
 use std::sync::OnceLock;
 
+use blindnotary_engine::SboxKind;
 use blindnotary_mpc::Error;
 use blindnotary_tls::Mode;
 
@@ -51,6 +52,11 @@ impl Plan {
     /// The longest request that the session can send.
     pub fn request_capacity(self) -> usize {
         self.request_capacity
+    }
+
+    /// How the session computes AES.
+    pub(crate) fn sbox(self) -> SboxKind {
+        SboxKind::Table
     }
 
     /// Whether a set-up that is completed ahead also folds the test of AES. For a shorter request the plain

@@ -116,12 +116,12 @@ pub(crate) struct Tagger {
 impl Records {
     pub fn demand(plan: Plan) -> Demand {
         let (size, streams) = shape(plan);
-        Cipher::demand(size, &streams) + Powers::demand(highest_power(plan))
+        Cipher::demand(plan.sbox(), size, &streams) + Powers::demand(highest_power(plan))
     }
 
     pub async fn prepare(engine: &mut Engine, link: &mut impl Link, plan: Plan) -> Result<Self, Error> {
         let (size, streams) = shape(plan);
-        let cipher = Cipher::start(engine, link, size, &streams).await?;
+        let cipher = Cipher::start(engine, link, plan.sbox(), size, &streams).await?;
         Ok(Self { cipher, powers: engine.powers(link, highest_power(plan)).await? })
     }
 

@@ -1,58 +1,34 @@
-//! For each S-box, a committed random byte r = rP + rN and shares of all 256 products of r's bits. The
-//! S-box of x is then a local inner product, once x + r is public.
-//!
-//! Only the notary offers, so nearly all the bytes travel down, and in one flight. First each half of r
-//! gets its 16 monomials: the notary starts with those of its own share, and each of the borrower's bits
-//! shifts them. Then the halves are multiplied, with a transfer on each of the borrower's 30 shares.
+//! What the parties make ahead for each S-box: a committed random byte r = rP + rN, and shares of enough functions
+//! of r to get shares of S(x) once x + r is public. Only the notary offers, so nearly all the bytes travel down.
 
-use std::array::from_fn;
-use std::sync::LazyLock;
+use std::mem::take;
 
 use blindnotary_crypto::Gf128;
-use blindnotary_crypto::gf8::SBOX;
 use blindnotary_mpc::{Error, Link};
 
-use crate::channel::{Incoming, Outgoing};
-use crate::packing::{pack, unpack};
+use super::table::Table;
+use super::tower::Tower;
 use crate::role::Role;
 use crate::supply::{Lot, Voucher};
-use crate::transfer::Transfer;
 use crate::{Demand, Engine, Party, Secret};
 
-/// Shares of a nibble's monomials. Bit s is the product of the nibble's bits that s names.
-type Monomials = u16;
-
-/// The same for a byte, as a row of the low nibble's monomials for each of the high nibble's.
-type Vector = [u128; 2];
-
-/// The monomials of degree two or more. A party's shares of the others are its share of the nibble.
-const PRODUCTS: [usize; 11] = [3, 5, 6, 7, 9, 10, 11, 12, 13, 14, 15];
-/// Random OTs for each S-box: one for each of those, in each nibble.
-const CHOICES: usize = 2 * PRODUCTS.len();
-/// The monomials without each bit.
-const WITHOUT: [Monomials; 4] = [0x5555, 0x3333, 0x0f0f, 0x00ff];
-
 /// S-boxes that are handled at a time, so that every message is whole bytes.
-const GROUP: usize = 8;
-/// Bytes for each group: the notary's shifts, its strings, and the borrower's differences.
-const SHIFTS_LEN: usize = 7 * GROUP;
-const STRINGS_LEN: usize = 15 * 2 * 15;
-const DIFFERENCES_LEN: usize = 2 * PRODUCTS.len();
+pub(super) const GROUP: usize = 8;
 
-/// For each offset and output bit, that bit of S(r + offset) as a sum of r's monomials.
-static TABLES: LazyLock<Vec<[Vector; 8]>> = LazyLock::new(|| {
-    let table = |offset: usize| {
-        let mut terms: [u8; 256] = from_fn(|r| SBOX[r ^ offset]);
-        for bit in 0..8 {
-            (0..256).filter(|r| r >> bit & 1 == 1).for_each(|r| terms[r] ^= terms[r ^ 1 << bit]);
-        }
-        let half = |terms: &[u8], bit| {
-            terms.iter().rev().fold(0, |row, term| row << 1 | u128::from(term >> bit & 1))
-        };
-        from_fn(|bit| [half(&terms[..128], bit), half(&terms[128..], bit)])
-    };
-    (0..256).map(table).collect()
-});
+/// How the parties compute an S-box. The constraints and both checks are the same for either.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SboxKind {
+    /// One flight for each round of AES, after 66 bytes of set-up for each S-box.
+    Table,
+    /// Three flights for each round of AES, after 15 bytes of set-up for each S-box.
+    Tower,
+}
+
+/// This party's shares of the functions of each r.
+pub(super) enum Sboxes {
+    Table(Box<Table>),
+    Tower(Box<Tower>),
+}
 
 pub(super) struct Masks {
     /// This party's share of each r.
@@ -63,191 +39,48 @@ pub(super) struct Masks {
     borrowers: Secret<Gf128>,
     /// With which a notary makes those again, if it has [rested](Self::rest).
     voucher: Option<Voucher>,
-    vectors: Secret<Vector>,
-    pending: Option<Pending>,
-}
-
-/// The last parcel each way.
-struct Pending {
-    outgoing: Outgoing,
-    incoming: Incoming,
-    /// For each nibble: the notary's monomials, or the borrower's choice for each monomial.
-    nibbles: Secret<[Monomials; 2]>,
 }
 
 impl Masks {
-    pub fn demand(count: usize) -> Demand {
+    pub fn demand(kind: SboxKind, count: usize) -> Demand {
         let count = count.next_multiple_of(GROUP);
-        Demand::each(8 * count)
-            + Demand::of(Role::Borrower, CHOICES * count)
-            + Demand::bulk(count / GROUP * (SHIFTS_LEN + STRINGS_LEN))
+        let for_shares = match kind {
+            SboxKind::Table => Table::demand(count),
+            SboxKind::Tower => Tower::demand(count),
+        };
+        Demand::each(8 * count) + for_shares
     }
 
-    /// Takes one flight from the notary, and posts a parcel each way.
-    pub async fn start(engine: &mut Engine, link: &mut impl Link, count: usize) -> Result<Self, Error> {
-        let count = count.next_multiple_of(GROUP);
-        if engine.party.role == Role::Notary {
-            Ok(Self::offer(engine, count))
-        } else {
-            Self::choose(engine, link, count).await
-        }
-    }
-
-    fn offer(Engine { party, supply, .. }: &mut Engine, count: usize) -> Self {
-        let notarys = supply.own.shelf.take_last(count);
-        let own_bits = supply.own.bits(&notarys);
-        let lot = supply.theirs.shelf.take(count);
-        let voucher = Some(lot.voucher());
-        let borrowers = supply.theirs.keys(lot);
-        let mut random = [(); 2].map(|()| Secret::new(Vec::with_capacity(CHOICES * count)));
-        let [mut on_bits, mut on_random] = transfers(party);
-        let lot = supply.theirs.shelf.take(CHOICES * count / 8);
-        supply.theirs.read(lot, |keys| {
-            on_random.offer_runs(keys, *party.delta, |_, runs| {
-                random
-                    .iter_mut()
-                    .zip(runs)
-                    .for_each(|(pads, run)| pads.extend(run.iter().map(|pad| pad.0 as u16)));
-            });
-        });
-
-        let mut shifts = Vec::with_capacity(count / GROUP * SHIFTS_LEN);
-        let mut strings = Vec::with_capacity(count / GROUP * STRINGS_LEN);
-        let mut nibbles = Secret::new(Vec::with_capacity(count));
-        let mut vectors = Secret::new(Vec::with_capacity(count));
-        let mut unpacked = Vec::with_capacity(GROUP * 2 * 15);
-        on_bits.offer_runs(&borrowers, *party.delta, |first, [zeros, ones]| {
-            for (sbox, (zeros, ones)) in
-                (first / 8..).zip(zeros.as_chunks::<8>().0.iter().zip(ones.as_chunks::<8>().0))
-            {
-                let mut sent = [0; 8];
-                let mut own = [monomials(own_bits[sbox]), monomials(own_bits[sbox] >> 4)];
-                for (i, sent) in sent.iter_mut().enumerate() {
-                    let zero = shift_pad(zeros[i], i % 4);
-                    *sent = squeeze(own[i / 4] ^ zero ^ shift_pad(ones[i], i % 4), i % 4);
-                    own[i / 4] ^= zero << (1 << (i % 4));
-                }
-                pack::<7>(sent, &mut shifts);
-
-                let zeros = string_pads(zeros, &random[0].as_chunks().0[sbox]);
-                let ones = string_pads(ones, &random[1].as_chunks().0[sbox]);
-                for half in 0..2 {
-                    let string =
-                        |monomial: usize| (own[1 - half] ^ zeros[half][monomial] ^ ones[half][monomial]) >> 1;
-                    unpacked.extend((1..16).map(|monomial| u64::from(string(monomial))));
-                }
-                if sbox % GROUP == GROUP - 1 {
-                    unpacked.as_chunks().0.iter().for_each(|&values| pack::<15>(values, &mut strings));
-                    unpacked.clear();
-                }
-                vectors.push(add(combine(zeros), product(own)));
-                nibbles.push(own);
-            }
-        });
-        deviate!(Role::Notary, Offer, &mut shifts);
-        deviate!(Role::Notary, Offer, &mut strings);
-        party.channel.send(&shifts);
-        let outgoing = party.channel.post(strings);
-        let incoming = party.channel.expect(count / GROUP * DIFFERENCES_LEN);
-        Self {
-            own_bits,
-            notarys: Some(notarys),
-            borrowers,
-            voucher,
-            vectors,
-            pending: Some(Pending { outgoing, incoming, nibbles }),
-        }
-    }
-
-    async fn choose(
-        Engine { party, supply, .. }: &mut Engine,
+    /// Draws each r, and starts on the shares. The rest of their set-up travels in parcels.
+    pub async fn start(
+        engine: &mut Engine,
         link: &mut impl Link,
+        kind: SboxKind,
         count: usize,
-    ) -> Result<Self, Error> {
+    ) -> Result<(Self, Sboxes), Error> {
+        let count = count.next_multiple_of(GROUP);
+        let Engine { party, supply, .. } = engine;
+        if party.role == Role::Notary {
+            let notarys = supply.own.shelf.take_last(count);
+            let own_bits = supply.own.bits(&notarys);
+            let lot = supply.theirs.shelf.take(count);
+            let voucher = Some(lot.voucher());
+            let borrowers = supply.theirs.keys(lot);
+            let sboxes = match kind {
+                SboxKind::Table => Sboxes::Table(Table::offer(engine, &own_bits, &borrowers).into()),
+                SboxKind::Tower => Sboxes::Tower(Tower::offer(engine, &own_bits, &borrowers).into()),
+            };
+            return Ok((Self { own_bits, notarys: Some(notarys), borrowers, voucher }, sboxes));
+        }
         let notarys = supply.theirs.shelf.take_last(count);
         let mut held = supply.own.draw(&mut party.channel, link, count).await?;
-        let own_bits = Secret::new(std::mem::take(&mut held.bits));
-        let borrowers = Secret::new(std::mem::take(&mut held.macs));
-        let mut random = Secret::new(Vec::with_capacity(CHOICES * count));
-        let [mut on_bits, mut on_random] = transfers(party);
-        let lot = supply.own.shelf.take(CHOICES * count / 8);
-        let choices = supply.own.bits(&lot);
-        let hash = |macs: &[Gf128]| {
-            on_random.choose_runs(macs, |_, pads| random.extend(pads.iter().map(|pad| pad.0 as u16)))
+        let sboxes = match kind {
+            SboxKind::Table => Sboxes::Table(Table::choose(engine, link, &held).await?.into()),
+            SboxKind::Tower => Sboxes::Tower(Tower::choose(engine, link, &held).await?.into()),
         };
-        supply.own.read(&mut party.channel, link, lot, hash).await?;
-        let choices = Secret::new(choices.as_chunks().0.iter().flat_map(unpack_products).collect::<Vec<_>>());
-
-        let shifts = party.channel.recv(link, count / GROUP * SHIFTS_LEN).await?;
-        let mut differences = Vec::with_capacity(2 * count);
-        let mut nibbles = Secret::new(Vec::with_capacity(count));
-        let mut vectors = Secret::new(Vec::with_capacity(count));
-        on_bits.choose_runs(&borrowers, |first, pads| {
-            for (sbox, pads) in (first / 8..).zip(pads.as_chunks::<8>().0) {
-                let sent = unpack::<7>(&shifts.as_chunks().0[sbox]);
-                let own: [Monomials; 2] = from_fn(|half| {
-                    (0..4).fold(0, |own, bit| {
-                        // The constant monomial is public, and the notary leaves it out.
-                        let shifted = (own ^ spread(sent[4 * half + bit], bit) ^ 1) & WITHOUT[bit];
-                        let chosen = shifted & all(u16::from(own_bits[sbox]), 4 * half + bit);
-                        own ^ (chosen ^ shift_pad(pads[4 * half + bit], bit)) << (1 << bit)
-                    })
-                });
-                let chosen: [Monomials; 2] =
-                    from_fn(|half| own[half] & !PRODUCT_BITS | choices[2 * sbox + half]);
-                differences.extend([0, 1].map(|half| products_of(own[half] ^ chosen[half])));
-                let pads = string_pads(pads, &random.as_chunks().0[sbox]);
-                // With the constant monomials, this has the borrower's own term and those that need no transfer.
-                let mut vector = add(combine(pads), product(own.map(|own| own | 1)));
-                vector[0] ^= 1;
-                vectors.push(vector);
-                nibbles.push(chosen);
-            }
-        });
-        let mut packed = Vec::with_capacity(count / GROUP * DIFFERENCES_LEN);
-        differences.as_chunks().0.iter().for_each(|&values| pack::<11>(values, &mut packed));
-        deviate!(Role::Borrower, Offer, &mut packed);
-        let outgoing = party.channel.post(packed);
-        let incoming = party.channel.expect(count / GROUP * STRINGS_LEN);
-        Ok(Self {
-            own_bits,
-            notarys: Some(notarys),
-            borrowers,
-            voucher: None,
-            vectors,
-            pending: Some(Pending { outgoing, incoming, nibbles }),
-        })
-    }
-
-    /// Exchanges what is left of the parcels, and finishes the vectors. A second call does nothing.
-    pub async fn complete(&mut self, party: &mut Party, link: &mut impl Link) -> Result<(), Error> {
-        let Some(Pending { outgoing, incoming, nibbles }) = self.pending.take() else { return Ok(()) };
-        party.channel.deliver(link, outgoing).await?;
-        let parcel = party.channel.collect(link, incoming).await?;
-        let sboxes = self.vectors.iter_mut().zip(nibbles.iter());
-        if party.role == Role::Notary {
-            let differences: Vec<Monomials> = parcel.as_chunks().0.iter().flat_map(unpack_products).collect();
-            for ((vector, &[low, high]), &[for_low, for_high]) in sboxes.zip(differences.as_chunks().0) {
-                *vector = add(*vector, add(product([low & !1, for_high]), product([for_low, high & !1])));
-            }
-        } else {
-            let groups = parcel.as_chunks::<STRINGS_LEN>().0.iter();
-            let strings = groups.flat_map(|group| {
-                let values: [[u64; 8]; 30] = from_fn(|i| unpack::<15>(&group.as_chunks().0[i]));
-                bytemuck::cast::<_, [[[u64; 15]; 2]; GROUP]>(values)
-            });
-            for ((vector, chosen), strings) in sboxes.zip(strings) {
-                let mut terms = [[0; 16]; 2];
-                for half in 0..2 {
-                    for monomial in 1..16 {
-                        terms[half][monomial] =
-                            (strings[half][monomial - 1] as u16) << 1 & all(chosen[half], monomial);
-                    }
-                }
-                *vector = add(*vector, combine(terms));
-            }
-        }
-        Ok(())
+        let own_bits = take(&mut held.bits).into();
+        let borrowers = take(&mut held.macs).into();
+        Ok((Self { own_bits, notarys: Some(notarys), borrowers, voucher: None }, sboxes))
     }
 
     /// Frees the notary's keys, which are most of what it would hold during a login.
@@ -255,16 +88,6 @@ impl Masks {
         if self.voucher.is_some() {
             self.borrowers = Secret::default();
         }
-    }
-
-    /// This party's share of S(x), where `offset` is x + r.
-    pub fn substitute(&self, sbox: usize, offset: u8) -> u8 {
-        let [low, high] = self.vectors[sbox];
-        let parity = |row: &Vector| {
-            let both = low & row[0] ^ high & row[1];
-            ((both as u64 ^ (both >> 64) as u64).count_ones() & 1) as u8
-        };
-        TABLES[usize::from(offset)].iter().rev().fold(0, |byte, row| byte << 1 | parity(row))
     }
 
     /// The MACs of this party's shares of the random bytes, and the keys of the other's. Call it once.
@@ -287,127 +110,12 @@ impl Masks {
     }
 }
 
-/// The hashes for the borrower's shares of r, and for its random choices.
-fn transfers(party: &mut Party) -> [Transfer; 2] {
-    ["mask bits", "mask products"].map(|purpose| party.transfer(purpose))
-}
-
-/// Sixteen copies of one bit.
-#[inline(always)]
-fn all(bits: u16, bit: usize) -> u16 {
-    // A plain `&` lets the optimiser recover the condition and compile a jump.
-    std::hint::select_unpredictable(bits >> bit & 1 == 1, u16::MAX, 0)
-}
-
-/// The monomials of the low four bits.
-#[inline(always)]
-fn monomials(nibble: u8) -> Monomials {
-    (0..4).fold(1, |so_far, bit| so_far | (so_far & all(nibble.into(), bit)) << (1 << bit))
-}
-
-/// The part of a pad that hides a shift by this bit: one bit for each monomial without it, but the constant.
-#[inline(always)]
-fn shift_pad(pad: Gf128, bit: usize) -> Monomials {
-    (pad.0 >> 16) as u16 & WITHOUT[bit] & !1
-}
-
-/// Those seven monomials, side by side.
-#[inline(always)]
-fn squeeze(monomials: Monomials, bit: usize) -> u64 {
-    let closed =
-        (bit..3).fold(monomials & WITHOUT[bit], |runs, bit| (runs | runs >> (1 << bit)) & WITHOUT[bit + 1]);
-    u64::from(closed >> 1)
-}
-
-/// The inverse of [`squeeze`].
-#[inline(always)]
-fn spread(squeezed: u64, bit: usize) -> Monomials {
-    (bit..3).rev().fold((squeezed as u16) << 1, |runs, bit| (runs | runs << (1 << bit)) & WITHOUT[bit])
-}
-
-/// The bits that [`PRODUCTS`] names.
-const PRODUCT_BITS: Monomials = 0xfee8;
-
-/// Those bits, side by side.
-#[inline(always)]
-fn products_of(monomials: Monomials) -> u64 {
-    u64::from(monomials >> 3 & 1 | monomials >> 4 & 0xe | monomials >> 9 << 4)
-}
-
-/// The inverse of [`products_of`], for eight nibbles.
-#[inline(always)]
-fn unpack_products(packed: &[u8; PRODUCTS.len()]) -> [Monomials; 8] {
-    unpack(packed).map(|products| ((products & 1) << 3 | (products & 0xe) << 4 | products >> 4 << 9) as u16)
-}
-
-/// For each nibble and monomial, the pad of the transfer on the borrower's share of it. Constants have none.
-#[inline(always)]
-fn string_pads(on_bits: &[Gf128; 8], on_products: &[u16; CHOICES]) -> [[u16; 16]; 2] {
-    let mut pads = [[0; 16]; 2];
-    for (half, pads) in pads.iter_mut().enumerate() {
-        for bit in 0..4 {
-            pads[1 << bit] = on_bits[4 * half + bit].0 as u16 & !1;
+impl Sboxes {
+    /// Exchanges what is left of the parcels, and finishes the shares. A second call does nothing.
+    pub async fn complete(&mut self, party: &mut Party, link: &mut impl Link) -> Result<(), Error> {
+        match self {
+            Self::Table(table) => table.complete(party, link).await,
+            Self::Tower(tower) => tower.complete(party, link).await,
         }
-        for (i, monomial) in PRODUCTS.into_iter().enumerate() {
-            pads[monomial] = on_products[PRODUCTS.len() * half + i] & !1;
-        }
-    }
-    pads
-}
-
-/// The vector with a column for each monomial of the low nibble, plus a row for each of the high one.
-#[inline(always)]
-fn combine([columns, rows]: [[u16; 16]; 2]) -> Vector {
-    let mut words: [u64; 4] = bytemuck::cast(columns);
-    // Swaps the off-diagonal quarters of squares of side 2, 4, 8 and 16. A word has four rows.
-    for (distance, mask) in [(15, 0x0000_aaaa_0000_aaaa), (30, 0x0000_0000_cccc_cccc)] {
-        for word in &mut words {
-            let difference = (*word >> distance ^ *word) & mask;
-            *word ^= difference ^ difference << distance;
-        }
-    }
-    for (upper, lower, side) in [(0, 1, 4), (2, 3, 4), (0, 2, 8), (1, 3, 8)] {
-        let difference = (words[upper] >> side ^ words[lower]) & (u64::MAX / ((1 << side) + 1));
-        words[upper] ^= difference << side;
-        words[lower] ^= difference;
-    }
-    add(bytemuck::cast(words), bytemuck::cast(rows))
-}
-
-/// Every product of a bit of `low` and a bit of `high`.
-#[inline(always)]
-fn product([low, high]: [Monomials; 2]) -> Vector {
-    // The first multiplication moves four bits to the starts of four rows, and the second fills those rows.
-    let rows =
-        |four: u16| ((u64::from(four & 15) * 0x0000_2000_4000_8001) & 0x0001_0001_0001_0001) * u64::from(low);
-    bytemuck::cast([rows(high), rows(high >> 4), rows(high >> 8), rows(high >> 12)])
-}
-
-#[inline(always)]
-fn add(a: Vector, b: Vector) -> Vector {
-    [a[0] ^ b[0], a[1] ^ b[1]]
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Both parties would agree on a pad that hid two strings.
-    #[test]
-    fn no_bit_of_a_pad_serves_twice() {
-        for (bit, without) in WITHOUT.into_iter().enumerate() {
-            let mut used = [0; 2];
-            for place in 0..128 {
-                let pad = Gf128(1 << place);
-                let uses = [shift_pad(pad, bit), string_pads(&[pad; 8], &[0; CHOICES])[0][1 << bit]];
-                assert!(uses[0].count_ones() + uses[1].count_ones() <= 1);
-                used = [used[0] | uses[0], used[1] | uses[1]];
-            }
-            assert_eq!(used, [without & !1, !1]);
-        }
-        let on_bits = from_fn(|i| Gf128(2 + 2 * i as u128));
-        let mut pads = string_pads(&on_bits, &from_fn(|i| 18 + 2 * i as u16)).as_flattened().to_vec();
-        pads.sort_unstable();
-        assert!(pads[1..].iter().copied().eq((0..=60).step_by(2)));
     }
 }

@@ -1,19 +1,23 @@
-//! AES under shared keys, by table S-boxes: one flight a round, both ways at once.
+//! AES under shared keys, by table or tower S-boxes. A round is one flight or three, both ways at once.
 
 mod constraints;
 mod fold;
 mod lift;
 mod linear;
 mod masks;
+mod monomials;
 mod rounds;
+mod table;
 #[cfg(test)]
 mod tests;
+mod tower;
 mod wiring;
 
 use blindnotary_mpc::{Error, Link};
 
 use self::fold::Fold;
-use self::masks::Masks;
+pub use self::masks::SboxKind;
+use self::masks::{Masks, Sboxes};
 use self::rounds::Rounds;
 use self::wiring::Wiring;
 pub use self::wiring::{KeySize, Stream};
@@ -28,34 +32,37 @@ pub struct Cipher {
     /// The longest streams.
     capacity: Vec<Stream>,
     masks: Masks,
+    sboxes: Sboxes,
     fold: Option<Box<Fold>>,
 }
 
 impl Cipher {
     /// What encrypting these streams needs.
-    pub fn demand(size: KeySize, streams: &[Stream]) -> Demand {
+    pub fn demand(kind: SboxKind, size: KeySize, streams: &[Stream]) -> Demand {
         let wiring = Wiring::new(size, streams);
-        Masks::demand(wiring.sboxes.len())
+        Masks::demand(kind, wiring.sboxes.len())
             + Demand::each(8 * (size.first_columns() + 16 * wiring.blocks))
             + Demand::tested(8 * wiring.sizes().iter().sum::<usize>())
     }
 
     /// Starts for streams of at most these lengths, whose prefixes don't matter yet. The borrower waits
-    /// for one flight, and the rest travels as bulk.
+    /// for at most one flight, and the rest travels as bulk.
     pub async fn start(
         engine: &mut Engine,
         link: &mut impl Link,
+        kind: SboxKind,
         size: KeySize,
         streams: &[Stream],
     ) -> Result<Self, Error> {
-        let masks = Masks::start(engine, link, Wiring::new(size, streams).sboxes.len()).await?;
-        Ok(Self { size, capacity: streams.to_vec(), masks, fold: None })
+        let (masks, sboxes) =
+            Masks::start(engine, link, kind, Wiring::new(size, streams).sboxes.len()).await?;
+        Ok(Self { size, capacity: streams.to_vec(), masks, sboxes, fold: None })
     }
 
     /// Moves the rest of that bulk now.
     pub async fn complete(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
         engine.answer(link).await?;
-        self.masks.complete(&mut engine.party, link).await
+        self.sboxes.complete(&mut engine.party, link).await
     }
 
     /// Spends three round trips and 50 bytes for each S-box now, to spare 35 of the 42 bytes that the
@@ -84,7 +91,9 @@ impl Cipher {
         let Some(fold) = self.fold.take().filter(|_| FOLD_SAVES * blocks(streams) > blocks(&self.capacity))
         else {
             let wiring = Wiring::new(self.size, streams);
-            return Rounds::new(self.size, self.masks, wiring, keys).run(engine, link, None).await;
+            return Rounds::new(self.size, self.masks, wiring, keys)
+                .run(engine, link, self.sboxes, None)
+                .await;
         };
         assert_eq!(streams.len(), self.capacity.len(), "these are the streams that were prepared");
         let longest = streams.iter().zip(&self.capacity).map(|(stream, most)| {
@@ -93,7 +102,9 @@ impl Cipher {
         });
         let longest: Vec<Stream> = longest.collect();
         let wiring = Wiring::new(self.size, &longest);
-        let outputs = Rounds::new(self.size, self.masks, wiring, keys).run(engine, link, Some(*fold)).await?;
+        let outputs = Rounds::new(self.size, self.masks, wiring, keys)
+            .run(engine, link, self.sboxes, Some(*fold))
+            .await?;
         let wanted = streams.iter().enumerate().map(|(i, stream)| {
             let start = 16 * blocks(&longest[..i]);
             outputs.slice(start..start + 16 * stream.counters.len())

@@ -1,5 +1,7 @@
-//! The rounds of AES on shares. Each is one flight, both ways at once, and announcing an S-box's input
-//! also commits it.
+//! The rounds of AES on shares. Each starts with a flight, both ways at once, that announces the S-boxes'
+//! inputs and so commits them. A table needs no other.
+
+mod tower;
 
 use std::mem::take;
 use std::ops::Range;
@@ -10,7 +12,7 @@ use blindnotary_mpc::{Error, Link};
 use super::constraints::{SharedBlocks, Stages};
 use super::fold::Fold;
 use super::linear::mix_column;
-use super::masks::Masks;
+use super::masks::{Masks, Sboxes};
 use super::wiring::{Bytes, KEYS, KeySize, ROUND_KEYS, Sbox, Use, Wiring};
 use crate::Engine;
 use crate::role::Role;
@@ -55,22 +57,29 @@ impl Rounds {
     ///
     /// A round's constraints have all their wires once the next round has been announced. Without a fold,
     /// the borrower then challenges them, so that most of the linear test travels during the rounds. Each
-    /// party does a stage's arithmetic a round later, behind a flight of its own.
+    /// party does a stage's arithmetic behind its next flight.
     pub async fn run(
         mut self,
         engine: &mut Engine,
         link: &mut impl Link,
+        sboxes: Sboxes,
         fold: Option<Fold>,
     ) -> Result<Wires, Error> {
         let role = engine.party.role;
         engine.start_checks(link).await?;
         let mut stages = Stages::default();
         let mut seed = None;
+        let is_table = matches!(sboxes, Sboxes::Table(_));
+        let channel = &mut engine.party.channel;
+        let pace = channel.pace();
+        if !is_table {
+            channel.set_pace(self.tower_pace(channel.unsent(), fold.is_none() && role == Role::Notary));
+        }
         for round in 0..self.size.rounds() {
             let mut offsets = self.offsets(role, round);
             engine.party.channel.send(&offsets);
             let key = engine.announce(link, &self.first_columns(round)).await?;
-            let is_staged = fold.is_none() && round >= 2;
+            let is_staged = is_table && fold.is_none() && round >= 2;
             let next_seed = if is_staged { engine.send_seed() } else { None };
             self.catch_up(engine, link, &mut stages, seed).await?;
 
@@ -79,8 +88,20 @@ impl Rounds {
             seed = if is_staged { Some(engine.recv_seed(link, next_seed).await?) } else { None };
             xor_bytes(&mut offsets, &theirs);
             self.announced.extend(theirs);
-            self.substitute(role, round, &offsets);
+            match &sboxes {
+                Sboxes::Table(table) => {
+                    let offsets = (self.results.len()..).zip(offsets);
+                    self.results.extend(offsets.map(|(sbox, offset)| table.substitute(sbox, offset)));
+                }
+                Sboxes::Tower(tower) => {
+                    let stages = (fold.is_none() && round >= 1).then_some(&mut stages);
+                    Box::pin(self.invert(engine, link, tower, &offsets, stages)).await?;
+                }
+            }
+            self.advance(role, round);
         }
+        drop(sboxes);
+        engine.party.channel.set_pace(pace);
 
         let key = engine.announce(link, &self.first_columns(self.size.rounds())).await?;
         let outputs = engine.announce(link, &self.shares[2]).await?;
@@ -125,11 +146,9 @@ impl Rounds {
         offsets
     }
 
-    /// From a round's public offsets to this party's shares of the next round key and state.
-    fn substitute(&mut self, role: Role, round: usize, offsets: &[u8]) {
+    /// From this party's shares of a round's S-boxes' outputs to those of the next round key and state.
+    fn advance(&mut self, role: Role, round: usize) {
         let Wiring { uses, rounds, .. } = &self.blocks.wiring;
-        let sboxes = rounds[round].sboxes.clone().zip(offsets);
-        self.results.extend(sboxes.map(|(sbox, &offset)| self.masks.substitute(sbox, offset)));
         let mut shares = self.shares.each_mut().map(|shares| &mut shares[..]).into();
         apply(&uses[rounds[round].key_uses.clone()], &self.results, constants(role), &mut shares);
         let given = ROUND_KEYS * self.size.span();
@@ -167,8 +186,7 @@ impl Rounds {
         Ok(())
     }
 
-    /// Sends this party's flight. Behind it, completes the wires of the inputs that both parties have
-    /// announced, and tests the next round if there is a seed for it.
+    /// Sends this party's flight, and behind it tests the next round if there is a seed for it.
     async fn catch_up(
         &mut self,
         engine: &mut Engine,
@@ -176,6 +194,15 @@ impl Rounds {
         stages: &mut Stages,
         seed: Option<Gf128>,
     ) -> Result<(), Error> {
+        self.join_inputs(engine, link).await?;
+        match seed {
+            Some(seed) => engine.test_early(link, seed, &mut stages.next(&self.blocks)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Sends this party's flight. Behind it, completes the wires of the inputs that both parties have announced.
+    async fn join_inputs(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
         engine.party.channel.flush(link).await?;
         let inputs = &mut self.blocks.wires[0];
         if inputs.is_empty() {
@@ -191,10 +218,7 @@ impl Rounds {
         let mut shifts = Secret::new(self.announced[new.clone()].to_vec());
         xor_bytes(&mut shifts, &inputs.shares[new.clone()]);
         shift_keys(&mut inputs.keys[8 * new.start..], &shifts, *engine.party.delta);
-        match seed {
-            Some(seed) => engine.test_early(link, seed, &mut stages.next(&self.blocks)).await,
-            None => Ok(()),
-        }
+        Ok(())
     }
 }
 

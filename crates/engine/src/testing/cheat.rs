@@ -13,6 +13,10 @@ pub enum Kind {
     Commitment,
     /// A party's shares of one round's S-box inputs.
     Announcement,
+    /// A party's shares of the masks t and s of tower S-boxes.
+    NibbleMasks,
+    /// A party's masked shares of a round's norms, or of their inverses, in tower S-boxes.
+    Nibbles,
     /// Shares that a party opens.
     Opening,
     /// The inputs of a circuit that the borrower really computes alone, where the notary expects others.

@@ -1,0 +1,76 @@
+//! The second and third flights of a round whose S-boxes are towers.
+
+use blindnotary_mpc::{Error, Link};
+
+use super::{Rounds, Stages, constants};
+use crate::aes::tower::Tower;
+use crate::wires::xor_bytes;
+use crate::{Demand, Engine};
+
+/// The flights of one round.
+const FLIGHTS: usize = 3;
+
+impl Rounds {
+    /// The size of flight that spreads the `unsent` bulk evenly over the rounds, and the stages' tests if they are
+    /// this party's to send. A round's messages wait behind any bulk that went before them.
+    pub(super) fn tower_pace(&self, unsent: usize, sends_stages: bool) -> usize {
+        let rounds = &self.blocks.wiring.rounds;
+        let stages = rounds
+            .iter()
+            .filter(|_| sends_stages)
+            .map(|round| Demand::tested(8 * round.sboxes.len()).download());
+        let evenly = (unsent + stages.clone().sum::<usize>()) / rounds.len();
+        stages.fold(evenly, usize::max).div_ceil(FLIGHTS)
+    }
+
+    /// From a round's public offsets to this party's shares of its S-boxes' outputs.
+    ///
+    /// Both parties have committed this round's inputs and key by now, and so every wire of the round before. If
+    /// there are `stages`, that round's seed goes with the second flight, and its arithmetic behind the third.
+    pub(super) async fn invert(
+        &mut self,
+        engine: &mut Engine,
+        link: &mut impl Link,
+        tower: &Tower,
+        offsets: &[u8],
+        stages: Option<&mut Stages>,
+    ) -> Result<(), Error> {
+        let constants = constants(engine.party.role);
+        let shares = &tower.shares[self.results.len()..][..offsets.len()];
+        let norms = shares.iter().zip(offsets).map(|(shares, &offset)| shares.masked_norm(offset, constants));
+        let norms = send_nibbles(engine, norms.collect());
+        let sent = stages.as_ref().and_then(|_| engine.send_seed());
+        let norms = open_nibbles(engine, link, norms).await?;
+        let seed = if stages.is_some() { Some(engine.recv_seed(link, sent).await?) } else { None };
+
+        let inverses = shares.iter().zip(norms).map(|(shares, norm)| shares.masked_inverse(norm));
+        let inverses = send_nibbles(engine, inverses.collect());
+        self.join_inputs(engine, link).await?;
+        if let Some((seed, stages)) = seed.zip(stages) {
+            engine.test_part(seed, &mut stages.next(&self.blocks));
+        }
+        let inverses = open_nibbles(engine, link, inverses).await?;
+
+        for ((shares, &offset), inverse) in shares.iter().zip(offsets).zip(inverses) {
+            self.results.push(shares.output(offset, inverse, constants));
+        }
+        Ok(())
+    }
+}
+
+/// Queues this party's masked shares, two to a byte, and returns those bytes.
+fn send_nibbles(engine: &mut Engine, nibbles: Vec<u8>) -> Vec<u8> {
+    #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
+    let mut packed: Vec<u8> =
+        nibbles.chunks(2).map(|pair| pair[0] | pair.get(1).unwrap_or(&0) << 4).collect();
+    deviate!(engine.party.role, Nibbles, &mut packed);
+    engine.party.channel.send(&packed);
+    packed
+}
+
+/// Adds the other party's masked shares to this party's. Any bytes are accepted.
+async fn open_nibbles(engine: &mut Engine, link: &mut impl Link, mut own: Vec<u8>) -> Result<Vec<u8>, Error> {
+    let theirs = engine.party.channel.recv(link, own.len()).await?;
+    xor_bytes(&mut own, &theirs);
+    Ok(own.into_iter().flat_map(|pair| [pair & 15, pair >> 4]).collect())
+}

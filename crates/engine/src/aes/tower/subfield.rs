@@ -1,0 +1,82 @@
+//! GF(2⁴) inside the AES field. Its elements are nibbles, in the basis 1, g, g², g³ for a generator g.
+//!
+//! A map that is linear in a byte's bits is a `u64`, whose byte j is the image of bit j.
+
+use std::array::from_fn;
+use std::hint::select_unpredictable;
+use std::sync::LazyLock;
+
+use blindnotary_crypto::gf8::{inverse, mul};
+
+use crate::aes::monomials::Monomials;
+
+/// The norm of 3, which generates the AES field.
+const GENERATOR: u8 = 0xe1;
+pub(super) const ONES: u64 = u64::MAX / 255;
+
+/// Index these with public values only. For a secret one, there is [`for_secret`].
+pub(super) struct Tables {
+    /// x¹⁷.
+    pub norm: [u8; 256],
+    /// For each a, the map from b to a·b¹⁶ + a¹⁶·b: what the norm of a sum has beside the two norms.
+    pub cross: [u64; 256],
+    /// For each a, a map that takes a itself to its norm. It is linear in a.
+    pub half_cross: [u64; 256],
+    /// For each a, the map from the nibble z to z·a¹⁶.
+    pub by_byte: [u64; 256],
+    /// For each nibble z, the map from a to z·a¹⁶.
+    pub by_nibble: [u64; 16],
+    /// For each offset and output bit, that bit of the inverse of s + offset as a sum of s's monomials.
+    pub inverse: [[Monomials; 4]; 16],
+}
+
+pub(super) static TABLES: LazyLock<Tables> = LazyLock::new(|| {
+    let element =
+        |nibble: usize| (0..4).rev().fold(0, |sum, i| mul(sum, GENERATOR) ^ (nibble >> i & 1) as u8);
+    let nibble = |byte: u8| (0..16).position(|z| element(z) == byte).expect("it is in the subfield") as u8;
+    let conjugate = |byte: u8| (0..4).fold(byte, |power, _| mul(power, power));
+    let norm = |a: u8| nibble(mul(a, conjugate(a)));
+    let norms: [u8; 256] = from_fn(|a| norm(a as u8));
+    let cross = |a: usize, b: usize| norms[a ^ b] ^ norms[a] ^ norms[b];
+    let half_cross = |a: usize, j: usize| cross(a & ((1 << j) - 1), 1 << j) ^ norms[a & 1 << j];
+    let inverses = |offset: usize| {
+        let mut terms: [u8; 16] = from_fn(|s| nibble(inverse(element(s ^ offset))));
+        for bit in 0..4 {
+            (0..16).filter(|s| s >> bit & 1 == 1).for_each(|s| terms[s] ^= terms[s ^ 1 << bit]);
+        }
+        from_fn(|bit| terms.iter().rev().fold(0, |row, term| row << 1 | u16::from(term >> bit & 1)))
+    };
+    Tables {
+        norm: norms,
+        cross: from_fn(|a| u64::from_le_bytes(from_fn(|j| cross(a, 1 << j)))),
+        half_cross: from_fn(|a| u64::from_le_bytes(from_fn(|j| half_cross(a, j)))),
+        by_byte: from_fn(|a| u64::from_le_bytes(from_fn(|j| mul(element(1 << j), conjugate(a as u8))))),
+        by_nibble: from_fn(|z| u64::from_le_bytes(from_fn(|j| mul(element(z), conjugate(1 << j))))),
+        inverse: from_fn(inverses),
+    }
+});
+
+/// An entry of a table that is linear in its index, in constant time.
+#[inline(always)]
+pub(super) fn for_secret(table: &[u64; 256], index: u8) -> u64 {
+    (0..8).fold(0, |sum, bit| sum ^ select_unpredictable(index >> bit & 1 == 1, table[1 << bit], 0))
+}
+
+/// Eight copies of each bit.
+#[inline(always)]
+pub(super) fn widen(bits: u8) -> u64 {
+    let apart = (u64::from(bits) * ONES) & 0x8040_2010_0804_0201;
+    ((apart + 0x7f * ONES) >> 7 & ONES) * 255
+}
+
+/// The sum of eight bytes.
+#[inline(always)]
+pub(super) fn total(bytes: u64) -> u8 {
+    [32, 16, 8].into_iter().fold(bytes, |sum, shift| sum ^ sum >> shift) as u8
+}
+
+/// A byte's image, in constant time.
+#[inline(always)]
+pub(super) fn apply(map: u64, byte: u8) -> u8 {
+    total(map & widen(byte))
+}
