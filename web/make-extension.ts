@@ -5,13 +5,12 @@
 import { mkdirSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { dirname, join, resolve } from "node:path";
 
-import { checkMarketplace } from "blindnotary";
+import { checkMarketplace, siteOf } from "blindnotary";
 import { zipSync } from "fflate";
 import { z } from "zod";
 
 import { patternOf } from "./extension/access.js";
 import { type Marketplace, MARKETPLACE_FILE } from "./extension/marketplace.js";
-import { siteOf } from "./extension/cookies.js";
 
 const SCRIPTS = join(import.meta.dirname, "dist/borrower");
 const LOCAL = ["localhost", "127.0.0.1"];
@@ -45,7 +44,7 @@ function manifests({ name, version, origins, banks, firefoxId, testAuthority }: 
     description: `Confirm details from your bank to ${name}, without sharing your login.`,
     icons: { 128: "icon.png" },
     permissions: ["alarms", "cookies", "storage", "webNavigation", "webRequest"],
-    host_permissions: [...new Set(banks.map(siteOf).map(patternOf))],
+    host_permissions: [...new Set(banks.map((site) => patternOf(site)))],
     optional_host_permissions: ["*://*/*"],
     content_scripts: [
       {
@@ -93,7 +92,7 @@ async function make(settingsFile: string, folder: string): Promise<void> {
   const marketplace: Marketplace = {
     name,
     origins,
-    fleetSites: [...new Set(dialled.map((host) => siteOf(host.toLowerCase())))],
+    fleetSites: [...new Set(await Promise.all(dialled.map(siteOf)))],
     trust: trust.map(text),
     templateKeys,
     testAuthority: testAuthority && text(testAuthority),
@@ -106,7 +105,8 @@ async function make(settingsFile: string, folder: string): Promise<void> {
     ...(icon && { "icon.png": read(icon) }),
     [MARKETPLACE_FILE]: json(marketplace),
   };
-  for (const [browser, manifest] of Object.entries(manifests(parsed.data))) {
+  const banks = await Promise.all(parsed.data.banks.map(siteOf));
+  for (const [browser, manifest] of Object.entries(manifests({ ...parsed.data, banks }))) {
     const files = { ...shared, "manifest.json": json(manifest) };
     const unpacked = join(folder, browser);
     mkdirSync(unpacked, { recursive: true });

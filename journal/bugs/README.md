@@ -151,6 +151,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Trying a short list lost `{count}`](count-lost-in-merge.md)
 - [The count of lost sessions was lost with a changed cookie, or a cancelled proof](count-lost-with-cookie-or-cancel.md)
 - [A login's count of lost sessions starts anew with each process](count-lost-with-the-process.md)
+- [The extension's count missed a login beside a long cookie that changes](count-misses-a-login-beside-a-cookie.md)
 - [People with different tokens shared a count through `has_session=1`](count-shared-by-flag-cookie.md)
 - [`verify --url` refused the login of a Django site](django-login-refused.md)
 - [The extension's count of lost sessions could be lost](extension-count-escapes.md)
@@ -205,6 +206,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## The packages and the extension
 
+- [The extension failed in Firefox with first-party isolation, or at a quarantined bank](firefox-isolation-hides-cookies.md)
 - [`--body-out` wrote another response's body](body-of-the-wrong-page.md)
 - [A tab opened with Ctrl+T was taken for the bank's](extension-adopts-new-tab.md)
 - [A link on the marketplace's page hung the ask](extension-back-hangs.md)

@@ -1,8 +1,5 @@
 // Access to the bank's sites, which lasts as long as the borrower's tab.
 
-import type { Template } from "blindnotary";
-
-import { siteOf } from "./cookies.js";
 import { change, load } from "./storage.js";
 
 /** Held by the tab that uses the access. */
@@ -10,31 +7,30 @@ const LOCK = "access";
 /** Wakes the background while any access is borrowed, since a tab that crashes says nothing. */
 const ALARM = "access";
 
-/** The registered domains that a template involves, its login's first. */
-export function sitesOf({ login, requests }: Template): string[] {
-  return [...new Set([new URL(login!).hostname, ...requests.map(({ host }) => host)].map(siteOf))];
-}
-
 /**
  * A whole site, since a request can be seen only with access to the page that made it too. Plain HTTP is
  * included, since the browser hands over a cookie that isn't marked Secure only then.
  */
-export function patternOf(site: string): string {
-  return /^[\d.]+$|:/.test(site) ? `*://${site}/*` : `*://*.${site}/*`;
+export function patternOf(site: string, scheme = "*"): string {
+  return /^[\d.]+$|:/.test(site) ? `${scheme}://${site}/*` : `${scheme}://*.${site}/*`;
 }
 
 /** The patterns of the sites that it may read from installation. */
-export function builtInAccess(): string[] {
+function builtInAccess(): string[] {
   return (chrome.runtime.getManifest().host_permissions ?? []) as string[];
 }
 
+export function builtInSites(): string[] {
+  return builtInAccess().map((pattern) => pattern.split("/")[2]!.replace("*.", ""));
+}
+
 export function hasAccess(sites: string[]): Promise<boolean> {
-  return chrome.permissions.contains({ origins: sites.map(patternOf) });
+  return chrome.permissions.contains({ origins: sites.map((site) => patternOf(site)) });
 }
 
 /** Call it straight from a click. */
 export async function askForAccess(sites: string[]): Promise<boolean> {
-  const origins = sites.map(patternOf);
+  const origins = sites.map((site) => patternOf(site));
   const asking = chrome.permissions.request({ origins });
   const borrowed = origins.filter((origin) => !builtInAccess().includes(origin));
   await change("borrowed", (old = []) => [...new Set([...old, ...borrowed])]);

@@ -1,7 +1,7 @@
 // Opens the borrower's tab for an ask from the marketplace, and tidies up afterwards.
 
 import { betweenTabs, giveUpAccess } from "./access.js";
-import { forget, rest } from "./budget.js";
+import { forget, rest } from "./counts.js";
 import { loadMarketplace } from "./marketplace.js";
 import { type Asked, type Message, send } from "./messages.js";
 import { migrate } from "./storage.js";

@@ -22,6 +22,11 @@ listen<{ id: string; signed: SignedAsk }>(EVENTS.ask, ({ id, signed }) => {
   void send({ type: "ask", id, signed }).then(() => waiting.get(id) ?? answer(id));
 });
 
+listen<{ id: string }>(EVENTS.cancel, ({ id }) => {
+  waiting.get(id)?.postMessage("withdrawn" satisfies OnPort);
+  answer(id);
+});
+
 chrome.runtime.onConnect.addListener((port) => {
   const id = port.name;
   if (!waiting.has(id) || waiting.get(id)) return port.disconnect();

@@ -7,7 +7,8 @@
 //   background -> older tabs       superseded
 //   tab -> background              leaving    the tab is going to another address
 
-import type { FailureReport, SignedAsk } from "blindnotary/page";
+import type { Delivery } from "blindnotary/host";
+import type { SignedAsk } from "blindnotary/page";
 
 export type Message =
   | { type: "ask"; id: string; signed: SignedAsk }
@@ -22,8 +23,8 @@ export interface Asked {
   tabId: number;
 }
 
-/** The content script says "waiting" if it knows the port's name. The tab sends the proof in Base64, or a report. */
-export type OnPort = "waiting" | { proof: string } | { report: FailureReport };
+/** The content script says "waiting" if it knows the port's name, and later perhaps "withdrawn". The tab delivers. */
+export type OnPort = "waiting" | "withdrawn" | Delivery;
 
 export function send<Reply = void>(message: Message): Promise<Reply | undefined> {
   // It rejects when nobody listens.

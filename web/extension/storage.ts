@@ -1,12 +1,13 @@
 // What the extension keeps on disk. It is in IndexedDB, because a content script, which runs in the marketplace's
 // process, can write to `chrome.storage`.
 
-import { get, update } from "idb-keyval";
+import type { Counts } from "blindnotary/host";
+import { get, setMany, update } from "idb-keyval";
 
 /** The patterns of the sites that were asked for at run time. */
 type Borrowed = string[];
 /** Counts of lost sessions, and when each was written. */
-export type Ledger = Record<string, { lost: number; at: number }>;
+export type Ledger = Counts["logins"];
 
 interface Stored {
   borrowed: Borrowed;
@@ -21,6 +22,11 @@ export function load<Key extends keyof Stored>(key: Key): Promise<Stored[Key] | 
 /** Resolves once the change is committed. No other comes between its reading and its writing. */
 export function change<Key extends keyof Stored>(key: Key, how: (old?: Stored[Key]) => Stored[Key]): Promise<void> {
   return update(key, how);
+}
+
+/** Resolves once all of these are committed, together. */
+export function replace(values: Partial<Stored>): Promise<void> {
+  return setMany(Object.entries(values));
 }
 
 /** Takes over the sites that release 0.3.0 listed in `chrome.storage`. */

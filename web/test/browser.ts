@@ -49,7 +49,7 @@ function launchChromium(demo: Demo, userDataDir: string, extension?: string): Pr
   });
 }
 
-async function launchFirefox(userDataDir: string, extension?: string): Promise<Driver> {
+async function launchFirefox(userDataDir: string, extension?: string, preferences = {}): Promise<Driver> {
   const driver = await puppeteer.launch({
     browser: "firefox",
     executablePath: process.env.FIREFOX ?? which("firefox-esr"),
@@ -63,6 +63,7 @@ async function launchFirefox(userDataDir: string, extension?: string): Promise<D
       "network.dns.localDomains": `harbor.test,www.harbor.test,api.harbor.test,${FLEET_HOST}`,
       // Headless, it can't show its prompt. The extension still has to ask, from a click.
       "extensions.webextOptionalPermissionPrompts": false,
+      ...preferences,
     },
   });
   if (extension) await driver.installExtension(extension);
@@ -79,10 +80,11 @@ export class Browser {
     readonly profile: string,
   ) {}
 
-  static async launch(brand: Brand, demo: Demo, extension?: string): Promise<Browser> {
+  /** `preferences` are Firefox's. */
+  static async launch(brand: Brand, demo: Demo, extension?: string, preferences = {}): Promise<Browser> {
     const profile = mkdtempSync(demo.file("profile-"));
     const launching =
-      brand === "firefox" ? launchFirefox(profile, extension) : launchChromium(demo, profile, extension);
+      brand === "firefox" ? launchFirefox(profile, extension, preferences) : launchChromium(demo, profile, extension);
     return new Browser(await launching, profile);
   }
 

@@ -1,22 +1,18 @@
 // The extension holds a live login. Here the marketplace's page, and its ticket key, are in a thief's hands.
+// These are the guards that rest on what a real browser does and reports. The flow's own rules are tested in crates/flow.
 
 import assert from "node:assert/strict";
-import { createHash } from "node:crypto";
 import { join } from "node:path";
 import { after, afterEach, before, describe, test } from "node:test";
 
 import type { SignedAsk } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
-import type { Ledger } from "../extension/storage.js";
 import { BRANDS, Browser, control, look, press, see } from "./browser.js";
 import { begin, FLOW, Market, request, REVIEW, servePage } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
-import { stored } from "./storage.js";
 
 const NAME = { name: { select: "/name" } };
-/** A field for the link `person`. */
-const PERSON = { select: "/name", equals: "{{person}}" };
 
 let demo: Demo;
 let market: Market;
@@ -133,18 +129,6 @@ for (const brand of BRANDS) {
       assert.deepEqual(answer, { status: "not_installed" });
     });
 
-    test("the ticket key can't aim it at another site", async () => {
-      const mail = { version: 1, ...onSite({}) };
-      const signed = await market.ask(honest);
-      await isRefused(market.forge(signed, { template: JSON.stringify(mail) }), /isn't signed/);
-      await isRefused(await market.ask(market.sign(mail, "issuer/identity.key")), /isn't a trusted key/);
-      await isRefused(await market.ask(honest.replace("5000", "12000")), /changed since it was signed/);
-      const [header, , signature] = signed.ask.split(".");
-      const claims = market.forge(signed, { bind: "another" }).ask.split(".")[1];
-      await isRefused({ ...signed, ask: [header, claims, signature].join(".") }, /signature on the ask/);
-      await isRefused({ ...signed, ask: signed.ticket }, /Malformed ask/);
-    });
-
     test("nothing is sent anywhere before consent, and the page can't give it", async () => {
       serveSite();
       const { page, answer } = await request(browser, market.origin, await market.ask(market.sign(onSite({}))));
@@ -185,35 +169,6 @@ for (const brand of BRANDS) {
       await until("the second ask's tab", async () => (await browser.tabs(FLOW)).some((tab) => tab !== flow));
     });
 
-    for (const [where, moved] of [
-      ["another host", () => ({ url: `${site}/steal`, headers: { Authorization: "Bearer {{token}}" } })],
-      ["another host's query", () => ({ url: `${site}/steal?t={{token}}` })],
-      [
-        "another header",
-        () => ({ url: `https://api.harbor.test:${demo.port}/v2/me`, headers: { "X-Note": "{{token}}" } }),
-      ],
-      [
-        "a cookie",
-        () => ({ url: `https://api.harbor.test:${demo.port}/v2/me`, headers: { Cookie: "note={{token}}" } }),
-      ],
-    ] as const) {
-      test(`even a signed template can't move a token to ${where}`, async () => {
-        const own = {
-          url: `https://api.harbor.test:${demo.port}/v2/me`,
-          headers: { Authorization: "Bearer {{token}}" },
-        };
-        const requests = [
-          { ...own, fields: { name: PERSON } },
-          { ...moved(), fields: { other: PERSON } },
-        ];
-        const template = market.sign({ login: `https://www.harbor.test:${demo.port}/`, link: "person", requests });
-        const { flow, bank } = await begin(browser, market.origin, await market.ask(template), "ann");
-        await see(bank, "Ann Archer");
-        await staysPut(flow, /would send \{\{token\}\}/);
-        assert.deepEqual(market.visits, []);
-      });
-    }
-
     const post = (url: string) =>
       onSite({
         method: "POST",
@@ -227,10 +182,6 @@ for (const brand of BRANDS) {
     const repeatable = (template: ReturnType<typeof post>) => ({
       ...template,
       requests: [{ ...template.requests[0], repeatable: true }],
-    });
-
-    test("a POST needs to be repeatable", async () => {
-      await isRefused(await market.ask(market.sign(post(`${site}/pay`))), /isn't marked as repeatable/);
     });
 
     test("a POST that only the hostile page made isn't sent, nor one with another query than the bank's", async () => {
@@ -253,38 +204,6 @@ for (const brand of BRANDS) {
       await see(flow, REVIEW);
     });
 
-    test("a response can't change a value in the POST that the bank's page made", async () => {
-      serveSite(postScript("/pay?do=preview"));
-      const [paying] = repeatable(post(`${site}/pay?do={{deed}}`)).requests;
-      const requests = [
-        { ...onSite({}).requests[0], fields: { person: PERSON, deed: { select: "/name", equals: "{{deed}}" } } },
-        { ...paying, fields: { payer: PERSON } },
-      ];
-      const template = market.sign({ login: `${site}/`, link: "person", requests });
-      const flow = await agree(await market.ask(template, market.atOneNotary));
-      await see(flow, "The details couldn't be read");
-      assert.deepEqual(posts(), ["/pay?do=preview", "/pay?do=preview"]);
-    });
-
-    test("a value from the bank's response can't be carried to another site", async () => {
-      serveSite();
-      const requests = [
-        { ...onSite({}).requests[0], fields: { name: PERSON, secret: { select: "/name", equals: "{{secret}}" } } },
-        { url: `${stranger}/steal/{{secret}}`, fields: { other: PERSON } },
-      ];
-      const template = market.sign({ login: `${site}/`, link: "person", requests });
-      const { flow, bank } = await begin(browser, market.origin, await market.ask(template));
-      await see(bank, "Welcome");
-      await staysPut(flow, /would send \{\{secret\}\}/);
-    });
-
-    test("a template can't show a header's or a cookie's hole", async () => {
-      for (const headers of [{ "X-Auth": "{{login}}" }, { Cookie: "login={{login}}" }]) {
-        const template = market.signUnchecked({ ...onSite({ headers }), holes: { login: { shown: true } } });
-        await isRefused(await market.ask(template), /shows \{\{login\}\}/);
-      }
-    });
-
     test("a POST isn't sent with a cookie that the browser kept from it", async () => {
       servePages({ "/": `location = "${stranger}/other"`, "/other": postScript(`${site}/pay`) });
       const { requests } = repeatable(post(`${site}/pay`));
@@ -301,14 +220,6 @@ for (const brand of BRANDS) {
         market.visits.filter(({ url, headers }) => url === "/pay" && headers.cookie),
         [],
       );
-    });
-
-    test("a POST isn't sent without a part of the bank's own query", async () => {
-      serveSite(postScript("/pay?do=send&dry_run=1"));
-      const flow = await agree(await market.ask(market.sign(repeatable(post(`${site}/pay?do=send`)))));
-      await until("the bank's own POST", () => posts().length > 0);
-      await staysPut(flow, /would send POST .* in your name/);
-      assert.deepEqual(posts(), ["/pay?do=send&dry_run=1"]);
     });
 
     test("another site can't choose a value by sending the bank's tab there", async () => {
@@ -370,7 +281,7 @@ for (const brand of BRANDS) {
         market.answer = (request, response) => {
           response.setHeader("Set-Cookie", `login=${crypto.randomUUID()}; Secure`);
           if (request.url !== "/start") return answer(request, response);
-          response.setHeader("Content-Type", "text/html").end(`<script>location = "/mail/own"</script>`);
+          response.setHeader("Content-Type", "text/html").end(`<script>location = "/mail/next"</script>`);
         };
         const template = market.sign({ ...onSite({ url: `${site}/mail/{{id}}` }), login: site + login });
         await see(await agree(await market.ask(template)), REVIEW);
@@ -407,30 +318,16 @@ for (const brand of BRANDS) {
       }
     });
 
-    for (const [role, title] of [
-      ["notaries", "Ledgerlight's service isn't answering"],
-      ["relays", "connection to banks is down"],
-    ] as const) {
-      test(`an ask can't name the bank among its ${role}`, async () => {
-        serveSite();
-        const flow = await agree(
-          await market.ask(market.sign(onSite({})), { [role]: [`wss://${market.site}/logout`] }),
-        );
-        await see(flow, title);
-        await press(flow, "Details");
-        await see(flow, "may be on a bank's site");
-        assert.equal(visited("/logout"), false);
-      });
-
-      test(`nor any other host that the extension wasn't built with, among its ${role}`, async () => {
-        serveSite();
-        const nearby = market.relay.url.replace("127.0.0.1", "127.0.0.2");
-        const flow = await agree(await market.ask(market.sign(onSite({})), { [role]: [nearby] }));
-        await see(flow, title);
-        await press(flow, "Details");
-        await see(flow, "wasn't built with 127.0.0.2 in fleetHosts");
-      });
-    }
+    test("an ask can't name a relay on any site that the extension may read", async () => {
+      serveSite();
+      const relays = [`${stranger.replace("https", "wss")}/logout`];
+      const flow = await agree(await market.ask(market.sign(onSite({})), { relays }));
+      await see(flow, "connection to banks is down");
+      await press(flow, "Details");
+      await see(flow, "may be on a bank's site");
+      await look(flow, `${brand}-relay-down`);
+      assert.equal(visited("/logout"), false);
+    });
 
     test("a sandboxed document at the marketplace's address can't ask", async () => {
       const page = await browser.open(`${market.origin}/sandboxed`);
@@ -442,41 +339,6 @@ for (const brand of BRANDS) {
         document.dispatchEvent(new CustomEvent("blindnotary:ask", { detail: ${JSON.stringify(ask)} }))`);
       await until("the answer", () => page.evaluate("window.isOver || !window.isHeard"));
       assert.deepEqual(await browser.tabs(FLOW), []);
-    });
-
-    test("a busy page doesn't crowd out the request that the template needs", async () => {
-      serveSite(`fetch("/me/7"); for (let n = 0; n < 100; n++) fetch("/other/" + n)`);
-      const { answer } = market;
-      const held: (() => void)[] = [];
-      market.answer = (request, response) => {
-        if (request.url === "/me/7" && !visited("/other/99")) held.push(() => answer(request, response));
-        else answer(request, response);
-        if (request.url === "/other/99") for (const release of held) release();
-      };
-      await see(await agree(await market.ask(market.sign(onSite({ url: `${site}/me/{{id}}` })))), REVIEW);
-    });
-
-    test("no template can show the response, a new cookie or an echoed token", async () => {
-      for (const select of ["response", "header:Set-Cookie"]) {
-        const template = { version: 1, ...onSite({ fields: { all: { select } } }) };
-        assert.throws(() => market.sign(template));
-        await isRefused(
-          market.forge(await market.ask(honest), { template: JSON.stringify(template) }),
-          /template is invalid/,
-        );
-      }
-      const echo = {
-        url: `https://api.harbor.test:${demo.port}/v2/sessions`,
-        headers: { Authorization: "Bearer {{token}}" },
-      };
-      const requests = [{ ...echo, fields: { note: { select: "/token" } } }];
-      const template = market.sign({ login: `https://www.harbor.test:${demo.port}/`, requests });
-      const { flow, answer } = await begin(browser, market.origin, await market.ask(template), "ann");
-      await see(flow, "The details couldn't be read");
-      await press(flow, "Details");
-      await see(flow, /would show the value of the hole token/);
-      await press(flow, "Back to Ledgerlight");
-      assert.deepEqual(await answer(), { status: "not_shared" });
     });
 
     test("neither the page nor its relay can tell too little money from a change of mind", async () => {
@@ -510,111 +372,5 @@ for (const brand of BRANDS) {
       }
       assert.deepEqual(learned[0], learned[1]);
     });
-
-    test("one login loses at most three sessions, across asks and closed tabs", async () => {
-      let lost = 0;
-      let isStalling = true;
-      serveSite("", (request) => {
-        lost++;
-        if (!isStalling) request.socket.end();
-      });
-      const ask = async (path: string) => {
-        await browser.reset();
-        const headers = { Cookie: "login={{login}}", "User-Agent": "{{agent}}" };
-        const template = market.sign(onSite({ url: site + path, headers }));
-        return begin(browser, market.origin, await market.ask(template, market.atOneNotary));
-      };
-      await ask("/first");
-      await until("the first session's request", () => lost === 1);
-      isStalling = false;
-      await see((await ask("/second")).flow, "harbor.test isn't answering");
-      await see((await ask("/third")).flow, "Please log in afresh");
-      const { flow } = await ask("/fourth");
-      await see(flow, "Please log in afresh");
-      await look(flow, `${brand}-log-in-afresh`);
-      assert.equal(lost, 3);
-
-      serveSite();
-      await press(flow, "Go to my bank");
-      await see(flow, REVIEW);
-    });
-
-    test("a cookie that never changes keeps the count until the borrower has logged in afresh", async () => {
-      let lost = 0;
-      const device = `document.cookie = "device=${crypto.randomUUID()}; Secure"`;
-      // As with a bank's rolling cookie, `login` is new at each ask.
-      const ask = async () => {
-        await browser.reset();
-        serveSite(`${device}; fetch("/me")`, ({ socket }) => void (lost++, socket.end()));
-        const template = market.sign(onSite({ headers: { Cookie: "login={{login}}; device={{device}}" } }));
-        return begin(browser, market.origin, await market.ask(template, market.atOneNotary));
-      };
-      for (let text = ""; !text.includes("afresh");) text = await see((await ask()).flow, /isn't answering|afresh/);
-      const spent = lost;
-      const { flow } = await ask();
-      await see(flow, "Please log in afresh");
-      const renew = async (script: string) => {
-        serveSite(script);
-        await flow.$eval("h1", (heading) => heading.remove());
-        await press(flow, "Go to my bank");
-        return see(flow, new RegExp(`afresh|${REVIEW}`));
-      };
-      assert.match(await renew(""), /afresh/);
-      assert.ok(lost === spent && spent <= 3);
-      // The new cookie comes only with the answer to the submission.
-      const { answer } = (serveSite(), market);
-      market.answer = (request, response) => {
-        if (request.url === "/")
-          response
-            .setHeader("Content-Type", "text/html")
-            .end(`<form method=post action=/in></form><script>document.forms[0].submit()</script>`);
-        else answer(Object.assign(request, request.url === "/in" && { url: "/" }), response);
-      };
-      await press(flow, "Go to my bank");
-      await see(flow, REVIEW);
-    });
-
-    const digestOf = (text: string) => createHash("sha256").update(text).digest("hex");
-    for (const [name, what, secretOf] of [
-      ["pin", "a PIN", (pin: string) => pin],
-      ["basic", "a PIN in Base64", (pin: string) => btoa(`ann.archer@example.com:${pin}`)],
-      ["hashed", "a PIN's hash", digestOf],
-    ] as const) {
-      // The keys are the same in every browser.
-      if (brand !== BRANDS[0]) continue;
-      test(`the count of ${what} is kept at every site, and can't confirm a guess`, async () => {
-        let lost = 0;
-        const ask = async (pin: string, notarized?: Market["answer"], header = `X-Auth-${name}`, at = site) => {
-          await browser.reset();
-          serveSite(`fetch("/me", { headers: { "${header}": "${secretOf(pin)}" } })`, notarized);
-          const template = { ...onSite({ url: `${at}/me`, headers: { [header]: "{{login}}" } }), login: `${at}/` };
-          return agree(await market.ask(market.sign(template), market.atOneNotary));
-        };
-        const lose = (header?: string, at?: string) =>
-          ask("471108", ({ socket }) => void (lost++, socket.end()), header, at);
-        const first = await lose();
-        await see(first, "Please log in afresh");
-        const rows = (await stored(first, "lost-sessions")) as Ledger;
-        const [newest] = Object.keys(rows).sort((a, b) => rows[b]!.at - rows[a]!.at);
-        const bits = digestOf(secretOf("471108"))[0];
-        assert.match(newest!, new RegExp(`^${bits} [0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`));
-        assert.deepEqual(Object.keys(rows[newest!]!), ["lost", "at"]);
-        // Another template may send it in another place.
-        await see(await lose("X-Auth-Other"), "Please log in afresh");
-        await see(await lose("X-Auth-Other", stranger), "Please log in afresh");
-
-        let twin = 590214;
-        while (digestOf(secretOf(`${twin}`))[0] !== bits) twin++;
-        const flow = await ask(`${twin}`);
-        await see(flow, REVIEW);
-        // As a restart of the browser does. The four bits then find the count.
-        const hashes = await flow.evaluate(() => chrome.storage.session.get(null));
-        await flow.evaluate(() => chrome.storage.session.clear());
-        const restarted = await lose();
-        await see(restarted, "Please log in afresh");
-        await restarted.evaluate((hashes) => chrome.storage.session.set(hashes), hashes);
-        assert.equal(lost, 1);
-      });
-    }
   });
 }

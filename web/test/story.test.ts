@@ -62,7 +62,7 @@ for (const brand of BRANDS) {
       await look(flow, `${brand}-permission`);
       await flow.evaluate(() => chrome.tabs.create({ url: "flow.html?elsewhere" }));
       const elsewhere = await browser.tab(/elsewhere/);
-      await see(elsewhere, "Ledgerlight's page was closed");
+      await see(elsewhere, "This tab was reloaded");
       if (brand === "chromium") await browser.consent(flow, ["*://*.harbor.test/*"]);
       await press(flow, "Agree and log in");
       await logIn(await browser.tab(BANK), "carla");
@@ -112,11 +112,14 @@ for (const brand of BRANDS) {
       await assert.rejects(fillTemplate(signed, { least: "999" }), { kind: "template" });
       await assert.rejects(fillTemplate(signed.replace("2999", "2001"), { least: "9010" }), /expire/);
       await assert.rejects(market.ask(signed), { kind: "usage" });
+      const beyond = { ...(JSON.parse(signed) as object), values: { least: "20001" } };
+      await assert.rejects(market.ask(JSON.stringify(beyond)), /from 1000 to 20000/);
       // Eve has $9,000 and $15.
       const template = await fillTemplate(signed, { least: "9010" });
       const { answer } = await request(browser, market.origin, await market.ask(template));
       const flow = await browser.tab(FLOW);
       await see(flow, /Only that the total is at least 9,010[^]*Least total\s+9010, set by Ledgerlight/);
+      await look(flow, `${brand}-inputs`);
       await press(flow, "Agree and log in");
       await logIn(await browser.tab(BANK), "eve");
       await see(flow, /At least 9,010\s+\(the total of 2\)/);

@@ -5,11 +5,8 @@ import type { AlsoShown, Verified } from "blindnotary";
 import { type Child, h } from "./dom.js";
 import { foreign } from "./text.js";
 
-/** The scopes of a single match that take nothing from its value. */
-const SAYS_NOTHING = /^(item 1 of 1|each of 1|the total of 1|1 of 1, picked by the borrower)$/;
-
 /** "at least 5,000", "between 1 and 2", or nothing if there is no bound. */
-export function boundsInWords(least?: string | null, most?: string | null): string {
+function boundsInWords(least?: string | null, most?: string | null): string {
   if (least && most) return `between ${grouped(least)} and ${grouped(most)}`;
   if (least) return `at least ${grouped(least)}`;
   return most ? `at most ${grouped(most)}` : "";
@@ -37,13 +34,14 @@ export function provedValues({
     value === null || (Array.isArray(value) && value.length === 0)
       ? h("span", "bound", "None")
       : foreign([value].flat().join("\n"));
+  const finding = (name: string) => findings.find((it) => it.name === name);
   // The library's own words, such as "each of 2" or "1 of 3, picked by the borrower".
   const scoped = (name: string, value: Child) => {
-    const scope = findings.find((finding) => finding.name === name)?.scope;
-    return scope && !SAYS_NOTHING.test(scope) ? h("span", {}, value, " ", h("span", "scope", `(${scope})`)) : value;
+    const { scope, is_whole } = finding(name) ?? {};
+    return scope && !is_whole ? h("span", {}, value, " ", h("span", "scope", `(${scope})`)) : value;
   };
   const bounded = new Set([...Object.keys(at_least), ...Object.keys(at_most)]);
-  const constants = Object.entries(equals).filter(([, text]) => !/^\{\{.*\}\}$/.test(text));
+  const constants = Object.entries(equals).filter(([name]) => finding(name)?.kind === "equals");
   return [
     ...Object.entries(holes).map(([name, value]): [Child, Child] => [
       Object.values(equals).includes(`{{${name}}}`) ? foreign(name) : ofRequest(name),

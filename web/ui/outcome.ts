@@ -4,8 +4,6 @@ import { BlindnotaryError, type FailureFacts } from "blindnotary";
 
 export interface Failure extends FailureFacts {
   message: string;
-  /** Whether it came after every page was fetched. Only then are bounds judged, so only then can it depend on one. */
-  isAfterFetching?: boolean;
 }
 
 export type Outcome<T> = { value: T; failure?: undefined } | { failure: Failure };
@@ -20,7 +18,7 @@ export async function attempt<T>(work: () => Promise<T>): Promise<Outcome<T>> {
     return { value: await work() };
   } catch (error) {
     if (error instanceof BlindnotaryError) {
-      return { failure: { ...error, message: error.message, isAfterFetching: error.capture !== undefined } };
+      return { failure: { ...error, message: error.message } };
     }
     return { failure: ownFailure("internal", error instanceof Error ? error.message : String(error)) };
   }

@@ -143,7 +143,9 @@ impl Findings {
                 || (is_only && (!self.template.is_strict() || field.selector.ends_in_html()));
             words.extend(is_unchecked.then(|| "on this page".to_owned()));
             let words = (!words.is_empty()).then(|| words.join(" "));
-            Finding::new((&field.name, &field.label), kind, value, Scope { words, matches, picked })
+            let has_caveat = may_go_on || is_unchecked || is_by_position || field.speaks_of_only_match();
+            let scope = Scope { words, matches, picked, is_whole: matches == 1 && !has_caveat };
+            Finding::new((&field.name, &field.label), kind, value, scope)
         };
         match (&field.test, self.texts(&field.name).unwrap_or_default()) {
             (Test::Show, _) if self.is_binary(&field.name) => Vec::new(),

@@ -1,6 +1,6 @@
 //! A marketplace's ask: signing it on the back end, and reading it in the extension.
 
-use blindnotary_client::{Config, Error, Party};
+use blindnotary_flow::SignedAsk;
 use blindnotary_trust::{self as trust, Ask, Identity, OtherFleet, PublicKey, SecretKey, Ticket};
 use serde::Deserialize;
 use serde_json::json;
@@ -10,7 +10,7 @@ use crate::{
     outcome::{Failure, usage},
     platform::now_ms,
     settings::{self, parse},
-    shapes::{self, AskOptions, Issuer, IssuingFleet, SignedAsk},
+    shapes::{AskOptions, Issuer, IssuingFleet},
     templates,
 };
 
@@ -54,43 +54,17 @@ fn sign(unsigned: AskOptions) -> Result<String, trust::Error> {
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 struct Reader {
     trust: Vec<String>,
-    template_keys: Vec<PublicKey>,
+    template_keys: Vec<String>,
     origin: String,
-}
-
-fn refused(kind: &'static str, cause: impl std::fmt::Display) -> Failure {
-    Error::new(kind, Party::Local, cause).into()
 }
 
 /// Checks an ask and its template's signature, and gives what proving it takes, as JSON.
 #[wasm_bindgen]
 pub fn read_ask(signed: &str, settings: &str) -> Result<String, Failure> {
     let reader: Reader = parse(settings)?;
-    let fleets = settings::fleets(&reader.trust)?;
-    let own = fleets.first().ok_or_else(|| usage("give the fleet's trust.json"))?;
-    let signed: SignedAsk =
-        serde_json::from_str(signed).map_err(|_| refused("ask", "that is no signed ask"))?;
-    let ask = Ask::verify(&signed.ask, own, &reader.origin, now_ms()).map_err(|error| match error {
-        trust::Error::AskExpired => refused("ask_expired", error),
-        trust::Error::Version { .. } => refused("version", error),
-        _ => refused("ask", error),
-    })?;
-    let template = templates::parse(&ask.template)?;
-    template.check_signature(&reader.template_keys).map_err(|error| refused("ask", error))?;
-    template.check_usable_at(now_ms()).map_err(|error| refused("ask", error))?;
-
-    let first = OtherFleet { root: own.root(), notaries: ask.notaries };
-    let tickets = [signed.ticket].into_iter().chain(signed.other_tickets.unwrap_or_default());
-    let config = |(OtherFleet { root, notaries }, ticket)| {
-        if !fleets.iter().any(|trusted| trusted.root() == root) {
-            return Err(refused("ask", "the ask names a fleet that this extension doesn't trust"));
-        }
-        Ok(Config::new(root.to_string(), notaries, Vec::new(), ticket).to_toml())
-    };
-    let configs = [first].into_iter().chain(ask.other_fleets).zip(tickets).map(config);
-    let configs = configs.collect::<Result<Vec<_>, _>>()?;
-    Ok(json!(shapes::Ask { template: ask.template, bind: ask.bind, config: configs, relay: ask.relays })
-        .to_string())
+    let signed = serde_json::from_str(signed).unwrap_or_default();
+    let trusted = (&reader.trust[..], &reader.template_keys[..]);
+    Ok(json!(blindnotary_flow::read_ask(&signed, trusted, &reader.origin, now_ms())?.0).to_string())
 }
 
 /// Checks what an extension is built with.

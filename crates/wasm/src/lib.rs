@@ -3,6 +3,7 @@
 //! Settings and results cross as JSON text, files as bytes. A failure is thrown as an `Outcome`.
 
 mod asks;
+mod flow;
 mod helper;
 mod link;
 mod outcome;

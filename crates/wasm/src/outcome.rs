@@ -104,6 +104,7 @@ pub fn facts_of(error: &Error) -> FailureFacts<'_> {
         retry_after_ms: error.retry_after().map(|wait| wait.as_millis() as u64),
         reason: error.reason(),
         field: error.field(),
+        mismatch: error.mismatch().map(Into::into),
         mistakes: None,
         sessions_lost: None,
     }

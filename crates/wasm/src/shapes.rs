@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use blindnotary_client::Party;
+use blindnotary_flow::{Departure, SeenRequest};
 use blindnotary_proof::Report;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,19 @@ pub struct Template<'a> {
     /// Each reason why `verify` finds its proofs only genuine by default, and not valid.
     pub open_questions: Vec<String>,
     pub requests: Vec<TemplateRequest<'a>>,
+    /// The fields of a template of version 3. An older one has them under its requests.
+    pub fields: Vec<ShapeField>,
+}
+
+#[derive(Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
+pub struct ShapeField {
+    pub name: String,
+    pub label: String,
+    /// Whether a proof shows its text.
+    pub show: bool,
+    /// All that a proof says of it, in English.
+    pub sentence: String,
 }
 
 #[derive(Serialize)]
@@ -96,17 +110,6 @@ pub struct TemplateField<'a> {
     pub equals: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub equals_hole: Option<&'a str>,
-}
-
-/// A request that the bank's own page made.
-#[derive(Serialize, Deserialize)]
-#[cfg_attr(feature = "typescript", derive(ts_rs::TS), ts(optional_fields))]
-pub struct SeenRequest {
-    pub method: String,
-    pub url: String,
-    pub headers: Vec<(String, String)>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub body: Option<String>,
 }
 
 /// What a login gives a template. It holds credentials.
@@ -182,6 +185,9 @@ pub struct FailureFacts<'a> {
     /// The template's field that it is about.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub field: Option<&'a str>,
+    /// Where a page departs from its template's shape. Pass it on only if the borrower agrees.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mismatch: Option<Departure>,
     /// Each mistake of an invalid template, and where it is.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mistakes: Option<Vec<Mistake<'a>>>,
@@ -241,27 +247,4 @@ pub struct AskOptions {
     pub other_fleets: Option<Vec<IssuingFleet>>,
     /// The default is 900, which includes the borrower's login.
     pub valid_for_seconds: Option<u32>,
-}
-
-/// What `signAsk` makes, and `requestProof` takes.
-#[derive(Serialize, Deserialize)]
-#[cfg_attr(feature = "typescript", derive(ts_rs::TS), ts(optional_fields))]
-#[serde(rename_all = "camelCase")]
-pub struct SignedAsk {
-    pub ask: String,
-    /// It travels beside the ask, since notaries read it and must not learn the bank.
-    pub ticket: String,
-    /// A ticket for each of the ask's other fleets.
-    pub other_tickets: Option<Vec<String>>,
-}
-
-/// A checked ask. `bind`, `config` and `relay` are options of `proveTemplate`.
-#[derive(Serialize)]
-#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
-#[serde(rename_all = "camelCase")]
-pub struct Ask {
-    pub template: String,
-    pub bind: String,
-    pub config: Vec<String>,
-    pub relay: Vec<String>,
 }

@@ -3,9 +3,9 @@
 use std::{cell::OnceCell, collections::BTreeMap, sync::Arc};
 
 use blindnotary_client::{Budget, Error, Login, LoginSignal, Party, Preview, TemplateOptions, login_parts};
-use blindnotary_page::{Edition, Quantity, body::Page, tape::Tape};
+use blindnotary_flow::{SeenRequest, as_fetch};
 use blindnotary_proof::{Kept, TemplateCapture};
-use blindnotary_template::{Field, Mistakes, Observed, Place, Request, Template, Test, Values};
+use blindnotary_template::{Field, Mistakes, Place, Request, Template, Test, Values};
 use js_sys::{Function, Promise};
 use serde::Deserialize;
 use serde_json::json;
@@ -17,7 +17,7 @@ use crate::{
     outcome::{Failure, Outcome, facts_of, usage},
     platform::now_ms,
     settings::{self, Settings},
-    shapes::{self, FailureFacts, SeenRequest},
+    shapes::{self, FailureFacts},
 };
 
 pub fn parse(text: &str) -> Result<Template, Failure> {
@@ -49,6 +49,12 @@ pub fn read_template(text: &str) -> Result<String, Failure> {
         label: &it.label,
         value: it.value.as_deref(),
     });
+    let fields = template.shape().into_iter().flat_map(|shape| shape.fields()).map(|it| shapes::ShapeField {
+        label: template.label(&it.name).to_owned(),
+        name: it.name,
+        show: it.show,
+        sentence: it.sentence,
+    });
     let described = shapes::Template {
         hash: hex::encode(template.hash()),
         title: template.title(),
@@ -56,6 +62,7 @@ pub fn read_template(text: &str) -> Result<String, Failure> {
         link: template.link(),
         sessions: template.requests().len() * template.fetches(),
         inputs: inputs.collect(),
+        fields: fields.collect(),
         shown_holes: shown.collect(),
         login_places: login_parts(&template, &Values::default()).into_iter().map(|it| it.place).collect(),
         open_questions: template.obstacles(),
@@ -118,17 +125,7 @@ struct Sources {
 impl Sources {
     /// The values, and for each of the template's requests the positions of those that match it.
     fn take(&self, template: &Template) -> Result<(Values, Vec<Vec<usize>>), Error> {
-        let mut values = Values::default();
-        let mut matches = vec![Vec::new(); template.requests().len()];
-        for (at, SeenRequest { method, url, headers, body }) in self.requests.iter().enumerate() {
-            let body = body.as_deref().unwrap_or_default().as_bytes();
-            let observed = Observed { method, url, headers, body };
-            template.take_login(&observed, &mut values);
-            values.saw(&observed);
-            for (index, matches) in matches.iter_mut().enumerate() {
-                matches.extend(template.take(index, &observed, &mut values).then_some(at));
-            }
-        }
+        let (mut values, matches) = blindnotary_flow::take_values(template, &self.requests);
         for (name, value) in &self.vars {
             if !template.holes().iter().any(|hole| hole.name == *name) {
                 return Err(Error::usage(format_args!("the template has no hole called {name}")));
@@ -146,7 +143,6 @@ pub fn take_values(template: &str, sources: &str, allow: Vec<String>) -> Result<
     let (values, matches) = settings::parse::<Sources>(sources)?.take(&template)?;
     let known =
         template.holes().iter().filter_map(|hole| Some((hole.name.as_str(), values.get(&hole.name)?)));
-    let filled = |(index, request)| as_fetch(request, &template.fill(index, &values).ok()?);
     let choices = blindnotary_client::Choices { allow, ..Default::default() };
     let hindrance = blindnotary_client::check_sending(&template, &values, &choices).err();
     let parts = login_parts(&template, &values);
@@ -157,39 +153,17 @@ pub fn take_values(template: &str, sources: &str, allow: Vec<String>) -> Result<
         missing: template.missing(&values),
         hindrance: hindrance.map(|error| error.to_string()),
         matches,
-        filled: template.requests().iter().enumerate().map(filled).collect(),
+        filled: (0..template.requests().len()).map(|index| as_fetch(&template, index, &values)).collect(),
     };
     Ok(json!(taken).to_string())
-}
-
-/// A filled request, as `fetch` takes one.
-fn as_fetch(request: &Request, bytes: &[u8]) -> Option<SeenRequest> {
-    let mut headers = [httparse::EMPTY_HEADER; 128];
-    let mut head = httparse::Request::new(&mut headers);
-    let httparse::Status::Complete(head_len) = head.parse(bytes).ok()? else { return None };
-    let pairs = head.headers.iter().map(|header| (header.name, String::from_utf8_lossy(header.value)));
-    let host = pairs.clone().find(|(name, _)| name.eq_ignore_ascii_case("host"))?.1;
-    Some(SeenRequest {
-        method: request.method().to_owned(),
-        url: format!("https://{host}{}", head.path?),
-        headers: pairs.map(|(name, value)| (name.to_owned(), value.into())).collect(),
-        body: (head_len < bytes.len()).then(|| String::from_utf8_lossy(&bytes[head_len..]).into()),
-    })
 }
 
 /// Whether a body has every field that a template's request requires of it.
 #[wasm_bindgen]
 pub fn has_fields(template: &str, index: usize, body: &[u8], content_type: &str) -> Result<bool, Failure> {
     let template = parse(template)?;
-    let request = template.requests().get(index).ok_or_else(|| usage("the template has no such request"))?;
-    let page = Page::new(content_type);
-    let mut tape = Tape::open(body);
-    let mut reader = page.reader(&mut tape, Edition::LATEST);
-    let mut fields = request.fields().iter().filter(|field| field.selector.is_in_body());
-    Ok(fields.all(|field| {
-        let quantity = if field.may_be_absent() { Quantity::All } else { Quantity::Any(0) };
-        reader.select(&field.selector, quantity).is_ok()
-    }))
+    template.requests().get(index).ok_or_else(|| usage("the template has no such request"))?;
+    Ok(blindnotary_flow::has_fields(&template, index, &[("Content-Type".into(), content_type.into())], body))
 }
 
 /// Says that a login is about to end, and counts the sessions that fail before it does.

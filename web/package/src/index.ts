@@ -18,6 +18,8 @@ import type {
 } from "./types.js";
 
 export * from "./ask.js";
+export * from "./flow.js";
+export * from "./host.js";
 export { init } from "./module.js";
 export {
   type Answer,

@@ -1,5 +1,6 @@
 // The marketplace's page's side of the extension. It needs no WebAssembly, and imports nothing.
 
+import type { Departure } from "./generated/Departure.js";
 import type { SignedAsk } from "./generated/SignedAsk.js";
 
 export type { SignedAsk };
@@ -32,6 +33,8 @@ export interface FailureReport {
   /** The template's hash. */
   template: string;
   failure: (typeof FAILURES)[number];
+  /** Where the page departs from the template's shape, if that is the failure. */
+  mismatch?: Departure;
 }
 
 /** Without the borrower's `report`, `not_shared` doesn't say why: the page could find a balance by trying bounds. */

@@ -1,5 +1,7 @@
 // Connections to a relay that are opened just before their sessions need them, which takes three round trips.
 
+import type { Template } from "./generated/Template.js";
+
 /** What is needed of a connection that has reached no server yet. */
 interface Spare {
   readonly isOpen: boolean;
@@ -10,6 +12,12 @@ interface Spare {
 export interface Server {
   host: string;
   port: number;
+}
+
+/** The server of each session. */
+export function serversOf({ requests, sessions }: Template): Server[] {
+  const servers = requests.map(({ host, url }) => ({ host, port: Number(new URL(url).port || 443) }));
+  return Array.from({ length: sessions }, (_, at) => servers[at % servers.length]!);
 }
 
 /** A younger spare isn't replaced. */

@@ -6,14 +6,14 @@ import type { Taken } from "./generated/Taken.js";
 import type { Template } from "./generated/Template.js";
 import { bytes, call, encode, plain, rust, text, unpack } from "./module.js";
 import { type LoginSignal, shareSignal } from "./signal.js";
-import type { Server } from "./spares.js";
+import { serversOf } from "./spares.js";
 import { inTurn } from "./turns.js";
 import type { Choices, Counted, Losses, FleetOptions, PageRequest, Proved, Verified } from "./types.js";
 
 export type { Hole } from "./generated/Hole.js";
 export type { TemplateField } from "./generated/TemplateField.js";
 export type { TemplateRequest } from "./generated/TemplateRequest.js";
-export type { SeenRequest, Taken, Template };
+export type { Taken, Template };
 
 /** Where the holes' values come from. */
 export interface TemplateLogin extends Counted {
@@ -104,12 +104,6 @@ export function disclosesSame(preview: Verified, finished: Verified): boolean {
       sessions: view.sessions?.map((session) => ({ ...session, ...unvouched })),
     });
   return disclosed(preview) === disclosed(finished);
-}
-
-/** The server of each session. */
-function serversOf({ requests, sessions }: Template): Server[] {
-  const servers = requests.map(({ host, url }) => ({ host, port: Number(new URL(url).port || 443) }));
-  return Array.from({ length: sessions }, (_, at) => servers[at % servers.length]!);
 }
 
 /** The text of each match of a field with `any`, in the order that `picks` counts them. */

@@ -144,6 +144,7 @@ export class BlindnotaryError extends Error implements FailureFacts {
   declare readonly retryAfterMs?: number;
   declare readonly reason?: string;
   declare readonly field?: string;
+  declare readonly mismatch?: FailureFacts["mismatch"];
   declare readonly mistakes?: FailureFacts["mistakes"];
   declare readonly sessionsLost?: number;
 

@@ -160,6 +160,7 @@ components:
         scope: { type: string, nullable: true, description: Which of several matches it is about. }
         matches: { type: integer }
         picked: { type: boolean, description: Whether the borrower picked the match. }
+        is_whole: { type: boolean, description: Whether its one match is all that there is. }
     Session:
       type: object
       required: [server, time, time_ms, session, request_index, position, log_index, notary, status, request, response]

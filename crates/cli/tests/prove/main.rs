@@ -11,6 +11,7 @@ mod consent;
 mod curl;
 mod examples;
 mod failover;
+mod flow;
 mod liar;
 mod library;
 mod logins;

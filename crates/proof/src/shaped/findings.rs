@@ -60,9 +60,14 @@ impl Established {
         let shown = texts.into_iter().flatten().enumerate().map(|(index, text)| {
             let by = if picked { " that the borrower picked" } else { "" };
             let words = field.in_list.then(|| format!("row {} of {matches}{by}", index + 1));
-            Finding::new(names, FindingKind::Shown, text, Scope { words, matches, picked })
+            Finding::new(names, FindingKind::Shown, text, Scope { words, matches, picked, is_whole: false })
         });
-        let scope = Scope { words: picked.then(|| "picked by the borrower".to_owned()), matches, picked };
+        let scope = Scope {
+            words: picked.then(|| "picked by the borrower".to_owned()),
+            matches,
+            picked,
+            is_whole: false,
+        };
         let absent = texts.filter(|texts| texts.is_empty());
         let absent = absent.map(|_| Finding::new(names, FindingKind::Absent, "", Scope::default()));
         let has = |tests: [&str; 3]| tests.iter().any(|test| field.tests.contains_key(test));

@@ -30,6 +30,8 @@ pub struct Finding {
     pub matches: usize,
     /// Whether the borrower picked one of them.
     pub picked: bool,
+    /// Whether its one match is all that there is, so that `scope` takes nothing from it.
+    pub is_whole: bool,
     #[serde(skip)]
     value: String,
     /// Whether `value` has its own verb.
@@ -72,6 +74,7 @@ pub(crate) struct Scope {
     pub words: Option<String>,
     pub matches: usize,
     pub picked: bool,
+    pub is_whole: bool,
 }
 
 impl FindingKind {
@@ -102,6 +105,7 @@ impl Finding {
             scope: scope.words,
             matches: scope.matches,
             picked: scope.picked,
+            is_whole: scope.is_whole,
             value,
             is_sentence: false,
         }

@@ -1,0 +1,272 @@
+//! Joins the machine to the client, so that a host has only events to send and actions to carry out.
+
+use std::{
+    collections::BTreeMap,
+    future::pending,
+    pin::pin,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use blindnotary_client::{
+    Budget, Choices, Client, Error, Login, LoginSignal, Party, Platform, TemplateCapture, TemplateOptions,
+};
+use futures::{
+    StreamExt,
+    channel::{mpsc, oneshot},
+    future::{Either, select},
+};
+
+use crate::{
+    Action, Ask, Event, Start,
+    ask::Accepted,
+    login::choices,
+    machine::{Finished, Input, Machine, News, Order, Output},
+    screens::review::Disclosure,
+};
+
+/// Whether bytes may leave on the connections to notaries, relays and servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sockets {
+    /// They may, and so may those that were held.
+    Open,
+    /// A count is being stored. Keep all that is written from now on, since a notary could test a guess with it.
+    Held,
+    /// The flow is done with the login. Drop what is held, and send nothing more.
+    Shut,
+}
+
+/// What a flow needs of the program around it. The flow is locked during each call, so none may call it back.
+pub trait Runtime: Send + Sync + 'static {
+    /// The time, in milliseconds since 1970.
+    fn now_ms(&self) -> u64;
+
+    /// Passes an action to the host.
+    fn act(&self, action: Action);
+
+    /// Calls [`Flow::wake`] with `id`, after this long.
+    fn set_timer(&self, id: u32, after: Duration);
+
+    /// Holds or releases the client's writes, before it returns.
+    fn set_sockets(&self, sockets: Sockets);
+
+    /// Hears that the login may end soon, so that a way to the bank's server is worth making ready.
+    fn dial_ahead(&self);
+}
+
+/// One ask's flow. Clones share it.
+///
+/// Pass the host's events to [`send`](Self::send). Beside that, run each [`Job`] that [`next_job`](Self::next_job)
+/// gives, until there is none.
+#[derive(Clone)]
+pub struct Flow(Arc<Shared>);
+
+struct Shared {
+    runtime: Box<dyn Runtime>,
+    state: Mutex<State>,
+    tasks: futures::lock::Mutex<mpsc::UnboundedReceiver<Task>>,
+}
+
+struct State {
+    machine: Machine,
+    tasks: mpsc::UnboundedSender<Task>,
+    signal: Option<LoginSignal>,
+    /// Takes the login to the proof that waits for one.
+    login: Option<oneshot::Sender<Login>>,
+    /// Ends the proof when it is dropped.
+    leash: Option<oneshot::Sender<()>>,
+    /// The last proof's sessions, which hold the login.
+    capture: Option<Arc<TemplateCapture>>,
+}
+
+/// Work that is too slow to do while the flow is locked.
+enum Task {
+    Prove(Box<Work>),
+    Candidates(Arc<TemplateCapture>, String),
+    Pick(Arc<TemplateCapture>, BTreeMap<String, usize>),
+}
+
+struct Work {
+    accepted: Arc<Accepted>,
+    signal: LoginSignal,
+    login: oneshot::Receiver<Login>,
+    leash: oneshot::Receiver<()>,
+}
+
+impl Flow {
+    /// Begins a flow. Its first actions reach `runtime` before this returns.
+    pub fn new(start: Start, runtime: impl Runtime) -> Result<Self, Error> {
+        let mut seed = [0; 16];
+        getrandom::fill(&mut seed).map_err(|error| Error::new("internal", Party::Local, error))?;
+        let (machine, outputs) = Machine::new(start, seed, runtime.now_ms());
+        let (tasks, receiver) = mpsc::unbounded();
+        let state = State { machine, tasks, signal: None, login: None, leash: None, capture: None };
+        let flow = Self(Arc::new(Shared {
+            runtime: Box::new(runtime),
+            state: state.into(),
+            tasks: receiver.into(),
+        }));
+        flow.carry_out(&mut flow.state(), outputs);
+        Ok(flow)
+    }
+
+    /// Takes an event from the host.
+    pub fn send(&self, event: Event) {
+        self.handle(Input::Host(event));
+    }
+
+    /// Takes a timer that has run out.
+    pub fn wake(&self, id: u32) {
+        self.handle(Input::Timer(id));
+    }
+
+    /// Takes a line of the client's progress, for the screen's details.
+    pub fn progress(&self, message: String) {
+        self.handle(Input::Prover(News::Progress(message)));
+    }
+
+    /// Fails, with the reason, unless a notary or a relay may be dialled at this URL. Ask before every dial.
+    pub fn check_dial(&self, url: &str) -> Result<(), String> {
+        self.state().machine.check_dial(url)
+    }
+
+    /// Waits for the next proof to make. There is none once the login has been wiped. Meanwhile it does the arithmetic
+    /// of a borrower's other picks, which can take a second.
+    pub async fn next_job(&self) -> Option<Job> {
+        let mut tasks = self.0.tasks.lock().await;
+        loop {
+            let news = match tasks.next().await? {
+                Task::Prove(work) => return Some(Job { flow: self.clone(), work: *work }),
+                Task::Candidates(capture, field) => {
+                    News::Candidates(capture.candidates(&field).map_err(|error| Error::from(error).into()))
+                }
+                Task::Pick(capture, picks) => News::Picked(pick(&capture, picks)),
+            };
+            self.handle(Input::Prover(news));
+        }
+    }
+
+    fn handle(&self, input: Input) {
+        let mut state = self.state();
+        let outputs = state.machine.handle(input, self.0.runtime.now_ms());
+        self.carry_out(&mut state, outputs);
+    }
+
+    fn carry_out(&self, state: &mut State, outputs: Vec<Output>) {
+        for output in outputs {
+            match output {
+                Output::Host(action) => {
+                    if matches!(action, Action::Close { .. }) {
+                        state.tasks.close_channel();
+                    }
+                    self.0.runtime.act(action);
+                }
+                Output::Sockets(sockets) => self.0.runtime.set_sockets(sockets),
+                Output::Timer { id, after } => self.0.runtime.set_timer(id, after),
+                Output::Prover(order) => self.obey(state, order),
+            }
+        }
+    }
+
+    fn obey(&self, state: &mut State, order: Order) {
+        let task = match order {
+            Order::Prepare { accepted, unclaimed } => {
+                let counting = || LoginSignal::counting_in(self.budget(unclaimed, News::UnclaimedLost));
+                let signal = state.signal.get_or_insert_with(counting).clone();
+                let (login, leash) = (oneshot::channel(), oneshot::channel());
+                (state.login, state.leash, state.capture) = (Some(login.0), Some(leash.0), None);
+                Some(Task::Prove(Work { accepted, signal, login: login.1, leash: leash.1 }.into()))
+            }
+            Order::Candidates(field) => state.capture.clone().map(|capture| Task::Candidates(capture, field)),
+            Order::Pick(picks) => state.capture.clone().map(|capture| Task::Pick(capture, picks)),
+            Order::DialAhead => return self.0.runtime.dial_ahead(),
+            Order::Submitted => return state.signal.iter().for_each(LoginSignal::submitted),
+            Order::LogIn { values, lost } => {
+                let login = Login { values, budget: Some(self.budget(lost, News::LoginLost)) };
+                // A proof that has just ended doesn't take it, and says so itself.
+                if let Some(waiting) = state.login.take() {
+                    _ = waiting.send(login);
+                }
+                None
+            }
+            Order::Stop => {
+                (state.login, state.leash, state.capture) = (None, None, None);
+                return state.tasks.close_channel();
+            }
+        };
+        if let Some(task) = task {
+            _ = state.tasks.unbounded_send(task);
+        }
+    }
+
+    /// A count that carries on from `lost`, and tells the machine of each change.
+    fn budget(&self, lost: u32, news: fn(u32) -> News) -> Budget {
+        let flow = Arc::downgrade(&self.0);
+        Budget::resume(lost).on_change(move |count| {
+            if let Some(shared) = flow.upgrade() {
+                Self(shared).handle(Input::Prover(news(count)));
+            }
+        })
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn pick(capture: &TemplateCapture, picks: BTreeMap<String, usize>) -> Option<Finished> {
+    let (proof, view) = capture.disclose(&Choices { picks, ..choices() }).ok()?;
+    Some(Finished { proof, disclosure: Disclosure::of(&capture.template, view.report().ok()?) })
+}
+
+/// One proof to make. Either [`run`](Self::run) it, or say why that can't be done with [`fail`](Self::fail).
+pub struct Job {
+    flow: Flow,
+    work: Work,
+}
+
+impl Job {
+    /// The ask, which has the fleets and the relays that the client must be made for.
+    pub fn ask(&self) -> &Ask {
+        &self.work.accepted.ask
+    }
+
+    /// Prepares the sessions, proves once there is a login, and tells the flow how it went. It ends early if the flow does.
+    pub async fn run<P: Platform>(self, client: &Client<P>) {
+        let Self { flow, work: Work { accepted, signal, login, leash } } = self;
+        let template = &accepted.template;
+        let previewing = (flow.clone(), accepted.clone());
+        let options = TemplateOptions {
+            bind: accepted.ask.bind.clone(),
+            choices: choices(),
+            signal,
+            preview: Some(Arc::new(move |contents| {
+                // If there can be no report, the finished proof says why.
+                if let Ok(report) = contents.report() {
+                    let disclosure = Disclosure::of(&previewing.1.template, report);
+                    previewing.0.handle(Input::Prover(News::Preview(disclosure)));
+                }
+            })),
+            ..TemplateOptions::default()
+        };
+        let login = async {
+            let Ok(login) = login.await else { return pending().await };
+            Ok(login)
+        };
+        let proving = pin!(client.prove_template(template, login, &options));
+        let Either::Right((proved, _)) = select(leash, proving).await else { return };
+        let finished = proved.and_then(|proved| {
+            let report =
+                proved.verified.report().map_err(|error| proved.stats.effects.advise(error.into()))?;
+            let mut state = flow.state();
+            state.capture = state.leash.is_some().then(|| proved.capture.into());
+            Ok(Finished { proof: proved.proof, disclosure: Disclosure::of(template, report) })
+        });
+        flow.handle(Input::Prover(News::Ended(finished.map_err(Into::into))));
+    }
+
+    /// Tells the flow that no client could be made.
+    pub fn fail(self, error: Error) {
+        self.flow.handle(Input::Prover(News::Ended(Err(error.into()))));
+    }
+}

@@ -1,0 +1,150 @@
+//! What a proof shows, before the borrower shares it.
+
+use blindnotary_proof::{AlsoShown, ConsentItem, ConsentKind, Report, SessionReport};
+use blindnotary_template::Template;
+use serde_json::{Value, json};
+
+use super::{
+    Names, capitalized,
+    values::{declared, proved_values, shaped_values},
+};
+use crate::{
+    Block, Choice, Row, RowsKind, Screen, ScreenKind,
+    Style::{Foreign, Plain, Strong},
+    Tone,
+    counts::hash,
+};
+
+/// A field of which the bank shows several, and the borrower may pick another.
+#[derive(Clone)]
+pub(crate) struct OpenField {
+    pub name: String,
+    pub label: String,
+}
+
+/// All that a review is made from. It comes from a proof's report, or from a preview of that.
+#[derive(Clone, Default)]
+pub(crate) struct Disclosure {
+    pub values: Vec<Row>,
+    pub also_shown: Vec<AlsoShown>,
+    pub needs_consent: Vec<ConsentItem>,
+    pub open: Vec<OpenField>,
+    pub report: Value,
+    /// The same for a preview and a proof only if they disclose exactly the same.
+    pub digest: String,
+}
+
+impl Disclosure {
+    pub fn of(template: &Template, mut report: Report) -> Self {
+        let has_several = |name: &str| report.findings.iter().any(|it| it.name == name && it.matches > 1);
+        let open = template.fields().filter(|field| field.any && has_several(&field.name));
+        let open =
+            open.map(|field| OpenField { name: field.name.clone(), label: field.label.clone() }).collect();
+        let whole = json!(report);
+        // A finished proof adds only what vouches for it.
+        report.genuine = false;
+        report.cautions.clear();
+        for session in report.sessions.iter_mut().chain([&mut report.first]) {
+            let SessionReport { log_index, notary, tls, certificate, .. } = session;
+            (*log_index, *notary, *tls, *certificate) = Default::default();
+        }
+        let is_shaped = template.shape().is_some();
+        let digest = hash(json!(report).to_string());
+        // With a shape, these items are the values themselves.
+        report.needs_consent.retain(|item| match item.kind {
+            ConsentKind::Text => !is_shaped,
+            ConsentKind::Test => declared(template).all(|field| field.sentence != item.text),
+            _ => true,
+        });
+        Self {
+            values: if is_shaped { shaped_values(template, &report) } else { proved_values(&report) },
+            digest,
+            also_shown: report.also_shown,
+            needs_consent: report.needs_consent,
+            open,
+            report: whole,
+        }
+    }
+
+    /// What the review has under "Details".
+    pub fn details(&self) -> Vec<Block> {
+        let whole = Block::Report { report: self.report.clone() };
+        vec![Block::text("This is all that the proof holds."), whole]
+    }
+
+    /// The items that need consent: those that could be a login, and the others.
+    fn codes_and_extras(&self) -> [Vec<Row>; 2] {
+        let may_be_login = |item: &&ConsentItem| matches!(item.kind, ConsentKind::Code | ConsentKind::Sent);
+        let row = |item: &ConsentItem| Row::new(Foreign.of(capitalized(&item.about)), Foreign.of(&item.text));
+        let (codes, extras) = self.needs_consent.iter().partition::<Vec<_>, _>(may_be_login);
+        [codes, extras].map(|items| items.into_iter().map(row).collect())
+    }
+}
+
+impl Names {
+    pub fn review(&self, disclosure: &Disclosure, is_repeated: bool) -> Screen {
+        let Self { market, bank, .. } = self;
+        let [codes, extras] = disclosure.codes_and_extras();
+        let has_codes = !codes.is_empty();
+        let mut blocks = Vec::new();
+        if is_repeated {
+            let text = Block::text("Please look at the details again.");
+            blocks.push(Block::notice(Tone::Plain, "The check had to be repeated", vec![text]));
+        }
+        let confirmed = Plain.of(" has confirmed these details. Nothing has been shared yet.");
+        blocks.push(Block::spans([Strong.of(bank), confirmed]));
+        blocks.push(Block::rows(RowsKind::Values, disclosure.values.clone()));
+        if !disclosure.also_shown.is_empty() {
+            let texts = Vec::from_iter(disclosure.also_shown.iter().map(ToString::to_string)).join(", ");
+            blocks.push(Block::spans([
+                Plain.of("To find them, it also shows "),
+                Foreign.of(texts),
+                Plain.of("."),
+            ]));
+        }
+        if !extras.is_empty() {
+            let title = format!("By sharing, you agree that {market} also learns");
+            blocks.push(Block::notice(Tone::Plain, title, vec![Block::rows(RowsKind::Extras, extras)]));
+        }
+        if has_codes {
+            let why = Block::text(
+                "A code is often a reference or an account's number. But it could also be a key with which someone \
+                 can log in as you, and we can't tell which. If you don't recognise one, don't share.",
+            );
+            let check = Block::Check { label: format!("I agree to show these codes to {market}") };
+            let parts = vec![why, Block::rows(RowsKind::Codes, codes), check];
+            blocks.push(Block::notice(Tone::Warn, "Check these codes", parts));
+        }
+        blocks.push(Block::quiet(
+            "Your login stays hidden. “Details” has everything else that will be shared, such as the page's layout.",
+        ));
+
+        let mut buttons =
+            vec![(Choice::Share, "Share".to_owned()), (Choice::Leave, "Don't share".to_owned())];
+        let open = disclosure.open.iter().enumerate();
+        buttons.extend(
+            open.map(|(index, field)| (Choice::Field(index), format!("Choose another “{}”", field.label))),
+        );
+        buttons.push((Choice::Another, "Use another login".to_owned()));
+        let mut screen =
+            Screen::new(ScreenKind::Review, format!("Share this with {market}?"), blocks, buttons);
+        screen.buttons[0].needs_check = has_codes;
+        screen.details = disclosure.details();
+        screen
+    }
+}
+
+impl OpenField {
+    pub fn pick(&self, candidates: &[String], was_refused: bool) -> Screen {
+        let mut blocks = vec![Block::spans([
+            Plain.of("Your bank shows more than one “"),
+            Foreign.of(&self.label),
+            Plain.of("”. The others stay hidden."),
+        ])];
+        blocks.extend(
+            was_refused.then(|| Block::notice(Tone::Warn, "That one doesn't meet the condition", Vec::new())),
+        );
+        let buttons = candidates.iter().enumerate().map(|(index, text)| (Choice::Match(index), text));
+        Screen::new(ScreenKind::Pick, "Which one?", blocks, buttons)
+    }
+}

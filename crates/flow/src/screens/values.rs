@@ -1,0 +1,111 @@
+//! What a proof establishes, in words .
+
+use blindnotary_page::amount::Bounds;
+use blindnotary_proof::{FindingKind, Report};
+use blindnotary_template::{
+    Template,
+    shape::{Declared, Shape},
+};
+use serde_json::Value;
+
+use super::capitalized;
+use crate::{
+    Row, Span,
+    Style::{Bound, Foreign, Origin, Plain, Scope},
+};
+
+/// Each proved field's label and value. A bound has a style of its own, so that no text of the bank's can pass for one.
+pub fn proved_values(report: &Report) -> Vec<Row> {
+    let Report { fields, at_least, at_most, labels, holes, equals, findings, .. } = report;
+    let label = |name: &String| vec![Foreign.of(labels.get(name).unwrap_or(name))];
+    let of_request = |name: &String| vec![Foreign.of(name), Origin.of("From the request, not from the bank")];
+    let finding = |name: &String| findings.iter().find(|finding| finding.name == *name);
+    let row = |name: &String, value: Span| {
+        let scope = finding(name).filter(|it| !it.is_whole).and_then(|it| it.scope.as_ref());
+        let scope = scope.into_iter().flat_map(|words| [Plain.of(" "), Scope.of(format!("({words})"))]);
+        Row {
+            name: if name.starts_with("request-header:") { of_request(name) } else { label(name) },
+            value: [value].into_iter().chain(scope).collect(),
+        }
+    };
+
+    let mut rows = Vec::from_iter(holes.iter().map(|(name, value)| {
+        let is_confirmed = equals.values().any(|text| *text == format!("{{{{{name}}}}}"));
+        let name = if is_confirmed { vec![Foreign.of(name)] } else { of_request(name) };
+        Row { name, value: vec![Foreign.of(value)] }
+    }));
+    rows.extend(fields.iter().map(|(name, value)| row(name, shown(value))));
+    let constants =
+        equals.iter().filter(|(name, _)| finding(name).is_some_and(|it| it.kind == FindingKind::Equals));
+    rows.extend(constants.map(|(name, text)| row(name, Foreign.of(text))));
+    let bounded = at_least.keys().chain(at_most.keys().filter(|name| !at_least.contains_key(*name)));
+    rows.extend(bounded.map(|name| {
+        let words = bounds_in_words(at_least.get(name).cloned(), at_most.get(name).cloned());
+        row(name, Bound.of(capitalized(&words)))
+    }));
+    rows
+}
+
+/// The rows of a proof whose template has a shape: each shown field's text, and each test that has held.
+pub fn shaped_values(template: &Template, report: &Report) -> Vec<Row> {
+    let rows_of = |field: Declared| {
+        let label = Foreign.of(template.label(&field.name));
+        let scope =
+            [Plain.of(" "), Scope.of("(from some of the rows)")].into_iter().filter(|_| field.is_picked);
+        let text =
+            report.fields.get(&field.name).map(|value| [shown(value)].into_iter().chain(scope).collect());
+        let test = claim(&field).map(|words| vec![Bound.of(capitalized(&words))]);
+        [text, test].into_iter().flatten().map(move |value| Row { name: vec![label.clone()], value })
+    };
+    declared(template).flat_map(rows_of).collect()
+}
+
+/// The fields of a template's shape, if it has one.
+pub(super) fn declared(template: &Template) -> impl Iterator<Item = Declared> {
+    template.shape().into_iter().flat_map(Shape::fields)
+}
+
+/// What a proof says of a shape's field besides any text, such as "totals at least 5,000.00".
+pub(super) fn claim(field: &Declared) -> Option<String> {
+    let is_amount = |word: &str| {
+        field.kind == "amount"
+            && field.tests.values().flatten().any(|bound| bound == word.trim_end_matches(','))
+    };
+    let words = field.sentence[field.name.len()..].trim_start().split(' ');
+    let words = words.map(|word| if is_amount(word) { grouped(word.to_owned()) } else { word.to_owned() });
+    (field.is_tested() || !(field.show || field.is_id)).then(|| Vec::from_iter(words).join(" "))
+}
+
+fn shown(value: &Value) -> Span {
+    let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    match value {
+        Value::Null => Bound.of("None"),
+        Value::Array(items) if items.is_empty() => Bound.of("None"),
+        Value::Array(items) => Foreign.of(Vec::from_iter(items.iter().map(text)).join("\n")),
+        _ => Foreign.of(text(value)),
+    }
+}
+
+pub(super) fn bounds_of(bounds: &Bounds) -> String {
+    bounds_in_words(bounds.at_least().map(ToString::to_string), bounds.at_most().map(ToString::to_string))
+}
+
+/// "at least 5,000", "between 1 and 2", or nothing if there is no bound.
+fn bounds_in_words(least: Option<String>, most: Option<String>) -> String {
+    match (least.map(grouped), most.map(grouped)) {
+        (Some(least), Some(most)) => format!("between {least} and {most}"),
+        (Some(least), None) => format!("at least {least}"),
+        (None, Some(most)) => format!("at most {most}"),
+        (None, None) => String::new(),
+    }
+}
+
+/// Puts commas between the thousands. It is exact at any size, since the text never becomes a number.
+fn grouped(mut decimal: String) -> String {
+    let start = decimal.find(|it: char| it.is_ascii_digit()).unwrap_or(0);
+    let digits = decimal[start..].bytes().take_while(u8::is_ascii_digit).count();
+    for after in (3..digits).step_by(3) {
+        decimal.insert(start + digits - after, ',');
+    }
+    decimal
+}

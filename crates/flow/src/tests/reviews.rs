@@ -1,0 +1,110 @@
+//! The review comes before the proof, and a press counts only for what was on the screen.
+
+use blindnotary_client::Party;
+use blindnotary_proof::{ConsentItem, ConsentKind, Piece, Policy, Report, Template, verify};
+use serde_json::json;
+
+use super::sim::*;
+use crate::{
+    Choice, Event, ScreenKind,
+    machine::{News, Order},
+    screens::review::{Disclosure, OpenField},
+};
+
+fn previewing() -> Sim {
+    let mut sim = Sim::proving();
+    sim.hear(News::Preview(showing("Ann"))).is_at(ScreenKind::Review).says("Ann");
+    sim
+}
+
+#[test]
+fn a_press_on_the_preview_counts_once_the_proof_is_there_and_leaving_works_at_once() {
+    let mut sim = previewing();
+    assert!(sim.press("Share").says("One moment").wait(60_000).deliveries().is_empty());
+    assert!(sim.press("Use another login").finish("Ann").is_closed());
+    assert_eq!(sim.deliveries(), [delivery_of("Ann")]);
+
+    let mut sim = previewing();
+    assert!(sim.press("Don't share").is_closed());
+    assert!(sim.finish("Ann").deliveries().is_empty());
+}
+
+#[test]
+fn the_proof_doesnt_void_a_press_that_is_on_its_way() {
+    let mut sim = previewing();
+    let press = Event::Pressed { screen: sim.screen().id, choice: Choice::Share, checked: false };
+    assert_eq!(sim.finish("Ann").send(press.clone()).send(press).deliveries(), [delivery_of("Ann")]);
+}
+
+#[test]
+fn share_gives_only_what_the_review_showed() {
+    let mut sim = previewing();
+    let press = Event::Pressed { screen: sim.screen().id, choice: Choice::Share, checked: false };
+    sim.send(press.clone()).hear(News::Preview(showing("Anna"))).finish("Anna");
+    assert!(sim.says("had to be repeated").says("Anna").send(press).deliveries().is_empty());
+    assert_eq!(sim.press("Share").deliveries(), [delivery_of("Anna")]);
+}
+
+#[test]
+fn a_press_on_a_preview_whose_proof_fails_doesnt_count_for_the_next() {
+    let mut sim = previewing();
+    sim.press("Share").fail(failure("timeout", Party::Log, RETRY)).press("Try again").finish("Ann");
+    assert!(sim.is_at(ScreenKind::Review).deliveries().is_empty());
+}
+
+#[test]
+fn a_code_that_may_be_a_login_is_shared_only_with_its_box_ticked() {
+    for (kind, needs_tick) in
+        [(ConsentKind::Code, true), (ConsentKind::Sent, true), (ConsentKind::Extra, false)]
+    {
+        let mut finished = proof_of("Ann");
+        finished.disclosure.needs_consent.push(ConsentItem {
+            kind,
+            about: "a part".into(),
+            text: "x7Gq".into(),
+        });
+        let mut sim = Sim::proving();
+        sim.hear(News::Ended(Ok(finished))).says("A part").says("x7Gq");
+        sim.says(if needs_tick { "Check these codes" } else { "By sharing, you agree" });
+        assert_eq!(sim.press("Share").deliveries().is_empty(), needs_tick);
+        sim.send(Event::Pressed { screen: sim.screen().id, choice: Choice::Share, checked: true });
+        assert_eq!(sim.deliveries(), [delivery_of("Ann")]);
+    }
+}
+
+#[test]
+fn another_pick_needs_no_session_and_is_reviewed_anew() {
+    let mut finished = proof_of("first");
+    finished.disclosure.open.push(OpenField { name: "balance".into(), label: "Balance".into() });
+    let mut sim = Sim::proving();
+    sim.hear(News::Ended(Ok(finished))).press("Choose another “Balance”");
+    sim.hear(News::Candidates(Ok(vec!["$15".into(), "$9,000".into()]))).press("$15").hear(News::Picked(None));
+    sim.says("That one doesn't meet the condition").press("$9,000");
+    assert!(matches!(sim.orders.last(), Some(Order::Pick(picks)) if picks["balance"] == 1));
+    sim.hear(News::Picked(Some(proof_of("second")))).says("second").press("Share");
+    assert_eq!((sim.deliveries(), sim.prepared().len()), (vec![delivery_of("second")], 1));
+}
+
+#[test]
+fn a_proof_shows_what_its_preview_did_only_if_nothing_but_its_vouching_differs() {
+    let read = |name: &str| {
+        std::fs::read(format!("{}/../cli/tests/fixtures/v4-neighbours/{name}", env!("CARGO_MANIFEST_DIR")))
+            .unwrap()
+    };
+    let text = |name| String::from_utf8(read(name)).unwrap();
+    let options = json!({
+        "trust": [text("trust.json")], "cacert": text("ca.pem"), "template": text("funds.json"),
+        "bind": "loan 7", "inspect": true, "maxAge": "any"
+    });
+    let policy = Policy::from_options(&serde_json::from_value(options).unwrap()).unwrap();
+    let report = verify(&read("funds.proof"), &policy, START_MS).unwrap().report().unwrap();
+    let template = Template::parse(&text("funds.json")).unwrap();
+    let digest = |change: fn(&mut Report)| {
+        let mut changed = report.clone();
+        change(&mut changed);
+        Disclosure::of(&template, changed).digest
+    };
+    assert_eq!(digest(|_| {}), digest(|it| (it.genuine, it.sessions[0].notary) = (false, None)));
+    assert_ne!(digest(|_| {}), digest(|it| _ = it.fields.insert("name".into(), json!("Anna"))));
+    assert_ne!(digest(|_| {}), digest(|it| it.sessions[0].response.body.push(Piece::Hidden(1))));
+}

@@ -1,0 +1,129 @@
+//! A borrower's flow, for `web/package/src/flow.ts`.
+
+use std::time::Duration;
+
+use blindnotary_client::{Error, Party};
+use blindnotary_flow::{Action, Runtime, Sockets};
+use js_sys::Promise;
+use serde_json::json;
+use wasm_bindgen::prelude::*;
+use wasm_bindgen_futures::future_to_promise;
+use zeroize::Zeroizing;
+
+use crate::{link::Link, outcome::Failure, platform::now_ms, settings::parse};
+
+#[wasm_bindgen]
+extern "C" {
+    /// What a flow needs of JavaScript.
+    pub type Surroundings;
+    #[wasm_bindgen(method, js_name = act)]
+    fn pass(this: &Surroundings, action: &str);
+    #[wasm_bindgen(method, js_name = setTimer)]
+    fn start_timer(this: &Surroundings, id: u32, milliseconds: f64);
+    #[wasm_bindgen(method)]
+    fn hold(this: &Surroundings);
+    #[wasm_bindgen(method)]
+    fn release(this: &Surroundings, may_send: bool);
+    #[wasm_bindgen(method, js_name = dialAhead)]
+    fn renew_spares(this: &Surroundings);
+}
+
+impl Runtime for Surroundings {
+    fn now_ms(&self) -> u64 {
+        now_ms()
+    }
+
+    fn act(&self, action: Action) {
+        self.pass(&Zeroizing::new(json!(action).to_string()));
+    }
+
+    fn set_timer(&self, id: u32, after: Duration) {
+        self.start_timer(id, after.as_millis() as f64);
+    }
+
+    fn set_sockets(&self, sockets: Sockets) {
+        match sockets {
+            Sockets::Held => self.hold(),
+            Sockets::Open => self.release(true),
+            Sockets::Shut => self.release(false),
+        }
+    }
+
+    fn dial_ahead(&self) {
+        self.renew_spares();
+    }
+}
+
+/// One ask's flow.
+#[wasm_bindgen]
+pub struct Flow(blindnotary_flow::Flow);
+
+#[wasm_bindgen]
+impl Flow {
+    /// Begins a flow from the JSON of its start.
+    #[wasm_bindgen(constructor)]
+    pub fn new(start: &str, surroundings: Surroundings) -> Result<Self, Failure> {
+        Ok(Self(blindnotary_flow::Flow::new(parse(start)?, surroundings)?))
+    }
+
+    /// Takes the JSON of an event.
+    pub fn send(&self, event: String) -> Result<(), Failure> {
+        self.0.send(parse(&Zeroizing::new(event))?);
+        Ok(())
+    }
+
+    /// Takes a timer that has run out.
+    pub fn wake(&self, id: u32) {
+        self.0.wake(id);
+    }
+
+    /// Takes a line of the client's progress.
+    pub fn progress(&self, message: String) {
+        self.0.progress(message);
+    }
+
+    /// Throws unless a notary or a relay may be dialled at this URL.
+    pub fn check_dial(&self, url: &str) -> Result<(), JsError> {
+        self.0.check_dial(url).map_err(|reason| JsError::new(&reason))
+    }
+
+    /// Resolves with the next [`Job`], or with `undefined` at the end.
+    pub fn next_job(&self) -> Promise {
+        let flow = self.0.clone();
+        future_to_promise(async move { Ok(flow.next_job().await.map(|job| Job(Some(job))).into()) })
+    }
+}
+
+/// One proof to make.
+#[wasm_bindgen]
+pub struct Job(Option<blindnotary_flow::Job>);
+
+#[wasm_bindgen]
+impl Job {
+    /// The JSON of its ask.
+    pub fn ask(&self) -> String {
+        json!(self.0.as_ref().map(blindnotary_flow::Job::ask)).to_string()
+    }
+
+    /// Resolves when the proof has ended, either way.
+    pub fn run(&mut self, link: Link) -> Promise {
+        let job = self.0.take();
+        future_to_promise(async move {
+            if let Some(job) = job {
+                job.run(&link.client).await;
+            }
+            Ok(JsValue::UNDEFINED)
+        })
+    }
+
+    /// Says why the ask's fleets or relays can't be used, and returns false if the job has been run.
+    pub fn fail(&mut self, message: &str) -> bool {
+        self.0.take().map(|job| job.fail(Error::new("ask", Party::Local, message))).is_some()
+    }
+}
+
+/// The registered domain of a host, or the host itself if it has none.
+#[wasm_bindgen]
+pub fn site_of(host: &str) -> String {
+    blindnotary_flow::site_of(host).to_owned()
+}
