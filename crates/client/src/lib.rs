@@ -55,7 +55,7 @@ pub use fetch::{
 pub use options::{Options, Proved};
 #[cfg(feature = "tokio")]
 pub use platform::native::Tokio;
-pub use platform::{Platform, Pump, relays::Relays};
+pub use platform::{LastMessage, Platform, Pump, relays::Relays};
 pub use progress::{Progress, Stats};
 pub use request::cookies::CookieJar;
 pub use request::{MAX_REQUEST, Request};

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_client::{Error, Kind, Party, Platform, Pump, Relays, choice::Memory};
+use blindnotary_client::{Error, Kind, LastMessage, Party, Platform, Pump, Relays, choice::Memory};
 use blindnotary_proof::HeadStart;
 use futures::{
     FutureExt,
@@ -33,6 +33,14 @@ extern "C" {
     fn helper(this: &Transport, seeds: &[u8]) -> Result<Socket, Failure>;
     #[wasm_bindgen(method, js_name = beforeArithmetic)]
     fn before_arithmetic(this: &Transport) -> Promise;
+    #[wasm_bindgen(method, js_name = lastFromNotaries)]
+    fn last_from_notaries(this: &Transport) -> Option<Heard>;
+
+    type Heard;
+    #[wasm_bindgen(method, getter)]
+    fn bytes(this: &Heard) -> u32;
+    #[wasm_bindgen(method, getter, js_name = atMs)]
+    fn at_ms(this: &Heard) -> f64;
 
     type Socket;
     #[wasm_bindgen(method)]
@@ -47,8 +55,8 @@ extern "C" {
     fn write(this: &Socket, bytes: &[u8]);
     #[wasm_bindgen(method)]
     fn close(this: &Socket);
-    #[wasm_bindgen(method, js_name = becomeIrreplaceable)]
-    fn become_irreplaceable(this: &Socket);
+    #[wasm_bindgen(method, js_name = hasSent)]
+    fn has_sent(this: &Socket) -> bool;
     #[wasm_bindgen(method, js_name = relayMessages)]
     fn relay_messages(this: &Socket) -> Option<u32>;
     #[wasm_bindgen(method, js_name = leaveRelay)]
@@ -222,8 +230,13 @@ impl Platform for JavaScript {
         route.connected().await
     }
 
-    fn becomes_irreplaceable(&self, server: &Stream) {
-        server.socket.become_irreplaceable();
+    fn has_sent(&self, server: &Stream) -> bool {
+        server.socket.has_sent()
+    }
+
+    fn last_from_notaries(&self) -> Option<LastMessage> {
+        let last = self.transport.last_from_notaries()?;
+        Some(LastMessage { bytes: last.bytes().into(), at: Duration::from_secs_f64(last.at_ms() / 1000.0) })
     }
 
     fn relay_messages(&self, server: &Stream) -> Option<u64> {

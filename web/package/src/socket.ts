@@ -2,12 +2,20 @@
 
 import type { Server } from "./spares.js";
 
+/** A message's length, and `performance.now()` when it came. */
+export interface Heard {
+  bytes: number;
+  atMs: number;
+}
+
 /** Opens sockets. Neither call waits. */
 export interface Transport {
   notary(address: string): Socket;
   /** The relays to choose from, each as `URL` or `REGION=URL`. With none, servers are reached directly. */
   relays: string[];
   server(host: string, port: number, relay?: string): Socket;
+  /** The last message from any notary, while one is connected. The module asks only where there are relays. */
+  lastFromNotaries?(): Heard | undefined;
   /** Where a way to a server can be made ready without its noticing. */
   spares?: { renew(servers: Server[]): void; close(): void };
 }
@@ -34,13 +42,15 @@ export abstract class Socket {
   /** `bytes` is a view of the module's memory, and is valid only during the call. */
   abstract write(bytes: Uint8Array<ArrayBuffer>): void;
   abstract close(): void;
-  /** No other session can follow this one, so a silent relay is worth waiting for. */
-  becomeIrreplaceable(): void {}
-  /** How many messages have come from a relay that sends heartbeats. */
+  /** Whether the first bytes that were written have left. */
+  hasSent(): boolean {
+    return true;
+  }
+  /** How many messages have come from its relay, if it has one. The module judges the relay's health by this. */
   relayMessages(): number | undefined {
     return undefined;
   }
-  /** Gives up a silent relay, since a spare session stands ready. */
+  /** Gives up a relay that the module has found silent. */
   leaveRelay(): void {}
 
   /** The next bytes, an empty array at the end of the stream, or undefined if nothing has come yet. */

@@ -1,21 +1,14 @@
-// WebSocket, to a notary or through a relay to the server. The module chooses which notary and which relay.
+// WebSocket, to a notary or through a relay to the server. The module chooses which notary and which relay,
+// and when to give one up.
 
 import { environment } from "./environment.js";
 import { Line, type Opening } from "./opening.js";
-import { Socket, type Transport } from "./socket.js";
+import { type Heard, Socket, type Transport } from "./socket.js";
 import { type Server, Spares } from "./spares.js";
 
 type Close = Pick<CloseEvent, "code" | "reason">;
 
 const TICK_MS = 125;
-/** How long a relay, which sends four heartbeats a second, may be silent on a clear link, with no spare session. */
-const SILENCE_MS = 1250;
-/** How long it may be silent otherwise, and where no other session can follow. */
-const LAST_SILENCE_MS = 9000;
-/** A notary's heartbeat shows for this long that the link is clear. */
-const CLEAR_MS = 500;
-/** A longer message from a notary is no heartbeat. A relay's may be queued behind it. */
-const HEARTBEAT_BYTES = 100;
 
 const NORMAL: Close = { code: 1000, reason: "" };
 const HUNG: Close = { code: 1006, reason: "it stopped answering" };
@@ -117,18 +110,10 @@ abstract class Wired extends Socket implements Opening {
   }
 }
 
-/** What the notaries' messages show of the borrower's own link. With no notary, nothing of ours can clog it. */
-class OwnLink {
-  readonly notaries = new Set<Socket>();
-  #heartbeatAt = -Infinity;
-
-  heard(bytes: number): void {
-    this.#heartbeatAt = bytes <= HEARTBEAT_BYTES ? performance.now() : -Infinity;
-  }
-
-  get isClear(): boolean {
-    return this.notaries.size === 0 || performance.now() - this.#heartbeatAt < CLEAR_MS;
-  }
+/** The open connections to notaries, and the last that any of them brought. */
+interface Notaries {
+  readonly open: Set<Socket>;
+  last: Heard;
 }
 
 class ToNotary extends Wired {
@@ -136,20 +121,20 @@ class ToNotary extends Wired {
 
   constructor(
     address: string,
-    readonly link: OwnLink,
+    readonly notaries: Notaries,
   ) {
     super(/^wss?:\/\//.test(address) ? address : `ws://${address}/`);
   }
 
   protected opened(): void {
     this.#wasOpen = true;
-    this.link.notaries.add(this);
+    this.notaries.open.add(this);
     this.ready();
   }
 
   protected heard(message: string | Uint8Array): void {
     if (typeof message === "string") return;
-    this.link.heard(message.length);
+    this.notaries.last = { bytes: message.length, atMs: performance.now() };
     this.received(message);
   }
 
@@ -158,28 +143,22 @@ class ToNotary extends Wired {
   }
 
   override close(): void {
-    this.link.notaries.delete(this);
+    this.notaries.open.delete(this);
     super.close();
   }
 }
 
 /** A stream to a server through one relay. */
 class Relayed extends Wired {
-  /** The relay's answer to the opening. It is "alive" from one that sends heartbeats once it has been sent bytes. */
-  #answer: string | undefined;
   #hasWritten = false;
   /** Whether the first bytes have left. The extension holds them back while it stores a count. */
   #hasSent = false;
-  #isIrreplaceable = false;
   #messages = 0;
-  #silentMs = 0;
-  #silentOnClearLinkMs = 0;
 
   constructor(
     readonly relay: string,
     readonly server: Server,
     readonly ticket: string,
-    readonly link: OwnLink,
   ) {
     super(relay);
   }
@@ -190,23 +169,12 @@ class Relayed extends Wired {
 
   protected heard(message: string | Uint8Array): void {
     this.#messages++;
-    this.#silentMs = this.#silentOnClearLinkMs = 0;
     if (typeof message !== "string") return this.received(message);
-    this.#answer ??= message;
     this.ready();
   }
 
-  protected override tick(): void {
-    super.tick();
-    this.#hasSent ||= this.#hasWritten && this.hasSentAll;
-    if (this.#answer !== "alive" || !this.#hasSent) return;
-    this.#silentMs += TICK_MS;
-    if (this.link.isClear && !this.#isIrreplaceable) this.#silentOnClearLinkMs += TICK_MS;
-    if (this.#silentMs >= LAST_SILENCE_MS || this.#silentOnClearLinkMs >= SILENCE_MS) this.fail(HUNG);
-  }
-
   protected explain({ code, reason }: Close): Error {
-    const why = reason || (this.#answer ? "its connection broke" : "it can't be reached");
+    const why = reason || (this.#messages > 0 ? "its connection broke" : "it can't be reached");
     const error = new Error(`the relay at ${this.relay} failed to carry the request to ${this.server.host}: ${why}`);
     return Object.assign(error, { name: FAULTS[code] ?? "RelayDown" });
   }
@@ -220,12 +188,12 @@ class Relayed extends Wired {
     super.write(bytes);
   }
 
-  override becomeIrreplaceable(): void {
-    this.#isIrreplaceable = true;
+  override hasSent(): boolean {
+    return (this.#hasSent ||= this.#hasWritten && this.hasSentAll);
   }
 
-  override relayMessages(): number | undefined {
-    return this.#answer === "alive" ? this.#messages : undefined;
+  override relayMessages(): number {
+    return this.#messages;
   }
 
   override leaveRelay(): void {
@@ -244,11 +212,12 @@ function settlement() {
 
 /** Reaches notaries over WebSocket, and servers through `relays`. */
 export function webSockets(relays: string[], ticket: string): Transport {
-  const link = new OwnLink();
-  const spares = new Spares((relay, server) => new Relayed(relay, server, ticket, link));
+  const notaries: Notaries = { open: new Set(), last: { bytes: 0, atMs: 0 } };
+  const spares = new Spares((relay, server) => new Relayed(relay, server, ticket));
   return {
     relays,
-    notary: (address) => new ToNotary(address, link),
+    notary: (address) => new ToNotary(address, notaries),
+    lastFromNotaries: () => (notaries.open.size > 0 ? notaries.last : undefined),
     server: (host, port, relay) => spares.take(relay!, { host, port }),
     spares,
   };

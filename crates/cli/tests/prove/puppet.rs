@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_client::{Client, Error, Kind, Party, Platform, Pump, Tokio};
+use blindnotary_client::{Client, Error, Kind, LastMessage, Party, Platform, Pump, Tokio};
 use futures::{AsyncRead, AsyncWrite, FutureExt, future::LocalBoxFuture};
 
 use crate::rig::{PATIENCE, Stage, until};
@@ -42,8 +42,8 @@ pub struct World {
     pub relay_messages: Option<u64>,
     /// Whether there is no other relay to go to.
     pub is_relay_alone: bool,
-    /// Whether the client has said that it can't do without a connection to a server.
-    pub is_irreplaceable: bool,
+    /// Whether the client has asked that, which it does when a request is ready to leave.
+    pub has_weighed_relays: bool,
     /// What the first of those relays passes off as the server's before it is lost.
     pub planted_by_relay: Vec<u8>,
     /// Whether it has done so. Its record may pass for the page's start, which moves the client on a step.
@@ -213,8 +213,9 @@ impl Platform for Puppet {
         })
     }
 
-    fn becomes_irreplaceable(&self, _: &Stream) {
-        self.world().is_irreplaceable = true;
+    /// Its link never seems clear, so only a spare or a long silence makes the client leave a relay.
+    fn last_from_notaries(&self) -> Option<LastMessage> {
+        Some(LastMessage { bytes: u64::MAX, at: self.now() })
     }
 
     fn relay_messages(&self, _: &Stream) -> Option<u64> {
@@ -222,6 +223,7 @@ impl Platform for Puppet {
     }
 
     fn has_other_relay(&self) -> bool {
+        self.world().has_weighed_relays = true;
         !self.world().is_relay_alone
     }
 

@@ -381,6 +381,9 @@ async fn a_post_with_a_pin_or_in_a_logins_last_session_goes_past_a_frozen_relay(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_post_sits_out_a_pause_of_its_only_relay_and_is_not_sent_if_that_stays_frozen() {
+    let beat_until_then = |world: &mut World| {
+        world.relay_messages = world.relay_messages.map(|it| it + u64::from(!world.has_weighed_relays));
+    };
     for thaws in [true, false] {
         let stage = Stage::new(1, &[]);
         let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
@@ -388,13 +391,13 @@ async fn a_post_sits_out_a_pause_of_its_only_relay_and_is_not_sent_if_that_stays
         let mut show =
             puppet.show(stage.prove_with(&client, stage.request().body("a=1").secrets(Secrets::Guessable)));
         tokio::select! {
-            () = show.until("its request", |world| world.is_irreplaceable || world.has("waiting")) => {}
-            never = creep(&puppet, |_| {}) => never,
+            () = show.until("its request", |world| world.has_weighed_relays || world.has("waiting")) => {}
+            never = creep(&puppet, beat_until_then) => never,
         }
         show.advance(8000).await;
         assert!(!puppet.world().has("waiting"), "a POST isn't sent into a silent relay");
         puppet.change(|world| {
-            world.relay_messages = Some(1 + u64::from(thaws));
+            world.relay_messages = world.relay_messages.map(|it| it + u64::from(thaws));
             world.losing_step = world.steps.last().copied();
         });
         let outcome = tokio::select! {

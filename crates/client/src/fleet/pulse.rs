@@ -21,7 +21,7 @@ pub const LAST_SILENCE: Duration = Duration::from_millis(9500);
 /// The download, in bytes a second, below which a session falls behind. At 8 Mbit/s one takes 6 to 15 s.
 const LEAST_RATE: f64 = 1e6;
 /// Fewer bytes than this at one glance are a heartbeat, or little more.
-const BARE: u64 = 128;
+pub const BARE: u64 = 128;
 
 /// What the bytes on one connection show of the other end. The measures run on across a session's phases.
 #[derive(Clone, Copy, Default)]

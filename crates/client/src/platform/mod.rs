@@ -19,6 +19,15 @@ pub use self::wait::{along_with, output, race, within};
 /// A future that writes a connection's queued bytes, and ends with the connection.
 pub type Pump<S> = blindnotary_wire::Pump<TlsStream<Metered<S>>>;
 
+/// The answer of [`Platform::last_from_notaries`].
+#[derive(Clone, Copy, Debug)]
+pub struct LastMessage {
+    /// Its length.
+    pub bytes: u64,
+    /// When it came, by [`Platform::now`].
+    pub at: Duration,
+}
+
 /// Sockets, timers and threads. `Tokio` has them for native programs, and the npm package for JavaScript.
 ///
 /// The caller sets the deadlines, and may drop any of these futures. To blame a party of its own
@@ -58,13 +67,20 @@ pub trait Platform: 'static {
     /// Connects to the server.
     async fn dial_server(&self, route: Self::Route) -> io::Result<Self::Stream>;
 
-    /// No other session can follow the one on this connection to a server, so a platform that would give up a
-    /// silent relay after a second should wait nine.
-    fn becomes_irreplaceable(&self, _server: &Self::Stream) {}
-
     /// How many messages have come from the relay under this connection, heartbeats included. There is no count
-    /// without a relay that sends heartbeats.
+    /// without a relay. The client judges the relay's health by this, so the platform needs no timer of its own.
     fn relay_messages(&self, _server: &Self::Stream) -> Option<u64> {
+        None
+    }
+
+    /// Whether the first bytes that were written to this connection have left. A relay's heartbeats begin with them.
+    fn has_sent(&self, _server: &Self::Stream) -> bool {
+        true
+    }
+
+    /// The last message from any notary, while one is connected. A relay's heartbeat may be queued behind a notary's
+    /// bulk, so with this a slow link isn't taken for a silent relay.
+    fn last_from_notaries(&self) -> Option<LastMessage> {
         None
     }
 

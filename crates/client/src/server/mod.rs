@@ -9,13 +9,15 @@ pub mod relay;
 pub mod response;
 pub mod silence;
 pub mod survey;
+#[cfg(test)]
+mod tests;
 
 use std::{io, sync::Arc, time::Duration};
 
 use blindnotary_tls::{self as tls, Point, Roots, ServerName, Terms, Version, v12, v13};
 use futures::{AsyncReadExt, AsyncWriteExt};
 
-use self::relay::{Count, RelayWatch};
+use self::relay::{Count, RelayWatch, is_link_clear};
 use crate::{
     error::{Error, Kind, Party},
     fleet::pulse::GLANCE,
@@ -26,10 +28,6 @@ use crate::{
 const GREETING: Duration = Duration::from_secs(15);
 /// For a write. A whole request fits in a socket's buffer.
 const WRITE: Duration = Duration::from_secs(15);
-/// For a relay's heartbeat, of which there are four a second, before a request that can't be repeated.
-const RELAY_SILENCE: Duration = Duration::from_millis(1250);
-/// For that heartbeat, if no other relay or no other session could follow.
-const LAST_RELAY_SILENCE: Duration = Duration::from_secs(9);
 
 /// A server, and what is needed to judge its certificate.
 #[derive(Clone, Copy)]
@@ -56,7 +54,7 @@ pub struct Server<'a, P: Platform> {
     /// An upper bound: at first, how long the server took to begin its answer to the hello.
     pub(crate) round_trip: Duration,
     /// Hears of the relay's heartbeats, if the connection has a relay.
-    relay: Option<Arc<RelayWatch>>,
+    relay: Arc<RelayWatch>,
     /// The relay's messages as of the last read.
     counted: Option<Count>,
 }
@@ -187,7 +185,7 @@ impl<'a, P: Platform> Server<'a, P> {
             buffer: vec![0; 64 << 10],
             connected: platform.now(),
             round_trip: Duration::MAX,
-            relay: None,
+            relay: Arc::default(),
             counted: None,
         }
     }
@@ -224,25 +222,23 @@ impl<'a, P: Platform> Server<'a, P> {
         if let Some((earlier, now)) = self.counted.zip(self.count()) {
             watch.begin(earlier, now);
         }
-        self.relay = Some(watch.clone());
+        self.relay = watch.clone();
     }
 
     /// Waits for the relay's next heartbeat, if there is a relay, and fails if none comes. `may_retry` says whether
     /// another session could follow this one.
     pub(crate) async fn hear_relay(&mut self, may_retry: bool) -> Result<(), Error> {
-        let Some(before) = self.platform.relay_messages(&self.stream) else { return Ok(()) };
-        let patience = if may_retry && self.platform.has_other_relay() {
-            RELAY_SILENCE
-        } else {
+        let Some(mut count) = self.count() else { return Ok(()) };
+        if !(self.platform.has_other_relay() && may_retry) {
             self.becomes_irreplaceable();
-            LAST_RELAY_SILENCE
-        };
-        // Glances are counted, so that time in which this thread was busy isn't held against the relay.
-        for _ in 0..patience.div_duration_f64(GLANCE) as u32 {
+        }
+        // The session's download is over, so the link counts as clear.
+        while !self.relay.observe(count, true) {
             self.platform.sleep(GLANCE).await;
-            if self.platform.relay_messages(&self.stream) != Some(before) {
+            let Some(unchanged) = self.count().filter(|next| next.messages == count.messages) else {
                 return Ok(());
-            }
+            };
+            count = unchanged;
         }
         // The connection's end tells whether the relay or the server has gone.
         self.platform.leave_relay(&self.stream);
@@ -255,9 +251,15 @@ impl<'a, P: Platform> Server<'a, P> {
         Some(Count { messages: self.platform.relay_messages(&self.stream)?, at: self.platform.now() })
     }
 
+    /// Tells the watch of this count. A relay owes no heartbeats until it has been sent bytes.
+    fn is_relay_gone(&self, count: Count) -> bool {
+        let is_link_clear = is_link_clear(self.platform.last_from_notaries(), count.at);
+        self.platform.has_sent(&self.stream) && self.relay.observe(count, is_link_clear)
+    }
+
     /// No other session can follow the one on this connection.
     pub(crate) fn becomes_irreplaceable(&self) {
-        self.platform.becomes_irreplaceable(&self.stream);
+        self.relay.becomes_irreplaceable();
     }
 
     /// Tells the server why the client is leaving, if it is.
@@ -286,11 +288,8 @@ impl<'a, P: Platform> Server<'a, P> {
     /// TLS and HTTP framing decide whether the page is whole.
     pub(crate) async fn receive(&mut self) -> Result<&[u8], Error> {
         let read = loop {
-            let (Some(watch), Some(messages)) = (&self.relay, self.platform.relay_messages(&self.stream))
-            else {
-                break self.stream.read(&mut self.buffer).await;
-            };
-            if watch.observe(self.platform.now(), messages) {
+            let Some(count) = self.count() else { break self.stream.read(&mut self.buffer).await };
+            if self.is_relay_gone(count) {
                 self.platform.leave_relay(&self.stream);
             }
             if let Some(read) = within(self.platform, GLANCE, self.stream.read(&mut self.buffer)).await {
@@ -299,8 +298,8 @@ impl<'a, P: Platform> Server<'a, P> {
         };
         self.counted = self.count();
         // This read may be the last, and must then leave no doubt behind.
-        if let Some((watch, Count { messages, at })) = self.relay.as_ref().zip(self.counted) {
-            watch.observe(at, messages);
+        if let Some(count) = self.counted {
+            self.is_relay_gone(count);
         }
         match read {
             Ok(length) => Ok(&self.buffer[..length]),

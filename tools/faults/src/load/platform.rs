@@ -126,7 +126,11 @@ impl Platform for Tapped {
     }
 
     fn relay_messages(&self, server: &Stream) -> Option<u64> {
-        Some(server.1.as_ref().filter(|_| self.0.relays.are_several())?.messages.load(Relaxed))
+        Some(server.1.as_ref()?.messages.load(Relaxed))
+    }
+
+    fn has_other_relay(&self) -> bool {
+        self.0.relays.are_several()
     }
 
     fn leave_relay(&self, server: &Stream) {

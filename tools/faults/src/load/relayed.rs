@@ -1,16 +1,14 @@
-//! The way to a bank through one of the fleet's relays. The client's own code chooses the relay, and the rest
-//! stands in for a browser's socket.
+//! The way to a bank through one of the fleet's relays. The client's own code chooses the relay and gives it up.
+//! The rest stands in for a browser's socket.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use blindnotary_client::{Error, Kind, Party, Platform};
 use blindnotary_net::{Endpoint, web::Carrier};
 use futures::{SinkExt, Stream, StreamExt, channel::mpsc, future::ok, stream::try_unfold};
-use tokio::time::timeout;
 use tokio_tungstenite::client_async;
 use tokio_tungstenite::tungstenite::{self, Bytes, Message};
 use tokio_util::io::{CopyToBytes, SinkWriter, StreamReader};
@@ -19,16 +17,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{platform::Tapped, trip::Trip};
 
-/// How often a relay that has been sent bytes is heard from, and how many of those times it may miss.
-const HEARTBEAT: Duration = Duration::from_millis(250);
-const MAX_MISSED: u32 = 5;
-
 /// What the client may see of a connection to a relay, and do to it.
 #[derive(Default)]
 pub(super) struct Relayed {
     pub messages: AtomicU64,
     pub left: CancellationToken,
-    has_written: AtomicBool,
 }
 
 pub(super) async fn dial(trip: &Arc<Trip>) -> io::Result<(Carrier, Arc<Relayed>)> {
@@ -63,11 +56,8 @@ async fn through(trip: Arc<Trip>, url: String) -> Result<(Carrier, Arc<Relayed>)
         io::Error::other(trip.relays.lost(&url, down(cause), Tapped(trip.clone()).now()))
     };
     let reader = received.inspect(move |_| _ = &pump).map(move |bytes| bytes.map_err(&lost));
-    let written = relayed.clone();
-    let writer = sink.sink_map_err(io::Error::other).with(move |bytes: Bytes| {
-        written.has_written.store(true, Relaxed);
-        ok::<_, io::Error>(Message::Binary(bytes))
-    });
+    let writer =
+        sink.sink_map_err(io::Error::other).with(|bytes: Bytes| ok::<_, io::Error>(Message::Binary(bytes)));
     let stream =
         tokio::io::join(StreamReader::new(Box::pin(reader)), SinkWriter::new(CopyToBytes::new(writer)));
     Ok((Box::new(stream), relayed))
@@ -78,13 +68,8 @@ async fn next_bytes(
     messages: &mut (impl Stream<Item = tungstenite::Result<Message>> + Unpin),
     relayed: &Relayed,
 ) -> Result<Option<Bytes>> {
-    let mut missed = 0;
     loop {
-        let Ok(message) = timeout(HEARTBEAT, messages.next()).await else {
-            missed += u32::from(relayed.has_written.load(Relaxed));
-            ensure!(missed < MAX_MISSED, "it stopped answering");
-            continue;
-        };
+        let message = messages.next().await;
         relayed.messages.fetch_add(1, Relaxed);
         match message.context("its connection broke")?? {
             Message::Binary(bytes) => return Ok(Some(bytes)),
@@ -92,7 +77,7 @@ async fn next_bytes(
                 ensure!(frame.is_some_and(|frame| u16::from(frame.code) == 1000), "it ended the connection");
                 return Ok(None);
             }
-            _ => missed = 0,
+            _ => {}
         }
     }
 }
