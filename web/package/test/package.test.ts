@@ -289,6 +289,29 @@ test("a relay that is down or hung gives way to the next, and is never taken for
   await assert.rejects(api.prove(fresh, { ...options, relay: bad[0] }), { party: "relay", advice: "retry" });
 });
 
+test("a relay that freezes or dies once it carries bytes gives way too, and is blamed if it is the only one", async (t) => {
+  const held: Socket[] = [];
+  t.after(() => held.forEach((socket) => socket.destroy()));
+  for (const dies of [false, true]) {
+    // It carries nothing more after the relay has said that it is ready.
+    const failing = createServer((near) => {
+      const far = connect(Number(new URL(relay).port), "127.0.0.1");
+      let isReady = false;
+      far.on("data", (bytes) => (near.write(bytes), (isReady ||= bytes.includes("alive"))));
+      near.on("data", (bytes) => (isReady ? dies && near.destroy() : far.write(bytes)));
+      near.on("close", () => far.destroy());
+      held.push(...[near, far].map((socket) => socket.on("error", () => {})));
+    }).listen(0, "127.0.0.1");
+    t.after(() => failing.close());
+    await once(failing, "listening");
+    const bad = `ws://127.0.0.1:${(failing.address() as AddressInfo).port}`;
+    const fresh = { ...request, headers: { Cookie: await newLogin() } };
+    const options = { ...borrower, reveal: [BALANCE] };
+    assert.equal((await api.prove(fresh, { ...options, relay: [bad, relay] })).view.fields[BALANCE], bank.balance);
+    await assert.rejects(api.prove(fresh, { ...options, relay: bad }), { party: "relay", advice: "retry" });
+  }
+});
+
 test("a relay is dialled ahead of a login, once, and a spare that dies or isn't needed costs nothing", async (t) => {
   const open = new Set<Socket>();
   let dialled = 0;

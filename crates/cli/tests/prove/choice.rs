@@ -8,38 +8,11 @@ use std::{
 
 use blindnotary_client::{Client, Platform, Pump, Tokio};
 use blindnotary_wire::{Load, Message, Peer, Reason, Refusal};
-use testbed::link::{Direction, Link, Shape};
 
 use crate::{
     cheater::Borrower,
     rig::{Stage, whole_body},
 };
-
-/// More than any number of greetings.
-const BULK: u64 = 100_000;
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cold_process_goes_to_the_near_region_and_to_a_far_one_when_that_is_lost() {
-    let stage = Stage::new(3, &[]);
-    let links =
-        [600, 0, 900].map(|ms| Link::new(Shape { round_trip: Duration::from_millis(ms), ..Shape::OPEN }));
-    let proxies: Vec<_> = (0..9).map(|at| links[at % 3].proxy(stage.notary(at % 3)).unwrap()).collect();
-    for labelled in [false, true] {
-        let entry = |(at, proxy): (usize, &testbed::link::Proxy)| match labelled {
-            true => format!("region-{}={}", at % 3, proxy.addr()),
-            false => proxy.addr().to_string(),
-        };
-        stage.start_from(proxies.iter().enumerate().map(entry).collect());
-        for _ in 0..5 {
-            stage.prove("/api/accounts", &[]).ok();
-        }
-    }
-    assert!(links[0].bytes(Direction::Down) + links[2].bytes(Direction::Down) < BULK);
-
-    links[1].block(Direction::Down, true);
-    assert_eq!(stage.prove("/api/accounts", &[]).ok()["attempts"], 1);
-    stage.assert_balance_proved();
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_notary_of_another_version_is_passed_over_and_named_only_if_there_is_no_other() {

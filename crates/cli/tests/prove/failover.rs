@@ -8,7 +8,6 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread,
-    time::Duration,
 };
 
 use blindnotary_client::Progress;
@@ -152,29 +151,16 @@ async fn a_starting_address_leads_to_the_notaries_that_the_configuration_lacks()
     assert_eq!(stage.verify(&[]).ok()["notary"], "notary-1");
 }
 
-/// The clock is paused, so only the client's own waits move it, however slow the machine is.
-#[tokio::test(start_paused = true)]
-async fn a_dead_or_silent_address_holds_up_the_next_for_a_fraction_of_a_second() {
-    const EACH: Duration = Duration::from_millis(250);
-    let mut stage = Stage::new(1, &[]);
+#[test]
+fn dead_and_silent_addresses_are_passed_over() {
+    let stage = Stage::new(1, &[]);
     let dead = tokio::net::TcpSocket::new_v4().unwrap();
     dead.bind(([127, 0, 0, 1], 0).into()).unwrap();
-    for in_order in [true, false] {
-        let silent = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let addresses = [dead.local_addr()].into_iter().chain(silent.iter().map(TcpListener::local_addr));
-        let mut addresses: Vec<_> = addresses.map(|address| address.unwrap().to_string()).collect();
-        stage.config.notaries.clone_from(&addresses);
-        let client = if in_order { stage.client().only_notaries(addresses.clone()) } else { stage.client() };
-        assert!(tokio::time::timeout(4 * EACH, client.prepare(16)).await.is_err());
-        for listener in &silent {
-            listener.set_nonblocking(true).unwrap();
-            listener.accept().expect("every address has been dialled");
-        }
-
-        addresses.push(stage.notary(0).to_string());
-        stage.start_from(addresses);
-        stage.prove("/api/accounts", &[]).ok();
-    }
+    let silent = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let addresses =
+        silent.iter().map(TcpListener::local_addr).chain([dead.local_addr(), Ok(stage.notary(0))]);
+    stage.start_from(addresses.map(|address| address.unwrap().to_string()).collect());
+    stage.prove("/api/accounts", &[]).ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]

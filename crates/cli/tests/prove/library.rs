@@ -5,10 +5,11 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use blindnotary_client::{Client, Error, Options, Platform, Proved, Request, Tokio};
+use blindnotary_client::{Client, Error, Options, Platform, Proved, Request};
 
 use crate::{
-    rig::{BALANCE, Stage, until},
+    puppet::Puppet,
+    rig::{BALANCE, PATIENCE, Stage, until},
     tap::{Fate, tap},
 };
 
@@ -32,10 +33,11 @@ impl Stage {
     }
 
     /// A client, and the steps that it has taken.
-    pub fn watched_client(&self) -> (Client<Tokio>, Steps) {
+    pub fn watched_client(&self) -> (Client<Puppet>, Steps) {
         let steps = Steps::default();
         let log = steps.clone();
-        (self.client().on_progress(move |progress| log.lock().unwrap().push(progress.step())), steps)
+        let client = self.still_client(self.config.notaries.clone());
+        (client.on_progress(move |progress| log.lock().unwrap().push(progress.step())), steps)
     }
 
     pub fn assert_shows_balance(&self, proved: &Proved) {
@@ -86,8 +88,9 @@ async fn a_full_notary_refuses_until_a_cancelled_session_makes_room() {
     let error = stage.prove("/api/accounts", &["--retry-max-time", "0"]).failed(75, "notary");
     assert!(error["retry_after_ms"].as_u64().unwrap() > 0);
 
-    let (client, steps) = stage.watched_client();
     let request = stage.request();
+    let (client, steps) = stage.client_of_any_port(&request);
+    let client = client.retry_for(PATIENCE);
     let waiting = tokio::spawn(async move { client.prove(&request, &balance()).await });
     until("a refusal", async || steps.lock().unwrap().contains(&"retrying")).await;
     holding.abort();

@@ -94,6 +94,11 @@ impl Stage {
         self.puppet_on(self.platform(), notaries, step, cue)
     }
 
+    /// A client of these notaries whose clock stands still, so that a busy machine costs it no session.
+    pub fn still_client(&self, notaries: Vec<String>) -> Client<Puppet> {
+        self.puppet(notaries, "", |_| {}).0
+    }
+
     /// A [`puppet`](Self::puppet) that finds servers as `native` does.
     pub fn puppet_on(
         &self,

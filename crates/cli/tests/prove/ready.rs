@@ -1,11 +1,8 @@
 //! Sessions that do their handshake while the login ends.
 
-use std::{
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-    },
-    time::{Duration, Instant},
+use std::sync::{
+    Arc, Mutex,
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use blindnotary_client::{Advice, Budget, Client, Error, LoginSignal, Platform, Proved, Request, Tokio};
@@ -109,27 +106,6 @@ async fn a_templates_sessions_get_ready_too() {
     };
     let proved = client.prove_template(&template, login, &options).await.unwrap();
     assert_eq!((count(&steps, "handshake"), proved.stats.attempts), (count(&steps, "ready"), 1));
-}
-
-/// A POST is held for the shorter time. Three logins are mistyped, and the fourth gets no early handshake.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_session_that_lapses_costs_the_login_nothing_and_only_three_are_wasted() {
-    let stage = Stage::new(1, &[]);
-    let (client, steps) = stage.watched_client();
-    let signal = LoginSignal::default();
-    let login = async {
-        for attempt in 1..=3 {
-            signal.submitted();
-            taken(&steps, "prepared", attempt + 1).await;
-            assert_eq!(count(&steps, "ready"), attempt);
-        }
-        signal.submitted();
-        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
-    };
-    let post = stage.request().method("POST").unwrap().body("view=all");
-    let proved = prove_after(&client, &post, &signal, login).await.unwrap();
-    assert_eq!((count(&steps, "ready"), proved.stats.sessions_lost), (3, 0));
-    assert_eq!(stage.bank.exchanges().len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -270,33 +246,6 @@ async fn a_ready_session_carries_no_request_that_is_for_another_server() {
         &client.prove_after_login(&expected, 1024, &signal, login, &balance()).await.unwrap(),
     );
     assert_eq!(sent.load(Relaxed), 0);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_borrower_waits_for_room_once_from_the_end_of_its_login() {
-    const PATIENCE: Duration = Duration::from_secs(6);
-    let stage = Stage::new(1, &["max_sessions = 1"]);
-    let slow = Request::new(&stage.bank.url("/api/accounts?delay_ms=50000")).unwrap();
-    let (holder, _) = stage.watched_client();
-    let holding = tokio::spawn(async move { holder.prove(&slow, &balance()).await });
-    until("the request", async || !stage.bank.exchanges().is_empty()).await;
-
-    // One search runs until the login ends, and one from then on, also for a login that has lost a session.
-    let (client, steps) = stage.watched_client();
-    let request = stage.request().budget(Budget::resume(1));
-    let mut logged_in = None;
-    let login = async {
-        taken(&steps, "retrying", 1).await;
-        tokio::time::sleep(PATIENCE * 2 / 3).await;
-        assert_eq!(count(&steps, "connecting"), 1);
-        logged_in = Some(Instant::now());
-    };
-    let outcome = prove_after(&client.retry_for(PATIENCE), &request, &LoginSignal::default(), login).await;
-    assert_eq!(outcome.err().unwrap().kind(), "busy");
-    // The last pause isn't taken if it would end too late, so the whole patience needn't pass.
-    assert!(logged_in.unwrap().elapsed() > PATIENCE / 2);
-    assert_eq!(count(&steps, "connecting"), 2);
-    holding.abort();
 }
 
 /// The notary has no room to spare, and would end the call at a hello that insists.

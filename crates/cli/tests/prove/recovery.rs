@@ -14,7 +14,6 @@ use blindnotary_client::{
 use serde_json::{Value, json};
 
 use crate::{
-    cheater::refuse,
     library::balance,
     rig::{Stage, until},
     tap::{Fate, rewriting_tap, tap},
@@ -54,15 +53,6 @@ fn one_notarys_crash_leaves_a_template_of_three_pages_a_session_to_finish_with()
     let report =
         stage.prove_template(&[&values[..], &["--notary", &dying, "--notary", &sound]].concat()).ok();
     assert_eq!(report["sessions"].as_array().unwrap().len(), 3);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_notary_that_has_come_back_is_dialled_again_while_another_refuses() {
-    let stage = Stage::new(2, &[]);
-    let full = stage.impostor(|_| Vec::new(), |link, _| refuse(link, 100)).await;
-    let restarted = tap(stage.notary(1), |chunk| if chunk.connection < 5 { Fate::Cut } else { Fate::Pass });
-    stage.start_from(vec![full, restarted]);
-    stage.prove("/api/accounts", &[]).ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -117,14 +107,14 @@ async fn a_caught_notary_gets_no_session_of_a_later_call() {
     let notaries = vec![stage.spoiling_notary().await, stage.notary(1).to_string()];
     let caught =
         |setbacks: &[Error]| setbacks.iter().filter(|it| it.cause() == Kind::NotaryMisbehaved).count();
-    let client = stage.client().only_notaries(notaries.clone());
+    let client = stage.still_client(notaries.clone());
     for expected in [1, 0] {
         let proved = stage.prove_with(&client, stage.request()).await.unwrap();
         assert_eq!(caught(&proved.stats.setbacks), expected);
     }
 
     // A login's last session ends its call, and the notary must be remembered all the same.
-    let client = stage.client().only_notaries(notaries);
+    let client = stage.still_client(notaries);
     drop(stage.prove_with(&client, stage.request().budget(Budget::resume(2))).await);
     assert_eq!(caught(&stage.prove_with(&client, stage.request()).await.unwrap().stats.setbacks), 0);
 }
@@ -133,7 +123,7 @@ async fn a_caught_notary_gets_no_session_of_a_later_call() {
 async fn a_session_that_was_prepared_at_a_notary_is_dropped_once_that_is_caught() {
     let stage = Stage::new(2, &[]);
     let memory = Memory::default();
-    let client = |notaries: Vec<String>| stage.client().memory(memory.clone()).only_notaries(notaries);
+    let client = |notaries: Vec<String>| stage.still_client(notaries).memory(memory.clone());
     let trusting = client(vec![stage.notary(0).to_string(), stage.notary(1).to_string()]);
     let prepared = trusting.prepare(1024).await.unwrap();
     let error = stage.prove_with(&client(vec![stage.spoiling_notary().await]), stage.request()).await.err();

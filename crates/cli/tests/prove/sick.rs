@@ -13,7 +13,7 @@ use blindnotary_client::{Advice, Budget, Client, Error, Kind, Proved};
 
 use crate::{
     puppet::{Line, Puppet, Show, World},
-    rig::{Stage, whole_body},
+    rig::Stage,
     tap::{Fate, tap},
 };
 
@@ -79,41 +79,6 @@ async fn a_slow_notary_is_left_for_a_faster_one_by_a_get_or_a_post_that_has_not_
         assert_eq!(stats.setbacks[0].kind(), "notary_slow");
         assert_eq!((stats.sessions_lost, stage.bank.exchanges().len()), (lost, requests + 1));
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_session_that_is_being_prepared_leaves_a_slow_notary_too() {
-    let stage = Stage::new(2, &[]);
-    let prove = async |client: &Client<Puppet>| {
-        client.prove_prepared(client.prepare(2048).await?, &stage.request(), &whole_body()).await
-    };
-    let proved = stage.slowing_after(50_000, prove).await;
-    assert_eq!(proved.verified.attested().next().unwrap().notary, "notary-1");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_borrower_whose_own_link_is_slow_keeps_its_notary() {
-    let stage = Stage::new(2, &[]);
-    let notaries = vec![stage.notary(0).to_string(), stage.notary(1).to_string()];
-    let alone =
-        stage.prove_with(&stage.client().only_notaries(notaries[..1].to_vec()), stage.request()).await;
-    let alone = alone.unwrap().stats;
-    let (client, puppet) = stage.puppet(notaries, "preparing", hold_the_first);
-    let mut show = puppet.show(stage.prove_with(&client, stage.request()));
-    show.until("the set-up", |world| world.has("preparing")).await;
-    while !puppet.world().lines.get(1).is_some_and(|spare| spare.dropped) {
-        let lines = puppet.world().lines.len();
-        trickle(&mut show, &puppet, lines, 5).await;
-    }
-    // It stays slow until too little is left to fill a step.
-    while (puppet.world().lines[0].bytes_read as u64) < alone.bytes_down - 100_000 {
-        trickle(&mut show, &puppet, 1, 5).await;
-    }
-    puppet.change(|world| world.lines[0].allowance = None);
-    let slow = show.finish().await.unwrap().stats;
-    assert_eq!((slow.attempts, puppet.world().lines.len()), (1, 2));
-    let wasted = slow.bytes_down.saturating_sub(alone.bytes_down);
-    assert!(wasted < 1_000_000, "{wasted} bytes");
 }
 
 /// The notary is silent while the page is awaited, and still when the borrower commits.

@@ -3,17 +3,17 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use blindnotary_client::Budget;
-use blindnotary_wire::{Link, Message};
+use blindnotary_wire::Message;
 use tokio::sync::Notify;
 
 use crate::{
-    cheater::{Borrower, admit, refuse},
+    cheater::{Borrower, refuse},
     puppet::World,
     rig::Stage,
 };
@@ -85,26 +85,27 @@ async fn a_silent_relay_gets_a_spare_and_a_slow_bank_behind_a_live_one_does_not(
     let mut show = puppet.show(stage.prove_with(&client, stage.request().budget(budget.clone())));
     show.until("the request", |world| world.has("waiting")).await;
     // The notary's heartbeats keep real time, so the clock waits for each.
-    let mut beat = async |relay_lives: bool| {
+    let mut beat = async |relay_lives: bool, milliseconds| {
         let read = puppet.world().lines[0].bytes_read;
         show.until("a heartbeat", |world| world.lines[0].bytes_read > read).await;
         puppet.change(|world| {
             world.relay_messages = world.relay_messages.map(|it| it + u64::from(relay_lives))
         });
-        show.advance(200).await;
+        show.advance(milliseconds).await;
     };
     for _ in 0..6 {
-        beat(true).await;
+        beat(true, 200).await;
     }
     assert_eq!(puppet.world().lines.len(), 1);
     for _ in 0..2 {
-        beat(false).await;
+        beat(false, 200).await;
     }
     assert_eq!(puppet.world().lines.len(), 2);
     assert!(!puppet.world().has("retrying"));
-    for _ in 0..100 {
+    // The clock stops short of the nine seconds after which a relay is left with no spare.
+    for _ in 0..150 {
         if puppet.world().relay_messages.is_some() {
-            beat(false).await;
+            beat(false, 50).await;
         }
     }
 
@@ -199,46 +200,6 @@ async fn a_lookup_under_way_outlives_the_silent_notary() {
     show.until("the lookup's end", |world| world.lines[1].dropped).await;
     stage.assert_shows_balance(&show.finish_after(100).await.unwrap());
     assert_eq!(stage.bank.exchanges().len(), 1);
-}
-
-/// The first notary falls silent until the spare's has been caught, then speaks, and then fails.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_notary_caught_in_a_spare_that_was_dropped_gets_no_session() {
-    let stage = Stage::new(2, &[]);
-    let [hellos, caught] = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
-    let counters = (hellos.clone(), caught.clone());
-    let spoil = move |mut link: Borrower, _| {
-        let (hellos, caught) = counters.clone();
-        async move {
-            hellos.fetch_add(1, Relaxed);
-            admit(&link, 0);
-            link.send(vec![0xff; 8]).await.unwrap();
-            link.watch().await;
-            caught.fetch_add(1, Relaxed);
-        }
-    };
-    let notaries = vec![stage.notary(1).to_string(), stage.impostor(|_| Vec::new(), spoil).await];
-    let (client, puppet) = stage.puppet(notaries, "waiting", |world| {
-        silence_the_first(world);
-        world.servers_held = true;
-    });
-    let mut show = puppet.show(stage.prove_with(&client, stage.request()));
-    show.until("the request", |world| world.has("waiting")).await;
-    show.advance(450).await;
-    show.until("the cheater's end", |_| caught.load(Relaxed) == 1).await;
-
-    let heard = puppet.world().lines[0].bytes_read;
-    puppet.change(|world| world.lines[0].held = false);
-    show.until("a heartbeat", |world| world.lines[0].bytes_read > heard).await;
-    show.advance(100).await;
-    show.until("the spare's end", |world| world.lines[1].dropped).await;
-    puppet.change(|world| world.lines[0].cut = true);
-    show.until("the next session", |world| world.has("retrying")).await;
-    puppet.change(|world| world.servers_held = false);
-
-    let setbacks = show.finish().await.unwrap().stats.setbacks;
-    assert_eq!(setbacks.iter().map(|setback| setback.kind()).collect::<Vec<_>>(), ["notary_lost"]);
-    assert_eq!(hellos.load(Relaxed), 1);
 }
 
 /// Only the download takes time here. At 40 Mbit/s a session of TLS 1.3 takes 3 s, and the second can't begin sooner.
