@@ -199,6 +199,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A frozen relay or notary cost a TLS 1.3 borrower over 5 s](sick-relay-over-five-seconds.md)
 - [A slow disk made the extension say that the relay was down](slow-storage-blames-the-relay.md)
 - [In Firefox, a hung relay could keep the borrower from every notary](hung-relay-blocks-firefox.md)
+- [A borrower went back to a frozen relay until its attempts ran out](failed-relay-tried-again.md)
 - [`-b - <FILE -o FILE` replaced its input](stdin-overwritten.md)
 - [A third notary was sought in a fleet of one](third-notary-from-a-fleet-of-one.md)
 - [`prove --template --tlsv1.3` used TLS 1.2](tls13-flag-ignored-with-template.md)

@@ -42,7 +42,8 @@ struct Note {
 pub(super) struct Recalled {
     pub region: Option<String>,
     pub distance: Option<Distance>,
-    pub doubted: bool,
+    /// When its doubt ends, if it is in doubt.
+    pub doubted_until: Option<Duration>,
 }
 
 impl Memory {
@@ -50,7 +51,7 @@ impl Memory {
         self.notes().nodes.get(address).map_or_else(Recalled::default, |note| Recalled {
             region: note.region.clone(),
             distance: note.distance.filter(|_| now < note.measured_until),
-            doubted: now < note.doubted_until,
+            doubted_until: (now < note.doubted_until).then_some(note.doubted_until),
         })
     }
 

@@ -163,6 +163,8 @@ struct Node {
     load: Option<Load>,
     distance: Option<Distance>,
     failures: u32,
+    /// When the doubt ends that it was in at the start, if any.
+    doubted_until: Option<Duration>,
     /// Whether dialling it again can't help.
     is_given_up: bool,
     not_before: Duration,
@@ -267,7 +269,7 @@ impl Chooser {
         // The borrower's own region may only have been silent.
         let is_away = self.nearest() > AWAY;
         for node in &mut self.nodes {
-            let was_doubted = self.memory.recall(&node.address, now).doubted;
+            let was_doubted = self.memory.recall(&node.address, now).doubted_until.is_some();
             (node.load, node.closed, node.has_refused) = (None, false, false);
             if node.failures > 0 {
                 (node.failures, node.is_given_up, node.not_before) =
@@ -451,7 +453,9 @@ impl Chooser {
                 (order, Prospect { node, class, dial_time, unloaded, predicted })
             })
             .collect();
-        all.sort_by_key(|(order, it)| (it.class, *order, it.node.place));
+        // Each connection to a relay has a new chooser, so only the age of a doubt shows which one has just failed.
+        let doubt = |node: &Node| node.doubted_until.filter(|_| purpose == Purpose::Relay);
+        all.sort_by_key(|(order, it)| (it.class, doubt(it.node), *order, it.node.place));
         all.into_iter().map(|(_, prospect)| prospect).collect()
     }
 
@@ -543,13 +547,14 @@ impl Chooser {
     fn add(&mut self, address: &str, now: Duration) {
         if self.nodes.len() < MAX_NODES && self.node(address).is_none() {
             let place = if self.fixed { self.nodes.len() as u64 } else { self.draw(address) };
-            let memory::Recalled { region, distance, doubted } = self.memory.recall(address, now);
+            let memory::Recalled { region, distance, doubted_until } = self.memory.recall(address, now);
             let address = address.to_owned();
             self.nodes.push(Node {
                 address,
                 region,
                 distance,
-                failures: doubted.into(),
+                failures: doubted_until.is_some().into(),
+                doubted_until,
                 place,
                 ..Node::default()
             });

@@ -178,7 +178,7 @@ fn a_failure_ahead_of_a_login_is_remembered_only_if_the_notary_could_have_guesse
             borrower.chooser.mark_used(&node.reply.name);
         }
         borrower.chooser.doubt(&node.address, borrower.now);
-        assert_eq!(memory.recall(&node.address, borrower.now).doubted, could_guess);
+        assert_eq!(memory.recall(&node.address, borrower.now).doubted_until.is_some(), could_guess);
     }
 }
 
@@ -194,7 +194,7 @@ fn a_notary_that_failed_one_proof_is_passed_over_by_the_next_for_a_minute() {
         );
     }
     assert!(Borrower::new(&listed[..1], &memory, 0).find(Session, &nodes).is_ok());
-    assert!(!memory.recall(&nodes[0].address, 61_000 * MS).doubted);
+    assert!(!memory.recall(&nodes[0].address, 61_000 * MS).doubted_until.is_some());
 }
 
 #[test]

@@ -186,6 +186,14 @@ async fn a_relay_that_is_down_hung_or_freezes_gives_way_to_the_next() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn of_relays_that_have_all_failed_the_one_that_failed_last_is_tried_last() {
+    let platform = Relayed::new(&["freezes", "sound"]);
+    platform.relays.lost("ws://sound", stopped(), platform.now());
+    assert_eq!(platform.fetch().await.unwrap_err().cause(), Kind::RelayLost);
+    assert!(platform.fetch().await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_frozen_relay_gets_nine_seconds_if_the_link_may_be_clogged_or_no_session_can_follow() {
     type Heard = fn(Duration) -> Option<LastMessage>;
     let none: Heard = |_| None;
