@@ -307,7 +307,8 @@ test("a relay that freezes or dies once it carries bytes gives way too, and is b
     const bad = `ws://127.0.0.1:${(failing.address() as AddressInfo).port}`;
     const fresh = { ...request, headers: { Cookie: await newLogin() } };
     const options = { ...borrower, reveal: [BALANCE] };
-    assert.equal((await api.prove(fresh, { ...options, relay: [bad, relay] })).view.fields[BALANCE], bank.balance);
+    const { view } = await api.prove(fresh, { ...options, relay: [bad, relay] });
+    assert.equal(view.fields[BALANCE], await balanceAt(bank.port, bank.host, fresh.headers.Cookie));
     await assert.rejects(api.prove(fresh, { ...options, relay: bad }), { party: "relay", advice: "retry" });
   }
 });

@@ -106,3 +106,11 @@ fn a_posts_lost_attestation_is_looked_up_until_the_log_answers() {
     assert_eq!((world.outcome.is_ok(), world.hellos.len(), world.budget.spent()), (true, 1, 0));
     assert!(world.dials.len() > 2, "the first lookup was refused");
 }
+
+/// Both have only one notary to go to, and the spare's turn comes second.
+#[test]
+fn a_spares_hello_does_not_follow_the_refusal_of_a_lookup() {
+    let full = Door::Refuses { reason: Reason::Busy, hint_ms: 60_000, until: NEVER };
+    let world = Scene::new(2).fault(0, LastReply, Freeze(ms(900))).door(1, full).play();
+    assert_eq!((world.outcome.is_ok(), world.dials.len(), world.hellos.len()), (true, 3, 1));
+}

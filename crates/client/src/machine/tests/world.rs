@@ -346,8 +346,10 @@ impl World {
         self.open.insert(link, (index, patience));
         let is_ahead = |other: &Link| self.unanswered.contains(other) && self.open[other].0 == index;
         let answers = self.due.iter().filter(|(_, other, _)| other.as_ref().is_some_and(is_ahead));
-        let turn = answers.map(|(at, ..)| *at).max().unwrap_or(self.now);
-        self.after(turn.saturating_sub(self.now), Some(link), Event::Turn(link, None));
+        match answers.map(|(at, ..)| *at).max() {
+            Some(answered) => self.due.push_back((answered, Some(link), Event::Turn(link, None))),
+            None => self.due.push_front((self.now, Some(link), Event::Turn(link, None))),
+        }
     }
 
     fn hello(&mut self, link: Link, priority: Priority) {
