@@ -11,16 +11,23 @@ use serde::de::{IgnoredAny, Visitor};
 pub struct Json<'a> {
     /// The part of the text that spells it.
     pub raw: &'a str,
+    /// What it holds.
     pub inside: Inside<'a>,
 }
 
+/// What a value holds.
 pub enum Inside<'a> {
+    /// It is a string, a number, `true`, `false` or `null`.
     Nothing,
+    /// A list's items.
     Items(Vec<Json<'a>>),
+    /// An object's keys and values.
     Members(Vec<(Json<'a>, Json<'a>)>),
 }
 
+/// Why a text isn't one value.
 #[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages document the variants")]
 pub enum JsonError {
     #[error("this is not JSON: {0}")]
     Syntax(#[from] serde_json::Error),

@@ -42,7 +42,7 @@ mod error;
 mod escapes;
 mod head;
 mod interpret;
-mod json;
+pub mod json;
 mod language;
 mod like;
 pub mod markup;

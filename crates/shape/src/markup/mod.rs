@@ -15,7 +15,8 @@ pub use self::tokens::{Spelled, Tag, Token, tokens};
 /// The elements of HTML whose content has no tags.
 const RAW: [&str; 4] = ["script", "style", "textarea", "title"];
 
-const HEADINGS: [&str; 6] = ["h1", "h2", "h3", "h4", "h5", "h6"];
+/// The elements of HTML that are headings.
+pub const HEADINGS: [&str; 6] = ["h1", "h2", "h3", "h4", "h5", "h6"];
 
 /// A kind of markup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +49,7 @@ impl Dialect {
 
     /// The tags that end an element with this name if its own end tag is left out. An end tag's name starts
     /// with `/` here. There are none if the end tag is needed.
-    fn closers(self, name: &str) -> &'static [&'static str] {
+    pub fn closers(self, name: &str) -> &'static [&'static str] {
         match (self, name) {
             (Self::Html, "tr") => &["tr", "tbody", "tfoot", "/thead", "/tbody", "/tfoot", "/table"],
             (Self::Html, "td" | "th") => &["td", "th", "tr", "tbody", "tfoot", "/tr", "/tbody", "/table"],
