@@ -525,13 +525,12 @@ fn a_drafted_post_is_the_very_request_with_its_id() {
     let draft = |request: Request, holes: &[&str], omitted: &[&str]| {
         let names = |names: &[&str]| Vec::from_iter(names.iter().map(|&it| it.to_owned()));
         let constants = names(&["path", "request-body"]);
-        let mut options = DraftOptions {
+        let options = DraftOptions {
             constants,
             holes: names(holes),
             omitted: names(omitted),
             ..DraftOptions::default()
         };
-        options.fields.reveal.push("/name".into());
         let request = request.header("Authorization", format!("Bearer {TOKEN}")).unwrap();
         draft_template(&request, &options).unwrap()
     };
@@ -539,7 +538,11 @@ fn a_drafted_post_is_the_very_request_with_its_id() {
     assert!(draft(own(), &[], &[]).undecided.iter().any(|(name, _)| name == "request_id"));
     let text = draft(own(), &["request_id"], &["headers"]).text.unwrap();
     assert!(!text.contains("123e4567"), "{text}");
-    let template = Template::parse(&text).unwrap();
+    let mut file: serde_json::Value = serde_json::from_str(&text).unwrap();
+    file["fields"] = json!({"holder": {"type": "name"}});
+    file["requests"][0]["content_type"] = json!("application/json");
+    file["requests"][0]["json"] = json!({"name": "{holder}"});
+    let template = Template::parse(&file.to_string()).unwrap();
     let values = pasted(&template, made("0b7f3c1e-5d2a-4c68-9e41-7a90c3d2f615"));
     assert!(is_sent_with_only(&template, &values, &[]), "{text}");
 

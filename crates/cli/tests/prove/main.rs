@@ -2,6 +2,7 @@
 
 mod advice;
 mod applications;
+mod authoring;
 mod bound;
 mod budget_file;
 mod cheater;

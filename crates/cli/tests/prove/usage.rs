@@ -25,9 +25,7 @@ fn a_usage_error_gives_advice_and_never_repeats_a_pasted_login() {
         ("curl URL -b S=LOGIN", "leave out the word `curl`"),
     ] {
         let pasted = pasted.replace("URL", "https://127.0.0.1:9/").replace("LOGIN", LOGIN);
-        for command in
-            ["prove --reveal body -o p", "--json prove --reveal body -o p", "template new --reveal /a -o t"]
-        {
+        for command in ["prove --reveal body -o p", "--json prove --reveal body -o p", "template new -o t"] {
             let ran = crate::rig::blindnotary(&dir, &format!("{command} {pasted}"));
             let said = ran.stdout + &ran.stderr;
             assert!(

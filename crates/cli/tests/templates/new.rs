@@ -13,7 +13,7 @@ const JSON: &str = "-H Content-Type:application/json -d";
 /// parts no words. Gives the outcome, and the file if there is one.
 fn new(rest: &str) -> (rig::Ran, Option<String>) {
     let dir = tempfile::tempdir().unwrap();
-    let line = format!("template new --json --offline --reveal /name -o t.json https://bank.example{rest}");
+    let line = format!("template new --json --offline -o t.json https://bank.example{rest}");
     let words = Vec::from_iter(line.split_whitespace().map(|word| word.replace('␣', " ")));
     let ran = rig::Ran::new(&dir, &Vec::from_iter(words.iter().map(String::as_str)), "");
     (ran, fs::read_to_string(dir.path().join("t.json")).ok())
@@ -68,10 +68,17 @@ fn a_cookie_or_a_header_is_left_out_unless_the_author_names_it() {
     let request = drafted(&format!("{rest} --hole SESSION --constant cookies,X-Access"));
     assert_eq!(request["headers"]["Cookie"], "SESSION={{SESSION}}; currency=USD");
     assert!(request["headers"]["X-Access"] == "Secure.Bank99" && request["headers"]["User-Agent"].is_null());
-    assert_eq!(
-        [&request["headers"]["Cache-Control"], &request["content_type"]],
-        ["no-cache", "application/json"]
-    );
+    assert_eq!(request["headers"]["Cache-Control"], "no-cache");
+}
+
+#[test]
+fn a_list_is_paged_from_the_number_of_its_first_page() {
+    let request = drafted("/?from=0&n=50 --constant n --hole from=page --pages 4 --page-step 50");
+    assert_eq!(request["url"], "https://bank.example/?from={{page}}&n=50");
+    assert_eq!(request["pages"], serde_json::json!({"most": 4, "first": 0, "step": 50}));
+    assert_eq!(drafted("/?page=1 --hole page --pages 4")["pages"], 4);
+    new("/?page=3 --hole page --pages 4").0.refused(2, "first page");
+    new("/?p=1 --hole p --pages 4").0.refused(2, "NAME=page");
 }
 
 #[test]
@@ -154,7 +161,7 @@ fn a_failed_handshake_gives_no_draft() {
     std::thread::spawn(move || listener.incoming().for_each(drop));
     let dir = tempfile::tempdir().unwrap();
     let line = format!(
-        "template new --json --reveal /a -o t.json https://bank.test:{port}/ --resolve bank.test:{port}:127.0.0.1"
+        "template new --json -o t.json https://bank.test:{port}/ --resolve bank.test:{port}:127.0.0.1"
     );
     let failed = rig::blindnotary(&dir, &line);
     assert!(failed.code != 0 && failed.stdout.contains("--offline"), "{}", failed.stdout);

@@ -1,12 +1,12 @@
 //! Running a template against its author's own login, with no notary.
 
-use std::sync::OnceLock;
+use std::{collections::BTreeMap, sync::OnceLock};
 
-use blindnotary_proof::{Choices, Template, TriedPage, Values};
-use blindnotary_tls::{Details, Roots};
+use blindnotary_proof::{Choices, Pages, Template, Trial, Values, template::shape::Fields};
+use blindnotary_tls::{Details, Plaintext, Roots};
 use serde::Serialize;
 
-use super::{lookup::objections, values};
+use super::{lookup::objections, paging::is_past_end, values};
 use crate::{
     error::Error,
     fetch::effects::Effects,
@@ -22,11 +22,10 @@ const MAX_TRIED: usize = 100;
 /// What came of one of a template's requests.
 #[derive(Serialize)]
 pub struct TriedRequest {
-    /// What the response holds.
-    #[serde(flatten)]
-    pub page: TriedPage,
-    /// What the handshake showed. A saved response has none.
-    pub server: Option<Details>,
+    /// Which request it is. Later pages count after the declared requests.
+    pub index: usize,
+    /// What the handshake showed.
+    pub server: Details,
     /// What the bank needs of the request. It is unknown unless the request is repeatable, and its fields are the
     /// same each time.
     pub needs: Option<Needs>,
@@ -43,65 +42,137 @@ pub struct Needs {
     pub needless: Vec<String>,
 }
 
-/// Sends each of the template's requests directly, and stops after one whose page lacks what a later one needs.
+/// Sends a template's requests over ordinary connections.
+struct Sender<'a, P> {
+    platform: &'a P,
+    roots: &'a Roots,
+    template: &'a Template,
+    surveys: Surveys,
+    /// The method of a request that was sent, and isn't repeatable.
+    delivered: OnceLock<String>,
+}
+
+impl<'a, P: Platform> Sender<'a, P> {
+    fn new(platform: &'a P, roots: &'a Roots, template: &'a Template) -> Self {
+        Self { platform, roots, template, surveys: Surveys::default(), delivered: OnceLock::new() }
+    }
+
+    /// Sends `bytes` to the server of request `index`.
+    async fn send(&self, index: usize, bytes: &[u8]) -> Result<(Plaintext, Details), Error> {
+        let request = self.template.request(index);
+        let target = Target {
+            name: &request.host().parse()?,
+            port: request.port(),
+            roots: self.roots,
+            intermediates: request.certificate().intermediates(),
+            only_tls13: request.requires_tls13(),
+        };
+        let time_ms = self.platform.wall_clock().as_millis() as u64;
+        let direct = target.connect_directly(self.platform, &self.surveys, time_ms).await?;
+        let server = direct.collector.details().clone();
+        if !request.repeatable() {
+            self.delivered.get_or_init(|| request.method().to_owned());
+        }
+        Ok((direct.fetch(request.method(), bytes).await?, server))
+    }
+
+    fn advise(&self, error: Error) -> Error {
+        Effects { delivered: self.delivered.get().cloned(), ..Effects::default() }.advise(error)
+    }
+
+    /// Fetches every page that a prover would, and stops at one that doesn't fit.
+    async fn try_all(
+        &self,
+        mut pages: Pages<'a>,
+        mut values: Values,
+    ) -> Result<(Trial, Vec<TriedRequest>), Error> {
+        let template = self.template;
+        let mut tried: Vec<TriedRequest> = Vec::new();
+        let mut stopped = None;
+        while stopped.is_none() {
+            let is_due = |&index: &usize| {
+                tried.iter().all(|it| it.index != index) && template.is_ready(index, &values)
+            };
+            let Some(index) = (0..template.requests().len()).find(is_due).or_else(|| pages.wanted()) else {
+                break;
+            };
+            let request = template.request(index);
+            pages.set_cursor(index, &mut values);
+            let sent = template.fill(index, &values)?;
+            let (response, server) = self.send(index, &sent).await?;
+            if Pages::status_of(&response).is_some_and(|status| is_past_end(request, status)) {
+                pages.end(index);
+                continue;
+            }
+            let added = pages.add_unattested(index, &sent, &response);
+            stopped = added.and_then(|()| pages.learn(&[index], &mut values)).err();
+            let again = async |bytes: &[u8]| {
+                let mut pages = pages.clone();
+                let added = pages.add_unattested(index, &sent, &self.send(index, bytes).await?.0);
+                Ok(added.ok().and_then(|()| pages.fields_of(index)))
+            };
+            let needs = match pages.fields_of(index).filter(|_| request.repeatable() && request.page() == 0) {
+                Some(fields) => find_needs(&String::from_utf8_lossy(&sent), &fields, again).await?,
+                None => None,
+            };
+            tried.push(TriedRequest { index, server, needs });
+        }
+        let mut trial = pages.trial(stopped);
+        for TriedRequest { index, server, .. } in tried.iter().take(template.requests().len()) {
+            trial.problems.extend(objections(template.request(*index), server));
+            trial.problems.extend(template.request(*index).check_key_pin(&server.names).err());
+        }
+        Ok((trial, tried))
+    }
+}
+
+fn no_pages(template: &Template) -> Result<Pages<'_>, Error> {
+    Pages::new(template).ok_or_else(|| Error::usage("only a template of version 3 can be tried"))
+}
+
+/// Sends the requests of a template of version 3 directly, and judges their pages.
 pub async fn try_template<P: Platform>(
     platform: &P,
     roots: &Roots,
     template: &Template,
-    mut values: Values,
+    values: Values,
     choices: &Choices,
-) -> Result<Vec<(usize, TriedRequest)>, Error> {
+) -> Result<(Trial, Vec<TriedRequest>), Error> {
     template.check_usable_at(platform.wall_clock().as_millis() as u64).map_err(Error::usage)?;
     values::check(template, &values, choices)?;
-    let mut waiting = Vec::from_iter(0..template.requests().len());
-    let mut tried = Vec::new();
-    let surveys = Surveys::default();
-    let delivered = OnceLock::new();
-    let advise = |error| Effects { delivered: delivered.get().cloned(), ..Effects::default() }.advise(error);
-    while let Some(next) = waiting.iter().position(|&index| template.is_ready(index, &values)) {
-        let index = waiting.remove(next);
-        let request = &template.requests()[index];
-        let target = Target {
-            name: &request.host().parse()?,
-            port: request.port(),
-            roots,
-            intermediates: request.certificate().intermediates(),
-            only_tls13: request.requires_tls13(),
-        };
-        let bytes = template.fill(index, &values).map_err(|error| advise(error.into()))?;
-        let known = values.clone();
-        let fetch = async |bytes: &[u8], values: &mut Values| {
-            let time_ms = platform.wall_clock().as_millis() as u64;
-            let direct = target.connect_directly(platform, &surveys, time_ms).await?;
-            let server = direct.collector.details().clone();
-            if !request.repeatable() {
-                delivered.get_or_init(|| request.method().to_owned());
-            }
-            let plaintext = direct.fetch(request.method(), bytes).await?;
-            Ok::<_, Error>((
-                TriedPage::new(template, index, &plaintext.data, plaintext.close_notify(), values),
-                server,
-            ))
-        };
-        let (mut page, server) = fetch(&bytes, &mut values).await.map_err(advise)?;
-        page.problems.extend(objections(request, &server));
-        page.problems.extend(request.check_key_pin(&server.names).err().filter(|_| template.is_strict()));
-        let again = async |bytes: &[u8]| Ok(fetch(bytes, &mut known.clone()).await?.0);
-        let needs = match request.repeatable() && page.is_found() {
-            true => find_needs(&String::from_utf8_lossy(&bytes), &page, again).await.map_err(advise)?,
-            false => None,
-        };
-        tried.push((index, TriedRequest { page, server: Some(server), needs }));
+    let sender = Sender::new(platform, roots, template);
+    sender.try_all(no_pages(template)?, values).await.map_err(|error| sender.advise(error))
+}
+
+impl TriedRequest {
+    /// Sends only request `index`, for a page to draft from. Besides the `login`, its holes get what earlier pages had.
+    pub async fn sample<'t, P: Platform>(
+        platform: &P,
+        roots: &Roots,
+        (template, index): (&'t Template, usize),
+        (login, found): (&Values, &BTreeMap<String, String>),
+        choices: &Choices,
+    ) -> Result<Pages<'t>, Error> {
+        values::check(template, login, choices)?;
+        let mut pages = no_pages(template)?;
+        let mut values = login.clone();
+        for name in template.request(index).given_holes() {
+            found.get(name).into_iter().for_each(|value| values.set(name, value));
+        }
+        let sent = template.fill(index, &values)?;
+        let sender = Sender::new(platform, roots, template);
+        let (response, _) = sender.send(index, &sent).await.map_err(|error| sender.advise(error))?;
+        pages.add_unattested(index, &sent, &response).map_err(|error| sender.advise(error.into()))?;
+        Ok(pages)
     }
-    Ok(tried)
 }
 
 /// Leaves out one cookie or header after another. One that turns out needless stays out, since of two logins
 /// that each suffice, one is needed.
 async fn find_needs(
     request: &str,
-    page: &TriedPage,
-    fetch: impl AsyncFn(&[u8]) -> Result<TriedPage, Error>,
+    fields: &Fields,
+    fetch: impl AsyncFn(&[u8]) -> Result<Option<Fields>, Error>,
 ) -> Result<Option<Needs>, Error> {
     let (head, body) = request.split_once("\r\n\r\n").expect("a filled request has a head");
     let (first, headers) = head.split_once("\r\n").expect("a filled request has a Host");
@@ -126,9 +197,9 @@ async fn find_needs(
     for part in kept.clone().into_iter().filter(is_optional).take(MAX_TRIED) {
         let without = Vec::from_iter(kept.iter().copied().filter(|other| *other != part));
         // Some bot filters drop the connection instead of answering.
-        let list = match fetch(&write(&without)).await.ok().filter(TriedPage::is_found) {
+        let list = match fetch(&write(&without)).await.ok().flatten() {
             None => &mut needs.needed,
-            Some(other) if !other.has_fields_of(page) => &mut needs.change_fields,
+            Some(other) if other != *fields => &mut needs.change_fields,
             Some(_) => {
                 kept = without;
                 &mut needs.needless
@@ -140,5 +211,5 @@ async fn find_needs(
         });
     }
     // If the login has lapsed or the page has changed meanwhile, the comparisons mean nothing.
-    Ok(fetch(&write(&kept)).await?.has_fields_of(page).then_some(needs))
+    Ok((fetch(&write(&kept)).await?.as_ref() == Some(fields)).then_some(needs))
 }

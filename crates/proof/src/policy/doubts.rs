@@ -127,7 +127,7 @@ fn of_version_1(findings: &Findings, views: &[View], lenders: &Pins) -> Result<V
     }
     open.dedup();
     let problem = format!(
-        "the template is of version 1, which doesn't say what the page must look like: {}. `template try FILE -o NEW` \
+        "the template is of version 1, which doesn't say what the page must look like: {}. `template upgrade FILE -o NEW` \
          drafts version 2 from your own page",
         open.join("; ")
     );

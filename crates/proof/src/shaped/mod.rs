@@ -20,8 +20,10 @@ pub(crate) mod plan;
 pub(crate) mod reading;
 mod requests;
 mod sharing;
+mod trial;
 mod unmet;
 
 pub(crate) use findings::Established;
 pub use findings::IgnoredName;
 pub use pages::Pages;
+pub use trial::Trial;

@@ -31,10 +31,10 @@ type Text = Zeroizing<Vec<u8>>;
 /// The pages that one fetch of a template of version 3 has so far.
 #[derive(Clone)]
 pub struct Pages<'t> {
-    template: &'t Template,
-    shape: &'t Shape,
+    pub(super) template: &'t Template,
+    pub(super) shape: &'t Shape,
     /// By their requests' indexes.
-    pages: BTreeMap<usize, Page<Text>>,
+    pub(super) pages: BTreeMap<usize, Page<Text>>,
     /// The declared requests whose servers have said that there is no further page.
     ended: BTreeSet<usize>,
 }
@@ -125,7 +125,7 @@ impl<'t> Pages<'t> {
         }
     }
 
-    fn peek(&self, index: usize) -> Option<Peek> {
+    pub(super) fn peek(&self, index: usize) -> Option<Peek> {
         self.shape.peek(self.template.request(index).origin(), &borrowed(self.pages.get(&index)?)).ok()
     }
 
@@ -185,13 +185,13 @@ impl<'t> Pages<'t> {
     }
 
     /// The pages of each declared request, as far as none is missing.
-    fn in_order(&self) -> Vec<Vec<Page<&[u8]>>> {
+    pub(super) fn in_order(&self) -> Vec<Vec<Page<&[u8]>>> {
         let of_request =
             |origin| self.template.pages_of(origin).map_while(|it| self.pages.get(&it)).map(borrowed);
         (0..self.template.requests().len()).map(|origin| of_request(origin).collect()).collect()
     }
 
-    fn solve(&self, mut ignored: BTreeSet<NewName>) -> std::result::Result<Met, Unmet> {
+    pub(super) fn solve(&self, mut ignored: BTreeSet<NewName>) -> std::result::Result<Met, Unmet> {
         let pages = self.in_order();
         loop {
             let shape = self.shape.ignoring(&ignored).map_err(|_| Unmet::NewNames(ignored.clone()))?;
@@ -219,7 +219,7 @@ impl<'t> Pages<'t> {
     }
 }
 
-fn borrowed(page: &Page<Text>) -> Page<&[u8]> {
+pub(super) fn borrowed(page: &Page<Text>) -> Page<&[u8]> {
     Page { head: &page.head, body: &page.body, cursor: &page.cursor }
 }
 

@@ -1,169 +1,209 @@
-//! `blindnotary template new`
+//! `blindnotary template draft`
 
-use std::{ffi::OsString, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    io::{IsTerminal, stdin},
+    path::PathBuf,
+};
 
-use blindnotary_client::{DraftOptions, Drafted, Error, Request, Target, draft_template};
-use blindnotary_tls::Details;
-use clap::Parser;
-use serde_json::{Map, json};
+use blindnotary_client::TriedRequest;
+use blindnotary_draft::{Answers, Draft, Kind, Pointer, Shaped, Step};
+use blindnotary_proof::{Pages, Template, template::shape::Page};
+use serde_json::json;
 
+use super::{
+    customers::{Customers, Sample},
+    name_and_value, questions,
+};
 use crate::{
-    curl::{RequestArgs, Sources},
-    disclosure,
     failure::Failure,
     files,
     output::{Output, escape},
-    resolve::ServerArgs,
 };
+
+const FIELDS: &str = "Fields, each with its value on the first customer's page";
+const ANSWERS: &str = "Answers";
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// The requests, from `template new` or `template upgrade`, or a template to draft anew
+    file: PathBuf,
     /// Where to write the template
     #[arg(short = 'o', long = "output", value_name = "FILE")]
     template: PathBuf,
-    /// What the borrower's screens call it [default: the host]
-    #[arg(long, value_name = "TEXT")]
-    title: Option<String>,
-    /// Write this value into the template, for every borrower to send and to read
-    ///
-    /// Each of these three flags takes several names with commas between them. The names path, query-string,
-    /// request-body, headers and cookies stand for all the values there that you don't name one by one.
-    #[arg(long, value_name = "NAME", value_delimiter = ',')]
-    constant: Vec<String>,
-    /// Let the borrower choose this value
-    #[arg(long, value_name = "NAME", value_delimiter = ',')]
-    hole: Vec<String>,
-    /// Leave out this cookie or header
-    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    /// A person's name, which the lender sees
+    #[arg(long, value_name = "FIELD=VALUE", value_parser = name_and_value, help_heading = FIELDS)]
+    name: Vec<(String, String)>,
+    /// Any other text that the lender sees
+    #[arg(long, value_name = "FIELD=VALUE", value_parser = name_and_value, help_heading = FIELDS)]
+    text: Vec<(String, String)>,
+    /// An amount to test
+    #[arg(long, value_name = "FIELD=VALUE", value_parser = name_and_value, help_heading = FIELDS)]
+    amount: Vec<(String, String)>,
+    /// A date to test
+    #[arg(long, value_name = "FIELD=VALUE", value_parser = name_and_value, help_heading = FIELDS)]
+    date: Vec<(String, String)>,
+    /// A word that a row must have
+    #[arg(long, value_name = "FIELD=VALUE", value_parser = name_and_value, help_heading = FIELDS)]
+    word: Vec<(String, String)>,
+    /// What tells customers or rows apart. It stays hidden
+    #[arg(long, value_name = "FIELD=VALUE", value_parser = name_and_value, help_heading = FIELDS)]
+    id: Vec<(String, String)>,
+    /// The id that names the customer on each of several pages
+    #[arg(long, value_name = "FIELD", help_heading = FIELDS)]
+    link: Option<String>,
+    /// Give a field a test or another key, as in funds.at_least=5000, or answer a question
+    #[arg(long, value_name = "NAME=VALUE", value_parser = name_and_value, help_heading = ANSWERS)]
+    set: Vec<(String, String)>,
+    /// Values that every borrower's page must have: NAME,NAME for what the customers share, or 'NAME=TEXT|PREFIX*'
+    #[arg(long, value_name = "NAMES", help_heading = ANSWERS)]
+    hold: Vec<String>,
+    /// Values that may be anything. Here and below, `rest` stands for all that you don't name
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', help_heading = ANSWERS)]
+    free: Vec<String>,
+    /// Keys, classes and the like that only one customer's page has, and that are the bank's
+    #[arg(long, value_name = "TEXTS", value_delimiter = ',', help_heading = ANSWERS)]
+    keep: Vec<String>,
+    /// Such texts that are the customer's own, and must stay out of the template
+    #[arg(long, value_name = "TEXTS", value_delimiter = ',', help_heading = ANSWERS)]
     omit: Vec<String>,
-    /// Make no handshake with the server, and so pin no certificate
-    #[arg(long)]
-    offline: bool,
     #[command(flatten)]
-    server: ServerArgs,
-    #[command(flatten)]
-    disclosure: disclosure::Flags,
-    #[command(flatten)]
-    request: RequestArgs,
-    /// The same request from another customer's login, as the last arguments. What is equal becomes a constant
-    #[arg(long, value_name = "URL AND FLAGS", num_args = 1.., allow_hyphen_values = true)]
-    next: Vec<OsString>,
+    customers: Customers,
 }
 
-/// What follows `--next`.
-#[derive(Parser)]
-#[command(name = "--next", no_binary_name = true)]
-struct Next {
-    #[command(flatten)]
-    request: RequestArgs,
-}
+/// The values that one customer's earlier pages had, by their fields' names.
+type Found = BTreeMap<String, String>;
 
-const HOW_TO_DECIDE: &str = "Run this again with --constant NAME if every borrower must send your value and it is no \
-    secret, --hole NAME if a borrower may send any, or --omit NAME if the bank doesn't need that cookie or header. \
-    --constant path keeps the rest of the path. Make your login a hole. A hole for a date, a setting or an account \
-    lets the borrower choose what the page says.";
+impl From<blindnotary_draft::Error> for Failure {
+    fn from(error: blindnotary_draft::Error) -> Self {
+        Self::local("template", error)
+    }
+}
 
 pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
-    let mut sources = Sources::default();
-    let request = args.request.build(&mut sources)?;
-    let next = (!args.next.is_empty()).then(|| Next::try_parse_from(&args.next)).transpose();
-    let next = next.map_err(|error| {
-        Failure::usage(format!("after --next, give only a URL and curl's flags: {}", error.kind()))
-    })?;
-    let mut options = DraftOptions {
-        fields: args.disclosure.options(),
-        title: args.title.clone(),
-        constants: args.constant.clone(),
-        holes: args.hole.clone(),
-        omitted: args.omit.clone(),
-        other_login: next.map(|next| next.request.build(&mut sources)).transpose()?,
-        server: None,
-    };
-    files::check_outputs(sources.paths().chain(args.server.files()), [&args.template])?;
-    // A mistake in the flags shouldn't have to wait for the server.
-    if draft_template(&request, &options)?.text.is_some() && !args.offline {
-        options.server = Some(handshake(&request, &args.server)?);
+    files::check_outputs([&args.file], [&args.template])?;
+    let mut draft =
+        Draft::new(&files::read_text(&args.file, files::SMALL)?, args.pointers(), args.link.as_deref())?;
+    let requests = draft.requests()?;
+    requests.check_request_rules().map_err(|mistakes| super::mistaken(&args.file, &mistakes))?;
+    let samples = args.customers.samples(&requests, Some(&args.template))?;
+    let mut answers = args.answers();
+    let mut found = vec![Found::new(); samples.len()];
+    for (index, request) in requests.requests().iter().enumerate() {
+        output.note(escape(&format!("{} {}", request.method(), request.url())));
+        let fetched = (1..).zip(samples.iter().zip(&found)).map(|(number, (sample, found))| {
+            let fetched = fetch(&args.customers, (&requests, index), sample, found);
+            fetched.map_err(|mut failure| {
+                failure.message.insert_str(0, &format!("customer {number}: "));
+                failure
+            })
+        });
+        let fetched = fetched.collect::<Result<Vec<_>, _>>()?;
+        let pages = Vec::from_iter(fetched.iter().filter_map(|it| it.get(index)));
+        let Shaped { readings, notes } = interview(&mut draft, (index, &pages), &mut answers, output)?;
+        for ((number, reading), found) in (1..).zip(readings).zip(&mut found) {
+            let line = match &reading {
+                Ok(fields) => {
+                    Vec::from_iter(fields.iter().map(|(name, it)| format!("{name} = {it}"))).join("; ")
+                }
+                Err(cause) => format!("warning: the template refuses this page {cause}"),
+            };
+            output.note(format_args!("  Customer {number}: {}", escape(&line)));
+            found.extend(reading.unwrap_or_default());
+        }
+        notes.iter().for_each(|note| output.note(format_args!("  {}", escape(note))));
     }
-    let Drafted { text, undecided, shared, left_out, wider_alphabets } = draft_template(&request, &options)?;
-    for (what, values) in [
-        ("Left out unless you name them", &left_out),
-        ("Equal in both logins, so constants", &shared),
-        ("Undecided", &undecided),
-    ] {
-        if !values.is_empty() {
-            output.note(format_args!("{what}:{}", listed(values)));
+    let text = draft.finish(&answers)?;
+    let template = super::parse_checked(&args.template, &text)?;
+    samples.iter().for_each(|sample| sample.warn_of_values_in(&template, &text, output));
+    files::write(&args.template, text.as_bytes())?;
+    let headline = format!(
+        "Wrote {}. Run `template try` with further customers, and then sign it.",
+        args.template.display()
+    );
+    super::describe(&template, &headline, output)
+}
+
+impl Args {
+    fn pointers(&self) -> Vec<Pointer> {
+        let flags = [
+            (Kind::Name, &self.name),
+            (Kind::Text, &self.text),
+            (Kind::Amount, &self.amount),
+            (Kind::Date, &self.date),
+            (Kind::Word, &self.word),
+            (Kind::Id, &self.id),
+        ];
+        let pointers = flags.into_iter().flat_map(|(kind, pointed)| {
+            pointed.iter().map(move |(name, text)| Pointer {
+                name: name.clone(),
+                kind,
+                text: text.trim().to_owned(),
+            })
+        });
+        pointers.collect()
+    }
+
+    fn answers(&self) -> Answers {
+        let [free, keep, omit] =
+            [&self.free, &self.keep, &self.omit].map(|names| names.iter().cloned().collect());
+        let hold = self.hold.iter().flat_map(|flag| questions::held(flag)).collect();
+        Answers { hold, free, keep, omit, set: self.set.iter().cloned().collect() }
+    }
+}
+
+/// One customer's first page for the request with this index.
+fn fetch<'t>(
+    customers: &Customers,
+    (template, index): (&'t Template, usize),
+    sample: &Sample,
+    found: &Found,
+) -> Result<Pages<'t>, Failure> {
+    match sample {
+        Sample::Saved(saved) => {
+            let (path, response) = &saved[index];
+            let mut pages = Pages::new(template).expect("a draft has stand-ins for its shapes");
+            let added = pages.add_saved(index, response);
+            added
+                .map(|()| pages)
+                .map_err(|error| Failure::local("template", format!("{}: {error}", path.display())))
+        }
+        Sample::Login(login) => {
+            let roots = customers.server.roots()?;
+            crate::block_on(async {
+                let platform = customers.server.platform();
+                Ok(TriedRequest::sample(
+                    &platform,
+                    &roots,
+                    (template, index),
+                    (login, found),
+                    &customers.choices(),
+                )
+                .await?)
+            })
         }
     }
-    let Some(text) = text else {
-        let problem = format!("nothing is written while a value is undecided. {HOW_TO_DECIDE}");
-        let undecided = Map::from_iter(undecided.into_iter().map(|(name, place)| (name, place.into())));
-        return Err(Failure::usage(problem).with("undecided", undecided));
-    };
-    files::write(&args.template, text.as_bytes())?;
-    if !wider_alphabets.is_empty() {
-        output.note(format_args!(
-            "Your own values don't fit these holes. If no further character lets a borrower add a setting, as `&` \
-             may, add this to the template: \"holes\": {}",
-            json!(wider_alphabets)
-        ));
-    }
-    let template = super::read(&args.template)?;
-    if options
-        .server
-        .as_ref()
-        .is_some_and(|server| !server.names.iter().any(|it| it.eq_ignore_ascii_case(&request.host())))
-    {
-        output.note(
-            "The certificate doesn't list the host by name, so the draft pins its key. When the bank renews it, or if it \
-             has several, `template try` names the other key for you to add.",
-        );
-    }
-    if options.server.is_some_and(|server| !server.alpn) {
-        output.note(
-            "warning: the server doesn't agree to HTTP/1.1 by ALPN, so a file server with its certificate could pass \
-             for it. Ask the bank what else uses that certificate, and then add \"allow_no_alpn\": true to the request.",
-        );
-    }
-    let path = args.template.display();
-    let next_step = format!(
-        "Set `login` to the login page. Then run `template try {path} -o {path}` with the same request, and after \
-         --next with a second customer's. It shows what their pages have beside each field, for you to decide. Until then `prove` refuses any page that has more than the \
-         fields."
-    );
-    let Err(mistakes) = template
-        .check_rules()
-        .and_then(|()| template.check_patterns())
-        .and_then(|()| template.check_faults())
-    else {
-        return super::describe(&template, &format!("Wrote {path}. {next_step}"), output);
-    };
-    let text =
-        format!("Wrote {path}, which still lacks this: {}\n{next_step}", escape(&mistakes.to_string()));
-    output.result(&json!({ "valid": false, "mistakes": mistakes }), text)
 }
 
-/// A line for each value, with its name and its place.
-fn listed(values: &[(String, String)]) -> String {
-    values.iter().map(|(name, place)| format!("\n  {name}: {}", escape(place))).collect()
-}
-
-/// What the server's handshake shows. No request is sent.
-fn handshake(request: &Request, server: &ServerArgs) -> Result<Details, Failure> {
-    let name = request.host().parse().map_err(Error::from)?;
-    let target = Target {
-        name: &name,
-        port: request.port(),
-        roots: &server.roots()?,
-        intermediates: &[],
-        only_tls13: request.is_only_tls13(),
-    };
-    let now_ms = crate::now().as_millis() as u64;
-    crate::block_on(async {
-        target.probe(&server.platform(), now_ms).await.map_err(|error| {
-            let problem = format!(
-                "the draft can't pin the bank's certificate: {error}. To draft without a pin, add --offline"
-            );
-            Failure::local("template", problem)
-        })
-    })
+/// Drafts one request's shape. At a terminal it asks each question, and elsewhere it fails with all of them.
+fn interview(
+    draft: &mut Draft,
+    (index, pages): (usize, &[Page<&[u8]>]),
+    answers: &mut Answers,
+    output: &Output,
+) -> Result<Shaped, Failure> {
+    loop {
+        let asked = match draft.shape(index, pages, answers)? {
+            Step::Done(shaped) => return Ok(shaped),
+            Step::Asks(asked) => asked,
+        };
+        if stdin().is_terminal() && !output.is_json() {
+            questions::ask(&asked, answers, &mut stdin().lock(), output)?;
+            continue;
+        }
+        output.note(questions::for_script(&asked));
+        let problem =
+            "nothing is written while a question is open. Run this again with your answers, before --next";
+        return Err(Failure::usage(problem).with("questions", json!(asked)));
+    }
 }

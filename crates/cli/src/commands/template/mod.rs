@@ -1,8 +1,12 @@
 //! `blindnotary template`
 
+mod amend;
+mod customers;
 mod draft;
+mod new;
 mod questions;
 mod trial;
+mod upgrade;
 
 use std::path::{Path, PathBuf};
 
@@ -30,16 +34,21 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Draft a template from a pasted curl command. The request isn't sent
+    /// Start a draft from a pasted curl command. The request isn't sent
     ///
     /// It lists the request's values, and writes the file once you have made each a constant or a hole.
-    New(Box<draft::Args>),
+    New(Box<new::Args>),
+    /// Finish a draft from two or more customers' pages
+    ///
+    /// Point at values on the first customer's page. It compares what stands beside them with the other customers'
+    /// pages, and asks what to hold. At a terminal it waits for your answers, and elsewhere it takes them as flags.
+    Draft(Box<draft::Args>),
     /// Run a template against your own login or a saved page, with no fleet
     ///
-    /// It shows each field with its neighbours. It sends a repeatable request again without each cookie and header,
-    /// to find which of them the bank needs.
+    /// It says what a lender would learn, or where a page differs. It sends a repeatable request again without each
+    /// cookie and header, to find which of them the bank needs.
     Try(Box<trial::Args>),
-    /// Name each mistake in a template, and where it is
+    /// Say what a template proves, or name each of its mistakes
     Check {
         /// The template
         file: PathBuf,
@@ -66,13 +75,20 @@ enum Command {
         #[arg(short = 'o', long = "output", value_name = "FILE")]
         filled: PathBuf,
     },
+    /// Sign that some keys, classes or words which a bank has added change nothing, so that proofs with them are valid
+    Amend(amend::Args),
+    /// Turn a template of version 1 or 2 into a draft of version 3
+    Upgrade(upgrade::Args),
     /// Print the JSON Schema of templates
     Schema,
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     match args.command {
-        Command::New(args) => draft::run(&args, output),
+        Command::New(args) => new::run(&args, output),
+        Command::Draft(args) => draft::run(&args, output),
+        Command::Amend(args) => amend::run(args, output),
+        Command::Upgrade(args) => upgrade::run(&args, output),
         Command::Try(args) => trial::run(&args, output),
         Command::Check { file } => {
             let template = read_checked(&file).map_err(|failure| failure.with("valid", false))?;
@@ -117,7 +133,35 @@ fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
 
 /// Reads a template. A failure lists its mistakes, one a line.
 pub fn read(path: &Path) -> Result<Template, Failure> {
-    Template::parse(&files::read_text(path, files::SMALL)?).map_err(|mistakes| mistaken(path, &mistakes))
+    parse(path, &files::read_text(path, files::SMALL)?)
+}
+
+fn parse(path: &Path, text: &str) -> Result<Template, Failure> {
+    Template::parse(text).map_err(|mistakes| {
+        let mut failure = mistaken(path, &mistakes);
+        if blindnotary_draft::is_unfinished(text) {
+            failure.message = format!(
+                "{} is a draft, since a request has no shape. Finish it with `template draft`",
+                path.display()
+            );
+        }
+        failure
+    })
+}
+
+/// Reads a template that must be of version 3.
+fn read_shaped(path: &Path) -> Result<Template, Failure> {
+    let template = read(path)?;
+    if template.shape().is_none() {
+        let problem = format!(
+            "{} is of version {}, so run `template upgrade` first",
+            path.display(),
+            template.version()
+        );
+        return Err(Failure::local("template", problem));
+    }
+    template.check_rules().map_err(|mistakes| mistaken(path, &mistakes))?;
+    Ok(template)
 }
 
 /// Reads a template for its author, who must also keep to the rules that are newer than some templates.
@@ -131,20 +175,16 @@ fn read_checked(path: &Path) -> Result<Template, Failure> {
 /// Why `verify` may refuse proofs of a template that has no mistakes.
 fn advice(template: &Template, path: &Path) -> String {
     let obstacles = template.obstacles().join("; ");
-    let remedy = match template.is_strict() {
-        _ if obstacles.is_empty() => return String::new(),
-        true => "A lender who takes that risk needs --allow-v2-template".to_owned(),
-        false => format!(
-            "To move to version 2, run `template try {} -o NEW.json` with your own login",
-            path.display()
-        ),
-    };
-    format!(" But `verify` finds its proofs only genuine, and not valid: {obstacles}. {remedy}.")
+    let upgrade = format!(" To move to version 3, run `template upgrade {} -o DRAFT.json`.", path.display());
+    let genuine = format!(" But `verify` finds its proofs only genuine, and not valid: {obstacles}.");
+    let parts = [(!obstacles.is_empty()).then_some(genuine), (template.version() < 3).then_some(upgrade)];
+    parts.into_iter().flatten().collect()
 }
 
 fn parse_checked(path: &Path, text: &str) -> Result<Template, Failure> {
-    let checked = Template::parse(text).and_then(|template| template.check_rules().map(|()| template));
-    checked.map_err(|mistakes| mistaken(path, &mistakes))
+    let template = parse(path, text)?;
+    template.check_rules().map_err(|mistakes| mistaken(path, &mistakes))?;
+    Ok(template)
 }
 
 fn mistaken(path: &Path, mistakes: &Mistakes) -> Failure {
@@ -153,16 +193,25 @@ fn mistaken(path: &Path, mistakes: &Mistakes) -> Failure {
 
 fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), Failure> {
     let given = template.missing(&Default::default());
-    let fields: Vec<_> = template.fields().map(|field| &field.name).collect();
+    let declared = Vec::from_iter(template.shape().into_iter().flat_map(|shape| shape.fields()));
+    let held = template.shape().map(|shape| shape.constants()).unwrap_or_default();
+    let fields =
+        Vec::from_iter(template.fields().map(|it| &it.name).chain(declared.iter().map(|it| &it.name)));
     let signer = template.signer().filter(|&key| template.check_signature(&[key]).is_ok());
     if template.signer().is_some() && signer.is_none() {
         output.note("warning: the template has changed since it was signed");
     }
     let mut lines = vec![headline.to_owned()];
-    for request in template.requests() {
+    for (index, request) in template.requests().iter().enumerate() {
         lines.push(format!("{} {}", request.method(), request.url()));
+        let pages = template.pages_of(index).count();
+        lines.extend((pages > 1).then(|| format!("  and later pages, up to {pages} in all")));
         lines.extend(request.fields().iter().map(|field| format!("  {}: {}", field.name, field.selector)));
     }
+    lines.extend(declared.iter().filter(|it| it.show).map(|it| format!("A proof shows: {}", it.name)));
+    let tested = declared.iter().filter(|it| it.is_tested() || !it.show);
+    lines.extend(tested.map(|it| format!("A proof says: {}", it.sentence)));
+    lines.extend(held.iter().map(|(place, value)| format!("Every page must have: {value} at {place}")));
     lines.extend((!given.is_empty()).then(|| format!("The borrower supplies: {}", given.join(", "))));
     lines.extend(
         template.chosen().iter().map(|(name, place)| format!("The borrower chooses {name}: {place}")),
@@ -174,6 +223,8 @@ fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), 
     lines.extend(signer.map(|key| format!("Signed by {key}")));
     let report = json!({
         "valid": true,
+        "version": template.version(),
+        "says": Vec::from_iter(declared.iter().map(|it| &it.sentence)),
         "title": template.title(),
         "hash": hex::encode(template.hash()),
         "sessions": template.requests().len() * template.fetches(),

@@ -1,79 +1,161 @@
-//! Putting a trial's questions on its author's screen, which is the only place for samples of their pages.
+//! Putting a draft's questions to its author: at a terminal, or as a list for a script's author.
 
-use blindnotary_proof::{PatternQuestion, Proposal, Questions, template::UNDECIDED};
-use serde_json::Value;
+use std::io::BufRead;
 
-use crate::output::escape;
+use blindnotary_draft::{Answers, Beside, Question};
 
-/// The most bytes of a place's values that are printed.
-const MAX_SHOWN: usize = 200;
+use crate::{
+    failure::Failure,
+    output::{Output, escape},
+};
 
-const HOW_TO_COPY: &str = "Only what two customers' pages share is written, with -o and --next, since anything else may \
-    be your own. Take your own details out of these lines, and add them";
+const BESIDE: &str = "These stand beside your fields. Hold each one that could change what a field means, such as a \
+    currency, a kind of account or a status. Free the others, since a borrower who lacks a held value is refused.";
+const UNSHARED: &str = "Only one customer's page has these keys, classes or titles. Every borrower will get the \
+    template, so keep those that are the bank's, and omit any that are the customer's own.";
 
-const HOW_TO_DECIDE_PLACES: &str = "Replace each \"?\" with \"any\" if no value there could change what a field means, \
-    with a list of the values that are fine, such as [\"USD\"], or with {\"count\": \"/loans\"} for the length of a list.";
+/// The names in one answer about what to hold, each with its text if it has one.
+pub fn held(answer: &str) -> Vec<(String, Option<String>)> {
+    match answer.split_once('=') {
+        Some((name, text)) => vec![(name.trim().to_owned(), Some(text.to_owned()))],
+        None => answer.split(',').map(|name| (name.trim().to_owned(), None)).collect(),
+    }
+}
 
-const HOW_TO_DECIDE_PATTERNS: &str = "Read each pattern that starts with \"?\": a page that fits it will be accepted. \
-    Delete one that shows a debt or a list that goes on. In the others, answer each question such as {digits? #1}: \
-    write {digits} if no value there could change what the field means, or else the value. Replace what differs \
-    between customers with {text}, and remove the \"?\". Under \"members\", remove the \"?\" of each value that the \
-    lender needs and that can hold no token; if there is any other, select less.";
+/// The questions, with the flags that answer them.
+pub fn for_script(questions: &[Question]) -> String {
+    let mut paragraphs = Vec::new();
+    for question in questions {
+        if let Question::Choice { name, text, choices } = question {
+            paragraphs.push(format!("{}\nAnswer with --set {}=ANSWER.", choice(text, choices), escape(name)));
+        }
+    }
+    let (values, texts) = (values(questions), texts(questions));
+    if !values.is_empty() {
+        let how = "Answer with --hold NAME,NAME or --hold 'NAME=TEXT|OTHER', and with --free NAME,NAME or --free rest.";
+        paragraphs.push(format!("{}\n{how}", table(&values)));
+    }
+    if !texts.is_empty() {
+        let texts = String::from_iter(texts.iter().map(|text| format!("\n  {}", escape(text))));
+        paragraphs
+            .push(format!("{UNSHARED}{texts}\nAnswer with --keep and --omit, which take TEXT,TEXT or rest."));
+    }
+    format!("\n{}\n", paragraphs.join("\n\n"))
+}
 
-/// The lines about what is `asked` for each request. What may be written `was_recorded`, or must be copied too.
-pub fn describe(asked: &[Questions], was_recorded: bool) -> String {
+/// Adds what the author types to `answers`. A choice comes alone, since it may change the other questions.
+pub fn ask(
+    questions: &[Question],
+    answers: &mut Answers,
+    input: &mut impl BufRead,
+    output: &Output,
+) -> Result<(), Failure> {
+    let mut prompt = |text: &str| {
+        output.note(text);
+        let line = input.lines().next().and_then(Result::ok);
+        line.map(|line| line.trim().to_owned())
+            .ok_or_else(|| Failure::usage("nothing is written while a question is open"))
+    };
+    if let Some(Question::Choice { name, text, choices }) =
+        questions.iter().find(|it| matches!(it, Question::Choice { .. }))
+    {
+        let answer = prompt(&format!("\n{}", choice(text, choices)))?;
+        answers.set.extend((!answer.is_empty()).then(|| (name.clone(), answer)));
+        return Ok(());
+    }
+    let (values, texts) = (values(questions), texts(questions));
+    if !texts.is_empty() {
+        output.note(format_args!("\n{UNSHARED}"));
+        for text in texts {
+            match prompt(&format!("Keep {}? (y or n)", escape(&format!("{text:?}"))))?.as_str() {
+                "y" | "yes" => answers.keep.insert(text.to_owned()),
+                "n" | "no" => answers.omit.insert(text.to_owned()),
+                _ => continue,
+            };
+        }
+        return Ok(());
+    }
+    output.note(format_args!("\n{}", table(&values)));
+    loop {
+        let answer = prompt("Hold which? Type NAME,NAME or NAME=TEXT|OTHER, or `free` to free the rest.")?;
+        if answer == "free" {
+            break;
+        }
+        for (name, text) in held(&answer) {
+            match values.iter().find(|it| it.name == name) {
+                Some(value) if value.held.is_some() || text.is_some() => {
+                    drop(answers.hold.insert(name, text))
+                }
+                Some(_) => {
+                    output.note(escape(&format!("The customers don't share that, so type {name}=TEXT.")))
+                }
+                None => output.note(escape(&format!("Nothing here is called {name:?}."))),
+            }
+        }
+    }
+    let rest =
+        Vec::from_iter(values.iter().map(|it| it.name.clone()).filter(|it| !answers.hold.contains_key(it)));
+    answers.free.extend(rest);
+    Ok(())
+}
+
+fn values(questions: &[Question]) -> Vec<&Beside> {
+    questions
+        .iter()
+        .filter_map(|it| if let Question::Beside(value) = it { Some(value) } else { None })
+        .collect()
+}
+
+fn texts(questions: &[Question]) -> Vec<&str> {
+    questions
+        .iter()
+        .filter_map(|it| if let Question::Unshared { text } = it { Some(&**text) } else { None })
+        .collect()
+}
+
+fn choice(text: &str, choices: &[(String, String)]) -> String {
+    let lines = choices
+        .iter()
+        .map(|(answer, meaning)| format!("\n  {}", escape(&format!("{answer}  {meaning}")).trim_end()));
+    escape(text) + &String::from_iter(lines)
+}
+
+/// Each value's name, what each customer has there, and what other rows have.
+fn table(values: &[&Beside]) -> String {
+    let width = values.iter().map(|it| it.name.chars().count()).max().unwrap_or(0);
     let mut lines = Vec::new();
-    for (number, questions) in (1..).zip(asked).filter(|(_, it)| !it.is_empty()) {
-        let request = if asked.len() > 1 { format!("request {number}") } else { "the request".to_owned() };
-        lines.push(format!("Undecided in {request}:"));
-        lines.extend(questions.places.iter().map(|(place, _)| describe_place(place)));
-        lines.extend(questions.forms.iter().map(|(field, form)| format!("  {field} has the form {form}")));
-        lines.extend(questions.patterns.iter().flat_map(|it| describe_pattern(it, was_recorded)));
-        let to_copy = questions.to_copy(was_recorded);
-        let (places, fields) = (to_copy.get("neighbours"), to_copy["fields"].as_object());
-        lines.extend((places.is_some() || fields.is_some()).then(|| format!("{HOW_TO_COPY}:")));
-        lines
-            .extend(places.map(|places| format!("  To {request}:\n    \"neighbours\": {}", spelled(places))));
-        for (field, keys) in fields.into_iter().flatten() {
-            lines.push(format!("  To the field {field}:"));
-            let keys = keys.as_object().into_iter().flatten();
-            lines.extend(keys.map(|(key, value)| format!("    \"{key}\": {},", spelled(value))));
-        }
+    for Beside { name, values, other_rows, held } in values {
+        let spell = |text: &str| if text.is_empty() { "(empty)" } else { text }.to_owned();
+        let own = Vec::from_iter(values.iter().map(|it| spell(it.as_deref().unwrap_or("missing"))));
+        let is_equal = own.len() > 1 && own.iter().all(|it| *it == own[0]);
+        let shown = if is_equal { format!("{}  (every customer)", own[0]) } else { own.join("  /  ") };
+        lines.push(format!("  {name:width$}  {shown}"));
+        let others = Vec::from_iter(other_rows.iter().map(|it| spell(it))).join("  /  ");
+        lines.extend((!others.is_empty()).then(|| format!("  {:width$}    in other rows: {others}", "")));
+        let pattern = held.iter().filter(|held| held.contains("{any}"));
+        lines.extend(pattern.map(|held| format!("  {:width$}    if held: {held}", "")));
     }
-    let has_places = asked.iter().flat_map(|it| &it.places).any(|(it, _)| it.decision == UNDECIDED);
-    lines.extend(has_places.then(|| HOW_TO_DECIDE_PLACES.to_owned()));
-    lines.extend(asked.iter().any(|it| !it.patterns.is_empty()).then(|| HOW_TO_DECIDE_PATTERNS.to_owned()));
-    lines.into_iter().map(|line| line + "\n").collect()
+    BESIDE.to_owned() + &String::from_iter(lines.iter().map(|line| format!("\n{}", escape(line))))
 }
 
-fn describe_place(Proposal { place, values, advice, decision, .. }: &Proposal) -> String {
-    let values = values.join(", ");
-    let end = values.floor_char_boundary(MAX_SHOWN);
-    let mut line = format!("  {place} = {}{}", &values[..end], if end < values.len() { "..." } else { "" });
-    line.extend((decision != UNDECIDED).then(|| format!(". Suggested: {decision}")));
-    line.extend(advice.iter().map(|advice| format!(". {advice}")));
-    escape(&line)
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-fn describe_pattern(question: &PatternQuestion, was_recorded: bool) -> Vec<String> {
-    let (pattern, samples) = question.numbered();
-    let samples = (1..).zip(samples).map(|(number, samples)| format!("      #{number}: {samples}"));
-    let is_written = was_recorded && question.is_shared;
-    let pattern = if is_written { &pattern } else { "(the next of those below)" };
-    let first = format!("  {} of {} = {pattern}", question.key, question.field);
-    [first].into_iter().chain(samples).map(|line| escape(&line)).collect()
-}
-
-/// `json` as a terminal can print it, and as it is still JSON when it is copied from there.
-fn spelled(json: &Value) -> String {
-    let mut text = String::new();
-    for character in json.to_string().chars() {
-        let plain = character.to_string();
-        if escape(&plain) == plain {
-            text += &plain;
-        } else {
-            text.extend(character.encode_utf16(&mut [0; 2]).iter().map(|unit| format!("\\u{unit:04x}")));
-        }
+    #[test]
+    fn at_a_terminal_only_a_typed_word_frees_a_value() {
+        let value = |name: &str, held: Option<&str>| {
+            let (values, other_rows) = (vec![None], Vec::new());
+            Question::Beside(Beside { name: name.into(), values, other_rows, held: held.map(Into::into) })
+        };
+        let questions = [value("kind", None), value("currency", Some("USD")), value("memo", None)];
+        let answer = |typed: &str| {
+            let mut answers = Answers::default();
+            ask(&questions, &mut answers, &mut typed.as_bytes(), &Output::new(false)).ok().map(|()| answers)
+        };
+        assert!(answer("currency\n\n\n").is_none());
+        let answers = answer("curency\nmemo\ncurrency\nkind=A|B\nfree\n").unwrap();
+        assert_eq!(answers.hold, [("currency".into(), None), ("kind".into(), Some("A|B".into()))].into());
+        assert_eq!(answers.free, ["memo".into()].into());
     }
-    text
 }

@@ -37,7 +37,6 @@ pub fn decide(
 ) -> Result<Vec<Decision>, Error> {
     check_names(slots, options)?;
     let decision = |slot: &Slot| {
-        let is_shown = slot.part == Part::Query && options.fields.reveal_query.contains(&slot.key);
         let by_default = match slot.part {
             _ if others.is_some_and(|others| is_shared(slot, others)) => Decision::Shared,
             Part::Cookie => Decision::LeftOut,
@@ -45,7 +44,6 @@ pub fn decide(
             _ => Decision::Undecided,
         };
         chosen(slot, options, |name| slot.is_called(name, slots))
-            .or(is_shown.then_some(Decision::Constant))
             .or_else(|| by_standard(slot))
             .or_else(|| chosen(slot, options, |name| name == slot.part.name()))
             .unwrap_or(by_default)
@@ -84,6 +82,7 @@ pub fn decide(
 /// Fails unless each name in the author's flags means something, and only one flag has it.
 fn check_names(slots: &[Slot], options: &DraftOptions) -> Result<(), Error> {
     let DraftOptions { constants, holes, omitted, .. } = options;
+    let holes = &Vec::from_iter(holes.iter().map(|flag| renaming(flag).0.to_owned()));
     for name in constants.iter().chain(holes).chain(omitted) {
         let meant =
             Vec::from_iter(slots.iter().filter(|it| it.is_called(name, slots) || it.part.name() == name));
@@ -103,12 +102,16 @@ fn check_names(slots: &[Slot], options: &DraftOptions) -> Result<(), Error> {
 
 /// What the author's flags say under a name that `is_its`.
 fn chosen(slot: &Slot, options: &DraftOptions, is_its: impl Fn(&str) -> bool) -> Option<Decision> {
-    let flags = [
-        (&options.constants, Decision::Constant),
-        (&options.holes, Decision::Hole(slot.name.clone())),
-        (&options.omitted, Decision::LeftOut),
-    ];
-    flags.into_iter().find(|(names, _)| names.iter().any(|name| is_its(name))).map(|(_, decision)| decision)
+    let names = |names: &[String]| names.iter().any(|name| is_its(name));
+    let hole = options.holes.iter().map(|flag| renaming(flag)).find(|(name, _)| is_its(name));
+    let hole = hole.map(|(_, other)| Decision::Hole(other.unwrap_or(&slot.name).to_owned()));
+    let omitted = names(&options.omitted).then_some(Decision::LeftOut);
+    names(&options.constants).then_some(Decision::Constant).or(hole).or(omitted)
+}
+
+/// The value that `NAME` or `NAME=OTHER` names, and the other name for its hole.
+fn renaming(flag: &str) -> (&str, Option<&str>) {
+    flag.split_once('=').map_or((flag, None), |(name, other)| (name, Some(other)))
 }
 
 /// What HTTP itself says of a value.

@@ -4,28 +4,34 @@ mod decide;
 mod slots;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use blindnotary_proof::{DiscloseOptions, Selector, Template};
+use blindnotary_proof::Template;
 use blindnotary_tls::Details;
 use serde::{Serialize, Serializer};
 use serde_json::{Map, Value, json};
 
 use self::{
     decide::{Decision, decide},
-    slots::{Rewritten, Slot, rewrite, slots, unused_name},
+    slots::{Rewritten, Slot, rewrite, slots},
 };
 use crate::{error::Error, request::Request};
 
 /// What the author says about a draft, and the evidence at hand.
 #[derive(Default)]
 pub struct DraftOptions {
-    /// The fields. Values that it reveals in the query become constants.
-    pub fields: DiscloseOptions,
+    /// The most pages of a list to read. The hole `page` then stands for a page's number.
+    pub pages: Option<usize>,
+    /// How much that number grows from page to page, if not by 1.
+    pub page_step: Option<usize>,
+    /// The author's word that no hole can name a file which a customer uploaded.
+    pub no_uploads: bool,
+    /// The author's word that the bank refuses the request if the link in it is another customer's.
+    pub refuses_others: bool,
     /// The default is the host.
     pub title: Option<String>,
     /// The names of values that are the same for every borrower. Here and below, a part's name such as `path` stands
     /// for its values that have no decision of their own.
     pub constants: Vec<String>,
-    /// The names of values that the borrower may choose.
+    /// The names of values that the borrower may choose. `NAME=OTHER` gives the hole another name.
     pub holes: Vec<String>,
     /// The names of cookies and headers that the bank doesn't need.
     pub omitted: Vec<String>,
@@ -37,7 +43,7 @@ pub struct DraftOptions {
 
 /// A template for its author to finish, and what became of each value. Each value is listed by its name and its place.
 pub struct Drafted {
-    /// The template's JSON. There is none while a value is undecided, since even its name may be a secret.
+    /// A template's JSON without its shape. There is none while a value is undecided, since even its name may be a secret.
     pub text: Option<String>,
     /// The values that the author must make constants or holes.
     pub undecided: Vec<(String, String)>,
@@ -64,6 +70,8 @@ struct File<'a> {
     title: &'a str,
     login: String,
     requests: [Entry<'a>; 1],
+    #[serde(flatten)]
+    stand_in: Option<Value>,
 }
 
 #[derive(Serialize)]
@@ -78,18 +86,20 @@ struct Entry<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     certificate: Option<Value>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
+    require_tls13: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     no_uploads: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
-    require_tls13: bool,
+    refuses_others: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
-    content_type: Option<&'a str>,
-    fields: Ordered<Ordered<String>>,
+    pages: Option<Value>,
+    #[serde(flatten)]
+    stand_in: Option<Value>,
 }
 
 /// Drafts a template of one request. Apart from the host and the method, it has only the text that `options` name, or
 /// that the other login's request has too.
 pub fn draft_template(request: &Request, options: &DraftOptions) -> Result<Drafted, Error> {
-    options.fields.disclosure().map_err(Error::usage)?;
     let own = slots(request)?;
     let others = options.other_login.as_ref().map(slots).transpose()?;
     let may_act = !["GET", "HEAD"].contains(&request.method_name());
@@ -106,7 +116,7 @@ pub fn draft_template(request: &Request, options: &DraftOptions) -> Result<Draft
         wider_alphabets: Map::new(),
     };
     if drafted.undecided.is_empty() {
-        // With a stand-in for the author's word on uploads, the rest can be checked at once.
+        // With stand-ins for the shape and for the author's word on uploads, the rest can be checked at once.
         let parsed = Template::parse(&write(request, options, &decisions, Stage::Check)?);
         let checked = parsed.and_then(|template| template.check_rules().map(|()| template));
         let template = checked.map_err(|it| Error::usage(format!("no template can say this: {it}")))?;
@@ -130,9 +140,7 @@ fn write(
     decisions: &[Decision],
     stage: Stage,
 ) -> Result<String, Error> {
-    let disclosure = options.fields.disclosure().map_err(Error::usage)?;
-    let mut selectors = disclosure.reveal.iter().chain(disclosure.at_least.iter().map(|it| &it.selector));
-    let in_body = selectors.find(|selector| selector.is_in_body()).map(Selector::is_html);
+    let pages = options.pages.map(|most| paging(request, decisions, most, options.page_step)).transpose()?;
     let mut decisions = decisions.iter();
     let Rewritten { url, mut headers, body } = rewrite(request, &mut |slot| match decisions.next()? {
         Decision::Constant | Decision::Shared => Some(slot.text),
@@ -150,16 +158,18 @@ fn write(
         body,
         repeatable: stage == Stage::Final { repeatable: true },
         certificate: options.server.as_ref().map(|server| pin(server, &host)),
-        no_uploads: stage == Stage::Check,
         require_tls13: request.is_only_tls13(),
-        content_type: in_body.map(|is_html| if is_html { "text/html" } else { "application/json" }),
-        fields: fields(&options.fields),
+        no_uploads: options.no_uploads || stage == Stage::Check,
+        refuses_others: options.refuses_others,
+        pages,
+        stand_in: (stage == Stage::Check).then(|| json!({"content_type": "*/*", "json": ["{_}"]})),
     };
     let file = File {
-        version: 2,
+        version: 3,
         title: options.title.as_deref().unwrap_or(&host),
         login: format!("https://{}/", request.address().authority()),
         requests: [entry],
+        stand_in: (stage == Stage::Check).then(|| json!({"link": "_", "fields": {"_": {"type": "id"}}})),
     };
     Ok(serde_json::to_string_pretty(&file).expect("every key is a string") + "\n")
 }
@@ -176,7 +186,7 @@ fn pin(server: &Details, host: &str) -> Value {
 fn wider_alphabets(template: &Template, slots: &[Slot], decisions: &[Decision]) -> Map<String, Value> {
     let widened = slots.iter().zip(decisions).filter_map(|(slot, decision)| {
         let Decision::Hole(name) = decision else { return None };
-        let hole = template.hole(name);
+        let hole = template.holes().iter().find(|hole| hole.name == *name)?;
         hole.check(slot.text.as_bytes()).err()?;
         let more = slot.text.chars().filter(|c| !hole.alphabet.spells(c.to_string().as_bytes()));
         let more = String::from_iter(std::collections::BTreeSet::from_iter(more));
@@ -186,27 +196,21 @@ fn wider_alphabets(template: &Template, slots: &[Slot], decisions: &[Decision]) 
     widened.collect()
 }
 
-fn fields(options: &DiscloseOptions) -> Ordered<Ordered<String>> {
-    let shown = options.reveal.iter().map(|selector| (selector.as_str(), None));
-    let bound = |key| {
-        move |text: &'_ String| {
-            text.rsplit_once('=').map(|(selector, amount)| (selector.to_owned(), (key, amount.to_owned())))
-        }
-    };
-    let bounds = options.at_least.iter().filter_map(bound("at_least"));
-    let mut fields: Vec<(String, Ordered<String>)> = Vec::new();
-    let all = shown
-        .map(|(selector, bound)| (selector.to_owned(), bound))
-        .chain(bounds.map(|(selector, bound)| (selector, Some(bound))));
-    for (selector, bound) in all {
-        let mut words = selector.rsplit(|c: char| !c.is_ascii_alphanumeric() && c != '_');
-        let word = words.find(|word| {
-            word.len() > 1 && word.starts_with(char::is_alphabetic) && !["nth", "child", "td"].contains(word)
-        });
-        let name = unused_name(word.unwrap_or("field"), |name| fields.iter().any(|(other, _)| other == name));
-        let spelling = options.amount.clone().filter(|_| bound.is_some()).map(|example| ("amount", example));
-        let keys = [Some(("select", selector)), spelling, bound].into_iter().flatten();
-        fields.push((name, Ordered(keys.map(|(key, value)| (key.to_owned(), value)).collect())));
+/// The `pages` of a request for a list's first page.
+fn paging(
+    request: &Request,
+    decisions: &[Decision],
+    most: usize,
+    step: Option<usize>,
+) -> Result<Value, Error> {
+    let mut decided = slots(request)?.into_iter().zip(decisions);
+    let number = decided.find(|(_, decision)| **decision == Decision::Hole("page".to_owned()));
+    match number.and_then(|(slot, _)| slot.text.parse::<u8>().ok()) {
+        Some(1) if step.is_none() => Ok(most.into()),
+        Some(first @ (0 | 1)) => Ok(json!({"most": most, "first": first, "step": step.unwrap_or(1)})),
+        _ => Err(Error::usage(
+            "with --pages, give the first page's request with its number, which is 0 or 1, and say where that is with \
+             --hole NAME=page",
+        )),
     }
-    Ordered(fields)
 }

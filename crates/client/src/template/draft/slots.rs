@@ -127,8 +127,8 @@ pub fn rewrite(
     Ok(Rewritten { url, headers, body })
 }
 
-/// A name for a hole or a field, made of `hint`.
-pub fn unused_name(hint: &str, is_taken: impl Fn(&str) -> bool) -> String {
+/// A name for a hole, made of `hint`.
+fn unused_name(hint: &str, is_taken: impl Fn(&str) -> bool) -> String {
     let word: String =
         hint.chars().take(60).map(|c| if c.is_ascii_alphanumeric() { c } else { '_' }).collect();
     let word = Some(word.trim_matches('_')).filter(|word| !word.is_empty()).unwrap_or("value");

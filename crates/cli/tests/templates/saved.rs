@@ -1,0 +1,158 @@
+//! `template draft`, `try`, `amend` and `upgrade`, on saved pages.
+
+use std::fs;
+
+use blindnotary_proof::{Amendment, Template};
+use blindnotary_trust::SecretKey;
+use serde_json::{Value, json};
+
+use crate::{fixture::guides_template, rig};
+
+const ANN: &str = r#"{"name": "Ann", "accounts": [{"kind": "CHECKING", "sum": "6000.00", "no": 1}]}"#;
+const DRAFT: &str = "draft request.json --name holder=Ann --amount funds=6000.00 --set funds.at_least=5000";
+const CUSTOMERS: &str = "--response ann.json --next --response bob.json";
+
+struct Desk(tempfile::TempDir);
+
+impl Desk {
+    /// A folder with a request, two customers' pages and a key.
+    fn new() -> Self {
+        let desk = Self(tempfile::tempdir().unwrap());
+        desk.run("new https://bank.test/ -b S=hush --hole S --offline -o request.json").ok();
+        desk.write("ann.json", ANN);
+        desk.write("bob.json", &ANN.replace("Ann", "Bob").replace("6000", "70"));
+        desk.write("key", &SecretKey::generate().to_pem());
+        desk
+    }
+
+    /// One that also has `t.json`.
+    fn drafted() -> Self {
+        let desk = Self::new();
+        desk.run(&format!("{DRAFT} -o t.json --hold accounts.kind --free rest {CUSTOMERS}")).ok();
+        desk
+    }
+
+    fn run(&self, line: &str) -> rig::Ran {
+        rig::blindnotary(&self.0, &format!("template --json {line}"))
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.0.path().join(name), text).unwrap();
+    }
+
+    fn read(&self, name: &str) -> Option<String> {
+        fs::read_to_string(self.0.path().join(name)).ok()
+    }
+
+    /// What `try` says of this page, with the given exit code.
+    fn tried(&self, page: &str, code: i32) -> Value {
+        self.write("page", page);
+        self.run("try t.json --response page").json(code)["customers"][0].take()
+    }
+}
+
+#[test]
+fn an_unanswered_draft_is_neither_written_nor_signed_nor_proved() {
+    let desk = Desk::new();
+    let asked =
+        desk.run(&format!("{DRAFT} -o t.json --free accounts.no {CUSTOMERS}")).json(2)["questions"].take();
+    let kind = "\"CHECKING\"";
+    assert_eq!(
+        asked,
+        json!([{"kind": "beside", "name": "accounts.kind", "values": [kind, kind], "other_rows": [], "held": kind}])
+    );
+    desk.run(&format!("{DRAFT} -o t.json --hold acounts.kind --free rest {CUSTOMERS}"))
+        .refused(1, "acounts.kind");
+    assert_eq!(desk.read("t.json"), None);
+    desk.run("sign request.json --key key").refused(1, "is a draft");
+    rig::blindnotary(&desk.0, "prove --json --template request.json -b S=hush --bind b -o p")
+        .refused(1, "is a draft");
+}
+
+#[test]
+fn a_trial_tells_a_short_balance_from_a_changed_page_and_a_broken_one() {
+    let desk = Desk::drafted();
+    let pretty = format!("\u{feff}{}\r\n", ANN.replace(", ", ",\r\n"));
+    assert_eq!(desk.tried(&pretty, 0)["fields"], json!({"funds": ["6000.00"], "holder": ["Ann"]}));
+    assert_eq!(desk.tried(&ANN.replace("6000", "-6000"), 1)["reason"], "unmet");
+    let changed = desk.tried(&ANN.replace("\"no\"", "\"tier\""), 1);
+    assert_eq!(changed["new_names"], json!([{"place": "/requests/0/json/accounts/0", "name": "tier"}]));
+    let broken = desk.tried(&ANN.replace("6000.00", "6.000,00"), 1);
+    assert!(
+        broken["reason"] == "changed" && broken["near"].as_str().unwrap().contains("▶\"6.000,00"),
+        "{broken}"
+    );
+    let head =
+        format!("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: {}\r\n", ANN.len());
+    desk.tried(&format!("{head}Cache-Control: private, max-age=900000\r\n\r\n{ANN}"), 0);
+    assert_eq!(desk.tried(&format!("{head}Cache-Control: max-age=900000\r\n\r\n{ANN}"), 1)["reason"], "age");
+}
+
+#[test]
+fn no_command_overwrites_one_of_its_inputs() {
+    let desk = Desk::drafted();
+    desk.write("token", "hush");
+    let names = ["request.json", "bob.json", "token", "key", "t.json"];
+    let before = names.map(|name| desk.read(name));
+    for line in [
+        &format!("{DRAFT} -o request.json --free rest {CUSTOMERS}"),
+        &format!("{DRAFT} -o bob.json --free rest {CUSTOMERS}"),
+        &format!("{DRAFT} -o token --var S=@token --resolve bank.test:443:127.0.0.1"),
+        "new https://bank.test/ --offline --cacert token -o token",
+        "amend t.json --ignore /requests/0/json=tier --key key -o key",
+        "upgrade t.json -o t.json",
+    ] {
+        desk.run(line).refused(2, "overwritten");
+    }
+    assert_eq!(names.map(|name| desk.read(name)), before);
+}
+
+#[test]
+fn an_amendment_needs_the_templates_key_and_a_name_that_is_new() {
+    let desk = Desk::drafted();
+    let amend = |ignore: &str| {
+        desk.run(&format!("amend t.json --ignore /requests/0/json{ignore} --key key -o a.json"))
+    };
+    amend("=tier").refused(1, "signed by one key");
+    desk.run("sign t.json --key key").ok();
+    amend("/accounts/0=kind").refused(1, "can't be a new name");
+    amend("/nowhere=tier").refused(1, "can't be a new name");
+    assert_eq!(desk.read("a.json"), None);
+    amend("=tier").ok();
+    let amendment = Amendment::parse(&desk.read("a.json").unwrap()).unwrap();
+    amendment.check(&Template::parse(&desk.read("t.json").unwrap()).unwrap()).unwrap();
+    assert_eq!(json!(amendment.names()), json!([{"place": "/requests/0/json", "name": "tier"}]));
+}
+
+#[test]
+fn an_upgraded_template_keeps_its_requests_its_link_and_its_tests() {
+    let desk = Desk::new();
+    desk.write("old.json", &guides_template());
+    desk.run("sign old.json --key key").ok();
+    desk.run("try old.json --response ann.json").refused(1, "template upgrade");
+    desk.run("upgrade old.json -o request.json").ok();
+    desk.run("sign request.json --key key").refused(1, "is a draft");
+    for (name, balance) in [("Ann", "$6,000.00"), ("Bob", "$4,999.99"), ("Cy", "$5,000.00")] {
+        desk.write(name, &json!({"id": format!("c-{name}"), "name": name}).to_string());
+        desk.write(
+            &format!("{name}2"),
+            &json!({"customer": format!("c-{name}"), "accounts": [{"balance": balance}]}).to_string(),
+        );
+    }
+    let pages = |name: &str| format!("--response {name} --response {name}2");
+    let draft = |more: &str| {
+        desk.run(&format!(
+            "draft request.json -o t.json --name holder=Ann --id customer=c-Ann {more} {} --next {}",
+            pages("Ann"),
+            pages("Bob")
+        ))
+    };
+    draft("").refused(1, "--amount balance=VALUE");
+    assert!(draft("--amount balance=$6,000.00").ok()["key"].is_null());
+    desk.run(&format!("try t.json {}", pages("Cy"))).ok();
+    assert_eq!(desk.run(&format!("try t.json {}", pages("Bob"))).json(1)["customers"][0]["reason"], "unmet");
+    assert_eq!(
+        desk.run("try t.json --response Bob --response Cy2").json(1)["customers"][0]["reason"],
+        "link"
+    );
+}

@@ -1,0 +1,321 @@
+//! A template while its shapes are being drafted, one request after another.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindnotary_shape::{Found, MAX_TEXT, Page, Shape, markup::Dialect};
+use blindnotary_template::Template;
+use serde_json::{Map, Value, json};
+
+use crate::{
+    Answers, Error, Kind, Pointer, Question, REST, Result, csv,
+    file::{self, BODY_KEYS},
+    head,
+    interview::Interview,
+    json, markup,
+};
+
+/// A request's keys that a draft writes anew, besides its body's.
+const SHAPE_KEYS: [&str; 4] = ["head", "lists", "guard", "last_tag"];
+/// A field's keys that test its value.
+const TESTS: [&str; 6] = ["at_least", "at_most", "sum_at_least", "sum_at_most", "from", "to"];
+
+/// A template's requests, and the shapes that they have so far.
+pub struct Draft {
+    file: Value,
+    pointers: Vec<Pointer>,
+    fields: Map<String, Value>,
+    /// The fields that some request has.
+    placed: BTreeSet<String>,
+    /// The names in the answers that have meant something.
+    used: BTreeSet<String>,
+}
+
+/// What came of drafting one request's shape.
+#[derive(Debug)]
+pub enum Step {
+    /// Nothing has changed. Answer these, and try again. An answer may lead to further questions.
+    Asks(Vec<Question>),
+    /// The request has its shape.
+    Done(Shaped),
+}
+
+/// How a new shape reads the pages that it was drafted from.
+#[derive(Debug)]
+pub struct Shaped {
+    /// One for each customer.
+    pub readings: Vec<Reading>,
+    /// What the author should know.
+    pub notes: Vec<String>,
+}
+
+/// A value of each field if no bound is tested, or else why the page doesn't fit.
+pub type Reading = Result<BTreeMap<String, String>, String>;
+
+/// A request's keys for the shape of its body, and the fields that are in it.
+pub struct Body<'p> {
+    pub keys: Value,
+    pub placed: Vec<&'p Pointer>,
+}
+
+impl Draft {
+    /// Starts from a file of version 3, whose shapes it replaces. `link` names the id that all pages share.
+    pub fn new(text: &str, pointers: Vec<Pointer>, link: Option<&str>) -> Result<Self> {
+        let mut file = file::parse(text)?;
+        if file["version"] != 3 {
+            return Err(Error("only version 3 can be drafted, so run `template upgrade` first".to_owned()));
+        }
+        file::remove(&mut file, "signature");
+        link.into_iter().for_each(|link| file["link"] = link.into());
+        for request in file::requests_mut(&mut file) {
+            file::retain(Some(request), |key| !BODY_KEYS.contains(&key) && !SHAPE_KEYS.contains(&key));
+        }
+        let mut known = file::remove(&mut file, "fields");
+        let mut fields = Map::new();
+        for pointer in &pointers {
+            let field = declared(pointer, file::remove(&mut known, &pointer.name));
+            if pointer.text.is_empty() || fields.insert(pointer.name.clone(), field).is_some() {
+                return Err(Error(format!("point at {} once, and with its value", pointer.name)));
+            }
+        }
+        if let Some((name, field)) = known.as_object().and_then(|known| known.iter().next()) {
+            let kind = field["type"].as_str().unwrap_or("text");
+            return Err(Error(format!(
+                "the file has the field {name}. Add --{kind} {name}=VALUE, or take it out"
+            )));
+        }
+        if pointers.is_empty() {
+            return Err(Error(
+                "point at some value of the page, as in --name holder='Ann Archer'".to_owned(),
+            ));
+        }
+        let requests = file::requests(&file);
+        let has_link = pointers.iter().any(|it| it.kind == Kind::Id && file["link"] == it.name);
+        if !has_link
+            && (requests.len() > 1 || requests[0].get("pages").is_some() || file.get("link").is_some())
+        {
+            let problem = "several pages must each name their customer. Point at that, as in --id owner=VALUE, and \
+                           add --link owner";
+            return Err(Error(problem.to_owned()));
+        }
+        Ok(Self { file, pointers, fields, placed: BTreeSet::new(), used: BTreeSet::new() })
+    }
+
+    /// A template that sends the draft's requests, to fetch pages with. Its shapes are stand-ins.
+    pub fn requests(&self) -> Result<Template> {
+        let mut file = self.file.clone();
+        let ids = self.pointers.iter().filter(|it| it.kind == Kind::Id && !self.is_cursor(&it.name));
+        let ids = Vec::from_iter(ids.map(|it| it.name.as_str()));
+        let sent = file["requests"].to_string();
+        file["fields"] = Value::from_iter(ids.iter().map(|&name| (name, json!({"type": "id"}))));
+        for request in file::requests_mut(&mut file) {
+            request["json"] = Value::from_iter(ids.iter().map(|&name| (name, format!("{{{name}}}"))));
+            request["content_type"] = request.get("content_type").cloned().unwrap_or(json!("*/*"));
+        }
+        for key in ["inputs", "values"] {
+            file::retain(file.get_mut(key), |name| sent.contains(&format!("{{{{{name}}}}}")));
+        }
+        Template::parse(&file.to_string()).map_err(|mistakes| Error(mistakes.to_string()))
+    }
+
+    /// Drafts the shape of the request with this index, from each customer's first page.
+    ///
+    /// # Panics
+    /// If there is no page, or no such request.
+    pub fn shape(&mut self, request: usize, pages: &[Page<&[u8]>], answers: &Answers) -> Result<Step> {
+        if pages.iter().any(|page| page.head.len() + page.body.len() > MAX_TEXT) {
+            return Err(Error(format!("a page may have {MAX_TEXT} bytes")));
+        }
+        if (1..pages.len()).any(|later| pages[..later].iter().any(|it| it.body == pages[later].body)) {
+            return Err(Error(ONE_CUSTOMER.to_owned()));
+        }
+        let mut interview = Interview::new(answers, request, self.fields.clone());
+        let mut pointers = Vec::new();
+        for pointer in &self.pointers {
+            let wanted = interview.setting(&format!("{}.request", pointer.name));
+            let is_open =
+                !self.placed.contains(&pointer.name) && wanted.is_none_or(|it| it.parse() == Ok(request + 1));
+            pointers.extend((is_open || self.file["link"] == pointer.name).then_some(pointer));
+            settle(&mut interview, pointer);
+        }
+        let body = response(&mut interview, &pointers, pages)?;
+        let Some(Body { keys, placed }) = body.filter(|_| interview.questions.is_empty()) else {
+            return Ok(Step::Asks(interview.questions));
+        };
+
+        let is_here =
+            |name: &String| placed.iter().any(|it| it.name == *name) || !self.fields.contains_key(name);
+        let fields =
+            interview.fields.clone().into_iter().filter(|it| is_here(&it.0) && !self.is_cursor(&it.0));
+        let readings = read(&self.file["requests"][request], &keys, fields.collect(), pages)?;
+        check_first_reading(&readings, &placed, &interview.fields, &self.file["link"])?;
+        self.placed.extend(placed.iter().map(|it| it.name.clone()));
+        self.used.extend(interview.used);
+        self.fields = interview.fields;
+        for (key, value) in keys.as_object().into_iter().flatten() {
+            self.file["requests"][request][key] = value.clone();
+        }
+        Ok(Step::Done(Shaped { readings, notes: interview.notes }))
+    }
+
+    /// The template's text. It fails if an answer has meant nothing, since a misspelled one would leave a value free.
+    pub fn finish(mut self, answers: &Answers) -> Result<String> {
+        if let Some(Pointer { name, text, .. }) =
+            self.pointers.iter().find(|it| !self.placed.contains(&it.name))
+        {
+            let advice = "Copy it as the response spells it, and in JSON take a whole value";
+            return Err(Error(format!("no page of the first customer has {text:?}, for {name}. {advice}")));
+        }
+        let named = answers.free.iter().filter(|name| *name != REST);
+        if let Some(name) =
+            named.chain(answers.hold.keys()).chain(answers.set.keys()).find(|it| !self.used.contains(*it))
+        {
+            return Err(Error(format!(
+                "nothing is called {name}. Without your answers, the draft lists the names"
+            )));
+        }
+        let fields = self.fields.clone().into_iter().filter(|it| !self.is_cursor(&it.0));
+        self.file["fields"] = fields.collect();
+        let text = file::write(&self.file);
+        Template::parse(&text).map_err(|mistakes| Error(format!("no template can say this: {mistakes}")))?;
+        Ok(text)
+    }
+
+    fn is_cursor(&self, name: &str) -> bool {
+        file::requests(&self.file).iter().any(|request| request["pages"]["cursor"] == name)
+    }
+}
+
+const ONE_CUSTOMER: &str =
+    "give the pages of different customers. What two have in common counts as the bank's";
+
+/// A pointer's field, with what the file already says of it.
+fn declared(pointer: &Pointer, mut field: Value) -> Value {
+    field["type"] = pointer.kind.to_string().into();
+    let (key, value) = match pointer.kind {
+        Kind::Name | Kind::Text => ("show", json!(true)),
+        Kind::Word => ("take", json!([pointer.text])),
+        _ => return field,
+    };
+    field[key] = field.get(key).cloned().unwrap_or(value);
+    field
+}
+
+/// Gives a field the keys that the author has set, and asks for a test if it would prove nothing.
+fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) {
+    for key in
+        TESTS.into_iter().chain(["like", "negative", "label", "show", "longest", "take", "skip", "months"])
+    {
+        let Some(text) = interview.setting(&format!("{name}.{key}")) else { continue };
+        interview.fields[name][key] = match key {
+            "take" | "skip" | "months" => text.split('|').collect(),
+            "show" | "longest" => serde_json::from_str(text).unwrap_or_else(|_| text.into()),
+            _ => text.into(),
+        };
+    }
+    let field = &interview.fields[name];
+    let (key, question) = match kind {
+        _ if field["show"] == true || TESTS.iter().any(|key| field.get(key).is_some()) => return,
+        Kind::Amount => ("at_least", format!("What is the least that {name} must be, such as 5000?")),
+        Kind::Date => ("from", format!("What is the earliest that {name} may be, such as 2026-10-01?")),
+        _ => return,
+    };
+    interview.answer(format!("{name}.{key}"), question, Vec::new());
+}
+
+/// All that a request says of its response, unless some question must be answered first.
+fn response<'p>(
+    interview: &mut Interview,
+    pointers: &[&'p Pointer],
+    pages: &[Page<&[u8]>],
+) -> Result<Option<Body<'p>>> {
+    let content_type = head::content_type(interview, pages)?;
+    let essence = content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase();
+    let bodies = Vec::from_iter(pages.iter().map(|page| page.body));
+    // Servers often send JSON as text/html.
+    let start = bodies[0].iter().find(|byte| byte.is_ascii_graphic());
+    let body = if essence.ends_with("json") || matches!(start, Some(b'{' | b'[')) {
+        json::draft(interview, pointers, &bodies)?
+    } else if essence.ends_with("html") || essence.ends_with("xml") {
+        markup::draft(interview, pointers, &bodies, Dialect::of(&essence))?
+    } else if essence.ends_with("csv") {
+        csv::draft(interview, pointers, &bodies)?
+    } else {
+        return Err(Error(format!(
+            "only JSON, HTML, XML and CSV can be drafted, and this page is {essence}"
+        )));
+    };
+    let Some(mut body) = body else { return Ok(None) };
+    let mut head = head::draft(interview, pages)?;
+    for &pointer in pointers.iter().filter(|it| it.kind == Kind::Id) {
+        if body.placed.iter().all(|it| it.name != pointer.name)
+            && let Some(name) = head::find(interview, pages, &pointer.text)?
+        {
+            head[name] = format!("{{{}}}", pointer.name).into();
+            body.placed.push(pointer);
+        }
+    }
+    body.keys["content_type"] = content_type.into();
+    if !head.is_null() {
+        body.keys["head"] = head;
+    }
+    Ok(Some(body))
+}
+
+/// Reads each page with the shape that has these `keys` for `request`, and no bounds.
+fn read(
+    request: &Value,
+    keys: &Value,
+    mut fields: Map<String, Value>,
+    pages: &[Page<&[u8]>],
+) -> Result<Vec<Reading>> {
+    fields
+        .values_mut()
+        .for_each(|field| file::retain(Some(field), |key| key != "label" && !TESTS.contains(&key)));
+    let mut keys = keys.clone();
+    request.get("status").into_iter().for_each(|status| keys["status"] = status.clone());
+    request["pages"].get("cursor").into_iter().for_each(|cursor| keys["cursor"] = cursor.clone());
+    let shape = Shape::parse(&json!({"requests": [keys], "fields": fields}).to_string())
+        .map_err(|error| Error(format!("no template can say this: {error}")))?;
+    let text = |found: &Found| match &found.value {
+        blindnotary_shape::Value::Text(text) => text.clone(),
+        _ => found.spelling.clone(),
+    };
+    let reading = |page: &Page<&[u8]>| {
+        let peek = shape.peek(0, page).map_err(|unmet| shape.cause(&[vec![*page]], unmet).to_string())?;
+        Ok(peek.fields.into_iter().map(|(name, values)| (name, text(&values[0]))).collect())
+    };
+    Ok(pages.iter().map(reading).collect())
+}
+
+/// Fails unless the shape finds in the first customer's page what was pointed at, and other customers in the others.
+fn check_first_reading(
+    readings: &[Reading],
+    placed: &[&Pointer],
+    fields: &Map<String, Value>,
+    link: &Value,
+) -> Result<()> {
+    let own = readings[0].as_ref();
+    let own = own.map_err(|cause| {
+        Error(format!("with these answers, the first customer's page is refused {cause}"))
+    })?;
+    let is_personal =
+        |it: &&&Pointer| *link == it.name || it.kind == Kind::Name && fields[&it.name]["show"] == true;
+    let personal = Vec::from_iter(placed.iter().filter(is_personal));
+    for pointer in &personal {
+        let name = &pointer.name;
+        if let Some(found) =
+            own.get(name).filter(|it| it.split_whitespace().ne(pointer.text.split_whitespace()))
+        {
+            return Err(Error(format!(
+                "with these answers, {name} could be {found:?}. Hold a label beside it, or in markup add --hold \
+                 {name}.heading or --set {name}.row=2"
+            )));
+        }
+    }
+    let is_same =
+        |other: &BTreeMap<String, String>| personal.iter().all(|it| other.get(&it.name) == own.get(&it.name));
+    match !personal.is_empty() && readings[1..].iter().flatten().any(is_same) {
+        true => Err(Error(ONE_CUSTOMER.to_owned())),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,90 @@
+//! Reading a draft's file, and writing one that a person can read.
+
+use serde_json::Value;
+
+use crate::{Error, Result};
+
+/// The keys of a request that give its body's shape.
+pub const BODY_KEYS: [&str; 3] = ["json", "markup", "csv"];
+
+/// The keys that come first, and those that come last, in their order.
+const FIRST: &str = "version title login link type like method url headers body pages content_type inside heading columns take";
+const LAST: &str = "json lists markup csv row requests fields";
+
+/// The widest value that stays on one line.
+const WIDTH: usize = 80;
+
+/// Whether `text` is a draft of version 3 in which some request has no shape yet.
+pub fn is_unfinished(text: &str) -> bool {
+    let lacks_shape = |request: &Value| BODY_KEYS.iter().all(|key| request.get(key).is_none());
+    parse(text).is_ok_and(|file| file["version"] == 3 && requests(&file).iter().any(lacks_shape))
+}
+
+/// The draft `text`, with the requests of the draft `other` after its own.
+pub fn add_requests(text: &str, other: &str) -> Result<String> {
+    let mut file = parse(text)?;
+    file["requests"] = [requests(&file), requests(&parse(other)?)].concat().into();
+    Ok(write(&file))
+}
+
+/// A file that is an object, with objects as its requests and its fields.
+pub fn parse(text: &str) -> Result<Value> {
+    let file: Value = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .map_err(|error| Error(format!("the file isn't valid JSON: {error}")))?;
+    if requests(&file).is_empty() || !requests(&file).iter().all(Value::is_object) {
+        return Err(Error(
+            "the file needs `requests`, a list of objects. `template new` writes one".to_owned(),
+        ));
+    }
+    let are_objects = |fields: &Value| fields.as_object().is_some_and(|it| it.values().all(Value::is_object));
+    match file.get("fields").is_none_or(are_objects) {
+        true => Ok(file),
+        false => Err(Error("`fields` must have an object for each name".to_owned())),
+    }
+}
+
+pub fn requests(file: &Value) -> &[Value] {
+    file["requests"].as_array().map_or(&[], Vec::as_slice)
+}
+
+pub fn requests_mut(file: &mut Value) -> impl Iterator<Item = &mut Value> {
+    file["requests"].as_array_mut().into_iter().flatten()
+}
+
+/// Takes `key` out of an object, and gives its value or null.
+pub fn remove(object: &mut Value, key: &str) -> Value {
+    object.as_object_mut().and_then(|members| members.remove(key)).unwrap_or_default()
+}
+
+/// Keeps the members of an object whose keys are wanted.
+pub fn retain(object: Option<&mut Value>, is_wanted: impl Fn(&str) -> bool) {
+    object
+        .and_then(Value::as_object_mut)
+        .into_iter()
+        .for_each(|members| members.retain(|key, _| is_wanted(key)));
+}
+
+pub fn write(file: &Value) -> String {
+    layout(file, "") + "\n"
+}
+
+fn layout(value: &Value, indent: &str) -> String {
+    let inner = format!("{indent}  ");
+    let (open, parts, close) = match value {
+        Value::Array(items) => ('[', Vec::from_iter(items.iter().map(|it| layout(it, &inner))), ']'),
+        Value::Object(members) => {
+            let mut members = Vec::from_iter(members);
+            let rank = |keys: &str, key: &str| keys.split(' ').position(|it| it == key);
+            members.sort_by_key(|(key, _)| (rank(LAST, key), rank(FIRST, key).unwrap_or(usize::MAX)));
+            let member = |(key, it): (&String, &Value)| {
+                format!("{}: {}", Value::from(key.as_str()), layout(it, &inner))
+            };
+            ('{', members.into_iter().map(member).collect(), '}')
+        }
+        _ => return value.to_string(),
+    };
+    match parts.join(", ") {
+        line if line.len() <= WIDTH => format!("{open}{line}{close}"),
+        _ => format!("{open}\n{inner}{}\n{indent}{close}", parts.join(&format!(",\n{inner}"))),
+    }
+}

@@ -1,0 +1,252 @@
+//! Drafting the skeleton of JSON: every key of each field's object, and of the objects above it.
+
+pub mod tree;
+
+use std::{cmp::Reverse, collections::BTreeSet};
+
+use blindnotary_shape::json::pointer;
+use serde_json::{Map, Value, json};
+
+use self::tree::{Embedded, Node, dotted};
+use crate::{
+    Beside, Error, Pointer, Result,
+    draft::Body,
+    interview::{Decision, Interview},
+    pointer::locate,
+    spelling::{self, Written},
+    wording::ANY,
+};
+
+/// The most keys of an object in a shape.
+const MAX_KEYS: usize = 128;
+
+/// A field, and the steps that still lead to it.
+pub type Mark<'a> = (&'a Pointer, &'a [usize]);
+
+pub fn draft<'p>(
+    interview: &mut Interview,
+    pointers: &[&'p Pointer],
+    pages: &[&[u8]],
+) -> Result<Option<Body<'p>>> {
+    let pages = (1..).zip(pages).map(|(customer, page)| {
+        parse(page).map_err(|cause| Error(format!("customer {customer}'s page isn't JSON: {cause}")))
+    });
+    let pages = pages.collect::<Result<Vec<_>>>()?;
+    let Some(located) = locate(interview, pointers, |it| pages[0].root.search(it))? else { return Ok(None) };
+    let marks = Vec::from_iter(located.iter().map(|(pointer, it)| (*pointer, &it.path[..])));
+    let mut keys = skeleton(interview, &Vec::from_iter(pages.iter().map(|it| &it.root)), &marks)?;
+    let guards = Vec::from_iter(pages.iter().map(|it| format!("{}{{json}}{}", it.before, it.after)));
+    if guards[0] != "{json}" {
+        interview.must_write(&guards[0], guards.iter().filter(|it| **it == guards[0]).count())?;
+        keys["guard"] = json!(guards[0]);
+    }
+    Ok(Some(Body { keys, placed: located.iter().map(|it| it.0).collect() }))
+}
+
+fn parse(page: &[u8]) -> Result<Embedded, String> {
+    let text = str::from_utf8(page).map_err(|error| error.to_string())?.trim_start_matches('\u{feff}');
+    // Otherwise a part of a broken page would pass for all of it.
+    let is_whole = |it: &Embedded| !it.before.replace("{}", "").contains(['{', '[']);
+    Embedded::find(text).filter(is_whole).ok_or_else(|| match serde_json::from_str::<Value>(text) {
+        Ok(_) => format!("expected an object or a list, at most {} deep", blindnotary_shape::MAX_DEPTH),
+        Err(error) => error.to_string(),
+    })
+}
+
+/// The keys `json` and `lists`, from each customer's JSON.
+pub fn skeleton(interview: &mut Interview, roots: &[&Node], marks: &[Mark]) -> Result<Value> {
+    let nodes = roots.iter().map(|&root| vec![root]).collect();
+    let mut drafter = Drafter { interview, lists: Map::new(), loose: Vec::new() };
+    let json = drafter.value(&Place { name: String::new(), pointer: String::new(), nodes }, marks)?;
+    Ok(if drafter.lists.is_empty() {
+        json!({"json": json})
+    } else {
+        json!({"json": json, "lists": drafter.lists})
+    })
+}
+
+/// A place in the skeleton.
+struct Place<'n> {
+    /// Its keys, with dots between them.
+    name: String,
+    pointer: String,
+    /// For each customer, what each row has there. The row that was pointed at is first, and so is each other
+    /// customer's row that is most like it.
+    nodes: Vec<Vec<&'n Node>>,
+}
+
+impl<'n> Place<'n> {
+    fn own(&self) -> &'n Node {
+        self.nodes[0][0]
+    }
+
+    fn step<I: IntoIterator<Item = &'n Node>>(
+        &self,
+        name: &str,
+        key: &str,
+        inside: impl Fn(&'n Node) -> I,
+    ) -> Self {
+        let nodes = self.nodes.iter().map(|rows| rows.iter().flat_map(|row| inside(row)).collect()).collect();
+        Self { name: dotted(&self.name, name), pointer: pointer(&self.pointer, key), nodes }
+    }
+
+    fn of_others(&self) -> impl Iterator<Item = &'n Node> {
+        self.nodes[1..].iter().flatten().copied()
+    }
+}
+
+/// The marks that go on into the child at `position`.
+fn under<'a>(marks: &[Mark<'a>], position: usize) -> Vec<Mark<'a>> {
+    marks.iter().filter_map(|(pointer, path)| Some((*pointer, path.strip_prefix(&[position])?))).collect()
+}
+
+struct Drafter<'i, 'a> {
+    interview: &'i mut Interview<'a>,
+    lists: Map<String, Value>,
+    /// The fields so far that no finished list has.
+    loose: Vec<String>,
+}
+
+impl Drafter<'_, '_> {
+    fn value(&mut self, place: &Place, marks: &[Mark]) -> Result<Value> {
+        let positions = BTreeSet::from_iter(marks.iter().filter_map(|(_, path)| path.first().copied()));
+        let only = positions.first().copied().filter(|_| positions.len() == 1);
+        match (place.own(), only) {
+            (Node::Text(_) | Node::Bare(_), _) => self.field(place, marks),
+            (Node::Quoted(_), _) => Ok(
+                json!({"{json}": self.value(&place.step("", "{json}", Node::children), &under(marks, 0))?}),
+            ),
+            (Node::List(_), Some(position)) => Ok(json!([self.rows(place, "0", position, marks)?])),
+            (Node::List(_), None) => self.items(place, marks),
+            (Node::Object(_), Some(position)) if self.has_rows(place, position)? => {
+                Ok(json!({ANY: self.rows(place, ANY, position, marks)?}))
+            }
+            (Node::Object(_), _) => self.object(place, marks),
+        }
+    }
+
+    fn field(&mut self, place: &Place, marks: &[Mark]) -> Result<Value> {
+        let [(pointer, _)] = marks else { return Err(Error(format!("two fields point at {}", place.name))) };
+        let values =
+            Vec::from_iter(place.nodes.iter().flatten().filter_map(|it| it.text()).map(str::to_owned));
+        let written =
+            if matches!(place.own(), Node::Bare(_)) { Written::AsNumber } else { Written::ForPrograms };
+        spelling::describe(self.interview, pointer, &values, written);
+        self.loose.push(pointer.name.clone());
+        Ok(format!("{{{}}}", pointer.name).into())
+    }
+
+    /// Whether an object lists rows by their identifiers. The author is asked if no other customer has the field's key.
+    fn has_rows(&mut self, place: &Place, position: usize) -> Result<bool> {
+        let key = &place.own().members()[position].0;
+        let name = dotted(&place.name, "keys");
+        let others = Vec::from_iter(place.of_others().filter_map(|it| Some(it.members().first()?.0.clone())));
+        let is_own = !others.is_empty() && place.of_others().all(|it| it.get(key).is_none());
+        if !is_own && !self.interview.is_freed(&name) {
+            return Ok(false);
+        }
+        let values = [key.clone()].into_iter().chain(others).take(place.nodes.len()).map(Some).collect();
+        let beside = Beside { name, values, other_rows: Vec::new(), held: None };
+        Ok(matches!(self.interview.decide(beside)?, Decision::Free))
+    }
+
+    /// The row that stands for all of a list's, under `key`.
+    fn rows(&mut self, place: &Place, key: &str, position: usize, marks: &[Mark]) -> Result<Value> {
+        let mut rows = place.step("", key, Node::children);
+        rows.nodes[0].swap(0, position);
+        let own = rows.own();
+        let nearness =
+            |row: &&Node| own.members().iter().filter(|(key, it)| row.get(key) == Some(it)).count();
+        rows.nodes[1..].iter_mut().for_each(|rows| rows.sort_by_cached_key(|row| Reverse(nearness(row))));
+        let outside = self.loose.len();
+        let row = self.value(&rows, &under(marks, position))?;
+        let fields = Vec::from_iter(self.loose[outside..].iter().map(String::as_str));
+        let list = self.interview.taking(&fields)?;
+        if list["take"] != "one" {
+            self.loose.truncate(outside);
+        }
+        self.lists.insert(place.pointer.clone(), list);
+        Ok(row)
+    }
+
+    /// A list in which each item has its own meaning.
+    fn items(&mut self, place: &Place, marks: &[Mark]) -> Result<Value> {
+        let len = place.own().children().len();
+        if place.nodes.iter().flatten().any(|list| list.children().len() != len) || len > MAX_KEYS {
+            let names = Vec::from_iter(marks.iter().map(|it| it.0.name.as_str())).join(", ");
+            return Err(Error(format!(
+                "{names} are in different rows of one list. Point at values of one row"
+            )));
+        }
+        self.interview.notes.push(format!(
+            "You point into several items of the list {:?}, so every page must have {len} there, in this order.",
+            place.name
+        ));
+        let item = |position: usize| {
+            let key = position.to_string();
+            let item = place.step(&key, &key, |list| list.children().get(position).copied());
+            let inner = under(marks, position);
+            let twins = item.nodes.iter().map(|rows| rows.first().copied()).collect();
+            if inner.is_empty() {
+                Ok(self.beside(&item, twins)?.unwrap_or_default())
+            } else {
+                self.value(&item, &inner)
+            }
+        };
+        (0..len).map(item).collect()
+    }
+
+    fn object(&mut self, place: &Place, marks: &[Mark]) -> Result<Value> {
+        let keys =
+            BTreeSet::from_iter(place.nodes.iter().flatten().flat_map(|it| it.members()).map(|it| &it.0));
+        if keys.len() > MAX_KEYS {
+            return Err(Error(format!("the object {:?} has more than {MAX_KEYS} keys", place.name)));
+        }
+        let mut object = Map::new();
+        for key in keys {
+            let member = place.step(key, key, |it| it.get(key));
+            let customers = member.nodes.iter().filter(|rows| !rows.is_empty()).count();
+            let position = place.own().members().iter().position(|it| it.0 == *key);
+            let inner = position.map(|position| under(marks, position)).unwrap_or_default();
+            if !inner.is_empty() || position.is_some() && self.holds_inside(&member.name, member.own()) {
+                self.interview.must_write(key, customers)?;
+                object.insert(key.clone(), self.value(&member, &inner)?);
+            } else if self.interview.may_write(key, customers) {
+                let twins = place.nodes.iter().map(|rows| rows.first()?.get(key)).collect();
+                object.extend(self.beside(&member, twins)?.map(|value| (key.clone(), value)));
+            }
+        }
+        Ok(object.into())
+    }
+
+    /// Whether the author holds a member of this object, or of one inside it.
+    fn holds_inside(&self, name: &str, node: &Node) -> bool {
+        node.members().iter().any(|(key, inner)| {
+            let name = dotted(name, key);
+            self.interview.is_held(&name) || self.holds_inside(&name, inner)
+        })
+    }
+
+    /// A value that has no field, or nothing if it is held to be missing. `twins` has each customer's.
+    fn beside(&mut self, place: &Place, twins: Vec<Option<&Node>>) -> Result<Option<Value>> {
+        let own = twins[0];
+        let is_shared =
+            |own: &Node| place.of_others().next().is_none() || place.of_others().any(|it| it == own);
+        let beside = Beside {
+            name: place.name.clone(),
+            values: twins.iter().map(|it| it.map(Node::to_string)).collect(),
+            other_rows: place.nodes.iter().flatten().map(|it| it.to_string()).collect(),
+            held: own.map_or(Some("missing".to_owned()), |own| is_shared(own).then(|| own.to_string())),
+        };
+        let parsed = |text: &str| serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
+        Ok(match self.interview.decide(beside)? {
+            Decision::Free => Some(ANY.into()),
+            Decision::Shared => own.map(|own| parsed(&own.to_string())),
+            Decision::Given(text) => Some(match self.interview.words(&place.name, &text) {
+                Some(field) => field.into(),
+                None if matches!(own, Some(Node::Text(_))) => text.into(),
+                None => parsed(&text),
+            }),
+        })
+    }
+}

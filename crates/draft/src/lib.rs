@@ -1,0 +1,50 @@
+//! Drafts a template of version 3 from several customers' pages.
+//!
+//! The author points at values on the first customer's page. A [`Draft`] finds each value's row, compares it with the
+//! other customers' rows, and asks [`Question`]s about what it can't know. It neither holds nor frees a value by
+//! itself, and the template gets only text that the author chose or two customers share. The crate does no I/O.
+//!
+//! ```
+//! use blindnotary_draft::{Answers, Draft, Kind, Pointer, Step};
+//! use blindnotary_shape::Page;
+//!
+//! let head: &[u8] = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n";
+//! let pages = [r#"{"name": "Ann", "visits": 3}"#, r#"{"name": "Bob", "visits": 8}"#]
+//!     .map(|body| Page { head, body: body.as_bytes(), cursor: b"" });
+//! let holder = Pointer { name: "holder".into(), kind: Kind::Name, text: "Ann".into() };
+//! let mut answers = Answers::default();
+//! let mut draft = Draft::new(r#"{"version": 3, "requests": [{"url": "https://bank.example/me"}]}"#, vec![holder], None)?;
+//!
+//! assert!(matches!(draft.shape(0, &pages, &answers)?, Step::Asks(_)));
+//! answers.free.insert("visits".into());
+//! assert!(matches!(draft.shape(0, &pages, &answers)?, Step::Done(_)));
+//! assert!(draft.finish(&answers)?.contains(r#""visits": "{any}""#));
+//! # Ok::<(), blindnotary_draft::Error>(())
+//! ```
+
+mod csv;
+mod draft;
+mod file;
+mod head;
+mod interview;
+mod json;
+mod markup;
+mod pointer;
+mod spelling;
+mod upgrade;
+mod wording;
+
+pub use self::{
+    draft::{Draft, Reading, Shaped, Step},
+    file::{add_requests, is_unfinished},
+    interview::{Answers, Beside, Question, REST},
+    pointer::{Kind, Pointer},
+    upgrade::{Upgraded, upgrade},
+};
+
+/// Why no draft can be made, in words for its author. It may quote a page.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Error(String);
+
+type Result<T, E = Error> = std::result::Result<T, E>;

@@ -1,0 +1,214 @@
+//! Finding a value in markup, the row around it, and the rows like that in every customer's page.
+
+use std::ops::Range;
+
+use blindnotary_shape::markup::{Dialect, HEADINGS};
+
+use super::tree::Tree;
+use crate::{
+    Error, Kind, Pointer, Result,
+    interview::{Interview, shortened},
+    pointer::Occurrence,
+    wording::likeness,
+};
+
+/// The most tags of a row.
+const MAX_TAGS: usize = 128;
+/// The most tags of a row that is taken without a question.
+const MAX_UNASKED: usize = 8;
+/// How many rows the author may choose from.
+const MAX_CHOICES: usize = 5;
+
+/// Where a value stands.
+#[derive(Clone)]
+pub struct Spot {
+    pub token: usize,
+    pub part: Part,
+}
+
+#[derive(Clone)]
+pub enum Part {
+    /// Within the attribute of this name, or else the text after the tag.
+    Text(Option<String>, Range<usize>),
+    /// At this path in the script's JSON.
+    Json(Vec<usize>),
+}
+
+/// A row of some customer's page.
+#[derive(Clone, Copy)]
+pub struct Row<'t> {
+    pub customer: usize,
+    pub tree: &'t Tree,
+    pub start: usize,
+}
+
+/// The rows that have the same tags as one of the first customer's.
+pub struct Alike<'t> {
+    /// That row, and the one most like it from each other customer who has any.
+    pub twins: Vec<Row<'t>>,
+    /// Those that lie in the same kinds of element as their customer's twin.
+    pub peers: Vec<Row<'t>>,
+    pub all: Vec<Row<'t>>,
+}
+
+/// Each place that has the pointer's text. Attributes and scripts count only if no text has it.
+pub fn search(tree: &Tree, pointer: &Pointer) -> Vec<Occurrence<Spot>> {
+    let find = |token: usize, attribute: Option<&String>, text: String| {
+        let at = Spot { token, part: Part::Text(attribute.cloned(), pointer.find_in(&text)?) };
+        let element = at.element(tree)?;
+        let mut path = Vec::from_iter(tree.lineage(element));
+        path.reverse();
+        let names =
+            Vec::from_iter(path[path.len().saturating_sub(3)..].iter().map(|&it| &*tree.tag(it).name));
+        let position = std::iter::successors(Some(element), |&it| tree.previous(it)).take(MAX_TAGS).count();
+        let column = format!("{} {}", names.join(" > "), attribute.cloned().unwrap_or(position.to_string()));
+        let spans = tree.lineage(element).map(|it| tree.span(it)).take_while(|it| it.len() <= MAX_TAGS);
+        let context = spans.map(|it| tree.read(&it)).find(|it| it.len() > pointer.text.len() + 2);
+        Some(Occurrence { path, column, context: shortened(&context.unwrap_or(text)), at })
+    };
+    let tokens = 0..tree.tokens.len();
+    let mut found = Vec::from_iter(tokens.clone().filter_map(|token| find(token, None, tree.text(token))));
+    if found.is_empty() {
+        for token in tokens {
+            let attributes = tree.tag(token).attributes.iter().filter(|it| it.0 != "class");
+            found.extend(attributes.filter_map(|(name, value)| find(token, Some(name), value.decoded())));
+        }
+        for &(token, ref script) in &tree.scripts {
+            found.extend(script.root.search(pointer).into_iter().map(|it| Occurrence {
+                path: [&[token], &it.path[..]].concat(),
+                column: format!("script {}", it.column),
+                context: it.context,
+                at: Spot { token, part: Part::Json(it.path) },
+            }));
+        }
+    }
+    found
+}
+
+impl Spot {
+    fn element(&self, tree: &Tree) -> Option<usize> {
+        if matches!(self.part, Part::Text(None, _)) { tree.holder(self.token) } else { Some(self.token) }
+    }
+}
+
+/// The tokens of the row around `spot`, unless the author must still choose them.
+pub fn around(
+    interview: &mut Interview,
+    tree: &Tree,
+    pointer: &Pointer,
+    spot: &Spot,
+) -> Result<Option<Range<usize>>> {
+    let element = spot.element(tree).expect("it was found in an element");
+    let mut rows = Vec::new();
+    for outer in tree.lineage(element) {
+        let span = tree.span(outer);
+        if tree.tag(outer).name == "tr" && span.len() <= MAX_TAGS {
+            return Ok(Some(span));
+        }
+        rows.push(span.clone());
+        // A label often comes just before its value, with nothing around both.
+        let labelled = tree.previous(outer).map(|label| label..span.end);
+        let parent = tree.lineage(outer).nth(1).map(|it| tree.span(it)).filter(|it| it.len() <= MAX_TAGS);
+        rows.extend(labelled.filter(|it| parent.is_none_or(|parent| tree.read(&parent) != tree.read(it))));
+    }
+    rows.retain(|row| row.len() <= MAX_TAGS && row.contains(&spot.token));
+    let widest = rows.last().cloned().ok_or_else(|| {
+        Error(format!("the element around {} has no end, or more than {MAX_TAGS} tags", pointer.name))
+    })?;
+    rows.retain(|row| is_marked(tree, row, pointer));
+    rows.dedup_by_key(|row| tree.read(row));
+    rows.truncate(MAX_CHOICES);
+    let name = format!("{}.row", pointer.name);
+    let Some(smallest) = rows.first() else { return Ok(Some(widest)) };
+    let needs_label = !matches!(pointer.kind, Kind::Name | Kind::Id | Kind::Text);
+    if !needs_label && smallest.len() <= MAX_UNASKED && interview.setting(&name).is_none() {
+        return Ok(Some(smallest.clone()));
+    }
+    let text = format!("Which is the smallest part of the page that says all that {} means?", pointer.name);
+    let chosen = interview.choose(name, text, rows.iter().map(|row| shortened(&tree.read(row))).collect())?;
+    Ok(chosen.map(|index| rows[index].clone()))
+}
+
+/// Whether a row has anything that could tell it from others: a label, a heading's tag, a class, an id, or a name of XML.
+fn is_marked(tree: &Tree, row: &Range<usize>, pointer: &Pointer) -> bool {
+    let has_mark = |token: usize| ["class", "id"].iter().any(|name| tree.attribute(token, name).is_some());
+    let text = tree.read(row);
+    let is_labelled = pointer.find_in(&text).is_none_or(|found| found.len() < text.len());
+    let has_label_before = tree.previous(row.start).is_some() && tree.span(row.start) == *row;
+    let is_alone = || {
+        let classes = |start: usize| ["class", "id"].map(|name| tree.attribute(start, name));
+        let alike = Alike::with_tags(std::slice::from_ref(tree), row);
+        alike.iter().filter(|it| classes(it.start) == classes(row.start)).count() == 1
+    };
+    let is_only_heading = HEADINGS.contains(&&*tree.tag(row.start).name) && is_alone();
+    is_labelled
+        || is_only_heading
+        || (tree.dialect == Dialect::Xml || row.clone().any(has_mark)) && (!has_label_before || is_alone())
+}
+
+impl<'t> Alike<'t> {
+    pub fn new(trees: &'t [Tree], span: &Range<usize>) -> Self {
+        let own = Row { customer: 0, tree: &trees[0], start: span.start };
+        let all = Self::with_tags(trees, span);
+        let twin = |customer: usize| {
+            let rows = all.iter().rev().filter(|it| it.customer == customer);
+            rows.max_by_key(|row| own.nearness(row, span)).copied()
+        };
+        let twins = Vec::from_iter([own].into_iter().chain((1..trees.len()).filter_map(twin)));
+        let is_peer =
+            |row: &&Row| twins.iter().any(|it| it.customer == row.customer && it.around().eq(row.around()));
+        let peers = all.iter().filter(is_peer).copied().collect();
+        Self { twins, peers, all }
+    }
+
+    fn with_tags(trees: &'t [Tree], span: &Range<usize>) -> Vec<Row<'t>> {
+        let own = &trees[0].tokens[span.clone()];
+        let mut rows = Vec::new();
+        for (customer, tree) in trees.iter().enumerate() {
+            for (start, tokens) in tree.tokens.windows(own.len()).enumerate() {
+                let mut tags = tokens.iter().zip(own).map(|(one, other)| (&one.tag, &other.tag));
+                if tags.all(|(one, other)| one.name == other.name && one.is_end == other.is_end) {
+                    rows.push(Row { customer, tree, start });
+                }
+            }
+        }
+        rows
+    }
+}
+
+impl<'t> Row<'t> {
+    /// The names of the row's first element, and of those around it.
+    fn around(&self) -> impl Iterator<Item = &'t str> + use<'t> {
+        let tree = self.tree;
+        tree.lineage(self.start).map(move |it| &*tree.tag(it).name)
+    }
+
+    /// The text of the last heading, if that ends before the row.
+    pub fn heading(&self) -> Option<String> {
+        let span = self.tree.span(self.tree.heading(self.start)?);
+        (span.end <= self.start).then(|| self.tree.read(&span))
+    }
+
+    /// How many words and attributes this row, which has the tokens in `span`, and its surroundings share with `other`.
+    fn nearness(&self, other: &Self, span: &Range<usize>) -> usize {
+        let attributes = |(own, theirs): (usize, usize)| {
+            let attributes = self.tree.tag(own).attributes.iter();
+            attributes
+                .filter(|(name, value)| other.tree.attribute(theirs, name) == Some(value.decoded()))
+                .count()
+        };
+        let words = |(own, theirs): (usize, usize)| likeness(&self.tree.text(own), &other.tree.text(theirs));
+        let tags = span
+            .clone()
+            .zip(other.start..)
+            .chain(self.tree.lineage(self.start).zip(other.tree.lineage(other.start)));
+        let heading = likeness(&self.heading().unwrap_or_default(), &other.heading().unwrap_or_default());
+        let words: usize = self.tree.texts_of(span).zip(other.start..).map(words).sum();
+        4 * words + 2 * heading + tags.map(attributes).sum::<usize>()
+    }
+}
+
+/// How many customers these rows are from.
+pub fn customers<'r, 't: 'r>(rows: impl IntoIterator<Item = &'r Row<'t>>) -> usize {
+    std::collections::BTreeSet::from_iter(rows.into_iter().map(|row| row.customer)).len()
+}

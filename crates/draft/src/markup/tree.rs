@@ -1,0 +1,142 @@
+//! Which of a page's tags lie inside which. An element is known by the index of its start tag.
+
+use std::ops::Range;
+
+use blindnotary_shape::markup::{Dialect, HEADINGS, Tag, Token, tokens};
+
+use crate::json::tree::Embedded;
+
+/// How deep elements may nest.
+const MAX_DEPTH: usize = 512;
+
+pub struct Tree {
+    pub dialect: Dialect,
+    pub tokens: Vec<Token>,
+    /// Each script that has JSON.
+    pub scripts: Vec<(usize, Embedded)>,
+    /// One for each token.
+    links: Vec<Links>,
+}
+
+#[derive(Clone, Copy)]
+struct Links {
+    parent: Option<usize>,
+    /// The element that has the text after the tag.
+    holder: Option<usize>,
+    /// The index after the element's last token.
+    end: usize,
+    /// The last heading that starts before the tag.
+    heading: Option<usize>,
+}
+
+impl Tree {
+    pub fn parse(page: &[u8], dialect: Dialect) -> Result<Self, String> {
+        let tokens = tokens(page, dialect).ok_or("a tag, a comment or a script isn't closed")?;
+        let mut links: Vec<Links> = Vec::new();
+        let mut open: Vec<usize> = Vec::new();
+        let mut heading = None;
+        let mut scripts = Vec::new();
+        for (index, Token { tag, span, .. }) in tokens.iter().enumerate() {
+            let spelled = if tag.is_end { format!("/{}", tag.name) } else { tag.name.clone() };
+            while let Some(ended) =
+                open.pop_if(|it| dialect.closers(&tokens[*it].tag.name).contains(&&*spelled))
+            {
+                links[ended].end = index;
+            }
+            let parent = open.last().copied();
+            if !tag.is_end && !tag.is_empty && !dialect.is_void(&tag.name) {
+                open.push(index);
+            } else if tag.is_end
+                && let Some(depth) = open.iter().rposition(|&it| tokens[it].tag.name == tag.name)
+            {
+                open[depth..].iter().for_each(|&ended| links[ended].end = index);
+                links[open[depth]].end = index + 1;
+                open.truncate(depth);
+            }
+            if open.len() > MAX_DEPTH {
+                return Err(format!("elements nest more than {MAX_DEPTH} deep"));
+            }
+            links.push(Links { parent, holder: open.last().copied(), end: index + 1, heading });
+            if !tag.is_end && HEADINGS.contains(&&*tag.name) {
+                heading = Some(index);
+            }
+            if spelled == "script" && dialect == Dialect::Html {
+                scripts.extend(
+                    Embedded::find(&String::from_utf8_lossy(&page[span.clone()])).map(|it| (index, it)),
+                );
+            }
+        }
+        Ok(Self { dialect, tokens, scripts, links })
+    }
+
+    pub fn tag(&self, index: usize) -> &Tag {
+        &self.tokens[index].tag
+    }
+
+    pub fn attribute(&self, index: usize, name: &str) -> Option<String> {
+        self.tag(index).attributes.iter().find(|it| it.0 == name).map(|it| it.1.decoded())
+    }
+
+    /// Whether raw text follows this tag.
+    pub fn is_raw(&self, index: usize) -> bool {
+        let tag = self.tag(index);
+        !tag.is_end && !tag.is_empty && self.dialect.is_raw(&tag.name)
+    }
+
+    /// The text that a person reads after this tag.
+    pub fn text(&self, index: usize) -> String {
+        if self.is_raw(index) { String::new() } else { self.tokens[index].text.decoded() }
+    }
+
+    /// The element that has the text after this tag.
+    pub fn holder(&self, index: usize) -> Option<usize> {
+        self.links[index].holder
+    }
+
+    /// An element's tokens.
+    pub fn span(&self, element: usize) -> Range<usize> {
+        element..self.links[element].end
+    }
+
+    /// The element and those around it, the innermost first.
+    pub fn lineage(&self, element: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(element), |&it| self.links[it].parent)
+    }
+
+    /// The element that ends where this one starts.
+    pub fn previous(&self, element: usize) -> Option<usize> {
+        let parent = self.links[element].parent;
+        let mut earlier = (parent.unwrap_or(0)..element).rev();
+        earlier.find(|&it| !self.tag(it).is_end && self.links[it].parent == parent)
+    }
+
+    /// The last heading that starts before this tag.
+    pub fn heading(&self, index: usize) -> Option<usize> {
+        self.links[index].heading
+    }
+
+    /// The tokens of `span` whose texts lie inside it.
+    pub fn texts_of(&self, span: &Range<usize>) -> Range<usize> {
+        let is_open = self.holder(span.end - 1).is_some_and(|holder| holder >= span.start);
+        span.start..span.end - usize::from(!is_open)
+    }
+
+    /// All that a person reads in `span`, with spaces for tags.
+    pub fn read(&self, span: &Range<usize>) -> String {
+        Vec::from_iter(self.texts_of(span).map(|it| self.text(it)).filter(|it| !it.is_empty())).join(" ")
+    }
+
+    /// The table around an element, and its columns' titles, if it has some above that element.
+    pub fn titles(&self, element: usize) -> Option<(usize, Vec<String>)> {
+        let starts = |index: usize, name: &str| self.tag(index).name == name && !self.tag(index).is_end;
+        let table = self.lineage(element).find(|&it| starts(it, "table"))?;
+        let first =
+            (table..element).find(|&it| starts(it, "tr")).filter(|&it| self.span(it).end <= element)?;
+        let cells = Vec::from_iter(self.span(first).filter(|&it| starts(it, "th") || starts(it, "td")));
+        // A table of labels and values has one label in each row.
+        let has_label = cells.first().is_some_and(|&it| starts(it, "th"))
+            && cells.last().is_some_and(|&it| starts(it, "td"))
+            && !self.lineage(first).any(|it| starts(it, "thead"));
+        (!has_label).then(|| (table, cells.iter().map(|&cell| self.read(&self.span(cell))).collect()))
+    }
+}

@@ -1,0 +1,140 @@
+//! What a template's author learns of one customer's pages, with no notary and no proof.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindnotary_template::{
+    MaxAge,
+    shape::{Fields, NewName, Page, Unmet},
+};
+use serde::Serialize;
+
+use super::{
+    Pages,
+    findings::text_of,
+    framing::{Head, Stream, status_of},
+    sharing, unmet,
+};
+use crate::{
+    HeaderReport, Piece,
+    error::{Error, Result},
+    policy::Stamps,
+};
+
+/// How many bytes of a page are quoted on each side of a fault.
+const NEAR: usize = 60;
+
+/// What would come of proving some pages.
+#[derive(Debug, Default, Serialize)]
+pub struct Trial {
+    /// The values of each field, shown or not.
+    pub fields: BTreeMap<String, Vec<String>>,
+    /// The names that the template doesn't know. With any, the verdict is `changed`.
+    pub new_names: BTreeSet<NewName>,
+    /// Why there would be no valid proof, even with an amendment.
+    pub problems: Vec<String>,
+    /// The first problem's reason. It is `unmet` if the pages have the shape, but fail a test.
+    pub reason: Option<&'static str>,
+    /// The page around that problem, whose place is marked `▶`.
+    pub near: Option<String>,
+}
+
+impl Pages<'_> {
+    /// The final status of a response that came over an ordinary connection.
+    pub fn status_of(response: &blindnotary_tls::Plaintext) -> Option<u16> {
+        status_of(&response.data)
+    }
+
+    /// The page of request `index`, if it was added.
+    pub fn get(&self, index: usize) -> Option<Page<&[u8]>> {
+        self.pages.get(&index).map(super::pages::borrowed)
+    }
+
+    /// The values that the page of request `index` has by itself, if it fits.
+    pub fn fields_of(&self, index: usize) -> Option<Fields> {
+        self.peek(index).map(|peek| peek.fields)
+    }
+
+    /// Adds a saved response to request `index`, as if it was asked for with the cursor of the page before.
+    pub fn add_saved(&mut self, index: usize, data: &[u8]) -> Result<()> {
+        let request = self.template.request(index);
+        status_of(data).map_or(Ok(()), |status| unmet::check_status(request, status))?;
+        let asked = sharing::asked(self.template, self.shape, &[index]);
+        let layout = Stream { data, is_closed: true, has_marker: false }
+            .walk(&asked, |_, at| Head::of(&data[at..]))?;
+        let mut values = blindnotary_template::Values::default();
+        self.set_cursor(index, &mut values);
+        let cursor = request.cursor().and_then(|name| values.get(name)).unwrap_or_default();
+        let response = &layout.responses[0];
+        let page = Page {
+            head: data[response.head.clone()].to_vec(),
+            body: response.gather(data),
+            cursor: cursor.into(),
+        };
+        self.pages.insert(index, page.map(Into::into));
+        Ok(())
+    }
+
+    /// Judges the pages as a prover and a lender would. `stopped` is the error that ended their fetching, if any.
+    pub fn trial(&self, stopped: Option<Error>) -> Trial {
+        let near = stopped.as_ref().map_or_else(|| self.near_unmet(), |_| self.near_unread());
+        let met = stopped.map_or_else(|| self.meet(BTreeSet::new()), Err);
+        match met.and_then(|met| self.check_ages().map(|()| met)) {
+            Ok(met) => {
+                let fields =
+                    met.fields.into_iter().map(|(name, found)| (name, found.iter().map(text_of).collect()));
+                Trial { fields: fields.collect(), new_names: met.ignored, ..Trial::default() }
+            }
+            Err(error) => {
+                Trial { problems: vec![error.to_string()], reason: error.reason, near, ..Trial::default() }
+            }
+        }
+    }
+
+    /// The text around what is wrong with all pages together.
+    fn near_unmet(&self) -> Option<String> {
+        let pages = self.in_order();
+        let unmet = self.shape.cause(&pages, self.solve(BTreeSet::new()).err()?);
+        quote(&pages.concat(), &unmet)
+    }
+
+    /// The text around what is wrong with the first page that doesn't fit by itself.
+    fn near_unread(&self) -> Option<String> {
+        self.pages.keys().find_map(|&index| {
+            let page = self.get(index)?;
+            quote(&[page], &self.shape.peek(self.template.request(index).origin(), &page).err()?)
+        })
+    }
+
+    /// Fails if a page lets caches keep it for too long. A saved page's `Date` says nothing, so none is compared.
+    fn check_ages(&self) -> Result<()> {
+        let has_several = self.template.all_requests().count() > 1;
+        for (&index, page) in &self.pages {
+            let head = Head::of(&page.head)?;
+            let headers = head.stated().filter(|(_, value)| !value.is_empty());
+            let headers = headers
+                .map(|(name, it)| HeaderReport { name: name.into(), value: vec![Piece::Text(it.into())] });
+            let stamps = Stamps::read(&Vec::from_iter(headers), false, None)?;
+            match self.template.max_age() {
+                MaxAge::Limit(limit) => stamps.check_cached(limit)?,
+                MaxAge::Any if has_several => {}
+                MaxAge::Any => continue,
+            }
+            if has_several {
+                stamps.check_among_pages()?;
+            }
+            stamps.check_readable(self.template.request(index).allows_unreadable_date())?;
+        }
+        Ok(())
+    }
+}
+
+fn quote(pages: &[Page<&[u8]>], unmet: &Unmet) -> Option<String> {
+    let Unmet::At { spot: Some(spot), .. } = unmet else { return None };
+    let page = pages.get(spot.page)?;
+    // A head may have the login.
+    let offset = Some(spot.offset).filter(|&offset| !spot.in_head && offset > 0)?;
+    let (before, after) = page.body.split_at_checked(offset)?;
+    let sides = [&before[offset.saturating_sub(NEAR)..], &after[..after.len().min(NEAR)]];
+    let text = sides.map(String::from_utf8_lossy).join("▶");
+    Some(Vec::from_iter(text.split_whitespace()).join(" "))
+}
