@@ -69,7 +69,8 @@ Names with `::` are under `crates/flow/src/tests`, on a simulated clock. *Prover
 | a response can't change a value in the POST | Prover, same name |
 | an ask can't name the bank, or another host (4) | Node, same names; `asks::only_the_fleets_sites_…`; one browser test for the manifest's sites |
 | no template can show the response, a cookie or a token | `asks::no_template_can_show_…`; Prover `no_template_can_show_an_echoed_login` |
-| one login loses at most three sessions | Prover `one_login_loses_…`; `counts::a_count_outlives_its_flow_…`; counts.test.ts for a closed tab |
+| the relay can't tell too little money from a change of mind | Prover `neither_a_report_nor_the_traffic_…`; `troubles::nobody_else_can_tell_…`. The page's half stays |
+| one login loses at most three sessions | Prover `one_login_loses_…`; Client `a_resumed_count_allows_exactly_…`; `counts::a_count_outlives_its_flow_…`; counts.test.ts for a closed tab |
 | a cookie that never changes | `counts::a_value_that_never_changes_…` |
 | the count of a PIN (3) | `counts::the_count_of_a_pin_…`; counts.test.ts for the disk and a restart |
 | **ready:** the handshake is done when a login is submitted | `reports::only_the_banks_own_submission_…`; Client `an_early_handshakes_session_carries_the_request` |
@@ -82,3 +83,5 @@ Names with `::` are under `crates/flow/src/tests`, on a simulated clock. *Prover
 | a press on the preview; the review comes before the proof | `reviews::a_press_on_the_preview_…`, `share_gives_only_…`, `a_proof_shows_what_its_preview_did_…`; `walks` |
 
 The lender's page keeps its browser tests, since they are of its own files, storage and drops. They move the page's clock, and wait for none.
+
+With the machine's load near 60 on 32 cores, the 86 simulated tests take 1.3 s and the prover's 15 take 3 s. Chromium's lane of 86 tests takes 119 s, and Firefox's of 87 takes 151 s. Half of each is the lender's page.

@@ -341,20 +341,17 @@ for (const brand of BRANDS) {
       assert.deepEqual(await browser.tabs(FLOW), []);
     });
 
-    test("neither the page nor its relay can tell too little money from a change of mind", async () => {
+    test("the page can't tell too little money from a change of mind", async () => {
       const template = market.sign(onSite({ fields: { balance: { select: "/balance", at_least: "5000" } } }));
       const learned: unknown[] = [];
       for (const [balance, button] of [
         [9000, "Don't share"],
         [1000, "Back to Ledgerlight"],
       ] as const) {
-        // The connections before the page is asked for depend on timing, and can't depend on the balance.
-        let fetches = 0;
         serveSite();
         const { answer: welcome } = market;
         market.answer = (request, response) => {
           if (request.url !== "/me") return welcome(request, response);
-          if (request.headers.connection === "close" && fetches++ === 0) market.relay.requests = 0;
           response.setHeader("Content-Type", "application/json").end(JSON.stringify({ balance }));
         };
         const { page, flow, answer } = await begin(
@@ -366,7 +363,7 @@ for (const brand of BRANDS) {
         await control(flow, button);
         const before = await page.evaluate("[heard, window.answer, document.documentElement.outerHTML]");
         await press(flow, button);
-        learned.push([before, await answer(), await page.evaluate("heard"), fetches, market.relay.requests]);
+        learned.push([before, await answer(), await page.evaluate("heard")]);
         await browser.reset();
         market.reset();
       }

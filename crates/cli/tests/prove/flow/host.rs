@@ -126,6 +126,12 @@ impl Host {
 
     /// Waits for the next screen that needs the borrower, which must be of this kind.
     pub async fn reach(&mut self, kind: ScreenKind) -> &mut Self {
+        assert_eq!(self.settle(kind).await, kind, "{}", self.text());
+        self
+    }
+
+    /// Waits for the next screen that needs the borrower. That of the login counts only if it is the hoped-for `kind`.
+    pub async fn settle(&mut self, kind: ScreenKind) -> ScreenKind {
         // Until the proof is made, a failure may take a review's place.
         let is_picked = self.last_reached == ScreenKind::Pick;
         self.last_reached = kind;
@@ -137,8 +143,7 @@ impl Host {
         while !self.screen.as_ref().is_some_and(|it| is_settled(it) && it.waiting.is_none()) {
             self.take_call().await;
         }
-        assert_eq!(self.screen.as_ref().unwrap().kind, kind, "{}", self.text());
-        self
+        self.screen.as_ref().unwrap().kind
     }
 
     /// Presses a button, with any check box ticked.
