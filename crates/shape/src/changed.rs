@@ -21,6 +21,11 @@ impl Shape {
                 return Err(ShapeError::new(&new.place, format!("{:?} can't be a new name here", new.name)));
             }
         }
+        for request in &shape.requests {
+            if let Body::Markup(markup) = &request.body {
+                markup.check_ignored(&shape)?;
+            }
+        }
         Ok(shape)
     }
 }

@@ -30,7 +30,11 @@ impl Escapes {
         match self {
             Self::None => spelling.chars().all(|c| self.allows(c)).then(|| spelling.to_owned()),
             Self::Json => unescape(spelling),
-            Self::JsonTwice => unescape(&unescape(self.unclosed(spelling))?),
+            Self::JsonTwice => {
+                let outer = spelling.replace(r"\\", "").to_ascii_lowercase();
+                let is_readable = !outer.contains(r"\u0022") && !outer.contains(r"\u005c");
+                unescape(&unescape(self.unclosed(spelling))?).filter(|_| is_readable)
+            }
             Self::Markup => Self::Csv.decode(spelling).map(|text| references::decode(&text)),
             Self::Csv => Self::None.decode(&spelling.replace('\0', "")),
             Self::Url => {

@@ -61,7 +61,7 @@ impl Escapes {
             |start: &str, bytes: &[u8]| Pattern::bytes(start, out).then(Pattern::byte(bytes.to_vec(), out));
         let mut all = vec![Pattern::such(|byte| byte.is_ascii() && self.allows(byte.into()), out)];
         all.extend(BEYOND_ASCII.map(|places| ranges(places, out)));
-        all.push(self.by_number([HEX; 4], out));
+        all.push(self.any_number(out));
         all.extend(match self {
             Self::None | Self::Url | Self::Csv => Vec::new(),
             Self::Markup => {
@@ -94,6 +94,22 @@ impl Escapes {
         let referenced = any_of(blocks.flat_map(references::numbered), out, out);
         let plain = LETTERS.map(|places| ranges(places, out)).into_iter().chain([referenced]);
         Pattern::Either(plain.chain(numbers.map(|places| self.by_number(places, out))).collect())
+    }
+
+    /// Any `\u` escape. The outer string's `\u0022` and `\u005c` are none: they are the inner JSON's syntax.
+    fn any_number(self, out: Out) -> Pattern {
+        if self != Self::JsonTwice {
+            return self.by_number([HEX; 4], out);
+        }
+        let outer = [
+            [&HEX[1..], HEX, HEX, HEX],
+            ["0", &HEX[1..], HEX, HEX],
+            ["0", "0", "346789abcdef", HEX],
+            ["0", "0", "2", "013456789abcdef"],
+            ["0", "0", "5", "0123456789abdef"],
+        ];
+        let inner = Pattern::bytes("\\", out).then(Self::Json.any_number(out));
+        Pattern::Either(outer.map(|places| Self::Json.by_number(places, out)).into()).or(inner)
     }
 
     /// JSON's `\u` and one of each place's digits, in either case.

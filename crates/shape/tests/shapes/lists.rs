@@ -241,3 +241,16 @@ fn a_single_page_without_a_cursor_is_proved_with_a_hole_tied_to_its_id() {
     };
     assert!(is_proved(b"c%2F7") && !is_proved(b"c%2F8"));
 }
+
+#[test]
+fn a_quote_that_is_spelled_by_its_number_hides_no_key_in_a_name() {
+    let rig = Rig::new(json!({"requests": [{"json": {"{json}": {"name": "{holder}"}}}],
+                              "fields": {"holder": {"type": "name"}}}));
+    let read = |name: &str| rig.read(&[format!(r#""{{\"name\":\"{name}\"}}""#).as_bytes()], &[]);
+    for honest in [r"Zo\u00eb O\u0027Neil \u005b", r#"Al \\\"Bo\\\" \\u0022"#, r"Al \\\\u0022"] {
+        assert!(read(honest).is_ok(), "{honest}");
+    }
+    for other in [r"Al\u0022,\u0022role\u0022:\u0022payee", r"Al\u005C", r"Al\u005c\u005c"] {
+        assert!(read(other).is_err(), "{other}");
+    }
+}

@@ -59,6 +59,9 @@ pub fn reader(mut target: Target, markup: &Markup) -> Result<Reader, ReadingErro
                 row,
                 is_taken,
                 has_heading: row.has_heading(),
+                rivals: (markup.units.iter())
+                    .filter(|all| all.takes_all && !unit.takes_all && unit.may_hide_row_of(target.shape, all))
+                    .collect(),
                 reader: machine.reader()?,
             });
         }
@@ -86,6 +89,8 @@ struct RowReader<'a> {
     row: &'a Row,
     is_taken: bool,
     has_heading: bool,
+    /// The units that take all rows, of which this row may hide one.
+    rivals: Vec<&'a Unit>,
     reader: Inner,
 }
 
@@ -106,9 +111,24 @@ enum State {
         /// The longer rows to skip that go on if it doesn't.
         longer: Rows,
     },
-    Row(Context, Rows),
+    Row(Around, Rows),
     /// In the page's last tag. Once that is closed, the lexer rests.
     End(Lexer),
+}
+
+/// What is known of the page while a row is read.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Around {
+    /// The context at the row's start.
+    context: Context,
+    /// Where the page would be without the pick, if [`Markup::takes_all`] asks for that.
+    unpicked: Option<Outside>,
+}
+
+impl From<Context> for Around {
+    fn from(context: Context) -> Self {
+        Self { context, unpicked: None }
+    }
 }
 
 type Step = Option<(State, Label)>;
@@ -139,11 +159,12 @@ impl Page<'_> {
                 self.follower.split(outside, kinds);
                 split_rows(rows, kinds);
             }
-            State::Row(context, rows) => {
+            State::Row(around, rows) => {
                 split_rows(rows, kinds);
+                around.unpicked.iter().for_each(|outside| self.follower.split(outside, kinds));
                 if is_picked {
                     split_each(kinds, *b"<");
-                } else if let Some(outside) = self.reopen(*context, rows, false) {
+                } else if let Some(outside) = self.reopen(*around, rows, false) {
                     self.split(&outside, false, kinds);
                 }
             }
@@ -169,12 +190,12 @@ impl Page<'_> {
             }
             State::Outside { outside, rows, unclosed, longer } => self.or_longer(
                 self.outside(outside, rows, unclosed, byte, is_picked),
-                outside.context,
+                outside.context.into(),
                 longer,
                 byte,
                 is_picked,
             ),
-            State::Row(context, rows) => self.in_row(context, rows, byte, is_picked),
+            State::Row(around, rows) => self.in_row(around, rows, byte, is_picked),
             State::End(_) if is_picked => None,
             State::End(Lexer::Text) => Some((*state, Label::None)),
             State::End(lexer) => {
@@ -208,7 +229,7 @@ impl Page<'_> {
             closes(named.name).then_some(())?;
             unclosed = None;
             if named.is_stopped {
-                return self.go_on(outside.context, rows).map(|state| (state, label));
+                return self.go_on(outside.context.into(), rows).map(|state| (state, label));
             }
             let is_last =
                 named.name.strip_prefix('/').is_some_and(|it| self.markup.last_tag.as_deref() == Some(it));
@@ -245,7 +266,8 @@ impl Page<'_> {
             }
         }
         let state = if is_picked {
-            self.go_on(after_titles?, rows)?
+            let unpicked = self.markup.takes_all().then_some(outside);
+            self.go_on(Around { context: after_titles?, unpicked }, rows)?
         } else {
             State::Outside { outside, rows, unclosed, longer: NO_ROWS }
         };
@@ -271,53 +293,71 @@ impl Page<'_> {
         })
     }
 
-    fn go_on(&self, context: Context, rows: Rows) -> Option<State> {
+    fn go_on(&self, around: Around, rows: Rows) -> Option<State> {
         match self.whole(&rows, true) {
             Some((_, row)) => Some(State::Outside {
-                outside: row.leave(context),
+                outside: row.leave(around),
                 rows: NO_ROWS,
                 unclosed: None,
                 longer: NO_ROWS,
             }),
-            None => (rows != NO_ROWS).then_some(State::Row(context, rows)),
+            None => (rows != NO_ROWS).then_some(State::Row(around, rows)),
         }
     }
 
-    fn in_row(&self, context: Context, rows: Rows, byte: u8, is_picked: bool) -> Step {
+    fn in_row(&self, around: Around, rows: Rows, byte: u8, is_picked: bool) -> Step {
         let left = match (is_picked, byte) {
-            (false, _) => self.reopen(context, &rows, false).and_then(|state| self.step(&state, byte, false)),
+            (false, _) => self.reopen(around, &rows, false).and_then(|state| self.step(&state, byte, false)),
             (true, b'<') => {
                 let (rows, label) = self.step_rows(rows, byte, false);
-                self.reopen(context, &rows, true).map(|state| (state, label))
+                self.follow(around, &rows, byte)
+                    .and_then(|around| self.reopen(around, &rows, true))
+                    .map(|state| (state, label))
             }
             (true, _) => None,
         };
-        self.or_longer(left, context, rows, byte, is_picked)
+        self.or_longer(left, around, rows, byte, is_picked)
     }
 
     /// Takes a step that leaves a row, if there is one. Until its tag proves to be a closer, `rows` go on too.
-    fn or_longer(&self, mut left: Step, context: Context, rows: Rows, byte: u8, is_picked: bool) -> Step {
+    fn or_longer(&self, mut left: Step, around: Around, rows: Rows, byte: u8, is_picked: bool) -> Step {
         let (rows, label) = self.step_rows(rows, byte, is_picked);
         if let Some((State::Outside { unclosed: Some(_), longer, .. }, _)) = &mut left {
             *longer = rows;
         }
-        left.or_else(|| Some((self.go_on(context, rows)?, label)))
+        left.or_else(|| Some((self.go_on(self.follow(around, &rows, byte)?, rows)?, label)))
+    }
+
+    /// Follows a byte that `rows` have read as if none were picked. It refuses a tag that may start a rival's row.
+    fn follow(&self, around: Around, rows: &Rows, byte: u8) -> Option<Around> {
+        let other = self.rows.iter().zip(rows).find(|(it, state)| **state != 0 && !it.unit.takes_all);
+        let Some((outside, (other, _))) = around.unpicked.zip(other) else {
+            return Some(around.context.into());
+        };
+        let is_rivals = |name: &str, context: &Context| {
+            let mut here = other.rivals.iter().filter(|all| self.follower.holds(context, all));
+            here.any(|all| all.rows().any(|row| row.name() == name))
+        };
+        let (outside, named) = self.follower.step(outside, byte, is_rivals)?;
+        named.is_none_or(|named| !named.is_stopped).then_some(Around { unpicked: Some(outside), ..around })
     }
 
     /// A row without an end tag ends with the `<` of its closer, which may be the next row's. This is the
     /// state after that `<`, outside the row.
-    fn reopen(&self, context: Context, rows: &Rows, is_picked: bool) -> Option<State> {
+    fn reopen(&self, around: Around, rows: &Rows, is_picked: bool) -> Option<State> {
         let (index, row) = self.whole(rows, false)?;
-        Some(self.outside(row.leave(context), NO_ROWS, Some(index as u8), b'<', is_picked)?.0)
+        Some(self.outside(row.leave(around), NO_ROWS, Some(index as u8), b'<', is_picked)?.0)
     }
 }
 
 impl RowReader<'_> {
     /// The state after the row. A row is balanced, so it opens and closes nothing.
-    fn leave(&self, mut context: Context) -> Outside {
+    fn leave(&self, Around { mut context, unpicked }: Around) -> Outside {
         if self.has_heading {
             context.forget_heading();
         }
-        Outside::new(context)
+        let mut outside = unpicked.unwrap_or(Outside::new(context));
+        outside.lexer = Lexer::Text;
+        outside
     }
 }

@@ -1,5 +1,6 @@
 //! From a request's `markup` to valid units.
 
+mod rivals;
 mod row;
 pub(super) mod text;
 

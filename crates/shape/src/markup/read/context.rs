@@ -3,9 +3,10 @@
 use super::text;
 use crate::language::Shape;
 use crate::markup::language::{Ancestor, MAX_COLUMNS, Markup, Text, Unit};
-use crate::markup::{Dialect, HEADINGS, Spelled, Tag};
+use crate::markup::{Dialect, HEADINGS, Spelled, Tag, Token};
 use crate::{Escapes, Fault};
 
+#[derive(Clone)]
 pub struct Context<'a> {
     shape: &'a Shape,
     markup: &'a Markup,
@@ -21,7 +22,7 @@ pub struct Context<'a> {
 }
 
 /// The text that is being gathered.
-#[derive(Default)]
+#[derive(Clone, Default)]
 enum Caption {
     #[default]
     None,
@@ -88,6 +89,22 @@ impl<'a> Context<'a> {
         if has_heading {
             self.headings.clear();
         }
+    }
+
+    /// Whether `unit`, by taking these `tokens` as its row, may keep a row out of a list of all.
+    pub fn would_hide_row(&self, unit: &Unit, tokens: &[Token]) -> bool {
+        let mut context = self.clone();
+        tokens.iter().any(|Token { tag, text, .. }| {
+            context.before(tag);
+            let is_hidden = |all: &Unit| {
+                all.takes_all
+                    && all.rows().any(|row| !tag.is_end && row.name() == tag.name)
+                    && context.lacks(all).is_none()
+                    && unit.may_hide_row_of(self.shape, all)
+            };
+            self.markup.units.iter().any(is_hidden)
+                || context.pass(tag, text).and_then(|()| context.after(tag)).is_err()
+        })
     }
 
     /// Passes a tag outside rows, and the text after it.

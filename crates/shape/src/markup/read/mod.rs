@@ -7,7 +7,7 @@ pub(super) mod text;
 use self::context::Context;
 use self::row::{Fit, Fitter};
 use super::Token;
-use super::language::{Markup, Unit};
+use super::language::{Markup, Row, Unit};
 use super::tokens::tokens_so_far;
 use crate::interpret::{self, Matched};
 use crate::language::Shape;
@@ -59,20 +59,29 @@ impl<'a> Walk<'a> {
     fn run(mut self, mut tokens: &[Token], is_closed: bool) -> Result<Matched, Unmet> {
         let markup = self.markup;
         self.settle().map_err(|fault| Unmet::at(&markup.place, fault))?;
+        // How many tokens are left of a row whose tags the context follows.
+        let mut in_row: usize = 0;
         while let Some(Token { tag, text, offset, .. }) = tokens.first() {
             let unmet = |fault| Unmet::at(&markup.place, fault).near(*offset);
             self.context.before(tag);
             self.settle().map_err(unmet)?;
-            if let Some((len, has_heading)) = self.row(tokens)? {
-                self.context.pass_row(has_heading);
-                tokens = &tokens[len..];
-                continue;
+            if in_row == 0
+                && let Some((unit, row, len)) = self.row(tokens)?
+            {
+                if unit.takes_all || !markup.takes_all() {
+                    self.context.pass_row(row.has_heading());
+                    tokens = &tokens[len..];
+                    continue;
+                }
+                in_row = len;
             }
             self.context.pass(tag, text).and_then(|()| self.settle()).map_err(unmet)?;
             self.context.after(tag).map_err(unmet)?;
-            if tag.is_end && markup.last_tag.as_ref() == Some(&tag.name) && self.context.is_closed() {
+            let is_last = in_row == 0 && tag.is_end && markup.last_tag.as_ref() == Some(&tag.name);
+            if is_last && self.context.is_closed() {
                 return self.finish();
             }
+            in_row = in_row.saturating_sub(1);
             tokens = &tokens[1..];
         }
         if markup.last_tag.is_some() || !is_closed || !self.context.is_closed() {
@@ -116,15 +125,19 @@ impl<'a> Walk<'a> {
     /// Fits a unit's own row, with the picks that take it.
     fn take(&self, unit: &'a Unit, tokens: &[Token]) -> Result<Fit<'a>, Unmet> {
         let mut fit = self.fitter(unit).fit(&unit.row, tokens)?;
+        if self.markup.takes_all() && !unit.takes_all && self.context.would_hide_row(unit, &tokens[..fit.len])
+        {
+            return Err(Unmet::at(&unit.row.place, Fault::Differs).near(tokens[0].offset));
+        }
         // A list's row has its first pick as its offset.
         let opening = unit.opening_picks().skip(unit.list.is_some().into());
         fit.matched.picks.extend(opening.map(|offset| tokens[0].offset + offset));
         Ok(fit)
     }
 
-    /// Reads the taken or skipped row that `tokens` start with, if any. Returns how many tokens it has, and
-    /// whether a heading is among them.
-    fn row(&mut self, tokens: &[Token]) -> Result<Option<(usize, bool)>, Unmet> {
+    /// Reads the taken or skipped row that `tokens` start with, if any. Returns its unit, the row that it
+    /// fits, and how many tokens it has.
+    fn row(&mut self, tokens: &[Token]) -> Result<Option<(&'a Unit, &'a Row, usize)>, Unmet> {
         let Token { tag, offset, .. } = &tokens[0];
         let may_start = |(_, unit): &(usize, &Unit)| {
             !tag.is_end && unit.rows().any(|row| row.name() == tag.name) && self.context.lacks(unit).is_none()
@@ -154,7 +167,7 @@ impl<'a> Walk<'a> {
                 });
             }
         }
-        Ok(Some((fit.len, fit.row.has_heading())))
+        Ok(Some((&self.markup.units[index], fit.row, fit.len)))
     }
 
     fn picked(

@@ -3,6 +3,7 @@
 mod csv;
 mod generate;
 mod language;
+mod omissions;
 mod pages;
 mod properties;
 

@@ -1,0 +1,59 @@
+//! Rows that can pass for each other. With such a pair, a borrower could keep a row out of a list of all.
+
+use super::row::differ;
+use crate::ShapeError;
+use crate::language::Shape;
+use crate::markup::language::{Held, Markup, Row, Unit};
+
+impl Unit {
+    /// One of its rows, with the ignored classes allowed.
+    fn as_read(&self, row: &Row) -> Row {
+        let mut row = row.clone();
+        for (_, held) in row.parts.iter_mut().flat_map(|part| &mut part.attributes) {
+            if let Held::Classes(classes) = held {
+                classes.optional.extend_from_slice(&self.ignored);
+            }
+        }
+        row
+    }
+
+    /// Whether its row may be, or hold, a row that `all` must take or count.
+    pub fn may_hide_row_of(&self, shape: &Shape, all: &Self) -> bool {
+        let counts_skipped = all.list.is_some_and(|list| shape.lists[list].most_tallied().is_some());
+        let mut theirs = [&all.row].into_iter().chain(all.skips.iter().filter(|_| counts_skipped));
+        let ours = self.as_read(&self.row);
+        let from = |start: usize| Row {
+            place: String::new(),
+            parts: ours.parts[start..].to_vec(),
+            closers: if start == 0 { ours.closers } else { &[] },
+        };
+        theirs.any(|row| {
+            let row = all.as_read(row);
+            (0..ours.parts.len()).any(|start| !differ(shape, &from(start), &row))
+        })
+    }
+}
+
+impl Markup {
+    /// Whether some unit takes all rows. The context then follows the tags inside other units' rows too, so
+    /// that no pick can hide a heading, a title or an ancestor from that unit.
+    pub fn takes_all(&self) -> bool {
+        self.units.iter().any(|unit| unit.takes_all)
+    }
+
+    /// Refuses ignored classes without which a unit's row can't be told from one to skip.
+    pub fn check_ignored(&self, shape: &Shape) -> Result<(), ShapeError> {
+        for unit in &self.units {
+            let taken = unit.as_read(&unit.row);
+            let is_blurred =
+                |skip: &Row| differ(shape, skip, &unit.row) && !differ(shape, &unit.as_read(skip), &taken);
+            if unit.skips.iter().any(is_blurred) {
+                return Err(ShapeError::new(
+                    &unit.place,
+                    "a class that tells `row` from `skip` can't be ignored",
+                ));
+            }
+        }
+        Ok(())
+    }
+}
