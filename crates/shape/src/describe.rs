@@ -92,6 +92,16 @@ impl Shape {
         }
     }
 
+    /// Whether the end that such a body shows is its very end. A memo may follow any other last tag, or spell a
+    /// last line, and could then pass for the next response.
+    pub fn shows_very_end(&self, request: usize) -> bool {
+        match &self.requests[request].body {
+            Body::Json(_) => true,
+            Body::Markup(markup) => markup.last_tag.as_deref() == Some("html"),
+            Body::Csv(_) => false,
+        }
+    }
+
     /// Whether no response can meet both of the requests with these indices. It may fail to notice that.
     pub fn tells_apart(&self, earlier: usize, later: usize) -> bool {
         let [earlier, later] = [earlier, later].map(|index| &self.requests[index]);

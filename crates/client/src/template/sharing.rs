@@ -105,7 +105,7 @@ impl Sharing {
 pub fn may_be_followed(template: &Template, index: usize) -> bool {
     let request = template.request(index);
     if let Some(shape) = template.shape() {
-        return template.may_be_followed(index) && shape.shows_end(request.origin());
+        return template.may_be_followed(index) && shape.shows_very_end(request.origin());
     }
     let is_json = |field: &Field| field.selector.is_in_body() && !field.selector.is_html();
     template.may_be_followed(index) && (!request.has_body() || request.fields().iter().all(is_json))

@@ -11,11 +11,12 @@ use super::{Header, Response, reports, value};
 use crate::{error::Result, tape::Tape};
 
 /// How the name of a report ends that counts hits or seconds, or says yes or no.
-const COUNTERS: [&str; 5] = ["hit", "hits", "cached", "from-cache", "cache-age"];
+pub(super) const COUNTERS: [&str; 5] = ["hit", "hits", "cached", "from-cache", "cache-age"];
 /// How the name of a cache's verdict ends.
-const VERDICTS: [&str; 3] = ["cache", "status", "result"];
+pub(super) const VERDICTS: [&str; 3] = ["cache", "status", "result"];
 /// How the name of a server's order to a cache ends.
-const ORDERS: [&str; 7] = ["control", "tag", "tags", "key", "no-cache", "bypass-cache", "cf-edge-cache"];
+pub(super) const ORDERS: [&str; 7] =
+    ["control", "tag", "tags", "key", "no-cache", "bypass-cache", "cf-edge-cache"];
 /// The directives of `Cache-Control` under which no shared cache may answer without asking the server.
 const NOT_FOR_CACHES: [&str; 5] = ["no-store", "no-cache", "private", "max-age=0", "s-maxage=0"];
 
@@ -79,29 +80,38 @@ fn lacks_shape(tape: &mut Tape, range: Range<usize>, shape: &Shape) -> Result<bo
     tape.show(mark).map(|_| true)
 }
 
-/// Whether a shared cache may answer without asking the server. Only a plain `Cache-Control` rules that out: an order
-/// to a CDN overrides it, and a directive in quotes or about stale pages may qualify it.
+/// Whether [`allows_storing`] holds of these headers.
 fn is_storable(headers: &[Header], tape: &mut Tape) -> Result<bool> {
-    let control = value(headers, "cache-control", tape)?.unwrap_or_default().to_ascii_lowercase();
-    let directives = || control.split(',').map(str::trim);
-    let is_shared = directives().any(|it| it.starts_with("s-maxage=") && it != "s-maxage=0");
+    let control = value(headers, "cache-control", tape)?.unwrap_or_default();
     let orders_cdn = headers.iter().any(|it| {
         it.is("surrogate-control")
             || it.is("edge-control")
             || it.name.to_ascii_lowercase().ends_with("-cache-control")
     });
+    Ok(allows_storing(&control, orders_cdn))
+}
+
+/// Whether a shared cache may answer without asking the server. Only a plain `Cache-Control` rules that out: an order
+/// to a CDN overrides it, and a directive in quotes or about stale pages may qualify it.
+pub fn allows_storing(control: &str, orders_cdn: bool) -> bool {
+    let control = control.to_ascii_lowercase();
+    let directives = || control.split(',').map(str::trim);
+    let is_shared = directives().any(|it| it.starts_with("s-maxage=") && it != "s-maxage=0");
     let is_qualified = control.contains('"') || control.contains("stale-");
-    Ok(is_shared
+    is_shared
         || orders_cdn
         || is_qualified
-        || !directives().any(|directive| NOT_FOR_CACHES.contains(&directive)))
+        || !directives().any(|directive| NOT_FOR_CACHES.contains(&directive))
 }
 
 impl Header {
-    /// Whether it is a cache's report whose name has one of these `ends`.
     fn is_report(&self, ends: &[&str]) -> bool {
-        let name = self.name.to_ascii_lowercase();
-        let has_end = |ends: &[&str]| ends.iter().any(|end| name.ends_with(end));
-        name.contains("cache") && has_end(ends) && !has_end(&ORDERS)
+        is_report(&self.name.to_ascii_lowercase(), ends)
     }
+}
+
+/// Whether `name`, in lower case, is that of a cache's report and has one of these `ends`.
+pub(super) fn is_report(name: &str, ends: &[&str]) -> bool {
+    let has_end = |ends: &[&str]| ends.iter().any(|end| name.ends_with(end));
+    name.contains("cache") && has_end(ends) && !has_end(&ORDERS)
 }

@@ -1,6 +1,7 @@
 //! HTTP/1.1 framing (RFC 9112), walked over text that is partly hidden.
 
 mod caches;
+mod hidden_reports;
 mod pipeline;
 mod reports;
 mod request;
@@ -8,7 +9,9 @@ mod response;
 
 use std::ops::Range;
 
-pub use pipeline::{Pipeline, Responses, marker, with_marker};
+pub use caches::allows_storing;
+pub use hidden_reports::reader_of_misses;
+pub use pipeline::{Pipeline, Responses, marker, with_marker, without_status_line};
 pub use request::Request;
 pub use response::{Framing, Head, NO_CODING, Response};
 

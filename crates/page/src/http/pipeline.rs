@@ -164,7 +164,12 @@ fn ends_without_marker(page: &Response, tape: &mut Tape, closed: bool) -> Result
     }
     let rest = page.head.line.start + 1..end;
     tape.spend(rest.len())?;
-    tape.has_shape(vec![rest], NO_STATUS_LINE[usize::from(closed)].clone())
+    tape.has_shape(vec![rest], without_status_line(closed))
+}
+
+/// The texts that hold no status line. Unless the server has `closed` the stream, they don't end in a part of one.
+pub fn without_status_line(closed: bool) -> Shape {
+    NO_STATUS_LINE[usize::from(closed)].clone()
 }
 
 /// Texts that hold no status line: first for a stream that a borrower may have cut anywhere, and then for one that the

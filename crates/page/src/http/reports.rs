@@ -26,22 +26,24 @@ pub(super) static NO_HIT: LazyLock<Shape> = LazyLock::new(|| Phrases::verdicts()
 pub(super) static ALL_FORWARDED: LazyLock<Shape> =
     LazyLock::new(|| Phrases { needs_asked: true, ..Phrases::verdicts() }.shape());
 
-/// The shape of the header called `name`, if a standard or a product gives it a syntax of its own.
+/// The headers to which a standard or a product gives a syntax of their own.
+pub(super) static OWN_SYNTAX: [(&str, LazyLock<Shape>); 5] = [
+    ("cache-status", LazyLock::new(without_hit_parameter)),
+    (
+        "server-timing",
+        LazyLock::new(|| {
+            Phrases::new(HELD, "refreshhit |refresh hit ", "cdn cache |cfcachestatus |, cache ").shape()
+        }),
+    ),
+    // The second is Traffic Server's code for a hit without a connection to the server.
+    ("via", LazyLock::new(|| Phrases::new(" hit ,|chs f ", "", "").shape())),
+    ("x-varnish", LazyLock::new(with_one_request)),
+    ("x-iinfo", LazyLock::new(without_cached_flag)),
+];
+
+/// The shape of the header called `name`, if it has a syntax of its own.
 pub(super) fn by_own_syntax(name: &str) -> Option<&'static Shape> {
-    static SHAPES: [(&str, LazyLock<Shape>); 5] = [
-        ("cache-status", LazyLock::new(without_hit_parameter)),
-        (
-            "server-timing",
-            LazyLock::new(|| {
-                Phrases::new(HELD, "refreshhit |refresh hit ", "cdn cache |cfcachestatus |, cache ").shape()
-            }),
-        ),
-        // The second is Traffic Server's code for a hit without a connection to the server.
-        ("via", LazyLock::new(|| Phrases::new(" hit ,|chs f ", "", "").shape())),
-        ("x-varnish", LazyLock::new(with_one_request)),
-        ("x-iinfo", LazyLock::new(without_cached_flag)),
-    ];
-    SHAPES.iter().find(|(own, _)| own.eq_ignore_ascii_case(name)).map(|(_, shape)| &**shape)
+    OWN_SYNTAX.iter().find(|(own, _)| own.eq_ignore_ascii_case(name)).map(|(_, shape)| &**shape)
 }
 
 /// How one kind of report is read.

@@ -21,8 +21,8 @@ pub use page::{ExpectedBody, ExpectedPage};
 pub use server::HandshakeRules;
 use server::check_certificate;
 pub(crate) use template::{check_link_across_relations, check_sessions};
-pub(crate) use time::Stamps;
 pub use time::WINDOW_MS;
+pub(crate) use time::{Stamps, states_an_age};
 
 use crate::{
     Selector, Threshold, Verified, View, check_reference,

@@ -93,6 +93,11 @@ fn check_within(subject: &str, age_ms: u64, limit: Duration) -> Result<()> {
     expect("age", age <= limit, format_args!("{subject} {} old, more than {}", roughly(age), roughly(limit)))
 }
 
+/// Whether an `Age` is a second or more. Some caches write 0 whatever the age is.
+pub(crate) fn states_an_age(value: &str) -> bool {
+    cached_ms(value) >= Some(1000)
+}
+
 /// Reads the greatest of a list of seconds. Each may have quotes, parameters or an `s`.
 fn cached_ms(list: &str) -> Option<u64> {
     let has_thousands =

@@ -3,18 +3,19 @@
 //! Prover and verifier make the same walk. The verifier has zeros for hidden bytes, and no zero is any part of the
 //! framing, so a proof that hides too much doesn't walk. One that hides too little differs from [`Layout::hidden`].
 
-use std::ops::Range;
+use std::{ops::Range, sync::LazyLock};
 
 use blindnotary_template::{
     Request,
     shape::{Header, public_headers},
 };
+use blindnotary_zk::relation::{Automaton, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     claim::few,
     error::{Error, Kind, Result},
-    http::{NO_CODING, number},
+    http::{NO_CODING, is_token, number, without_status_line},
 };
 
 /// How the answer to the marker starts. The rest of it stays hidden.
@@ -24,6 +25,32 @@ const VERSION: &str = "http";
 /// The most line breaks and blanks that may stray after a response.
 const MAX_STRAY: usize = 16;
 
+/// One whole head with no second status line in it, and then nothing. If a memo passes for the start of the marker's
+/// answer, then the rest of its page and the true answer follow.
+static LONE_HEAD: LazyLock<Shape> = LazyLock::new(|| {
+    #[derive(Clone, Copy, PartialEq, Eq, Hash)]
+    enum At {
+        Start,
+        /// After this many bytes of [`STATUS_LINE`].
+        Line(usize),
+        LineStart,
+        Name,
+        End,
+    }
+    let step = |&at: &At, byte: u8| match (at, byte) {
+        (At::Start, _) | (At::Name, b':') | (At::LineStart, b' ' | b'\t') => Some(At::Line(0)),
+        (At::Line(_), b'\n') | (At::LineStart, b'\r') => Some(At::LineStart),
+        (At::Line(len), _) if byte == STATUS_LINE[len] => {
+            (len + 1 < STATUS_LINE.len()).then_some(At::Line(len + 1))
+        }
+        (At::Line(_), _) => Some(At::Line(usize::from(byte == STATUS_LINE[0]))),
+        (At::LineStart | At::End, b'\r' | b'\n') => Some(At::End),
+        (At::LineStart | At::Name, _) => is_token(&[byte]).then_some(At::Name),
+        (At::End, _) => None,
+    };
+    Shape::Automaton(Automaton::explore(At::Start, step, |&at| at == At::End).expect("it has few states"))
+});
+
 /// What a proof states of a hidden head. The shape's reader proves it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Head {
@@ -32,6 +59,8 @@ pub(crate) struct Head {
     /// Its headers for framing and age.
     #[serde(deserialize_with = "few")]
     pub headers: Vec<Header>,
+    /// Whether a cache's report leaves its age unknown. That needs no proof, since it can only count against the page.
+    pub may_be_cached: bool,
 }
 
 /// A request, as far as it decides how its response is framed.
@@ -39,6 +68,8 @@ pub(crate) struct Asked<'t> {
     pub request: &'t Request,
     /// Whether its page's reader refuses a body that is cut short.
     pub shows_end: bool,
+    /// Whether no memo can follow what that reader takes for the end.
+    pub shows_very_end: bool,
 }
 
 /// All that a server sent in one session.
@@ -58,6 +89,8 @@ pub(crate) struct Layout {
     disclosed: Vec<Range<usize>>,
     /// Chunks' extensions and trailers. They are hidden, and must be proved to have no line break.
     pub free_lines: Vec<Range<usize>>,
+    /// A run that must be proved to have this shape, or else the last page may not end where its length says.
+    pub last_end: Option<(Shape, Range<usize>)>,
 }
 
 pub(crate) struct Response {
@@ -65,6 +98,8 @@ pub(crate) struct Response {
     pub head: Range<usize>,
     /// The body's pieces, without the chunks' framing.
     pub body: Vec<Range<usize>>,
+    /// The lines after the last chunk, without the empty one.
+    pub trailers: Range<usize>,
 }
 
 /// What says where a body ends.
@@ -80,7 +115,7 @@ impl Head {
     pub fn of(text: &[u8]) -> Result<Self> {
         let len = final_head(text).ok_or_else(|| Error::incomplete(None))?.end;
         let headers = public_headers(&text[..len]).ok_or_else(|| malformed("has a malformed head"))?;
-        Ok(Self { len: len as u32, headers })
+        Ok(Self { len: len as u32, headers, may_be_cached: false })
     }
 
     /// The version of HTTP, such as `1.1`.
@@ -165,28 +200,28 @@ impl Stream<'_> {
     /// first byte's in the stream.
     pub fn walk(&self, asked: &[Asked], head_at: impl Fn(usize, usize) -> Result<Head>) -> Result<Layout> {
         let mut walker = Walker { data: self.data, at: 0, layout: Layout::default() };
-        for (position, Asked { request, shows_end }) in asked.iter().enumerate() {
+        for (position, Asked { request, shows_end, shows_very_end }) in asked.iter().enumerate() {
             let stated = head_at(position, walker.at)?;
             let head = walker.take(stated.len.into())?;
             let framing = stated.framing(request)?;
             // An application can miscount a length, but chunks are counted by libraries.
-            let is_end_sure = *shows_end || matches!(framing, Framing::Chunked | Framing::Length(0));
+            let is_end_sure = *shows_very_end || matches!(framing, Framing::Chunked | Framing::Length(0));
             let is_last = position + 1 == asked.len();
             if !is_last && (!is_end_sure || framing == Framing::Close || stated.announces_close()) {
                 return Err(unshared("nothing shows where a page ends and the next begins"));
             }
-            let body = match framing {
-                Framing::Length(length) => vec![walker.take(length)?],
-                Framing::Chunked if *shows_end || request.is_fragment() => walker.chunks()?,
+            let (body, trailers) = match framing {
+                Framing::Length(length) => (vec![walker.take(length)?], 0..0),
+                Framing::Chunked if *shows_end => walker.chunks()?,
                 // A server may send the last chunk for an application that has crashed.
                 Framing::Chunked => {
-                    let problem = "neither a Content-Length nor the page's own text shows that it is whole. If this \
-                                   bank never sends a part of it, the template must say \"fragment\": true";
+                    let problem = "neither a Content-Length nor the page's own text shows that it is whole. The \
+                                   template must name its `last_tag` or its `last_line`";
                     return Err(Kind::Response.error(problem).because("end"));
                 }
                 // A server that gives a response up closes in the same way.
-                Framing::Close if self.is_closed && is_end_sure => {
-                    vec![walker.take(walker.rest().len() as u64)?]
+                Framing::Close if self.is_closed && *shows_end => {
+                    (vec![walker.take(walker.rest().len() as u64)?], 0..0)
                 }
                 Framing::Close => {
                     let problem =
@@ -196,17 +231,31 @@ impl Stream<'_> {
             };
             walker.stray();
             if is_last {
-                // Otherwise the marker's answer may have filled up a page that was cut short.
-                let may_lack_answer = is_end_sure || self.is_closed || stated.announces_close();
+                // The marker's answer may fill up a page that was cut short, and a memo may pass for that answer.
+                walker.layout.last_end = (self.has_marker && !is_end_sure).then(|| match walker.rest() {
+                    [] => (without_status_line(self.is_closed), head.end..self.data.len()),
+                    _ => (LONE_HEAD.clone(), walker.at..self.data.len()),
+                });
+                let may_lack_answer = is_end_sure || *shows_end || self.is_closed || stated.announces_close();
                 walker.end(self.has_marker, may_lack_answer)?;
             }
-            walker.layout.responses.push(Response { stated, head, body });
+            walker.layout.responses.push(Response { stated, head, body, trailers });
         }
         Ok(walker.layout)
     }
 }
 
 impl Layout {
+    /// Checks [`Layout::last_end`] in a stream of which nothing is hidden.
+    pub fn check_last_end(&self, stream: &[u8]) -> Result<()> {
+        let holds = self.last_end.iter().all(|(shape, run)| shape.admits(&stream[run.clone()]));
+        if holds {
+            Ok(())
+        } else {
+            Err(malformed("may not end where its Content-Length says").because("end"))
+        }
+    }
+
     /// The runs that a proof hides of a stream of `len` bytes: all but the framing.
     pub fn hidden(&self, len: usize) -> Vec<Range<usize>> {
         let starts = [0].into_iter().chain(self.disclosed.iter().map(|run| run.end));
@@ -274,8 +323,8 @@ impl<'a> Walker<'a> {
         Ok(())
     }
 
-    /// Passes over all chunks and the trailers, and returns the chunks' data.
-    fn chunks(&mut self) -> Result<Vec<Range<usize>>> {
+    /// Passes over all chunks and the trailers, and returns the chunks' data and the trailers.
+    fn chunks(&mut self) -> Result<(Vec<Range<usize>>, Range<usize>)> {
         let mut pieces = Vec::new();
         loop {
             let is_in_size = |byte: &&u8| byte.is_ascii_hexdigit() || b" \t".contains(byte);
@@ -289,8 +338,9 @@ impl<'a> Walker<'a> {
                 self.line_end()?;
             }
             if size == 0 {
+                let start = self.at;
                 while self.line()? {}
-                return Ok(pieces);
+                return Ok((pieces, start..self.at - "\r\n".len()));
             }
             pieces.push(self.take(size)?);
             self.line_end()?;

@@ -11,6 +11,7 @@
 //! The prover reads its [pages] in the clear, and then [plans](plan) the claim that a verifier needs. Nothing here
 //! uses a selector, a tape's questions or an edition. `docs/spec/shaped-proofs.md` is the specification.
 
+mod caches;
 pub(crate) mod claim;
 mod consent;
 mod findings;

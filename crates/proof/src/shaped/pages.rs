@@ -82,6 +82,7 @@ impl<'t> Pages<'t> {
             status_of(&data[at..]).map_or(Ok(()), |status| unmet::check_status(current.get(), status))?;
             Head::of(&data[at..])
         });
+        let layout = layout.and_then(|layout| layout.check_last_end(data).map(|()| layout));
         let layout = layout.map_err(|error| unmet::of_response(self.template, current.get(), error))?;
         for ((&index, response), fillings) in group.iter().zip(&layout.responses).zip(&located.fillings) {
             let is_cursor = |name: &str| self.template.request(index).cursor() == Some(name);

@@ -98,7 +98,8 @@ pub(crate) fn sessions<'t>(
     for (index, (recording, group)) in recordings.iter().zip(groups).enumerate() {
         let fetch = fetches.iter().position(|it| it.contains(&index)).expect("each session is of one fetch");
         let texts = recording.decrypt()?;
-        let (located, layout) = pages[fetch].add(group, &texts.request, (texts.data(), texts.closed))?;
+        let (located, mut layout) = pages[fetch].add(group, &texts.request, (texts.data(), texts.closed))?;
+        layout.responses.iter_mut().for_each(|response| response.admit_reports(texts.data()));
         let fillings = located.fillings.concat();
         fillings.iter().for_each(|it| secrets.add_filling(template, it, &texts.request));
         layout.responses.iter().for_each(|it| secrets.add_head(&texts.data()[it.head.clone()]));

@@ -122,6 +122,8 @@ struct Fetched<'a> {
     holes: Holes<'a>,
     /// Each page and its stated headers, by its request's index.
     pages: BTreeMap<usize, (Page<Vec<Plain>>, Vec<Header>)>,
+    /// The lines in which no cache may report a hit, each with the reader that checks it.
+    reports: Vec<(zk::reading::Reader, Vec<Plain>)>,
 }
 
 impl<'a> Reader<'a> {
@@ -129,7 +131,7 @@ impl<'a> Reader<'a> {
     fn fetch(&mut self, fetch: usize, sessions: &[usize]) -> Result<Relation> {
         let mut fetched = Fetched::default();
         sessions.iter().try_for_each(|&session| self.session(fetch, session, &mut fetched))?;
-        let Fetched { mut relation, holes, mut pages } = fetched;
+        let Fetched { mut relation, holes, mut pages, reports } = fetched;
 
         let origins = 0..self.template.requests().len();
         let (pages, headers): (Vec<Vec<_>>, Vec<Vec<_>>) = origins
@@ -141,6 +143,10 @@ impl<'a> Reader<'a> {
             let Some(value) = holes.get(&field.name) else { continue };
             self.compiled.tie(&mut claim, &field.name, Escapes::None).map_err(malformed)?;
             texts.push(value.to_vec());
+        }
+        for (reader, lines) in reports {
+            claim.reading.readers.push(reader);
+            texts.push(lines);
         }
         relation.read(claim.reading, texts).map_err(|error| Kind::TooLarge.error(error))?;
         self.fields = claim.shown;
@@ -157,6 +163,8 @@ impl<'a> Reader<'a> {
 
         Kind::Format
             .unless(session.heads.len() == group.len(), "the proof lacks a head for each response")?;
+        let says_too_much = session.heads.iter().any(|head| head.may_be_cached && head.has_age());
+        Kind::Format.unless(!says_too_much, "the proof admits a cache's report beside an Age")?;
         let stream = Stream { data: opened.data(), is_closed: opened.is_closed(), has_marker };
         let asked = sharing::asked(self.template, self.shape, group);
         let layout = stream.walk(&asked, |position, _| Ok(session.heads[position].clone()))?;
@@ -167,6 +175,14 @@ impl<'a> Reader<'a> {
         if !layout.free_lines.is_empty() {
             let lines = layout.free_lines.iter().flat_map(|line| &texts.received[line.clone()]);
             fetched.relation.require(zk::Shape::Without(ByteSet::of(b"\r\n")), lines);
+        }
+        let mut shaped_runs = Vec::from_iter(layout.last_end.clone());
+        for misses in layout.responses.iter().filter_map(|response| response.misses(&texts.received)) {
+            fetched.reports.push((misses.reader.clone(), misses.lines));
+            shaped_runs.extend(misses.trailers);
+        }
+        for (shape, run) in shaped_runs {
+            fetched.relation.require(shape, &texts.received[run]);
         }
 
         let sent = request_layouts(opened, group.len())?;

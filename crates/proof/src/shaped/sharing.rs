@@ -11,7 +11,13 @@ use crate::error::Result;
 /// The requests of a `group`, for walking their responses.
 pub(super) fn asked<'t>(template: &'t Template, shape: &Shape, group: &[usize]) -> Vec<Asked<'t>> {
     let requests = group.iter().map(|&index| template.request(index));
-    requests.map(|request| Asked { request, shows_end: shape.shows_end(request.origin()) }).collect()
+    requests
+        .map(|request| Asked {
+            request,
+            shows_end: shape.shows_end(request.origin()),
+            shows_very_end: shape.shows_very_end(request.origin()),
+        })
+        .collect()
 }
 
 /// Fails unless the requests of `group` may share a session. `shape` is the template's, with any ignored names.

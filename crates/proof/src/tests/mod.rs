@@ -1,5 +1,6 @@
 //! Tests that need the crate's insides: a prover that lies, and the parsers beside other people's.
 
+mod cache_reports;
 #[path = "../../tests/fixture/mod.rs"]
 mod fixture;
 mod forgeries;

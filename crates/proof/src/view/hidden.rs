@@ -37,7 +37,7 @@ impl View {
             },
             page: Page::new(request.page_type().unwrap_or_default()),
             walk: Walk::default(),
-            may_be_cached: false,
+            may_be_cached: head.may_be_cached,
         };
         Self::of(evidence, sent, (request.status(), response), body)
     }

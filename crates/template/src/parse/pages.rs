@@ -44,6 +44,9 @@ pub(super) fn read<'i>(
     for (origin, (at, json)) in listed.iter().enumerate() {
         let Some(object) = Object::open(json, at.clone(), mistakes) else { continue };
         object.require("content_type", mistakes);
+        let problem = "a proxy may send the last chunk of a page that it gave up, so nobody can vouch for that. Name \
+                       the page's end with `last_tag`, or with `last_line` in CSV";
+        mistakes.unless(object.get("fragment").is_none(), &object.at("fragment"), problem);
         let paging = paging(&object, mistakes);
         let requests = requests(&object, origin, &paging, mistakes);
         skeletons.push(skeleton(&object, &paging, requests.last()));

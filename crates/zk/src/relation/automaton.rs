@@ -67,6 +67,11 @@ impl Automaton {
         end.is_some_and(|state| self.accepts(state))
     }
 
+    /// Where `state` leads on `byte`. The start is state 0.
+    pub fn step(&self, state: usize, byte: u8) -> Option<usize> {
+        self.next(state, self.class_of(byte))
+    }
+
     pub(super) fn states(&self) -> usize {
         self.table.next.len()
     }
@@ -89,7 +94,8 @@ impl Automaton {
         self.table.next.get(state)?[class].map(usize::from)
     }
 
-    pub(super) fn accepts(&self, state: usize) -> bool {
+    /// Whether a text may end in `state`.
+    pub fn accepts(&self, state: usize) -> bool {
         self.table.accepting.get(state) == Some(&true)
     }
 

@@ -3,11 +3,15 @@
 use blindnotary_tls::{Mode, Suite};
 
 use super::*;
+use crate::shaped::{
+    claim::VersionedEvidence,
+    framing::{Asked, Head, Stream},
+};
 
 const MARKERS_ANSWER: &str =
     "HTTP/1.1 200 OK\r\nSet-Cookie: visit=8f2a6c1e9b7d4035\r\nContent-Length: 9\r\n\r\n";
 
-fn chunked(extension: &str, trailers: &str) -> String {
+pub(super) fn chunked(extension: &str, trailers: &str) -> String {
     let chunks = FUNDED
         .as_bytes()
         .chunks(13)
@@ -87,7 +91,7 @@ fn records_beyond_the_limit_are_refused_before_any_relation_is_built() {
 
 /// A debt of 500,000 that is cut short is one of 5.
 #[test]
-fn a_page_that_does_not_show_its_end_needs_a_length_or_the_authors_word() {
+fn a_page_that_does_not_show_its_end_needs_a_length() {
     let mut template = json!({"version": 3, "fields": {"debt": {"type": "amount", "like": "1234", "at_most": "1000"}},
         "requests": [{"url": "https://harbor.test/", "content_type": "text/csv", "csv": {"columns": ["Debt"], "row": ["{debt}"], "take": "some", "most": 1}}]});
     let response = |rest: &str| format!("HTTP/1.1 200 OK\r\nContent-Type: text/csv\r\n{rest}");
@@ -102,5 +106,86 @@ fn a_page_that_does_not_show_its_end_needs_a_length_or_the_authors_word() {
     loan.closes = true;
     assert_eq!(reason(loan.only(&response("\r\nDebt\n5\n")).proof()), "end");
     template["requests"][0]["fragment"] = true.into();
-    Loan::new(&template).only(&in_chunks).assert_valid();
+    let mistakes = Template::parse(&template.to_string()).err().unwrap();
+    assert!(mistakes.to_string().contains("last_tag"));
+}
+
+/// All debts in a list total at most 1,000. Nothing shows where the page ends.
+fn debts() -> Loan {
+    let unit = json!({"take": "all", "most": 2, "end": {"fewer_than": 9}, "row": "<li>{debt}</li>"});
+    let loan = Loan::new(&json!({"version": 3,
+        "fields": {"debt": {"type": "amount", "like": "1234", "sum_at_most": "1000"}},
+        "requests": [{"url": "https://harbor.test/", "content_type": "text/html", "last_tag": null, "markup": [unit]}]}));
+    Loan { has_marker: true, closes: true, ..loan }
+}
+
+impl Loan {
+    /// Submits its one session with the picks of another plan, and doesn't ask where the page truly ends.
+    fn submit_as(&self, other: &Plan) -> Result<Verified> {
+        let capture = self.capture();
+        let recording = capture.recordings()[0];
+        let texts = recording.decrypt()?;
+        let stream = Stream { data: texts.data(), is_closed: texts.closed, has_marker: true };
+        let asked = Asked { request: self.template.request(0), shows_end: false, shows_very_end: false };
+        let layout = stream.walk(&[asked], |_, _| Head::of(stream.data))?;
+        let mut claim = other.claim.clone();
+        claim.sessions[0].evidence =
+            VersionedEvidence::V1(recording.evidence(&texts, &[], &layout.hidden(texts.data_len))?);
+        claim.sessions[0].heads = vec![Head::of(stream.data)?];
+        self.submit(&Plan {
+            claim,
+            picks: other.picks.clone(),
+            fields: Vec::new(),
+            secrets: Default::default(),
+        })
+    }
+}
+
+fn html_of_length(length: usize, body: &str) -> String {
+    format!("HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Length: {length}\r\n\r\n{body}")
+}
+
+/// A bank counts characters for its length, so accents in a nickname move the declared end onto a memo.
+#[test]
+fn a_memo_cannot_pass_for_the_markers_answer() {
+    let mut loan = debts();
+    let start = html_of_length(10, "<li>5</li>");
+    loan.only(&format!("{start}{MARKERS_ANSWER}")).assert_valid();
+    let honest = loan.plan();
+    for rest in [
+        "HTTP/1.<li>9000</li>#",
+        "HTTP/1.1 200 OK\nfee: <li>9000</li>#",
+        "HTTP/1.\n\n<li>9000</li>#",
+        "HTTP/1.",
+    ] {
+        loan.only(&(start.clone() + &rest.replace('#', MARKERS_ANSWER)));
+        assert_eq!(reason(loan.proof()), "end", "{rest}");
+        refused(loan.submit_as(&honest), Kind::Disclosure, UNPROVED);
+    }
+}
+
+#[test]
+fn the_markers_answer_cannot_fill_up_a_page_that_was_cut() {
+    let mut loan = debts();
+    loan.only(&html_of_length(10, "<li>5</li>")).assert_valid();
+    let honest = loan.plan();
+    let filled = format!("<li>5</li>{MARKERS_ANSWER}");
+    assert_eq!(reason(loan.only(&html_of_length(filled.len(), &filled)).proof()), "end");
+    refused(loan.submit_as(&honest), Kind::Disclosure, UNPROVED);
+}
+
+/// Any text may follow such a tag, and so may a memo that spells the next response.
+#[test]
+fn no_page_follows_one_that_is_read_only_up_to_an_inner_tag() {
+    let share = |last_tag: &str| {
+        let first = json!({"url": "https://harbor.test/", "headers": {"Authorization": "Bearer {{token}}"},
+            "content_type": "text/html", "last_tag": last_tag, "markup": [{"row": "<b>{owner}</b>"}]});
+        let mut template = funds();
+        template["requests"].as_array_mut().unwrap().insert(0, first);
+        template["link"] = "owner".into();
+        let body = format!("<b>c-17</b>{last_tag}");
+        Loan::new(&template).fetch(&[0, 1], &(html_of_length(body.len(), &body) + &page(FUNDED))).prove()
+    };
+    assert!(share("</html>").unwrap().is_valid());
+    assert_eq!(reason(share("</header>")), "pipelining");
 }

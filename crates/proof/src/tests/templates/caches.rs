@@ -3,7 +3,10 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use super::{links::*, *};
-use crate::MaxAge;
+use crate::{
+    MaxAge,
+    tests::cache_reports::{FORWARDED, HELD},
+};
 
 /// Adds header lines to a response.
 pub(super) fn with(headers: &str, (request, response): Exchange) -> Exchange {
@@ -140,51 +143,7 @@ fn a_cache_that_tells_of_itself_but_not_of_the_age_leaves_it_unknown() {
 #[test]
 fn a_cache_that_reports_no_visit_to_the_server_leaves_the_age_unknown() {
     let (mut loan, page) = one_page();
-    for held in [
-        "X-Cache: «HIT»",
-        "Age: 0\r\nX-Cache: «HIT»",
-        "Age: -1\r\nCF-Cache-Status: «HIT»",
-        "Cache-Status: «Edge; fwd=miss, Shield; hit; ttl=9»",
-        "Cache-Control: no-store\r\nX-Cache: «TCP_MEM_HIT» from a",
-        "Cache-Control: private\r\nX-Proxy-Cache: «Stale»",
-        "Cache-Control: no-store\r\nX-Cache-Status: «UPDATING»",
-        "Server-Timing: «cdn-cache; desc=HIT, edge; dur=1»",
-        "X-Edge: «Hit»",
-        "X-Cache: MISS«, warm»",
-        "X-Cache: «TCP_REFRESH_FAIL_OLD from a (Ghost/11.2.0)»",
-        "X-Cache: «warm from 10.0.0.7»",
-        "Cache-Control: no-store\r\nX-Cache: «cached by edge-0»",
-        "Cache-Control: no-store\r\nX-Cache-Status: «error; served stale»",
-        "Cache-Control: no-store\r\nX-Cache-Hits: «0, 3»",
-        "X-Cache: MISS\r\nX-Backend-Cache-Age: «86400»",
-        "X-Cache-Lookup: «Cache Hit»",
-        "X-Cache: «HIT for you»",
-        "Cache-Status: «HIT»",
-        "Server-Timing: «cdn-pop;desc=a,cdn-cache-hit»",
-        "Cache-Control: max-age=0, s-maxage=86400\r\nX-Cache-Age: «3»",
-        "Age:\r\nX-From-Cache: «1»",
-        "X-Cache: «MISS from edge HIT from shield»",
-        "X-Cache: «Miss from child; Hit from parent»",
-        "X-Cache: «EXPIRED; HIT»",
-        "X-Cache: «NO_REFRESH_HIT»",
-        "X-Cache: «origin down»",
-        "X-Cache: «HIT for pass-through»",
-        "X-Cache: «not revalidated»",
-        "X-Cache-Hits: «0 3»",
-        "Cache-Control: no-store\r\nX-Cache: «TCP_MEMHIT»",
-        "Cache-Control: no-store\r\nX-Cache: «HIT2»",
-        "Cache-Control: private\r\nX-Rack-Cache: «fresh»",
-        "Cache-Control: private\r\nX-Rack-Cache: «stale, store»",
-        "Cache-Control: no-store\r\nCDN-Cache-Control: max-age=86400\r\nX-Cache: «warm»",
-        "Cache-Control: max-age=0, stale-while-revalidate=86400\r\nX-Cache: «grace»",
-        "Cache-Status: «edge; fwd=stale; fwd-status=503»",
-        "Cache-Status: «edge; hit=?1»",
-        "X-Varnish: «32770 3»",
-        "X-Iinfo: «3-2177-0 0CNN RT(1799 6)»",
-        "Via: «http/1.1 e (ApacheTrafficServer/9 [cHs f ])»",
-        "Via: «1.1 proxy (HIT), 1.1 google»",
-        "Server-Timing: «cfCacheStatus;desc=\"HIT\"»",
-    ] {
+    for held in HELD {
         refused(loan.fetch(with(held, page.clone())).prove(), Kind::Policy, "a cache may have held");
         refused(loan.fetch(with(held, page.clone())).lie(), Kind::Disclosure, UNPROVED);
         let (proof, now_ms) =
@@ -193,35 +152,7 @@ fn a_cache_that_reports_no_visit_to_the_server_leaves_the_age_unknown() {
         refused(verify(&proof.unwrap(), &allowing, now_ms), Kind::Policy, "a cache may have held");
     }
     refused(loan.fetch(with("Age: -2592000", page.clone())).lie(), Kind::Policy, "can't be read");
-    for fresh in [
-        "X-Cache: Miss from cloudfront",
-        "CF-Cache-Status: DYNAMIC\r\nX-Cache: MISS, MISS\r\nX-Cache-Hits: 0, 0",
-        "X-Cache: CONFIG_NOCACHE\r\nCDN-Cache-Control: max-age=5",
-        "Cache-Status: whitehall; fwd=stale; fwd-status=304; key=secret",
-        "Cache-Control: no-store\r\nX-Cache-Node: secret",
-        "X-Cache: MISS\r\nX-Cacheable: SHORT",
-        "X-Cache: HIT\r\nAge: 5",
-        "X-Cache: MISS\r\nAge: 0",
-        "Server-Timing: cdn-cache; desc=MISS, secret; dur=1\r\nX-Edge: fra",
-        "Server-Timing: redis; desc=hit",
-        "Server-Timing: cdn-cache-miss,cdn-rid;desc=\"secret-hit_0\"",
-        "Cache-Status: secret;detail=mismatch, hit-proxy;detail=match, other",
-        "X-Cache: MISS from hit-proxy\r\nX-Cache-Lookup: HIT from secret:3128",
-        "X-Cache: TCP_REFRESH_HIT from secret\r\nX-Cache-Remote: TCP_EXPIRED_HIT",
-        "X-Cache: TCP_CLIENT_REFRESH, TCP_REFRESH_MODIFIED, hit-for-pass, HITPASS, Not cached, N/A",
-        "X-Cache: LambdaGeneratedResponse from cloudfront",
-        "CF-Cache-Status: BYPASS\r\ncf-edge-cache: cache,platform=secret",
-        "X-Rack-Cache: miss, store",
-        "X-Rack-Cache: stale, invalid, store\r\nX-Symfony-Cache: GET /secret: stale, valid, store",
-        "X-Cache: ORIGIN, Error from secret, RefreshHit from cloudfront, -\r\nX-Cache-Hits: 0 0",
-        "Cache-Control: no-store\r\nCDN-Cache-Control: no-store\r\nX-Cache: MISS",
-        "Cache-Status: secret; hit=?0; fwd=miss; fwd-status=200",
-        "X-Varnish: 32770, 98311\r\nX-Iinfo: 14-881-882 NNNY CT(2 5 0) secret",
-        "Via: 1.1 hit-secret (squid), http/1.1 e (ApacheTrafficServer/9 [cMsSf ])",
-        "Server-Timing: cfCacheStatus;desc=\"DYNAMIC\", secret;desc=hit",
-        "X-No-Cache: true\r\nX-Cache-Enabled: True\r\nX-Cache-Server: secret",
-        "Cache-Control: no-store\r\nX-Cache: secret",
-    ] {
+    for fresh in FORWARDED {
         assert!(
             !loan.fetch(with(fresh, page.clone())).prove().unwrap().to_string().contains("secret"),
             "{fresh}"

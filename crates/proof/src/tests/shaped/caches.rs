@@ -1,0 +1,52 @@
+//! Caches that report on themselves in hidden headers, and give no `Age`.
+
+use super::{framing::chunked, *};
+use crate::{
+    MaxAge,
+    tests::cache_reports::{FORWARDED, HELD},
+};
+
+#[test]
+fn a_caches_report_of_a_hit_counts_and_cannot_be_denied() {
+    let mut loan = Loan::new(&funds());
+    for held in [
+        page_with("X-Cache: HIT from secret\r\n", FUNDED),
+        page_with("Age: 0\r\nCache-Control: no-store\r\nCache-Status: secret; hit\r\n", FUNDED),
+        page_with("X-Cache: warm\r\n", FUNDED),
+        chunked("", "Server-Timing: cdn-cache; desc=HIT\r\n"),
+        chunked("", "Server-Timing: 5\r\nAGE: 2592000\r\n"),
+    ] {
+        let proof = loan.only(&held).proof().unwrap();
+        assert_eq!(reason(loan.verify(&proof)), "age", "{held}");
+        let any_age = Policy { max_age: MaxAge::Any, ..loan.policy() };
+        assert!(verify(&proof, &any_age, loan.world.now_ms).unwrap().is_valid());
+        assert!(!contains(&proof, "secret"));
+        let deny = |plan: &mut Plan| plan.claim.sessions[0].heads[0].may_be_cached = false;
+        refused(loan.lie(deny), Kind::Disclosure, UNPROVED);
+    }
+}
+
+#[test]
+fn a_report_of_a_miss_or_beside_an_age_is_valid_and_hidden() {
+    let mut loan = Loan::new(&funds());
+    for fresh in [
+        page_with("Age: 0\r\nX-Cache: MISS from secret\r\n", FUNDED),
+        page_with("Age: 5\r\nX-Cache: HIT from secret\r\n", FUNDED),
+        page_with("Cache-Control: no-store\r\nX-Cache: secret\r\n", FUNDED),
+        chunked("", "Server-Timing: cdn-cache; desc=MISS\r\nAgent: secret\r\n"),
+    ] {
+        let proof = loan.only(&fresh).proof().unwrap();
+        assert!(loan.verify(&proof).unwrap().is_valid() && !contains(&proof, "secret"), "{fresh}");
+    }
+}
+
+#[test]
+fn every_report_is_judged_as_in_format_4() {
+    let mut loan = Loan::new(&funds());
+    for (reports, is_held) in [(HELD, true), (FORWARDED, false)] {
+        for report in reports {
+            let plan = loan.only(&page_with(&(report.replace(['«', '»'], "") + "\r\n"), FUNDED)).blind_plan();
+            assert_eq!(plan.claim.sessions[0].heads[0].may_be_cached, is_held, "{report}");
+        }
+    }
+}
