@@ -108,7 +108,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The default pick ignores a row's neighbours](default-pick-ignores-neighbours.md)
 - [A draft accepted a server without ALPN unasked](draft-allows-no-alpn.md)
 - [A draft dropped `--tlsv1.3`](draft-drops-tls13.md)
-- [With `any`, a draft fixes the number of rows that are links (open)](draft-fixes-the-number-of-inline-rows.md)
+- [With `any`, a draft fixes the number of rows that are links](draft-fixes-the-number-of-inline-rows.md)
+- [A row with a further tag can't be taken (open)](row-with-a-badge.md)
 - [A draft summed the wrong column once the columns had moved](draft-holds-no-order-of-columns.md)
 - [A draft kept its author's secrets](draft-keeps-authors-secrets.md)
 - [A draft sorted a body's keys and respelled its numbers](draft-rewrites-json-body.md)

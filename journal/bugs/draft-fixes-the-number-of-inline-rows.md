@@ -1,4 +1,4 @@
-# With `any`, a draft fixes the number of rows that are links (open)
+# With `any`, a draft fixes the number of rows that are links
 
 **Found by** a model that tested templates as their author.
 
@@ -6,8 +6,6 @@
 
 **Cause.** A draft takes only a block or a table's row for a row. Anything else stays in its place.
 
-**Why it stays.** The same markup makes the columns of one line, such as "available" and "owed", whose order has a meaning. Taking those for rows would let a borrower pick the debt, which is worse than a refusal. A fix must ask the author which it is. We didn't build that question.
+**Fix.** Version 2 is no longer drafted. [A draft of version 3](../drafting.md) records only the field's own row, and asks the author what that is.
 
-**The way out.** The author writes `{rows}` on each side of the row, and lists it under `rows`. `an_author_can_make_rows_of_links_by_hand` shows that.
-
-**Test.** `known_issue_a_draft_fixes_the_number_of_rows_that_are_links`.
+**Test.** `outside_a_table_the_author_chooses_the_row`.

@@ -20,4 +20,4 @@ A further tester showed that the refusal needed a match, so a page with only ren
 
 A later model found that `css:#all .loan`, drafted on an empty list, gave a total of 0 beside `<script class=late>`. Only three things can say that a list's rows aren't scripts: a match, an element's name in the selector, or a recorded row. With none of them, a script with any text in the container now refuses the page. We didn't record such scripts instead: a draft from a page with rows would lack them, and would refuse each customer who has no rows. The cost is that the author of such a template must name the element if the bank has a script there. `an_empty_list_whose_rows_are_unknown_holds_no_script` and `an_empty_list_may_hold_a_script_if_its_rows_are_known_to_be_other_elements` were seen to fail. At first the refusal came with the search, so `template try` couldn't record a page without rows while the first page's were undecided. It now comes with the check of the list, and `a_page_without_rows_is_recorded_beside_a_script_while_the_rows_are_undecided` was seen to fail.
 
-**Still open.** If each row of another table holds a script, a draft fixes their number, and refuses other customers until the author writes `{rows}`. Leaving them free unasked would bring the wrong answer back, and we didn't build the question. `known_issue_a_draft_fixes_the_number_of_other_rows_that_each_have_a_script` shows it.
+**Later.** If each row of another table held a script, a draft fixed their number. [Drafts of version 3](../drafting.md) record no other table.

@@ -33,7 +33,7 @@ pub fn upgrade(text: &str) -> Result<Upgraded> {
         upgraded
             .notes
             .extend(held.map(|(place, values)| format!("{place} was held to {values}. Hold it again.")));
-        file::remove(request, "attachment");
+        file::retain(Some(request), |key| key != "attachment" && key != "fragment");
         for (name, old) in file::remove(request, "fields").as_object().into_iter().flatten() {
             let name = old["equals"].as_str().and_then(hole_name).unwrap_or(name);
             let field = field(name, old, &mut upgraded.notes);

@@ -25,10 +25,7 @@ mod threshold;
 pub use coding::inflate;
 pub use edition::Edition;
 pub use found::{Pick, Quantity};
-pub use html::pattern::{
-    Description, PatternKind, Patterns, merge_numbers, merge_patterns, numbered, open_questions,
-    with_all_marks, without_samples,
-};
+pub use html::pattern::{PatternKind, Patterns};
 pub use raw::{Markup, Raw};
 pub use reader::{Match, Reader, Value};
 pub use threshold::Threshold;

@@ -116,7 +116,7 @@ impl Survey {
         self.departure.clone().or((!places.is_empty()).then(|| {
             format!(
                 "the template doesn't say what may stand at {}, which may change what its fields mean. Its \
-                 author must decide that under \"neighbours\", with the help of `template try`",
+                 author must decide that under \"neighbours\", or run `template upgrade`",
                 places.join(", ")
             )
         }))

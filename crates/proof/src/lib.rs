@@ -74,17 +74,13 @@ pub use contents::Contents;
 pub use disclosure::{DiscloseOptions, Disclosure};
 pub use draft::{
     Checked, Draft,
-    patterns::ProposedPattern,
-    questions::{PatternQuestion, Questions},
     template::{Choices, learn},
-    trial::{TriedField, TriedMatch, TriedPage},
 };
 pub use error::{Error, Kind, Mismatch};
 pub use evidence::{Recording, WriteKeys};
 pub use format::MAX_FILE;
 pub use headers::is_usual_accept;
 pub use http::{Pipeline, is_token, marker, with_marker};
-pub use neighbours::Proposal;
 pub use policy::{
     ExpectedBody, ExpectedPage, Form, HandshakeRules, Policy, VerifyOptions, WINDOW_MS, roughly,
 };

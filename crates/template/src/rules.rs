@@ -76,14 +76,14 @@ impl Template {
                 mistakes.unless(
                     !(field.needs_surroundings() && field.is_amount() && field.surroundings.is_empty()),
                     &at,
-                    "a sign or a unit may stand beside an amount in HTML, so it needs \"surroundings\". `template \
-                     try` proposes them from your own page, if that has the amount",
+                    "a sign or a unit may stand beside an amount in HTML, so it needs \"surroundings\", or else \
+                     `template upgrade`",
                 );
                 mistakes.unless(
                     !field.is_read_with_list() || !field.list.is_empty(),
                     &at,
-                    "HTML may have a sign, rows that the selector misses, or a further page, so it needs \"list\", which \
-                     `template try` proposes from your own page. For one page of a list, say \"partial\": true",
+                    "HTML may have a sign, rows that the selector misses, or a further page, so it needs \"list\", or \
+                     else `template upgrade`. For one page of a list, say \"partial\": true",
                 );
                 mistakes.note(&at, field.check_items(request.neighbours()));
             }

@@ -6,7 +6,7 @@ use blindnotary_shape::markup::{Dialect, HEADINGS};
 use serde_json::{Value, json};
 
 use super::{
-    rows::Row,
+    rows::{Row, is_marked, sole_place},
     unit::{Unit, escape},
 };
 use crate::{
@@ -37,6 +37,13 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
             let titles = |row: &Row| Some(row.tree.titles(row.start)?.1);
             tables.insert(table, decide(interview, unit, "columns", titles, escape)?);
         }
+        if let Some((element, tag)) = needed_ancestor(unit).filter(|_| entry.get("json").is_none()) {
+            let has_it = |row: &&Row| {
+                row.tree.lineage(row.start).any(|it| row.tree.start_tag(it).as_ref() == Some(&tag))
+            };
+            interview.must_write(&tag, unit.alike.twins.iter().filter(has_it).count())?;
+            ancestors.insert(element, tag);
+        }
         // A named `div` is costly, and a table's titles say more.
         let is_cheap = |element: &usize| own.tree.tag(*element).name != "div" || own.heading().is_none();
         if let Some(element) = ancestor(&own).filter(|it| wants_ancestor && table.is_none() && is_cheap(it)) {
@@ -44,7 +51,7 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
                 interview,
                 unit,
                 "inside",
-                |row| Some(vec![start_tag(row, ancestor(row)?)]),
+                |row| Some(vec![row.tree.start_tag(ancestor(row)?)?]),
                 str::to_owned,
             )?;
             ancestors.extend(tag.map(|tag| (element, tag.concat())));
@@ -74,15 +81,17 @@ fn has_own_heading(unit: &Unit, units: &[Unit]) -> bool {
         && !unit.span.clone().any(|token| HEADINGS.contains(&&*tree.tag(token).name))
 }
 
+/// The element that finds a row which has no mark of its own, and its start tag.
+fn needed_ancestor(unit: &Unit) -> Option<(usize, String)> {
+    let tree = unit.alike.twins[0].tree;
+    let element = sole_place(tree, &unit.span).filter(|_| !is_marked(tree, &unit.span, unit.fields[0].0))?;
+    Some((element, tree.start_tag(element)?))
+}
+
 /// The nearest element around a row that has a name of its own.
 fn ancestor(row: &Row) -> Option<usize> {
     let is_named = |it: &usize| row.tree.dialect == Dialect::Xml || row.tree.attribute(*it, "id").is_some();
     row.tree.lineage(row.start).skip(1).find(is_named)
-}
-
-fn start_tag(row: &Row, element: usize) -> String {
-    let id = row.tree.attribute(element, "id").filter(|_| row.tree.dialect == Dialect::Html);
-    format!("<{}{}>", row.tree.tag(element).name, id.map(|id| format!(" id='{id}'")).unwrap_or_default())
 }
 
 /// The texts of one `part` of a unit's place, unless the author frees it. `of` gives a row's.

@@ -112,25 +112,41 @@ pub fn around(
         rows.extend(labelled.filter(|it| parent.is_none_or(|parent| tree.read(&parent) != tree.read(it))));
     }
     rows.retain(|row| row.len() <= MAX_TAGS && row.contains(&spot.token));
-    let widest = rows.last().cloned().ok_or_else(|| {
-        Error(format!("the element around {} has no end, or more than {MAX_TAGS} tags", pointer.name))
-    })?;
+    if rows.is_empty() {
+        return Err(Error(format!(
+            "the element around {} has no end, or more than {MAX_TAGS} tags",
+            pointer.name
+        )));
+    }
     rows.retain(|row| is_marked(tree, row, pointer));
     rows.dedup_by_key(|row| tree.read(row));
     rows.truncate(MAX_CHOICES);
     let name = format!("{}.row", pointer.name);
-    let Some(smallest) = rows.first() else { return Ok(Some(widest)) };
     let needs_label = !matches!(pointer.kind, Kind::Name | Kind::Id | Kind::Text);
-    if !needs_label && smallest.len() <= MAX_UNASKED && interview.setting(&name).is_none() {
-        return Ok(Some(smallest.clone()));
+    if !needs_label && interview.setting(&name).is_none() {
+        let marked = rows.first().filter(|row| row.len() <= MAX_UNASKED).cloned();
+        let placed = || Some(tree.span(element)).filter(|row| sole_place(tree, row).is_some());
+        if let Some(row) = marked.or_else(placed) {
+            return Ok(Some(row));
+        }
+    }
+    if rows.is_empty() {
+        return Ok(Some(tree.span(element)));
     }
     let text = format!("Which is the smallest part of the page that says all that {} means?", pointer.name);
     let chosen = interview.choose(name, text, rows.iter().map(|row| shortened(&tree.read(row))).collect())?;
     Ok(chosen.map(|index| rows[index].clone()))
 }
 
+/// The nearest element around `row` that has a name, if it holds no other row with those tags.
+pub fn sole_place(tree: &Tree, row: &Range<usize>) -> Option<usize> {
+    let place = tree.lineage(row.start).skip(1).find(|&it| tree.start_tag(it).is_some())?;
+    let alike = Alike::with_tags(std::slice::from_ref(tree), row);
+    (alike.iter().filter(|it| tree.span(place).contains(&it.start)).count() == 1).then_some(place)
+}
+
 /// Whether a row has anything that could tell it from others: a label, a heading's tag, a class, an id, or a name of XML.
-fn is_marked(tree: &Tree, row: &Range<usize>, pointer: &Pointer) -> bool {
+pub fn is_marked(tree: &Tree, row: &Range<usize>, pointer: &Pointer) -> bool {
     let has_mark = |token: usize| ["class", "id"].iter().any(|name| tree.attribute(token, name).is_some());
     let text = tree.read(row);
     let is_labelled = pointer.find_in(&text).is_none_or(|found| found.len() < text.len());
@@ -201,10 +217,10 @@ impl<'t> Row<'t> {
         let tags = span
             .clone()
             .zip(other.start..)
-            .chain(self.tree.lineage(self.start).zip(other.tree.lineage(other.start)));
+            .chain(self.tree.lineage(self.start).zip(other.tree.lineage(other.start)).skip(1));
         let heading = likeness(&self.heading().unwrap_or_default(), &other.heading().unwrap_or_default());
         let words: usize = self.tree.texts_of(span).zip(other.start..).map(words).sum();
-        4 * words + 2 * heading + tags.map(attributes).sum::<usize>()
+        8 * words + 4 * heading + tags.map(attributes).sum::<usize>()
     }
 }
 

@@ -77,6 +77,19 @@ impl Tree {
         self.tag(index).attributes.iter().find(|it| it.0 == name).map(|it| it.1.decoded())
     }
 
+    /// The start tag by which a shape can name an element: with its id, or else its first class. In XML it needs neither.
+    pub fn start_tag(&self, element: usize) -> Option<String> {
+        let mark = |name: &str| {
+            Some(format!(" {name}='{}'", self.attribute(element, name)?.split_whitespace().next()?))
+        };
+        let mark = if self.dialect == Dialect::Xml {
+            String::new()
+        } else {
+            mark("id").or_else(|| mark("class"))?
+        };
+        Some(format!("<{}{mark}>", self.tag(element).name))
+    }
+
     /// Whether raw text follows this tag.
     pub fn is_raw(&self, index: usize) -> bool {
         let tag = self.tag(index);

@@ -48,23 +48,25 @@ impl<'t> Unit<'t, '_> {
         for (offset, token) in self.span.clone().enumerate() {
             let tag = tree.tag(token);
             interview.must_write(&tag.name, self.alike.twins.len())?;
-            row += &match (tag.is_end, tag.is_empty) {
+            // Another customer's cell may have a text, though these customers' are empty.
+            let is_cell = (tag.name == "td" || tree.dialect == Dialect::Xml)
+                && !tag.is_end
+                && tree.span(token).skip(1).all(|it| tree.tag(it).is_end);
+            row += &match (tag.is_end, tag.is_empty && !is_cell) {
                 (true, _) => format!("</{}>", tag.name),
                 (_, true) => format!("<{}{}/>", tag.name, self.attributes(interview, offset)?),
                 _ => format!("<{}{}>", tag.name, self.attributes(interview, offset)?),
             };
-            let text = |row: &Row| row.tree.text(row.start + offset);
-            // Another customer's cell may have a text, though these customers' are empty.
-            let is_cell = (tag.name == "td" || tree.dialect == Dialect::Xml)
-                && !tag.is_end
-                && tree.span(token).len() == 2;
+            let has_text = tree.texts_of(&self.span).contains(&token)
+                && self.peers().iter().any(|row| !row.tree.text(row.start + offset).is_empty());
             if tree.is_raw(token) {
                 row += ANY;
-            } else if tree.texts_of(&self.span).contains(&token)
-                && (is_cell || self.peers().iter().any(|it| !text(it).is_empty()))
-            {
+            } else if is_cell || has_text {
                 texts += 1;
                 row += &self.texts(self.name(&format!("text{texts}")), offset, None).decide(interview)?;
+            }
+            if is_cell && tag.is_empty {
+                row += &format!("</{}>", tag.name);
             }
         }
         Ok(row)
@@ -110,6 +112,8 @@ impl<'t> Unit<'t, '_> {
             let is_equal = !own.is_empty() && texts.customers.iter().all(|it| *it == own);
             let is_checked = matches!(name, "style" | "hidden");
             let may_matter = is_checked
+                || name == "alt"
+                || interview.is_held(&texts.name)
                 || !texts.fields.is_empty()
                 || tree.dialect == Dialect::Xml
                 || is_equal && (has_field || name == "id" || name.starts_with("data-"));

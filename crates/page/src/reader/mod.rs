@@ -21,10 +21,7 @@ use crate::{
     edition::Edition,
     error::{Error, Kind, Result},
     found::{Pick, Quantity},
-    html::{
-        self, Document, NodeId, Segment,
-        pattern::{Matched, Selected},
-    },
+    html::{self, Document, NodeId, Segment, pattern::Matched},
     json::{self, Ends, Json, Node, Stop, Trail},
     raw::{Markup, Raw},
     selector::Selector,
@@ -89,10 +86,6 @@ pub struct Reader<'r, 'a> {
     last_sources: Vec<Matched>,
     /// The elements that would hold the last selector's matches.
     containers: Vec<NodeId>,
-    /// The elements and attributes whose JSON a selector has searched.
-    sources: Selected,
-    /// For describing patterns, the parents of rows that each hold some JSON of a whole list.
-    lists_of_json: Vec<NodeId>,
     /// Where patterns have disclosed a digit, and where the amounts with a bound lie.
     shown_digits: BTreeSet<usize>,
     bounded: Vec<Range<usize>>,
@@ -128,8 +121,6 @@ impl<'r, 'a> Reader<'r, 'a> {
             shows_skipped: false,
             last_sources: Vec::new(),
             containers: Vec::new(),
-            sources: Selected::new(),
-            lists_of_json: Vec::new(),
             shown_digits: BTreeSet::new(),
             bounded: Vec::new(),
         }

@@ -4,9 +4,8 @@ use super::Reader;
 use crate::{
     Pick, Quantity,
     error::Result,
-    json::{self, Ends, Trail},
-    neighbours::{Neighbours, Survey},
-    tape::Tape,
+    json::{self, Trail},
+    neighbours::Neighbours,
 };
 
 impl Reader<'_, '_> {
@@ -28,13 +27,6 @@ impl Reader<'_, '_> {
         let survey = json::survey(self.tape, (self.json, &mut self.ends), trail, decisions)?;
         survey.problem().map_or(Ok(()), |problem| self.object("neighbours", problem))?;
         Ok(survey.whole_lists)
-    }
-
-    /// What `decisions` leave open in the objects on the trail. It discloses nothing, and needs a side that knows
-    /// the whole page.
-    pub fn survey(&self, decisions: &Neighbours) -> Result<Survey> {
-        let Some(trail) = &self.trail else { return Ok(Survey::default()) };
-        json::survey(&mut Tape::open(self.tape.bytes()), (self.json, &mut Ends::new()), trail, decisions)
     }
 
     /// Adds the trail of a selector, as far as it leads to what `quantity` and `pick` mean.

@@ -1,4 +1,4 @@
-//! Holding a field of HTML to the patterns that its template records, and writing them for its author.
+//! Holding a field of HTML to the patterns that its template records.
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -6,7 +6,7 @@ use super::{Match, Place, Reader};
 use crate::{
     Edition, Patterns,
     error::{Kind, Result},
-    html::pattern::{Description, Matched, Subject, Varying},
+    html::pattern::{Matched, Subject},
     selector::{Query, Selector},
 };
 
@@ -42,7 +42,7 @@ impl Reader<'_, '_> {
         self.object(
             "sign",
             "what stands around it isn't as the template's \"surroundings\" record it, and what differs may change its \
-             sign, unit or meaning. `template try` shows the author what this page has",
+             sign, unit or meaning. Its author can move on with `template upgrade`",
         )
     }
 
@@ -109,7 +109,7 @@ impl Reader<'_, '_> {
         self.object(
             "changed",
             "the page isn't as the template's \"list\" and \"rows\" record it, so it may have a sign, a row that \
-             the selector misses, a total, a further page or an error. `template try` shows the author what this page has",
+             the selector misses, a total, a further page or an error. Its author can move on with `template upgrade`",
         )
     }
 
@@ -136,46 +136,5 @@ impl Reader<'_, '_> {
             "a row of the table has no match, as if its cell had been renamed. If the selector is meant to pass over \
              such rows, record them as \"rows\" in a template of version 2, or give the field \"partial\": true",
         )
-    }
-
-    /// The patterns around `found`, which is one of a field's `candidates` in HTML. `selected` are the matches of the
-    /// page's fields whose texts vary, which they leave free.
-    pub fn describe_surroundings(
-        &self,
-        found: &Match,
-        candidates: &[Match],
-        selected: &[Match],
-    ) -> Option<Description> {
-        let subject = (found.in_html()?, &in_html(candidates)[..]);
-        Some(self.document.as_ref()?.describe_surroundings(self.tape, subject, &self.places_of(selected)))
-    }
-
-    /// The pattern of only the line or the row of `found`, unless that is very long.
-    pub fn describe_line(&self, found: &Match, selected: &[Match]) -> Option<String> {
-        self.document.as_ref()?.describe_line(self.tape, found.in_html()?, &self.places_of(selected))
-    }
-
-    /// The patterns of the list of `matches`, which the last selector gave.
-    pub fn describe_list(&self, matches: &[Match], selected: &[Match]) -> Option<Description> {
-        self.document.as_ref()?.describe_list(self.tape, &self.subject(matches), &self.places_of(selected))
-    }
-
-    /// Notes that the last selector's JSON is a whole list with patterns of its own, so that the patterns which are
-    /// described for other fields leave its rows free.
-    pub fn leave_rows_free(&mut self) {
-        let list = self.document.as_ref().and_then(|page| page.list_of_json(self.tape, &self.subject(&[])));
-        self.lists_of_json.extend(list);
-    }
-
-    /// The places of `matches`, and of all JSON that selectors have searched.
-    fn places_of(&self, matches: &[Match]) -> Varying {
-        let places = in_html(matches).into_iter().map(|(id, value)| (id, value.map(|it| it.start)));
-        let listed = matches.iter().filter(|found| found.in_recorded_list);
-        let listed = Vec::from_iter(listed.filter_map(|found| Some(found.in_html()?.0)));
-        let lists = self.document.iter().flat_map(|page| {
-            listed.iter().map(|&element| page.list_around(self.tape, element, (&listed, &[])))
-        });
-        let lists = lists.chain(self.lists_of_json.iter().copied());
-        Varying { texts: places.chain(self.sources.iter().copied()).collect(), lists: lists.collect() }
     }
 }

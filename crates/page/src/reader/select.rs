@@ -57,7 +57,6 @@ impl Reader<'_, '_> {
             });
         }
         let own = sources.matches.iter().map(|&((id, text), _)| (id, query.attribute.as_ref().map(|_| text)));
-        self.sources.extend(own.clone().map(|(id, value)| (id, value.map(|it| it.start))));
         self.last_sources = own.collect();
         self.document()?.0.record_only(sources.matches.iter().map(|((id, _), _)| *id));
         let texts = sources.matches.into_iter().map(|((_, text), ancestry)| (text, ancestry));

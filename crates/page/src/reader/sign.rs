@@ -129,7 +129,7 @@ impl Reader<'_, '_> {
             return Ok(());
         }
         let problem = "its text is a number, whose sign or unit may stand beside it, so the field needs \
-                       \"surroundings\". `template try` proposes them";
+                       \"surroundings\", or else version 3";
         self.object("sign", problem)
     }
 

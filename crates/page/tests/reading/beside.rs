@@ -6,7 +6,6 @@ use blindnotary_page::{
     body::Page,
     error::Result,
     tape::Tape,
-    with_all_marks,
 };
 
 use crate::harness::*;
@@ -243,14 +242,6 @@ fn is_read(line: &str, edition: Edition, surroundings: &[&str]) -> bool {
     is_read
 }
 
-fn described(line: &str) -> String {
-    let (page, kind) = (format!("<meta charset=utf-8>{}", page(line)), Page::new(HTML));
-    let mut tape = Tape::open(page.as_bytes());
-    let mut reader = kind.reader(&mut tape, Edition::LATEST);
-    let found = reader.select(&"#b".parse().unwrap(), Quantity::One).unwrap();
-    with_all_marks(&reader.describe_surroundings(&found[0], &found, &[]).unwrap().0)
-}
-
 #[test]
 fn without_recorded_surroundings_a_mark_is_told_by_its_form() {
     let wrong = |lines: &[&'static str], edition, expected| {
@@ -264,7 +255,7 @@ fn without_recorded_surroundings_a_mark_is_told_by_its_form() {
 #[test]
 fn each_honest_page_fits_its_own_pattern_and_no_misleading_page_fits_any() {
     let honest = [HONEST, HONEST_AND_REFUSED].concat();
-    let patterns = Vec::from_iter(honest.iter().map(|line| described(line)));
+    let patterns = Vec::from_iter(honest.iter().map(|line| recorded(line).0));
     for (line, pattern) in honest.iter().zip(&patterns) {
         assert!(is_read(line, Edition::LATEST, &[pattern]), "{line} as {pattern}");
     }
@@ -288,7 +279,7 @@ fn a_mark_is_told_in_the_pages_own_encoding() {
             let bytes = encoding_rs::Encoding::for_label(label.as_bytes()).unwrap().encode(&page).0;
             let read = bounded(&page, Edition::LATEST, &[]);
             assert_eq!(read_every_way(&bytes, &vec![], read).is_some(), expected, "{line}");
-            let read = bounded(&page, Edition::LATEST, &[&described(honest)]);
+            let read = bounded(&page, Edition::LATEST, &[&recorded(honest).0]);
             assert_eq!(read_every_way(&bytes, &vec![], read).is_some(), expected, "{line}");
         }
     }

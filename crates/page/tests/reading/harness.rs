@@ -58,3 +58,10 @@ pub fn read_every_way<T: PartialEq + Debug>(
     }
     truth
 }
+
+/// The pattern that `recorded.jsonl` has for a page that an author `saw`, and those of its rows.
+pub fn recorded(saw: &str) -> (String, Vec<String>) {
+    let lines = include_str!("recorded.jsonl").lines();
+    let mut all = lines.map(|line| serde_json::from_str::<(String, String, Vec<String>)>(line).unwrap());
+    all.find(|it| it.0 == saw).map(|(_, pattern, rows)| (pattern, rows)).expect(saw)
+}

@@ -1,11 +1,9 @@
 //! Pages that do and don't fit what an author recorded, read by honest and by lying provers.
 
-use blindnotary_page::{
-    Edition, PatternKind, Patterns, Quantity, body::Page, error::Result, tape::Tape, with_all_marks,
-};
+use blindnotary_page::{Edition, PatternKind, Patterns, Quantity, body::Page, error::Result, tape::Tape};
 use proptest::prelude::*;
 
-use crate::{harness::*, meaning::never, pages::soup};
+use crate::{harness::*, meaning::never};
 
 const ROW: &str = "<tr class='account'><th><a href='/a/{text}'>{text} ••{digits}</a></th>\
                    <td class='sum'>{value}</td><td>CR</td><td>{markup}</td></tr>";
@@ -18,15 +16,8 @@ fn surrounded(selector: &str, patterns: &[&str]) -> impl Fn(&mut Tape) -> Result
 
 /// Reads `selector` on a page like the one that its author `saw`, who left free all that was asked about.
 fn surrounded_like(saw: &str, selector: &str) -> impl Fn(&mut Tape) -> Result<String> + use<> {
-    let (kind, mut tape) = (Page::new(HTML), Tape::open(saw.as_bytes()));
-    let mut reader = kind.reader(&mut tape, Edition::LATEST);
-    let found = reader.select(&selector.parse().unwrap(), Quantity::One).unwrap();
-    let (around, rows) = reader.describe_surroundings(&found[0], &found, &[]).unwrap();
-    among_rows(
-        selector,
-        &[&with_all_marks(&around)],
-        &Vec::from_iter(rows.iter().map(|it| with_all_marks(it))),
-    )
+    let (around, rows) = recorded(saw);
+    among_rows(selector, &[&around], &rows)
 }
 
 fn among_rows(
@@ -138,19 +129,9 @@ const LOANS: &str = "<main><h1>Ann Lee</h1><div class=box><table id=t><tr><th>Ki
                      <p>Showing 3 of 3</p><nav></nav></main>";
 const OWED: &str = "css:#t .owed";
 
-fn described(page: &str, selector: &str) -> (String, Vec<String>) {
-    let (kind, mut tape) = (Page::new(HTML), Tape::open(page.as_bytes()));
-    let mut reader = kind.reader(&mut tape, Edition::LATEST);
-    let holder = reader.select(&"css:h1".parse().unwrap(), Quantity::Candidates).unwrap();
-    let selector = selector.parse().unwrap();
-    let matches = reader.select(&selector, Quantity::All).unwrap();
-    let (list, rows) = reader.describe_list(&matches, &holder).unwrap();
-    (with_all_marks(&list), rows.iter().map(|row| with_all_marks(row)).collect())
-}
-
 /// Counts the matches of `selector`, in a list like that of the page that the author `saw`.
 fn listed(saw: &str, selector: &str) -> impl Fn(&mut Tape) -> Result<usize> + use<> {
-    let (list, rows) = described(saw, selector);
+    let (list, rows) = recorded(saw);
     let list = Patterns::parse(PatternKind::List, [&*list]).unwrap();
     let rows = Patterns::parse(PatternKind::Row, rows.iter().map(String::as_str)).unwrap();
     let selector = selector.parse().unwrap();
@@ -160,18 +141,6 @@ fn listed(saw: &str, selector: &str) -> impl Fn(&mut Tape) -> Result<usize> + us
         let matches = reader.select(&selector, Quantity::All)?;
         reader.check_list(&matches, &list, &rows).map(|()| matches.len())
     }
-}
-
-#[test]
-fn a_list_is_described_without_what_is_the_authors_own() {
-    let list = "<html><head></head><body><main><h1>{text}</h1><div class='box'><table id='t'><tbody><tr><th>Kind</th><th>Owed</th></tr>\
-                {rows}</tbody></table></div><p>Showing {count} of {count}</p><nav></nav></main></body></html>";
-    let rows = [
-        "<tr class='loan'><th>Car</th><td class='owed'>{value}</td></tr>",
-        "<tr class='card'><th>Visa {digits}</th><td>{digits}</td>{anywhere}</tr>",
-        "<tr class='loan'><th>Home</th><td class='owed'>{value}</td></tr>",
-    ];
-    assert_eq!(described(LOANS, OWED), (list.to_owned(), rows.map(String::from).to_vec()));
 }
 
 #[test]
@@ -321,16 +290,6 @@ fn no_byte_is_disclosed_to_tell_patterns_apart() {
 proptest! {
     #![proptest_config(config(128))]
 
-    #[test]
-    fn any_page_fits_the_pattern_that_is_written_from_it(page in soup(), lies in lies()) {
-        // In a drawing or a formula even an `input` has content, which no pattern can spell.
-        let page = page.replace("<svg", "<div").replace("<math", "<div");
-        let (kind, mut tape) = (Page::new(HTML), Tape::open(page.as_bytes()));
-        let mut reader = kind.reader(&mut tape, Edition::LATEST);
-        if let Ok(found) = reader.select(&"#x".parse().unwrap(), Quantity::One) && let Ok(text) = reader.text(&found[0]) && !text.trim().is_empty() {
-            prop_assert_eq!(read_every_way(&page, &lies, surrounded_like(&page, "#x")), Some(text));
-        }
-    }
 
     #[test]
     fn no_hiding_makes_a_page_fit(lies in lies(), change in 0..=CHANGES.len(), count in "[23]{1,2}") {

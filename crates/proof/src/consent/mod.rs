@@ -28,7 +28,6 @@ use crate::{
     Contents, View,
     error::{Kind, Result},
     escape,
-    findings::Findings,
     http::Response,
     tape::Tape,
     view::in_quotes,
@@ -109,12 +108,6 @@ pub(crate) fn check(contents: &mut Contents, private: &Private, given: Given) ->
     let mut all = items::list(contents, private);
     all.extend(sent);
     contents.ask(all, &private.secrets, given)
-}
-
-/// Fails if no borrower could agree to these fields, where there is no proof.
-pub(crate) fn check_fields(secrets: &SentValues, findings: &Findings, no_secrets: &[String]) -> Result<()> {
-    secrets.check_texts(texts::of_fields(findings), no_secrets)?;
-    members::check(findings)
 }
 
 impl Contents {

@@ -1,9 +1,6 @@
 //! Making a proof, which can be done before its attestations exist.
 
-pub(crate) mod patterns;
-pub(crate) mod questions;
 pub(crate) mod template;
-pub(crate) mod trial;
 
 use blindnotary_tls::Roots;
 use blindnotary_trust::{Attestation, Trust};

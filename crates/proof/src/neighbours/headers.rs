@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindnotary_page::neighbours::{Decision, HeaderPlace, Neighbours, Unrecorded, member_place};
+use blindnotary_page::neighbours::{Decision, HeaderPlace, Neighbours, member_place};
 use blindnotary_template::Request;
 use serde_json::{Value, json};
 
@@ -109,52 +109,6 @@ fn unknown_relations(
     };
     let is_known = |it: &String| USUAL_RELATIONS.contains(&it.as_str()) || listed.contains(&json!(it));
     Ok(response.relations(tape)?.into_iter().filter(|relation| !is_known(relation)).collect())
-}
-
-/// What to ask an author about the headers. Beside a list, one that packs a count or a flag is asked about in parts.
-pub(crate) fn unrecorded(
-    request: &Request,
-    lists: Lists,
-    response: &Response,
-    stream: &[u8],
-) -> Vec<Unrecorded> {
-    let (decisions, tape) = (request.neighbours(), &mut Tape::open(stream));
-    let is_telling = |(_, value): &(String, Value)| {
-        spelling(value).is_none_or(|text| {
-            text.to_ascii_lowercase().parse::<bool>().is_ok()
-                || lists.iter().any(|it| text == it.1.to_string())
-        })
-    };
-    let packed = packed_headers(decisions);
-    let names = undecided(request, response).map(|header| header.name.to_ascii_lowercase());
-    let mut found = Vec::from_iter(
-        undecided_line(decisions, response)
-            .map(|place| (place, "a line that is folded or is no header".into())),
-    );
-    for name in BTreeSet::from_iter(names.chain(packed.iter().map(|&name| name.to_owned()))) {
-        let Ok(Some(text)) = response.header(&name, tape) else { continue };
-        let members = members(&name, &text, decisions);
-        let is_packed = members.iter().any(|(_, value)| *value != text) && members.iter().any(is_telling);
-        if packed.contains(name.as_str()) || (is_packed && !lists.is_empty()) {
-            found.extend(members.into_iter().filter(|(place, _)| !decisions.contains_key(place)));
-        } else {
-            found.push((HeaderPlace { name: &name, member: None }.to_string(), text.into()));
-        }
-    }
-    match unknown_relations(decisions, response, tape) {
-        Ok(relations) if relations.is_empty() || lists.is_empty() => {}
-        // Only its address tells whether this page is the first and the last.
-        Ok(relations) if ["last", "self", "canonical", ""].iter().any(|it| relations.contains(*it)) => {
-            found.push(("header:link".to_owned(), response.header("link", tape).ok().flatten().into()))
-        }
-        Ok(relations) => found.push((RELATIONS.to_owned(), json!(relations))),
-        Err(_) => {}
-    }
-    let unrecorded = |(place, value): (String, Value)| Unrecorded {
-        is_beside_list: !lists.is_empty() && place != RELATIONS,
-        ..Unrecorded::at(place, vec![value.to_string()])
-    };
-    found.into_iter().map(unrecorded).collect()
 }
 
 /// The headers and trailers that are neither usual, nor a field, nor decided.

@@ -12,7 +12,7 @@ use crate::{
     field::{ANY_MEMBERS, Field, Test},
     json::Json,
     mistakes::Mistakes,
-    recording::UNDECIDED,
+    parse::UNDECIDED,
     rules::ABSENT_FROM_ANY_PAGE,
     url::hole_name,
 };

@@ -23,6 +23,9 @@ use crate::{
 /// The most pages of a proof, each of which may need a session.
 const MAX_FETCHED: usize = 64;
 
+/// What a draft of version 2 has for a decision that its author hasn't made, and before a pattern that they haven't read.
+const UNDECIDED: &str = "?";
+
 const KEYS: &[&str] = &[
     "$schema",
     "version",

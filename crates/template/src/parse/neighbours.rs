@@ -7,11 +7,7 @@ use blindnotary_page::{
 use serde_json::{Value, json};
 
 use super::object::Object;
-use crate::{
-    json::Json,
-    mistakes::Mistakes,
-    recording::{UNDECIDED, is_inside},
-};
+use crate::{json::Json, mistakes::Mistakes, parse::UNDECIDED};
 
 /// The most values that one place may allow, and the most bytes in all of them.
 const MAX_VALUES: usize = 64;
@@ -86,4 +82,9 @@ fn decision(json: &Json) -> Result<Decision, String> {
         }
         _ => Err(format!("expected {expected}")),
     }
+}
+
+/// Whether the place `inner` is inside `outer`.
+fn is_inside(inner: &str, outer: &str) -> bool {
+    inner.strip_prefix(outer).is_some_and(|rest| rest.starts_with('/'))
 }

@@ -3,13 +3,8 @@
 //! No program can tell which word, class or picture means a debt, or which link leads to more rows. So the author
 //! records all of them as they are on a good page, and a page with anything else is refused.
 
-mod dates;
-mod describe;
 mod fit;
-mod merge;
-mod questions;
 mod scripts;
-mod sections;
 mod word;
 
 use std::sync::Arc;
@@ -17,12 +12,6 @@ use std::sync::Arc;
 use ego_tree::NodeId;
 use encoding_rs::UTF_8;
 
-pub(crate) use self::describe::{Selected, Varying};
-pub use self::{
-    describe::Description,
-    merge::{merge_numbers, merge_patterns},
-    questions::{numbered, open_questions, with_all_marks, without_samples},
-};
 use super::{
     shown::{is_set_apart, is_void},
     tokens::{Token, Tokens},
@@ -312,7 +301,7 @@ impl Parser<'_> {
                 _ if let Some((mark, _)) = name.split_once('?') => {
                     return Err(Kind::Selector.error(format!(
                         "{{{name}}} is undecided. Write {{{mark}}} if nothing there could change what the field means, \
-                         or else what the page must have there. `template try` shows what that is"
+                         or else what the page must have there"
                     )));
                 }
                 _ => {

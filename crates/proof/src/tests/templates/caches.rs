@@ -175,41 +175,6 @@ fn a_report_of_a_hit_stays_hidden_from_a_lender_who_accepts_it() {
 }
 
 #[test]
-fn a_trial_judges_the_age_as_a_verifier_would() {
-    let problems = |header: &str, allowed: bool| {
-        let request = json!({"url": "https://harbor.test/", "allow_unreadable_date": allowed, "fields": {"a": {"select": "/a"}}});
-        let template = Loan::new(json!({"version": 1, "requests": [request]})).template;
-        let response = with(header, one_page().1).1;
-        crate::TriedPage::new(&template, 0, response.as_bytes(), true, &mut Default::default())
-            .problems
-            .concat()
-    };
-    for header in ["X-Cache: HIT", "Warning: 110 - \"Stale\"", "Date: soon"] {
-        assert!(problems(header, false).contains("can't be read"), "{header}");
-        assert_eq!(problems(header, true).is_empty(), header.starts_with("Date"), "{header}");
-    }
-    assert!(problems("Cache-Control: max-age=604800", true).contains("lets a cache keep it"));
-    assert!(problems("Age: 90000", true).contains("by its Age header"));
-    assert_eq!(problems("X-Cache: HIT\r\nAge: 5\r\nDate: Sun, 05 Jan 2020 10:00:00 GMT", false), "");
-}
-
-#[test]
-fn a_trial_tells_of_a_page_that_may_be_cached_too_long_to_go_with_another() {
-    let problems = |order: &str| {
-        let response = with(&format!("Cache-Control: {order}"), me("1")).1;
-        crate::TriedPage::new(&by_field().template, 0, response.as_bytes(), true, &mut Default::default())
-            .problems
-            .concat()
-    };
-    for order in ["max-age=60", "max-age=300"] {
-        assert!(problems(order).contains("a template of its own"), "{order}");
-    }
-    for order in ["max-age=30", "private, max-age=300"] {
-        assert_eq!(problems(order), "", "{order}");
-    }
-}
-
-#[test]
 fn neither_header_can_be_hidden_from_a_lender() {
     let (mut loan, page) = one_page();
     for hidden in

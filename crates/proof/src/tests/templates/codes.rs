@@ -181,26 +181,6 @@ fn version_2_shows_only_the_members_that_are_listed() {
 }
 
 #[test]
-fn a_trial_tells_what_a_prover_would_keep_back() {
-    let tried = |version: u8, select: &str, page: Value| {
-        let request = json!({"url": "https://harbor.test/", "fields": {"a": {"select": select}}});
-        let template =
-            Template::parse(&json!({"version": version, "requests": [request]}).to_string()).unwrap();
-        crate::TriedPage::new(
-            &template,
-            0,
-            json_page(&page.to_string()).as_bytes(),
-            true,
-            &mut Default::default(),
-        )
-    };
-    let unlisted = tried(2, "/u", json!({"u": {"name": "Ann", "tags": ["a"]}}));
-    let proposed = Vec::from_iter(unlisted.patterns.iter().map(|it| (it.key, &it.pattern[..])));
-    assert_eq!(proposed, [("members", "/name"), ("members", "/tags/*")]);
-    assert!(unlisted.objection(&reviewed()).is_some());
-}
-
-#[test]
 fn a_login_is_found_in_another_form_or_nearly_whole() {
     let request = json!({"url": "https://harbor.test/", "headers": {"Authorization": "{{s}}"}, "fields": {"a": {"select": "/id"}}});
     let mut loan = Loan::new(json!({"version": 1, "requests": [request]}));

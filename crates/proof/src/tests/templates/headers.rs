@@ -1,9 +1,6 @@
 //! A response's headers as neighbours: each refusal of a prover and of a verifier, and its honest twin.
 
-use super::{
-    neighbours::{debt, proposed},
-    *,
-};
+use super::{neighbours::debt, *};
 
 /// A list of two loans, served with these `headers`.
 fn with(neighbours: &Value, headers: &str) -> Loan {
@@ -21,7 +18,6 @@ fn a_link_to_a_last_page_needs_a_decision() {
     refused(with(&none, third).lie(), Kind::Selector, "header:link");
     refused(with(&none, "Link: «</?p=3>; rel=last»").lie(), Kind::Selector, "header:link");
     assert!(with(&none, "Link: </last.css>; rel=preload").prove().is_ok());
-    assert_eq!(proposed(with(&none, only)), json!({"header:link": "?"}));
     let decided = json!({"header:link": ["</?p=1>; rel=last"]});
     assert!(with(&decided, only).prove().is_ok());
     refused(with(&decided, third).prove(), Kind::Selector, "header:link is none");
@@ -36,7 +32,6 @@ fn a_link_to_the_page_itself_needs_a_decision() {
         let [first, second] = [1, 2].map(|page| format!("</?page={page}>; rel={relation}"));
         let with = |decided: Value, link: &str| with(&decided, &format!("Link: {link}"));
         refused(with(json!({}), &second).lie(), Kind::Selector, "header:link");
-        assert_eq!(proposed(with(json!({}), &first)), json!({"header:link": "?"}));
         assert!(with(json!({"header:link": [first]}), &first).prove().is_ok());
         refused(with(json!({"header:link": [first]}), &second).lie(), Kind::Selector, "header:link is none");
     }
@@ -45,14 +40,9 @@ fn a_link_to_the_page_itself_needs_a_decision() {
 #[test]
 fn each_member_of_a_packed_header_takes_a_decision() {
     let honest = "X-P: {\"total\":2,\"more\":false,\"id\":{\"a\":1}}\r\nNEL: {\"max_age\":2}";
-    assert_eq!(
-        proposed(with(&json!({}), honest)),
-        json!({"header:x-p >> /total": "?", "header:x-p >> /more": [false], "header:x-p >> /id/a": "?"})
-    );
     let decided = json!({
         "header:x-p >> /total": {"count": "/loans"}, "header:x-p >> /more": [false], "header:x-p >> /id": "any"
     });
-    assert_eq!(proposed(with(&decided, honest)), json!({}));
     for headers in [honest, r#"X-P: { "more": false, "total": "2" }"#] {
         assert!(with(&decided, headers).prove().is_ok(), "{headers}");
     }
@@ -76,11 +66,6 @@ fn each_member_of_a_packed_header_takes_a_decision() {
 #[test]
 fn paging_in_headers_is_put_before_the_author_and_held() {
     let honest = "X-Total: 2\r\nX-Next:\r\nServer: nginx\r\nLink: </?p=1>; rel=first";
-    let loan = with(&json!({}), &format!("{honest}\r\nX-More: False\r\nX-Paging: total=2"));
-    assert_eq!(
-        proposed(loan),
-        json!({"header:x-total": "?", "header:x-next": [""], "header:x-more": ["False"], "header:x-paging >> /total": "?", "header:link >> /rel": "?"})
-    );
     let decided = json!({"header:x-total": {"count": "/loans"}, "header:x-next": [""], "header:link >> /rel": ["first"]});
     assert!(with(&decided, honest).prove().is_ok());
     for (headers, words) in [
@@ -116,14 +101,12 @@ fn a_header_that_the_author_never_saw_is_refused_by_name() {
         refused(with(&none, &header).prove(), Kind::Selector, &remedy.to_string());
         refused(with(&none, &header).lie(), Kind::Selector, name);
         assert!(with(&remedy, &header).prove().is_ok());
-        assert_eq!(proposed(with(&none, &format!("{name}: abc"))), json!({format!("header:{name}"): "?"}));
     }
     refused(with(&none, "X-Cache-Partial: no").lie(), Kind::Selector, "header:x-cache-partial");
     refused(with(&none, "X-Loan-Cache-Status: error").lie(), Kind::Selector, "header:x-loan-cache-status");
     let delivered = "CF-RAY: 8f1\r\nX-Amz-Cf-Id: a\r\nX-Cache: Miss from cloudfront\r\nX-Request-Id: 2\r\n\
                      X-RateLimit-Remaining: 2\r\nAccess-Control-Allow-Origin: *\r\nSet-Cookie: a=b\r\nVia: 1.1 x";
     assert!(with(&none, delivered).prove().is_ok());
-    assert_eq!(proposed(with(&none, delivered)), none);
     let own = json!({"header:x-acme-*": "any", "header:x-acme-more": [null]});
     assert!(with(&own, "X-Acme-Pod: 7").prove().is_ok());
     refused(with(&own, "X-Acme-More: 7").lie(), Kind::Selector, "is none");
@@ -141,7 +124,6 @@ fn a_line_that_is_no_header_needs_the_authors_word() {
     refused(with(&json!({}), folded).prove(), Kind::Selector, place);
     refused(with(&json!({}), folded).lie(), Kind::Selector, place);
     assert!(with(&json!({place: "any"}), "P3P: a,\r\n b").prove().is_ok());
-    assert_eq!(proposed(with(&json!({}), "X-Has-More true")), json!({place: "?"}));
     let cookie = with(&json!({place: "any"}), "Set-Cookie: a=b\r\nsecret=d; Path=/").prove();
     assert!(!cookie.unwrap().to_string().contains("secret"));
 }
@@ -177,7 +159,6 @@ fn each_relation_of_a_link_is_known() {
     refused(with(&none, "Link: </a>; rel=icon; «a, </2>; rel=more»").lie(), Kind::Disclosure, UNPROVED);
     let help = "Link: </secret>; rel=\"help\", </a.js>; as=script; rel=preload";
     let decided = json!({"header:link >> /rel": ["help"]});
-    assert_eq!(proposed(with(&none, help)), json!({"header:link >> /rel": "?"}));
     assert!(!with(&decided, help).prove().unwrap().to_string().contains("secret"));
     assert!(!with(&none, "Link: </a;rel=secret>; rel=icon").prove().unwrap().to_string().contains("secret"));
     assert!(with(&decided, "Server: nginx").prove().is_ok());
@@ -197,8 +178,6 @@ fn a_header_packs_values_in_any_form() {
         (r#"{"rows":{"total":@}}"#, json!({"header:x-p >> /rows/total": count})),
     ] {
         let header = |total| format!("X-P: {}", form.replace('@', total));
-        let places = |it: &Value| Vec::from_iter(it.as_object().unwrap().keys().cloned());
-        assert_eq!(places(&proposed(with(&json!({}), &header("2")))), places(&decided));
         assert!(with(&decided, &header("2")).prove().is_ok(), "{form}");
         for other in [
             header("25"),

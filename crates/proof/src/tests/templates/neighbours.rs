@@ -196,19 +196,6 @@ fn only_version_2_calls_a_list_whole() {
 }
 
 #[test]
-fn an_author_is_asked_about_each_row_that_can_be_picked_and_once_about_each_place() {
-    let asked = |fields: Value, body| {
-        let template = fetched(2, &fields, &json!({}), body).template;
-        let tried =
-            crate::TriedPage::new(&template, 0, json_page(body).as_bytes(), true, &mut Default::default());
-        Vec::from_iter(tried.undecided.iter().map(|it| format!("{} {}", it.place, it.decision)))
-    };
-    let fields = json!({"a": {"select": "$[*].a", "any": true}, "b": {"select": "/1/b"}});
-    assert_eq!(asked(fields, r#"[{"a":1},{"a":2,"b":3}]"#), [r#"/*/a "?""#, r#"/~others "?""#]);
-    assert_eq!(asked(debt(), r#"{"loans":[],"notes":[null,{"a":1}]}"#), [r#"/notes/* "?""#]);
-}
-
-#[test]
 fn a_filter_on_a_word_skips_no_row_for_a_value_of_another_kind() {
     let total = |test| json!({"a": {"select": format!("$[?@.s{test}].owed"), "sum": true, "at_most": "9"}});
     let others = || json!({"/~others": "any"});
@@ -257,7 +244,6 @@ fn an_object_and_an_array_do_not_stand_in_for_each_other() {
     let nested = json!({"a": {"select": "$[*].parts[*]", "sum": true, "at_most": "9"}});
     let misleading = [(r#"[{"parts":[1]},{"parts":{}}]"#, "/*/parts/~keys")];
     judge(nested, json!({}), &[r#"[{"parts":[1]},{"parts":[]}]"#], &misleading);
-    assert_eq!(proposed(fetched(2, &debt(), &json!({}), object)), json!({"/loans/~keys": "?"}));
 }
 
 #[test]
@@ -282,15 +268,8 @@ fn with_no_row_of_a_kind_there_is_nothing_in_its_lists() {
     );
 }
 
-/// The decisions that `template try -o` adds for the page of `loan`.
-pub(super) fn proposed(loan: Loan) -> Value {
-    let response = loan.sessions[0].1.1.as_bytes();
-    let tried = crate::TriedPage::new(&loan.template, 0, response, true, &mut Default::default());
-    Value::from_iter(tried.undecided.into_iter().map(|it| (it.place, it.decision)))
-}
-
 #[test]
-fn a_column_that_is_taken_by_its_position_is_asked_about_in_that_position() {
+fn a_column_that_is_taken_by_its_position_is_held_in_that_position() {
     for (select, column, cell, place) in [
         ("$.rows[*][1]", "@", "@", "/columns/1"),
         ("$.rows[*][-2]", "@", "@", "/columns/1"),
@@ -303,42 +282,11 @@ fn a_column_that_is_taken_by_its_position_is_asked_about_in_that_position() {
         };
         let (own, moved) = (of(["no", "owed", "paid"], [1, 5, 9]), of(["no", "paid", "owed"], [1, 5, 50000]));
         let fields = json!({"a": {"select": select, "sum": true, "at_most": "900"}});
-        let mut neighbours = proposed(fetched(2, &fields, &json!({}), &own));
-        for (asked, decision) in neighbours.as_object_mut().unwrap() {
-            *decision = match asked {
-                _ if asked == place => json!(["owed"]),
-                _ if asked.starts_with("/columns/*") => json!(["no", "owed", "paid"]),
-                _ => json!("any"),
-            };
-        }
+        let mut neighbours = json!({place: ["owed"], place.replace('1', "*"): ["no", "owed", "paid"]});
+        let free: &[&str] = if cell == "@" { &["/rows/*/0", "/rows/*/2"] } else { &["/rows/*/~others"] };
+        free.iter().for_each(|&other| neighbours[other] = json!("any"));
         judge(fields, neighbours, &[&own], &[(&moved, place)]);
     }
-    for (select, data) in [("$.data[1][*]", "[[1],[5]]"), ("$.data[1].v[*]", r#"[{"v":[1]},{"v":[5]}]"#)] {
-        let fields = json!({"a": {"select": select, "sum": true, "at_most": "900"}});
-        let by_columns = format!(r#"{{"columns":["no","owed"],"data":{data}}}"#);
-        assert_eq!(proposed(fetched(2, &fields, &json!({}), &by_columns))["/columns/1"], "?");
-    }
-    let wrapped = json!({"a": {"select": "$[0].loans[*]", "sum": true, "at_most": "900"}});
-    let asked = proposed(fetched(2, &wrapped, &json!({}), r#"[{"tags":["a","b"],"loans":[5]}]"#));
-    assert_eq!(asked, json!({"/*/tags/*": "?", "/*/tags/0": "?"}));
-}
-
-fn second_column() -> Value {
-    json!({"a": {"select": "$.rows[*][1]", "sum": true, "at_most": "900"}})
-}
-
-#[test]
-fn nothing_at_an_index_comes_decided() {
-    let body = r#"{"cards":[{"id":1,"lost":false},{"id":2,"lost":false}],"rows":[[1,5],[2,5]]}"#;
-    let asked = proposed(fetched(2, &second_column(), &json!({}), body));
-    assert_eq!([&asked["/cards/1/id"], &asked["/cards/1/lost"]], ["?"; 2]);
-    assert_eq!(asked["/cards/*/lost"], json!([false]));
-}
-
-#[test]
-fn a_column_that_is_named_by_a_number_is_asked_about_at_its_index() {
-    let asked = proposed(fetched(2, &second_column(), &json!({}), r#"{"columns":[7,8],"rows":[[1,5]]}"#));
-    assert_eq!(asked["/columns/1"], "?");
 }
 
 #[test]
@@ -351,7 +299,6 @@ fn a_row_that_no_field_means_needs_the_authors_word() {
     let funds = json!({"select": "$[?@.name=='balance'].value", "at_least": "5"});
     let alone = json!({"a": funds});
     judge(alone.clone(), json!({}), &[&page(&[&balance])], &[(&page(&[&balance, &pesos]), "/~others")]);
-    assert_eq!(proposed(fetched(2, &alone, &json!({}), &page(&[&balance]))), json!({"/~others": "?"}));
     judge(alone.clone(), json!({"/~others": "any"}), &[&page(&[&debit, &balance])], &[]);
     let named = json!({"/~others": "any", "/*/name": ["balance", "unit"]});
     judge(alone, named, &[&page(&[&balance, &dollars])], &[(&page(&[&balance, &debit]), "/*/name is none")]);
@@ -384,7 +331,6 @@ fn nothing_is_absent_from_an_empty_object_but_on_the_authors_word() {
     let (real, empty) = (r#"{"who":{"id":7}}"#, r#"{"who":{ }}"#);
     judge(fields.clone(), json!({"/who/id": "any"}), &[real], &[(empty, "/who/~empty")]);
     judge(fields.clone(), json!({"/who/id": "any", "/who/~empty": "any"}), &[real, empty], &[]);
-    assert_eq!(proposed(fetched(2, &fields, &json!({}), empty)), json!({"/who/~empty": "?"}));
 }
 
 #[test]
@@ -403,9 +349,7 @@ fn a_list_whose_items_are_held_to_something_has_items() {
     judge(debt(), json!({"/from/*/state": ["ok"], "/from/~empty": "any"}), &emptied, &[]);
     judge(debt(), json!({"/from/*/id": "any", "/loans/*/unit": ["USD"]}), &emptied, &[]);
     let none_down = json!({"a": {"select": "$.from[?@.state=='down'].id", "optional": true}});
-    let mut decided = proposed(fetched(2, &none_down, &json!({"/loans": "any"}), &honest));
-    assert_eq!(decided, json!({"/from/*/state": "?", "/from/~empty": "?", "/from/~others": "?"}));
-    decided = json!({"/loans": "any", "/from/*/state": ["ok", "down"], "/from/~others": "any"});
+    let mut decided = json!({"/loans": "any", "/from/*/state": ["ok", "down"], "/from/~others": "any"});
     judge(none_down.clone(), decided.clone(), &[&honest], &[(emptied[0], "/from/~empty")]);
     decided["/from/~empty"] = json!("any");
     judge(none_down, decided, &[&honest, emptied[0]], &[]);
@@ -422,8 +366,6 @@ fn an_upper_bound_on_one_match_says_or_proves_that_it_is_the_only_one() {
     let only = json!({"a": {"select": "$.loans[*].owed", "at_most": "9"}});
     let unread = (r#"{"loans":[{"owed":1},{"id":2}]}"#, "has no");
     judge(only.clone(), json!({"/loans/*/id": "any"}), &[alone], &[(paged, "next one"), unread]);
-    let counted = r#"{"loans":[{"owed":1}],"more":null}"#;
-    assert_eq!(proposed(fetched(2, &only, &json!({}), counted)), json!({"/more": [null]}));
     let open = json!({"/next": "any"});
     for (version, fields, body, scope) in [
         (2, only.clone(), alone, "the only match"),
@@ -447,19 +389,9 @@ fn a_last_item_a_missing_one_and_a_lone_row_need_the_whole_list() {
     ] {
         let fields = json!({"a": field, "id": {"select": "/id"}});
         let [whole, paged] = ["null", "\"/2\""].map(|next| format!(r#"{start},"id":7,"next":{next}}}"#));
-        assert_eq!(proposed(fetched(2, &fields, &json!({}), &whole))["/next"], json!([null]));
         judge(fields.clone(), json!({"/next": [null]}), &[&whole], &[(&paged, "/next is none")]);
         judge(fields, json!({}), &[], &[(&paged, "next one")]);
     }
-}
-
-#[test]
-fn a_trial_holds_a_lowered_flag_and_asks_about_a_raised_one() {
-    let body = r#"{"loans":[],"success":true,"page":{"isLast":true,"more":false}}"#;
-    assert_eq!(
-        proposed(fetched(2, &debt(), &json!({}), body)),
-        json!({"/success": "?", "/page/isLast": "?", "/page/more": [false]})
-    );
 }
 
 #[test]
@@ -469,38 +401,6 @@ fn a_proof_of_version_1_says_what_its_template_leaves_untested() {
     let bound = json!({"a": {"select": "/a", "at_least": "5"}});
     assert!(cautions(1, bound.clone()).concat().contains("version 1"));
     assert!(cautions(2, bound).is_empty() && cautions(1, json!({"a": {"select": "/a"}})).is_empty());
-}
-
-#[test]
-fn a_trial_lists_no_field_beside_itself() {
-    let body = r#"{"a":"9","b":9,"c":{"d":9}}"#;
-    let template =
-        fetched(1, &json!({"a": {"select": "/a"}, "d": {"select": "/c/d"}}), &json!({}), body).template;
-    let tried =
-        crate::TriedPage::new(&template, 0, json_page(body).as_bytes(), true, &mut Default::default());
-    let beside = Vec::from_iter(tried.fields.iter().map(|field| field.matches[0].neighbours.join(", ")));
-    assert_eq!(beside, ["b = 9, c.d = 9", "a = \"9\", b = 9"]);
-}
-
-#[test]
-fn a_place_of_two_shapes_gets_one_decision() {
-    let draft = |neighbours: Value| {
-        let request = json!({"url": "https://harbor.test/", "fields": debt(), "neighbours": neighbours});
-        json!({"version": 2, "requests": [request]}).to_string()
-    };
-    for (earlier, new, kept) in [
-        (json!({"/meta/a": "?"}), "/meta", json!({"/meta": "?"})),
-        (json!({"/meta": "?"}), "/meta/a", json!({"/meta": "?"})),
-        (json!({"/meta/a": [false]}), "/meta", json!({"/meta/a": [false]})),
-    ] {
-        let written =
-            blindnotary_template::with_neighbours(&draft(earlier), &[(0, new.to_owned(), json!("?"))]);
-        assert_eq!(serde_json::from_str::<Value>(&written).unwrap()["requests"][0]["neighbours"], kept);
-    }
-    let template = Template::parse(&draft(json!({"/meta/a": "any"}))).unwrap();
-    let response = json_page(r#"{"loans":[],"meta":7}"#);
-    let tried = crate::TriedPage::new(&template, 0, response.as_bytes(), true, &mut Default::default());
-    assert!(tried.undecided.is_empty() && tried.problems.concat().contains("one decision for /meta"));
 }
 
 #[test]

@@ -3,55 +3,33 @@
 //! In `paging.json`, `"ROWS"` stands for a list of rows and `"COUNT"` for its length. A page is honest if its name
 //! starts with `whole`, and is then tried with several lengths.
 
-use blindnotary_template::{UNDECIDED, Values, with_neighbours};
-
 use super::*;
-use crate::{Proposal, TriedPage};
 
-fn tried(template: &str, api: &Value, page: &Value, rows: usize) -> TriedPage {
-    let list = Value::from(vec![api["row"].clone(); rows]).to_string();
-    let body = page.to_string().replace("\"ROWS\"", &list).replace("\"COUNT\"", &rows.to_string());
-    let template = Template::parse(template).unwrap();
-    TriedPage::new(&template, 0, json_page(&body).as_bytes(), true, &mut Values::default())
-}
-
-/// The honest pages that are refused and the others that pass, under what `finish` makes of a template of version 1.
-fn misjudged(finish: impl Fn(String, &Value) -> String) -> Vec<String> {
+#[test]
+fn version_2_mostly_tells_a_whole_list_by_its_neighbours() {
     let apis: Vec<Value> = serde_json::from_str(include_str!("paging.json")).unwrap();
     let mut wrong = Vec::new();
     for api in &apis {
-        let url = format!("https://harbor.test{}", api["target"].as_str().unwrap());
-        let fields = json!({"rows": {"select": api["select"], "all": true}});
-        let template =
-            finish(json!({"version": 1, "requests": [{"url": url, "fields": fields}]}).to_string(), api);
+        let target = api["target"].as_str().unwrap();
+        let request = json!({"url": format!("https://harbor.test{target}"), "neighbours": api["neighbours"],
+            "fields": {"rows": {"select": api["select"], "all": true}}});
         for (name, page) in api["pages"].as_object().unwrap() {
-            let passes = |rows| tried(&template, api, page, rows).problems.is_empty();
+            let passes = |rows: usize| {
+                let list = Value::from(vec![api["row"].clone(); rows]).to_string();
+                let body =
+                    page.to_string().replace("\"ROWS\"", &list).replace("\"COUNT\"", &rows.to_string());
+                Loan::new(json!({"version": 2, "requests": [request]}))
+                    .fetch(get(target, "", &body))
+                    .prove()
+                    .is_ok()
+            };
             if if name.starts_with("whole") { !(0..6).all(passes) } else { passes(5) } {
                 wrong.push(format!("{}: {name}", api["name"].as_str().unwrap()));
             }
         }
     }
-    wrong
-}
-
-#[test]
-fn version_2_mostly_holds_for_an_author_who_follows_the_advice_and_else_answers_any() {
-    let stamped = |template: String, api: &Value| {
-        let undecided = tried(&template, api, &api["pages"]["whole"], 2).undecided.into_iter();
-        let answer = |it: &Proposal| match it.advice.as_deref().and_then(|advice| advice.split_once("write "))
-        {
-            _ if it.decision != UNDECIDED => it.decision.clone(),
-            Some((_, rest)) if !it.place.contains('~') => {
-                serde_json::Deserializer::from_str(rest).into_iter().next().unwrap().unwrap()
-            }
-            _ => json!("any"),
-        };
-        let decided = undecided.map(|it| (0, it.place.clone(), answer(&it)));
-        with_neighbours(&template, &Vec::from_iter(decided))
-    };
     // The first has links that the author never saw. The other needs `["self"]`.
-    let known = ["Open Banking UK: whole_with_ends", "a list of links: more"];
-    assert_eq!(misjudged(stamped), known);
+    assert_eq!(wrong, ["Open Banking UK: whole_with_ends", "a list of links: more"]);
 }
 
 #[test]

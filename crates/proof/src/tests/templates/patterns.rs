@@ -1,10 +1,6 @@
 //! Strict templates of HTML, whose verifier holds a page to the markup that its author recorded.
 
-use blindnotary_page::with_all_marks;
-use blindnotary_template::{Values, without_undecided};
-
 use super::*;
-use crate::{Questions, TriedPage};
 
 const PAGE: &str = "<html><body><h1 id=who>Ann</h1><table id=t><tr><td>Loan «4711»<td class=owed>«100»<td>CR\
                     <tr><td>Card<td>«7»</table><nav></nav></body></html>";
@@ -104,32 +100,6 @@ fn a_page_shows_its_end_unless_its_author_calls_it_a_fragment() {
         assert!(of("body", false, &response).is_ok(), "{response}");
     }
     assert!(of("body", false, &chunked("text/html", "<html>None</html>")).is_ok());
-}
-
-#[test]
-fn trying_a_template_proposes_the_patterns_that_it_lacks() {
-    let mut expected = debts();
-    expected["requests"][0]["fields"]["who"]["surroundings"] = json!("<h1 id='who'>{value}</h1>");
-    let mut bare = expected.clone();
-    bare["requests"][0]["fields"]["debt"]
-        .as_object_mut()
-        .unwrap()
-        .retain(|_, it| !it.to_string().contains('<'));
-    let response = marked(&page("text/html", PAGE)).0;
-    let tried = |text: &str| {
-        TriedPage::new(&Template::parse(text).unwrap(), 0, &response, true, &mut Values::default())
-    };
-    let mut page = tried(&bare.to_string());
-    page.forms.clear();
-    let draft = Questions::new(&bare.to_string(), 0, &[&page, &page]).record(&bare.to_string());
-    assert!(Template::parse(&draft).unwrap_err().to_string().contains("undecided"));
-    assert_eq!(serde_json::from_str::<Value>(&without_undecided(&draft)).unwrap(), bare);
-    let read = draft.replace("\"?", "\"");
-    assert!(Template::parse(&read).unwrap_err().to_string().contains("? #1} is undecided"));
-    assert!(!without_undecided(&read).contains("#1"));
-    let decided = with_all_marks(&read);
-    assert_eq!(serde_json::from_str::<Value>(&decided).unwrap(), expected);
-    assert!(tried(&decided).patterns.is_empty() && tried(&decided).problems.is_empty());
 }
 
 #[test]

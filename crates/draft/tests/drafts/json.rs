@@ -1,0 +1,129 @@
+//! Drafts of JSON.
+
+use serde_json::{Value, json};
+
+use crate::{JSON, draft};
+
+const FUNDS: &str = "name holder=Ann; amount funds=6000.5; set funds.at_least=5000";
+
+fn account(kind: &str, sum: f64) -> Value {
+    json!({"kind": kind, "sum": sum, "unit": {"code": "USD", "rate": sum / 7.0}, "branch": "Pier"})
+}
+
+fn page(name: &str, accounts: impl Into<Value>) -> String {
+    json!({"name": name, "accounts": accounts.into()}).to_string()
+}
+
+fn samples() -> [String; 2] {
+    [
+        page("Ann", [account("SAVINGS", 3.0), account("CHECKING", 6000.5)]),
+        page("Bob", [account("CHECKING", 70.0)]),
+    ]
+}
+
+#[test]
+fn every_value_beside_a_field_is_asked_about_whether_or_not_it_varies() {
+    let [ann, bob] = &samples();
+    assert_eq!(
+        draft(JSON, &[ann, bob], FUNDS).asked(),
+        ["accounts.branch", "accounts.kind", "accounts.unit"]
+    );
+    draft(JSON, &[ann, bob], &format!("{FUNDS}; hold accounts.unit; free rest")).fails("don't share");
+    draft(JSON, &[ann, &ann.replace("3.0", "4.0")], &format!("{FUNDS}; free rest"))
+        .fails("different customers");
+}
+
+#[test]
+fn what_two_samples_cannot_show_refuses_no_honest_customer() {
+    let [ann, bob] = &samples();
+    let said = format!("{FUNDS}; hold accounts.kind=CHECKING|MONEY*; hold accounts.unit.code; free rest");
+    let rich = account("CHECKING", 987_654_321.123_456_7);
+    draft(JSON, &[ann, bob], &said).judge(
+        &[
+            &page("Seán \"Bo\" O'Neil 3rd", [json!({"kind": "LOAN", "apr": 9}), rich.clone(), Value::Null]),
+            &page("李明", [account("CHECKING", -20.0), account("MONEY_MARKET", 5000.0)])
+                .replace("Pier", "Quay"),
+        ],
+        &[
+            bob,
+            &page("Cy", json!([])),
+            &page("Cy", [account("LOAN", 9000.0), account("CHECKING", -9000.0)]),
+            &page("Cy", [rich]).replace("USD", "MXN"),
+        ],
+    );
+}
+
+#[test]
+fn rows_may_stand_under_identifiers_in_a_string_or_behind_a_guard() {
+    let keyed = |name: &str, sum| page(name, json!({format!("id-{name}"): account("CHECKING", sum)}));
+    let quoted = |name: &str, sum| json!({"d": page(name, [account("CHECKING", sum)])}).to_string();
+    let guarded = |name: &str, sum| format!(")]}}',\n{}", page(name, [account("CHECKING", sum)]));
+    for of in [&keyed as &dyn Fn(&str, f64) -> String, &quoted, &guarded] {
+        draft(
+            JSON,
+            &[&of("Ann", 6000.5), &of("Bob", 1.0)],
+            &format!(
+                "{FUNDS}; hold {}accounts.kind; free rest",
+                if of("", 0.0).starts_with("{\"d\"") { "d." } else { "" }
+            ),
+        )
+        .judge(&[&of("Cy", 5000.0)], &[&of("Cy", 4999.0), &of("Cy", 5000.0).replace("CHECKING", "LOAN")]);
+    }
+}
+
+#[test]
+fn a_key_of_one_customer_is_asked_about_and_so_is_a_value_in_two_places() {
+    let pages =
+        [r#"{"name":"Ann","sum":6000.5,"limit":6000.5}"#, r#"{"name":"Bob","sum":1,"limit":2,"vip":true}"#];
+    assert_eq!(draft(JSON, &pages, &format!("{FUNDS}; free rest")).asked(), ["funds.where"]);
+    let said = format!("{FUNDS}; free rest; set funds.where=2");
+    assert_eq!(draft(JSON, &pages, &said).asked(), ["vip"]);
+    let [vip, limit] = [r#"{"name":"Cy","sum":5000,"vip":1}"#, r#"{"name":"Cy","sum":0,"limit":5000}"#];
+    draft(JSON, &pages, &format!("{said}; keep vip")).judge(&[vip], &[limit]);
+    draft(JSON, &pages, &format!("{said}; omit vip")).judge(&[pages[0]], &[vip]);
+    assert_eq!(draft(JSON, &pages[..1], &said).asked(), [JSON, "limit", "name", "sum"]);
+}
+
+fn statement(rows: &[(u32, &str, &str)]) -> String {
+    let rows = rows.iter().map(|(id, code, sum)| json!({"id": id, "code": code, "sum": sum}));
+    json!({"more": false, "rows": Vec::from_iter(rows)}).to_string()
+}
+
+#[test]
+fn income_takes_different_rows_of_the_kind_that_was_pointed_at() {
+    let pages = [
+        &*statement(&[(1, "PAY", "400.00"), (2, "CARD", "400.00"), (3, "PAY", "400.00")]),
+        &statement(&[(4, "CARD", "1.00")]),
+    ];
+    let said = "word kind=PAY; amount pay=400; set pay.sum_at_least=9000; free rest";
+    draft(JSON, &pages, said).fails("count twice");
+    let weekly = Vec::from_iter((0..26).map(|id| (id, "PAY", "350.00")));
+    draft(JSON, &pages, &format!("{said}; id tx=3")).judge(
+        &[&statement(&weekly)],
+        &[
+            &statement(&weekly[1..]),
+            &statement(&[(1, "PAY", "5000.00"); 2]),
+            &statement(&[(1, "GIFT", "9000.00")]),
+        ],
+    );
+}
+
+#[test]
+fn a_limit_on_debts_takes_every_row_of_a_whole_list() {
+    let pages = [&*statement(&[(1, "LOAN", "400.00")]), &statement(&[(4, "CARD", "1.00")])];
+    let said = "amount debt=400.00; set debt.sum_at_most=500; free rest";
+    assert_eq!(draft(JSON, &pages, said).asked(), ["debt.end"]);
+    draft(JSON, &pages, &format!("{said}; set debt.end=flag:/more; hold more")).judge(
+        &[pages[1], &statement(&[])],
+        &[&statement(&[(1, "LOAN", "400.00"), (2, "CARD", "100.01")]), &pages[1].replace("false", "true")],
+    );
+}
+
+#[test]
+fn a_broken_page_or_a_missing_value_is_named() {
+    let [ann, bob] = &samples();
+    draft(JSON, &[ann, &bob[..bob.len() - 1]], FUNDS).fails("customer 2's page isn't JSON");
+    draft(JSON, &[&"[".repeat(100_000)], FUNDS).fails("isn't JSON");
+    draft(JSON, &[ann, bob], "name holder=Zed").fails("none of the values");
+    draft(JSON, &[ann, bob], &format!("{FUNDS}; id owner=77; free rest")).fails("\"77\", for owner");
+}

@@ -1,0 +1,93 @@
+//! Drafts from two customers' pages, against other customers' pages and misleading ones.
+
+mod clean;
+mod json;
+mod markup;
+mod spellings;
+
+use blindnotary_draft::{Answers, Draft, Kind, Pointer, Question, Step};
+use blindnotary_shape::Page;
+use blindnotary_template::Template;
+
+const JSON: &str = "application/json";
+const HTML: &str = "text/html";
+
+#[derive(Debug)]
+enum Outcome {
+    Wrote(String),
+    Asks(Vec<Question>),
+    Fails(String),
+}
+
+fn head(content_type: &str) -> Vec<u8> {
+    format!("HTTP/1.1 200 OK\r\nContent-Type: {content_type}\r\n\r\n").into_bytes()
+}
+
+/// Drafts from `bodies`. `said` has the author's flags without their dashes, with `; ` between them.
+fn draft(content_type: &str, bodies: &[&str], said: &str) -> Outcome {
+    let mut answers = Answers::default();
+    let mut pointers = Vec::new();
+    for (flag, rest) in said.split("; ").filter_map(|it| it.split_once(' ')) {
+        let (name, text) = rest.split_once('=').map_or((rest, None), |it| (it.0, Some(it.1.to_owned())));
+        let name = name.to_owned();
+        let kinds = [Kind::Name, Kind::Id, Kind::Word, Kind::Date, Kind::Amount];
+        match flag {
+            "hold" => _ = answers.hold.insert(name, text),
+            "free" => _ = answers.free.insert(name),
+            "keep" => _ = answers.keep.insert(name),
+            "omit" => _ = answers.omit.insert(name),
+            "set" => _ = answers.set.insert(name, text.unwrap()),
+            _ => {
+                let kind = kinds.into_iter().find(|it| it.to_string() == flag).unwrap();
+                pointers.push(Pointer { name, kind, text: text.unwrap() });
+            }
+        }
+    }
+    let head = head(content_type);
+    let pages =
+        Vec::from_iter(bodies.iter().map(|it| Page { head: &head[..], body: it.as_bytes(), cursor: b"" }));
+    let file = r#"{"version": 3, "requests": [{"url": "https://bank.example/"}]}"#;
+    let mut draft = Draft::new(file, pointers, None).unwrap();
+    let outcome = draft.shape(0, &pages, &answers).and_then(|step| match step {
+        Step::Asks(questions) => Ok(Outcome::Asks(questions)),
+        Step::Done(_) => draft.finish(&answers).map(Outcome::Wrote),
+    });
+    outcome.unwrap_or_else(|error| Outcome::Fails(error.to_string()))
+}
+
+impl Outcome {
+    /// Checks that the template compiles, accepts each of `honest`, and accepts none of `misleading`.
+    #[track_caller]
+    fn judge(&self, honest: &[&str], misleading: &[&str]) {
+        let Self::Wrote(text) = self else { panic!("{self:#?}") };
+        let template = Template::parse(text).unwrap();
+        template.check_rules().unwrap();
+        let head = head(template.requests()[0].page_type().unwrap());
+        for (body, is_honest) in
+            honest.iter().map(|it| (it, true)).chain(misleading.iter().map(|it| (it, false)))
+        {
+            let picked = template.shape().unwrap().pick(&[vec![Page {
+                head: &head,
+                body: body.as_bytes(),
+                cursor: b"",
+            }]]);
+            assert_eq!(picked.is_ok(), is_honest, "{picked:?}\n{body}\n{text}");
+        }
+    }
+
+    /// The names of the questions.
+    #[track_caller]
+    fn asked(&self) -> Vec<&str> {
+        let Self::Asks(questions) = self else { panic!("{self:#?}") };
+        let names = questions.iter().map(|question| match question {
+            Question::Choice { name, .. } | Question::Unshared { text: name } => name.as_str(),
+            Question::Beside(beside) => &beside.name,
+        });
+        names.collect()
+    }
+
+    #[track_caller]
+    fn fails(&self, words: &str) {
+        assert!(matches!(self, Self::Fails(cause) if cause.contains(words)), "{self:#?}");
+    }
+}

@@ -1,0 +1,163 @@
+//! Drafts of HTML, XML and CSV.
+
+use crate::{HTML, draft};
+
+const FUNDS: &str = "amount funds=$6,000.50; set funds.at_least=5000";
+
+fn page(name: &str, rows: &[(&str, &str, &str)]) -> String {
+    let row = |(index, (kind, nickname, sum)): (usize, &(&str, &str, &str))| {
+        let stripe = ["odd", "even"][index % 2];
+        format!(
+            "<tr class='row {stripe}' id=r{index}>\n<td><a href=/a/{name}>{kind} ••{}</a><td>{nickname}<td>{sum}\n",
+            name.len() * 1111
+        )
+    };
+    format!(
+        "<html><title>{name}</title><body><div id=user>Hello, <b>{name}</b> <a>Help</a> <a>Mail</a> <a>Log out</a></div>\
+         <b>Offers</b><h2>Deposits</h2><table><tr><th>Account<th>Nickname<th>Balance{}</table></body></html>",
+        String::from_iter(rows.iter().enumerate().map(row))
+    )
+}
+
+#[test]
+fn a_table_takes_other_customers_and_any_change_outside_its_rows() {
+    let ann = page("Ann Lee", &[("Checking", "", "$6,000.50"), ("Savings", "", "$3.00")]);
+    let bob = page("Bob", &[("Savings", "", "$1.00"), ("Checking", "", "$70.00")]);
+    let said = format!("name holder=Ann Lee; {FUNDS}");
+    assert_eq!(
+        draft(HTML, &[&ann, &bob], &said).asked(),
+        [
+            "funds.class.even",
+            "funds.class.odd",
+            "funds.text1",
+            "funds.text2",
+            "funds.heading",
+            "funds.columns"
+        ]
+    );
+    let cy =
+        page("Zoë O&#39;Neil, 3rd", &[("Card", "", "-$9.00"), ("Checking", "Rainy day", "$1,250,000.00")]);
+    let changed =
+        |changes: &[(&str, &str)]| Vec::from_iter(changes.iter().map(|(old, new)| cy.replace(old, new)));
+    let cosmetic = changed(&[
+        ("<body>", "<body class=dark><div class=banner><h1>New!</h1><b>Save</b></div>"),
+        ("<table>", "<div><table class=wide data-testid=t>"),
+        ("<a>Help</a>", "<div><a class=new>Support</a></div>"),
+        ("id=user", "class=top id=user"),
+        ("<h2>Deposits</h2>", "<h3 class=x>\n<span>Deposits</span></h3><p>As of today</p>"),
+        ("<th>Balance", "<th class=sorted><a>Balance</a>"),
+        ("</body>", "<script>track('<tr>')</script><table><tr><td>Rates</table></body>"),
+    ]);
+    let misleading = changed(&[
+        ("Checking", "Loan"),
+        ("$1,250", "-$1,250"),
+        ("Deposits", "Loans"),
+        ("Balance", "Limit"),
+        ("000.00", "000.00 DR"),
+        ("row even", "row even closed"),
+        ("<b>Zoë O&#39;Neil, 3rd</b>", ""),
+    ]);
+    assert!(cosmetic.iter().all(|it| *it != cy));
+    let [cosmetic, misleading] =
+        [&cosmetic, &misleading].map(|all| Vec::from_iter(all.iter().map(String::as_str)));
+    draft(
+        HTML,
+        &[&ann, &bob],
+        &format!("{said}; hold funds.text1; hold funds.heading; hold funds.columns; free rest"),
+    )
+    .judge(&cosmetic, &misleading);
+}
+
+#[test]
+fn outside_a_table_the_author_chooses_the_row() {
+    let card = |kind: &str, sum: &str| {
+        format!(
+            "<div class=card><h3>{kind}</h3><dl><dt>Limit<dd>$9,000.00<dt>Balance</dt><dd>{sum}</dd></dl></div>"
+        )
+    };
+    let pages = [&*card("Checking", "$6,000.50"), &card("Checking", "$7.00")];
+    assert_eq!(draft(HTML, &pages, FUNDS).asked(), ["funds.row"]);
+    draft(HTML, &pages, &format!("{FUNDS}; set funds.row=3; hold funds.text1; hold funds.text4; free rest"))
+        .judge(
+            &[&(card("Loan", "$1.00") + &card("Checking", "$5,000"))],
+            &[pages[1], &card("Loan", "$6,000.00")],
+        );
+}
+
+#[test]
+fn a_row_that_a_borrower_could_swap_for_another_is_no_draft() {
+    let of = |name: &str| {
+        format!(
+            "<html><dl><dt>Name</dt><dd>{name}</dd><dt>Payee</dt><dd>Rich {}</dd></dl></html>",
+            name.len()
+        )
+    };
+    let pages = [&*of("Ann"), &of("Bobby")];
+    draft(HTML, &pages, "name holder=Ann; free rest").fails("could be taken from \"Payee");
+    draft(HTML, &pages, "name holder=Ann; hold holder.text1").judge(&[&of("Cy")], &[&of("")]);
+}
+
+#[test]
+fn a_greeting_may_be_freed_and_a_field_may_be_in_an_attribute_or_a_script() {
+    let of = |greeting: &str, name: &str, sum: &str| {
+        format!(
+            r#"<html><p class=hi>{greeting}, {name}!</p><a class=me href="/c/{}7/profile">Me</a><script>a([1])</script>
+            <script>window.STATE = {{"sum": "{sum}", "at": {}}}; go()</script></html>"#,
+            name.len(),
+            name.len()
+        )
+    };
+    let pages = [&*of("Good morning", "Ann Lee", "$6,000.50"), &of("Good morning", "Bob", "$1.00")];
+    draft(HTML, &pages, &format!("name holder=Ann Lee; id owner=77; hold owner.href1; {FUNDS}; free rest"))
+        .judge(&[&of("Hi", "Cy", "$5,000.00")], &[pages[1]]);
+}
+
+#[test]
+fn xml_holds_attributes_and_the_element_around_a_row() {
+    let of = |list: &str, unit: &str, sum: &str| {
+        format!(
+            "<?xml version='1.0'?><Bank><{list}><Acct><No>{}</No><Bal ccy='{unit}'>{sum}</Bal><Note/></Acct></{list}></Bank>",
+            sum.len()
+        )
+    };
+    let pages = [&*of("Deposits", "USD", "$6,000.50"), &of("Deposits", "USD", "$1.00")];
+    draft(
+        "application/xml",
+        &pages,
+        &format!("{FUNDS}; set funds.row=2; hold funds.ccy3; hold funds.inside; free rest"),
+    )
+    .judge(
+        &[&of("Deposits", "USD", "$50,000.00"), &pages[0].replace("<Note/>", "<Note>Mine</Note>")],
+        &[&of("Loans", "USD", "$6,000.50"), &of("Deposits", "MXN", "$6,000.50")],
+    );
+}
+
+#[test]
+fn csv_is_read_as_a_spreadsheet_saves_it() {
+    let of =
+        |name: &str, rows: &str| format!("\u{feff}Konto von {name}\r\n\r\nTag;Art;Text;Betrag\r\n{rows}");
+    let ann = of("Ann", "30.11.2026;LOHN;\"Boote; Ann\";2.500,00\r\n");
+    let bob = of("Bob", "01.12.2026;KARTE;Laden;-3,10\r\n");
+    let cy = of("Cy", "01.10.2026;LOHN;;900,00\n02.10.2026;KARTE;x;-1,00\n01.11.2026;LOHN;y;12.100,00\n");
+    let said = "date day=30.11.2026; word kind=LOHN; amount pay=2.500,00; set day.from=2026-10-01; set pay.sum_at_least=13000; free rest";
+    draft("text/csv", &[&ann, &bob], said)
+        .judge(&[&cy], &[&cy.replace("01.10.", "30.09."), &cy.replace("Betrag", "Limit")]);
+}
+
+#[test]
+fn a_pictures_text_is_asked_about() {
+    let of = |frozen: &str, sum: &str| {
+        format!("<table><tr><td><img src=/i alt={frozen}></td><td>{sum}</td></tr></table>")
+    };
+    let pages = [&*of("no", "$6,000.50"), &of("no", "$1.00")];
+    assert_eq!(draft(HTML, &pages, FUNDS).asked(), ["funds.alt3"]);
+    draft(HTML, &pages, &format!("{FUNDS}; hold funds.alt3")).judge(&[pages[0]], &[&of("yes", "$6,000.50")]);
+}
+
+#[test]
+#[should_panic(expected = "Differs")]
+fn known_issue_a_row_with_a_badge_in_a_free_cell_is_refused() {
+    let of = |name: &str, nickname: &str| page(name, &[("Checking", nickname, "$6,000.50")]);
+    draft(HTML, &[&of("Ann", "Main"), &of("Bob", "Rent")], &format!("{FUNDS}; free rest"))
+        .judge(&[&of("Cy", "Main <i>Joint</i>")], &[]);
+}
