@@ -8,15 +8,19 @@ use crate::{Aes, Gf128};
 /// It costs half as much as [`crate::Tccr`], but has no tweak: no two inputs under one key may be equal.
 pub struct Ccr(pub(crate) Aes);
 
+/// A node of each of some trees that grow side by side.
+pub(crate) type Row = [Gf128; 16];
+
 impl Ccr {
     /// The hash whose permutation is AES under `key`.
     pub fn new(key: Gf128) -> Self {
         Self(Aes::new(key))
     }
 
-    /// Sets `out[i]` to the hash of `blocks[i]`. Panics if the lengths differ.
-    pub fn hash(&self, blocks: &[Gf128], out: &mut [Gf128]) {
-        assert_eq!(blocks.len(), out.len());
-        self.0.mixed_hash(blocks, out);
+    /// Grows 16 trees by a level. Sets each of `rights` to the hash of its counterpart in `lefts`, and adds it to
+    /// that. Returns the sum of the rows of `rights`. Panics if the lengths differ or are odd.
+    pub fn branch(&self, lefts: &mut [Row], rights: &mut [Row]) -> Row {
+        assert!(lefts.len() == rights.len() && lefts.len().is_multiple_of(2));
+        self.0.branch(lefts, rights)
     }
 }

@@ -3,6 +3,7 @@
 use zeroize::Zeroize;
 
 use crate::Gf128;
+use crate::ccr::Row;
 use crate::kernel::portable::Cipher;
 use crate::kernel::{Hardware, Level, RoundKeys};
 
@@ -71,10 +72,10 @@ impl Aes {
         }
     }
 
-    pub(crate) fn mixed_hash(&self, blocks: &[Gf128], out: &mut [Gf128]) {
+    pub(crate) fn branch(&self, lefts: &mut [Row], rights: &mut [Row]) -> Row {
         match &self.0 {
-            Schedule::Hardware(hardware, keys) => hardware.mixed_hash(keys, blocks, out),
-            Schedule::Portable(cipher) => cipher.mixed_hash(blocks, out),
+            Schedule::Hardware(hardware, keys) => hardware.branch(keys, lefts, rights),
+            Schedule::Portable(cipher) => cipher.branch(lefts, rights),
         }
     }
 

@@ -3,6 +3,7 @@
 use crate::Gf128;
 
 /// The product, in constant time.
+#[inline]
 pub const fn mul(a: u8, b: u8) -> u8 {
     let mut sum = 0u8;
     let mut i = 8;
@@ -25,6 +26,7 @@ pub const fn inverse(a: u8) -> u8 {
 }
 
 /// The affine map that follows the inversion in the AES S-box.
+#[inline]
 pub const fn affine(y: u8) -> u8 {
     y ^ y.rotate_left(1) ^ y.rotate_left(2) ^ y.rotate_left(3) ^ y.rotate_left(4) ^ 0x63
 }

@@ -22,6 +22,7 @@ mod run;
 mod secret;
 mod tccr;
 mod transpose;
+mod triples;
 
 pub use buckets::dots_with_public;
 pub use ccr::Ccr;
@@ -38,3 +39,4 @@ pub use run::{MAX_RUNS, RUN, RUN_STRIDE, Run};
 pub use secret::{Secret, wipe};
 pub use tccr::Tccr;
 pub use transpose::transpose_rows;
+pub use triples::TripleSums;

@@ -40,6 +40,13 @@ impl Planes {
         transpose_square(cast_mut(&mut elements));
         elements
     }
+
+    /// The sum of the elements.
+    #[inline]
+    pub fn total(&self) -> Gf128 {
+        let parity = |plane: &Plane| (plane.to_array()[0] ^ plane.to_array()[1]).count_ones() & 1;
+        Gf128(self.0.iter().rev().fold(0, |sum, plane| sum << 1 | u128::from(parity(plane))))
+    }
 }
 
 impl BitXor for Planes {

@@ -29,8 +29,8 @@ pub(super) trait Constraints: Send + Sync {
 
     fn fold_keys(&self, verifier: &mut Verifier);
 
-    /// Folds with these bits for the variables, constants included. Returns the truncated weight
-    /// that each variable's wire has in A1.
+    /// Folds with these bits for the variables, constants included. If the prover weighs, returns the
+    /// truncated weight that each variable's wire has in A1.
     fn fold_macs(&self, prover: &mut Prover, values: &[&[u8]]) -> Secret<u64>;
 }
 
@@ -199,7 +199,7 @@ impl Engine {
         }
         // Every challenge replaces this seed before anything is folded.
         let side = if self.party.role == Role::Notary {
-            let prover = Prover::new(self.draw_own(link, MASK).await?, Gf128::ZERO);
+            let prover = Prover::weighing(self.draw_own(link, MASK).await?, Gf128::ZERO);
             Side::Notary { prover, pads: 0, parcels: Vec::new() }
         } else {
             let verifier = Verifier::new(&self.supply.theirs.draw(MASK), *self.party.delta, Gf128::ZERO);

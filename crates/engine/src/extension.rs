@@ -1,6 +1,6 @@
 //! Makes supplies of committed bits: base OTs, an OT extension each way, and silent OT on top of each.
 
-use blindnotary_crypto::Gf128;
+use blindnotary_crypto::{Gf128, Secret};
 use blindnotary_mpc::ot::{self, Batch, Direction, Holder, HolderSetup, Keeper, KeeperSetup, silent};
 use blindnotary_mpc::{Error, Link};
 
@@ -10,7 +10,7 @@ use crate::supply::{Base, Demand, OwnBits, Shelf, Supply, TheirBits, Unanswered}
 
 /// The most batches whose MACs a borrower in WebAssembly keeps from the check's pass over their trees.
 /// That spares a second pass. With AES instructions, the memory is worth more.
-const KEPT_BATCHES: usize = 12;
+const KEPT_BATCHES: usize = if cfg!(target_family = "wasm") { 12 } else { 0 };
 
 /// Each party's view of the borrower's first message, which travels in its hello.
 pub enum Start<'a> {
@@ -153,9 +153,8 @@ impl Extension {
         let holder = silent::Holder::new(&base.hash, &base.bits, base.macs, &trees)?;
         channel.send(&holder.challenge());
         channel.flush(link).await?;
-        let mut macs = Vec::new();
-        let expected =
-            holder.expect((cfg!(target_family = "wasm") && own_batches <= KEPT_BATCHES).then_some(&mut macs));
+        let mut macs = vec![Secret::default(); own_batches.min(KEPT_BATCHES)];
+        let expected = holder.expect(&mut macs);
         let answer = channel.expect(silent::RESPONSE_LEN + silent::CHALLENGE_LEN);
         let answer = channel.collect(link, answer).await?;
         let (response, challenge) = answer.split_last_chunk().expect("the parcel has its length");

@@ -6,7 +6,7 @@ use blindnotary_crypto::{Gf128, prefetch_after, wipe};
 use super::check::Constraints;
 use super::quicksilver::{Prover, Verifier, truncate};
 use super::wires::{Secret, Wires};
-use crate::circuit::{Circuit, Gate, LANES, Word, bytes, words};
+use crate::circuit::{Circuit, Gate, LANES, OnLine, Word, bytes, words};
 
 /// A circuit's inputs and its gates' results.
 pub(super) type Planes<'a, T> = [&'a [T]; 2];
@@ -58,9 +58,9 @@ pub(super) fn run_bits(
 
 /// Folds a circuit's constraints, and returns the outputs' keys.
 pub(super) fn fold_keys(circuit: &Circuit, keys: Planes<Gf128>, verifier: &mut Verifier) -> Vec<Gf128> {
-    let mut words: [[Gf128; LANES]; 3] = [Word::zero(); 3];
+    let words: &mut [[Gf128; LANES]; 3] = &mut OnLine([Word::zero(); 3]).0;
     run_tags(circuit, keys, verifier.delta(), |_, gate, result| {
-        gate.constraint(result, &mut words);
+        gate.constraint(result, words);
         verifier.fold([&words[0], &words[1], &words[2]]);
     })
 }
@@ -73,10 +73,10 @@ pub(super) fn fold_macs(
     prover: &mut Prover,
     mut weigh: impl FnMut([&[Gf128]; 2]),
 ) -> Vec<Gf128> {
-    let mut words: [[Gf128; LANES]; 3] = [Word::zero(); 3];
+    let words: &mut [[Gf128; LANES]; 3] = &mut OnLine([Word::zero(); 3]).0;
     run_tags(circuit, macs, Gf128::ZERO, |number, gate, result| {
-        gate.constraint(result, &mut words);
-        weigh(prover.words(&words, operands[number]));
+        gate.constraint(result, words);
+        weigh(prover.words(words, operands[number]));
     })
 }
 
@@ -99,8 +99,12 @@ impl Constraints for SharedCircuit {
     fn fold_macs(&self, prover: &mut Prover, values: &[&[u8]]) -> Secret<u64> {
         let (mut outputs, operands) = run_bits(self.circuit, [values[0], values[1]], true);
         wipe(&mut outputs);
-        let mut weights = Secret::new(Vec::with_capacity(2 * LANES * operands.len()));
         let macs = [&self.inputs.macs[..], &self.results.macs];
+        if !prover.weighs() {
+            wipe(&mut fold_macs(self.circuit, macs, &operands, prover, |_| ()));
+            return Secret::default();
+        }
+        let mut weights = Secret::new(Vec::with_capacity(2 * LANES * operands.len()));
         wipe(&mut fold_macs(self.circuit, macs, &operands, prover, |[a, b]| {
             weights.extend(a.iter().chain(b).map(|&weight| truncate(weight)))
         }));

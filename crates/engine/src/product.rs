@@ -4,12 +4,15 @@
 //! 3⁷ products of one bit by one bit, each a sum of a factor's bits. A sum of the borrower's committed bits
 //! is a choice like any other, so the notary sends 2,187 bits in place of 128 blocks.
 
+use std::ops::BitXorAssign;
 use std::sync::LazyLock;
 
-use blindnotary_crypto::{Gf128, xor_into};
+use blindnotary_crypto::{Gf128, Lanes, Vectorized, vectorized, widened};
 use blindnotary_mpc::{Error, Link};
+use bytemuck::{cast_slice, cast_slice_mut};
+use zeroize::Zeroizing;
 
-use crate::wires::{Secret, bit, elements};
+use crate::wires::{Secret, elements, xor_bytes};
 use crate::{Demand, Engine, Role};
 
 const BITS: usize = 128;
@@ -17,8 +20,8 @@ const TERMS: usize = 3_usize.pow(BITS.ilog2());
 /// The notary's bytes for each product.
 const OFFER_LEN: usize = TERMS.div_ceil(8);
 
-/// For each term, the bits of either factor that it adds up, and its weight in the product.
-static KARATSUBA: LazyLock<Vec<(u128, Gf128)>> = LazyLock::new(|| {
+/// Each term's weight in the product.
+static WEIGHTS: LazyLock<Vec<Gf128>> = LazyLock::new(|| {
     let mut weights = vec![Gf128::ONE];
     for level in (0..BITS.ilog2()).rev() {
         let shift = Gf128(1 << (1 << level));
@@ -26,27 +29,100 @@ static KARATSUBA: LazyLock<Vec<(u128, Gf128)>> = LazyLock::new(|| {
             |&weight: &Gf128| [Gf128::ONE ^ shift, shift ^ shift.square(), shift].map(|by| weight * by);
         weights = weights.iter().flat_map(thirds).collect();
     }
-    let units: Vec<Gf128> = (0..BITS).map(|i| Gf128(1 << i)).collect();
-    sums(&units).iter().map(|sum| sum.0).zip(weights).collect()
+    weights
 });
 
-/// Each term's sum of one factor's MACs or keys. At each level come the low half, the high half, and both.
-fn sums(tags: &[Gf128]) -> Secret<Gf128> {
-    (0..BITS.ilog2()).rev().fold(Secret::new(tags.to_vec()), |wholes, level| {
-        let mut thirds = Secret::new(Vec::with_capacity(wholes.len() / 2 * 3));
-        for whole in wholes.chunks(2 << level) {
-            let (low, high) = whole.split_at(1 << level);
-            thirds.extend_from_slice(whole);
-            let start = thirds.len();
-            thirds.extend_from_slice(low);
-            xor_into(&mut thirds[start..], high);
-        }
-        thirds
-    })
+/// Room for each term's sum of something that a factor has for each bit.
+struct Terms<T: Copy>([Secret<T>; 2]);
+
+impl<T: Copy + Default> Terms<T> {
+    fn new() -> Self {
+        Self([(); 2].map(|()| vec![T::default(); TERMS].into()))
+    }
 }
 
-fn parity(factor: Gf128, bits: u128) -> bool {
-    (factor.0 & bits).count_ones() & 1 == 1
+impl Terms<Gf128> {
+    /// Each term's sum of one factor's MACs or keys.
+    fn of_tags(&mut self, tags: &[Gf128]) -> &[Gf128] {
+        // The compiler vectorises 64-bit words, but not 128-bit ones.
+        sums::<u64, 2>(cast_slice(tags), self.0.each_mut().map(|room| cast_slice_mut(room)));
+        &self.0[0]
+    }
+}
+
+impl Terms<[u8; 1]> {
+    /// Each term's sum of one factor's bits.
+    fn of_bits(&mut self, factor: Gf128) -> &[u8] {
+        let bytes = factor.to_bytes();
+        let bits: [[u8; 1]; BITS] = std::array::from_fn(|i| [bytes[i / 8] >> (i % 8) & 1]);
+        sums(&bits, self.0.each_mut().map(|room| &mut room[..]));
+        self.0[0].as_flattened()
+    }
+}
+
+/// Sets `even` to each term's sum of `bits`, and uses up `odd`.
+fn sums<T: Copy + BitXorAssign, const N: usize>(bits: &[[T; N]], [even, odd]: [&mut [[T; N]]; 2]) {
+    widened(
+        #[inline(always)]
+        || {
+            thirds::<T, N, 64>(bits, even);
+            thirds::<T, N, 32>(&even[..3 * 64], odd);
+            thirds::<T, N, 16>(&odd[..9 * 32], even);
+            thirds::<T, N, 8>(&even[..27 * 16], odd);
+            thirds::<T, N, 4>(&odd[..81 * 8], even);
+            thirds::<T, N, 2>(&even[..243 * 4], odd);
+            thirds::<T, N, 1>(&odd[..729 * 2], even);
+        },
+    );
+}
+
+/// One level of Karatsuba's method: each whole gives its low half, its high half, and their sum.
+#[inline(always)]
+fn thirds<T: Copy + BitXorAssign, const N: usize, const HALF: usize>(
+    wholes: &[[T; N]],
+    thirds: &mut [[T; N]],
+) {
+    let wholes = wholes.as_chunks::<HALF>().0.as_chunks().0;
+    for (&[low, high], thirds) in wholes.iter().zip(thirds.as_chunks_mut().0.as_chunks_mut().0) {
+        let mut both = low;
+        for (sum, &term) in both.as_flattened_mut().iter_mut().zip(high.as_flattened()) {
+            *sum ^= term;
+        }
+        *thirds = [low, high, both];
+    }
+}
+
+/// The lowest bits of up to eight things, as a byte.
+#[inline(always)]
+fn low_bits<T>(things: &[T], low_byte: impl Fn(&T) -> u8) -> u8 {
+    let bytes: [u8; 8] = match things.first_chunk::<8>() {
+        Some(things) => std::array::from_fn(|i| low_byte(&things[i])),
+        None => std::array::from_fn(|i| things.get(i).map_or(0, &low_byte)),
+    };
+    ((u64::from_le_bytes(bytes) & 0x0101_0101_0101_0101).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+}
+
+/// Adds the lowest bit of each pad to a string of bits.
+fn add_pads(bits: &mut [u8], pads: &[Gf128]) {
+    bits.iter_mut().zip(pads.chunks(8)).for_each(|(byte, pads)| *byte ^= low_bits(pads, |pad| pad.0 as u8));
+}
+
+/// The sum of the weights of the terms whose bit is set.
+struct Weigh<'a>(&'a [u8; OFFER_LEN]);
+
+impl Vectorized for Weigh<'_> {
+    type Output = Gf128;
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) -> Gf128 {
+        let mut sum = L::splat(Gf128::ZERO);
+        for (weights, byte) in WEIGHTS.chunks(8).zip(self.0) {
+            for at in (0..weights.len()).step_by(L::WIDTH) {
+                sum = sum ^ L::load_some(&weights[at..]) & L::spread(byte >> at);
+            }
+        }
+        sum.total()
+    }
 }
 
 impl Demand {
@@ -65,18 +141,25 @@ impl Engine {
         let len = BITS / 8 * factors.len();
         let mut transfer = self.party.transfer("products");
         let mut shares = Secret::new(vec![Gf128::ZERO; factors.len()]);
-        let terms = &KARATSUBA[..];
+        let mut tags = Terms::new();
+        let mut bits = Terms::new();
+        let mut terms_of = |factor| {
+            let mut terms = bits.of_bits(factor).chunks(8).map(|bits| low_bits(bits, |&bit| bit));
+            Zeroizing::new([(); OFFER_LEN].map(|()| terms.next().expect("each byte has a term")))
+        };
         if self.party.role == Role::Notary {
             let keys = self.supply.theirs.draw(len);
             for ((share, keys), &factor) in shares.iter_mut().zip(keys.chunks(BITS)).zip(factors) {
-                let mut offer = [0; OFFER_LEN];
-                transfer.offer(&sums(keys), *self.party.delta, |i, [zero, one]| {
-                    let (bits, weight) = terms[i];
-                    offer[i / 8] |= u8::from((zero ^ one).bit(0) ^ parity(factor, bits)) << (i % 8);
-                    *share ^= weight.mask(zero.bit(0));
+                let mut offer = terms_of(factor);
+                let mut own = Zeroizing::new([0; OFFER_LEN]);
+                transfer.offer_runs(tags.of_tags(keys), *self.party.delta, |first, [zeros, ones]| {
+                    add_pads(&mut own[first / 8..], zeros);
+                    add_pads(&mut offer[first / 8..], ones);
                 });
-                deviate!(Role::Notary, Terms, &mut offer);
-                self.party.channel.send(&offer);
+                xor_bytes(&mut *offer, &*own);
+                *share = vectorized(Weigh(&own));
+                deviate!(Role::Notary, Terms, &mut *offer);
+                self.party.channel.send(&*offer);
             }
             self.answer(link).await?;
             let differences = self.party.channel.recv(link, len).await?;
@@ -92,10 +175,10 @@ impl Engine {
                 shares.iter_mut().zip(held.macs.chunks(BITS)).zip(elements(&held.bits))
             {
                 let offer = self.party.channel.recv(link, OFFER_LEN).await?;
-                transfer.choose(&sums(macs), |i, pad| {
-                    let (bits, weight) = terms[i];
-                    *share ^= weight.mask(pad.bit(0) ^ (bit(&offer, i) & parity(choice, bits)));
-                });
+                let mut own = terms_of(choice);
+                own.iter_mut().zip(offer).for_each(|(chosen, offered)| *chosen &= offered);
+                transfer.choose_runs(tags.of_tags(macs), |first, pads| add_pads(&mut own[first / 8..], pads));
+                *share = vectorized(Weigh(&own));
             }
         }
         Ok(shares)

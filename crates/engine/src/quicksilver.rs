@@ -4,7 +4,7 @@
 //! Σ χ(Ka·Kb + Kc·Δ) = A0 + A1·Δ + E·Δ², where A0 = Σ χ·Ma·Mb, A1 = Σ χ(a·Mb + b·Ma + Mc), and
 //! E = Σ χ(a·b + c) is zero if every constraint holds.
 
-use blindnotary_crypto::{Gf128, Lanes, Prg, Vectorized, dot, lift, vectorized, wipe};
+use blindnotary_crypto::{Gf128, Lanes, Prg, TripleSums, Vectorized, dot, lift, vectorized, wipe};
 use subtle::ConstantTimeEq;
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
@@ -34,7 +34,7 @@ fn resize(scratch: &mut Vec<Gf128>, len: usize) {
     scratch.resize(len, Gf128::ZERO);
 }
 
-/// Gives Σ χ·a·b and Σ χ·c. Sets `on_a` to χ·b, and `on_b` to χ·a unless it is empty.
+/// Gives Σ χ·a·b and Σ χ·c. Sets `on_a` to χ·b, and `on_b` to χ·a.
 struct Fold<'a> {
     chi: &'a [Gf128],
     tags: [&'a [Gf128]; 3],
@@ -48,15 +48,17 @@ impl Vectorized for Fold<'_> {
     #[inline(always)]
     fn run<L: Lanes>(self) -> [Gf128; 2] {
         let Self { chi, tags: [a, b, c], on_a, on_b } = self;
-        assert!([a.len(), b.len(), c.len(), on_a.len()] == [chi.len(); 4]);
-        for (weights, tags) in [(&mut *on_a, b), (on_b, a)] {
-            for at in (0..weights.len()).step_by(L::WIDTH) {
-                L::reduce(L::load_some(&chi[at..]).times(L::load_some(&tags[at..])))
-                    .store_some(&mut weights[at..]);
-            }
+        assert!([a.len(), b.len(), c.len(), on_a.len(), on_b.len()] == [chi.len(); 5]);
+        let [mut products, mut results] = [L::NOTHING; 2];
+        for at in (0..chi.len()).step_by(L::WIDTH) {
+            let chi = L::load_some(&chi[at..]);
+            let a = L::load_some(&a[at..]);
+            let weight = L::reduce(chi.times(L::load_some(&b[at..])));
+            weight.store_some(&mut on_a[at..]);
+            L::reduce(chi.times(a)).store_some(&mut on_b[at..]);
+            products = products ^ weight.times(a);
+            results = results ^ chi.times(L::load_some(&c[at..]));
         }
-        let results = L::dot(chi, c);
-        let products = L::dot(on_a, a);
         [L::reduce(products).total(), L::reduce(results).total()]
     }
 }
@@ -79,11 +81,32 @@ impl Vectorized for Chosen<'_> {
     }
 }
 
+/// Gives a·Mb + b·Ma + Mc in each lane, from the MACs of a, b and c and the values of a and b.
+struct LinearTerms<'a>(&'a [[Gf128; LANES]; 3], [u32; 2]);
+
+impl Vectorized for LinearTerms<'_> {
+    type Output = [Gf128; LANES];
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) -> [Gf128; LANES] {
+        let Self([of_a, of_b, of_c], [a, b]) = self;
+        let mut terms = [Gf128::ZERO; LANES];
+        for at in (0..LANES).step_by(L::WIDTH) {
+            let by_a = L::load(&of_b[at..]) & L::spread((a >> at) as u8);
+            let by_b = L::load(&of_a[at..]) & L::spread((b >> at) as u8);
+            (by_a ^ by_b ^ L::load(&of_c[at..])).store(&mut terms[at..]);
+        }
+        terms
+    }
+}
+
 /// The side with the MACs. It is made from its mask and consumed by its answer, so a mask serves once.
 #[derive(Zeroize, ZeroizeOnDrop)]
 pub(super) struct Prover {
+    /// The parts of A0 and A1 that need no weights.
     #[zeroize(skip)]
-    challenge: Prg,
+    sums: TripleSums,
+    weighs: bool,
     a0: Gf128,
     a1: Gf128,
     /// The last fold's χ, then its weights.
@@ -93,16 +116,38 @@ pub(super) struct Prover {
 impl Prover {
     pub fn new(mask: Held, seed: Gf128) -> Self {
         let a1 = Gf128::from_bytes(mask.bits[..].try_into().expect("a mask has 16 bytes"));
-        Self { challenge: Prg::new(seed), a0: lift_slice(&mask.macs), a1, scratch: Vec::new() }
+        Self {
+            sums: TripleSums::new(seed),
+            weighs: false,
+            a0: lift_slice(&mask.macs),
+            a1,
+            scratch: Vec::new(),
+        }
+    }
+
+    /// A prover for the linear test, which also needs each wire's weight in A1.
+    pub fn weighing(mask: Held, seed: Gf128) -> Self {
+        let mut prover = Self::new(mask, seed);
+        prover.weighs = true;
+        prover
+    }
+
+    /// Whether anyone needs the wires' weights.
+    pub fn weighs(&self) -> bool {
+        self.weighs
     }
 
     /// Draws the coefficients of later constraints from a new challenge.
     pub fn reseed(&mut self, seed: Gf128) {
-        self.challenge = Prg::new(seed);
+        *self.sums.coefficients() = Prg::new(seed);
     }
 
-    /// Folds 32 constraints on bits. Returns the weights of each a and each b in A1.
+    /// Folds 32 constraints on bits. If it weighs, returns the weights of each a and each b in A1.
     pub fn words(&mut self, macs: &[[Gf128; LANES]; 3], values: [u32; 2]) -> [&[Gf128]; 2] {
+        if !self.weighs {
+            self.sums.add([&macs[0], &macs[1], &vectorized(LinearTerms(macs, values))]);
+            return [&[]; 2];
+        }
         self.weigh([&macs[0], &macs[1], &macs[2]]);
         self.a1 ^= vectorized(Chosen(self.scratch[LANES..].as_chunks().0, values));
         self.weights()
@@ -117,8 +162,9 @@ impl Prover {
     }
 
     /// The masked A0 and A1.
-    pub fn answer(self) -> [Gf128; 2] {
-        [self.a0, self.a1]
+    pub fn answer(mut self) -> [Gf128; 2] {
+        let [a0, a1] = self.sums.sums();
+        [self.a0 ^ a0, self.a1 ^ a1]
     }
 
     /// The answer as it is sent.
@@ -130,7 +176,7 @@ impl Prover {
         resize(&mut self.scratch, 3 * a.len());
         let (chi, weights) = self.scratch.split_at_mut(a.len());
         let (on_a, on_b) = weights.split_at_mut(a.len());
-        self.challenge.fill(chi);
+        self.sums.coefficients().fill(chi);
         let [a0, a1] = vectorized(Fold { chi, tags: [a, b, c], on_a, on_b });
         self.a0 ^= a0;
         self.a1 ^= a1;
@@ -146,22 +192,19 @@ impl Prover {
 #[derive(Zeroize, ZeroizeOnDrop)]
 pub(super) struct Verifier {
     #[zeroize(skip)]
-    challenge: Prg,
+    sums: TripleSums,
     delta: Gf128,
-    products: Gf128,
-    results: Gf128,
-    scratch: Vec<Gf128>,
+    mask_key: Gf128,
 }
 
 impl Verifier {
     pub fn new(mask_keys: &[Gf128], delta: Gf128, seed: Gf128) -> Self {
-        let products = lift_slice(mask_keys);
-        Self { challenge: Prg::new(seed), delta, products, results: Gf128::ZERO, scratch: Vec::new() }
+        Self { sums: TripleSums::new(seed), delta, mask_key: lift_slice(mask_keys) }
     }
 
     /// Draws the coefficients of later constraints from a new challenge.
     pub fn reseed(&mut self, seed: Gf128) {
-        self.challenge = Prg::new(seed);
+        *self.sums.coefficients() = Prg::new(seed);
     }
 
     /// The key of the constant 1.
@@ -169,17 +212,14 @@ impl Verifier {
         self.delta
     }
 
-    pub fn fold(&mut self, [a, b, c]: [&[Gf128]; 3]) {
-        resize(&mut self.scratch, 2 * a.len());
-        let (chi, on_a) = self.scratch.split_at_mut(a.len());
-        self.challenge.fill(chi);
-        let [products, results] = vectorized(Fold { chi, tags: [a, b, c], on_a, on_b: &mut [] });
-        self.products ^= products;
-        self.results ^= results;
+    /// Folds constraints, from the keys of each a, b and c.
+    pub fn fold(&mut self, keys: [&[Gf128]; 3]) {
+        self.sums.add(keys);
     }
 
-    pub fn finish(self) -> Expected {
-        Expected { sum: self.products ^ (self.results * self.delta), delta: self.delta }
+    pub fn finish(mut self) -> Expected {
+        let [products, results] = self.sums.sums();
+        Expected { sum: self.mask_key ^ products ^ (results * self.delta), delta: self.delta }
     }
 }
 

@@ -250,7 +250,7 @@ impl OwnBits {
     ) -> Result<(), Error> {
         let holder = self.holder.as_ref().expect("the notary has answered");
         if let Some(response) = self.unchecked.take() {
-            holder.expect(None).check(&channel.collect(link, response).await?)?;
+            holder.expect(&mut []).check(&channel.collect(link, response).await?)?;
         }
         self.shelf.read(lot, |batch, count, each| holder.macs(batch, count, each), each);
         Ok(())

@@ -92,7 +92,7 @@ fn silent_ot(prg: &mut Prg) -> Result<(), Error> {
     let bits = vec![0; tags.len() / 8];
     let holder = Holder::new(&CONTEXT, &bits, tags.clone(), &trees)?;
     repeat("silent OT, keeper's trees and check, per OT", 4 * BATCH, grow);
-    repeat("silent OT, holder's trees and check, per OT", 4 * BATCH, || holder.expect(None));
+    repeat("silent OT, holder's trees and check, per OT", 4 * BATCH, || holder.expect(&mut []));
     repeat("silent OT, keys, per OT", BATCH, || keeper.keys(0, BATCH, |run| _ = black_box(run)));
     repeat("silent OT, MACs, per OT", BATCH, || holder.macs(0, BATCH, |run| _ = black_box(run)));
     repeat("silent OT, bits, per OT", 4 * BATCH, || ot::silent::bits(&bits));

@@ -12,6 +12,7 @@ use zeroize::Zeroizing;
 
 use super::combed::Unreduced;
 use super::{permuted, sliced};
+use crate::ccr::Row;
 use crate::{Gf128, HashKey, Lanes, Run, xor_into};
 
 /// Blocks handed to the cipher at a time.
@@ -272,13 +273,25 @@ impl Cipher {
         xor_into(blocks, tweaks);
     }
 
-    pub(crate) fn mixed_hash(&self, blocks: &[Gf128], out: &mut [Gf128]) {
-        let mix = |block: &Gf128| Gf128(block.0.rotate_left(64) ^ (block.0 >> 64 << 64));
-        for (blocks, out) in blocks.chunks(RUN).zip(out.chunks_mut(RUN)) {
-            out.iter_mut().zip(blocks).for_each(|(out, block)| *out = mix(block));
-            self.encrypt(out);
-            out.iter_mut().zip(blocks).for_each(|(out, block)| *out ^= mix(block));
+    pub(crate) fn branch(&self, lefts: &mut [Row], rights: &mut [Row]) -> Row {
+        let zero = Lane::splat(Gf128::ZERO);
+        let mix = |block: Lane| block.highs(block) ^ zero.lows(block);
+        let mut sums = [zero; 16];
+        let [lefts, rights] = [lefts, rights].map(bytemuck::cast_slice_mut::<_, [Lane; 16]>);
+        for (lefts, rights) in lefts.chunks_mut(RUN / 16).zip(rights.chunks_mut(RUN / 16)) {
+            for (right, &left) in rights.as_flattened_mut().iter_mut().zip(lefts.as_flattened()) {
+                *right = mix(left);
+            }
+            self.encrypt(bytemuck::cast_slice_mut(rights));
+            for (lefts, rights) in lefts.iter_mut().zip(rights) {
+                for ((left, right), sum) in lefts.iter_mut().zip(rights).zip(&mut sums) {
+                    *right = *right ^ mix(*left);
+                    *left = *left ^ *right;
+                    *sum = *sum ^ *right;
+                }
+            }
         }
+        cast(sums)
     }
 
     pub(crate) fn tweaked_hash(&self, first: u128, blocks: &[Gf128], offset: Gf128, out: &mut [Gf128]) {

@@ -179,9 +179,13 @@ fn keystreams_and_hashes_count_across_carries() {
 fn hashes_without_a_tweak() {
     each_level_and_length(|level, len, prg| {
         let key = prg.block();
-        let inputs = prg.blocks(len);
+        let inputs = prg.blocks(32 * len);
+        let mut lefts = inputs.clone();
         let mut hashes = inputs.clone();
-        Ccr(Aes::at(level, key)).hash(&inputs, &mut hashes);
+        let mut sums = Ccr(Aes::at(level, key)).branch(lefts.as_chunks_mut().0, hashes.as_chunks_mut().0);
+        hashes.chunks(16).for_each(|row| crate::xor_into(&mut sums, row));
+        crate::xor_into(&mut lefts, &hashes);
+        assert!(sums == [Gf128::ZERO; 16] && lefts == inputs, "{level:?}");
         for (input, hash) in inputs.into_iter().zip(hashes) {
             let [low, high]: [u64; 2] = bytemuck::cast(input);
             let mixed: Gf128 = bytemuck::cast([high, low ^ high]);

@@ -220,7 +220,7 @@ fn fold_keys(wiring: &Wiring, uses: &[Use], wires: [&Wires; 3], verifier: &mut V
     }
 }
 
-/// Adds to `weights`, which has an entry for each wire of the whole wiring or is empty so far.
+/// If the prover weighs, adds to `weights`, which has an entry for each wire of the whole wiring or is empty so far.
 fn fold_macs(
     wiring: &Wiring,
     uses: &[Use],
@@ -229,9 +229,10 @@ fn fold_macs(
     prover: &mut Prover,
     weights: &mut Vec<u64>,
 ) {
-    weights.resize(8 * wiring.sizes().iter().sum::<usize>(), 0);
+    let sizes = if prover.weighs() { wiring.sizes() } else { [0; 3] };
+    weights.resize(8 * sizes.iter().sum::<usize>(), 0);
     let mut rest = weights.as_chunks_mut().0;
-    let mut totals = wiring.sizes().map(|len| rest.split_off_mut(..len).expect("sized above")).into();
+    let mut totals = sizes.map(|len| rest.split_off_mut(..len).expect("sized above")).into();
     let macs = tags(wires, |wires| &wires.macs);
     let lifting = Lifting::new(&POWERS, Gf128::ZERO);
     let [mut lifted_macs, mut lifted_values] = [(); 2].map(|()| Lifted::new());
@@ -246,6 +247,9 @@ fn fold_macs(
             let [on_a, on_b] = prover.elements(macs, [a, b]);
             on_powers[0][1 - i][..on_a.len()].copy_from_slice(on_a);
             on_powers[1][i][..on_b.len()].copy_from_slice(on_b);
+        }
+        if !prover.weighs() {
+            continue;
         }
         for (on_powers, on_bits) in on_powers.iter().zip([&mut on_x, &mut on_y]) {
             let on_bits = &mut on_bits.as_chunks_mut().0[..lifted_macs.len.div_ceil(4)];

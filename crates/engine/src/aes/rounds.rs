@@ -89,10 +89,7 @@ impl Rounds {
             xor_bytes(&mut offsets, &theirs);
             self.announced.extend(theirs);
             match &sboxes {
-                Sboxes::Table(table) => {
-                    let offsets = (self.results.len()..).zip(offsets);
-                    self.results.extend(offsets.map(|(sbox, offset)| table.substitute(sbox, offset)));
-                }
+                Sboxes::Table(table) => table.substitute(&offsets, &mut self.results),
                 Sboxes::Tower(tower) => {
                     let stages = (fold.is_none() && round >= 1).then_some(&mut stages);
                     Box::pin(self.invert(engine, link, tower, &offsets, stages)).await?;

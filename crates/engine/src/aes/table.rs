@@ -8,8 +8,8 @@
 use std::array::from_fn;
 use std::sync::LazyLock;
 
-use blindnotary_crypto::Gf128;
 use blindnotary_crypto::gf8::SBOX;
+use blindnotary_crypto::{Gf128, widened};
 use blindnotary_mpc::{Error, Link};
 
 use super::masks::GROUP;
@@ -205,14 +205,22 @@ impl Table {
         Ok(())
     }
 
-    /// This party's share of S(x), where `offset` is x + r.
-    pub fn substitute(&self, sbox: usize, offset: u8) -> u8 {
-        let [low, high] = self.vectors[sbox];
-        let parity = |row: &Vector| {
-            let both = low & row[0] ^ high & row[1];
-            ((both as u64 ^ (both >> 64) as u64).count_ones() & 1) as u8
-        };
-        TABLES[usize::from(offset)].iter().rev().fold(0, |byte, row| byte << 1 | parity(row))
+    /// Appends this party's share of S(x) for the next S-boxes, where each of `offsets` is x + r.
+    pub fn substitute(&self, offsets: &[u8], results: &mut Vec<u8>) {
+        let tables = &*TABLES;
+        widened(
+            #[inline(always)]
+            || {
+                for (&[low, high], &offset) in self.vectors[results.len()..].iter().zip(offsets) {
+                    let mut byte = 0;
+                    for (bit, row) in tables[usize::from(offset)].iter().enumerate() {
+                        let both = low & row[0] ^ high & row[1];
+                        byte |= ((both as u64 ^ (both >> 64) as u64).count_ones() as u8 & 1) << bit;
+                    }
+                    results.push(byte);
+                }
+            },
+        );
     }
 }
 

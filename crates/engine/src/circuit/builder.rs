@@ -78,8 +78,7 @@ impl Builder {
 
     /// Gives each lane the value of the lane that `from` names, or zero.
     pub(super) fn shuffle(&mut self, a: Value, from: impl Fn(usize) -> Option<usize>) -> Value {
-        let shuffle: Shuffle =
-            std::array::from_fn(|lane| from(lane).map_or(LANES, |from| from.min(LANES)) as u8);
+        let shuffle = Shuffle::new(from);
         match a {
             Value::Constant(a) => {
                 let mut shuffled = 0;

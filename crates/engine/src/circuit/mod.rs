@@ -4,18 +4,22 @@
 mod builder;
 mod hmac;
 mod sha2;
+mod shuffle;
 
 use blindnotary_crypto::{Gf128, Secret, widened, xor_into};
 use blindnotary_mpc::gate::{Chain, MAX_BATCH};
 
 pub use self::builder::{Builder, Value};
 pub use self::sha2::Hash;
+pub use self::shuffle::Shuffle;
 
 /// Wires in a word. Lane 0 is the least significant bit.
 pub const LANES: usize = 32;
 
-/// For each lane of a result, the lane that it copies. A number past the last lane gives zero.
-pub type Shuffle = [u8; LANES];
+/// Words that start on a line of the cache, so that no register's load or store straddles two.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub(crate) struct OnLine<T>(pub T);
 
 /// A word of wires in some representation, with the operations that cost nothing. They work in
 /// place, because a word of labels is 512 bytes.
@@ -46,10 +50,10 @@ impl Word for u32 {
     }
 
     fn set_shuffled(&mut self, from: &Self, shuffle: &Shuffle) {
-        *self = shuffle
-            .iter()
-            .rev()
-            .fold(0, |word, &lane| word << 1 | (u64::from(*from) >> (lane % 64)) as u32 & 1);
+        let moved = |[source, to]: [std::ops::Range<usize>; 2]| {
+            (from >> source.start & u32::MAX >> (LANES - to.len())) << to.start
+        };
+        *self = shuffle.moves().map(moved).sum();
     }
 
     fn clip(&mut self) {
@@ -78,8 +82,9 @@ impl Word for [Gf128; LANES] {
 
     #[inline(always)]
     fn set_shuffled(&mut self, from: &Self, shuffle: &Shuffle) {
-        for (to, &lane) in self.iter_mut().zip(shuffle) {
-            *to = *from.get(usize::from(lane)).unwrap_or(&Gf128::ZERO);
+        *self = Self::zero();
+        for [source, to] in shuffle.moves() {
+            self[to].copy_from_slice(&from[source]);
         }
     }
 
@@ -278,9 +283,10 @@ impl Circuit {
         mut batch: impl FnMut(Batch<'_, W>, &mut [W]),
     ) -> Vec<W> {
         assert_eq!(inputs.len(), self.inputs, "the circuit takes another number of words");
-        let mut storage = Secret::new(vec![W::zero(); MAX_BATCH + 1 + self.registers]);
-        let (results, registers) = storage.split_at_mut(MAX_BATCH);
-        let mut registers: Vec<&mut W> = registers.iter_mut().collect();
+        let rows = 1 + (self.registers + 1).div_ceil(MAX_BATCH);
+        let mut storage = Secret::new(vec![OnLine([W::zero(); MAX_BATCH]); rows]);
+        let (OnLine(results), registers) = storage.split_first_mut().expect("one row is for a batch");
+        let mut registers: Vec<&mut W> = registers.iter_mut().flat_map(|row| &mut row.0).collect();
         let mut next = registers.pop().expect("one word is spare");
         let mut batches = self.batches.iter();
         let mut unused = 0..0;
@@ -338,10 +344,8 @@ impl Circuit {
                 Op::Constant(_) => {}
                 Op::Xor(a, b) => [a, b].iter().for_each(|&from| add(&mut registers[from], &weight)),
                 Op::Shuffle(a, shuffle) => {
-                    for (&lane, weight) in self.shuffles[shuffle].iter().zip(weight) {
-                        if let Some(total) = registers[a].get_mut(usize::from(lane)) {
-                            *total ^= weight;
-                        }
+                    for [source, to] in self.shuffles[shuffle].moves() {
+                        add(&mut registers[a][source], &weight[to]);
                     }
                 }
                 Op::Gate(gate) => {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindnotary_crypto::{Gf128, Lanes};
+use blindnotary_crypto::{Gf128, Lanes, Vectorized, vectorized};
 use bytemuck::cast;
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
@@ -56,19 +56,7 @@ impl Unpacked {
     /// Moves each whole group before gate `end` to `tables`.
     pub(super) fn pack(&mut self, end: usize, tables: &mut Vec<u8>) {
         let whole = (end - self.first) / 8 * 8;
-        for start in (0..whole).step_by(8) {
-            let fields = self.fields.each_ref().map(|field| &field[start..start + 8]);
-            let mut odd = 0;
-            let mut rows = [[0; 3]; 8];
-            for (place, row) in rows.iter_mut().enumerate() {
-                let [words, tops, third, masks] = fields.map(|field| cast::<_, [u64; 2]>(field[place]));
-                *row = [words[0], words[1], third[0]];
-                let bits = [masks[1], masks[0], third[1], tops[1], tops[0]];
-                odd |= bits.iter().fold(0, |bytes, bit| bytes << 8 | bit & 1) << place;
-            }
-            tables.extend_from_slice(&odd.to_le_bytes()[..ODD_BITS]);
-            tables.extend_from_slice(bytemuck::bytes_of(&rows));
-        }
+        vectorized(Pack { fields: self.fields.each_ref().map(|field| field[..whole].as_chunks().0), tables });
         self.fields.iter_mut().for_each(|field| field.copy_within(whole..whole + 8, 0));
         self.first += whole;
     }
@@ -97,6 +85,51 @@ impl Unpacked {
                 for (field, halves) in self.fields.iter_mut().zip(table) {
                     field[start - self.first + place] = cast(halves);
                 }
+            }
+        }
+    }
+}
+
+/// Appends whole groups to `tables`.
+struct Pack<'a> {
+    fields: [&'a [[Gf128; 8]]; 4],
+    tables: &'a mut Vec<u8>,
+}
+
+/// For the tops, the third rows and the masks: where each half's lowest bit goes among a group's odd bits.
+const ODD_PLACES: [[Gf128; 8]; 3] = {
+    let mut places = [[Gf128::ZERO; 8]; 3];
+    let mut gate = 0;
+    while gate < 8 {
+        places[0][gate] = Gf128((1 | 1 << (64 + 8)) << gate);
+        places[1][gate] = Gf128(1 << (64 + 16) << gate);
+        places[2][gate] = Gf128((1 << 24 | 1 << (64 + 32)) << gate);
+        gate += 1;
+    }
+    places
+};
+
+impl Vectorized for Pack<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) {
+        let [words, tops, thirds, masks] = self.fields;
+        for (((words, tops), thirds), masks) in words.iter().zip(tops).zip(thirds).zip(masks) {
+            let mut odd = L::splat(Gf128::ZERO);
+            for (field, places) in [tops, thirds, masks].into_iter().zip(&ODD_PLACES) {
+                for at in (0..8).step_by(L::WIDTH) {
+                    odd = odd ^ L::load(&field[at..]).odd_halves() & L::load(&places[at..]);
+                }
+            }
+            let [low, high]: [u64; 2] = cast(odd.total());
+            let start = self.tables.len();
+            self.tables.extend_from_slice(&[0; TABLE_BITS]);
+            let (head, rows) = self.tables[start..][..TABLE_BITS].split_at_mut(ODD_BITS);
+            head.copy_from_slice(&(low | high).to_le_bytes()[..ODD_BITS]);
+            for ((row, words), third) in rows.as_chunks_mut::<24>().0.iter_mut().zip(words).zip(thirds) {
+                row[..16].copy_from_slice(bytemuck::bytes_of(words));
+                row[16..].copy_from_slice(&bytemuck::bytes_of(third)[..8]);
             }
         }
     }

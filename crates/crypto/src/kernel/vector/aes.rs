@@ -2,6 +2,7 @@
 
 use super::arch::Narrow;
 use super::register::Vector;
+use crate::ccr::Row;
 use crate::kernel::RoundKeys;
 use crate::{Gf128, prefetch_after};
 
@@ -21,7 +22,8 @@ unsafe fn encrypt<V: Vector, const N: usize>(keys: &RoundKeys, blocks: [V; N]) -
     let mut states = xor(blocks, [V::splat(keys[0]); N]);
     for &key in &keys[1..10] {
         for state in &mut states {
-            *state = state.aes_round(V::splat(key));
+            // Left alone, the compiler puts each register's rounds in a row, and the processor overlaps too few.
+            *state = state.aes_round(V::splat(key)).in_turn();
         }
     }
     for state in &mut states {
@@ -125,19 +127,24 @@ pub(super) unsafe fn tweaked_hash<V: Vector>(
 }
 
 #[inline(always)]
-pub(super) unsafe fn mixed_hash<V: Vector>(keys: &RoundKeys, blocks: &[Gf128], out: &mut [Gf128]) {
-    #[inline(always)]
-    unsafe fn run<V: Vector, const N: usize>(
-        keys: &RoundKeys,
-        blocks: &[Gf128],
-        out: &mut [Gf128],
-        start: usize,
-    ) {
-        let mut mixed = load::<V, N>(&blocks[start..]);
-        for block in &mut mixed {
-            *block = block.highs(*block).xor(V::zeroed().lows(*block));
+pub(super) unsafe fn branch<V: Vector>(keys: &RoundKeys, lefts: &mut [Row], rights: &mut [Row]) -> Row {
+    // Two rows fill the registers in flight at least once, at every width.
+    let mut sums = [[Gf128::ZERO; 16]; 2];
+    for (lefts, rights) in lefts.as_chunks_mut::<2>().0.iter_mut().zip(rights.as_chunks_mut::<2>().0) {
+        for at in (0..32).step_by(DEPTH * V::LANES) {
+            let lefts = &mut lefts.as_flattened_mut()[at..];
+            let sums = &mut sums.as_flattened_mut()[at..];
+            let mut mixed = load::<V, DEPTH>(lefts);
+            for block in &mut mixed {
+                *block = block.highs(*block).xor(V::zeroed().lows(*block));
+            }
+            let hashes = xor(encrypt(keys, mixed), mixed);
+            store(hashes, &mut rights.as_flattened_mut()[at..]);
+            store(xor(load(lefts), hashes), lefts);
+            store(xor(load(sums), hashes), sums);
         }
-        store(xor(encrypt(keys, mixed), mixed), &mut out[start..]);
     }
-    cover!(out.len(), run(keys, blocks, out));
+    let [mut sum, other] = sums;
+    crate::xor_into(&mut sum, &other);
+    sum
 }

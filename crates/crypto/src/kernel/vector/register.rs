@@ -26,6 +26,12 @@ pub(super) trait Vector: bytemuck::Pod {
         cast_slice(&[self])[i]
     }
 
+    /// The same register. Where it matters, the compiler must compute these in the order of the calls.
+    #[inline(always)]
+    unsafe fn in_turn(self) -> Self {
+        self
+    }
+
     unsafe fn splat(block: Gf128) -> Self;
     /// The first [`Self::LANES`] blocks.
     unsafe fn gather(blocks: [&Gf128; 4]) -> Self;

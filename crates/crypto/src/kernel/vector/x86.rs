@@ -24,8 +24,8 @@ pub(super) fn detect() -> impl Iterator<Item = Width> {
         ($($feature:tt),*) => { $(is_x86_feature_detected!($feature))&&* };
     }
     [
-        (Width::Bits128, has!("aes", "pclmulqdq", "sse4.1")),
-        (Width::Bits256, has!("avx2", "vaes", "vpclmulqdq")),
+        (Width::Bits128, has!("aes", "pclmulqdq", "sse4.1", "popcnt")),
+        (Width::Bits256, has!("avx2", "bmi1", "bmi2", "vaes", "vpclmulqdq")),
         (Width::Bits512, has!("avx512f", "avx512vl", "avx512bw", "gfni")),
     ]
     .into_iter()
@@ -36,12 +36,12 @@ pub(super) fn detect() -> impl Iterator<Item = Width> {
 macro_rules! at_width {
     ($width:expr, [$($generics:tt)*] ($($arg:ident: $type:ty),*) -> $output:ty, $call:expr) => {{
         use std::arch::x86_64::{__m256i, __m512i};
-        #[target_feature(enable = "avx2,vaes,vpclmulqdq")]
+        #[target_feature(enable = "avx2,vaes,vpclmulqdq,popcnt,bmi1,bmi2")]
         unsafe fn bits256<$($generics)*>($($arg: $type),*) -> $output {
             type V = __m256i;
             $call
         }
-        #[target_feature(enable = "avx512f,avx512vl,avx512bw,gfni,vaes,vpclmulqdq")]
+        #[target_feature(enable = "avx512f,avx512vl,avx512bw,gfni,vaes,vpclmulqdq,popcnt,bmi1,bmi2")]
         unsafe fn bits512<$($generics)*>($($arg: $type),*) -> $output {
             type V = __m512i;
             $call
@@ -60,7 +60,7 @@ macro_rules! at_width {
 /// Evaluates `$call` in a function that has the features of [`Narrow`].
 macro_rules! narrowly {
     ([$($generics:tt)*] ($($arg:ident: $type:ty),*) -> $output:ty, $call:expr) => {{
-        #[target_feature(enable = "aes,pclmulqdq,sse4.1")]
+        #[target_feature(enable = "aes,pclmulqdq,sse4.1,popcnt")]
         unsafe fn bits128<$($generics)*>($($arg: $type),*) -> $output {
             $call
         }
@@ -115,8 +115,14 @@ unsafe fn last_round_by_gfni(state: __m512i, key: __m512i) -> __m512i {
 }
 
 macro_rules! vector {
-    ($type:ty, $splat:path, $gather:ident, $left:ident, $right:ident, $clmul:ident, $($method:ident = $intrinsic:ident),*) => {
+    ($type:ty, $class:ident, $feature:literal, $splat:path, $gather:ident, $left:ident, $right:ident, $clmul:ident, $($method:ident = $intrinsic:ident),*) => {
         impl Vector for $type {
+            #[inline]
+            #[target_feature(enable = $feature)]
+            unsafe fn in_turn(mut self) -> Self {
+                std::arch::asm!("/* {0} */", inout($class) self, options(nomem, nostack, preserves_flags));
+                self
+            }
             #[inline(always)]
             unsafe fn splat(block: Gf128) -> Self {
                 $splat(cast(block))
@@ -148,7 +154,7 @@ macro_rules! vector {
 }
 
 vector! {
-    __m128i, std::convert::identity, gather128, _mm_sll_epi64, _mm_srl_epi64, _mm_clmulepi64_si128,
+    __m128i, xmm_reg, "sse2", std::convert::identity, gather128, _mm_sll_epi64, _mm_srl_epi64, _mm_clmulepi64_si128,
     xor = _mm_xor_si128, and = _mm_and_si128, add = _mm_add_epi64, sub = _mm_sub_epi64,
     lows = _mm_unpacklo_epi64, highs = _mm_unpackhi_epi64,
     aes_round = _mm_aesenc_si128, aes_last_round = _mm_aesenclast_si128,
@@ -156,7 +162,7 @@ vector! {
 }
 
 vector! {
-    __m256i, _mm256_broadcastsi128_si256, gather256, _mm256_sll_epi64, _mm256_srl_epi64, _mm256_clmulepi64_epi128,
+    __m256i, ymm_reg, "avx", _mm256_broadcastsi128_si256, gather256, _mm256_sll_epi64, _mm256_srl_epi64, _mm256_clmulepi64_epi128,
     xor = _mm256_xor_si256, and = _mm256_and_si256, add = _mm256_add_epi64, sub = _mm256_sub_epi64,
     lows = _mm256_unpacklo_epi64, highs = _mm256_unpackhi_epi64,
     aes_round = _mm256_aesenc_epi128, aes_last_round = _mm256_aesenclast_epi128,
@@ -164,7 +170,7 @@ vector! {
 }
 
 vector! {
-    __m512i, _mm512_broadcast_i32x4, gather512, _mm512_sll_epi64, _mm512_srl_epi64, _mm512_clmulepi64_epi128,
+    __m512i, zmm_reg, "avx512f", _mm512_broadcast_i32x4, gather512, _mm512_sll_epi64, _mm512_srl_epi64, _mm512_clmulepi64_epi128,
     xor = _mm512_xor_si512, and = _mm512_and_si512, add = _mm512_add_epi64, sub = _mm512_sub_epi64,
     lows = _mm512_unpacklo_epi64, highs = _mm512_unpackhi_epi64,
     aes_round = _mm512_aesenc_epi128, aes_last_round = _mm512_aesenclast_epi128,

@@ -203,24 +203,20 @@ impl Holder {
         self.challenge
     }
 
-    /// Grows every tree, to see what the keeper must answer. If there is somewhere to keep them, the
-    /// batches' MACs are made in the same pass.
-    pub fn expect(&self, kept: Option<&mut Vec<Secret<Gf128>>>) -> Expected {
+    /// Grows every tree, to see what the keeper must answer. The same pass fills `kept` with
+    /// the MACs of the first batches.
+    pub fn expect(&self, kept: &mut [Secret<Gf128>]) -> Expected {
         let mut sums = Secret::new(Vec::with_capacity(GROUP * self.punctures.len()));
         let mut check = |group: usize, leaves: &mut [Gf128]| {
             self.regrow(group, leaves);
             sums.extend(Grove(leaves).weigh(&weights(&self.public.point(group, &self.corrections[group]))));
         };
-        if let Some(kept) = kept {
-            for batch in 0..self.corrections.len() / GROUPS {
-                let mut macs = Secret::new(Vec::with_capacity(BATCH));
-                encode(batch, BATCH, &mut check, |run| macs.extend_from_slice(run));
-                kept.push(macs);
-            }
-        } else {
-            let mut leaves = Aligned::new(LEAVES * GROUP);
-            (0..self.corrections.len()).for_each(|group| check(group, &mut leaves));
+        for (batch, macs) in kept.iter_mut().enumerate() {
+            *macs = Secret::new(Vec::with_capacity(BATCH));
+            encode(batch, BATCH, &mut check, |run| macs.extend_from_slice(run));
         }
+        let mut leaves = Aligned::new(LEAVES * GROUP);
+        (kept.len() * GROUPS..self.corrections.len()).for_each(|group| check(group, &mut leaves));
         let seed = Gf128::from_bytes(self.challenge.as_chunks().0[0]);
         Expected(self.public.response(combine(&self.macs, &sums, seed)))
     }

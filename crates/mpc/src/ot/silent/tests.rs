@@ -41,8 +41,11 @@ fn every_ot_is_correlated_and_the_bits_are_balanced() {
         let (keeper, responder, trees) = base.keeper();
         assert_eq!(trees.len(), trees_len(batches));
         let holder = base.holder(&trees).unwrap();
-        let mut macs = Vec::new();
-        holder.expect(Some(&mut macs)).check(&keeper.respond(responder, &holder.challenge())).unwrap();
+        let mut macs = vec![Secret::default(); batches];
+        let response = keeper.respond(responder, &holder.challenge());
+        for kept in [batches / 2, batches] {
+            holder.expect(&mut macs[..kept]).check(&response).unwrap();
+        }
 
         let bits = bits(&base.bits);
         assert_eq!([macs.len(), 8 * bits.len() / BATCH], [batches; 2]);
@@ -77,7 +80,7 @@ fn a_false_correction_at_any_level_is_caught() {
         responder.sums[GROUP * group..][..GROUP].copy_from_slice(&Grove(&mut leaves).weigh(&weights(&point)));
         let response = keeper.respond(responder, &holder.challenge());
         // A holder in WebAssembly keeps its MACs from this pass.
-        for kept in [None, Some(&mut Vec::new())] {
+        for kept in [&mut [][..], &mut [Secret::default()]] {
             let verdict = holder.expect(kept).check(&response);
             assert!(matches!(verdict, Err(Error::CheckFailed("silent OT"))), "level {level}");
         }
@@ -98,7 +101,7 @@ fn a_cheating_keeper_passes_only_by_guessing_the_puncture_and_then_knows_the_key
         let weights = weights(&keeper.public.point(0, &holder.corrections[0]));
         responder.sums[..GROUP].copy_from_slice(&Grove(&mut leaves).weigh(&weights));
         responder.sums[0] ^= weights[guess] ^ weights[guess + LEAVES / 2];
-        let verdict = holder.expect(None).check(&keeper.respond(responder, &holder.challenge()));
+        let verdict = holder.expect(&mut []).check(&keeper.respond(responder, &holder.challenge()));
         assert_eq!(verdict.is_ok(), miss == 0);
     }
 }
@@ -151,7 +154,7 @@ fn trees_and_responses_of_another_length_are_refused() {
         assert!(matches!(base.holder(&trees[..len]), Err(Error::Malformed(_))));
     }
     let holder = base.holder(&trees).unwrap();
-    assert!(holder.expect(None).check(&keeper.respond(responder, &holder.challenge())[1..]).is_err());
+    assert!(holder.expect(&mut []).check(&keeper.respond(responder, &holder.challenge())[1..]).is_err());
 }
 
 /// Both parties would agree on a weaker hash, or on none. So this follows the specification, with no
@@ -175,8 +178,11 @@ fn a_tree_and_the_response_are_as_specified() {
         let first = base_key(0) ^ planting[1 + tree];
         let mut nodes = vec![first ^ base.delta, first];
         for level in 1..10 {
-            let mut rights = nodes.clone();
-            Ccr::new(planting[0]).hash(&nodes, &mut rights);
+            let hash = |node: &Gf128| {
+                let mixed = Gf128(node.0.rotate_left(64) ^ (node.0 >> 64 << 64));
+                blindnotary_crypto::Aes::new(planting[0]).encrypt_n([mixed])[0] ^ mixed
+            };
+            let rights: Vec<Gf128> = nodes.iter().map(hash).collect();
             let sum = rights.iter().fold(base_key(level), |sum, &right| sum ^ right);
             assert_eq!(sum, sent[144 * group + 16 * (level - 1) + tree]);
             blindnotary_crypto::xor_into(&mut nodes, &rights);

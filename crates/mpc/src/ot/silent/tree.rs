@@ -67,8 +67,7 @@ impl Grove<'_> {
     /// Doubles the nodes, with the right children above the left ones. Returns the right ones' sum.
     fn branch(&mut self, hash: &Ccr, level: usize) -> Row {
         let (lefts, rights) = self.rows()[..2 << level].split_at_mut(1 << level);
-        hash.hash(lefts.as_flattened(), rights.as_flattened_mut());
-        vectorized(Split { lefts, rights })
+        hash.branch(lefts, rights)
     }
 
     /// Adds `repair` to both children of each tree's node on the path.
@@ -76,33 +75,6 @@ impl Grove<'_> {
         let (lefts, rights) = self.rows()[..2 << level].split_at_mut(1 << level);
         let paths = punctures.map(|puncture| Gf128((u128::from(puncture) % (1 << level)) * BOTH_HALVES));
         vectorized(Repair { lefts, rights, paths: &paths, repair });
-    }
-}
-
-/// Takes the right children from their parents, which leaves the left ones. Gives the right ones' sum.
-struct Split<'a> {
-    lefts: &'a mut [Row],
-    rights: &'a [Row],
-}
-
-impl Vectorized for Split<'_> {
-    type Output = Row;
-
-    #[inline(always)]
-    fn run<L: Lanes>(self) -> Row {
-        let mut sums = [L::splat(Gf128::ZERO); GROUP];
-        for (left, right) in self.lefts.iter_mut().zip(self.rights) {
-            for (sum, at) in sums.iter_mut().zip((0..GROUP).step_by(L::WIDTH)) {
-                let right = L::load(&right[at..]);
-                (L::load(&left[at..]) ^ right).store(&mut left[at..]);
-                *sum = *sum ^ right;
-            }
-        }
-        let mut row = [Gf128::ZERO; GROUP];
-        for (sum, cell) in sums.iter().zip(row.chunks_exact_mut(L::WIDTH)) {
-            sum.store(cell);
-        }
-        row
     }
 }
 
@@ -153,12 +125,17 @@ impl Vectorized for Weigh<'_> {
             return dots_with_public(self.leaves, self.weights);
         }
         let mut sums = [Gf128::ZERO; GROUP];
-        for at in (0..GROUP).step_by(L::WIDTH) {
-            let mut sum = L::NOTHING;
+        // Four registers share each weight.
+        for first in (0..GROUP).step_by(4 * L::WIDTH) {
+            let mut four = [L::NOTHING; 4];
             for (row, &weight) in self.leaves.iter().zip(self.weights) {
-                sum = sum ^ L::load(&row[at..]).times(L::splat(weight));
+                for (i, sum) in four.iter_mut().enumerate() {
+                    *sum = *sum ^ L::load(&row[first + i * L::WIDTH..]).times(L::splat(weight));
+                }
             }
-            L::reduce(sum).store(&mut sums[at..]);
+            for (i, sum) in four.into_iter().enumerate() {
+                L::reduce(sum).store(&mut sums[first + i * L::WIDTH..]);
+            }
         }
         sums
     }
