@@ -65,10 +65,14 @@ fn a_trial_that_fails_after_a_request_that_must_not_be_sent_twice_says_so() {
     let stage = Stage::new(1, &[]);
     let resolve = format!("*:{}:127.0.0.1", stage.bank.addr().port());
     for (repeatable, is_advised) in [(false, true), (true, false)] {
-        stage.write_changed_template(|template| {
-            template["requests"][0]["repeatable"] = repeatable.into();
-            add_query(template, 1, "cut=9");
-        });
+        let request = |path: &str, key: &str, repeatable: bool| {
+            serde_json::json!({"url": stage.bank.api_url(path), "headers": {"Authorization": "Bearer {{token}}"},
+                "repeatable": repeatable, "content_type": "application/json", "json": {key: "{owner}"}})
+        };
+        let requests =
+            [request("/v2/me", "id", repeatable), request("/v2/statement?cut=9", "customer", true)];
+        let template = serde_json::json!({"version": 3, "link": "owner", "requests": requests, "fields": {"owner": {"type": "id"}}});
+        stage.write("template.json", &template.to_string());
         let (token, host) = (stage.token_flag(), "harbor.test");
         let own = ["template", "try", "template.json", "--cacert", "ca.pem", "--resolve", &resolve];
         let ran = stage.run(&[&own[..], &["--var", &token, "--allow", host, "--allow", "reads"]].concat());

@@ -149,11 +149,12 @@ async fn an_ordinary_connection_ends_at_a_changed_record_whatever_its_first_byte
             Fate::Pass
         });
         let port = bank.rsplit_once(':').unwrap().1.parse().unwrap();
-        let template = json!({ "version": 1, "requests": [{
+        let template = json!({ "version": 3, "fields": { "holder": { "type": "name" } }, "requests": [{
             "url": format!("https://api.harbor.test:{port}/v2/me"),
             "headers": { "Authorization": "Bearer {{token}}" },
             "repeatable": false,
-            "fields": { "name": { "select": "/name" } }
+            "content_type": "application/json",
+            "json": { "name": "{holder}" }
         }] });
         let template = Template::parse(&template.to_string()).unwrap();
         let platform = Tokio::default().resolve("*", port, vec![stage.bank.addr().ip()]);
