@@ -61,7 +61,8 @@ fn body() -> String {
         json!({"id": format!("t0-{row}"), "on": on, "code": code, "amount": amount, "memo": "Café, \"No. 1\""})
     };
     let rows = Vec::from_iter((0..360).map(row));
-    let body = json!({"name": "Zoë Marsh", "customer": "c-17", "currency": "USD", "rows": rows}).to_string();
+    let body =
+        json!({"name": "Zoë Marsh", "customer": "c-40017", "currency": "USD", "rows": rows}).to_string();
     " ".repeat(32_768 - body.len()) + &body
 }
 

@@ -244,6 +244,8 @@ pub struct Field {
     pub longest: usize,
     /// What `longest` becomes if markup has the field. By default it has room for comments and references.
     pub longest_in_markup: usize,
+    /// The fewest digits of an id, if it declares them or links pages.
+    pub digits: Option<usize>,
     /// How the first place that has it spells it.
     pub escapes: Escapes,
 }

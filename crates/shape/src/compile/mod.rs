@@ -8,7 +8,9 @@ pub mod machine;
 mod parts;
 pub mod spelling;
 
-use blindnotary_zk::relation::reading::{self, Label, Reader, ReadingError};
+use std::collections::HashMap;
+
+use blindnotary_zk::relation::reading::{self, Label, MAX_STATES, Reader, ReadingError};
 
 pub use self::claim::{Claim, ClaimError, Shown};
 use self::layout::Layout;
@@ -57,6 +59,11 @@ impl Compiled {
                 Body::Csv(file) => csv::compile::reader(target, file)?,
                 Body::Json(node) => json::Automaton::of(shape, &mut layout, index, node)?.reader()?,
             });
+            // A stranger's template could otherwise have the largest reader built for each request.
+            let states: HashMap<_, _> = bodies.iter().map(|it| (it.digest(), it.states())).collect();
+            if states.values().sum::<usize>() > MAX_STATES {
+                return Err(ReadingError::TooMany { of: "states", limit: MAX_STATES });
+            }
             let cursor = request.cursor.as_ref().zip(layout.cursors[index]);
             cursors.push(cursor.map(|(it, fields)| lone(&it.field, it.escapes, fields.sent)).transpose()?);
         }

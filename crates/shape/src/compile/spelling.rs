@@ -17,7 +17,7 @@ pub fn value(field: &Field, escapes: Escapes) -> Pattern {
         Kind::Name => containing(escapes.any_letter(out), escapes, out),
         Kind::Word { take, .. } if !take.is_empty() => words(take, escapes, out),
         Kind::Text | Kind::Word { .. } => containing(escapes.any_letter(out).or(digit()), escapes, out),
-        Kind::Id => id(escapes),
+        Kind::Id => id(field.digits.unwrap_or(0), escapes),
         Kind::Date { like: DateLike::Calendar(calendar), .. } => date(calendar, field.show, escapes),
         Kind::Date { like: DateLike::Epoch(epoch), .. } => {
             fillers(&epoch.prefix, escapes).then(above_zero()).then(fillers(&epoch.suffix, escapes))
@@ -40,7 +40,10 @@ pub fn of_escapes(field: &Field) -> Out {
 /// The values of the field that JSON has without quotes.
 pub fn bare(field: &Field) -> Pattern {
     match &field.kind {
-        Kind::Id => whole_number(),
+        Kind::Id => match field.digits {
+            Some(fewest @ 2..) => above_zero().then(digit().times(fewest - 1, fewest - 1)),
+            _ => whole_number(),
+        },
         Kind::Word { take, .. } => bare_words(take, of_escapes(field)),
         Kind::Date { like, .. } if like.is_plain() => value(field, Escapes::None),
         Kind::Amount { like, .. } if like.is_plain() => {
@@ -108,12 +111,16 @@ fn decoded(chars: impl Iterator<Item = char>, escapes: Escapes) -> Pattern {
 }
 
 /// Without its fillers, an id has one spelling. Spaces may only stand inside it.
-fn id(escapes: Escapes) -> Pattern {
+fn id(fewest_digits: usize, escapes: Escapes) -> Pattern {
     let among = |test: fn(&char) -> bool| decoded((' '..='~').filter(test), escapes);
     let spaces = || among(|&c| c == ' ').repeated();
-    let before = among(char::is_ascii_punctuation).then(spaces()).repeated();
+    let before = |test| among(test).then(spaces()).repeated();
     let after = spaces().then(among(char::is_ascii_graphic)).repeated();
-    before.then(among(char::is_ascii_alphanumeric)).then(after)
+    let Some(further) = fewest_digits.checked_sub(1) else {
+        return before(char::is_ascii_punctuation).then(among(char::is_ascii_alphanumeric)).then(after);
+    };
+    let to_digit = || before(|&c| c != ' ' && !c.is_ascii_digit()).then(among(char::is_ascii_digit));
+    to_digit().then(spaces().then(to_digit()).times(further, further)).then(after)
 }
 
 /// An address whose query has `key`. The slot gets that key's first value, and fillers for all that follows.

@@ -86,6 +86,7 @@ impl Field {
                 text.contains(|c: char| c.is_ascii_alphanumeric())
                     && text.chars().all(|c| matches!(c, ' '..='~'))
                     && text.trim() == text
+                    && text.bytes().filter(u8::is_ascii_digit).count() >= self.digits.unwrap_or(0)
             }
             Kind::Date { like, .. } => return like.read(&text).map(Value::Date),
             Kind::Amount { like, .. } => return like.read(&text).map(Value::Amount),

@@ -41,6 +41,7 @@ pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
     let show = object.optional("show", Source::flag)?.unwrap_or(false);
     let longest = object.optional("longest", |it| it.number(1..=widest))?;
     let [longest, longest_in_markup] = [usual, usual + 24].map(|usual| longest.unwrap_or(usual.min(widest)));
+    let digits = if let Kind::Id = kind { object.optional("digits", |it| it.number(0..=32))? } else { None };
     object.finish()?;
     let home = Home::Requests(Vec::new());
     Ok(Field {
@@ -51,6 +52,7 @@ pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
         show,
         longest,
         longest_in_markup,
+        digits,
         escapes: Escapes::None,
     })
 }

@@ -13,6 +13,9 @@ use crate::markup::csv::Csv;
 use crate::markup::{self, Dialect};
 use crate::{Escapes, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError};
 
+/// The fewest digits of a link, unless it declares them. Many customers share `****1234`, `0` or `unknown`.
+const DIGITS_OF_LINK: usize = 5;
+
 impl Shape {
     /// Parses the pages' part of a template: its `fields` and `link`, and what each request says of its
     /// response. The caller takes out all other keys, and fills in the inputs.
@@ -42,11 +45,16 @@ impl Shape {
         (0..shape.lists.len()).try_for_each(|index| list::check(&shape, index))?;
 
         let link = object.optional("link", |source| {
-            let home = &shape.fields[list::id(source, &shape.fields)?].home;
+            let link = list::id(source, &shape.fields)?;
+            let home = &shape.fields[link].home;
             let everywhere = Home::Requests((0..shape.requests.len()).collect());
-            source.require(*home == everywhere, "every request must have this field, outside its lists")
+            source.require(*home == everywhere, "every request must have this field, outside its lists")?;
+            Ok(link)
         })?;
         root.require(pages == 1 || link.is_some(), "several pages need a `link`, to be one customer's")?;
+        if let Some(link) = link.filter(|_| pages > 1) {
+            shape.fields[link].digits.get_or_insert(DIGITS_OF_LINK);
+        }
         object.finish()?;
         Ok(shape)
     }
@@ -139,6 +147,7 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         show: false,
         longest,
         longest_in_markup: longest,
+        digits: None,
         escapes: Escapes::Json,
     };
     Ok(Some(Cursor {

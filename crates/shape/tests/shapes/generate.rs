@@ -121,7 +121,8 @@ impl Model {
         if skips {
             fields["kind"]["skip"] = json!(["FEE", "Zinsä*"]);
         }
-        let text = json!({"requests": [request], "fields": fields, "link": "owner"});
+        let mut text = json!({"requests": [request], "fields": fields, "link": "owner"});
+        text["fields"]["owner"]["digits"] = 2.into();
         Self { text, pages, root, takes_all, skips }
     }
 

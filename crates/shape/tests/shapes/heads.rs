@@ -14,7 +14,7 @@ fn rig() -> Rig {
     Rig::new(json!({
         "requests": [{"content_type": "application/json;v=2", "json": {},
                       "head": {"x-OWNER": "{owner}", "Content-Language": ["en", "en-*"]}}],
-        "fields": {"owner": {"type": "id"}}}))
+        "fields": {"owner": {"type": "id", "digits": 0}}}))
 }
 
 fn pages(head: &[u8]) -> [Vec<Page<&[u8]>>; 1] {
@@ -80,7 +80,8 @@ fn an_author_can_allow_another_status_and_an_attachment() {
 
 #[test]
 fn no_header_for_framing_or_age_can_be_hidden_changed_or_moved() {
-    let rig = Rig::new(json!({"link": "owner", "fields": {"owner": {"type": "id"}}, "requests": [{
+    let rig =
+        Rig::new(json!({"link": "owner", "fields": {"owner": {"type": "id", "digits": 0}}, "requests": [{
         "pages": 2, "content_type": "application/json;v=2", "json": {},
         "head": {"x-owner": "{owner}", "content-language": "{any}"}}]}));
     let headers = public_headers(HEAD.as_bytes()).unwrap();

@@ -30,7 +30,7 @@ fn holder(name: &str) -> Shown {
 #[test]
 fn income_over_three_pages_is_proved_and_verified() {
     let rig = Rig::new(example());
-    let pages = [0, 1, 2].map(|page| statement(page, "c-17", 50, 20));
+    let pages = [0, 1, 2].map(|page| statement(page, "c-40017", 50, 20));
     let pages = [plain(&pages.each_ref().map(String::as_bytes))];
     let texts = rig.compiled.texts(pages.to_vec());
     let picks = rig.shape.pick(&pages).unwrap();
@@ -59,7 +59,7 @@ fn pages_must_be_one_customers_and_not_repeat_each_other() {
     text["fields"]["holder"]["show"] = json!(false);
     let rig = Rig::new(text);
     let [first, second, others] =
-        [(0, "c-17"), (1, "c-17"), (1, "c-18")].map(|(at, id)| statement(at, id, 3, 1));
+        [(0, "c-40017"), (1, "c-40017"), (1, "c-40018")].map(|(at, id)| statement(at, id, 3, 1));
     let picks = rig.pick(&[first.as_bytes(), second.as_bytes()]).unwrap();
     let read = |next: &str| rig.read(&[first.as_bytes(), next.as_bytes()], &picks).map(|_| ());
     assert_eq!(read(&second), Ok(()));
@@ -76,7 +76,7 @@ fn two_requests_are_linked_and_show_dates_and_amounts() {
             {"json": {"of": "{owner}", "count": "{any}", "loans": [{"owed": "{debt}"}]},
              "lists": {"/loans": {"take": "all", "most": 3, "end": {"count": "/count"}}}}],
         "fields": {
-            "owner": {"type": "id"},
+            "owner": {"type": "id", "digits": 0},
             "since": {"type": "date", "like": "31 Dec 2026", "show": true},
             "debt": {"type": "amount", "like": "1.234,56 €", "show": true}}});
     let rig = Rig::new(text);
@@ -117,5 +117,5 @@ fn a_claim_needs_the_shapes_pages_and_shown_fields() {
 fn the_examples_readers_are_the_same_everywhere() {
     let readers = Rig::new(example()).claim(&[plain(&[b""])], &holder("Ann")).unwrap().reading.readers;
     let found: Vec<_> = readers.iter().map(|it| (it.states(), hex::encode(&it.digest()[..8]))).collect();
-    assert_eq!(found, [(1117, "dfe9b49094e13457".into()), (426, "75f05d164b36e254".into())]);
+    assert_eq!(found, [(1164, "aefab11637ad142d".into()), (426, "75f05d164b36e254".into())]);
 }

@@ -114,6 +114,7 @@ fn a_header_can_name_the_owner() {
     accounts["head"] = json!({"X-Customer": "{owner}"});
     template["requests"] = json!([request("/me", json!({"name": "{holder}", "id": "{owner}"})), accounts]);
     template["link"] = "owner".into();
+    template["fields"]["owner"]["digits"] = 2.into();
     let mut loan = Loan::new(&template);
     let accounts_of = |owner| page_with(&format!("X-Customer: {owner}\r\n"), r#"{"balance":8200}"#);
     loan.only(&page(r#"{"name":"Ann Archer","id":"c-17"}"#)).fetch(&[1], &accounts_of("c-17")).assert_valid();
@@ -152,4 +153,27 @@ fn a_proof_of_a_name_shows_no_markup() {
         between("", "<a href=/offers>Good offers!!</a>"),
     ]);
     assert_eq!(loan.prove().unwrap().field("holder").unwrap(), ["Ann Archer"]);
+}
+
+#[test]
+fn a_mask_or_a_placeholder_links_no_pages() {
+    let mut template = funds();
+    let me = request("/me", json!({"name": "{holder}", "id": "{owner}"}));
+    template["requests"] = json!([me, request("/accounts", json!({"balance": "{funds}", "of": "{owner}"}))]);
+    template["link"] = "owner".into();
+    let linked_by = |template: &Value, owner: Value| {
+        let mut loan = Loan::new(template);
+        loan.fetch(&[0], &page(&json!({"name": "Ann Archer", "id": owner}).to_string()));
+        loan.fetch(&[1], &page(&json!({"balance": 8200, "of": owner}).to_string()));
+        loan
+    };
+    for shared in [json!("****1234"), json!("unknown"), json!(0)] {
+        let loan = linked_by(&template, shared);
+        refused(loan.lie(|_| {}), Kind::Disclosure, UNPROVED);
+        refused(loan.proof(), Kind::Selector, "`digits`");
+    }
+    linked_by(&template, json!("c-123 45")).assert_valid();
+    linked_by(&template, json!(12345)).assert_valid();
+    template["fields"]["owner"]["digits"] = 0.into();
+    linked_by(&template, json!("ann@mail.test")).assert_valid();
 }
