@@ -32,6 +32,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A renamed class, key or value proved an absence](renamed-value-proves-absence.md)
 - [A repeated id counted the same money twice](repeated-id-doubles-a-total.md)
 - [A row whose JSON was in a script could be missed](script-row-missed.md)
+- [Shapes let a debt be left out, and old wrong verdicts came back](shapes-accepted-too-much.md)
 - [A total passed the first rule on items](total-passes-item.md)
 - [A row of totals was summed with the accounts](total-row-summed.md)
 

@@ -133,16 +133,16 @@ fn an_upgraded_template_keeps_its_requests_its_link_and_its_tests() {
     desk.run("upgrade old.json -o request.json").ok();
     desk.run("sign request.json --key key").refused(1, "is a draft");
     for (name, balance) in [("Ann", "$6,000.00"), ("Bob", "$4,999.99"), ("Cy", "$5,000.00")] {
-        desk.write(name, &json!({"id": format!("c-{name}"), "name": name}).to_string());
+        desk.write(name, &json!({"id": format!("c-40017{name}"), "name": name}).to_string());
         desk.write(
             &format!("{name}2"),
-            &json!({"customer": format!("c-{name}"), "accounts": [{"balance": balance}]}).to_string(),
+            &json!({"customer": format!("c-40017{name}"), "accounts": [{"balance": balance}]}).to_string(),
         );
     }
     let pages = |name: &str| format!("--response {name} --response {name}2");
     let draft = |more: &str| {
         desk.run(&format!(
-            "draft request.json -o t.json --name holder=Ann --id customer=c-Ann {more} {} --next {}",
+            "draft request.json -o t.json --name holder=Ann --id customer=c-40017Ann {more} {} --next {}",
             pages("Ann"),
             pages("Bob")
         ))

@@ -265,3 +265,93 @@ fn no_change_to_what_is_stated_of_a_page_leaves_a_claim_true() {
         assert!(loan.lie(|plan| plan.claim = claim).is_err(), "byte {at} with {flip}");
     }
 }
+
+/// Under a hash key of zero, a tag that is its record's true mask holds for any ciphertext.
+#[test]
+fn the_hash_key_is_proved_even_where_every_mask_is_true() {
+    let mut loan = Loan::new(&funds());
+    let mut plan = loan.only(&page(FUNDED)).plan();
+    let mut altered = loan.sessions[0].1.recording.clone();
+    let Decryption::Part { hash_key, masks, .. } = &mut plan.evidence().response else {
+        panic!("it hides nothing")
+    };
+    *hash_key = [0; 16];
+    let mut end = 0;
+    for mask in masks.chunks(16) {
+        end += 5 + usize::from(u16::from_be_bytes([altered.records[end + 3], altered.records[end + 4]]));
+        altered.records[end - 16..end].copy_from_slice(mask);
+    }
+    loan.sessions[0].1 = loan.world.attest(altered);
+    let Recording { records, statement, .. } = loan.sessions[0].1.recording.clone();
+    let transcript = &mut plan.evidence().transcript;
+    (transcript.records, transcript.statement) = (records, statement);
+    refused(loan.submit(&plan), Kind::Disclosure, UNPROVED);
+}
+
+#[test]
+fn a_records_text_is_no_padding() {
+    let mut loan = Loan::new(&funds());
+    let mode = Mode::ALL.into_iter().find(|mode| mode.suite.version() == Version::Tls13).unwrap();
+    loan.world = World::in_mode(mode, "--only tls13");
+    loan.closes = true;
+    let response = format!("HTTP/1.1 200 OK\r\n{JSON}\r\n{FUNDED}");
+    let mut followed_by = |rest: &str| {
+        loan.only(&(response.clone() + rest)).lie(|plan| {
+            let Decryption::Part { endings, text, .. } = &mut plan.evidence().response else {
+                panic!("it hides nothing")
+            };
+            let last = endings.iter_mut().rfind(|it| it.ty == ContentType::ApplicationData as u8).unwrap();
+            last.padding += rest.len() as u16;
+            *text = Excerpt { runs: vec![(0, response.len() as u32)], bytes: CLOSE_NOTIFY.1.to_vec() };
+        })
+    };
+    assert!(followed_by("").unwrap().is_valid());
+    refused(followed_by("\x17 An error"), Kind::Disclosure, UNPROVED);
+}
+
+#[test]
+fn a_hole_has_the_same_padding_in_every_place() {
+    let mut loan = Loan::new(&income());
+    let [first, second] = [1, 2].map(|id| page(&statement("c-17", &[(id, 5000)])));
+    loan.fetch(&[0], &first).fetch(&[1], &second).assert_valid();
+    loan.sessions.pop();
+    loan.values.set("token", &format!("{TOKEN}="));
+    let plan = loan.fetch(&[1], &second).plan();
+    refused(loan.submit(&plan), Kind::Disclosure, UNPROVED);
+}
+
+/// A template of two pages that only their keys tell apart.
+fn funds_and_debt() -> Loan {
+    let requests = [
+        request("/checking", json!({"of": "{owner}", "funds": "{funds}"})),
+        request("/card", json!({"of": "{owner}", "debt": 0})),
+    ];
+    Loan::new(&json!({"version": 3, "link": "owner", "requests": requests, "fields": {
+        "owner": {"type": "id"}, "funds": {"type": "amount", "like": "1234", "at_least": "5000"}}}))
+}
+
+#[test]
+fn pages_that_ignored_names_make_alike_share_no_session() {
+    let mut loan = funds_and_debt();
+    let honest = page(r#"{"of":40017,"funds":9000}"#) + &page(r#"{"of":40017,"debt":0}"#);
+    loan.fetch(&[0, 1], &honest).assert_valid();
+    loan.sessions.clear();
+    let swapped =
+        page(r#"{"of":40017,"funds":9000,"debt":8000}"#) + &page(r#"{"of":40017,"funds":1,"debt":0}"#);
+    let names = [(0, "debt"), (1, "funds")]
+        .map(|(at, name)| NewName { place: format!("/requests/{at}/json"), name: name.to_owned() });
+    assert_eq!(
+        reason(loan.fetch(&[0, 1], &swapped).lie(|plan| plan.claim.ignored = names.into())),
+        "pipelining"
+    );
+}
+
+#[test]
+fn no_request_is_left_out() {
+    let mut loan = funds_and_debt();
+    loan.fetch(&[0], &page(r#"{"of":40017,"funds":9000}"#)).fetch(&[1], &page(r#"{"of":40017,"debt":0}"#));
+    let mut claim = loan.plan().claim;
+    assert!(claim.read(&loan.template).is_ok());
+    claim.sessions.pop();
+    refused(claim.read(&loan.template).map(drop), Kind::Format, "needs its first page");
+}
