@@ -8,6 +8,12 @@ pub fn vectorized<J: Vectorized>(job: J) -> J::Output {
     Level::best().run(job)
 }
 
+/// Runs `job` as a browser would, so that a test can compare the result with that of [`vectorized`]. The job
+/// must not hash.
+pub fn portably<J: Vectorized>(job: J) -> J::Output {
+    job.run::<crate::kernel::portable::Lane>()
+}
+
 /// Runs plain loops that the compiler can vectorise, compiled for the widest registers that the processor has.
 /// That reaches only inlined code, so mark the closure `#[inline(always)]`.
 pub fn widened<T>(loops: impl FnOnce() -> T) -> T {

@@ -27,7 +27,7 @@ mod triples;
 pub use buckets::dots_with_public;
 pub use ccr::Ccr;
 pub use cipher::Aes;
-pub use dispatch::{vectorized, widened};
+pub use dispatch::{portably, vectorized, widened};
 pub use gf128::{Gf128, lift, xor_into};
 pub use kernel::{prefetch, prefetch_after};
 pub use keystreams::Keystreams;

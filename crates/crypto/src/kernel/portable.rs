@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 use super::combed::Unreduced;
 use super::{permuted, sliced};
 use crate::ccr::Row;
-use crate::{Gf128, HashKey, Lanes, Run, xor_into};
+use crate::{Gf128, HashKey, Lanes, Planes, Run, xor_into};
 
 /// Blocks handed to the cipher at a time.
 const RUN: usize = sliced::LANES;
@@ -157,7 +157,11 @@ pub(crate) fn mul_slices(a: &[Gf128], b: &[Gf128], out: &mut [Gf128]) {
 }
 
 pub(crate) fn scale(a: &[Gf128], scalar: Gf128, out: &mut [Gf128]) {
-    for (out, &a) in out.iter_mut().zip(a) {
+    let (whole, rest) = a.as_chunks();
+    for (out, &a) in out.as_chunks_mut().0.iter_mut().zip(whole) {
+        *out = (Planes::new(a) * Planes::new([scalar; _])).elements();
+    }
+    for (out, &a) in out[a.len() - rest.len()..].iter_mut().zip(rest) {
         *out = mul(a, scalar);
     }
 }

@@ -5,7 +5,7 @@ use blindnotary_crypto::gf8::{BASIS, BASIS_SQUARED};
 use blindnotary_crypto::{Gf128, vectorized, widened};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use super::lift::{CHUNK, Column, LiftTags, LiftValues, Sources, Tags, WeighBits};
+use super::lift::{Bases, CHUNK, Column, LiftTags, LiftValues, Sources, Tags, WeighBits};
 use super::linear::{Linear, UNAFFINE_CONSTANT, rows, unaffine, unmix_column};
 use super::wiring::{Byte, Bytes, Use, Wiring};
 use crate::check::{Constraints, Shortcut, Tested};
@@ -37,7 +37,7 @@ pub(super) fn apply_form(form: &Form, byte: u8) -> Gf128 {
 /// What takes the MACs or keys of S-boxes' bits to those of some forms.
 pub(super) struct Lifting {
     /// The forms of x on the input's bits, and those of y on the output's, constants aside.
-    bases: Forms,
+    bases: Bases,
     /// For x and for y, both forms' tags of each constant byte.
     constants: Secret<[Gf128; 2]>,
 }
@@ -52,7 +52,7 @@ impl Lifting {
             let tags = Zeroizing::new(forms.map(|form| form.map(|image| image * one)));
             constants.extend((0..=u8::MAX).map(|byte| tags.each_ref().map(|form| apply_form(form, byte))));
         }
-        Self { bases: [forms[0], on_outputs], constants }
+        Self { bases: Bases::new([forms[0], on_outputs]), constants }
     }
 
     /// Both forms' tags of a public x, for side 0, or a public y.

@@ -1,9 +1,13 @@
 //! From S-boxes' bits to field elements and back, one S-box to a lane.
 
+use std::cell::OnceCell;
+
 use blindnotary_crypto::gf8::{BASIS, BASIS_SQUARED};
-use blindnotary_crypto::{Gf128, Lanes, Vectorized, prefetch_after};
+use blindnotary_crypto::{Gf128, Lanes, Planes, Vectorized, prefetch_after};
+use bytemuck::cast;
 
 use super::linear::{Linear, rows, unmix_column};
+use crate::Secret;
 
 /// Uses folded at a time, which keeps the working set in the first-level cache. Each has at most four S-boxes.
 pub(super) const CHUNK: usize = 16;
@@ -51,21 +55,61 @@ impl<L: Lanes> Sliced<L> {
     fn gather([a, b, c, d]: [&Tags; 4]) -> Self {
         Self(each_bit!(|bit| L::gather([&a[bit], &b[bit], &c[bit], &d[bit]])))
     }
+}
 
-    /// Writes each lane's inner product with each basis, at that lane's place in that basis's column.
+/// Two bases for the bits of an S-box's input, and two for those of its output.
+pub(super) struct Bases {
+    sides: [[Tags; 2]; 2],
+    /// For each of the two bases and each bit: the input's element in the low half, and the output's in the high one.
+    planes: OnceCell<Vec<Planes>>,
+}
+
+impl Bases {
+    pub fn new(sides: [[Tags; 2]; 2]) -> Self {
+        Self { sides, planes: OnceCell::new() }
+    }
+
+    fn planes(&self) -> &[Planes] {
+        let planes = |i: usize| Planes::new(cast(self.sides.map(|bases| [bases[i / 8][i % 8]; 4 * CHUNK])));
+        self.planes.get_or_init(|| (0..16).map(planes).collect())
+    }
+}
+
+/// Takes the tags of some S-boxes' inputs, for side 0, or of their outputs, with each lane's place in the chunk.
+trait Sink {
+    fn take<L: Lanes>(&mut self, side: usize, places: &[usize], bytes: &Sliced<L>);
+}
+
+/// Writes each lane's inner product with each basis, at that lane's place in that basis's column.
+impl Sink for LiftTags<'_> {
     #[inline(always)]
-    fn lift(&self, bases: &[Tags; 2], places: &[usize], columns: &mut [Column; 2]) {
-        for (basis, column) in bases.iter().zip(columns) {
+    fn take<L: Lanes>(&mut self, side: usize, places: &[usize], bytes: &Sliced<L>) {
+        for (basis, column) in self.bases.sides[side].iter().zip(&mut self.columns[side]) {
             let mut sum = L::NOTHING;
-            let mut lanes = [Gf128::ZERO; 4];
-            for (tags, &element) in self.0.iter().zip(basis) {
+            for (tags, &element) in bytes.0.iter().zip(basis) {
                 sum = sum ^ tags.times(L::splat(element));
             }
-            L::reduce(sum).store(&mut lanes);
-            for (&place, lane) in places[..L::WIDTH].iter().zip(lanes) {
-                column[place] = lane;
-            }
+            scatter(L::reduce(sum), places, column);
         }
+    }
+}
+
+/// Keeps a column for each bit and side, for products by [`Planes`].
+impl Sink for Vec<[Column; 2]> {
+    #[inline(always)]
+    fn take<L: Lanes>(&mut self, side: usize, places: &[usize], bytes: &Sliced<L>) {
+        for (sides, &tags) in self.iter_mut().zip(&bytes.0) {
+            scatter(tags, places, &mut sides[side]);
+        }
+    }
+}
+
+#[inline(always)]
+fn scatter<L: Lanes>(register: L, places: &[usize], column: &mut Column) {
+    let mut lanes = [Gf128::ZERO; 4];
+    register.store(&mut lanes);
+    for (&place, lane) in places[..L::WIDTH].iter().zip(lanes) {
+        column[place] = lane;
     }
 }
 
@@ -101,7 +145,7 @@ fn padded<T: Copy>(few: &[(usize, T)]) -> ([usize; 4], [T; 4]) {
 /// Sets the inner products of the inputs' tags with two bases, and of the outputs' with two others.
 pub(super) struct LiftTags<'a> {
     pub sources: &'a Sources<'a>,
-    pub bases: &'a [[Tags; 2]; 2],
+    pub bases: &'a Bases,
     pub columns: &'a mut [[Column; 2]; 2],
 }
 
@@ -109,19 +153,41 @@ impl Vectorized for LiftTags<'_> {
     type Output = ();
 
     #[inline(always)]
-    fn run<L: Lanes>(self) {
-        let Self { sources, bases: [on_inputs, on_outputs], columns: [inputs, outputs] } = self;
-        for few in sources.inputs.chunks(L::WIDTH) {
-            let (places, bytes) = padded(few);
-            Sliced::<L>::gather(bytes).lift(on_inputs, &places, inputs);
+    fn run<L: Lanes>(mut self) {
+        // Planes cost the same however few of their elements are in use.
+        if L::CHEAP_PRODUCTS || self.sources.inputs.len() < 2 * CHUNK {
+            return self.sources.pour::<L>(&mut self);
         }
-        for few in sources.singles.chunks(L::WIDTH) {
+        let mut bits = Secret::new(vec![[[Gf128::ZERO; 4 * CHUNK]; 2]; 8]);
+        self.sources.pour::<L>(&mut *bits);
+        let mut sums = [Planes::ZERO; 2];
+        for (bit, &tags) in bits.iter().enumerate() {
+            let tags = Planes::new(cast(tags));
+            for (sum, basis) in sums.iter_mut().zip(self.bases.planes().chunks(8)) {
+                *sum = *sum ^ (tags * basis[bit]);
+            }
+        }
+        for (form, sum) in sums.into_iter().enumerate() {
+            [self.columns[0][form], self.columns[1][form]] = cast::<_, [Column; 2]>(sum.elements());
+        }
+    }
+}
+
+impl Sources<'_> {
+    /// Passes on the tags of every input and output.
+    #[inline(always)]
+    fn pour<L: Lanes>(&self, sink: &mut impl Sink) {
+        for few in self.inputs.chunks(L::WIDTH) {
+            let (places, bytes) = padded(few);
+            sink.take(0, &places, &Sliced::<L>::gather(bytes));
+        }
+        for few in self.singles.chunks(L::WIDTH) {
             let (places, [a, b, c, d]) = padded(few);
             let sum =
                 Sliced::<L>::gather([a[0], b[0], c[0], d[0]]).xor(Sliced::gather([a[1], b[1], c[1], d[1]]));
-            sum.lift(on_outputs, &places, outputs);
+            sink.take(1, &places, &sum);
         }
-        for few in sources.mixed.chunks(L::WIDTH) {
+        for few in self.mixed.chunks(L::WIDTH) {
             let (places, [a, b, c, d]) = padded(few);
             let mut mixed = [Sliced([L::splat(Gf128::ZERO); 8]); 4];
             for (row, sum) in mixed.iter_mut().enumerate() {
@@ -133,7 +199,7 @@ impl Vectorized for LiftTags<'_> {
                 }
             }
             for (row, output) in unmix_column(mixed).iter().enumerate() {
-                output.lift(on_outputs, &places.map(|place| place + row), outputs);
+                sink.take(1, &rows(|lane| places[lane] + row), output);
             }
         }
     }
@@ -190,6 +256,36 @@ impl Vectorized for WeighBits<'_> {
                 }
             }
             *on_bits = bytemuck::cast(rows(|byte| rows(|pair| weights[pair][byte])));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindnotary_crypto::{Prg, portably, vectorized};
+
+    use super::*;
+
+    /// A browser takes other steps than a notary, and no other test here would run them.
+    #[test]
+    fn planes_lift_as_registers_do() {
+        let mut prg = Prg::new(Gf128(1));
+        let tags = prg.blocks(8 * 12 * CHUNK);
+        let bytes: &[Tags] = tags.as_chunks().0;
+        let words: &[[Tags; 4]] = bytes.as_chunks().0;
+        let bases = Bases::new([(); 2].map(|()| [(); 2].map(|()| [(); 8].map(|()| prg.block()))));
+        for singles in [0, 3, CHUNK] {
+            let mixed =
+                (0..CHUNK - singles).map(|i| (singles + 4 * i, [&words[CHUNK + i], &words[2 * CHUNK + i]]));
+            let sources = Sources {
+                inputs: bytes[..4 * CHUNK - 3 * singles].iter().enumerate().collect(),
+                singles: (0..singles).map(|i| (i, [&bytes[100 + i], &bytes[150 + i]])).collect(),
+                mixed: mixed.collect(),
+            };
+            let [mut portable, mut best] = [[[[Gf128::ZERO; 4 * CHUNK]; 2]; 2]; 2];
+            portably(LiftTags { sources: &sources, bases: &bases, columns: &mut portable });
+            vectorized(LiftTags { sources: &sources, bases: &bases, columns: &mut best });
+            assert_eq!(portable, best);
         }
     }
 }

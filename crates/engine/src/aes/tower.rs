@@ -181,9 +181,12 @@ impl Shares {
     /// This party's share of the norm's inverse plus t, where `offset` is the norm plus s.
     #[inline]
     pub fn masked_inverse(&self, offset: u8) -> u8 {
-        let rows = TABLES.inverse[usize::from(offset)].iter().rev();
-        let parity = |row: &Monomials| ((row & self.monomials).count_ones() & 1) as u8;
-        rows.fold(0, |nibble, row| nibble << 1 | parity(row)) ^ self.nibbles & 15
+        let rows: u64 = bytemuck::cast(TABLES.inverse[usize::from(offset)]);
+        let terms = rows & bytemuck::cast::<_, u64>([self.monomials; 4]);
+        let parities = [8, 4, 2, 1].into_iter().fold(terms, |sums, shift| sums ^ sums >> shift);
+        // The multiplication moves the lowest bit of each row to the top nibble.
+        let share = (parities & 0x0001_0001_0001_0001).wrapping_mul(0x1000_2000_4000_8000) >> 60;
+        share as u8 ^ self.nibbles & 15
     }
 
     /// This party's share of S(x), where `offset` is x + r and `inverse` is the norm's inverse plus t.

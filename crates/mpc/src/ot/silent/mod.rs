@@ -162,6 +162,8 @@ pub struct Holder {
     macs: Secret<Gf128>,
     punctures: Secret<Punctures>,
     corrections: Vec<Corrections>,
+    /// The point at which each group is checked.
+    points: Vec<[Gf128; DEPTH]>,
     challenge: [u8; CHALLENGE_LEN],
 }
 
@@ -190,12 +192,11 @@ impl Holder {
         let seed = Gf128::from_bytes(random());
         let mut coefficients = Prg::new(seed);
         let mut masked = Gf128::from_bytes(*mask);
-        for (group, (punctures, corrections)) in punctures.iter().zip(&corrections).enumerate() {
-            let point = public.point(group, corrections);
-            masked ^=
-                dot(&punctures.map(|puncture| weight_of(puncture, &point)), &coefficients.blocks(GROUP));
+        let points: Vec<_> = (0..).zip(&corrections).map(|(group, sent)| public.point(group, sent)).collect();
+        for (punctures, point) in punctures.iter().zip(&points) {
+            masked ^= dot(&punctures.map(|puncture| weight_of(puncture, point)), &coefficients.blocks(GROUP));
         }
-        Ok(Self { public, macs, punctures, corrections, challenge: bytemuck::cast([seed, masked]) })
+        Ok(Self { public, macs, punctures, corrections, points, challenge: bytemuck::cast([seed, masked]) })
     }
 
     /// The message for [`Keeper::respond`].
@@ -209,7 +210,7 @@ impl Holder {
         let mut sums = Secret::new(Vec::with_capacity(GROUP * self.punctures.len()));
         let mut check = |group: usize, leaves: &mut [Gf128]| {
             self.regrow(group, leaves);
-            sums.extend(Grove(leaves).weigh(&weights(&self.public.point(group, &self.corrections[group]))));
+            sums.extend(Grove(leaves).weigh(&weights(&self.points[group])));
         };
         for (batch, macs) in kept.iter_mut().enumerate() {
             *macs = Secret::new(Vec::with_capacity(BATCH));
