@@ -311,7 +311,9 @@ fn a_records_text_is_no_padding() {
 
 #[test]
 fn a_hole_has_the_same_padding_in_every_place() {
-    let mut loan = Loan::new(&income());
+    let mut template = income();
+    template["requests"][0]["headers"] = json!({"Cookie": "session={{token}}"});
+    let mut loan = Loan::new(&template);
     let [first, second] = [1, 2].map(|id| page(&statement("c-17", &[(id, 5000)])));
     loan.fetch(&[0], &first).fetch(&[1], &second).assert_valid();
     loan.sessions.pop();
