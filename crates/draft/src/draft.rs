@@ -19,6 +19,9 @@ const SHAPE_KEYS: [&str; 4] = ["head", "lists", "guard", "last_tag"];
 /// A field's keys that test its value.
 const TESTS: [&str; 6] = ["at_least", "at_most", "sum_at_least", "sum_at_most", "from", "to"];
 
+/// The most digits of a link that is asked about. A shape needs five, unless its author says otherwise.
+const SHORT_LINK: usize = 7;
+
 /// A template's requests, and the shapes that they have so far.
 pub struct Draft {
     file: Value,
@@ -109,6 +112,9 @@ impl Draft {
         file["fields"] = Value::from_iter(ids.iter().map(|&name| (name, json!({"type": "id"}))));
         for request in file::requests_mut(&mut file) {
             request["json"] = Value::from_iter(ids.iter().map(|&name| (name, format!("{{{name}}}"))));
+            if let Some(cursor) = request["pages"]["cursor"].as_str().map(str::to_owned) {
+                request["json"][&cursor] = format!("{{{cursor}}}").into();
+            }
             request["content_type"] = request.get("content_type").cloned().unwrap_or(json!("*/*"));
         }
         for key in ["inputs", "values"] {
@@ -129,6 +135,7 @@ impl Draft {
             return Err(Error(ONE_CUSTOMER.to_owned()));
         }
         let mut interview = Interview::new(answers, request, self.fields.clone());
+        interview.is_last = request + 1 == file::requests(&self.file).len();
         let mut pointers = Vec::new();
         for pointer in &self.pointers {
             let wanted = interview.setting(&format!("{}.request", pointer.name));
@@ -136,6 +143,9 @@ impl Draft {
                 !self.placed.contains(&pointer.name) && wanted.is_none_or(|it| it.parse() == Ok(request + 1));
             pointers.extend((is_open || self.file["link"] == pointer.name).then_some(pointer));
             settle(&mut interview, pointer);
+            if self.file["link"] == pointer.name {
+                settle_link(&mut interview, pointer);
+            }
         }
         let body = response(&mut interview, &pointers, pages)?;
         let Some(Body { keys, placed }) = body.filter(|_| interview.questions.is_empty()) else {
@@ -159,11 +169,8 @@ impl Draft {
 
     /// The template's text. It fails if an answer has meant nothing, since a misspelled one would leave a value free.
     pub fn finish(mut self, answers: &Answers) -> Result<String> {
-        if let Some(Pointer { name, text, .. }) =
-            self.pointers.iter().find(|it| !self.placed.contains(&it.name))
-        {
-            let advice = "Copy it as the response spells it, and in JSON take a whole value";
-            return Err(Error(format!("no page of the first customer has {text:?}, for {name}. {advice}")));
+        if let Some(pointer) = self.pointers.iter().find(|it| !self.placed.contains(&it.name)) {
+            return Err(pointer.missing());
         }
         let named = answers.free.iter().filter(|name| *name != REST);
         if let Some(name) =
@@ -202,13 +209,14 @@ fn declared(pointer: &Pointer, mut field: Value) -> Value {
 
 /// Gives a field the keys that the author has set, and asks for a test if it would prove nothing.
 fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) {
-    for key in
-        TESTS.into_iter().chain(["like", "negative", "label", "show", "longest", "take", "skip", "months"])
+    for key in TESTS
+        .into_iter()
+        .chain(["like", "negative", "label", "show", "longest", "digits", "take", "skip", "months"])
     {
         let Some(text) = interview.setting(&format!("{name}.{key}")) else { continue };
         interview.fields[name][key] = match key {
             "take" | "skip" | "months" => text.split('|').collect(),
-            "show" | "longest" => serde_json::from_str(text).unwrap_or_else(|_| text.into()),
+            "show" | "longest" | "digits" => serde_json::from_str(text).unwrap_or_else(|_| text.into()),
             _ => text.into(),
         };
     }
@@ -220,6 +228,19 @@ fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) {
         _ => return,
     };
     interview.answer(format!("{name}.{key}"), question, Vec::new());
+}
+
+/// Asks about a link that is so short that the shape would take it, or an older customer's, for a mask.
+fn settle_link(interview: &mut Interview, Pointer { name, text, .. }: &Pointer) {
+    if text.matches(|c: char| c.is_ascii_digit()).count() <= SHORT_LINK
+        && interview.fields[name].get("digits").is_none()
+    {
+        let question = format!(
+            "What are the fewest digits that {name} can have? Say 0 if the bank never writes a mask or a \
+             placeholder there."
+        );
+        interview.answer(format!("{name}.digits"), question, Vec::new());
+    }
 }
 
 /// All that a request says of its response, unless some question must be answered first.

@@ -81,6 +81,8 @@ pub struct Interview<'a> {
     answers: &'a Answers,
     /// Tells the names of a later request's values from the first's.
     prefix: String,
+    /// Whether no later request could have a field that this one lacks.
+    pub is_last: bool,
     /// The template's `fields`.
     pub fields: Map<String, Value>,
     pub questions: Vec<Question>,
@@ -92,7 +94,15 @@ pub struct Interview<'a> {
 impl<'a> Interview<'a> {
     pub fn new(answers: &'a Answers, request: usize, fields: Map<String, Value>) -> Self {
         let prefix = if request == 0 { String::new() } else { format!("{}:", request + 1) };
-        Self { answers, prefix, fields, questions: Vec::new(), used: BTreeSet::new(), notes: Vec::new() }
+        Self {
+            answers,
+            prefix,
+            is_last: false,
+            fields,
+            questions: Vec::new(),
+            used: BTreeSet::new(),
+            notes: Vec::new(),
+        }
     }
 
     fn ask(&mut self, question: Question) {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{Result, interview::Interview};
+use crate::{Error, Result, interview::Interview};
 
 /// A field's type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
@@ -68,6 +68,12 @@ impl Pointer {
         })
     }
 
+    /// The error for a value that no page has.
+    pub(crate) fn missing(&self) -> Error {
+        let advice = "Copy it as the response spells it, and in JSON take a whole value";
+        Error(format!("no page of the first customer has {:?}, for {}. {advice}", self.text, self.name))
+    }
+
     /// Whether the field only makes sense together with others of its row.
     fn belongs_to_row(&self, interview: &Interview) -> bool {
         let is_summed = |key: &&str| interview.fields[&self.name].get(key).is_some();
@@ -85,7 +91,13 @@ pub fn locate<'p, T>(
     if found.is_empty() {
         let problem = "the first customer's page has none of the values that you point at. Copy each as the \
                        response spells it, and check that the login still works";
-        return Err(crate::Error(problem.to_owned()));
+        return Err(Error(problem.to_owned()));
+    }
+    // An id may still be in a header.
+    let is_missing =
+        |it: &&&Pointer| it.kind != Kind::Id && found.iter().all(|(other, _)| other.name != it.name);
+    if let Some(pointer) = pointers.iter().find(is_missing).filter(|_| interview.is_last) {
+        return Err(pointer.missing());
     }
     found.sort_by_key(|(pointer, places)| (pointer.belongs_to_row(interview), places.len()));
     let count = found.len();

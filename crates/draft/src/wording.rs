@@ -54,6 +54,9 @@ impl Texts<'_> {
         }
         self.describe_fields(interview);
         let held = self.shared();
+        if held.contains("}{") {
+            return Err(crate::Error(format!("point at the whole value in {:?}", self.customers[0])));
+        }
         let freed = match self.fields.is_empty() {
             true => ANY.to_owned(),
             false => self.outline(|piece| !is_word(piece) && self.is_shared(piece)),

@@ -246,6 +246,8 @@ pub struct Field {
     pub longest_in_markup: usize,
     /// The fewest digits of an id, if it declares them or links pages.
     pub digits: Option<usize>,
+    /// Whether it names the customer, and so has one value even in rows.
+    pub is_link: bool,
     /// How the first place that has it spells it.
     pub escapes: Escapes,
 }

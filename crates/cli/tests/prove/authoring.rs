@@ -177,3 +177,29 @@ fn a_trial_finds_what_the_bank_needs_and_repeats_only_what_is_repeatable() {
     assert!(attempt().is_null());
     assert_eq!(stage.bank.exchanges().len(), before + 1);
 }
+
+#[test]
+fn a_draft_follows_a_cursor_and_leaves_a_bound_to_the_lender() {
+    let stage = Stage::new(1, &[]);
+    let url = stage.bank.api_url("/v2/statement");
+    let pages = json!({"most": 6, "cursor": "next", "url": format!("{url}?after={{{{next}}}}")});
+    let request = json!({"url": url, "headers": {"Authorization": "Bearer {{token}}"}, "pages": pages, "no_uploads": true});
+    let inputs = json!({"least": {"type": "integer", "range": [1, 30000], "label": "Least pay"}});
+    stage.write("r.json", &json!({"version": 3, "inputs": inputs, "requests": [request]}).to_string());
+    let [own, other] =
+        [&stage.login, &harbor::Login::of("bob")].map(|it| format!("--var=token={}", it.token));
+    let allow = "--allow harbor.test --allow reads";
+    let fields = "--id tx=t0009 --id next=row+/20 --word kind=SALARY --amount pay=2500.00 --set pay.sum_at_least={{least}}";
+    let link = format!("--id owner={} --link owner", stage.login.customer);
+    stage
+        .author(
+            &format!("draft r.json -o t.json {allow} {fields} {link} --free rest"),
+            &[&own, "--next", &other],
+        )
+        .ok();
+    for (least, code) in [("least=25000", 0), ("least=25001", 1)] {
+        stage.run(&["template", "fill", "t.json", "--value", least, "-o", "filled.json"]).ok();
+        let tried = stage.author(&format!("try filled.json {allow}"), &[&other]).json(code);
+        assert_eq!(tried["customers"][0]["requests"].as_array().unwrap().len(), 5);
+    }
+}

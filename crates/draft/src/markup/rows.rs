@@ -17,7 +17,9 @@ const MAX_TAGS: usize = 128;
 /// The most tags of a row that is taken without a question.
 const MAX_UNASKED: usize = 8;
 /// How many rows the author may choose from.
-const MAX_CHOICES: usize = 5;
+const MAX_CHOICES: usize = 9;
+/// How many of the elements before a value's may start its row.
+const MAX_LABELS: usize = 3;
 
 /// Where a value stands.
 #[derive(Clone)]
@@ -106,10 +108,13 @@ pub fn around(
             return Ok(Some(span));
         }
         rows.push(span.clone());
-        // A label often comes just before its value, with nothing around both.
-        let labelled = tree.previous(outer).map(|label| label..span.end);
+        // Labels often come just before their value, with nothing around them all.
+        let earlier = std::iter::successors(tree.previous(outer), |&it| tree.previous(it));
+        let labelled = earlier.take(MAX_LABELS).map(|label| label..span.end);
         let parent = tree.lineage(outer).nth(1).map(|it| tree.span(it)).filter(|it| it.len() <= MAX_TAGS);
-        rows.extend(labelled.filter(|it| parent.is_none_or(|parent| tree.read(&parent) != tree.read(it))));
+        rows.extend(
+            labelled.filter(|it| parent.as_ref().is_none_or(|parent| tree.read(parent) != tree.read(it))),
+        );
     }
     rows.retain(|row| row.len() <= MAX_TAGS && row.contains(&spot.token));
     if rows.is_empty() {

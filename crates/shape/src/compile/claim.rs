@@ -151,7 +151,10 @@ impl Compiled {
                     reading.checks.extend(needs_check.then_some(Check::Same(slot(index), slot(index))));
                     pages..=pages
                 }
-                Home::List(list) => Per::Row(*list).times(shape, counts),
+                Home::List(list) => {
+                    reading.checks.extend(field.is_link.then_some(Check::Same(slot(index), slot(index))));
+                    Per::Row(*list).times(shape, counts)
+                }
             };
             reading.fields.push(Room { width: if field.is_copied() { field.longest } else { 0 }, values });
             reading.checks.extend(test(field, slot(index)));

@@ -1,8 +1,9 @@
 //! Chooses the rows that an honest borrower takes.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-use super::{Found, Matched, Row};
+use super::{Found, Matched, Row, Value};
 use crate::language::{Shape, Take};
 use crate::{Fault, Pages, Pick, Unmet};
 
@@ -98,12 +99,27 @@ impl Shape {
         let mut all = Selection::default();
         for list in (0..self.lists.len()).filter(takes_some).filter(|&list| outer_of(list) == outer) {
             let rows = around.iter().flat_map(|choice| &choice.open).filter(|(of, _)| *of == list);
-            let one = self.select_rows(list, rows.map(|(_, row)| row).collect());
+            let one = self.select_linked(list, rows.map(|(_, row)| row).collect());
             all.picks.extend(one.picks);
             all.misses += one.misses;
             all.total += one.total;
         }
         all
+    }
+
+    /// Selects among the rows of one customer or account, if the link is in the rows.
+    fn select_linked(&self, index: usize, rows: Vec<&Choice>) -> Selection {
+        let link = self.fields_of(index).find(|(_, field)| field.is_link).map(|(link, _)| link);
+        let mut groups: BTreeMap<&str, Vec<&Choice>> = BTreeMap::new();
+        for row in rows {
+            let owner = match row.value(link) {
+                Some(Found { value: Value::Text(id), .. }) => id,
+                _ => "",
+            };
+            groups.entry(owner).or_default().push(row);
+        }
+        let selections = groups.into_values().map(|rows| self.select_rows(index, rows));
+        selections.min_by_key(|it| it.misses).unwrap_or_else(|| self.select_rows(index, Vec::new()))
     }
 
     /// The largest amounts reach a bound if any do.

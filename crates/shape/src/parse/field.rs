@@ -53,6 +53,7 @@ pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
         longest,
         longest_in_markup,
         digits,
+        is_link: false,
         escapes: Escapes::None,
     })
 }

@@ -46,12 +46,15 @@ impl Shape {
 
         let link = object.optional("link", |source| {
             let link = list::id(source, &shape.fields)?;
-            let home = &shape.fields[link].home;
-            let everywhere = Home::Requests((0..shape.requests.len()).collect());
-            source.require(*home == everywhere, "every request must have this field, outside its lists")?;
+            source.require(
+                shape.can_link(link),
+                "every request must have this field outside its lists, unless one request has it in its only \
+                 list, which takes `some`",
+            )?;
             Ok(link)
         })?;
         root.require(pages == 1 || link.is_some(), "several pages need a `link`, to be one customer's")?;
+        link.into_iter().for_each(|link| shape.fields[link].is_link = true);
         if let Some(link) = link.filter(|_| pages > 1) {
             shape.fields[link].digits.get_or_insert(DIGITS_OF_LINK);
         }
@@ -91,6 +94,23 @@ impl Shape {
         )?;
         self.requests.push(Request { most_pages, head, body, cursor });
         object.finish()
+    }
+
+    /// Whether this `field` ties all that the pages give to one customer.
+    ///
+    /// In rows it does so only if a page without a taken row can give nothing. Fields outside lists are equal on all
+    /// pages, but another list's rows or a list's end could come from a stranger's page.
+    fn can_link(&self, field: usize) -> bool {
+        match self.fields[field].home {
+            Home::Requests(ref requests) => requests.len() == self.requests.len(),
+            Home::List(own) => {
+                let mut lists = self.lists.iter().enumerate();
+                self.requests.len() == 1
+                    && self.lists[own].distinct != Some(field)
+                    && lists
+                        .all(|(index, list)| list.take == if index == own { Take::Some } else { Take::One })
+            }
+        }
     }
 
     /// Notes that the next request has the field `name`, in a row of `list` if any, and returns its index.
@@ -148,6 +168,7 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         longest,
         longest_in_markup: longest,
         digits: None,
+        is_link: false,
         escapes: Escapes::Json,
     };
     Ok(Some(Cursor {

@@ -1,11 +1,11 @@
 //! For each check that a shape compiles to, a false page that breaks it alone, and so would pass without it.
 
-use blindnotary_shape::Shown;
-use blindnotary_zk::relation::reading::Mismatch;
+use blindnotary_shape::{Pick, Shown};
+use blindnotary_zk::relation::reading::{Check, Mismatch};
 use serde_json::json;
 
 use crate::lists::{chain, paged};
-use crate::support::Rig;
+use crate::support::{Rig, parse, plain, prove, relation};
 
 /// Each lie has pages, with the cursors that they were requested with. Every check but the last, which is on
 /// the heads, must be the only one that some lie breaks.
@@ -67,4 +67,42 @@ fn every_check_across_pages_stops_a_lie() {
         &rig,
         &lies.map(|(first, sent, second)| vec![("", body(first)), (sent, body(second))]),
     );
+}
+
+#[test]
+fn a_link_in_rows_keeps_a_strangers_rows_out_of_a_total() {
+    let shape = json!({"link": "owner",
+        "requests": [{"pages": 3, "content_type": "application/json",
+                      "json": [{"of": "{owner}", "id": "{tx}", "sum": "{pay}"}],
+                      "lists": {"": {"take": "some", "most": 4, "distinct": "tx"}}}],
+        "fields": {"owner": {"type": "id"}, "tx": {"type": "id"},
+                   "pay": {"type": "amount", "like": "1234", "sum_at_least": "100"}}});
+    let rig = Rig::new(shape.clone());
+    let first: &[u8] = br#"[{"of":70001,"id":1,"sum":60}]"#;
+    let mixed = br#"[{"of":70000,"id":3,"sum":90},{"of":70001,"id":2,"sum":40}]"#;
+    rig.honest(&[plain(&[first, b"[]", mixed])]).unwrap();
+    assert!(rig.pick(&[br#"[{"of":"**12","id":1,"sum":100}]"#]).is_err());
+
+    for (second, is_honest) in
+        [(br#"[{"of":70001,"id":2,"sum":40}]"#, true), (br#"[{"of":70002,"id":2,"sum":40}]"#, false)]
+    {
+        let (pages, picks) = ([plain(&[first, second])], [0, 1].map(|page| Pick { page, offset: 1 }));
+        assert_eq!(rig.compare(&pages, &picks).is_ok(), is_honest);
+        let mut claim = rig.claim(&pages, &Shown::new()).unwrap();
+        let texts = rig.compiled.texts(pages.to_vec());
+        assert_eq!(prove(&relation(claim.clone(), &texts), &picks).is_some(), is_honest);
+        claim.reading.checks.retain(|check| !matches!(check, Check::Same(..)));
+        assert!(claim.reading.interpret(&texts, &picks).is_ok());
+    }
+
+    // A stranger's page without rows could end the list, or serve another request.
+    let mut whole = shape.clone();
+    whole["requests"][0]["pages"] = 1.into();
+    whole["requests"][0]["lists"][""] =
+        json!({"take": "all", "most": 4, "distinct": "tx", "end": {"fewer_than": 9}});
+    let mut further = shape;
+    further["requests"].as_array_mut().unwrap().push(json!({"content_type": "a/b", "json": {"ok": true}}));
+    for shape in [whole, further] {
+        assert_eq!(parse(&shape).unwrap_err().place, "/link");
+    }
 }
