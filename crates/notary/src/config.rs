@@ -38,11 +38,10 @@ pub struct NotaryConfig {
     pub threads: Option<NonZeroU32>,
     /// Memory for sessions. By default 2 GiB a thread, and at most half of the machine's or container's.
     pub memory_mib: Option<NonZeroU32>,
-    /// The most sessions at once. By default 8,192, or fewer if the limit on open files is low.
+    /// The most sessions at once, counting hellos that wait. By default 8,192, or fewer if the limit on open files is low.
     pub max_sessions: Option<NonZeroU32>,
-    /// The most Mbit/s that admitted sessions may add up to. It spares a burst's first borrowers the seconds in which
-    /// the notary finds its link's limit by itself. It is off by default because a figure that is too low refuses
-    /// borrowers while there is room. Set it for a link that is shared, or billed by its peak. See journal/full-links.md.
+    /// The Mbit/s that the node's link can send. Without it, the node goes by what it has lately delivered, and sessions
+    /// on a full link take up to 16 s each. See journal/queue.md.
     pub bandwidth_mbit: Option<NonZeroU32>,
     /// How often the signing key is replaced. By default, hourly.
     pub rotate_every_s: Option<NonZeroU32>,
@@ -60,7 +59,7 @@ pub struct Capacity {
     pub memory: u64,
     /// Sessions at once.
     pub sessions: usize,
-    /// Bytes sent a second, if the operator has set a limit.
+    /// Bytes sent a second, if the operator has stated it.
     pub bandwidth: Option<u64>,
 }
 

@@ -1,6 +1,6 @@
 //! A connection's first exchange: the greeting, and then a session, an attestation or a refusal.
 //!
-//! A refusal costs a TLS handshake and at most two signature checks, and waits for no other thread.
+//! A refusal costs a TLS handshake and at most five signature checks, and waits for no other thread.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -14,36 +14,47 @@ use blindnotary_trust::{self as trust, Certificate, SessionId, Ticket};
 use blindnotary_wire::{Fault, FrameError, Greeting, HEARTBEAT, Hello, Lookup, Message, Reason, Refusal};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, interval, timeout};
+use tokio::time::{Instant, interval, sleep, timeout};
 use tokio_util::task::TaskTracker;
 
-use crate::admission::{Full, Owner};
+use crate::admission::{Full, Owner, Request};
 use crate::control::Controls;
 use crate::lookups::Lookups;
 use crate::others::Others;
+use crate::places::Places;
 use crate::readiness::Readiness;
 use crate::session::{Admitted, Services, Session};
 use crate::transport::{Link, Transport, Visitor, farewell};
 
-/// How long a connection may take to be admitted or answered.
+/// How long a connection may take to join the queue or be answered.
 const LOBBY_TIME: Duration = Duration::from_secs(10);
 /// How long the log may take over a lookup.
 const LOOKUP_TIME: Duration = Duration::from_secs(4);
-/// The retry hint, before jitter, where the load doesn't give one.
+/// The retry hint, before jitter, where the queue doesn't give one.
 const RETRY: Duration = Duration::from_secs(1);
 
 /// What follows the lobby.
 enum Next {
-    Session(Box<(Session, Offer)>),
+    Queue(Box<Applicant>),
     Command(Call),
 }
 
-/// A refusal, before jitter and before the other notaries are added.
+/// A hello with a valid ticket and offer.
+struct Applicant {
+    link: Link,
+    hello: Hello,
+    offer: Offer,
+    owner: Owner,
+    /// When it came, in log time.
+    came_ms: u64,
+}
+
+/// A refusal, before the other notaries are added.
 struct Denial(Reason, Duration);
 
 impl From<Reason> for Denial {
     fn from(reason: Reason) -> Self {
-        Self(reason, RETRY)
+        Self(reason, RETRY.mul_f64(rand::random_range(0.5..1.5)))
     }
 }
 
@@ -54,6 +65,7 @@ pub(crate) struct Door {
     pub readiness: Readiness,
     pub others: Arc<Others>,
     pub lookups: Lookups,
+    pub places: Places,
     pub services: Arc<Services>,
     /// The sessions that a drain waits for.
     pub running: TaskTracker,
@@ -85,7 +97,7 @@ impl Door {
             };
             drop(place);
             match next {
-                Some(Next::Session(admitted)) => admitted.0.run(admitted.1).await,
+                Some(Next::Queue(applicant)) => self.attend(*applicant).await,
                 Some(Next::Command(call)) => self.controls.obey(call),
                 None => {}
             }
@@ -109,9 +121,10 @@ impl Door {
             }
         };
         let answer = match link.recv_message().await {
-            Ok(Message::Hello(hello)) => match self.admit(&link, &hello, place.origin()) {
-                Ok(admitted) => return Some(Next::Session(Box::new(admitted))),
-                Err(denial) => Err(denial),
+            Ok(Message::Hello(hello)) => match self.check(&link, hello, place.origin()) {
+                Ok(applicant) => return Some(Next::Queue(Box::new(applicant))),
+                // A notary that is out of service may be wrong about a ticket.
+                Err(reason) => Err(self.readiness.check().err().unwrap_or(reason).into()),
             },
             Ok(Message::Lookup(lookup)) => self.look_up(&link, &lookup, place.origin()).await,
             Err(Fault::Frame(FrameError::Version { .. })) => Err(Reason::Version.into()),
@@ -119,28 +132,66 @@ impl Door {
             // It came for the greeting, or chose another notary.
             Err(_) => return None,
         };
-        link.send_message(answer.unwrap_or_else(|denial| self.refuse(denial)));
+        link.send_message(answer.unwrap_or_else(|denial| self.refuse(denial, None)));
         farewell(&link).await;
         None
     }
 
-    fn admit(&self, link: &Link, hello: &Hello, origin: Origin) -> Result<(Session, Offer), Denial> {
-        // Taken first, so that a drain either waits for this session or is seen by it.
-        let running = self.running.token();
-        self.readiness.check()?;
-        let now_ms = self.now_ms()?;
-        let ticket = self.check_ticket(&hello.ticket, now_ms)?;
+    fn check(&self, link: &Link, hello: Hello, origin: Origin) -> Result<Applicant, Reason> {
+        let came_ms = self.now_ms()?;
+        let ticket = self.check_ticket(&hello.ticket, came_ms)?;
         if Offer::is_other_version(&hello.offer) {
-            return Err(Reason::Version.into());
+            return Err(Reason::Version);
         }
         let offer = Offer::parse(&hello.offer).map_err(|_| Reason::Malformed)?;
         let owner = Owner { tenant: ticket.tenant.into(), origin };
-        let (slot, orders) = (self.services.room)
-            .admit(owner.clone(), offer.plan().cost(), hello.priority)
-            .map_err(|Full { reason, retry_after }| Denial(reason, retry_after))?;
-        let id = SessionId::mint(now_ms, self.certificate.node_id());
-        let admitted = Admitted { id, tenant: owner.tenant, slot, orders, _running: running };
-        Ok((Session::new(self.services.clone(), link.clone(), admitted), offer))
+        Ok(Applicant { link: link.clone(), hello, offer, owner, came_ms })
+    }
+
+    /// Gives a hello its session when its turn comes, or refuses it with its place.
+    async fn attend(&self, applicant: Applicant) {
+        let Applicant { link, hello, offer, owner, came_ms } = applicant;
+        let is_revoked = |issuer: &Certificate| self.services.log.is_revoked(issuer);
+        let standing = self.places.redeem(&hello, &owner.tenant, came_ms, is_revoked);
+        let waited = Duration::from_millis(came_ms.saturating_sub(standing.since_ms));
+        self.services.metrics.places.inc_by((!waited.is_zero()).into());
+        let request =
+            Request { owner: owner.clone(), cost: offer.plan().cost(), priority: hello.priority, waited };
+        let denial = match self.admit(&link, request).await {
+            Ok(admitted) => return Session::new(self.services.clone(), link, admitted).run(offer).await,
+            Err(Some(denial)) => denial,
+            Err(None) => return,
+        };
+        link.send_message(self.refuse(denial, self.places.refuse(standing, &owner.tenant)));
+        // It has no slot any more, so the lobby bounds such connections.
+        let (_place, lost) = self.lobby.enter(owner.origin);
+        tokio::select! {
+            () = farewell(&link) => {}
+            () = lost => {}
+        }
+    }
+
+    /// Waits in line, with heartbeats. Fails with no denial if the borrower hangs up, or speaks out of turn.
+    async fn admit(&self, link: &Link, request: Request) -> Result<Admitted, Option<Denial>> {
+        let deny = |reason: Reason| Some(reason.into());
+        // Taken first, so that a drain either waits for this session or is seen by it.
+        let running = self.running.token();
+        self.readiness.check().map_err(deny)?;
+        let (tenant, waited, came) = (request.owner.tenant.clone(), request.waited, Instant::now());
+        let mut booking = self.services.room.ask(request);
+        let turn = loop {
+            tokio::select! {
+                biased;
+                turn = booking.turn() => break turn,
+                _ = link.recv_message() => return Err(None),
+                () = sleep(HEARTBEAT) => link.heartbeat(),
+            }
+            self.readiness.check().map_err(deny)?;
+        };
+        turn.map_err(|Full { reason, retry_after }| Denial(reason, retry_after))?;
+        let id = SessionId::mint(self.now_ms().map_err(deny)?, self.certificate.node_id());
+        self.services.metrics.held.observe((waited + came.elapsed()).as_secs_f64());
+        Ok(Admitted { id, tenant, booking, _running: running })
     }
 
     fn now_ms(&self) -> Result<u64, Reason> {
@@ -186,13 +237,12 @@ impl Door {
         Ok(found.map_or(Message::NotLogged, |attestation| Message::Attestation(Box::new(attestation))))
     }
 
-    fn refuse(&self, Denial(reason, retry_after): Denial) -> Message {
+    fn refuse(&self, Denial(reason, retry_after): Denial, place: Option<Box<trust::Place>>) -> Message {
         self.services.metrics.refused(reason);
         tracing::debug!(reason = reason.label(), "refused");
-        let jittered = retry_after.mul_f64(rand::random_range(0.5..1.5));
-        let retry_after_ms = reason.is_temporary().then_some(jittered.as_millis() as u32);
+        let retry_after_ms = reason.is_temporary().then_some(retry_after.as_millis() as u32);
         // The others speak the same version, so they would refuse that borrower too.
         let others = if reason == Reason::Version { Vec::new() } else { self.others.sample() };
-        Message::Refused(Refusal { reason, retry_after_ms, others })
+        Message::Refused(Refusal { reason, retry_after_ms, others, place })
     }
 }

@@ -6,7 +6,8 @@
 //! |---|---|
 //! | `transport` | TLS 1.3, bare or inside a WebSocket |
 //! | `door` | the greeting, the ticket, refusals and lookups |
-//! | `admission` | the ledger of room, its fair division, and whose turn it is on the link |
+//! | `places` | the places in line that refused borrowers keep |
+//! | `admission` | the queue, and the room that it hands out |
 //! | `session` | commit, release, check and sign, under deadlines |
 //! | `compute` | the threads that do a session's arithmetic |
 //!
@@ -24,6 +25,7 @@ mod lookups;
 mod metrics;
 mod node;
 mod others;
+mod places;
 mod readiness;
 mod report;
 mod room;

@@ -22,6 +22,8 @@ type Labels<const N: usize> = [(&'static str, &'static str); N];
 
 pub(crate) struct Metrics {
     pub admitted: Counter,
+    pub held: Histogram,
+    pub places: Counter,
     pub lookups: Counter,
     pub rotations: Counter,
     pub foreign_keys: Counter,
@@ -47,6 +49,8 @@ impl Metrics {
     pub fn new() -> Self {
         let metrics = Self {
             admitted: Counter::default(),
+            held: seconds(),
+            places: Counter::default(),
             lookups: Counter::default(),
             rotations: Counter::default(),
             foreign_keys: Counter::default(),
@@ -87,6 +91,12 @@ impl Metrics {
         registry.register("attested", "Sessions that ended in an attestation", self.all_attested.clone());
         registry.register("aborted", "Sessions that ended without one", self.aborted.clone());
         registry.register("refused", "Hellos and lookups turned away", self.refused.clone());
+        registry.register(
+            "queue_seconds",
+            "A borrower's first hello, at any notary, to its admission",
+            self.held.clone(),
+        );
+        registry.register("places", "Hellos whose place in line was honoured", self.places.clone());
         registry.register("lookups", "Attestations looked up for borrowers", self.lookups.clone());
         registry.register("key_rotations", "Signing keys registered", self.rotations.clone());
         registry.register(

@@ -22,6 +22,7 @@ use crate::keys::Keys;
 use crate::lookups::Lookups;
 use crate::metrics::Metrics;
 use crate::others::Others;
+use crate::places::Places;
 use crate::readiness::Readiness;
 use crate::report::Reporter;
 use crate::room::Room;
@@ -76,6 +77,7 @@ impl Notary {
             threads = capacity.threads,
             memory_mib = capacity.memory >> 20,
             max_sessions = capacity.sessions,
+            bandwidth_mbit = config.bandwidth_mbit,
             "starting"
         );
         let epochs = EpochMemory::open(credentials.root(), EpochMemory::places_of_node(&config.credentials));
@@ -98,6 +100,7 @@ impl Notary {
             },
             others: Arc::new(Others::new(config.region.clone())),
             lookups: Lookups::default(),
+            places: Places::new(credentials.clone()),
             running: TaskTracker::new(),
             controls: Controls {
                 keys: keys.clone(),
@@ -130,6 +133,7 @@ impl Notary {
         };
         let mut tasks = JoinSet::new();
         tasks.spawn(reporter.keep());
+        tasks.spawn(door.services.room.clone().keep());
         tasks.spawn(door.readiness.clock.clone().keep(door.certificate.name().into()));
         if let Some(listener) = http {
             tasks.spawn(http::serve(listener, routes(&door)));
@@ -167,7 +171,7 @@ fn routes(door: &Door) -> axum::Router {
     let mut registry = door.services.metrics.registry();
     http::register_gauges(&mut registry, move || {
         let room = readiness.room.lock();
-        let (usage, sessions, held_back) = (room.usage(), room.sessions(), room.held_back());
+        let (usage, sessions, waiting, load) = (room.usage(), room.sessions(), room.waiting(), room.load());
         drop(room);
         let key_age = readiness.keys.current().map_or(0.0, |(_, age)| age.as_secs_f64());
         vec![
@@ -175,7 +179,8 @@ fn routes(door: &Door) -> axum::Router {
             ("sessions", "Sessions open.", sessions as f64),
             ("lobby", "Connections without a session.", lobby.count() as f64),
             ("queued", "Sessions waiting for a compute thread.", compute.queued() as f64),
-            ("held_back", "Sessions waiting for their turn on the link.", held_back as f64),
+            ("held_back", "Hellos waiting for their turn.", waiting as f64),
+            ("load_seconds", "About how long a newcomer would wait for its turn.", f64::from(load.0) / 1e3),
             ("processor_use", "The part of the room in processor time that is taken.", usage.processor),
             ("bandwidth_use", "The part of the room in bandwidth that is taken.", usage.bandwidth),
             ("memory_use", "The part of the room in memory that is taken.", usage.memory),

@@ -1,16 +1,14 @@
-//! The ledger of room, as a node's tasks share it.
+//! The queue and its room, as a node's tasks share it.
 
 use std::collections::HashMap;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Instant;
 
-use blindnotary_session::Cost;
-use blindnotary_wire::Priority;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
-use crate::admission::{Admission, Full, Order, Owner, Slot};
+use crate::admission::{Admission, Full, Order, Request, Slot, TICK};
 use crate::compute::Compute;
 use crate::config::Capacity;
 
@@ -19,12 +17,45 @@ pub(crate) struct Room {
     shared: Arc<Mutex<Shared>>,
     compute: Arc<Compute>,
     started: Instant,
+    /// Told of each hello.
+    asked: Arc<Notify>,
 }
 
 struct Shared {
     admission: Admission,
     /// Where each session hears its latest order.
-    sessions: HashMap<Slot, watch::Sender<Order>>,
+    sessions: HashMap<Slot, watch::Sender<Option<Order>>>,
+}
+
+/// A hello's slot, which its session keeps. Dropping it frees the slot.
+pub(crate) struct Booking {
+    pub slot: Slot,
+    /// The latest order. There is none while the hello waits.
+    orders: watch::Receiver<Option<Order>>,
+    room: Room,
+}
+
+impl Booking {
+    /// Waits for the hello's turn, or its refusal.
+    pub async fn turn(&mut self) -> Result<(), Full> {
+        match *self.orders.wait_for(Option::is_some).await.expect("the sender lasts as long as the booking") {
+            Some(Order::Refuse(full)) => Err(full),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns once the session's room has been given to another.
+    pub async fn evicted(&mut self) {
+        drop(self.orders.wait_for(|order| *order == Some(Order::Evict)).await);
+    }
+}
+
+impl Drop for Booking {
+    fn drop(&mut self) {
+        let mut locked = self.room.lock();
+        locked.leave(self.slot);
+        locked.0.sessions.remove(&self.slot);
+    }
 }
 
 /// The ledger, locked. Dropping it passes the ledger's orders on to the sessions.
@@ -33,7 +64,7 @@ pub(crate) struct Locked<'a>(MutexGuard<'a, Shared>);
 impl Room {
     pub fn new(capacity: Capacity, compute: Arc<Compute>) -> Self {
         let shared = Shared { admission: Admission::new(capacity), sessions: HashMap::new() };
-        Self { shared: Arc::new(Mutex::new(shared)), compute, started: Instant::now() }
+        Self { shared: Arc::new(Mutex::new(shared)), compute, started: Instant::now(), asked: Arc::default() }
     }
 
     /// The ledger, up to date.
@@ -44,25 +75,24 @@ impl Room {
         locked
     }
 
-    /// A slot, and the orders for it. Give it back with [`leave`](Self::leave).
-    pub fn admit(
-        &self,
-        owner: Owner,
-        cost: Cost,
-        priority: Priority,
-    ) -> Result<(Slot, watch::Receiver<Order>), Full> {
+    /// Puts a hello in line.
+    pub fn ask(&self, request: Request) -> Booking {
         let mut locked = self.lock();
-        let slot = locked.admit(owner, cost, priority)?;
-        let (sender, orders) = watch::channel(Order::Send);
+        let slot = locked.ask(request);
+        let (sender, orders) = watch::channel(None);
         locked.0.sessions.insert(slot, sender);
-        Ok((slot, orders))
+        Booking { slot, orders, room: self.clone() }
     }
 
-    /// Frees the slot of a session that kept a thread for `spent`.
-    pub fn leave(&self, slot: Slot, spent: std::time::Duration) {
-        let mut locked = self.lock();
-        locked.leave(slot, Some(spent));
-        locked.0.sessions.remove(&slot);
+    /// Serves the queue for as long as the node runs.
+    pub async fn keep(self) {
+        loop {
+            self.asked.notified().await;
+            while self.lock().waiting() > 0 {
+                tokio::time::sleep(TICK).await;
+                self.lock().serve();
+            }
+        }
     }
 }
 
@@ -84,7 +114,7 @@ impl Drop for Locked<'_> {
     fn drop(&mut self) {
         for (slot, order) in self.take_orders() {
             if let Some(session) = self.0.sessions.get(&slot) {
-                session.send_replace(order);
+                session.send_replace(Some(order));
             }
         }
     }

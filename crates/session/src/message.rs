@@ -10,7 +10,7 @@ use crate::hmac::hash_of;
 use crate::plan::Plan;
 
 /// The version of the joint computation. Any change to its steps changes this.
-pub const VERSION: u8 = 8;
+pub const VERSION: u8 = 9;
 
 /// What the borrower's hello proposes.
 #[derive(Clone)]

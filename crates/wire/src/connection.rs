@@ -116,8 +116,6 @@ struct State<S> {
     /// How much of the outbox's first frame the stream has taken.
     written: usize,
     unflushed: bool,
-    /// Whether protocol frames are being [held back](Connection::hold).
-    held: bool,
     writable: bool,
     sent_since_receive: bool,
 
@@ -148,16 +146,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
         if !self.writable {
             return;
         }
-        let overtakes = matches!(frame, Frame::Heartbeat) && self.is_stopped();
         let bytes = frame.encode();
         self.traffic.queued += bytes.len() as u64;
-        self.outbox.insert(if overtakes { 0 } else { self.outbox.len() }, bytes);
+        self.outbox.push_back(bytes);
         self.drain();
-    }
-
-    /// Whether the next frame is one that is held back.
-    fn is_stopped(&self) -> bool {
-        self.held && self.written == 0 && self.outbox.front().is_some_and(|frame| Frame::is_protocol(frame))
     }
 
     /// Hands the stream what it will take now, and leaves the rest to the pump.
@@ -182,9 +174,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
     }
 
     fn poll_write_all(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while !self.is_stopped()
-            && let Some(frame) = self.outbox.front()
-        {
+        while let Some(frame) = self.outbox.front() {
             let taken = ready!(Pin::new(&mut self.stream).poll_write(cx, &frame[self.written..]))?;
             if taken == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
@@ -324,7 +314,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             outbox: VecDeque::new(),
             written: 0,
             unflushed: false,
-            held: false,
             writable: true,
             sent_since_receive: false,
             header: None,
@@ -364,18 +353,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     /// Sends a heartbeat, unless a frame is on its way.
     pub fn heartbeat(&self) {
         let mut state = lock(&self.state);
-        if (state.outbox.is_empty() || state.is_stopped()) && !state.unflushed {
+        if state.outbox.is_empty() && !state.unflushed {
             state.unanswered = state.unanswered.saturating_add(1);
             state.push(Frame::Heartbeat);
-        }
-    }
-
-    /// Keeps protocol frames from leaving, so that other connections get the link, or lets them go again.
-    /// Heartbeats and an abort still leave.
-    pub fn hold(&self, held: bool) {
-        let mut state = lock(&self.state);
-        if mem::replace(&mut state.held, held) && state.writable {
-            state.drain();
         }
     }
 
@@ -393,7 +373,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         poll_fn(|cx| {
             let mut state = lock(&self.state);
             state.writable = false;
-            state.held = false;
             ready!(state.poll_drain(cx));
             Pin::new(&mut state.stream).poll_close(cx).map(drop)
         })

@@ -73,11 +73,6 @@ impl Frame {
         bytes
     }
 
-    /// Whether these encoded bytes are a protocol frame.
-    pub(crate) fn is_protocol(encoded: &[u8]) -> bool {
-        encoded.first() == Some(&PROTOCOL)
-    }
-
     /// The frame that `header` and the `header.payload_len()` bytes after it spell.
     pub fn decode(header: Header, payload: Vec<u8>) -> Result<Self, FrameError> {
         match header.kind {

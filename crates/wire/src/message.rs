@@ -1,8 +1,10 @@
 //! The messages around a session's protocol frames.
 
 use std::fmt;
+use std::time::Duration;
 
-use blindnotary_trust::{Attestation, MAX_TICKET_LEN, SessionId};
+use blindnotary_trust::{Attestation, MAX_TICKET_LEN, Place, PlaceClaim, SessionId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{FrameError, VERSION};
@@ -68,10 +70,15 @@ pub struct Peer {
 pub struct Load(pub u16);
 
 impl Load {
-    /// From here up, a hello may be refused.
+    /// From here up, a hello waits in line, and may be refused.
     pub const FULL: Load = Load(2000);
     /// The notary admits nobody: it is draining, or can't reach the log.
     pub const CLOSED: Load = Load(u16::MAX);
+
+    /// The wait that it stands for.
+    pub fn wait(self) -> Duration {
+        Duration::from_millis(self.0.into())
+    }
 }
 
 /// A request for a session.
@@ -81,19 +88,22 @@ pub struct Hello {
     pub ticket: String,
     /// The opening of the session's protocol.
     pub offer: Vec<u8>,
-    /// When it should be served, if others wait too.
+    /// Whether it asks only for spare room.
     pub priority: Priority,
+    /// The borrower's place in line, or the key for one. If there is one, it follows the message.
+    #[serde(skip)]
+    pub claim: Option<Box<PlaceClaim>>,
 }
 
-/// What a borrower says about its place in a queue. Nothing proves it, so it is worth less than a fair share is.
+/// What a borrower says about its haste. Nothing proves it, so it can only lower a hello's standing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Priority {
-    /// Asks only for room that other borrowers leave spare. It is set for a session that is prepared ahead of a
-    /// login, and by a borrower who was refused in a large crowd, whose leftovers then delay no newcomer.
+    /// Asks only for room that other borrowers leave spare, and never waits in line. It is set for a session that is
+    /// prepared ahead of a login, and for a spare beside one that is only slow.
     pub is_low: bool,
-    /// Whether the borrower is far from every notary. Its session is long, and would soon be older than all others.
+    /// Unused. It keeps the hello readable by every release.
     pub is_far: bool,
-    /// The time since the borrower's first hello. The longer, the sooner it is served.
+    /// The time since the borrower's first hello, or zero ahead of a login.
     pub waited_ms: u16,
 }
 
@@ -131,10 +141,13 @@ impl fmt::Debug for Lookup {
 pub struct Refusal {
     /// The cause.
     pub reason: Reason,
-    /// When this notary is worth asking again, already jittered. Absent if a retry can't help.
+    /// When this notary is worth asking again. Absent if a retry can't help.
     pub retry_after_ms: Option<u32>,
     /// Other notaries, least loaded first. They may be tried at once.
     pub others: Vec<Peer>,
+    /// A place in line, for a hello that had a key and no valid place. If there is one, it follows the message.
+    #[serde(skip)]
+    pub place: Option<Box<Place>>,
 }
 
 /// The cause of a refusal.
@@ -327,10 +340,40 @@ pub fn is_plain(text: &str) -> bool {
     text.len() <= MAX_NAME && text.bytes().all(|byte| byte.is_ascii_graphic())
 }
 
+/// Takes a value off the front of `bytes`, unless there are none.
+fn take_if_any<T: DeserializeOwned>(bytes: &mut &[u8]) -> postcard::Result<Option<T>> {
+    if bytes.is_empty() {
+        return Ok(None);
+    }
+    let (value, rest) = postcard::take_from_bytes(bytes)?;
+    *bytes = rest;
+    Ok(Some(value))
+}
+
 impl Message {
-    /// The version, then the message.
+    /// The version, the message, and then any claim or place.
     pub(crate) fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![VERSION]).expect("a vector takes any message")
+        let bytes = match self {
+            Self::Hello(Hello { claim: Some(claim), .. }) => {
+                postcard::to_extend(&(self, claim), vec![VERSION])
+            }
+            Self::Refused(Refusal { place: Some(place), .. }) => {
+                postcard::to_extend(&(self, place), vec![VERSION])
+            }
+            _ => postcard::to_extend(self, vec![VERSION]),
+        };
+        bytes.expect("a vector takes any message")
+    }
+
+    /// The message that `bytes` begin with, and the rest of them.
+    fn take(bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
+        let (mut message, mut rest) = postcard::take_from_bytes(bytes)?;
+        match &mut message {
+            Self::Hello(hello) => hello.claim = take_if_any(&mut rest)?,
+            Self::Refused(refusal) => refusal.place = take_if_any(&mut rest)?,
+            _ => {}
+        }
+        Ok((message, rest))
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, FrameError> {
@@ -339,7 +382,7 @@ impl Message {
         if version != VERSION {
             return Err(FrameError::Version { theirs: version });
         }
-        match postcard::take_from_bytes::<Self>(body) {
+        match Self::take(body) {
             Ok((message, [])) if message.is_within_limits() => Ok(message),
             Ok((_, [])) => Err(malformed("a message with a field outside its limits")),
             Ok(_) => Err(malformed("bytes after a message")),

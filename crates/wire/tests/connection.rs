@@ -63,21 +63,6 @@ async fn a_notary_learns_what_was_read_and_believes_no_more_than_it_sent() {
     assert!(end(notary, Side::Notary).watch().await.to_string().contains("weren't sent"));
 }
 
-#[tokio::test]
-async fn held_frames_wait_in_order_while_heartbeats_pass() {
-    let (mut borrower, mut notary) = pair().await;
-    notary.hold(true);
-    notary.send(vec![1]).await.unwrap();
-    notary.heartbeat();
-    notary.send(vec![2]).await.unwrap();
-    assert_eq!(
-        (notary.traffic().sent, notary.traffic().queued),
-        (HEADER_LEN as u64, 2 * (HEADER_LEN as u64 + 1))
-    );
-    notary.hold(false);
-    assert_eq!([borrower.recv().await.unwrap(), borrower.recv().await.unwrap()], [[1], [2]]);
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn queued_bytes_leave_while_the_sender_blocks_its_thread() {
     let (mut borrower, mut notary) = pair().await;

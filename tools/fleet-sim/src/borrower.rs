@@ -12,27 +12,36 @@ use blindnotary_client::machine::{
     self, Action, DIAL, Demand, Ending, Expectation, GLANCE, Link, Machine, Roster, Work,
 };
 use blindnotary_client::{Error, Kind, Party, Secrets};
-use blindnotary_notary::admission::{Full, Owner};
-use blindnotary_trust::RootKey;
+use blindnotary_notary::admission::{Full, Owner, Request};
+use blindnotary_session::Plan;
+use blindnotary_trust::{PLACE_LIFETIME_MS, RootKey};
 use blindnotary_wire::{Load, Priority, Reason, Refusal};
 use futures::FutureExt;
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
 use crate::connection::Connection;
-use crate::notary::{self, Notary, Stretch};
+use crate::notary::{Notary, Path, Stretch};
 use crate::report::Visit;
 use crate::world::{self, Agenda, Fleet};
+
+/// The bytes a second that a borrower can receive.
+const USUAL_RATE: f64 = 12.5e6;
+/// The same on a slow link, and what that adds to each round trip.
+const SLOW_LINK: (f64, Duration) = (1e6, Duration::from_millis(80));
 
 /// What happens on one of a borrower's connections.
 pub(crate) enum Event {
     /// A greeting is due.
     Greeting,
     DialFailed,
-    /// The answer to a hello is due.
-    Answer(Priority),
+    /// A hello reaches the notary.
+    Hello(Priority),
+    Admitted,
+    Refused(Full),
     /// The session has got as far as it was told to.
     Done,
-    Evicted,
+    Aborted,
     /// Nothing more will come.
     Silence,
     Proved,
@@ -54,6 +63,9 @@ impl Contact {
 pub(crate) struct Borrower {
     id: usize,
     visit: Visit,
+    plan: Plan,
+    /// The time on its place in line, and the notaries at which that is used up.
+    place: Option<(Duration, Vec<usize>)>,
     machine: Machine,
     connections: BTreeMap<Link, Connection>,
     is_fetching: bool,
@@ -67,8 +79,18 @@ impl Borrower {
         let (memory, now) = (Memory::default(), agenda.now);
         let chooser = Chooser::new(&fleet.listed, memory.clone(), agenda.rng.random(), now);
         let machine = Machine::new(Roster::new(RootKey::from_bytes([0; 32]), chooser, memory));
-        let mut borrower =
-            Self { id, visit, machine, connections: BTreeMap::new(), is_fetching: false, tick_at: Some(now) };
+        let request = fleet.scenario.requests.choose(&mut agenda.rng).expect("the list has a default");
+        let plan = fleet.scenario.plan(*request);
+        let mut borrower = Self {
+            id,
+            visit,
+            plan,
+            place: None,
+            machine,
+            connections: BTreeMap::new(),
+            is_fetching: false,
+            tick_at: Some(now),
+        };
         if visit.began_early {
             borrower.machine.stand_by(now, true, true);
             agenda.at(visit.arrived, world::Event::LoginEnds(id));
@@ -109,13 +131,18 @@ impl Borrower {
             Event::DialFailed => {
                 machine::Event::DialFailed { link, error: failure(Kind::Unreachable), worth_retrying: false }
             }
-            Event::Answer(priority) if !is_lost => self.answer(contact, priority, fleet, agenda),
-            Event::Answer(_) | Event::Silence => {
+            Event::Hello(priority) if !is_lost => self.hello(contact, priority, fleet, agenda),
+            Event::Admitted => {
+                self.place.iter_mut().for_each(|(_, used_at)| used_at.push(id));
+                machine::Event::Admitted(link)
+            }
+            Event::Refused(full) => self.refused(link, full, fleet, agenda),
+            Event::Hello(_) | Event::Silence => {
                 connection.is_silent = true;
                 machine::Event::Tick
             }
             Event::Done => machine::Event::Done(link),
-            Event::Evicted => connection.fail(link, failure(Kind::NotaryLost)),
+            Event::Aborted => connection.fail(link, failure(Kind::NotaryLost)),
             Event::Proved => {
                 self.visit.near = fleet.notaries[id].region == self.visit.region;
                 machine::Event::Ended(link, Ending::Served { caught: None })
@@ -177,17 +204,17 @@ impl Borrower {
         fleet: &mut Fleet,
         agenda: &mut Agenda,
     ) -> Option<machine::Event> {
-        let (id, region) = (self.id, self.visit.region);
+        let (id, visit) = (self.id, self.visit);
         // A round trip varies a little, as it does on a real link.
         let mut round_trip = |notary| {
-            fleet.round_trip(region, notary) + Duration::from_micros(agenda.rng.random_range(0..4000))
+            path(visit, notary, fleet).round_trip + Duration::from_micros(agenda.rng.random_range(0..4000))
         };
         match action {
             Action::AwaitPermit(request) => {
                 return request.granted().now_or_never().map(machine::Event::Permit);
             }
             Action::CheckLogin => return Some(machine::Event::LoginAtStake(false)),
-            Action::Plan(_) => return Some(machine::Event::Planned(Ok(notary::plan()))),
+            Action::Plan(_) => return Some(machine::Event::Planned(Ok(self.plan))),
             Action::AwaitTurn { link, patience } => {
                 self.connection(link).patience = patience;
                 return Some(machine::Event::Turn(link, None));
@@ -202,7 +229,7 @@ impl Borrower {
             }
             Action::Hello { link, priority, .. } => {
                 let round_trip = round_trip(self.connection(link).notary);
-                agenda.after(round_trip, Contact { id, link }.event(Event::Answer(priority)));
+                agenda.after(round_trip, Contact { id, link }.event(Event::Hello(priority)));
             }
             Action::Close(link) => {
                 let connection = self.connections.remove(&link)?;
@@ -241,8 +268,8 @@ impl Borrower {
         Some(connection.fail(link, failure(Kind::NotarySilent)))
     }
 
-    /// The notary's answer to a hello.
-    fn answer(
+    /// Hands a hello to its notary.
+    fn hello(
         &mut self,
         contact: Contact,
         priority: Priority,
@@ -253,28 +280,44 @@ impl Borrower {
         let address = (self.visit.region << 20) as u32 + self.id as u32 % fleet.scenario.addresses;
         let origin = IpAddr::from(Ipv4Addr::from_bits(address)).into();
         let owner = Owner { tenant: self.visit.tenant.to_string().into(), origin };
-        let round_trip = fleet.round_trip(self.visit.region, id);
-        let admitted = match fleet.is_closed(agenda.now) {
-            true => Err(Full { reason: Reason::LogUnavailable, retry_after: Duration::from_secs(1) }),
-            false => fleet.notaries[id].admit(owner, priority, contact, round_trip, agenda),
-        };
-        match admitted {
-            Ok(slot) => {
-                self.connection(contact.link).slot = Some(slot);
-                machine::Event::Admitted(contact.link)
-            }
-            Err(Full { reason, retry_after }) => {
-                let hint = retry_after.mul_f64(agenda.rng.random_range(0.5..1.5));
-                let others = fleet.others(id, &mut agenda.rng);
-                let refusal = Refusal { reason, retry_after_ms: Some(hint.as_millis() as u32), others };
-                machine::Event::Refused(contact.link, refusal)
-            }
+        let now = agenda.now;
+        self.connection(contact.link).asked = (!priority.is_low).then_some(now);
+        self.place.take_if(|(since, _)| now - *since >= Duration::from_millis(PLACE_LIFETIME_MS));
+        if fleet.is_closed(now) {
+            let retry_after = Duration::from_secs_f64(agenda.rng.random_range(0.5..1.5));
+            return self.refused(
+                contact.link,
+                Full { reason: Reason::LogUnavailable, retry_after },
+                fleet,
+                agenda,
+            );
         }
+        let place = self.place.as_ref().filter(|(_, used_at)| !priority.is_low && !used_at.contains(&id));
+        let waited = place.map_or(Duration::ZERO, |(since, _)| now - *since);
+        let request = Request { owner, cost: self.plan.cost(), priority, waited };
+        let path = path(self.visit, id, fleet);
+        self.connection(contact.link).slot = Some(fleet.notaries[id].ask(request, contact, path, agenda));
+        machine::Event::Tick
+    }
+
+    fn refused(&mut self, link: Link, full: Full, fleet: &Fleet, agenda: &mut Agenda) -> machine::Event {
+        let connection = self.connection(link);
+        connection.slot = None;
+        let (notary, asked) = (connection.notary, connection.asked);
+        self.place = self.place.take().or(asked.map(|since| (since, Vec::new())));
+        let others = fleet.others(notary, &mut agenda.rng);
+        let retry_after_ms = Some(full.retry_after.as_millis() as u32);
+        machine::Event::Refused(link, Refusal { reason: full.reason, retry_after_ms, others, place: None })
     }
 
     fn connection(&mut self, link: Link) -> &mut Connection {
         self.connections.get_mut(&link).expect("the machine names only open links")
     }
+}
+
+fn path(visit: Visit, notary: usize, fleet: &Fleet) -> Path {
+    let (rate, delay) = if visit.is_slow { SLOW_LINK } else { (USUAL_RATE, Duration::ZERO) };
+    Path { round_trip: fleet.round_trip(visit.region, notary) + delay, rate }
 }
 
 fn greeting(id: usize, fleet: &mut Fleet, agenda: &mut Agenda) -> Reply {

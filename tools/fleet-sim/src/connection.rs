@@ -13,7 +13,9 @@ pub(crate) struct Connection {
     pub notary: usize,
     pub dial_time: Duration,
     pub patience: u32,
-    /// Its session's, once that is admitted.
+    /// When its hello reached the notary, unless that asked only for spare room.
+    pub asked: Option<Duration>,
+    /// Its hello's and its session's.
     pub slot: Option<Slot>,
     /// Whether the notary has stopped sending.
     pub is_silent: bool,
@@ -37,6 +39,7 @@ impl Connection {
             notary,
             dial_time,
             patience: 1,
+            asked: None,
             slot,
             is_silent,
             activity: Activity::Asking,
@@ -52,7 +55,9 @@ impl Connection {
             self.slot.and_then(|slot| notaries[self.notary].traffic(slot, now)).unwrap_or(self.traffic);
         self.traffic.waiting = self.slot.is_some() || self.is_silent;
         self.health.pulse.observe(now, self.traffic, self.dial_time / 2);
-        self.health.pulse.expects_bulk = self.slot.is_some() && self.traffic.round_trips < STEPS;
+        self.health.pulse.expects_bulk = self.slot.is_some()
+            && !matches!(self.activity, Activity::Asking)
+            && self.traffic.round_trips < STEPS;
         self.health.is_broken = self.fault.is_some();
         self.health.is_irreplaceable = self.is_exposed()
             && matches!(self.activity, Activity::Working(Work::Run(_, stakes)) if stakes.is_last);

@@ -1,10 +1,12 @@
 //! The `fleet-sim` command.
 
-use anstream::print;
+use anstream::{print, println};
 use clap::Parser;
 use fleet_sim::Scenario;
 
 fn main() -> anyhow::Result<()> {
-    print!("{}", fleet_sim::run(&Scenario::parse())?);
+    let scenario = Scenario::parse();
+    print!("{}", fleet_sim::run(&scenario)?);
+    println!("The fleet can make {:.1} proofs a second", scenario.fleet_capacity());
     Ok(())
 }

@@ -9,25 +9,22 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindnotary_notary::Capacity;
-use blindnotary_notary::admission::{Admission, Full, Order, Owner, Progress, Slot};
-use blindnotary_session::{Cost, Mode, Plan};
-use blindnotary_wire::{HEARTBEAT, Load, Priority, Traffic};
+use blindnotary_notary::admission::{Admission, Order, Progress, Request, Slot, TICK, Waiting};
+use blindnotary_session::Cost;
+use blindnotary_wire::{HEARTBEAT, Load, Traffic};
 use rand::{Rng, RngExt};
 
 use crate::borrower::{self, Contact};
-use crate::scenario::Scenario;
+use crate::scenario::{REFERENCE_REQUEST, Scenario};
 use crate::world::{self, ACCESS, Agenda};
 
 pub(crate) const STEPS: u32 = 22;
 /// The steps before the key exchange. A prepared session has their round trips behind it, and has done the arithmetic and the bytes of all.
 pub(crate) const SET_UP_STEPS: u32 = 5;
-const REQUEST_BYTES: usize = 2048;
-/// The bytes a second that a borrower can receive.
-const BORROWER_RATE: f64 = 12.5e6;
+/// How long the steps after those may take.
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(25);
 /// The borrower's own arithmetic, and its round trips to the bank.
 const BORROWER_TIME: Duration = Duration::from_millis(220);
-/// The processor time of a TLS handshake and a greeting, as a part of a session's.
-const GREETING_WORK: f64 = 0.014;
 /// The part of a session's processor time that the kernel takes for its bytes.
 const KERNEL_WORK: f64 = 0.5;
 /// How many times over the way to another region counts in a step, since TCP takes round trips to reach its speed.
@@ -38,6 +35,8 @@ const CAPACITY: Capacity = Capacity { threads: 1, memory: 2 << 30, sessions: 819
 
 /// What happens to a session.
 pub(crate) enum Event {
+    /// The queue is served. This belongs to no session.
+    Tick,
     Computed,
     Delivered,
     Heartbeat,
@@ -54,15 +53,25 @@ pub(crate) enum Stretch {
     Whole,
 }
 
-/// That of every session.
-pub(crate) fn plan() -> Plan {
-    Plan::new(Mode::default(), REQUEST_BYTES).expect("the reference case has a plan")
+/// The way to a borrower.
+#[derive(Clone, Copy)]
+pub(crate) struct Path {
+    pub round_trip: Duration,
+    /// The bytes a second that the borrower can receive.
+    pub rate: f64,
 }
 
+/// A session, or a hello that waits.
 struct Session {
     borrower: Contact,
-    round_trip: Duration,
-    admitted: Duration,
+    path: Path,
+    cost: Cost,
+    asked: Duration,
+    started: Duration,
+    /// When it is aborted, unless its last step has arrived.
+    deadline: Duration,
+    /// When the step that is on its way left, and when it arrives.
+    flight: Range<Duration>,
     /// Whether it was asked for during a login.
     is_prepared: bool,
     stretch: Stretch,
@@ -70,9 +79,6 @@ struct Session {
     computed: u32,
     delivered: u32,
     spent: Duration,
-    held: bool,
-    /// Whether it has bytes that wait for the end of the hold.
-    parked: bool,
 }
 
 pub(crate) struct Notary {
@@ -82,23 +88,33 @@ pub(crate) struct Notary {
     pub lost_at: Option<Duration>,
     admission: Admission,
     sessions: BTreeMap<Slot, Session>,
-    cost: Cost,
+    is_ticking: bool,
     appends: Duration,
-    /// The usual processor time of a session, and the part of that by which it is slower now.
-    work: Duration,
+    greeting: Duration,
+    /// The usual seconds of the core for each byte sent, and the part of that by which it is slower now.
+    work_per_byte: f64,
     slower: f64,
-    runnable: BTreeSet<Slot>,
+    /// The sessions that want the core, by when they started.
+    runnable: BTreeSet<(Duration, Slot)>,
     computing: bool,
     /// Until when the core is taken, by a step or by work that goes ahead of the next.
     core_busy_until: Duration,
-    /// How long the link takes over a step's bytes.
-    step_sending: Duration,
+    /// The bytes a second that the link sends.
+    link_rate: f64,
     link_busy_until: Duration,
 }
 
 impl Notary {
     pub fn new(id: usize, scenario: &Scenario) -> Self {
-        let cost = plan().cost();
+        let reference = scenario.plan(REFERENCE_REQUEST).cost().traffic as f64;
+        let link_rate = scenario.link_mbit * 125e3;
+        let mut admission =
+            Admission::new(Capacity { bandwidth: scenario.stated.then_some(link_rate as u64), ..CAPACITY });
+        admission.style = match &*scenario.waiting {
+            "held" => Waiting::Held,
+            "refused" => Waiting::Refused,
+            _ => Waiting::Both,
+        };
         // A capacity is measured with about three greetings for each proof.
         let capacity = scenario.capacity[id % scenario.capacity.len()];
         Self {
@@ -106,16 +122,17 @@ impl Notary {
             name: format!("notary-{id}"),
             region: id % scenario.distances.names().len(),
             lost_at: None,
-            admission: Admission::new(CAPACITY),
+            admission,
             sessions: BTreeMap::new(),
-            cost,
+            is_ticking: false,
             appends: scenario.appends,
-            work: Duration::from_secs_f64(1.0 / capacity / (1.0 + 3.0 * GREETING_WORK)),
+            greeting: scenario.greeting,
+            work_per_byte: (1.0 / capacity - 3.0 * scenario.greeting.as_secs_f64()).max(0.0) / reference,
             slower: 0.0,
             runnable: BTreeSet::new(),
             computing: false,
             core_busy_until: Duration::ZERO,
-            step_sending: Duration::from_secs_f64(cost.traffic as f64 / (scenario.link_mbit * 125e3)) / STEPS,
+            link_rate,
             link_busy_until: Duration::ZERO,
         }
     }
@@ -137,7 +154,7 @@ impl Notary {
 
     /// The load for a greeting.
     pub fn greet(&mut self, now: Duration) -> Load {
-        self.occupy_core(GREETING_WORK, now);
+        self.occupy_core(self.greeting.as_secs_f64(), now);
         self.load(now)
     }
 
@@ -146,35 +163,27 @@ impl Notary {
         self.slower = DRIFT.0 * self.slower + rng.random_range(-DRIFT.1..DRIFT.1);
     }
 
-    pub fn admit(
-        &mut self,
-        owner: Owner,
-        priority: Priority,
-        borrower: Contact,
-        round_trip: Duration,
-        agenda: &mut Agenda,
-    ) -> Result<Slot, Full> {
-        let cost = self.cost;
-        let admitted = self.ledger(agenda.now).admit(owner, cost, priority).map(|slot| {
-            let (computed, delivered, spent, held, parked) = Default::default();
-            let session = Session {
-                borrower,
-                round_trip,
-                admitted: agenda.now,
-                is_prepared: priority.is_ahead(),
-                stretch: Stretch::SetUp,
-                computed,
-                delivered,
-                spent,
-                held,
-                parked,
-            };
-            self.sessions.insert(slot, session);
-            agenda.after(HEARTBEAT, self.event(slot, Event::Heartbeat));
-            slot
-        });
+    /// Takes a hello. Its borrower hears the answer when the admission gives one.
+    pub fn ask(&mut self, request: Request, borrower: Contact, path: Path, agenda: &mut Agenda) -> Slot {
+        let (computed, delivered, spent, flight) = Default::default();
+        let session = Session {
+            borrower,
+            path,
+            cost: request.cost,
+            asked: agenda.now,
+            started: agenda.now,
+            deadline: Duration::MAX,
+            flight,
+            is_prepared: request.priority.is_ahead(),
+            stretch: Stretch::SetUp,
+            computed,
+            delivered,
+            spent,
+        };
+        let slot = self.ledger(agenda.now).ask(request);
+        self.sessions.insert(slot, session);
         self.carry_on(agenda);
-        admitted
+        slot
     }
 
     /// Takes a session further.
@@ -188,17 +197,17 @@ impl Notary {
 
     /// The borrower has hung up.
     pub fn leave(&mut self, slot: Slot, agenda: &mut Agenda) {
-        let Some(session) = self.sessions.remove(&slot) else { return };
-        self.ledger(agenda.now).leave(slot, Some(session.spent));
-        self.runnable.remove(&slot);
+        self.sessions.remove(&slot);
+        self.ledger(agenda.now).leave(slot);
+        self.runnable.retain(|(_, other)| *other != slot);
         self.carry_on(agenda);
     }
 
     /// What a session's borrower has received by `now`, counting a byte for each heartbeat.
     pub fn traffic(&self, slot: Slot, now: Duration) -> Option<Traffic> {
         let session = self.sessions.get(&slot)?;
-        let heartbeats = 1 + (now - session.admitted).div_duration_f64(HEARTBEAT) as u64;
-        let received = progress(session, self.cost).delivered + heartbeats;
+        let heartbeats = 1 + (now - session.asked).div_duration_f64(HEARTBEAT) as u64;
+        let received = session.progress(now).delivered + heartbeats;
         Some(Traffic { received, round_trips: session.delivered, ..Traffic::default() })
     }
 
@@ -207,7 +216,7 @@ impl Notary {
         (self.lost_at, self.computing) = (Some(agenda.now), false);
         self.runnable.clear();
         for (slot, session) in std::mem::take(&mut self.sessions) {
-            self.admission.leave(slot, Some(session.spent));
+            self.admission.leave(slot);
             agenda.at(agenda.now, session.borrower.event(borrower::Event::Silence));
         }
     }
@@ -217,42 +226,50 @@ impl Notary {
         let now = agenda.now;
         self.ledger(now);
         self.computing &= !matches!(event, Event::Computed);
+        if matches!(event, Event::Tick) {
+            self.is_ticking = false;
+            self.admission.serve();
+        }
         let Some(session) = self.sessions.get_mut(&slot) else { return self.carry_on(agenda) };
-        let Session { borrower, round_trip, spent, .. } = *session;
+        let Session { borrower, path, cost, spent, .. } = *session;
         match event {
             Event::Computed => {
-                session.parked = true;
                 session.computed += 1;
-                self.occupy_core(KERNEL_WORK / f64::from(STEPS), now);
+                self.occupy_core(KERNEL_WORK * self.step_work(cost), now);
                 self.send(slot, agenda);
             }
             Event::Delivered => {
                 session.delivered += 1;
                 if session.delivered == SET_UP_STEPS {
+                    session.deadline = now + HANDSHAKE_LIMIT;
                     self.admission.wake(slot);
                 }
                 if session.delivered == STEPS {
-                    self.admission.progress(slot, progress(session, self.cost));
+                    self.admission.progress(slot, session.progress(now));
                     self.admission.shrink(slot, spent);
                 }
                 self.go_on(slot, agenda);
             }
+            Event::Heartbeat if session.delivered < STEPS && now >= session.deadline => {
+                agenda.at(now, borrower.event(borrower::Event::Aborted));
+                self.leave(slot, agenda);
+            }
             Event::Heartbeat if session.delivered < STEPS => {
-                self.admission.progress(slot, progress(session, self.cost));
+                self.admission.progress(slot, session.progress(now));
                 agenda.after(HEARTBEAT, self.event(slot, Event::Heartbeat));
             }
-            Event::Heartbeat => {}
+            Event::Heartbeat | Event::Tick => {}
             Event::Committed => {
                 // The pause ends with the first receipts, which are those that it held up.
                 let append = |start: Duration| {
                     let end = start + self.appends / 2;
                     if stall.contains(&end) { stall.end } else { end }
                 };
-                agenda.at(append(append(now)) + round_trip, self.event(slot, Event::Attested));
+                agenda.at(append(append(now)) + path.round_trip, self.event(slot, Event::Attested));
             }
             Event::Attested => {
                 self.sessions.remove(&slot);
-                self.admission.leave(slot, Some(spent));
+                self.admission.leave(slot);
                 agenda.at(now, borrower.event(borrower::Event::Proved));
             }
         }
@@ -261,16 +278,17 @@ impl Notary {
 
     /// Begins a session's next step, or ends its stretch.
     fn go_on(&mut self, slot: Slot, agenda: &mut Agenda) {
-        let Session { borrower, round_trip, is_prepared, stretch, delivered, .. } = self.sessions[&slot];
+        let Session { borrower, path, started, is_prepared, stretch, delivered, .. } = self.sessions[&slot];
         match (stretch, delivered) {
             (Stretch::SetUp, SET_UP_STEPS) | (Stretch::Bulk, STEPS) => {
                 agenda.at(agenda.now, borrower.event(borrower::Event::Done))
             }
             (Stretch::Whole, STEPS) => {
                 let round_trips = 1 + if is_prepared { STEPS - SET_UP_STEPS } else { 0 };
-                agenda.after(BORROWER_TIME + round_trip * round_trips, self.event(slot, Event::Committed));
+                agenda
+                    .after(BORROWER_TIME + path.round_trip * round_trips, self.event(slot, Event::Committed));
             }
-            _ => _ = self.runnable.insert(slot),
+            _ => _ = self.runnable.insert((started, slot)),
         }
     }
 
@@ -279,29 +297,44 @@ impl Notary {
         &mut self.admission
     }
 
-    /// Gives the core this `part` of a session's work.
-    fn occupy_core(&mut self, part: f64, now: Duration) {
-        self.core_busy_until = self.core_busy_until.max(now) + self.work.mul_f64(part * (1.0 + self.slower));
+    /// The seconds that the core usually takes over one step of a session.
+    fn step_work(&self, cost: Cost) -> f64 {
+        self.work_per_byte * cost.traffic as f64 / f64::from(STEPS)
+    }
+
+    /// Gives the core work that usually takes so many `seconds`.
+    fn occupy_core(&mut self, seconds: f64, now: Duration) {
+        self.core_busy_until =
+            self.core_busy_until.max(now) + Duration::from_secs_f64(seconds * (1.0 + self.slower));
     }
 
     /// Obeys the admission's orders, and gives an idle core to the oldest session that wants it.
     fn carry_on(&mut self, agenda: &mut Agenda) {
         for (slot, order) in self.admission.take_orders() {
-            if order == Order::Evict
-                && let Some(session) = self.sessions.remove(&slot)
-            {
-                self.runnable.remove(&slot);
-                agenda.at(agenda.now, session.borrower.event(borrower::Event::Evicted));
+            let Some(&Session { borrower, .. }) = self.sessions.get(&slot) else { continue };
+            let news = match order {
+                Order::Start => borrower::Event::Admitted,
+                Order::Refuse(full) => borrower::Event::Refused(full),
+                Order::Evict => borrower::Event::Aborted,
+            };
+            agenda.at(agenda.now, borrower.event(news));
+            if order == Order::Start {
+                self.sessions.entry(slot).and_modify(|session| session.started = agenda.now);
+                agenda.after(HEARTBEAT, self.event(slot, Event::Heartbeat));
+            } else {
+                self.sessions.remove(&slot);
+                self.runnable.retain(|(_, other)| *other != slot);
             }
-            self.sessions.entry(slot).and_modify(|session| session.held = order == Order::Hold);
-            self.send(slot, agenda);
+        }
+        if self.admission.waiting() > 0 && !std::mem::replace(&mut self.is_ticking, true) {
+            agenda.after(TICK, self.event(0, Event::Tick));
         }
         if !self.computing
-            && let Some(slot) = self.runnable.pop_first()
+            && let Some((_, slot)) = self.runnable.pop_first()
         {
             // The node's stopwatch also runs while the kernel has the core.
-            let part = (1.0 - KERNEL_WORK) / f64::from(STEPS) * agenda.rng.random_range(0.5..1.5);
-            self.occupy_core(part, agenda.now);
+            let part = (1.0 - KERNEL_WORK) * agenda.rng.random_range(0.5..1.5);
+            self.occupy_core(part * self.step_work(self.sessions[&slot].cost), agenda.now);
             let work = self.core_busy_until - agenda.now;
             self.sessions.entry(slot).and_modify(|session| session.spent += work);
             self.computing = true;
@@ -310,16 +343,17 @@ impl Notary {
         self.ledger(agenda.now);
     }
 
-    /// Puts a session's waiting bytes on the link, unless it is held back.
+    /// Puts a step's bytes on the link.
     fn send(&mut self, slot: Slot, agenda: &mut Agenda) {
-        let Some(session) = self.sessions.get_mut(&slot).filter(|it| it.parked && !it.held) else { return };
-        session.parked = false;
-        self.link_busy_until = self.link_busy_until.max(agenda.now) + self.step_sending;
-        let receiving = Duration::from_secs_f64(self.cost.traffic as f64 / BORROWER_RATE) / STEPS;
+        let Some(session) = self.sessions.get_mut(&slot) else { return };
+        let time_at = |rate: f64| Duration::from_secs_f64(session.cost.traffic as f64 / rate) / STEPS;
+        self.link_busy_until = self.link_busy_until.max(agenda.now) + time_at(self.link_rate);
+        let receiving = time_at(session.path.rate);
         // Bytes stream ahead of the answers, so the slowest of the three sets a step's length.
-        let answer = ACCESS + (session.round_trip - ACCESS).mul_f64(SLOW_START);
+        let answer = ACCESS + (session.path.round_trip - ACCESS).mul_f64(SLOW_START);
         let answer = if session.is_prepared { answer * SET_UP_STEPS / STEPS } else { answer };
         let done = self.link_busy_until.max(agenda.now + answer.max(receiving));
+        session.flight = agenda.now..done;
         agenda.at(done, self.event(slot, Event::Delivered));
     }
 
@@ -328,11 +362,19 @@ impl Notary {
     }
 }
 
-fn progress(session: &Session, cost: Cost) -> Progress {
-    let bytes = |steps: u32| cost.traffic as u64 * u64::from(steps) / u64::from(STEPS);
-    Progress {
-        produced: bytes(session.computed),
-        delivered: bytes(session.delivered),
-        transferring: session.delivered < STEPS,
+impl Session {
+    /// A step's bytes arrive evenly over its flight.
+    fn progress(&self, now: Duration) -> Progress {
+        let bytes = |steps: f64| (self.cost.traffic as f64 * steps / f64::from(STEPS)) as u64;
+        let Range { start, end } = self.flight;
+        let on_the_way = match self.computed > self.delivered {
+            true => (now - start).div_duration_f64(end - start),
+            false => 0.0,
+        };
+        Progress {
+            produced: bytes(self.computed.into()),
+            delivered: bytes(f64::from(self.delivered) + on_the_way),
+            transferring: self.delivered < STEPS,
+        }
     }
 }

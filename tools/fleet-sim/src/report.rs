@@ -16,6 +16,8 @@ pub struct Visit {
     pub arrived: Duration,
     /// Whether it tried to prepare a session during that login.
     pub began_early: bool,
+    /// Whether its own link is slow.
+    pub is_slow: bool,
     /// Its region's place in the scenario.
     pub region: usize,
     /// Its tenant's.
@@ -35,6 +37,7 @@ impl Visit {
         Self {
             arrived,
             began_early: false,
+            is_slow: false,
             region,
             tenant,
             wait: None,
@@ -103,6 +106,20 @@ impl Report {
         }
     }
 
+    /// The p99 of the `chosen` if their proofs, at the same times, had gone to the oldest of them first.
+    pub fn p99_in_order(&self, chosen: impl Fn(&Visit) -> bool) -> f64 {
+        let visits = || self.visits.iter().filter(|visit| chosen(visit));
+        let mut arrivals: Vec<_> = visits().map(|visit| visit.arrived.as_secs_f64()).collect();
+        let end =
+            |visit: &Visit| visit.wait.map_or(f64::INFINITY, |wait| (visit.arrived + wait).as_secs_f64());
+        let mut ends: Vec<_> = visits().map(end).collect();
+        arrivals.sort_by(f64::total_cmp);
+        ends.sort_by(f64::total_cmp);
+        let mut waits: Vec<_> = ends.iter().zip(arrivals).map(|(end, arrival)| end - arrival).collect();
+        waits.sort_by(f64::total_cmp);
+        percentile(&waits, 99).unwrap_or(f64::NAN)
+    }
+
     /// The proofs a second that were finished within these seconds of the run.
     pub fn goodput(&self, seconds: Range<u64>) -> f64 {
         let ends = self.visits.iter().filter_map(|visit| Some((visit.arrived + visit.wait?).as_secs()));
@@ -141,6 +158,11 @@ impl fmt::Display for Report {
             writeln!(f, "prepared     {}", self.of(|visit| visit.began_early))?;
             writeln!(f, "cold         {}", self.of(|visit| !visit.began_early))?;
         }
-        writeln!(f, "all          {}", self.of(|_| true))
+        if self.visits.iter().any(|visit| visit.is_slow) {
+            writeln!(f, "slow links   {}", self.of(|visit| visit.is_slow))?;
+            writeln!(f, "usual links  {}", self.of(|visit| !visit.is_slow))?;
+        }
+        writeln!(f, "all          {}", self.of(|_| true))?;
+        writeln!(f, "The same proofs, oldest first, have a p99 of {:.2} s", self.p99_in_order(|_| true))
     }
 }

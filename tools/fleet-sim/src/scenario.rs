@@ -3,12 +3,16 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use blindnotary_session::{Mode, Plan};
+use blindnotary_tls::Suite;
 use humantime::parse_duration;
 use testbed::Regions;
 
+/// The bytes of the request by which a notary's capacity is given.
+pub(crate) const REFERENCE_REQUEST: usize = 2048;
 const FIVE_REGIONS: &str = "a:b=80,a:c=200,a:d=70,a:e=140,b:c=150,b:d=140,b:e=200,c:d=130,c:e=250,d:e=180";
 
-/// Simulate a fleet of one-core notaries, whose borrowers all prove the reference case.
+/// Simulate a fleet of one-core notaries and their borrowers.
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Scenario {
     /// Decides arrivals, machines' speeds and every draw
@@ -24,12 +28,21 @@ pub struct Scenario {
     /// Round trips in ms between regions. A borrower is a further 40 ms from every notary
     #[arg(long, value_name = "A:B=MS,...", default_value = FIVE_REGIONS, help_heading = "Fleet")]
     pub distances: Regions,
-    /// The proofs a second that keep a notary's core busy. Several figures are dealt to the notaries in turn
+    /// The proofs of 2 KB a second that keep a notary's core busy. Several figures are dealt to the notaries in turn
     #[arg(long, value_name = "RATE,...", value_delimiter = ',', value_parser = positive, default_value = "7.2,8.6,6.5,6.2,5.8,7.9,8.2,7.2,7.2", help_heading = "Fleet")]
     pub capacity: Vec<f64>,
-    /// What each notary's link can send. The notaries aren't told
+    /// What each notary's link can send
     #[arg(long, default_value_t = 10_000.0, value_parser = positive, help_heading = "Fleet")]
     pub link_mbit: f64,
+    /// Tell the notaries that rate, as `bandwidth_mbit` does
+    #[arg(long, help_heading = "Fleet")]
+    pub stated: bool,
+    /// How borrowers wait: held, refused or both
+    #[arg(long, default_value = "both", value_parser = ["held", "refused", "both"], help_heading = "Fleet")]
+    pub waiting: String,
+    /// The processor time of a TLS handshake and a greeting
+    #[arg(long, value_parser = parse_duration, default_value = "1900us", help_heading = "Fleet")]
+    pub greeting: Duration,
     /// The time of a session's two appends to the log together
     #[arg(long, value_parser = parse_duration, default_value = "450ms", help_heading = "Fleet")]
     pub appends: Duration,
@@ -43,6 +56,21 @@ pub struct Scenario {
     /// Each tenant's share of them
     #[arg(long, value_name = "WEIGHT,...", value_delimiter = ',', value_parser = positive, default_value = "70,20,9,1", help_heading = "Borrowers")]
     pub tenants: Vec<f64>,
+    /// Their banks speak TLS 1.3, and not 1.2
+    #[arg(long, help_heading = "Borrowers")]
+    pub tls13: bool,
+    /// The bytes of a request. Each borrower draws one of these
+    #[arg(
+        long,
+        value_name = "BYTES,...",
+        value_delimiter = ',',
+        default_value = "2048",
+        help_heading = "Borrowers"
+    )]
+    pub requests: Vec<usize>,
+    /// The percentage of them who receive 8 Mbit/s at a round trip of 120 ms. The others get 100 Mbit/s at 40 ms
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100), help_heading = "Borrowers")]
+    pub slow: u32,
     /// How many addresses each region's borrowers come from, as when a few machines generate the load
     #[arg(long, default_value_t = 1 << 20, value_parser = clap::value_parser!(u32).range(1..=1 << 20), help_heading = "Borrowers")]
     pub addresses: u32,
@@ -77,11 +105,27 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// The proofs a second that the whole fleet can make of these requests, by its cores and its links.
+    pub fn fleet_capacity(&self) -> f64 {
+        let traffic = |request: usize| self.plan(request).cost().traffic as f64;
+        let mean = self.requests.iter().copied().map(traffic).sum::<f64>() / self.requests.len() as f64;
+        let cores = self.capacity.iter().cycle().take(self.notaries.into());
+        cores.map(|rate| (rate * traffic(REFERENCE_REQUEST)).min(self.link_mbit * 125e3) / mean).sum()
+    }
+
+    pub(crate) fn plan(&self, request: usize) -> Plan {
+        let suite = if self.tls13 { Suite::Tls13Aes128 } else { Suite::Tls12Aes128 };
+        Plan::new(Mode { suite, ..Mode::default() }, request).expect("the scenario has been checked")
+    }
+
     pub(crate) fn check(&self) -> Result<()> {
         let regions = self.distances.names();
         ensure!([0, regions.len()].contains(&self.shares.len()), "--shares needs a weight for each region");
         ensure!(self.lose.iter().all(|lost| regions.contains(lost)), "--lose names no region of --distances");
         ensure!(self.freeze.is_none_or(|id| id < self.notaries), "--freeze names no notary");
+        for &request in &self.requests {
+            Plan::new(Mode::default(), request)?;
+        }
         Ok(())
     }
 }

@@ -183,6 +183,7 @@ pub fn run(scenario: &Scenario) -> Result<Report> {
                 if scenario.prepared > 0 && agenda.rng.random_ratio(scenario.prepared, 100) {
                     (visit.arrived, visit.began_early) = (now + scenario.login, true);
                 }
+                visit.is_slow = scenario.slow > 0 && agenda.rng.random_ratio(scenario.slow, 100);
                 let id = borrowers.visits.len();
                 borrowers.present.insert(id, Borrower::arrive(id, visit, &fleet, &mut agenda));
                 borrowers.visits.push(visit);

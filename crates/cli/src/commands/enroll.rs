@@ -1,6 +1,8 @@
 //! `blindnotary enroll`
 
+use std::io::{self, IsTerminal};
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use blindnotary_net::web::WebSettings;
@@ -31,6 +33,9 @@ pub struct Args {
     /// Where the node is, such as eu-west. Borrowers prefer notaries and relays of the nearest region
     #[arg(long, value_name = "NAME", value_parser = region)]
     region: Option<String>,
+    /// The Mbit/s that a notary's link can send. A terminal is asked for it. Without it, sessions on a full link are slow
+    #[arg(long, value_name = "MBIT")]
+    bandwidth_mbit: Option<NonZeroU32>,
     /// Where the node listens [default: that port, on every interface]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -66,6 +71,9 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     if args.servers.pinned()?.is_empty() == (args.role == Role::Relay) {
         return Err(Failure::usage("a relay needs at least one --allow, and no other role has one"));
     }
+    if args.bandwidth_mbit.is_some() && args.role != Role::Notary {
+        return Err(Failure::usage("only a notary has --bandwidth-mbit"));
+    }
     let place =
         |addr| Placement { addr, region: args.region, listen: args.listen, http: args.http, data_dir, web };
     let is_wss = args.addr.as_ref().is_some_and(|addr| addr.starts_with("wss://"));
@@ -75,7 +83,9 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         ));
     }
     let member = match (args.role, args.seat, args.addr) {
-        (Role::Notary, None, Some(addr)) if args.data_dir.is_none() => Member::Notary(place(addr)),
+        (Role::Notary, None, Some(addr)) if args.data_dir.is_none() => {
+            Member::Notary(place(addr), args.bandwidth_mbit.or_else(|| ask_for_bandwidth(output)))
+        }
         (Role::Relay, None, Some(addr)) if args.data_dir.is_none() => {
             Member::Relay(place(addr), args.servers)
         }
@@ -104,4 +114,20 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             folder.display()
         ),
     )
+}
+
+/// Asks until the answer is a rate or empty. A script isn't asked.
+fn ask_for_bandwidth(output: &Output) -> Option<NonZeroU32> {
+    if output.is_json() || !io::stdin().is_terminal() || !io::stderr().is_terminal() {
+        return None;
+    }
+    loop {
+        output.note(
+            "How many Mbit/s can this notary's link send? Type a whole number, or nothing if you don't know.",
+        );
+        let answer = io::stdin().lines().next()?.ok().filter(|line| !line.trim().is_empty())?;
+        if let Ok(mbit) = answer.trim().parse() {
+            return Some(mbit);
+        }
+    }
 }

@@ -12,6 +12,7 @@
 
 use std::fs::File;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use blindnotary_log::ReplicaConfig;
@@ -77,9 +78,13 @@ pub struct Placement {
 
 /// What is being enrolled.
 pub enum Member {
-    Notary(Placement),
+    /// With the Mbit/s of its link, if that is known.
+    Notary(Placement, Option<NonZeroU32>),
     Relay(Placement, AllowArgs),
-    Replica { seat: u8, placement: Placement },
+    Replica {
+        seat: u8,
+        placement: Placement,
+    },
     Operator,
     TicketIssuer,
 }
@@ -149,16 +154,18 @@ impl Authority {
     /// Makes a member's credentials, and a node's configuration, in `DIR/nodes/NAME`, which it returns.
     pub fn enroll(&mut self, name: &str, member: Member) -> Result<PathBuf, Failure> {
         let mut fleet = self.fleet.clone();
-        if let Member::Notary(at) | Member::Relay(at, _) | Member::Replica { placement: at, .. } = &member {
+        if let Member::Notary(at, _) | Member::Relay(at, _) | Member::Replica { placement: at, .. } = &member
+        {
             fleet.regions.remove(&at.addr);
             fleet.regions.extend(at.region.clone().map(|region| (at.addr.clone(), region)));
         }
         let (role, seat, config) = match member {
             Member::Operator => (Role::Operator, None, None),
             Member::TicketIssuer => (Role::TicketIssuer, None, None),
-            Member::Notary(at) => {
+            Member::Notary(at, bandwidth_mbit) => {
                 let mut config = NotaryConfig::new(".", at.listen(), &at.addr, fleet.replicas.clone());
                 config.region = at.region;
+                config.bandwidth_mbit = bandwidth_mbit;
                 config.http = at.http;
                 config.web = at.web;
                 if !fleet.notaries.contains(&at.addr) {

@@ -59,6 +59,7 @@ async fn bad_tickets_offers_and_versions_are_refused_with_the_reason() {
             ticket: ticket.to_owned(),
             offer: offer.to_vec(),
             priority: Default::default(),
+            claim: None,
         }))
         .encode()
     };

@@ -22,6 +22,7 @@ async fn a_notary_of_another_version_is_passed_over_and_named_only_if_there_is_n
             reason: Reason::Version,
             retry_after_ms: None,
             others: Vec::new(),
+            place: None,
         }));
         link.watch().await;
     };

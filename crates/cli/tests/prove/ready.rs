@@ -159,7 +159,12 @@ async fn a_notary_cannot_end_the_call_between_a_failed_handshake_and_the_login()
         let refused = Arc::new(AtomicBool::new(false));
         let flag = refused.clone();
         let refuse_for_good = move |link: crate::cheater::Borrower, _| {
-            let refusal = Refusal { reason: Reason::TicketInvalid, retry_after_ms: None, others: Vec::new() };
+            let refusal = Refusal {
+                reason: Reason::TicketInvalid,
+                retry_after_ms: None,
+                others: Vec::new(),
+                place: None,
+            };
             link.send_message(Message::Refused(refusal));
             flag.store(true, Relaxed);
             async move { link.watch().await }
@@ -259,7 +264,12 @@ async fn a_borrower_who_was_refused_during_its_login_insists_as_soon_as_that_end
         heard.lock().unwrap().push(hello.priority);
         let (reason, retry_after_ms) =
             if hello.priority.is_low { (Reason::Busy, Some(100)) } else { (Reason::TicketInvalid, None) };
-        link.send_message(Message::Refused(Refusal { reason, retry_after_ms, others: Vec::new() }));
+        link.send_message(Message::Refused(Refusal {
+            reason,
+            retry_after_ms,
+            others: Vec::new(),
+            place: None,
+        }));
         async move { link.watch().await }
     };
     let client = stage.client().only_notaries(vec![stage.impostor(|_| Vec::new(), refuse).await]);

@@ -65,8 +65,6 @@ const SECOND_OPINION: u32 = 16;
 const AWAY: Duration = Duration::from_millis(230);
 /// The least by which two dials' times must differ to mean anything.
 const NOISE: Duration = Duration::from_millis(10);
-/// How many times as much a load beyond [`LIGHT`] weighs for that borrower.
-const AWAY_WEIGHT: u64 = 4;
 
 /// Why a node is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,6 +125,7 @@ pub struct Chooser {
 }
 
 /// The borrower's wait for a proof, and what refusals have shown during it.
+#[derive(Default)]
 struct Wait {
     /// Whether a login has yet to end, so that nobody is waiting.
     is_ahead: bool,
@@ -135,16 +134,8 @@ struct Wait {
     refusals: u32,
     /// The address that refused last, and whether another must be asked next. Its word on the others may be false.
     last_refuser: Option<(String, bool)>,
-    /// The load from which a notary is expected to refuse, and the sum of the hints of those that have.
-    refusing_load: Load,
+    /// The sum of the hints of the notaries that had no room.
     for_room: Duration,
-}
-
-impl Default for Wait {
-    fn default() -> Self {
-        let (is_ahead, began, refusals, last_refuser, for_room) = Default::default();
-        Self { is_ahead, began, refusals, last_refuser, refusing_load: Load::FULL, for_room }
-    }
 }
 
 #[derive(Default)]
@@ -248,13 +239,11 @@ impl Chooser {
 
     /// The priority of a hello that leaves now.
     pub fn priority(&mut self, is_low: bool, now: Duration) -> Priority {
-        let is_far = self.nearest() > AWAY;
         if self.wait.is_ahead {
-            return Priority { is_low: true, is_far, waited_ms: 0 };
+            return Priority { is_low: true, ..Priority::default() };
         }
-        // The dials before the first hello are left out, since they take far borrowers longer.
         let waited = now.saturating_sub(*self.wait.began.get_or_insert(now));
-        Priority { is_low, is_far, waited_ms: waited.as_millis().try_into().unwrap_or(u16::MAX) }
+        Priority { is_low, is_far: false, waited_ms: waited.as_millis().try_into().unwrap_or(u16::MAX) }
     }
 
     /// Nobody waits until [`end_login`](Self::end_login). So hellos ask only for spare room, and only of the nearest
@@ -319,7 +308,6 @@ impl Chooser {
         self.learn(&refusal.others, now);
         // One that is closed says nothing about its neighbours' room.
         if !closed {
-            self.wait.refusing_load = load.clamp(Load(LIGHT.0 + 1), Load::FULL);
             self.wait.for_room = (self.wait.for_room + hint).min(MAX_WAIT_FOR_ROOM);
         }
         self.wait.refusals += 1;
@@ -442,12 +430,12 @@ impl Chooser {
                 let dial_time = distance.map(Distance::dial_time);
                 let unloaded = self.unloaded(dial_time.unwrap_or_default(), nearest);
                 let median = region.and_then(|region| loads[region].get(loads[region].len() / 2).copied());
-                let is_full = |load: &Load| *load >= self.wait.refusing_load;
+                let is_full = |load: &Load| *load >= Load::FULL;
                 let load = node.load.or(median.filter(is_full)).unwrap_or(LIGHT);
                 let is_passed_over = self.is_passed_over(node);
                 let failures = node.failures + u32::from(is_passed_over && purpose == Purpose::Session);
                 let class = (purpose == Purpose::Session && self.is_used(node), failures);
-                let predicted = unloaded + self.queue(load, nearest);
+                let predicted = unloaded + self.queue(load);
                 let order =
                     if is_full(&load) { predicted } else { unloaded + Duration::from_millis(LIGHT.0.into()) };
                 (order, Prospect { node, class, dial_time, unloaded, predicted })
@@ -470,17 +458,14 @@ impl Chooser {
 
     /// The predicted time of a session at an unloaded node whose dial takes this long.
     fn unloaded(&self, dial_time: Duration, nearest: Duration) -> Duration {
-        if self.fixed { Duration::ZERO } else { dial_time.max(nearest) * DIALS_IN_A_SESSION }
+        let shortest = (nearest - NOISE) * 4 / 5;
+        let dial_time = if dial_time <= nearest { shortest } else { dial_time };
+        if self.fixed { Duration::ZERO } else { dial_time * DIALS_IN_A_SESSION }
     }
 
-    /// The wait that a load stands for, to a borrower whose `nearest` node takes this long to dial.
-    ///
-    /// Borrowers whose own region is lost all have the same next best. If they weighed load as others do, they would
-    /// fill it before a farther region seemed worth the way, and its own borrowers would wait as long as they do.
-    fn queue(&self, load: Load, nearest: Duration) -> Duration {
-        let beyond_light = if nearest > AWAY { load.0.saturating_sub(LIGHT.0) } else { 0 };
-        let queue = Duration::from_millis(u64::from(load.0) + (AWAY_WEIGHT - 1) * u64::from(beyond_light));
-        queue + if load >= self.wait.refusing_load { self.wait.for_room } else { Duration::ZERO }
+    /// The wait that a load stands for.
+    fn queue(&self, load: Load) -> Duration {
+        load.wait() + if load >= Load::FULL { self.wait.for_room } else { Duration::ZERO }
     }
 
     /// The nodes worth waiting for. A notary gets a second session only if no other seems to be in service.

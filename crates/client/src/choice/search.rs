@@ -22,11 +22,9 @@ const HEARSAY_IN_A_ROUND: usize = 8;
 const WORTH_A_DIAL: Duration = Duration::from_millis(150);
 /// A dial that is late may come to nothing, so a millisecond of waiting for it must promise to save this many.
 const COST_OF_WAITING: u32 = 4;
-/// The least time from one round's start to the next, from the second refusal on. A round takes about this long from
+/// The least time from one round's start to the next, once two notaries are full. A round takes about this long from
 /// the far side of the world, so a near borrower gets no more tries than a far one.
 const LEAST_PACE: Duration = Duration::from_millis(750);
-/// A pace this slow tells of a crowd that would take long to work off, and the borrower then asks only for spare room.
-const CROWDED_PACE: Duration = Duration::from_secs(1);
 /// Ahead of a login, a notary that has no room even for those who are waiting is left alone for this many times its load.
 const AHEAD_OF_A_CROWD: u32 = 4;
 
@@ -63,7 +61,8 @@ pub struct Search {
     refused_since: Option<Duration>,
     /// The last refusal's hint.
     hint: Option<Duration>,
-    low_priority: bool,
+    /// The shortest wait announced by a notary that wasn't taken.
+    rivals_wait: Option<Duration>,
     /// When the last round began, and the earliest that the next may.
     began: Duration,
     not_before: Duration,
@@ -105,7 +104,7 @@ struct Candidate {
 
 impl Candidate {
     fn predicted(&self, chooser: &Chooser) -> Duration {
-        chooser.unloaded(self.dial_time, chooser.nearest()) + chooser.queue(self.load, chooser.nearest())
+        chooser.unloaded(self.dial_time, chooser.nearest()) + chooser.queue(self.load)
     }
 }
 
@@ -119,7 +118,7 @@ impl Search {
             patience,
             refused_since: None,
             hint: None,
-            low_priority: false,
+            rivals_wait: None,
             began,
             not_before,
             round,
@@ -177,9 +176,12 @@ impl Search {
             candidate.predicted(chooser) < best.predicted(chooser)
                 || !chooser.may_take(self.purpose, &best.address)
         };
-        if self.round.best.as_ref().is_none_or(is_beaten) {
-            self.round.best = Some(candidate);
-        }
+        let loser = match self.round.best.as_ref().is_none_or(is_beaten) {
+            true => self.round.best.replace(candidate),
+            false => Some(candidate),
+        };
+        let wait = loser.filter(|it| it.load < Load::CLOSED).map(|it| it.load.wait());
+        self.rivals_wait = self.rivals_wait.into_iter().chain(wait).min();
     }
 
     /// The dial has failed. Unless it is `worth_retrying`, the address is given up.
@@ -191,7 +193,7 @@ impl Search {
     }
 
     /// The notary that was taken has refused, with the `hint` that [`Chooser::refused`] returned.
-    pub fn refused(&mut self, chooser: &Chooser, hint: Duration) {
+    pub fn refused(&mut self, chooser: &Chooser, hint: Duration, now: Duration) {
         let refused_for = self.began - *self.refused_since.get_or_insert(self.began);
         // The notary's hint is brief, and each greeting costs it work, so the pauses double.
         if chooser.wait.is_ahead {
@@ -202,20 +204,13 @@ impl Search {
             (self.hint, self.not_before) = (Some(hint), self.began + refused_for.max(crowd).max(LEAST_PACE));
             return;
         }
-        // The best of several was full, so nothing is gained by asking again at once.
-        if !chooser.wait.for_room.is_zero() && chooser.wait.refusing_load == Load::FULL {
-            self.not_before = self.began + LEAST_PACE;
+        // One notary's hint mustn't keep a borrower from all the others, so it counts only as far as a second agrees.
+        let second_opinion =
+            self.hint.replace(hint).or(self.rivals_wait.filter(|wait| *wait >= Load::FULL.wait()));
+        if let Some(other) = second_opinion {
+            let end = (now + other.min(hint)).min(self.deadline().unwrap_or(Duration::MAX));
+            self.not_before = end.max(self.began + LEAST_PACE);
         }
-        // The shorter of two, since one notary's hint mustn't keep a borrower from all the others.
-        if let Some(pace) = self.hint.replace(hint).map(|earlier| earlier.min(hint)) {
-            self.not_before = self.began + pace.max(LEAST_PACE);
-            self.low_priority |= pace >= CROWDED_PACE && chooser.wait.for_room >= 2 * CROWDED_PACE;
-        }
-    }
-
-    /// Whether a hello now should ask only for spare room, so that a crowd's leftovers delay no newcomer.
-    pub fn is_low_priority(&self) -> bool {
-        self.low_priority
     }
 
     /// When the borrower stops waiting for room.
@@ -340,8 +335,7 @@ impl Search {
             .take(2)
             .min_by_key(|it| it.predicted)
             .filter(|it| {
-                let is_nearer =
-                    it.unloaded + chooser.queue(best.load, chooser.nearest()) < best.predicted(chooser);
+                let is_nearer = it.unloaded + chooser.queue(best.load) < best.predicted(chooser);
                 let is_worth_a_look = is_nearer || best.load > LIGHT;
                 is_worth_a_look && it.predicted + WORTH_A_DIAL < best.predicted(chooser)
             });
@@ -404,7 +398,7 @@ impl Search {
             return Duration::ZERO;
         };
         let due = last.began + best.dial_time;
-        let queue = chooser.queue(best.load.min(Load::FULL), chooser.nearest());
+        let queue = chooser.queue(best.load.min(Load::FULL));
         // Beyond the noise in a dial's time, a late answer also means a longer way for each round trip.
         let noise = chooser.nearest().saturating_sub(best.dial_time);
         due + (queue / COST_OF_WAITING).min(noise + queue / DIALS_IN_A_SESSION)

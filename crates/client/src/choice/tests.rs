@@ -109,13 +109,13 @@ impl Borrower {
                 return (Some(node), hellos);
             }
             let hint = self.refuse(node, Reason::Busy, 500);
-            search.refused(&self.chooser, hint);
+            search.refused(&self.chooser, hint, self.now);
         }
         (None, hellos)
     }
 
     fn refuse(&mut self, node: &Fake, reason: Reason, hint_ms: u32) -> Duration {
-        let refusal = Refusal { reason, retry_after_ms: Some(hint_ms), others: Vec::new() };
+        let refusal = Refusal { reason, retry_after_ms: Some(hint_ms), others: Vec::new(), place: None };
         self.chooser.refused(&node.address, &refusal, self.now)
     }
 }
@@ -247,7 +247,7 @@ fn a_crowded_region_is_left_but_only_for_room_and_not_if_it_is_barely_full_or_ha
 
             // Once no region has room, the borrower is back in its own.
             let others = nodes.iter().map(|node| peer(node, node.reply.load.max(Load::FULL).0)).collect();
-            let refusal = Refusal { reason, retry_after_ms: Some(hint_ms), others };
+            let refusal = Refusal { reason, retry_after_ms: Some(hint_ms), others, place: None };
             borrower.chooser.refused(&second.address, &refusal, borrower.now);
             let third = borrower.find(Session, &full).unwrap();
             assert_eq!(third.region, "r0", "{seed} {hint_ms} {labelled}");
@@ -266,31 +266,17 @@ fn a_region_that_looks_idle_and_refuses_all_the_same_is_left_too() {
 }
 
 #[test]
-fn only_long_hints_of_two_full_notaries_make_a_borrower_ask_for_spare_room() {
-    let nodes = fleet(3, &[80]);
-    for (reason, hints_ms, is_low) in [
-        (Reason::Busy, [1500, 1500], true),
-        (Reason::Busy, [20_000, 300], false),
-        (Reason::LogUnavailable, [1500, 1500], false),
-    ] {
+fn a_hint_keeps_a_borrower_from_other_notaries_only_as_far_as_a_second_agrees() {
+    for (rivals_load, rest_ms) in [(1900, 0), (6000, 6000), (30_000, 9000)] {
+        let mut nodes = fleet(2, &[80]);
+        (nodes[0].reply.load, nodes[1].reply.load) = (Load(1000), Load(rivals_load));
         let mut borrower = Borrower::cold(&nodes, true, 0);
         let mut search = Search::new(Session, PATIENCE);
-        for hint_ms in hints_ms {
-            assert!(!search.is_low_priority());
-            let node = borrower.run(&mut search, &nodes).unwrap();
-            let hint = borrower.refuse(node, reason, hint_ms);
-            search.refused(&borrower.chooser, hint);
-        }
-        assert_eq!(search.is_low_priority(), is_low);
-    }
-}
-
-#[test]
-fn only_a_borrower_who_is_far_from_every_region_goes_farther_for_a_lighter_load() {
-    for (dial_ms, region) in [([80, 220], "r0"), ([240, 380], "r1")] {
-        let mut nodes = fleet(3, &dial_ms);
-        nodes[..3].iter_mut().for_each(|node| node.reply.load = Load(950));
-        assert_eq!(Borrower::cold(&nodes, true, 0).find(Session, &nodes).unwrap().region, region);
+        let node = borrower.run(&mut search, &nodes).unwrap();
+        let (hint, refused_at) = (borrower.refuse(node, Reason::Busy, 9000), borrower.now);
+        search.refused(&borrower.chooser, hint, refused_at);
+        borrower.run(&mut search, &nodes).unwrap();
+        assert_eq!(borrower.now - refused_at, MS * (rest_ms + 80));
     }
 }
 
@@ -384,10 +370,14 @@ fn a_notary_that_refuses_and_says_that_all_others_are_full_keeps_no_borrower() {
         let mut borrower = Borrower::cold(&nodes[..1], true, 0);
         let mut search = Search::new(Session, PATIENCE);
         while borrower.run(&mut search, &nodes).expect("it gave up").address == nodes[0].address {
-            let refusal =
-                Refusal { reason: Reason::Busy, retry_after_ms: Some(hint_ms), others: lies.clone() };
+            let refusal = Refusal {
+                reason: Reason::Busy,
+                retry_after_ms: Some(hint_ms),
+                others: lies.clone(),
+                place: None,
+            };
             let hint = borrower.chooser.refused(&nodes[0].address, &refusal, borrower.now);
-            search.refused(&borrower.chooser, hint);
+            search.refused(&borrower.chooser, hint, borrower.now);
         }
         assert!(borrower.now < 4500 * MS, "{each} {own_load} {hint_ms}: {:?}", borrower.now);
     }

@@ -12,7 +12,7 @@ pub mod turns;
 use std::{sync::Arc, time::Duration};
 
 use blindnotary_proof::Statement;
-use blindnotary_trust::{Attestation, RootKey, SessionId};
+use blindnotary_trust::{Attestation, Place, PlaceClaim, RootKey, SecretKey, SessionId};
 use blindnotary_wire::{Hello, Lookup, Message, Priority, Refusal};
 use parking_lot::Mutex;
 
@@ -35,6 +35,9 @@ pub struct Fleet {
     pub access: Arc<Access>,
     pub meter: Arc<Meter>,
     pub turns: Turns,
+    /// The key to which notaries give this fetch its place in line, and the place once it has one.
+    key: SecretKey,
+    place: Mutex<Option<Place>>,
 }
 
 /// Why a notary didn't give what it was asked for.
@@ -76,7 +79,7 @@ impl<P: Platform> Admitted<P> {
 
 impl Fleet {
     pub fn new(access: Arc<Access>, turns: Turns) -> Self {
-        Self { access, meter: Arc::default(), turns }
+        Self { access, meter: Arc::default(), turns, key: SecretKey::generate(), place: Mutex::default() }
     }
 
     /// Dials an address. One that only a notary has named must be within the borrower's [`Reach`](reach::Reach).
@@ -107,9 +110,15 @@ impl Fleet {
         offer: Vec<u8>,
         priority: Priority,
     ) -> Result<Admitted<P>, Rebuff> {
-        let hello = Message::Hello(Hello { ticket: self.access.ticket.clone(), offer, priority });
+        let claim = PlaceClaim::new(&self.key, self.place.lock().clone(), &notary.name, &offer);
+        let ticket = self.access.ticket.clone();
+        let hello = Message::Hello(Hello { ticket, offer, priority, claim: Some(Box::new(claim)) });
         let asked = context.platform.wall_clock();
-        match ask(context, (&notary, turn), hello, Phase::ADMISSION).await? {
+        let answer = ask(context, (&notary, turn), hello, Phase::ADMISSION).await;
+        if let Err(Rebuff::Refused(Refusal { place: Some(place), .. })) = &answer {
+            *self.place.lock() = Some(Place::clone(place));
+        }
+        match answer? {
             Message::Admitted(id) => Ok(Admitted { notary, id, root: self.access.trust.root(), asked }),
             _ => Err(Rebuff::Failed(
                 notary.misbehaved(Phase::ADMISSION, "it neither admitted nor refused the session"),

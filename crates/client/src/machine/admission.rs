@@ -66,7 +66,7 @@ impl Admission {
                         Answer::Admitted(link) => return Poll::Ready(Ok(link)),
                         Answer::Refused(error) => {
                             let hint = error.retry_after().ok_or(error)?;
-                            self.finding.search.refused(&state.roster.chooser, hint);
+                            self.finding.search.refused(&state.roster.chooser, hint, state.now);
                         }
                         Answer::None => {}
                     }
@@ -83,6 +83,6 @@ impl Admission {
             state.act(Action::Plan(Planning::Confirm(self.plan)));
             return Phase::Confirming(link);
         }
-        Phase::Asking(Asking::new(state, link, self.plan, self.finding.search.is_low_priority()))
+        Phase::Asking(Asking::new(state, link, self.plan, false))
     }
 }

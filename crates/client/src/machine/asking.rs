@@ -1,9 +1,9 @@
 //! Asking one notary for a session.
 
-use std::task::Poll;
+use std::{task::Poll, time::Duration};
 
 use blindnotary_session::Plan;
-use blindnotary_wire::{Reason, Refusal};
+use blindnotary_wire::{HEARTBEAT, Reason, Refusal};
 
 use super::{
     actions::Action,
@@ -17,6 +17,8 @@ pub struct Asking {
     link: Link,
     plan: Plan,
     low_priority: bool,
+    /// From when a hello that has no answer must be waiting in the notary's queue.
+    queued_from: Duration,
 }
 
 /// What became of a hello.
@@ -30,7 +32,16 @@ pub enum Answer {
 impl Asking {
     pub fn new(state: &mut State, link: Link, plan: Plan, low_priority: bool) -> Self {
         await_turn(state, link);
-        Self { link, plan, low_priority }
+        Self { link, plan, low_priority, queued_from: state.now + state[link].dial_time + HEARTBEAT }
+    }
+
+    /// For a session that is no longer wanted, whose turn may be seconds away. Returns whether it has hung up.
+    pub fn leave_if_queued(&self, state: &mut State) -> bool {
+        let is_queued = state.wait_until(self.queued_from).is_ready();
+        if is_queued {
+            state.close(self.link);
+        }
+        is_queued
     }
 
     /// Closes the link, unless its session is admitted.
@@ -54,7 +65,7 @@ impl Asking {
 
     /// Sends the hello, unless its answer is known from what has happened since the notary was chosen.
     fn ask(&self, state: &mut State, earlier: Option<&Refused>) -> Option<Answer> {
-        let (Self { link, plan, low_priority }, now) = (self, state.now);
+        let (Self { link, plan, low_priority, .. }, now) = (self, state.now);
         let (roster, peer) = state.roster_and(*link);
         if let Err(caught) = roster.memory.check_standing(roster.root, &peer.name, &peer.address) {
             roster.blame(peer, &caught);

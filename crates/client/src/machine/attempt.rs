@@ -41,7 +41,7 @@ impl<T> Attempt<T> {
         if let Some(mut lookup) = self.lookup.take() {
             lookup.hang_up(state);
         }
-        self.spare = ready!(self.cover.finish(state, event));
+        self.spare = ready!(self.cover.finish(state, event, matches!(self.outcome, Some(Ok(_)))));
         self.outcome.take().map_or(Poll::Pending, Poll::Ready)
     }
 

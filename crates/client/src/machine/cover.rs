@@ -88,7 +88,13 @@ impl Cover {
     }
 
     /// Once the first session has ended. Gives its spare, if one was admitted.
-    pub fn finish(&mut self, state: &mut State, event: &Event) -> Poll<Option<Spare>> {
+    pub fn finish(&mut self, state: &mut State, event: &Event, has_succeeded: bool) -> Poll<Option<Spare>> {
+        if let Phase::Asking(asking, _) = &self.phase
+            && has_succeeded
+            && asking.leave_if_queued(state)
+        {
+            self.phase = Phase::Watching;
+        }
         // A hello is seen through, or a refusal's hint would be lost.
         if matches!(self.phase, Phase::Asking(..)) {
             self.phase = ready!(self.advance(state, event));

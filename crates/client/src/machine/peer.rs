@@ -58,7 +58,7 @@ impl Peer {
         self.name = reply.name.clone();
         self.region = reply.region.clone();
         self.dial_time = now - self.dialled;
-        self.queue = Duration::from_millis(reply.load.min(Load::FULL).0.into());
+        self.queue = reply.load.min(Load::FULL).wait();
     }
 
     pub fn plan(&self) -> Plan {

@@ -1,4 +1,4 @@
-//! The ledger on a link whose rate it isn't told, in simulated time.
+//! The ledger on a link that sessions share, in simulated time.
 
 use std::collections::BTreeMap;
 
@@ -26,15 +26,21 @@ struct World {
     usual: f64,
     /// By what part the link's rate may differ from `link_mbit`, anew each second.
     jitter: f64,
-    /// The bytes in a socket, which still leave after their session is held back.
-    unsent: f64,
+    /// Whether the notary is told the link's rate of the first second.
+    is_stated: bool,
     /// The most acknowledgements that come at once, as they do when a lost packet has been sent again.
     bunch: u64,
 }
 
-const CALM: World =
-    World { link_mbit: 250.0, arrivals: 0.0, poor: 0.0, usual: HOME, jitter: 0.0, unsent: 0.0, bunch: 1 };
-const UNSENT: f64 = 384e3;
+const CALM: World = World {
+    link_mbit: 250.0,
+    arrivals: 0.0,
+    poor: 0.0,
+    usual: HOME,
+    jitter: 0.0,
+    is_stated: false,
+    bunch: 1,
+};
 
 /// What became of the sessions that arrived or ended in one second.
 #[derive(Clone, Default)]
@@ -51,39 +57,39 @@ struct Session {
     own_rate: f64,
     delivered: f64,
     began: u32,
-    /// The most bytes that it may be sent, which is limited while it is held back.
-    limit: f64,
 }
 
 /// The link is shared equally among the sessions that may send and can use it.
 fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-    let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
+    let bandwidth = world(0).is_stated.then(|| (world(0).link_mbit * 125e3) as u64);
+    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth, ..ROOMY });
     let mut sessions: BTreeMap<Slot, Session> = BTreeMap::new();
     let mut history = vec![Second::default(); seconds];
     let cost = cost(2048);
     let mut luck = 0.0;
     for tick in 0..seconds as u32 * 100 {
-        let World { link_mbit, arrivals, poor, usual, jitter, unsent, bunch } = world(tick as usize / 100);
+        let World { link_mbit, arrivals, poor, usual, jitter, bunch, .. } = world(tick as usize / 100);
         if tick % 100 == 0 {
             luck = rng.random_range(-1.0..1.0);
         }
         let second = &mut history[tick as usize / 100];
         ledger.advance(tick * TICK, 0);
         if rng.random_bool(arrivals / 100.0) {
-            let own_rate = if rng.random_bool(poor) { POOR } else { usual };
-            match ledger.admit(owner("a", 1), cost, USUAL) {
-                Ok(slot) => {
-                    sessions.insert(
-                        slot,
-                        Session { own_rate, delivered: 0.0, began: tick, limit: f64::INFINITY },
-                    );
+            ledger.ask(request(owner("a", tick), 0));
+        }
+        ledger.serve();
+        for (slot, order) in ledger.take_orders() {
+            match order {
+                Order::Start => {
+                    let own_rate = if rng.random_bool(poor) { POOR } else { usual };
+                    sessions.insert(slot, Session { own_rate, delivered: 0.0, began: tick });
                 }
-                Err(_) => second.refused += 1.0,
+                Order::Refuse(_) => second.refused += 1.0,
+                Order::Evict => second.shed += 1,
             }
         }
-        let mut running: Vec<_> =
-            sessions.values_mut().filter(|session| session.delivered < session.limit).collect();
+        let mut running: Vec<_> = sessions.values_mut().collect();
         running.sort_by(|a, b| a.own_rate.total_cmp(&b.own_rate));
         let mut left = link_mbit * 125e3 * (1.0 + jitter * luck);
         for (others, session) in (1..=running.len()).rev().zip(running) {
@@ -104,24 +110,14 @@ fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
             }
             if !transferring {
                 ledger.shrink(slot, Duration::from_millis(40));
-                ledger.leave(slot, None);
+                ledger.leave(slot);
                 second
                     .waits
                     .extend((session.own_rate == usual).then_some(f64::from(tick - session.began) / 100.0));
             }
             transferring
         });
-        for (slot, order) in ledger.take_orders() {
-            sessions.entry(slot).and_modify(|session| {
-                let unsent = if tick > session.began { unsent } else { 0.0 };
-                session.limit = if order == Order::Hold { session.delivered + unsent } else { f64::INFINITY }
-            });
-            if order == Order::Evict {
-                sessions.remove(&slot);
-                second.shed += 1;
-            }
-        }
-        second.most_held = second.most_held.max(ledger.held_back());
+        second.most_held = second.most_held.max(ledger.waiting());
         second.sick |= ledger.is_link_sick();
     }
     history
@@ -138,20 +134,9 @@ fn goodput(seconds: &[Second]) -> f64 {
 }
 
 #[test]
-fn a_flood_keeps_a_link_of_any_rate_full_and_its_queue_short() {
-    for link_mbit in [100.0, 250.0, 1000.0, 2000.0] {
-        let history = simulate(120, |_| World { link_mbit, arrivals: 95.0, ..CALM });
-        let steady = &history[40..];
-        assert!(goodput(steady) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(steady));
-        assert!(longest_wait(steady) < 5.0, "{} s at {link_mbit}", longest_wait(steady));
-        assert!(steady.iter().all(|second| second.shed == 0), "{link_mbit}");
-    }
-}
-
-#[test]
 fn waits_are_usual_again_soon_after_a_burst() {
     let arrivals = |second| if (20..35).contains(&second) { 30.0 } else { 2.5 };
-    let history = simulate(70, |second| World { arrivals: arrivals(second), ..CALM });
+    let history = simulate(70, |second| World { arrivals: arrivals(second), is_stated: true, ..CALM });
     assert!(longest_wait(&history[42..]) < 2.0, "{}", longest_wait(&history[42..]));
     assert!(history[42..].iter().all(|second| second.refused == 0.0));
 }
@@ -191,14 +176,6 @@ fn borrowers_who_are_slow_by_themselves_cost_the_others_little() {
     }
 }
 
-#[test]
-fn an_experiment_on_borrowers_who_are_all_slow_ends_no_session() {
-    for (usual, arrivals) in [(POOR, 0.3), (POOR, 1.0), (POOR, 4.0), (4.0 * POOR, 2.0), (4.0 * POOR, 8.0)] {
-        let history = simulate(300, |_| World { link_mbit: 10_000.0, arrivals, usual, ..CALM });
-        assert!(history.iter().all(|second| second.shed == 0), "{arrivals} a second at {usual}");
-    }
-}
-
 /// A weak link takes 50 s, so there are 12 to 200 of them at once.
 #[test]
 fn borrowers_on_weak_links_close_an_idle_notary_to_nobody() {
@@ -206,7 +183,7 @@ fn borrowers_on_weak_links_close_an_idle_notary_to_nobody() {
         for (usual_arrivals, usual) in [(0.33, HOME), (0.33, 4.0 * HOME), (1.0, HOME / 4.0), (3.0, HOME)] {
             let arrivals = weak_arrivals + usual_arrivals;
             let poor = weak_arrivals / arrivals;
-            let world = World { link_mbit: 10_000.0, arrivals, poor, usual, unsent: UNSENT, ..CALM };
+            let world = World { link_mbit: 10_000.0, arrivals, poor, usual, ..CALM };
             let history = simulate(300, |_| world);
             let case = format!("{weak_arrivals} weak a second, and {usual_arrivals} at {usual}");
             assert!(history.iter().all(|second| second.refused == 0.0 && second.shed == 0), "{case}");
@@ -222,41 +199,9 @@ fn known_issue_weak_links_that_acknowledge_in_bunches_can_pass_for_a_full_link()
     for weak_arrivals in [1.0, 4.0] {
         let arrivals = weak_arrivals + 0.33;
         let poor = weak_arrivals / arrivals;
-        let world = World { link_mbit: 10_000.0, arrivals, poor, unsent: UNSENT, bunch: 4, ..CALM };
+        let world = World { link_mbit: 10_000.0, arrivals, poor, bunch: 4, ..CALM };
         let refused: f64 = simulate(300, |_| world).iter().map(|second| second.refused).sum();
         assert!(refused == 0.0, "an idle link refused {refused} with {weak_arrivals} weak a second");
-    }
-}
-
-#[test]
-fn a_flood_is_contained_though_sessions_that_are_held_back_still_empty_their_sockets() {
-    for link_mbit in [100.0, 250.0, 1000.0] {
-        let history = simulate(120, |_| World { link_mbit, arrivals: 95.0, unsent: UNSENT, ..CALM });
-        let steady = &history[40..];
-        assert!(goodput(steady) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(steady));
-        assert!(longest_wait(steady) < 5.0, "{} s at {link_mbit}", longest_wait(steady));
-        assert!(steady.iter().all(|second| second.shed == 0), "{link_mbit}");
-    }
-}
-
-#[test]
-fn a_noisy_link_that_slows_under_load_is_soon_seen_to_be_full() {
-    for (before, after, arrivals) in
-        [(1000.0, 50.0, 6.0), (300.0, 60.0, 4.0), (60.0, 60.0, 4.0), (1000.0, 200.0, 12.0)]
-    {
-        let link_mbit = |second| if second < 20 { before } else { after };
-        let history = simulate(120, |second| World {
-            link_mbit: link_mbit(second),
-            arrivals,
-            jitter: 0.35,
-            unsent: UNSENT,
-            ..CALM
-        });
-        assert!(history[20..30].iter().any(|second| second.refused > 0.0), "{before} to {after}");
-        assert!(
-            goodput(&history[60..]) > 0.9 * after && longest_wait(&history[60..]) < 15.0,
-            "{before} to {after}"
-        );
     }
 }
 
@@ -264,55 +209,11 @@ fn a_noisy_link_that_slows_under_load_is_soon_seen_to_be_full() {
 fn acknowledgements_that_come_in_bunches_do_not_hide_a_link_that_has_slowed() {
     for (before, after, arrivals) in [(1000.0, 50.0, 6.0), (300.0, 60.0, 4.0), (1000.0, 20.0, 6.0)] {
         let link_mbit = |second| if second < 20 { before } else { after };
-        let world = World { arrivals, jitter: 0.1, unsent: UNSENT, bunch: 4, ..CALM };
+        let world = World { arrivals, jitter: 0.1, bunch: 4, ..CALM };
         let history = simulate(90, |second| World { link_mbit: link_mbit(second), ..world });
         assert!(history[20..40].iter().any(|second| second.refused > 0.0), "{before} to {after}");
         assert!(goodput(&history[50..]) > 0.9 * after, "{} of {after}", goodput(&history[50..]));
     }
-}
-
-/// A sudden flood on each of several narrow links, with the link's rate.
-fn floods(world: World, from_mbit: f64) -> impl Iterator<Item = (f64, Vec<Second>)> {
-    let flood = move |link_mbit| simulate(100, |_| World { link_mbit, arrivals: 95.0, ..world });
-    let links = [20.0, 40.0, 60.0, 100.0, 250.0].into_iter().filter(move |&mbit| mbit >= from_mbit);
-    links.map(move |link_mbit| (link_mbit, flood(link_mbit)))
-}
-
-/// On a real notary the handshake's deadline would end later ones, and their borrowers would have to start again.
-fn assert_first_sessions_are_in_time(from_mbit: f64) {
-    for (link_mbit, history) in floods(CALM, from_mbit) {
-        let longest = longest_wait(&history);
-        assert!(longest < 25.0, "admitted more than it can serve in time: {longest} s at {link_mbit}");
-    }
-}
-
-fn assert_unsteady_link_goes_on(from_mbit: f64) {
-    for (link_mbit, history) in floods(World { jitter: 0.35, unsent: UNSENT, ..CALM }, from_mbit) {
-        let goodput = goodput(&history);
-        assert!(goodput > 0.8 * link_mbit, "the link stalled at {goodput} of {link_mbit}");
-    }
-}
-
-#[test]
-fn a_floods_first_sessions_do_not_overfill_a_link_of_100_mbit() {
-    assert_first_sessions_are_in_time(100.0);
-}
-
-#[test]
-fn a_flood_does_not_stall_an_unsteady_link_of_60_mbit() {
-    assert_unsteady_link_goes_on(60.0);
-}
-
-#[test]
-#[should_panic(expected = "admitted more than it can serve in time")]
-fn known_issue_a_floods_first_sessions_overfill_a_narrow_link() {
-    assert_first_sessions_are_in_time(0.0);
-}
-
-#[test]
-#[should_panic(expected = "the link stalled")]
-fn known_issue_a_flood_stalls_a_narrow_link_that_is_unsteady() {
-    assert_unsteady_link_goes_on(0.0);
 }
 
 #[test]
@@ -340,18 +241,34 @@ fn two_slow_borrowers_are_no_sick_link() {
 }
 
 #[test]
-fn an_unsteady_link_is_kept_full_for_fast_and_for_middling_borrowers() {
-    for (link_mbit, usual) in [(250.0, HOME), (250.0, HOME / 4.0), (1000.0, HOME), (1000.0, HOME / 4.0)] {
-        let history = simulate(300, |_| World { link_mbit, usual, arrivals: 60.0, jitter: 0.15, ..CALM });
-        let steady = &history[40..];
-        let alone = cost(2048).traffic as f64 / usual;
-        assert!(goodput(steady) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(steady));
-        assert!(longest_wait(steady) < 3.0 * alone + 4.0, "{} s at {link_mbit}", longest_wait(steady));
+fn a_growing_crowd_of_middling_borrowers_is_not_taken_for_a_full_link() {
+    let history = simulate(120, |_| World { link_mbit: 10_000.0, arrivals: 8.0, usual: HOME / 4.0, ..CALM });
+    assert!(history.iter().all(|second| second.refused == 0.0 && second.most_held == 0));
+}
+
+#[test]
+fn a_flood_keeps_a_link_of_any_rate_full_and_its_queue_short() {
+    for link_mbit in [20.0, 40.0, 100.0, 250.0, 1000.0, 2000.0] {
+        let history = simulate(120, |_| World { link_mbit, is_stated: true, arrivals: 95.0, ..CALM });
+        assert!(goodput(&history[40..]) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(&history[40..]));
+        assert!(longest_wait(&history) < 5.0, "{} s at {link_mbit}", longest_wait(&history));
     }
 }
 
 #[test]
-fn a_growing_crowd_of_middling_borrowers_is_not_taken_for_a_full_link() {
-    let history = simulate(120, |_| World { link_mbit: 10_000.0, arrivals: 8.0, usual: HOME / 4.0, ..CALM });
-    assert!(history.iter().all(|second| second.refused == 0.0 && second.most_held == 0));
+fn a_flood_keeps_an_unstated_link_full_and_its_sessions_within_the_handshakes_deadline() {
+    for link_mbit in [40.0, 60.0, 100.0, 250.0, 1000.0] {
+        for (jitter, usual) in [(0.0, HOME), (0.35, HOME), (0.15, HOME / 4.0)] {
+            let history = simulate(200, |_| World { link_mbit, jitter, usual, arrivals: 30.0, ..CALM });
+            assert!(goodput(&history[40..]) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(&history[40..]));
+            assert!(longest_wait(&history) < 25.0, "{} s at {link_mbit}", longest_wait(&history));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "admitted more than it can serve in time")]
+fn known_issue_a_flood_overfills_an_unstated_link_of_20_mbit() {
+    let longest = longest_wait(&simulate(100, |_| World { link_mbit: 20.0, arrivals: 95.0, ..CALM }));
+    assert!(longest < 25.0, "admitted more than it can serve in time: {longest} s");
 }

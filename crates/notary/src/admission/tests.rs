@@ -1,6 +1,6 @@
 //! The ledger under seeded traffic, in simulated time.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::net::IpAddr;
 
 use blindnotary_session::{Mode, Plan};
@@ -21,6 +21,30 @@ pub fn owner(tenant: &str, address: u32) -> Owner {
     Owner { tenant: tenant.into(), origin: IpAddr::from(address.to_be_bytes()).into() }
 }
 
+pub fn request(owner: Owner, waited_s: u64) -> Request {
+    Request { owner, cost: cost(2048), priority: USUAL, waited: Duration::from_secs(waited_s) }
+}
+
+impl Admission {
+    /// For a borrower who won't wait. Fails with the reason for its refusal, or with none if it was put in line.
+    pub(super) fn admit(
+        &mut self,
+        owner: Owner,
+        cost: Cost,
+        priority: Priority,
+    ) -> Result<Slot, Option<Reason>> {
+        let slot = self.ask(Request { owner, cost, priority, waited: Duration::ZERO });
+        match self.orders.pop_if(|(other, _)| *other == slot) {
+            Some((_, Order::Refuse(full))) => Err(Some(full.reason)),
+            Some(_) => Ok(slot),
+            None => {
+                self.leave(slot);
+                Err(None)
+            }
+        }
+    }
+}
+
 /// Reports a session's download as done, for tests in which the link is no limit.
 fn deliver(ledger: &mut Admission, slot: Slot) {
     ledger.progress(slot, Progress { delivered: cost(2048).traffic as u64, ..Progress::default() });
@@ -35,26 +59,34 @@ fn simulate(capacity: Capacity, work: f64, sources: &[Source]) -> Vec<(f64, f64)
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let mut ledger = Admission::new(capacity);
     let mut running = VecDeque::new();
+    let mut source_of = HashMap::new();
     let mut counts = vec![(0.0, 0.0); sources.len()];
     for ms in 0..SECONDS * 1000 {
         ledger.advance(Duration::from_millis(ms.into()), 0);
         while let Some((_, slot)) = running.pop_front_if(|(end, _)| *end <= ms) {
             ledger.shrink(slot, Duration::from_secs_f64(work * if slot % 5 == 0 { 3.0 } else { 0.5 }));
-            ledger.leave(slot, None);
+            ledger.leave(slot);
         }
-        for (&(tenant, first, addresses, rate), (admitted, refused)) in sources.iter().zip(&mut counts) {
+        for (source, &(tenant, first, addresses, rate)) in sources.iter().enumerate() {
             if rng.random_bool(rate / 1000.0) {
-                match ledger.admit(owner(tenant, first + rng.random_range(0..addresses)), cost(2048), USUAL) {
-                    Ok(slot) => {
-                        deliver(&mut ledger, slot);
-                        running.push_back((ms + 2000, slot));
-                        *admitted += 1.0;
-                    }
-                    Err(_) => *refused += 1.0,
-                }
+                let owner = owner(tenant, first + rng.random_range(0..addresses));
+                source_of.insert(ledger.ask(request(owner, 0)), source);
             }
         }
-        assert!(ledger.memory <= capacity.memory);
+        if ms % TICK.subsec_millis() == 0 {
+            ledger.serve();
+        }
+        for (slot, order) in ledger.take_orders() {
+            let (admitted, refused) = &mut counts[source_of[&slot]];
+            if order == Order::Start {
+                deliver(&mut ledger, slot);
+                running.push_back((ms + 2000, slot));
+                *admitted += 1.0;
+            } else {
+                *refused += 1.0;
+            }
+        }
+        assert!(ledger.usage().memory <= 1.0);
     }
     counts
         .iter()
@@ -88,7 +120,7 @@ fn a_new_notary_refuses_nobody_while_its_threads_have_under_a_second_of_work() {
             for slot in running.drain(..running.len().min(threads)) {
                 deliver(&mut ledger, slot);
                 ledger.shrink(slot, Duration::from_millis(90));
-                ledger.leave(slot, None);
+                ledger.leave(slot);
             }
             while running.len() < 6 * threads {
                 running.push_back(ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap());
@@ -130,7 +162,7 @@ fn only_idle_sessions_give_way_and_the_largest_tenants_first() {
     let mut ledger = Admission::new(Capacity { sessions: 4, ..ROOMY });
     let slots =
         ["small", "large", "large", "large"].map(|t| ledger.admit(owner(t, 1), cost(0), USUAL).unwrap());
-    assert_eq!(ledger.admit(owner("new", 2), cost(0), USUAL).unwrap_err().reason, Reason::Busy);
+    assert_eq!(ledger.admit(owner("new", 2), cost(0), USUAL).unwrap_err(), Some(Reason::Busy));
 
     ledger.set_idle(slots[0], true);
     assert!(ledger.admit(owner("large", 2), cost(0), USUAL).is_err());
@@ -140,51 +172,11 @@ fn only_idle_sessions_give_way_and_the_largest_tenants_first() {
 }
 
 #[test]
-fn the_retry_hint_grows_with_the_crowd_and_has_a_cap() {
-    let mut ledger = Admission::new(Capacity { sessions: 1, ..ROOMY });
-    ledger.admit(owner("a", 1), cost(0), USUAL).unwrap();
-    let hints: Vec<_> =
-        (0..3000).map(|_| ledger.admit(owner("a", 1), cost(0), USUAL).unwrap_err().retry_after).collect();
-    assert!(hints.is_sorted() && hints[50] < Duration::from_millis(500) && hints[2999] == RETRY.1);
-}
-
-#[test]
-fn unfinished_sessions_are_advertised_after_their_backlog_has_drained_but_refuse_nobody() {
-    let mut ledger = Admission::new(ROOMY);
-    let mut slots = Vec::new();
-    let mut loads = vec![ledger.load()];
-    for second in 1..=100 {
-        slots.push(ledger.admit(owner("a", 0), cost(2048), USUAL).unwrap());
-        deliver(&mut ledger, slots[slots.len() - 1]);
-        ledger.advance(Duration::from_secs(second), 0);
-        loads.push(ledger.load());
-    }
-    assert!(loads.is_sorted_by(|less, more| less < more));
-    assert!((Load(500)..Load::FULL).contains(&ledger.load()));
-
-    let (idle, done) = slots.split_at(50);
-    idle.iter().for_each(|&slot| ledger.set_idle(slot, true));
-    done.iter().for_each(|&slot| ledger.shrink(slot, Duration::from_millis(1)));
-    assert_eq!(ledger.load(), Load((1e3 * ledger.usage().held() / OPEN) as u16));
-}
-
-#[test]
-fn the_retry_hint_is_short_again_soon_after_any_crowd() {
-    let mut ledger = Admission::new(Capacity { sessions: 1, ..ROOMY });
-    ledger.admit(owner("a", 1), cost(0), USUAL).unwrap();
-    (0..100_000).for_each(|_| drop(ledger.admit(owner("a", 1), cost(0), USUAL)));
-    ledger.advance(Duration::from_secs(4), 0);
-    assert!(
-        ledger.admit(owner("a", 1), cost(0), USUAL).unwrap_err().retry_after < Duration::from_millis(600)
-    );
-}
-
-#[test]
 fn a_session_that_has_only_just_rested_gives_way_to_no_newcomer() {
     let mut ledger = Admission::new(Capacity { sessions: 1, ..ROOMY });
     let slot = ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap();
     ledger.rest(slot);
-    assert_eq!(ledger.memory, cost(2048).resting as u64);
+    assert_eq!(ledger.usage().memory, cost(2048).resting as f64 / ROOMY.memory as f64);
     assert!(ledger.admit(owner("b", 2), cost(2048), USUAL).is_err());
     ledger.set_idle(slot, true);
     assert!(ledger.admit(owner("b", 2), cost(2048), USUAL).is_ok());
@@ -206,7 +198,7 @@ fn sessions_that_wait_for_a_login_take_little_room_and_never_overfill_it_by_waki
     for slot in waiting.into_iter().rev() {
         ledger.wake(slot);
         assert!(!ledger.take_orders().contains(&(slot, Order::Evict)));
-        assert!(ledger.memory <= (1 << 30) + cost(2048).memory as u64);
+        assert!(ledger.usage().memory <= 1.0 + cost(2048).memory as f64 / f64::from(1 << 30));
     }
 }
 
@@ -231,150 +223,6 @@ fn idle_sessions_beyond_half_of_the_room_give_way_to_any_tenant_but_not_to_more_
 }
 
 #[test]
-fn a_hello_of_low_priority_leaves_room_for_others_and_hears_of_no_share() {
-    let mut ledger = Admission::new(ROOMY);
-    let refusal = (0..).find_map(|_| ledger.admit(owner("a", 1), cost(2048), LOW).err()).unwrap();
-    let spare = ledger.sessions();
-    assert!(spare > 4 && refusal.reason == Reason::Busy);
-    while ledger.admit(owner("a", 1), cost(2048), USUAL).is_ok() {}
-    assert!(ledger.sessions() >= 2 * spare - 1);
-    assert_eq!(ledger.admit(owner("a", 1), cost(2048), LOW).unwrap_err().reason, Reason::Busy);
-    assert!(ledger.admit(owner("b", 2), cost(2048), LOW).is_ok());
-}
-
-/// A notary at second 3 that has just held sessions back from its link, and the one session that it has left.
-fn link_lately_full() -> (Admission, Slot) {
-    let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
-    let slots: Vec<_> = (0..10).map(|_| ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap()).collect();
-    for second in 1..=2 {
-        for &slot in &slots {
-            ledger.progress(slot, Progress { produced: 0, delivered: second * 500_000, transferring: true });
-        }
-        ledger.advance(Duration::from_secs(second), 0);
-    }
-    assert_eq!(ledger.take_orders(), [(slots[8], Order::Hold), (slots[9], Order::Hold)]);
-    ledger.advance(Duration::from_secs(3), 0);
-    slots[..9].iter().for_each(|&slot| ledger.leave(slot, None));
-    assert_eq!(ledger.take_orders(), [(slots[8], Order::Send), (slots[9], Order::Send)]);
-    (ledger, slots[9])
-}
-
-#[test]
-fn low_priority_stays_off_a_link_that_was_lately_full_unless_it_is_nearly_idle() {
-    let (mut ledger, last) = link_lately_full();
-    let spare = |ledger: &mut Admission| ledger.admit(owner("a", 1), cost(2048), LOW);
-    assert!(spare(&mut ledger).is_err() && ledger.load() < Load::FULL);
-    ledger.leave(last, None);
-    assert!(spare(&mut ledger).is_ok() && spare(&mut ledger).is_err());
-    ledger.advance(Duration::from_secs(94), 0);
-    assert!(spare(&mut ledger).is_ok());
-}
-
-#[test]
-fn a_link_that_was_lately_full_takes_a_leftover_who_is_about_to_give_up_or_once_it_sends_little() {
-    let (mut ledger, _) = link_lately_full();
-    let mut spare = |priority| ledger.admit(owner("a", 1), cost(2048), priority).is_ok();
-    assert!(!spare(LOW) && !spare(Priority { waited_ms: 40_000, ..LOW }));
-    assert!(spare(Priority { waited_ms: 61_000, ..LOW }), "it is about to give up");
-    // Those sessions turn out to be slow by themselves.
-    ledger.advance(Duration::from_secs(7), 0);
-    assert!(ledger.admit(owner("a", 1), cost(2048), LOW).is_ok());
-}
-
-/// At its usual load a notary always owes that much, since sessions take many round trips.
-#[test]
-fn a_notary_whose_processor_was_full_shows_what_it_has_yet_to_send_but_keeps_no_leftover_out_for_it() {
-    let mut ledger = Admission::new(ROOMY);
-    let traffic = cost(2048).traffic as u64;
-    let mut slots: Vec<_> =
-        std::iter::from_fn(|| ledger.admit(owner("a", 1), cost(2048), USUAL).ok()).collect();
-    // It sends three sessions' bytes a second, until those of two are left.
-    for second in 1..=5 {
-        for slot in slots.drain(..3.min(slots.len() - 2)) {
-            ledger.progress(slot, Progress { produced: traffic, delivered: traffic, transferring: false });
-            ledger.leave(slot, None);
-        }
-        ledger.advance(Duration::from_secs(second), 0);
-    }
-    assert_eq!((slots.len(), ledger.usage().processor), (2, 0.0));
-    assert!((Load(666)..Load(1000)).contains(&ledger.load()), "{:?}", ledger.load());
-    assert!(ledger.admit(owner("a", 1), cost(2048), LOW).is_ok());
-}
-
-#[test]
-fn a_longer_wait_gets_further_in_and_ahead_but_never_as_far_as_a_small_tenant() {
-    let mut ledger = Admission::new(ROOMY);
-    // Each of these finds the notary filled by those before it.
-    let mut fill = |tenant, priority| {
-        let slots = std::iter::from_fn(|| ledger.admit(owner(tenant, 1), cost(2048), priority).ok());
-        slots.take(if tenant == "flood" { 1000 } else { 1 }).last().expect("no room")
-    };
-    let waited = |seconds: u16| Priority { waited_ms: seconds * 1000, ..USUAL };
-    let slots = [
-        fill("flood", LOW),
-        fill("flood", USUAL),
-        fill("flood", waited(2)),
-        fill("flood", waited(8)),
-        fill("flood", waited(65)),
-        fill("small", USUAL),
-    ];
-    assert!(slots.is_sorted_by(|later, sooner| later > sooner), "{slots:?}");
-}
-
-#[test]
-fn a_far_session_yields_to_near_ones_that_come_soon_after_but_not_for_ever() {
-    let mut ledger = Admission::new(ROOMY);
-    ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap();
-    let far = ledger.admit(owner("a", 1), cost(2048), Priority { is_far: true, ..USUAL }).unwrap();
-    let [soon, late] = [2, 4].map(|second| {
-        ledger.advance(Duration::from_secs(second), 0);
-        ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap()
-    });
-    assert!(soon < far && far < late);
-}
-
-#[test]
-fn a_flood_of_sessions_that_end_before_their_backlog_has_drained_leaves_the_reserve_to_others() {
-    for finishes in [true, false] {
-        let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(6_250_000), ..ROOMY });
-        for step in 0..3000 {
-            ledger.advance(step * Duration::from_millis(20), 0);
-            let mut visit = |owner| {
-                let slot = ledger.admit(owner, cost(2048), USUAL).ok()?;
-                if finishes {
-                    deliver(&mut ledger, slot);
-                    ledger.shrink(slot, Duration::from_millis(40));
-                }
-                ledger.leave(slot, Some(Duration::ZERO));
-                Some(())
-            };
-            visit(owner("big", 1));
-            assert!(step % 200 != 199 || visit(owner("small", 2)).is_some(), "at step {step}");
-        }
-        ledger.advance(Duration::from_secs(70), 0);
-        assert_eq!((ledger.tenants.held(&"big".into()), ledger.debts.len()), (0, 0));
-    }
-}
-
-#[test]
-#[should_panic(expected = "the small tenant was refused")]
-fn known_issue_a_flood_that_has_waited_long_crowds_out_a_small_tenant_at_its_address() {
-    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(6_250_000), ..ROOMY });
-    for step in 0..3000 {
-        ledger.advance(step * Duration::from_millis(20), 0);
-        let mut visit = |tenant, waited_ms| {
-            let slot = ledger.admit(owner(tenant, 1), cost(2048), Priority { waited_ms, ..USUAL }).ok()?;
-            deliver(&mut ledger, slot);
-            ledger.shrink(slot, Duration::from_millis(40));
-            ledger.leave(slot, None);
-            Some(())
-        };
-        visit("big", 30_000);
-        assert!(step % 490 != 489 || visit("small", 0).is_some(), "the small tenant was refused");
-    }
-}
-
-#[test]
 fn borrowers_who_wait_for_a_login_evict_none_of_each_other_and_give_way_to_an_active_one() {
     const AHEAD: Priority = Priority { is_low: true, ..USUAL };
     let mut ledger = Admission::new(Capacity { threads: 8, sessions: 10, ..ROOMY });
@@ -392,5 +240,104 @@ fn borrowers_who_wait_for_a_login_evict_none_of_each_other_and_give_way_to_an_ac
     assert_eq!(ledger.take_orders(), []);
     for _ in 0..3 {
         ledger.admit(owner("b", 2), cost(2048), AHEAD).expect("a small tenant's borrowers may wait too");
+    }
+}
+
+/// A notary with one thread that has all the work it may start, from the address 0.
+fn busy() -> Admission {
+    let mut ledger = Admission::new(ROOMY);
+    while ledger.admit(owner("first", 0), cost(2048), USUAL).is_ok() {}
+    ledger
+}
+
+/// Lets the queue run empty, and returns the slots in the order in which they started.
+fn starts(ledger: &mut Admission) -> Vec<Slot> {
+    let mut started = Vec::new();
+    while ledger.waiting() > 0 {
+        ledger.advance(ledger.now + TICK, 0);
+        (1..=ledger.hellos).for_each(|slot| deliver(ledger, slot));
+        ledger.serve();
+        let orders = ledger.take_orders().into_iter();
+        started.extend(orders.filter(|(_, order)| *order == Order::Start).map(|(slot, _)| slot));
+    }
+    started
+}
+
+#[test]
+fn tenants_take_turns_and_each_is_served_oldest_first() {
+    let mut ledger = busy();
+    let hellos = [("a", 0), ("a", 9), ("a", 5), ("b", 0), ("b", 1), ("c", 0)];
+    let [a0, a9, a5, b0, b1, c0] =
+        hellos.map(|(tenant, waited_s)| ledger.ask(request(owner(tenant, 1), waited_s)));
+    assert_eq!(starts(&mut ledger), [a9, b1, c0, a5, b0, a0]);
+}
+
+#[test]
+fn a_wait_that_no_place_proves_counts_for_nothing() {
+    let mut ledger = busy();
+    let honest = ledger.ask(request(owner("a", 1), 0));
+    let priority = Priority { waited_ms: u16::MAX, ..USUAL };
+    let boaster = ledger.ask(Request { priority, ..request(owner("a", 2), 0) });
+    assert_eq!(starts(&mut ledger), [honest, boaster]);
+}
+
+#[test]
+fn a_full_queue_refuses_its_youngest_with_hints_in_order_and_takes_an_older_or_a_small_tenant() {
+    let mut ledger = busy();
+    (1..1000).for_each(|address| _ = ledger.ask(request(owner("a", address), 0)));
+    let hint = |(_, order)| match order {
+        Order::Refuse(Full { reason: Reason::Busy, retry_after }) => retry_after,
+        other => panic!("{other:?}"),
+    };
+    let refusals = ledger.take_orders();
+    let youngest = refusals[0].0 - 1;
+    let hints: Vec<_> = refusals.into_iter().map(hint).collect();
+    assert!(hints.is_sorted() && hints[0] < BOUND && hints.last() == Some(&RETRY.1));
+    assert!(ledger.load().wait() > RETRY.1, "borrowers are told of the crowd");
+
+    let [older, small] = [("a", 3), ("b", 0)]
+        .map(|(tenant, waited_s)| ledger.ask(request(owner(tenant, 2000 + waited_s as u32), waited_s)));
+    assert_eq!(Vec::from_iter(ledger.take_orders().iter().map(|(slot, _)| *slot)), [youngest, youngest - 1]);
+    assert_eq!(starts(&mut ledger)[..2], [older, small]);
+}
+
+#[test]
+fn a_hello_that_finds_no_memory_waits_for_it_but_is_answered_before_its_borrower_gives_up() {
+    let mut ledger = Admission::new(Capacity { memory: cost(2048).memory as u64, ..ROOMY });
+    let [first, second, third] = [1, 2, 3].map(|address| ledger.ask(request(owner("a", address), 0)));
+    assert_eq!(ledger.take_orders(), [(first, Order::Start)]);
+    ledger.leave(first);
+    ledger.advance(LONGEST_HOLD, 0);
+    ledger.serve();
+    let refusal = Order::Refuse(Full { reason: Reason::Busy, retry_after: RETRY.0 });
+    assert_eq!(ledger.take_orders(), [(second, Order::Start), (third, refusal)]);
+}
+
+#[test]
+fn a_hello_of_low_priority_leaves_room_for_others_and_never_waits() {
+    let mut ledger = Admission::new(ROOMY);
+    let refusal = (0..).find_map(|_| ledger.admit(owner("a", 1), cost(2048), LOW).err()).unwrap();
+    let spare = ledger.sessions();
+    assert!(spare > 4 && refusal == Some(Reason::Busy));
+    while ledger.admit(owner("a", 1), cost(2048), USUAL).is_ok() {}
+    assert!(ledger.sessions() >= 2 * spare - 1);
+}
+
+#[test]
+fn a_flood_that_has_waited_long_crowds_out_no_small_tenant_at_its_address() {
+    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(6_250_000), ..ROOMY });
+    let mut small = None;
+    for step in 0..3000 {
+        ledger.advance(step * TICK, 0);
+        ledger.ask(request(owner("big", 1), 30));
+        if step % 490 == 489 {
+            assert_eq!(small.replace(ledger.ask(request(owner("small", 1), 0))), None);
+        }
+        for (slot, order) in ledger.take_orders() {
+            assert!(small.take_if(|small| *small == slot).is_none() || order == Order::Start);
+            deliver(&mut ledger, slot);
+            ledger.shrink(slot, Duration::from_millis(40));
+            ledger.leave(slot);
+        }
     }
 }

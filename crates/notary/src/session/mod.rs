@@ -14,17 +14,16 @@ use blindnotary_log::{LogClient, LogError};
 use blindnotary_session::notary::Offer;
 use blindnotary_trust::{Attestation, SessionId};
 use blindnotary_wire::{Abort, Fault, HEARTBEAT, Message, Phase, Traffic};
-use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::pace::Pace;
-use crate::admission::{Order, Progress, Slot};
+use crate::admission::Progress;
 use crate::compute::{Compute, Lost, Stopwatch};
 use crate::keys::Keys;
 use crate::metrics::{DISCONNECTED, Metrics};
-use crate::room::Room;
+use crate::room::{Booking, Room};
 use crate::transport::{Line, Link, farewell};
 
 /// Why a session gave no attestation.
@@ -55,8 +54,7 @@ pub(crate) struct Services {
 pub(crate) struct Admitted {
     pub id: SessionId,
     pub tenant: Arc<str>,
-    pub slot: Slot,
-    pub orders: watch::Receiver<Order>,
+    pub booking: Booking,
     pub _running: TaskTrackerToken,
 }
 
@@ -127,10 +125,10 @@ impl Session {
         }
         // The slot bounds connections too, so it is kept until this one has closed.
         self.report_progress(false);
-        self.services.room.lock().set_idle(self.admitted.slot, true);
+        self.services.room.lock().set_idle(self.admitted.booking.slot, true);
         tokio::select! {
             () = farewell(&self.link) => {}
-            _ = self.admitted.orders.wait_for(|order| *order == Order::Evict) => {}
+            () = self.admitted.booking.evicted() => {}
         }
     }
 
@@ -146,13 +144,13 @@ impl Session {
             prepared.start_resting(&mut link, || rests.store(true, Ordering::Relaxed)).await
         };
         let started = self.compute(Phase::Prepared, start).await?;
-        services.room.lock().wake(self.admitted.slot);
+        services.room.lock().wake(self.admitted.booking.slot);
         self.report_progress(true);
         let waiting = self
             .compute(Phase::Handshake, |mut link| async move { started.handshake(&mut link, now_ms).await })
             .await?;
         self.report_progress(false);
-        services.room.lock().shrink(self.admitted.slot, self.stopwatch.elapsed());
+        services.room.lock().shrink(self.admitted.booking.slot, self.stopwatch.elapsed());
         let committed = self
             .compute(Phase::Response, |mut link| async move { waiting.commitment(&mut link, now_ms).await })
             .await?;
@@ -172,7 +170,7 @@ impl Session {
     /// Tells admission how far the session's bytes have come, and whether it wants the link.
     fn report_progress(&self, transferring: bool) {
         let progress = progress(self.link.traffic(), transferring);
-        self.services.room.lock().progress(self.admitted.slot, progress);
+        self.services.room.lock().progress(self.admitted.booking.slot, progress);
     }
 
     fn enter(&mut self, phase: Phase) {
@@ -190,8 +188,11 @@ impl Session {
     {
         use blindnotary_session::Error;
         self.enter(phase);
-        let task =
-            self.services.compute.run(self.admitted.slot, self.stopwatch.clone(), step(self.line.clone()));
+        let task = self.services.compute.run(
+            self.admitted.id.time_ms(),
+            self.stopwatch.clone(),
+            step(self.line.clone()),
+        );
         let error = match self.supervise(task).await? {
             Ok(Ok(next)) => return Ok(next),
             Ok(Err(error)) => error,
@@ -224,14 +225,7 @@ impl Session {
         loop {
             tokio::select! {
                 biased;
-                Ok(()) = self.admitted.orders.changed() => {
-                    let order = *self.admitted.orders.borrow_and_update();
-                    if order == Order::Evict {
-                        return Err(Abort::Evicted);
-                    }
-                    self.link.hold(order == Order::Hold);
-                    continue;
-                }
+                () = self.admitted.booking.evicted() => return Err(Abort::Evicted),
                 done = &mut work => {
                     self.services.metrics.phase(self.phase, start.elapsed());
                     self.wait += if waited { start.elapsed() } else { Duration::ZERO };
@@ -241,7 +235,7 @@ impl Session {
             }
             self.link.heartbeat();
             let mut traffic = self.link.traffic();
-            traffic.waiting &= !self.stopwatch.is_queued() && *self.admitted.orders.borrow() != Order::Hold;
+            traffic.waiting &= !self.stopwatch.is_queued();
             let behind = pace.is_behind(HEARTBEAT, traffic);
             self.line.nudge();
             match self.phase {
@@ -265,9 +259,9 @@ impl Session {
                     waited &= !behind;
                     let mut room = self.services.room.lock();
                     if traffic.queued == 0 && self.rests.load(Ordering::Relaxed) {
-                        room.rest(self.admitted.slot);
+                        room.rest(self.admitted.booking.slot);
                     }
-                    room.set_idle(self.admitted.slot, behind);
+                    room.set_idle(self.admitted.booking.slot, behind);
                 }
                 _ => {}
             }
@@ -281,7 +275,6 @@ fn progress(traffic: Traffic, transferring: bool) -> Progress {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.services.room.leave(self.admitted.slot, self.stopwatch.elapsed());
         self.services.metrics.ended(self.stopwatch.elapsed(), self.link.traffic());
     }
 }

@@ -203,7 +203,7 @@ impl Members {
                 let name = self.unused_name(Role::Notary);
                 let placement = place(&name, take(&mut self.ports)?.to_string(), &mut self.ports)?;
                 let placement = Placement { region: plan.region(index), ..placement };
-                self.authority.enroll(&name, Member::Notary(placement))?;
+                self.authority.enroll(&name, Member::Notary(placement, None))?;
                 settings.entry("threads").or_insert((share as i64).into());
                 names.push(name);
             }

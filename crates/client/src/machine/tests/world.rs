@@ -375,7 +375,7 @@ impl World {
         let rebuff = match door {
             Door::Refuses { reason, hint_ms, until } if self.now < until => Some(Event::Refused(
                 link,
-                Refusal { reason, retry_after_ms: Some(hint_ms), others: Vec::new() },
+                Refusal { reason, retry_after_ms: Some(hint_ms), others: Vec::new(), place: None },
             )),
             Door::DropsHellos => Some(Event::Failed(link, failure(Kind::NotaryLost, Party::Notary))),
             _ => None,

@@ -1,0 +1,138 @@
+//! The hellos that wait: who goes next, who is turned away if too many wait, and for how long.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindnotary_net::Origin;
+use blindnotary_trust::PLACE_LIFETIME_MS;
+
+use super::shares::Shares;
+use super::{Owner, Slot};
+
+/// A hello's place in line: the millisecond at which its borrower first came to any notary, and then its number here.
+pub(super) type Rank = (i64, Slot);
+
+pub(super) struct Waiter {
+    pub owner: Owner,
+    /// The bytes that its session will be sent.
+    pub bytes: u64,
+    /// When its hello came here.
+    pub came: Duration,
+    /// Whether it came without a place.
+    pub is_new: bool,
+}
+
+/// One tenant's hellos.
+#[derive(Default)]
+struct Line {
+    tenant: Arc<str>,
+    waiting: BTreeMap<Rank, Waiter>,
+    /// The bytes of the sessions that have started since the line formed: its own, and all tenants'.
+    served: u64,
+    all_served: u64,
+    /// The bytes of its borrowers who have been served, or have given up.
+    passed: u64,
+    /// For each time at which a newcomer was turned away, what `passed` will be when the line has room for it. Those who
+    /// come back to another notary are made up for by those who come here from one.
+    away: BTreeMap<i64, u64>,
+}
+
+impl Line {
+    /// What `passed` will be when the line has room for a borrower who came at this time.
+    fn room_at(&self, since_ms: i64) -> u64 {
+        self.away.range(..=since_ms).next_back().map_or(0, |(_, at)| *at).max(self.passed)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    /// The tenants that have someone waiting, in the order of their turns.
+    lines: VecDeque<Line>,
+    origins: Shares<Origin>,
+    bytes: u64,
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.lines.iter().map(|line| line.waiting.len()).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+
+    /// The bytes that all who wait will be sent.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn push(&mut self, rank: Rank, waiter: Waiter) {
+        self.origins.add(waiter.owner.origin, 1);
+        self.bytes += waiter.bytes;
+        let tenant = waiter.owner.tenant.clone();
+        match self.lines.iter_mut().find(|line| line.tenant == tenant) {
+            Some(line) => drop(line.waiting.insert(rank, waiter)),
+            None => {
+                self.lines.push_back(Line { tenant, waiting: [(rank, waiter)].into(), ..Line::default() })
+            }
+        }
+    }
+
+    pub fn remove(&mut self, rank: Rank) {
+        let Some(waiter) = self.lines.iter_mut().find_map(|line| line.waiting.remove(&rank)) else { return };
+        self.lines.retain(|line| !line.waiting.is_empty());
+        self.origins.remove(&waiter.owner.origin, 1);
+        self.bytes -= waiter.bytes;
+    }
+
+    /// Each tenant's next hello, in turn. It is the oldest from the addresses that have the fewest sessions `running`,
+    /// so one address's flood doesn't hold up the rest of its tenant.
+    pub fn heads(&self, running: &Shares<Origin>) -> Vec<Rank> {
+        let heads = self.lines.iter().filter_map(|line| {
+            line.waiting.iter().map(|(rank, waiter)| (running.held(&waiter.owner.origin), *rank)).min()
+        });
+        heads.map(|(_, rank)| rank).collect()
+    }
+
+    /// Takes out a hello whose session starts. Its tenant goes behind the others.
+    pub fn start(&mut self, rank: Rank) {
+        let position = self.lines.iter().position(|line| line.waiting.contains_key(&rank));
+        let Some(mut line) = position.and_then(|position| self.lines.remove(position)) else { return };
+        let bytes = line.waiting[&rank].bytes;
+        line.served += bytes;
+        line.passed += bytes;
+        self.lines.push_back(line);
+        self.lines.iter_mut().for_each(|line| line.all_served += bytes);
+        self.remove(rank);
+    }
+
+    /// Takes out the youngest hello of the address with the most, in the longest line. Returns its slot, and the bytes
+    /// of the sessions that will start before there is room for it.
+    pub fn turn_away(&mut self) -> Option<(Slot, u64)> {
+        let length = |line: &&mut Line| (line.waiting.len(), line.waiting.keys().next_back().copied());
+        let line = self.lines.iter_mut().max_by_key(length)?;
+        let (_, rank) =
+            line.waiting.iter().map(|(rank, it)| (self.origins.held(&it.owner.origin), *rank)).max()?;
+        let (since_ms, slot) = rank;
+        if let Waiter { is_new: true, bytes, .. } = line.waiting[&rank] {
+            // One who was pushed out of the line is older than those who were turned away before.
+            let latest_ms = line.away.keys().next_back().map_or(since_ms, |last_ms| since_ms.max(*last_ms));
+            line.away.insert(latest_ms, line.room_at(latest_ms) + bytes);
+            let expired_ms = since_ms - PLACE_LIFETIME_MS as i64;
+            line.passed = line.room_at(expired_ms);
+            line.away = line.away.split_off(&expired_ms);
+        }
+        let share = (line.served + 1) as f64 / (line.all_served + 1) as f64;
+        let ahead = (line.room_at(since_ms) - line.passed) as f64;
+        let bytes = ahead / share.max(1.0 / self.lines.len() as f64);
+        self.remove(rank);
+        Some((slot, bytes as u64))
+    }
+
+    /// A hello that has been here since this time or longer.
+    pub fn came_by(&self, time: Duration) -> Option<Slot> {
+        let mut all = self.lines.iter().flat_map(|line| &line.waiting);
+        all.find(|(_, waiter)| waiter.came <= time).map(|((_, slot), _)| *slot)
+    }
+}

@@ -1,0 +1,78 @@
+//! The places in line that this notary honours and gives out.
+
+use std::collections::BTreeSet;
+
+use blindnotary_net::Credentials;
+use blindnotary_trust::{Certificate, PLACE_LIFETIME_MS, Place, PublicKey};
+use blindnotary_wire::Hello;
+use parking_lot::Mutex;
+
+pub(crate) struct Places {
+    credentials: Credentials,
+    /// The places that wait here or have had a session here, by time and key, until they expire.
+    used: Mutex<BTreeSet<(u64, PublicKey)>>,
+}
+
+/// Where a hello stands in line.
+pub(crate) struct Standing {
+    /// The log time from which it counts as waiting.
+    pub since_ms: u64,
+    on_refusal: OnRefusal,
+}
+
+enum OnRefusal {
+    Nothing,
+    /// This key gets a place.
+    Issue(PublicKey),
+    /// This key's place may be shown here again.
+    Restore(PublicKey),
+}
+
+impl Places {
+    pub fn new(credentials: Credentials) -> Self {
+        Self { credentials, used: Mutex::default() }
+    }
+
+    /// Uses up a hello's place. One that doesn't count is no error: its borrower is a newcomer.
+    pub fn redeem(
+        &self,
+        hello: &Hello,
+        tenant: &str,
+        now_ms: u64,
+        is_revoked: impl Fn(&Certificate) -> bool,
+    ) -> Standing {
+        let newcomer = |on_refusal| Standing { since_ms: now_ms, on_refusal };
+        // Nobody waits behind a hello of low priority, so a place for it could only be saved up.
+        let Some(claim) = hello.claim.as_ref().filter(|_| !hello.priority.is_low) else {
+            return newcomer(OnRefusal::Nothing);
+        };
+        let name = self.credentials.certificate().name();
+        let place = claim.verify(&self.credentials.root(), tenant, name, &hello.offer, now_ms);
+        let Some(place) = place.filter(|place| !is_revoked(&place.issuer)) else {
+            return newcomer(OnRefusal::Issue(claim.holder));
+        };
+        let mut used = self.used.lock();
+        while used.first().is_some_and(|(since_ms, _)| since_ms + PLACE_LIFETIME_MS <= now_ms) {
+            used.pop_first();
+        }
+        if !used.insert((place.since_ms, claim.holder)) {
+            return newcomer(OnRefusal::Nothing);
+        }
+        Standing { since_ms: place.since_ms, on_refusal: OnRefusal::Restore(claim.holder) }
+    }
+
+    /// The hello was refused. Returns its new place, unless the borrower has one already.
+    pub fn refuse(&self, standing: Standing, tenant: &str) -> Option<Box<Place>> {
+        let Standing { since_ms, on_refusal } = standing;
+        match on_refusal {
+            OnRefusal::Nothing => None,
+            OnRefusal::Issue(holder) => {
+                Some(Box::new(Place::issue(self.credentials.identity(), tenant, &holder, since_ms)))
+            }
+            OnRefusal::Restore(holder) => {
+                self.used.lock().remove(&(since_ms, holder));
+                None
+            }
+        }
+    }
+}
