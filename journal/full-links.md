@@ -1,5 +1,7 @@
 # Admitting by what the link delivers
 
+[queue.md](queue.md) replaces the experiments described here.
+
 Held sessions now count for more, and low priority has other rules: see [fleet-simulation.md](fleet-simulation.md) and [backlogs.md](backlogs.md).
 [spare-room.md](spare-room.md) replaces the guess of 1 Gbit/s for a link whose rate isn't known yet.
 

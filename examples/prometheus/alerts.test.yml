@@ -44,6 +44,16 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1500m
         exp_samples: [{ labels: "{}", value: 16 }]
+  - name: a queue that refuses nobody
+    interval: 1m
+    input_series:
+      - { series: blindnotary_notary_admitted_total, values: 0+600x30 }
+      - { series: 'blindnotary_notary_refused_total{reason="busy"}', values: 0x30 }
+      - { series: blindnotary_notary_queue_seconds_sum, values: 0+600x30 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="NotariesAreFull", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{ labels: "{}", value: 1 }]
   - name: a rebuild that is over between two scrapes
     interval: 1m
     input_series:

@@ -86,10 +86,12 @@ groups:
         expr: >
           sum(rate(blindnotary_notary_refused_total{reason="busy"}[5m]))
           > 0.1 * sum(rate(blindnotary_notary_admitted_total[5m]))
+          or sum(rate(blindnotary_notary_queue_seconds_sum[5m]))
+          > 0.5 * sum(rate(blindnotary_notary_admitted_total[5m]))
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: Borrowers are being turned away. Add notaries.
+          summary: Borrowers are being turned away, or wait over half a second in line on average. Add notaries.
       - alert: RelayIsFull
         expr: blindnotary_relay_connections > 0.8 * blindnotary_relay_max_connections
         for: 10m

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs `bench` against notaries whose own links are capped, with an optional burst, and prints how it went over time.
 
-The kernel caps what each notary sends to borrowers, and the notaries aren't told. Everything runs in a new network
+The kernel caps what each notary sends to borrowers, and only `--stated` tells them. Everything runs in a new network
 namespace. It needs root, and touches no other network. Arguments that it doesn't know go to `bench`.
 """
 
@@ -81,6 +81,10 @@ def describe(samples: list[dict[str, Any]], start: int, seconds: int) -> None:
         f"All {len(waits)}: p50 {waits[len(waits) // 2]:.2f} s, p99 {waits[len(waits) * 99 // 100]:.2f} s.",
         end=" ",
     )
+    arrivals = sorted(sample["arrived_ms"] for sample in samples)
+    ends = sorted(math.inf if it["failure"] else it["ended_ms"] for it in samples)
+    in_order = sorted(end - came for end, came in zip(ends, arrivals, strict=True))
+    print(f"Oldest first: p99 {in_order[len(waits) * 99 // 100] / 1e3:.2f} s.", end=" ")
     print(
         "Failures:",
         dict(
@@ -97,6 +101,7 @@ def main() -> None:
     parser.add_argument("--notaries", type=int, default=3)
     parser.add_argument("--threads", type=int, default=1, help="of each notary")
     parser.add_argument("--mbit", type=float, default=250, help="each notary's link")
+    parser.add_argument("--stated", action="store_true", help="set bandwidth_mbit")
     parser.add_argument("--mtu", type=int, default=65536, help="the largest packet")
     parser.add_argument("--rate", type=float, default=11, help="borrowers a second")
     parser.add_argument("--seconds", type=int, default=70)
@@ -121,6 +126,8 @@ def main() -> None:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         fleet = ["cluster", "up", f"--dir={folder}", f"--notaries={options.notaries}"]
         fleet.append(f"--notary-setting=threads={options.threads}")
+        if options.stated:
+            fleet.append(f"--notary-setting=bandwidth_mbit={round(options.mbit)}")
         cluster = stack.enter_context(serving(options.programs / "blindnotary", *fleet))
         stack.enter_context(
             serving(

@@ -154,7 +154,7 @@ impl Door {
         let is_revoked = |issuer: &Certificate| self.services.log.is_revoked(issuer);
         let standing = self.places.redeem(&hello, &owner.tenant, came_ms, is_revoked);
         let waited = Duration::from_millis(came_ms.saturating_sub(standing.since_ms));
-        self.services.metrics.places.inc_by((!waited.is_zero()).into());
+        self.services.metrics.places.inc_by(standing.has_place().into());
         let request =
             Request { owner: owner.clone(), cost: offer.plan().cost(), priority: hello.priority, waited };
         let denial = match self.admit(&link, request).await {

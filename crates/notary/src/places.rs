@@ -20,6 +20,13 @@ pub(crate) struct Standing {
     on_refusal: OnRefusal,
 }
 
+impl Standing {
+    /// Whether the hello showed a place that counts.
+    pub fn has_place(&self) -> bool {
+        matches!(self.on_refusal, OnRefusal::Restore(_))
+    }
+}
+
 enum OnRefusal {
     Nothing,
     /// This key gets a place.

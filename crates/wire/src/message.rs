@@ -407,3 +407,23 @@ impl Message {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hello_and_a_refusal_without_a_place_have_the_bytes_that_every_release_reads() {
+        let priority = Priority { is_low: true, is_far: false, waited_ms: 5 };
+        let hello = Message::Hello(Hello { ticket: "t".into(), offer: vec![8], priority, claim: None });
+        let refusal =
+            Refusal { reason: Reason::Version, retry_after_ms: None, others: Vec::new(), place: None };
+        let samples: [(Message, &[u8]); 2] =
+            [(hello, &[2, 1, 1, b't', 1, 8, 1, 0, 5]), (Message::Refused(refusal), &[2, 3, 6, 0, 0])];
+        for (message, bytes) in samples {
+            assert_eq!(message.encode(), bytes);
+            assert_eq!(Message::decode(bytes).unwrap().encode(), bytes);
+            assert!(Message::decode(&[bytes, &[0]].concat()).is_err());
+        }
+    }
+}

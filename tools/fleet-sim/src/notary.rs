@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindnotary_notary::Capacity;
-use blindnotary_notary::admission::{Admission, Order, Progress, Request, Slot, TICK, Waiting};
+use blindnotary_notary::admission::{Admission, Order, Progress, Request, Slot, TICK};
 use blindnotary_session::Cost;
 use blindnotary_wire::{HEARTBEAT, Load, Traffic};
 use rand::{Rng, RngExt};
@@ -108,13 +108,8 @@ impl Notary {
     pub fn new(id: usize, scenario: &Scenario) -> Self {
         let reference = scenario.plan(REFERENCE_REQUEST).cost().traffic as f64;
         let link_rate = scenario.link_mbit * 125e3;
-        let mut admission =
+        let admission =
             Admission::new(Capacity { bandwidth: scenario.stated.then_some(link_rate as u64), ..CAPACITY });
-        admission.style = match &*scenario.waiting {
-            "held" => Waiting::Held,
-            "refused" => Waiting::Refused,
-            _ => Waiting::Both,
-        };
         // A capacity is measured with about three greetings for each proof.
         let capacity = scenario.capacity[id % scenario.capacity.len()];
         Self {

@@ -37,9 +37,6 @@ pub struct Scenario {
     /// Tell the notaries that rate, as `bandwidth_mbit` does
     #[arg(long, help_heading = "Fleet")]
     pub stated: bool,
-    /// How borrowers wait: held, refused or both
-    #[arg(long, default_value = "both", value_parser = ["held", "refused", "both"], help_heading = "Fleet")]
-    pub waiting: String,
     /// The processor time of a TLS handshake and a greeting
     #[arg(long, value_parser = parse_duration, default_value = "1900us", help_heading = "Fleet")]
     pub greeting: Duration,

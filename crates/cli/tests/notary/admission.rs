@@ -5,8 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use blindnotary_net::FleetDir;
-use blindnotary_trust::{Ticket, testing::Fleet};
-use blindnotary_wire::{Abort, Fault, Frame, HEADER_LEN, Hello, Link, Load, Message, Phase, Reason, VERSION};
+use blindnotary_trust::{Place, PlaceClaim, SecretKey, Ticket, testing::Fleet};
+use blindnotary_wire::{
+    Abort, Fault, Frame, HEADER_LEN, Hello, Link, Load, Message, Phase, Priority, Reason, VERSION,
+};
 use futures::future::join_all;
 use futures::{SinkExt, StreamExt};
 use rand::{Rng, RngExt, SeedableRng};
@@ -111,6 +113,68 @@ async fn one_tenant_cannot_take_the_last_seats_and_silent_sessions_lose_theirs()
         assert_eq!(fault, Fault::Aborted(Abort::TooSlow(Phase::Setup)));
     }
     stage.proved().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refusal_carries_a_place_that_another_notary_honours_once_for_its_tenant_and_key() {
+    let stage = Stage::new(2, &["max_sessions = 1"]);
+    let (key, thief) = (SecretKey::generate(), SecretKey::generate());
+    let ask = async |notary: usize, tenant: &str, key: &SecretKey, place: Option<&Place>, is_low: bool| {
+        let (link, greeting) = greeted(secure(&stage, connect(stage.notary(notary)).await).await).await;
+        let offer = crate::borrower::proposal().offer().to_vec();
+        let claim = Some(Box::new(PlaceClaim::new(key, place.cloned(), &greeting.name, &offer)));
+        let priority = Priority { is_low, ..Priority::default() };
+        link.send_message(Message::Hello(Hello {
+            ticket: ticket(&stage, tenant, FAR_FUTURE),
+            offer,
+            priority,
+            claim,
+        }));
+        match link.recv_message().await.unwrap() {
+            Message::Refused(refusal) => Err(refusal.place),
+            _ => Ok(link),
+        }
+    };
+    // Fills the second notary's one seat, and returns the place in its refusal.
+    let refusal = async |place: Option<&Place>, is_low: bool| {
+        let mut seated = Vec::new();
+        loop {
+            match ask(1, "a", &key, place, is_low).await {
+                Ok(link) => seated.push(link),
+                Err(place) => return place,
+            }
+        }
+    };
+    let place = refusal(None, false).await.expect("a place");
+    assert_eq!(refusal(Some(&place), false).await, None, "a place is never renewed");
+    assert_eq!(refusal(None, true).await, None, "a place ahead of a login could be saved up");
+
+    for (tenant, key, honoured) in [("b", &key, 0.0), ("a", &thief, 0.0), ("a", &key, 1.0), ("a", &key, 0.0)]
+    {
+        until("admission", async || {
+            let before = stage.metric("places_total");
+            let is_admitted = ask(0, tenant, key, Some(&place), false).await.is_ok();
+            assert_eq!(stage.metric("places_total") - before, honoured, "{tenant}");
+            is_admitted
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_hello_waits_for_the_link_with_heartbeats_and_starts_when_it_is_free() {
+    // One session takes this link for 25 s.
+    let stage = Stage::new(1, &["bandwidth_mbit = 2"]);
+    let first = Borrower::admit(&stage).await;
+    let link = dial(&stage).await;
+    let two_beats = link.traffic().received + 2 * HEADER_LEN as u64;
+    let free = async {
+        until("heartbeats", async || link.traffic().received >= two_beats).await;
+        assert_eq!((stage.metric("held_back"), stage.metric("admitted_total")), (1.0, 1.0));
+        drop(first);
+    };
+    let (second, ()) = tokio::join!(Borrower::ask(link.clone(), &stage.config.ticket), free);
+    assert!(second.is_ok());
 }
 
 /// The link keeps well above the least rate, so only the deadline can end the session.
@@ -290,7 +354,7 @@ async fn a_session_runs_inside_a_websocket() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_crowd_is_refused_then_served_and_no_admitted_session_is_lost() {
     const CROWD: usize = 24;
-    let stage = Stage::new(1, &["memory_mib = 128"]);
+    let stage = Stage::new(1, &["memory_mib = 128", "max_sessions = 12"]);
     let mut crowd = JoinSet::new();
     for _ in 0..CROWD {
         let client = stage.client();

@@ -65,6 +65,8 @@ const SECOND_OPINION: u32 = 16;
 const AWAY: Duration = Duration::from_millis(230);
 /// The least by which two dials' times must differ to mean anything.
 const NOISE: Duration = Duration::from_millis(10);
+/// How many times as much a load beyond [`LIGHT`] weighs for a borrower who is [`AWAY`].
+const AWAY_WEIGHT: u32 = 4;
 
 /// Why a node is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -435,7 +437,7 @@ impl Chooser {
                 let is_passed_over = self.is_passed_over(node);
                 let failures = node.failures + u32::from(is_passed_over && purpose == Purpose::Session);
                 let class = (purpose == Purpose::Session && self.is_used(node), failures);
-                let predicted = unloaded + self.queue(load);
+                let predicted = unloaded + self.queue(load, nearest);
                 let order =
                     if is_full(&load) { predicted } else { unloaded + Duration::from_millis(LIGHT.0.into()) };
                 (order, Prospect { node, class, dial_time, unloaded, predicted })
@@ -458,14 +460,18 @@ impl Chooser {
 
     /// The predicted time of a session at an unloaded node whose dial takes this long.
     fn unloaded(&self, dial_time: Duration, nearest: Duration) -> Duration {
-        let shortest = (nearest - NOISE) * 4 / 5;
-        let dial_time = if dial_time <= nearest { shortest } else { dial_time };
-        if self.fixed { Duration::ZERO } else { dial_time * DIALS_IN_A_SESSION }
+        if self.fixed { Duration::ZERO } else { dial_time.max(nearest) * DIALS_IN_A_SESSION }
     }
 
-    /// The wait that a load stands for.
-    fn queue(&self, load: Load) -> Duration {
-        load.wait() + if load >= Load::FULL { self.wait.for_room } else { Duration::ZERO }
+    /// The wait that a load stands for, to a borrower whose `nearest` node takes this long to dial.
+    ///
+    /// Borrowers whose own region is lost all have the same next best. If they weighed load as others do, they would
+    /// fill it before a farther region seemed worth the way, and its own borrowers would wait as long as they do.
+    fn queue(&self, load: Load, nearest: Duration) -> Duration {
+        let beyond_light =
+            if nearest > AWAY { load.wait().saturating_sub(LIGHT.wait()) } else { Duration::ZERO };
+        let for_room = if load >= Load::FULL { self.wait.for_room } else { Duration::ZERO };
+        load.wait() + (AWAY_WEIGHT - 1) * beyond_light + for_room
     }
 
     /// The nodes worth waiting for. A notary gets a second session only if no other seems to be in service.

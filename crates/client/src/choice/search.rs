@@ -104,7 +104,7 @@ struct Candidate {
 
 impl Candidate {
     fn predicted(&self, chooser: &Chooser) -> Duration {
-        chooser.unloaded(self.dial_time, chooser.nearest()) + chooser.queue(self.load)
+        chooser.unloaded(self.dial_time, chooser.nearest()) + chooser.queue(self.load, chooser.nearest())
     }
 }
 
@@ -208,7 +208,9 @@ impl Search {
         let second_opinion =
             self.hint.replace(hint).or(self.rivals_wait.filter(|wait| *wait >= Load::FULL.wait()));
         if let Some(other) = second_opinion {
-            let end = (now + other.min(hint)).min(self.deadline().unwrap_or(Duration::MAX));
+            // The next round takes as long to reach a notary as this one did, unless this one waited in line.
+            let start = self.began.max(now.saturating_sub(LEAST_PACE));
+            let end = (start + other.min(hint)).min(self.deadline().unwrap_or(Duration::MAX));
             self.not_before = end.max(self.began + LEAST_PACE);
         }
     }
@@ -335,7 +337,8 @@ impl Search {
             .take(2)
             .min_by_key(|it| it.predicted)
             .filter(|it| {
-                let is_nearer = it.unloaded + chooser.queue(best.load) < best.predicted(chooser);
+                let is_nearer =
+                    it.unloaded + chooser.queue(best.load, chooser.nearest()) < best.predicted(chooser);
                 let is_worth_a_look = is_nearer || best.load > LIGHT;
                 is_worth_a_look && it.predicted + WORTH_A_DIAL < best.predicted(chooser)
             });
@@ -398,7 +401,7 @@ impl Search {
             return Duration::ZERO;
         };
         let due = last.began + best.dial_time;
-        let queue = chooser.queue(best.load.min(Load::FULL));
+        let queue = chooser.queue(best.load.min(Load::FULL), chooser.nearest());
         // Beyond the noise in a dial's time, a late answer also means a longer way for each round trip.
         let noise = chooser.nearest().saturating_sub(best.dial_time);
         due + (queue / COST_OF_WAITING).min(noise + queue / DIALS_IN_A_SESSION)

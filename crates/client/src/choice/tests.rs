@@ -267,7 +267,7 @@ fn a_region_that_looks_idle_and_refuses_all_the_same_is_left_too() {
 
 #[test]
 fn a_hint_keeps_a_borrower_from_other_notaries_only_as_far_as_a_second_agrees() {
-    for (rivals_load, rest_ms) in [(1900, 0), (6000, 6000), (30_000, 9000)] {
+    for (rivals_load, rest_ms) in [(1900, 80), (6000, 6000), (30_000, 9000)] {
         let mut nodes = fleet(2, &[80]);
         (nodes[0].reply.load, nodes[1].reply.load) = (Load(1000), Load(rivals_load));
         let mut borrower = Borrower::cold(&nodes, true, 0);
@@ -276,7 +276,7 @@ fn a_hint_keeps_a_borrower_from_other_notaries_only_as_far_as_a_second_agrees() 
         let (hint, refused_at) = (borrower.refuse(node, Reason::Busy, 9000), borrower.now);
         search.refused(&borrower.chooser, hint, refused_at);
         borrower.run(&mut search, &nodes).unwrap();
-        assert_eq!(borrower.now - refused_at, MS * (rest_ms + 80));
+        assert_eq!(borrower.now - refused_at, MS * rest_ms);
     }
 }
 

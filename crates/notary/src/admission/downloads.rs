@@ -107,6 +107,7 @@ impl Downloads {
     pub fn note(&mut self, slot: Slot, origin: Origin, total: u64, progress: Progress, new_bytes: u64) {
         let now = self.now;
         self.sampled_bytes += new_bytes;
+        self.rate = self.rate.max(self.sampled_bytes as f64 / SAMPLE.as_secs_f64());
         if !progress.transferring {
             return self.end(slot, progress.delivered);
         }

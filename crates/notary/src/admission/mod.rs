@@ -122,24 +122,8 @@ pub enum Order {
     Evict,
 }
 
-/// How a borrower waits.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Waiting {
-    /// On its connection, for up to a minute.
-    Held,
-    /// Away, with its place. The notary leaves room for it at the time of the hint.
-    Refused,
-    /// On its connection for the last seconds, and away before that.
-    #[default]
-    Both,
-}
-
 /// A notary's queue, and the room that it hands out.
 pub struct Admission {
-    /// How borrowers wait.
-    pub style: Waiting,
-    /// Those who were refused and are expected back: until when, and their tenant, rank and bytes.
-    expected: Vec<(Duration, Arc<str>, Rank, u64)>,
     bandwidth: Option<u64>,
     queue: Queue,
     budget: Budget,
@@ -156,8 +140,6 @@ impl Admission {
     /// An idle notary, at time zero.
     pub fn new(capacity: Capacity) -> Self {
         Self {
-            style: Waiting::default(),
-            expected: Vec::new(),
             bandwidth: capacity.bandwidth,
             queue: Queue::default(),
             budget: Budget::new(capacity),
@@ -207,47 +189,26 @@ impl Admission {
             .occupy(slot, Seat { owner, cost, rank, is_ahead, memory, progress, idle_since, resting_since });
         if is_low && !self.start(rank, true) {
             self.refuse(slot, RETRY_LOW);
-        } else if !is_low && self.style == Waiting::Refused {
-            self.start_or_expect(rank);
         }
         self.serve();
         slot
     }
 
-    fn start_or_expect(&mut self, rank: Rank) {
-        let seat = self.seats.get(rank.1).expect("it was just seated");
-        let (tenant, bytes) = (seat.owner.tenant.clone(), seat.cost.traffic as u64);
-        self.expected.retain(|(until, _, other, _)| *until > self.now && other.0 != rank.0);
-        let older = self.expected.iter().filter(|(_, of, other, _)| *of == tenant && *other < rank);
-        let due = older.clone().filter(|(until, ..)| *until < self.now + 2 * RETRY.0);
-        let due = self.budget.backlog(due.map(|(.., bytes)| bytes).sum()).min(self.budget.backlog(0) + 1.5);
-        let ahead = self.budget.backlog(older.map(|(.., bytes)| bytes).sum());
-        if due >= 2.0 || !self.downloads.has_room(self.bandwidth) || !self.start(rank, false) {
-            let hint = Duration::from_secs_f64((ahead - 1.0).max(0.0)).clamp(RETRY.0, RETRY.1);
-            self.expected.push((self.now + hint + RETRY.0, tenant, rank, bytes));
-            self.refuse(rank.1, hint);
-        }
-    }
-
     /// Starts the hellos whose turn has come, and refuses those for which the queue is too long.
     pub fn serve(&mut self) {
-        let (bound, hold) = match self.style {
-            Waiting::Held => (Duration::from_secs(58), Duration::from_secs(60)),
-            _ => (BOUND, LONGEST_HOLD),
-        };
         while self.has_room(BURST.as_secs_f64())
             && self.queue.heads(&self.downloads.origins).into_iter().any(|rank| self.start(rank, false))
         {
         }
         while self.queue.len() > 1
-            && self.budget.backlog(self.queue.bytes()) > (BURST + bound).as_secs_f64()
+            && self.budget.backlog(self.queue.bytes()) > (BURST + BOUND).as_secs_f64()
             && let Some((slot, bytes_ahead)) = self.queue.turn_away()
         {
             let hint = (RETRY_SLACK + Duration::from_secs_f64(self.budget.seconds(bytes_ahead))).min(RETRY.1);
             self.crowded_until = self.crowded_until.max(self.now + hint);
             self.refuse(slot, hint);
         }
-        while let Some(slot) = self.now.checked_sub(hold).and_then(|time| self.queue.came_by(time)) {
+        while let Some(slot) = self.now.checked_sub(LONGEST_HOLD).and_then(|time| self.queue.came_by(time)) {
             self.refuse(slot, RETRY.0);
         }
     }

@@ -59,12 +59,14 @@ fn simulate(capacity: Capacity, work: f64, sources: &[Source]) -> Vec<(f64, f64)
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let mut ledger = Admission::new(capacity);
     let mut running = VecDeque::new();
+    let mut ended = 0;
     let mut source_of = HashMap::new();
     let mut counts = vec![(0.0, 0.0); sources.len()];
     for ms in 0..SECONDS * 1000 {
         ledger.advance(Duration::from_millis(ms.into()), 0);
         while let Some((_, slot)) = running.pop_front_if(|(end, _)| *end <= ms) {
-            ledger.shrink(slot, Duration::from_secs_f64(work * if slot % 5 == 0 { 3.0 } else { 0.5 }));
+            ended += 1;
+            ledger.shrink(slot, Duration::from_secs_f64(work * if ended % 5 == 0 { 3.0 } else { 0.5 }));
             ledger.leave(slot);
         }
         for (source, &(tenant, first, addresses, rate)) in sources.iter().enumerate() {
@@ -112,7 +114,8 @@ fn a_flood_is_cut_to_the_bandwidth() {
 #[test]
 fn a_new_notary_refuses_nobody_while_its_threads_have_under_a_second_of_work() {
     for threads in [1, 8, 64] {
-        let mut ledger = Admission::new(Capacity { threads, ..ROOMY });
+        let mut ledger =
+            Admission::new(Capacity { threads, bandwidth: Some(threads as u64 * 125_000_000), ..ROOMY });
         let mut running = VecDeque::new();
         // Six borrowers for each thread come at once, and each is followed by another.
         for tenth in 0..50 {

@@ -1,5 +1,7 @@
 //! The fleet's targets, in simulation. Each scenario is a command line of `fleet-sim`.
 
+mod musts;
+
 use clap::Parser;
 use fleet_sim::{Report, Scenario};
 
@@ -48,7 +50,7 @@ fn a_lost_region_is_spread_over_the_others() {
 fn an_overload_after_a_loss_falls_on_every_region_and_wastes_no_capacity() {
     let report = run(&format!("{THREE_REGIONS} --rate 52 --lose b --duration 120s"));
     let failed = [0, 1, 2].map(|region| report.of(|visit| visit.region == region).failed);
-    assert!(failed.iter().all(|worst| failed.iter().all(|other| *worst < 2.0 * other)), "{report}");
+    assert!(failed.iter().all(|worst| failed.iter().all(|other| *worst <= 2.0 * other)), "{report}");
     assert!(report.goodput(30..120) > 0.9 * 6.0 * 7.2, "{report}");
 }
 
@@ -95,8 +97,7 @@ fn known_issue_near_capacity_a_lost_notary_costs_over_five_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "waited over 10 s")]
-fn known_issue_near_capacity_a_lost_region_costs_over_ten_seconds() {
+fn near_capacity_a_lost_region_costs_at_most_ten_seconds() {
     let report = run(&format!("{THREE_REGIONS} --rate 52 --lose b --silent-for 8s --duration 60s"));
     let all = report.of(|_| true);
     assert_eq!(all.failed, 0.0, "{report}");

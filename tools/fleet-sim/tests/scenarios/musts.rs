@@ -1,0 +1,104 @@
+//! What the queue must achieve at TLS 1.3 banks, with requests of 2 to 8 KB and tenants of 70, 20, 9 and 1%.
+
+use clap::Parser;
+use fleet_sim::{Report, Scenario, Visit};
+
+const WORK: &str = "--tls13 --requests 2048,2048,4096,8192 --link-mbit 1000";
+const ONE_SITE: &str = "--notaries 3 --distances a:b=0 --appends 20ms --capacity 7.2";
+const THREE_REGIONS: &str = "--notaries 18 --distances a:b=80,b:c=150,a:c=200";
+
+/// For each of five seeds, the run of a fleet at this part of its capacity, and that capacity.
+fn runs(load: f64, fleet: &str, more: &str) -> [(Report, f64); 5] {
+    let line = format!("fleet-sim {WORK} {fleet} {more}");
+    let scenario = Scenario::parse_from(line.split_whitespace());
+    let capacity = scenario.fleet_capacity();
+    let run = |seed| fleet_sim::run(&Scenario { seed, rate: load * capacity, ..scenario.clone() }).unwrap();
+    [201, 202, 203, 204, 205].map(|seed| (run(seed), capacity))
+}
+
+fn median(mut figures: [f64; 5]) -> f64 {
+    figures.sort_by(f64::total_cmp);
+    figures[2]
+}
+
+fn p99((report, _): (Report, f64)) -> f64 {
+    report.of(|_| true).p99
+}
+
+/// The p99 of the `chosen`, over that of the same proofs served oldest first.
+fn disorder(report: &Report, chosen: fn(&Visit) -> bool) -> f64 {
+    report.of(chosen).p99 / report.p99_in_order(chosen)
+}
+
+/// For a tenant that is alone, and for the largest of several.
+fn assert_nearly_oldest_first(load: f64, more: &str) {
+    for tenants in ["--tenants 1", ""] {
+        for (report, _) in runs(load, ONE_SITE, &format!("--stated {tenants} {more}")) {
+            assert!(disorder(&report, |visit| visit.tenant == 0) <= 1.25, "{report}");
+        }
+    }
+}
+
+#[test]
+fn four_fifths_of_capacity_add_at_most_half_a_second() {
+    let [idle, busy] = [0.05, 0.8].map(|load| median(runs(load, ONE_SITE, "--stated").map(p99)));
+    assert!(busy - idle <= 0.5, "{idle} and {busy}");
+}
+
+#[test]
+fn a_tenth_too_many_are_served_nearly_oldest_first() {
+    assert_nearly_oldest_first(1.1, "");
+}
+
+/// Tenants take turns, so the largest bears nearly all of an overload.
+#[test]
+#[should_panic(expected = "over a quarter longer")]
+fn known_issue_tenants_turns_lengthen_the_p99_of_an_overload_by_over_a_quarter() {
+    let all = runs(1.1, ONE_SITE, "--stated").map(|(report, _)| disorder(&report, |_| true));
+    assert!(all.iter().all(|&disorder| disorder <= 1.25), "over a quarter longer: {all:?}");
+}
+
+#[test]
+fn with_one_notary_of_three_lost_borrowers_are_served_nearly_oldest_first() {
+    assert_nearly_oldest_first(0.8, "--freeze 1 --duration 75s");
+}
+
+#[test]
+fn three_times_the_capacity_costs_under_a_twentieth_of_the_goodput_if_a_greeting_takes_half_a_millisecond() {
+    let goodput = runs(3.0, ONE_SITE, "--stated --greeting 500us")
+        .map(|(report, capacity)| report.goodput(10..60) / capacity);
+    assert!(median(goodput) >= 0.95, "{goodput:?}");
+}
+
+#[test]
+fn nobody_fails_when_a_region_is_lost_at_three_fifths_of_capacity() {
+    for (report, _) in runs(0.6, THREE_REGIONS, "--stated --lose c") {
+        assert_eq!(report.of(|_| true).failed, 0.0, "{report}");
+    }
+}
+
+#[test]
+fn nobody_fails_in_a_burst_of_eighty_behind_100_mbit() {
+    let narrow = "--notaries 1 --distances a:b=0 --appends 20ms --link-mbit 100 --tenants 1";
+    for seed in 201..=205 {
+        let report = super::run(&format!(
+            "{narrow} --stated --rate 1.39 --burst 80 --burst-for 1s --duration 100s --seed {seed}"
+        ));
+        assert_eq!(report.of(|_| true).failed, 0.0, "{report}");
+    }
+}
+
+#[test]
+fn slow_borrowers_finish_and_close_no_notary() {
+    for link in ["--stated", ""] {
+        for (report, _) in runs(0.5, ONE_SITE, &format!("--slow 100 {link}")) {
+            assert!(report.of(|_| true).failed <= 1.0, "{report}");
+        }
+        for (report, _) in runs(0.6, ONE_SITE, &format!("--slow 50 {link}")) {
+            assert!(
+                report.of(|_| true).failed == 0.0 && report.of(|visit| !visit.is_slow).p99 < 4.0,
+                "{report}"
+            );
+        }
+    }
+}
