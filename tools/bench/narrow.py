@@ -102,6 +102,7 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=1, help="of each notary")
     parser.add_argument("--mbit", type=float, default=250, help="each notary's link")
     parser.add_argument("--stated", action="store_true", help="set bandwidth_mbit")
+    parser.add_argument("--only", help="all that the bank supports, such as tls13")
     parser.add_argument("--mtu", type=int, default=65536, help="the largest packet")
     parser.add_argument("--rate", type=float, default=11, help="borrowers a second")
     parser.add_argument("--seconds", type=int, default=70)
@@ -134,6 +135,7 @@ def main() -> None:
                 options.programs / "harbor",
                 f"--dir={folder}/bank",
                 "--listen=127.0.0.1:8443",
+                *([f"--only={options.only}"] if options.only else []),
             )
         )
         while not (folder / "nodes.json").exists():

@@ -81,6 +81,7 @@ impl Room {
         let slot = locked.ask(request);
         let (sender, orders) = watch::channel(None);
         locked.0.sessions.insert(slot, sender);
+        self.asked.notify_one();
         Booking { slot, orders, room: self.clone() }
     }
 

@@ -460,16 +460,22 @@ impl Chooser {
 
     /// The predicted time of a session at an unloaded node whose dial takes this long.
     fn unloaded(&self, dial_time: Duration, nearest: Duration) -> Duration {
-        if self.fixed { Duration::ZERO } else { dial_time.max(nearest) * DIALS_IN_A_SESSION }
+        let shortest = (nearest - NOISE) * 4 / 5;
+        let dial_time = if dial_time <= nearest { shortest } else { dial_time };
+        if self.fixed { Duration::ZERO } else { dial_time * DIALS_IN_A_SESSION }
     }
 
     /// The wait that a load stands for, to a borrower whose `nearest` node takes this long to dial.
     ///
     /// Borrowers whose own region is lost all have the same next best. If they weighed load as others do, they would
     /// fill it before a farther region seemed worth the way, and its own borrowers would wait as long as they do.
+    /// One who has already lost time takes the quickest way.
     fn queue(&self, load: Load, nearest: Duration) -> Duration {
-        let beyond_light =
-            if nearest > AWAY { load.wait().saturating_sub(LIGHT.wait()) } else { Duration::ZERO };
+        let beyond_light = if nearest > AWAY && self.wait.began.is_none() {
+            load.wait().saturating_sub(LIGHT.wait())
+        } else {
+            Duration::ZERO
+        };
         let for_room = if load >= Load::FULL { self.wait.for_room } else { Duration::ZERO };
         load.wait() + (AWAY_WEIGHT - 1) * beyond_light + for_room
     }

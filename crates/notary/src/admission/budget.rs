@@ -81,6 +81,7 @@ impl Budget {
     /// Notes that a session of so many bytes has kept a thread for `spent`.
     pub fn learn(&mut self, bytes: u64, spent: Duration) {
         let seen = (spent.as_secs_f64() / bytes as f64).min(MAX_OVERRUN * self.work_per_byte);
+        self.add((seen - self.work_per_byte) * bytes as f64 / self.threads, 0.0);
         self.work_per_byte += LEARNING_RATE * (seen - self.work_per_byte);
     }
 

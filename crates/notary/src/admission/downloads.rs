@@ -14,6 +14,11 @@ use super::shares::Shares;
 
 /// The seconds in which the link must be able to deliver all downloads. A handshake is aborted at 25.
 const WINDOW: f64 = 16.0;
+/// The least that it shrinks to. Where a link's buffer is small, many downloads at once stall, and their borrowers leave.
+const LEAST_WINDOW: f64 = 3.0;
+/// The part of the window that is lost with each of those, and the seconds that each whole download gives back.
+const NARROWING: f64 = 0.25;
+const WIDENING: f64 = 0.05;
 /// The most bytes that one download counts for. So while each gets 6 Mbit/s, there is room for more.
 const MOST_COUNTED: u64 = 12_000_000;
 /// The bytes a second, 40 Mbit/s, that a link is trusted with before it has shown more.
@@ -61,6 +66,8 @@ pub(super) struct Downloads {
     /// How many each address has.
     pub origins: Shares<Origin>,
     counted: u64,
+    /// The seconds that are missing from the [`WINDOW`].
+    narrowed: f64,
     /// When one more may start in any case.
     next_due: Duration,
     /// The bytes a second that the link has lately delivered.
@@ -92,11 +99,25 @@ impl Downloads {
 
     /// The part of the window that is taken, on a link whose rate may be `stated`.
     pub fn fullness(&self, stated: Option<u64>) -> f64 {
-        self.counted as f64 / WINDOW / self.rate.max(stated.map_or(TRUSTED_RATE, |rate| rate as f64))
+        self.counted as f64
+            / (WINDOW - self.narrowed)
+            / self.rate.max(stated.map_or(TRUSTED_RATE, |rate| rate as f64))
     }
 
     pub fn has_room(&self, stated: Option<u64>) -> bool {
         self.fullness(stated) < 1.0 || self.now >= self.next_due
+    }
+
+    /// A download is being given up. If the window is over half full, that may be why.
+    pub fn narrow(&mut self, stated: Option<u64>) {
+        if self.fullness(stated) > 0.5 {
+            self.narrowed = (self.narrowed + NARROWING * (WINDOW - self.narrowed)).min(WINDOW - LEAST_WINDOW);
+        }
+    }
+
+    /// A download has arrived whole.
+    pub fn widen(&mut self) {
+        self.narrowed = (self.narrowed - WIDENING).max(0.0);
     }
 
     pub fn is_sick(&self) -> bool {

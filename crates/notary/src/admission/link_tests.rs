@@ -179,11 +179,11 @@ fn borrowers_who_are_slow_by_themselves_cost_the_others_little() {
 /// A weak link takes 50 s, so there are 12 to 200 of them at once.
 #[test]
 fn borrowers_on_weak_links_close_an_idle_notary_to_nobody() {
-    for weak_arrivals in [0.25, 1.0, 4.0] {
+    for (weak_arrivals, is_stated) in [(0.25, false), (1.0, false), (4.0, true)] {
         for (usual_arrivals, usual) in [(0.33, HOME), (0.33, 4.0 * HOME), (1.0, HOME / 4.0), (3.0, HOME)] {
             let arrivals = weak_arrivals + usual_arrivals;
             let poor = weak_arrivals / arrivals;
-            let world = World { link_mbit: 10_000.0, arrivals, poor, usual, ..CALM };
+            let world = World { link_mbit: 10_000.0, arrivals, poor, usual, is_stated, ..CALM };
             let history = simulate(300, |_| world);
             let case = format!("{weak_arrivals} weak a second, and {usual_arrivals} at {usual}");
             assert!(history.iter().all(|second| second.refused == 0.0 && second.shed == 0), "{case}");

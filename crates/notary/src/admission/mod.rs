@@ -68,6 +68,8 @@ const SPARE: f64 = 0.5;
 const RETRY: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(30));
 /// How long after there is room in its line a borrower is told to come back. It still gets in ahead of those younger.
 const RETRY_SLACK: Duration = Duration::from_millis(1500);
+/// How long a borrower keeps asking.
+const PATIENCE: Duration = Duration::from_secs(60);
 /// The hint for a hello of low priority. A longer one would still bind its borrower when the login had ended.
 const RETRY_LOW: Duration = Duration::from_millis(100);
 /// The part of running sessions' work that counts as load, besides the backlog. They pile up on a slow node, whatever the cause.
@@ -175,7 +177,6 @@ impl Admission {
             return slot;
         }
         let (memory, progress, idle_since, resting_since) = Default::default();
-        let is_ahead = priority.is_ahead();
         self.queue.push(
             rank,
             Waiter {
@@ -186,7 +187,7 @@ impl Admission {
             },
         );
         self.seats
-            .occupy(slot, Seat { owner, cost, rank, is_ahead, memory, progress, idle_since, resting_since });
+            .occupy(slot, Seat { owner, cost, rank, priority, memory, progress, idle_since, resting_since });
         if is_low && !self.start(rank, true) {
             self.refuse(slot, RETRY_LOW);
         }
@@ -202,9 +203,12 @@ impl Admission {
         }
         while self.queue.len() > 1
             && self.budget.backlog(self.queue.bytes()) > (BURST + BOUND).as_secs_f64()
-            && let Some((slot, bytes_ahead)) = self.queue.turn_away()
+            && let Some(((since_ms, slot), bytes_ahead)) = self.queue.turn_away()
         {
-            let hint = (RETRY_SLACK + Duration::from_secs_f64(self.budget.seconds(bytes_ahead))).min(RETRY.1);
+            let waited = Duration::from_millis((self.now.as_millis() as i64 - since_ms) as u64);
+            let forecast = Duration::from_secs_f64(self.budget.seconds(bytes_ahead));
+            // The forecast may be too long, and mustn't use up the borrower's patience.
+            let hint = (RETRY_SLACK + forecast.min(PATIENCE.saturating_sub(waited) / 2)).min(RETRY.1);
             self.crowded_until = self.crowded_until.max(self.now + hint);
             self.refuse(slot, hint);
         }
@@ -299,6 +303,7 @@ impl Admission {
     pub fn shrink(&mut self, slot: Slot, spent: Duration) {
         self.seats.change(slot, |seat| {
             self.downloads.end(slot, seat.cost.traffic as u64);
+            self.downloads.widen();
             self.budget.learn(seat.cost.traffic as u64, spent);
             seat.progress = None;
             seat.memory = WAITING_MEMORY;
@@ -310,6 +315,10 @@ impl Admission {
         let Some(seat) = self.seats.vacate(slot) else { return };
         self.queue.remove(seat.rank);
         if let Some(progress) = seat.progress {
+            // A spare is usually dropped, whatever the link does.
+            if progress.transferring && !seat.priority.is_low {
+                self.downloads.narrow(self.bandwidth);
+            }
             self.downloads.end(slot, progress.delivered);
             self.budget.refund((seat.cost.traffic as u64).saturating_sub(progress.produced));
         }

@@ -107,14 +107,14 @@ impl Queue {
         self.remove(rank);
     }
 
-    /// Takes out the youngest hello of the address with the most, in the longest line. Returns its slot, and the bytes
+    /// Takes out the youngest hello of the address with the most, in the longest line. Returns its rank, and the bytes
     /// of the sessions that will start before there is room for it.
-    pub fn turn_away(&mut self) -> Option<(Slot, u64)> {
+    pub fn turn_away(&mut self) -> Option<(Rank, u64)> {
         let length = |line: &&mut Line| (line.waiting.len(), line.waiting.keys().next_back().copied());
         let line = self.lines.iter_mut().max_by_key(length)?;
         let (_, rank) =
             line.waiting.iter().map(|(rank, it)| (self.origins.held(&it.owner.origin), *rank)).max()?;
-        let (since_ms, slot) = rank;
+        let (since_ms, _) = rank;
         if let Waiter { is_new: true, bytes, .. } = line.waiting[&rank] {
             // One who was pushed out of the line is older than those who were turned away before.
             let latest_ms = line.away.keys().next_back().map_or(since_ms, |last_ms| since_ms.max(*last_ms));
@@ -127,7 +127,7 @@ impl Queue {
         let ahead = (line.room_at(since_ms) - line.passed) as f64;
         let bytes = ahead / share.max(1.0 / self.lines.len() as f64);
         self.remove(rank);
-        Some((slot, bytes as u64))
+        Some((rank, bytes as u64))
     }
 
     /// A hello that has been here since this time or longer.

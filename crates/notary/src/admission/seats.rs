@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use blindnotary_net::Origin;
 use blindnotary_session::Cost;
+use blindnotary_wire::Priority;
 
 use super::queue::Rank;
 use super::shares::Shares;
@@ -27,8 +28,7 @@ pub(super) struct Seat {
     pub owner: Owner,
     pub cost: Cost,
     pub rank: Rank,
-    /// Whether it was prepared ahead of a login.
-    pub is_ahead: bool,
+    pub priority: Priority,
     pub memory: u64,
     /// How far its bytes have come, from its start until its request is tagged.
     pub progress: Option<Progress>,
@@ -95,7 +95,9 @@ impl Seats {
         let is_crowded_by_idle = self.idle as f64 > IDLE_SHARE * self.capacity.memory as f64;
         let at_least = if is_crowded_by_idle { 0 } else { held };
         let idle = self.first_to_yield(at_least, |seat| seat.idle_since);
-        idle.or_else(|| self.first_to_yield(at_least, |seat| seat.resting_since.filter(|_| seat.is_ahead)))
+        idle.or_else(|| {
+            self.first_to_yield(at_least, |seat| seat.resting_since.filter(|_| seat.priority.is_ahead()))
+        })
     }
 
     /// The session to evict for one that takes its memory back.

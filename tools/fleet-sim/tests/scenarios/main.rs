@@ -54,17 +54,23 @@ fn an_overload_after_a_loss_falls_on_every_region_and_wastes_no_capacity() {
     assert!(report.goodput(30..120) > 0.9 * 6.0 * 7.2, "{report}");
 }
 
+/// The links can carry 44 proofs a second. The burst lasts from 15 to 30 s, and its 840 too many take until 150 s to serve.
+const FULL_LINKS: &str = "--notaries 9 --distances a:b=0 --appends 20ms --link-mbit 250 --rate 35 --burst 65";
+
 #[test]
 fn full_links_stay_full_in_a_burst_spare_small_tenants_and_recover() {
-    let report = run(
-        "--notaries 9 --distances a:b=0 --appends 20ms --link-mbit 250 --rate 35 --burst 65 --duration 70s",
-    );
-    // The links can carry 44 proofs a second, and the burst lasts from 15 to 30 s.
+    let report = run(&format!("{FULL_LINKS} --stated --duration 200s"));
     assert!(report.goodput(20..35) > 0.9 * 44.4, "{report}");
-    assert!(report.of(|visit| visit.came_in(45..70)).p99 < 2.2, "{report}");
+    assert!(report.of(|visit| visit.came_in(175..200)).p99 < 2.2, "{report}");
     let [flooding, small] = [0..1, 1..4].map(|tenants| report.of(|visit| tenants.contains(&visit.tenant)));
-    assert!(flooding.p99 > 30.0 && flooding.failed < 5.0, "{report}");
-    assert!(small.failed == 0.0 && small.p50 < 2.2 && small.p99 < 15.0, "{report}");
+    assert!(flooding.failed == 0.0 && flooding.p99 < 35.0, "{report}");
+    assert!(small.failed == 0.0 && small.p50 < 2.2 && small.p99 < 6.0, "{report}");
+}
+
+#[test]
+fn full_links_whose_rate_is_unstated_fail_nobody() {
+    let report = run(&format!("{FULL_LINKS} --duration 70s"));
+    assert!(report.of(|_| true).failed == 0.0 && report.goodput(30..70) > 0.9 * 44.4, "{report}");
 }
 
 #[test]
