@@ -224,12 +224,13 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 - [Bunched acknowledgements hid a link that had slowed (partly open)](bunched-acknowledgements-hide-a-full-link.md)
 - [A proof that started before its login failed as busy where others were served](early-start-starved.md)
-- [A flood gets a small tenant at its own address refused (open)](flood-crowds-out-a-tenant-at-its-address.md)
+- [A flood gets a small tenant at its own address refused](flood-crowds-out-a-tenant-at-its-address.md)
 - [A flood's first sessions overfill a narrow link (partly open)](flood-overfills-a-narrow-link.md)
 - [A flood of short sessions took the whole reserve](flood-takes-the-reserve.md)
 - [One tenant's lookups could keep out everyone else's](lookups-without-a-share.md)
 - [A lost region kept a TLS 1.3 borrower in another region for over 5 s](lost-region-over-five-seconds.md)
 - [In an upgrade, old borrowers can't overflow into the new pool (no fix)](old-pool-cannot-overflow.md)
+- [A tenth too many borrowers took the p99 from 3 s to 37](refused-wait-last.md)
 - [Two addresses could fill a tenant's share of a relay, and a dead browser kept its place](relay-share-filled.md)
 - [A fix for weak links hid a link that really was full](slowed-link-admits-all.md)
 - [At twice its capacity, a fleet made 81% of its usual proofs (open)](twice-the-capacity-loses-a-fifth.md)

@@ -11,4 +11,4 @@ on so narrow a link one session is more than the difference.
 **Tried.** With a quarter for waiting, the small tenant was still refused, though later, and a flood of prepared sessions missed its goodput in
 `fleet-sim`. We undid that.
 
-**Test,** expected to fail: `known_issue_a_flood_that_has_waited_long_crowds_out_a_small_tenant_at_its_address`.
+**Fixed** by [the queue](../queue.md). Test: `a_flood_that_has_waited_long_crowds_out_no_small_tenant_at_its_address`.

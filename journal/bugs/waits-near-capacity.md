@@ -18,5 +18,7 @@ Release 0.3.0 gave such borrowers 10 s, after a time in which its checker exempt
 [built and dropped](../dropped-speed-work.md), and missed 5 s too.
 
 **Tests.** `the_backlog_of_an_outage_is_worked_off_oldest_first`. Expected to fail:
-`known_issue_near_capacity_a_lost_notary_costs_over_five_seconds`, `known_issue_near_capacity_a_lost_region_costs_over_ten_seconds` and
+`known_issue_near_capacity_a_lost_notary_costs_over_five_seconds` and
 `known_issue_another_region_takes_over_five_seconds_at_any_load`.
+
+With [the queue](../queue.md), a lost region costs about 10 s, a little more or less by the seed.

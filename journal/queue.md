@@ -1,0 +1,61 @@
+# A real queue
+
+This replaces the rules in [backlogs.md](backlogs.md), [full-links.md](full-links.md) and [spare-room.md](spare-room.md). [The specification](../docs/spec/notary.md#admission) has today's.
+
+## The problem
+
+A refused borrower had no place in line, and after two long hints it lowered its own priority. So the newest went first: a tenth too many borrowers took the p99 from 3 s to 37, where the same proofs oldest first gave 10. The notary also ran experiments to find its own link's rate, and each wrong guess had earned a special case.
+
+## Three ways to wait
+
+Commit `LOSER` has all three, as `fleet-sim --waiting`.
+
+- **Held.** A hello waits on its connection for up to a minute. The client of that commit still gives a notary 10 s, so this ran only in simulation.
+- **Refused.** Nobody waits on a connection. A refusal carries a place and a hint, and the notary leaves room for older borrowers who are due back.
+- **Both.** The last 4 s of the line are held, and the rest are refused with a place.
+
+These are simulated: medians of seeds 101 to 107, after tuning on 1 to 7. Banks speak TLS 1.3 at 15 MB for 2 KB, requests have 2, 2, 4 and 8 KB, and tenants 70, 20, 9 and 1%. There are three notaries unless a row says otherwise. *Disorder* is the p99 over that of the same proofs served oldest first.
+
+| | Must | Held | Refused | **Both** |
+|---|--:|--:|--:|--:|
+| p99 at 80%, above an idle fleet's | 0.5 s | 0.28 | 0.25 | 0.28 (0.15 to 0.70) |
+| p99 at 80%, 30 notaries in three regions; idle, it is 2.72 | 2.6 s | 3.05 | 3.05 | **3.05, missed** |
+| Disorder at 110% | 1.25 | 1.24 | 1.29 | 1.18 (1.14 to **1.35**) |
+| The same with one tenant, for 60 s; for 240 s | | 1.05; 1.04 | 1.11; 1.28 | 1.07; 1.01 |
+| Disorder at 80% with one notary lost | 1.25 | 1.21 | 1.07 | 1.24 (1.10 to **1.37**) |
+| Goodput at 300% | 95% | 89 | 90 | **90, missed** |
+| The smallest tenant's p99 then | | 4.6 s | 5.3 | 4.3 |
+| p99 for 30 s without region a; b; c, at 50% | 6 s | 6.2; 6.0; 9.6 | 6.3; 6.1; 9.6 | **6.2; 6.0; 9.6, missed** |
+| Failures without region b, at 60% | 0 | 0 | 0 | 0 |
+| Longest wait, a burst of 80 behind 100 Mbit/s in TLS 1.2 | No failure | 41 s | 53 | 43 |
+| The same with no `bandwidth_mbit` | | 53 s | 1% fail | 53 |
+| Longest wait, a region lost for 8 s at 80% in TLS 1.2 | 10 s | 9.1 | 13.9 | 9.1 |
+
+Refusals alone lose when room frees up at a moment that nobody foresaw. Holding is as fair as both, but keeps a connection for each of a flood's borrowers, ties each to one notary for a minute, and loses its place with that notary. So we kept both.
+
+## The misses
+
+- **Tenants' turns cost a sixth.** The largest tenant bears the whole backlog, at two thirds of the rate. Seeds 201 to 205 gave a disorder of 1.20 to 1.38 over all borrowers.
+- **Distance.** A session 150 ms away takes over 7 s in an idle fleet. Only fewer round trips can meet the rows for regions.
+- **Greetings.** The model charges 1.9 ms for each, as fitted to virtual machines, and a flood's borrower costs about five. The old rules make 89% in the same model. At 0.5 ms the queue makes 97%.
+
+## What each change gave
+
+| Choice | One way | The other |
+|---|---|---|
+| Disorder at 110% for 240 s; refusals in the burst | The hint is how much younger a borrower is than the line: 1.18; 520 | **It is the work of those refused before: 1.01; 279** |
+| Goodput at 300% | Hints have 0.5 s to spare: 87% | **1.5 s: 92%** |
+| The smallest tenant's p99 then | Threads go by a hello's arrival: 6.0 s | **By its start: 4.3 s** |
+| p99 at 80% | 0.5 s of work may start: 2.72 s | **1 s: 2.54 s** |
+| The same | The load ignores running sessions: 2.74 s | **It counts a part of them: 2.50 to 2.54 s** |
+| The next region's p99, with b lost at 60% | Borrowers from afar weigh load as others do: 5.0 s | **Fourfold on their first try: 3.3 s** |
+
+The first table predates the last row, which costs the lost region's borrowers what it spares their neighbours.
+
+## Wrong guesses
+
+- That `choice/` could shrink to a page. Its demotion and its guess of a refusing load are gone. The rest finds the near region, or guards against a lying notary.
+- That a link can carry 16 s of downloads at once, as the model's does. A real one with a small buffer stalled, and 525 sessions were left by their borrowers. The window now narrows with each such loss.
+- That the simulation checks the node. Only real processes showed that the node never started its queue's timer.
+
+We gave up quick sessions on a full link whose rate isn't stated. They took under 5 s with the experiments, and take up to 16 s now.
