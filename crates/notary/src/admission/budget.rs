@@ -67,10 +67,11 @@ impl Budget {
         self.work_for(bytes).max(bytes as f64 * self.link_per_byte)
     }
 
-    /// Charges for a session that starts.
-    pub fn charge(&mut self, bytes: u64) {
+    /// Charges for a session that starts, and returns the seconds charged to the threads.
+    pub fn charge(&mut self, bytes: u64) -> f64 {
         self.last_bytes = bytes;
         self.add(self.work_for(bytes), bytes as f64 * self.link_per_byte);
+        self.work_for(bytes)
     }
 
     /// Gives back what was charged for bytes that will never be sent.
@@ -78,10 +79,10 @@ impl Budget {
         self.add(-self.work_for(bytes), -(bytes as f64) * self.link_per_byte);
     }
 
-    /// Notes that a session of so many bytes has kept a thread for `spent`.
-    pub fn learn(&mut self, bytes: u64, spent: Duration) {
+    /// Notes that a session of so many bytes has kept a thread for `spent`, in place of what was `charged`.
+    pub fn learn(&mut self, bytes: u64, charged: f64, spent: Duration) {
         let seen = (spent.as_secs_f64() / bytes as f64).min(MAX_OVERRUN * self.work_per_byte);
-        self.add((seen - self.work_per_byte) * bytes as f64 / self.threads, 0.0);
+        self.add(seen * bytes as f64 / self.threads - charged, 0.0);
         self.work_per_byte += LEARNING_RATE * (seen - self.work_per_byte);
     }
 

@@ -176,7 +176,7 @@ impl Admission {
             self.orders.push((slot, Order::Refuse(Full { reason, retry_after })));
             return slot;
         }
-        let (memory, progress, idle_since, resting_since) = Default::default();
+        let (memory, charged, progress, idle_since, resting_since) = Default::default();
         self.queue.push(
             rank,
             Waiter {
@@ -186,8 +186,10 @@ impl Admission {
                 is_new: waited.is_zero(),
             },
         );
-        self.seats
-            .occupy(slot, Seat { owner, cost, rank, priority, memory, progress, idle_since, resting_since });
+        self.seats.occupy(
+            slot,
+            Seat { owner, cost, rank, priority, memory, charged, progress, idle_since, resting_since },
+        );
         if is_low && !self.start(rank, true) {
             self.refuse(slot, RETRY_LOW);
         }
@@ -304,7 +306,7 @@ impl Admission {
         self.seats.change(slot, |seat| {
             self.downloads.end(slot, seat.cost.traffic as u64);
             self.downloads.widen();
-            self.budget.learn(seat.cost.traffic as u64, spent);
+            self.budget.learn(seat.cost.traffic as u64, seat.charged, spent);
             seat.progress = None;
             seat.memory = WAITING_MEMORY;
         });
@@ -340,8 +342,8 @@ impl Admission {
             return false;
         }
         self.queue.start(rank);
-        self.budget.charge(cost.traffic as u64);
         self.seats.change(slot, |seat| {
+            seat.charged = self.budget.charge(cost.traffic as u64);
             seat.memory = cost.memory as u64;
             seat.progress = Some(Progress::default());
         });

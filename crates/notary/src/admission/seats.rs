@@ -30,6 +30,8 @@ pub(super) struct Seat {
     pub rank: Rank,
     pub priority: Priority,
     pub memory: u64,
+    /// The seconds that the threads were charged for it.
+    pub charged: f64,
     /// How far its bytes have come, from its start until its request is tagged.
     pub progress: Option<Progress>,
     pub idle_since: Option<Duration>,
