@@ -174,8 +174,10 @@ fn seed_templates() -> Result {
     let form =
         POST.replace("json", "x-www-form-urlencoded").replace(r#""body":"{"#, r#""body":"n={{a}}&m={"#);
     let form = form.replace(r#"{{a}},\"s\":[\"{{b}}\"]"#, "1");
-    let guide =
-        include_str!("../../docs/spec/template-format.md").split("```").nth(1).ok_or("the guide has no example")?;
+    let guide = include_str!("../../docs/spec/template-format.md")
+        .split("```")
+        .nth(1)
+        .ok_or("the guide has no example")?;
     const GET: &str = r#"{"version":1,"requests":[{"url":"bank.example/{{a}}","fields":{"d":{"select":"header:d",
         "optional":true},"id":{"select":"/id","equals":"{{a}}"},"n":{"select":"$.n[*]","any":true,"at_least":"5"}}}]}"#;
     let response = "HTTP/1.1 200 OK\r\nContent-Type: text/json\r\n\r\n{\"id\":123,\"n\":[1,7]}";
@@ -287,7 +289,12 @@ fn seed_fleet(fleet: &Fleet, Capture { attestation, .. }: &Capture) -> Result {
             claim: None,
         }),
         Message::Lookup(wire::Lookup { ticket: ticket.clone(), session }),
-        Message::Refused(wire::Refusal { reason: wire::Reason::Busy, retry_after_ms: Some(300), others, place: None }),
+        Message::Refused(wire::Refusal {
+            reason: wire::Reason::Busy,
+            retry_after_ms: Some(300),
+            others,
+            place: None,
+        }),
         Message::Admitted(session),
         Message::Abort(wire::Abort::Deadline(wire::Phase::Commit)),
         Message::Attestation(attestation.clone().into()),
