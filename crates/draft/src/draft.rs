@@ -145,6 +145,7 @@ impl Draft {
             settle(&mut interview, pointer);
             if self.file["link"] == pointer.name {
                 settle_link(&mut interview, pointer);
+                interview.repeated.insert(pointer.name.clone());
             }
         }
         let body = response(&mut interview, &pointers, pages)?;

@@ -83,6 +83,8 @@ pub struct Interview<'a> {
     prefix: String,
     /// Whether no later request could have a field that this one lacks.
     pub is_last: bool,
+    /// The ids that several rows share, and that so can't tell rows apart.
+    pub repeated: BTreeSet<String>,
     /// The template's `fields`.
     pub fields: Map<String, Value>,
     pub questions: Vec<Question>,
@@ -98,6 +100,7 @@ impl<'a> Interview<'a> {
             answers,
             prefix,
             is_last: false,
+            repeated: BTreeSet::new(),
             fields,
             questions: Vec::new(),
             used: BTreeSet::new(),
@@ -214,7 +217,12 @@ impl<'a> Interview<'a> {
     /// What a list says about taking rows, if they have these `fields`.
     pub fn taking(&mut self, fields: &[&str]) -> Result<Value> {
         let with = |key: &str| fields.iter().copied().find(|&name| self.fields[name].get(key).is_some());
-        let of_type = |kind: &str| fields.iter().copied().find(|&name| self.fields[name]["type"] == kind);
+        let of_type = |kind: &str| {
+            fields
+                .iter()
+                .copied()
+                .find(|&name| self.fields[name]["type"] == kind && !self.repeated.contains(name))
+        };
         let is_total = |field: &&Value| {
             ["sum_at_least", "sum_at_most", "at_most"].iter().any(|it| field.get(it).is_some())
         };

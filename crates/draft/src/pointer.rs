@@ -103,12 +103,17 @@ pub fn locate<'p, T>(
     let count = found.len();
     let mut located: Vec<Located<T>> = Vec::new();
     for (pointer, mut places) in found {
+        let columns = Vec::from_iter(places.iter().map(|it| it.column.clone()));
         let belongs_to_row = pointer.belongs_to_row(interview);
+        let nearness = |it: &Occurrence<T>| located.iter().map(|(_, other)| shared_steps(it, other)).max();
         if belongs_to_row {
-            let nearness =
-                |it: &Occurrence<T>| located.iter().map(|(_, other)| shared_steps(it, other)).max();
             let nearest = places.iter().map(nearness).max().flatten();
             places.retain(|it| nearness(it) == nearest);
+        }
+        // An id that every row repeats means the row of the other fields.
+        if pointer.kind == Kind::Id {
+            places.sort_by_cached_key(|it| (it.column.clone(), std::cmp::Reverse(nearness(it))));
+            places.dedup_by(|later, first| later.column == first.column && nearness(later) < nearness(first));
         }
         // A bank may shuffle its rows between two runs.
         places.sort_by(|one, other| (&one.column, &one.context).cmp(&(&other.column, &other.context)));
@@ -118,6 +123,10 @@ pub fn locate<'p, T>(
         let options = places.iter().map(|it| format!("{}, in: {}", it.column, it.context)).collect();
         let text = format!("The page has {:?} in several places. Which is {}?", pointer.text, pointer.name);
         let chosen = interview.choose(format!("{}.where", pointer.name), text, options)?;
+        let is_repeated = |index: usize| columns.iter().filter(|it| **it == places[index].column).count() > 1;
+        if pointer.kind == Kind::Id && chosen.is_some_and(is_repeated) {
+            interview.repeated.insert(pointer.name.clone());
+        }
         located.extend(chosen.map(|index| (pointer, places.swap_remove(index))));
     }
     Ok((located.len() == count).then_some(located))

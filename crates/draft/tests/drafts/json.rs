@@ -127,3 +127,10 @@ fn a_broken_page_or_a_missing_value_is_named() {
     draft(JSON, &[ann, bob], "name holder=Zed").fails("none of the values");
     draft(JSON, &[ann, bob], &format!("{FUNDS}; id owner=77; free rest")).fails("\"77\", for owner");
 }
+
+#[test]
+fn an_id_that_every_row_repeats_needs_no_question() {
+    let of = |owner| statement(&[(1, owner, "1.00"), (2, owner, "400.00"), (3, owner, "2.00")]);
+    let said = "id owner=a7; id tx=2; amount pay=400.00; set pay.sum_at_least=403; free rest";
+    draft(JSON, &[&of("a7"), &of("b8")], said).judge(&[&of("c9")], &[&statement(&[(1, "c9", "400.00"); 2])]);
+}
