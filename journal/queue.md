@@ -8,7 +8,7 @@ A refused borrower had no place in line, and after two long hints it lowered its
 
 ## Three ways to wait
 
-Commit `LOSER` has all three, as `fleet-sim --waiting`.
+Commit `67597ec8` has all three, as `fleet-sim --waiting`.
 
 - **Held.** A hello waits on its connection for up to a minute. The client of that commit still gives a notary 10 s, so this ran only in simulation.
 - **Refused.** Nobody waits on a connection. A refusal carries a place and a hint, and the notary leaves room for older borrowers who are due back.
