@@ -70,6 +70,17 @@ fn keys_are_private_and_never_overwritten() {
 }
 
 #[test]
+fn a_notary_is_enrolled_with_its_links_rate() {
+    let temporary = tempfile::tempdir().unwrap();
+    let dir = temporary.path();
+    succeed(dir, INIT);
+    refuse(dir, "enroll --dir fleet --role operator --name bo --bandwidth-mbit 100", 2, "only a notary");
+    succeed(dir, "enroll --dir fleet --role notary --name n --addr n.test:1 --bandwidth-mbit 100");
+    let config = blindnotary_notary::NotaryConfig::load(&dir.join("fleet/nodes/n/node.toml")).unwrap();
+    assert_eq!(config.capacity().bandwidth, Some(12_500_000));
+}
+
+#[test]
 fn mistakes_are_named_and_change_nothing() {
     let temporary = tempfile::tempdir().unwrap();
     let dir = temporary.path();

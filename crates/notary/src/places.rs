@@ -63,7 +63,7 @@ impl Places {
             used.pop_first();
         }
         if !used.insert((place.since_ms, claim.holder)) {
-            return newcomer(OnRefusal::Nothing);
+            return newcomer(OnRefusal::Issue(claim.holder));
         }
         Standing { since_ms: place.since_ms, on_refusal: OnRefusal::Restore(claim.holder) }
     }

@@ -304,6 +304,7 @@ impl Borrower {
         let connection = self.connection(link);
         connection.slot = None;
         let (notary, asked) = (connection.notary, connection.asked);
+        self.place.take_if(|(_, used_at)| asked.is_some() && used_at.contains(&notary));
         self.place = self.place.take().or(asked.map(|since| (since, Vec::new())));
         let others = fleet.others(notary, &mut agenda.rng);
         let retry_after_ms = Some(full.retry_after.as_millis() as u32);

@@ -135,19 +135,19 @@ async fn a_refusal_carries_a_place_that_another_notary_honours_once_for_its_tena
             _ => Ok(link),
         }
     };
-    // Fills the second notary's one seat, and returns the place in its refusal.
-    let refusal = async |place: Option<&Place>, is_low: bool| {
+    // Fills a notary's one seat, and returns the place in its refusal.
+    let refusal = async |notary: usize, place: Option<&Place>, is_low: bool| {
         let mut seated = Vec::new();
         loop {
-            match ask(1, "a", &key, place, is_low).await {
+            match ask(notary, "a", &key, place, is_low).await {
                 Ok(link) => seated.push(link),
                 Err(place) => return place,
             }
         }
     };
-    let place = refusal(None, false).await.expect("a place");
-    assert_eq!(refusal(Some(&place), false).await, None, "a place is never renewed");
-    assert_eq!(refusal(None, true).await, None, "a place ahead of a login could be saved up");
+    let place = refusal(1, None, false).await.expect("a place");
+    assert_eq!(refusal(1, Some(&place), false).await, None, "a place is never renewed");
+    assert_eq!(refusal(1, None, true).await, None, "a place ahead of a login could be saved up");
 
     for (tenant, key, honoured) in [("b", &key, 0.0), ("a", &thief, 0.0), ("a", &key, 1.0), ("a", &key, 0.0)]
     {
@@ -159,6 +159,8 @@ async fn a_refusal_carries_a_place_that_another_notary_honours_once_for_its_tena
         })
         .await;
     }
+    let next = refusal(0, Some(&place), false).await.expect("one whose session failed can queue again");
+    assert_eq!(next.issuer.name(), NOTARY);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
