@@ -2,7 +2,7 @@
 //! implies, they are x²·y = x and x·y² = y, which also hold for x = y = 0.
 
 use blindnotary_crypto::gf8::{BASIS, BASIS_SQUARED};
-use blindnotary_crypto::{Gf128, vectorized, widened};
+use blindnotary_crypto::{Gf128, prefetch, vectorized, widened};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::lift::{Bases, CHUNK, Column, LiftTags, LiftValues, Sources, Tags, WeighBits};
@@ -186,6 +186,10 @@ fn pull_back(
     on_y: &[[u64; 8]],
     totals: &mut Bytes<&mut [[u64; 8]]>,
 ) {
+    // The next chunk's outputs have weights that nothing has touched for a long time.
+    if let Some(&Use::Column { next, .. }) = uses.last() {
+        totals.inputs[next + 4..].iter().take(4 * CHUNK).for_each(prefetch);
+    }
     let mut add = |byte: Byte, weights: [u64; 8]| totals[byte] = totals[byte].xor(weights);
     let mut position = 0;
     for used in uses {

@@ -58,15 +58,21 @@ impl<L: Lanes> Sliced<L> {
 }
 
 /// Two bases for the bits of an S-box's input, and two for those of its output.
+///
+/// By Winograd's method, t·b + t′·b′ is (t + b′)(t′ + b) + t·t′ + b·b′. Two bases share the products t·t′, so a byte
+/// takes 12 products in place of 16.
 pub(super) struct Bases {
     sides: [[Tags; 2]; 2],
+    /// Each basis's sum of the products b·b′.
+    excess: [[Gf128; 2]; 2],
     /// For each of the two bases and each bit: the input's element in the low half, and the output's in the high one.
     planes: OnceCell<Vec<Planes>>,
 }
 
 impl Bases {
     pub fn new(sides: [[Tags; 2]; 2]) -> Self {
-        Self { sides, planes: OnceCell::new() }
+        let excess = |basis: Tags| basis.chunks(2).fold(Gf128::ZERO, |sum, pair| sum ^ (pair[0] * pair[1]));
+        Self { sides, excess: sides.map(|bases| bases.map(excess)), planes: OnceCell::new() }
     }
 
     fn planes(&self) -> &[Planes] {
@@ -84,12 +90,19 @@ trait Sink {
 impl Sink for LiftTags<'_> {
     #[inline(always)]
     fn take<L: Lanes>(&mut self, side: usize, places: &[usize], bytes: &Sliced<L>) {
-        for (basis, column) in self.bases.sides[side].iter().zip(&mut self.columns[side]) {
-            let mut sum = L::NOTHING;
-            for (tags, &element) in bytes.0.iter().zip(basis) {
-                sum = sum ^ tags.times(L::splat(element));
+        let pairs = bytes.0.as_chunks::<2>().0;
+        let mut shared = L::NOTHING;
+        for &[even, odd] in pairs {
+            shared = shared ^ even.times(odd);
+        }
+        for (form, column) in self.columns[side].iter_mut().enumerate() {
+            let mut sum = shared;
+            for (&[even, odd], &[for_even, for_odd]) in
+                pairs.iter().zip(self.bases.sides[side][form].as_chunks().0)
+            {
+                sum = sum ^ (even ^ L::splat(for_odd)).times(odd ^ L::splat(for_even));
             }
-            scatter(L::reduce(sum), places, column);
+            scatter(L::reduce(sum) ^ L::splat(self.bases.excess[side][form]), places, column);
         }
     }
 }
@@ -160,11 +173,14 @@ impl Vectorized for LiftTags<'_> {
         }
         let mut bits = Secret::new(vec![[[Gf128::ZERO; 4 * CHUNK]; 2]; 8]);
         self.sources.pour::<L>(&mut *bits);
-        let mut sums = [Planes::ZERO; 2];
-        for (bit, &tags) in bits.iter().enumerate() {
-            let tags = Planes::new(cast(tags));
+        let mut sums =
+            [0, 1].map(|form| Planes::new(cast(self.bases.excess.map(|side| [side[form]; 4 * CHUNK]))));
+        for (pair, tags) in bits.chunks(2).enumerate() {
+            let even = Planes::new(cast(tags[0]));
+            let odd = Planes::new(cast(tags[1]));
+            let shared = even * odd;
             for (sum, basis) in sums.iter_mut().zip(self.bases.planes().chunks(8)) {
-                *sum = *sum ^ (tags * basis[bit]);
+                *sum = *sum ^ shared ^ ((even ^ basis[2 * pair + 1]) * (odd ^ basis[2 * pair]));
             }
         }
         for (form, sum) in sums.into_iter().enumerate() {
@@ -179,6 +195,9 @@ impl Sources<'_> {
     fn pour<L: Lanes>(&self, sink: &mut impl Sink) {
         for few in self.inputs.chunks(L::WIDTH) {
             let (places, bytes) = padded(few);
+            for tags in &bytes[..L::WIDTH] {
+                prefetch_after(*tags);
+            }
             sink.take(0, &places, &Sliced::<L>::gather(bytes));
         }
         for few in self.singles.chunks(L::WIDTH) {

@@ -20,6 +20,8 @@ const BLOCK: usize = 128;
 const SIDE_BY_SIDE: usize = RUN / BLOCK;
 /// Half of a piece. Smaller parts would free more memory early, but each wipe among the reads costs time.
 const HALF: usize = PIECE / 2;
+/// Elements that are written between two hints to the cache about where later ones will go.
+const STRIDE: usize = 64;
 
 /// What the map is applied to: a block for MACs and keys, or one byte for eight batches' bits.
 pub(super) trait Element: Pod + BitXorAssign {}
@@ -61,7 +63,11 @@ impl<T: Element> Encoder<T> {
         for (piece, places) in self.pieces.iter_mut().zip(ROUTES[0].segments(self.absorbed)) {
             let (first, second) = places.split_at(places.len().min(HALF - piece[0].len()));
             for (half, places) in piece.iter_mut().zip([first, second]) {
-                half.extend(places.iter().map(|&place| leaves[usize::from(place) % PIECE]));
+                for places in places.chunks(STRIDE) {
+                    let ahead = half.spare_capacity_mut().iter().skip(4 * STRIDE).take(STRIDE);
+                    ahead.step_by(LINE / size_of::<T>()).for_each(prefetch);
+                    half.extend(places.iter().map(|&place| leaves[usize::from(place) % PIECE]));
+                }
             }
         }
         self.absorbed += 1;
@@ -88,14 +94,24 @@ impl<T: Element> Encoder<T> {
     fn accumulate(&mut self) {
         let spare: &mut [T] = &mut cast_slice_mut(&mut self.leaves)[..PIECE];
         let mut sum = T::zeroed();
-        for (number, piece) in self.pieces.iter_mut().enumerate() {
+        for number in 0..PIECES {
+            let (piece, later) = self.pieces[number..].split_first_mut().expect("the piece exists");
             let halves: [&mut [T; HALF]; 2] =
                 piece.each_mut().map(|half| half.first_chunk_mut().expect("every group was absorbed"));
             // A copy in order is the quickest way to bring a piece into the cache.
             spare.chunks_mut(HALF).zip(&halves).for_each(|(spare, half)| spare.copy_from_slice(*half));
-            for (&from, &to) in ROUTES[0].turns(number).iter().zip(ROUTES[1].turns(number)) {
-                sum ^= spare[usize::from(from) % PIECE];
-                halves[usize::from(to) / HALF % 2][usize::from(to) % HALF] = sum;
+            let [froms, tos] = ROUTES.each_ref().map(|route| route.turns(number).as_chunks::<HALF>().0);
+            for (half, (froms, tos)) in froms.iter().zip(tos).enumerate() {
+                // The next piece comes from memory while this one is summed.
+                let next: &[T] = later.first().map_or(spare, |next| &next[half]);
+                let turns = froms.as_chunks::<4>().0.iter().zip(tos.as_chunks::<4>().0);
+                for ((froms, tos), next) in turns.zip(next.as_chunks::<4>().0) {
+                    prefetch(next);
+                    for (&from, &to) in froms.iter().zip(tos) {
+                        sum ^= spare[usize::from(from) % PIECE];
+                        halves[usize::from(to) / HALF % 2][usize::from(to) % HALF] = sum;
+                    }
+                }
             }
         }
     }
