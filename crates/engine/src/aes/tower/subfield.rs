@@ -3,7 +3,6 @@
 //! A map that is linear in a byte's bits is a `u64`, whose byte j is the image of bit j.
 
 use std::array::from_fn;
-use std::hint::select_unpredictable;
 use std::sync::LazyLock;
 
 use blindnotary_crypto::gf8::{inverse, mul};
@@ -59,7 +58,9 @@ pub(super) static TABLES: LazyLock<Tables> = LazyLock::new(|| {
 /// An entry of a table that is linear in its index, in constant time.
 #[inline(always)]
 pub(super) fn for_secret(table: &[u64; 256], index: u8) -> u64 {
-    (0..8).fold(0, |sum, bit| sum ^ select_unpredictable(index >> bit & 1 == 1, table[1 << bit], 0))
+    // A choice between an entry and zero is compiled to a jump, even by `select_unpredictable`.
+    let masks = widen(index).to_le_bytes();
+    (0..8).fold(0, |sum, bit| sum ^ table[1 << bit] & masks[bit] as i8 as u64)
 }
 
 /// Eight copies of each bit.
