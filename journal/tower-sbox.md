@@ -1,6 +1,6 @@
 # The tower S-box
 
-**We built it, measured it and took it out.** It is commit `ac7afe2`, and the next commit reverts it. It is the only way we have to the aim of 9 s for a cold 8 KB request on 2/10/100. But it costs ten round trips, loses in every prepared case, and must be chosen before the client has measured its link.
+**We built it, took it out, and [brought it back](#bringing-it-back) for long requests from cold.** It costs ten round trips, loses in every prepared case, and must be chosen before the client has measured its link. The first trial is commit `ac7afe2`.
 
 Links are Mbit/s up and down, then the round trip in ms.
 
@@ -102,8 +102,23 @@ The experiment has had no review. Its tests compare both key sizes with a standa
 5. **Pads.** Two more hashes, whose transfers show at most 8 bits each. The bound on a search for Δ needs restating, and a test that no bit of a pad serves twice.
 6. **Time.** The code indexes its tables by public values only, but hasn't been through the [timing check](../docs/spec/timing.md).
 
-## Why we kept one S-box
+## Why we first kept one S-box
 
 Keeping both asked for a client that chooses well, and a gain that pays for the code. The code is 390 lines beside the table's, with about 110 more in the engine and the session, a second argument, and every cheater test run twice. The gain is at most about a quarter of the wait. It passed half a second only for a borrower who at once starts cold, sends 4 KB or more, and has 20 Mbit/s or less. Preparing takes the same borrower to 3.3 s, and templates send only the cookies that matter.
 
 The better next step, [since taken](slow-links.md#when-a-cold-start-settles), was a second threshold in the gauge, so that a cold start folds only when the bank's limit requires it. By the table above that is worth 1.2 s and a third of the notary's time on 2/10/100, or 1.8 s if the set-up also rides with the handshake. The aim of 9 s stays missed. If cold starts with large requests turn out to set a real fleet's 99th percentile, restore the commit and choose by size.
+
+## Bringing it back
+
+Real requests have 2 to 8 KB and use TLS 1.3, and the slowest cold starts set the 99th percentile. So we choose by size: above 5,120 bytes, and only from cold. That threshold comes from the tables above, where 4 KB was level on 5/20/80. We didn't tune it again.
+
+| Cold, TLS 1.3 | 0.4.0 | Towers alone | With fourteen compressions and [cheaper arithmetic](cheaper-arithmetic.md) |
+|---|--:|--:|--:|
+| 6 KB on 8/30/70, s | 6.20 | 5.54 | 4.71 |
+| Its MB, both ways | 20.2 | 17.3 | 13.6 |
+| 8 KB, MB both ways | 22.4 | | 14.95 |
+| 8 KB on 20/100/40, s | 2.45 | | 2.23 |
+
+[The specification](../docs/spec/tower-sbox.md) argues the first five of the six points. The sixth found a real fault. Under memcheck, the lookup that was meant to take constant time branched on each bit of a party's share of r: LLVM had compiled `select_unpredictable` between a loaded entry and zero to a jump. It now takes its masks from arithmetic. No released program had that code.
+
+The first trial gave each flight its own share of the bulk. One pace for all thirty flights is simpler, and is what the figures above have.
