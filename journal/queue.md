@@ -33,6 +33,33 @@ These are simulated: medians of seeds 101 to 107, after tuning on 1 to 7. Banks 
 
 Refusals alone lose when room frees up at a moment that nobody foresaw. Holding is as fair as both, but keeps a connection for each of a flood's borrowers, ties each to one notary for a minute, and loses its place with that notary. So we kept both.
 
+## At the final code
+
+Simulated, as medians and ranges of seeds 301 to 307:
+
+| | Must | Measured |
+|---|--:|--:|
+| p99 at 80%, above an idle fleet's | 0.5 s | 0.41 (0.21 to **1.32**) |
+| p99 at 80% in three regions | 2.6 s | **3.04** |
+| Disorder at 110%; with one tenant | 1.25 | 1.25 (1.16 to **1.43**); 1.06 |
+| Disorder with one notary lost; with one tenant | 1.25 | 1.16 (1.04 to **1.35**); 1.02 |
+| Goodput at 300% | 95% | **92** |
+| p99 for 30 s without region a; b; c | 6 s | **9.3; 7.5; 9.6** |
+| Failures without a region, at 60% | 0 | 0 |
+| 200 notaries at 1,000 a second, three seeds | No failure | None, and a p99 of 3.0 s |
+| The same at 600, losing a; b; c | No failure | None, and 7.7; 7.5; 9.6 s |
+
+Real processes ran on one shared machine, under `tools/bench/narrow.py` with 100 Mbit/s for each notary. Each cell is one run.
+
+| | 0.4.0 | Now |
+|---|--:|--:|
+| Three notaries at 110% in TLS 1.3, 270 borrowers | 4 fail | None fails. The p99 is 20.9 s, a disorder of 1.09 |
+| One notary at 70% and a burst of 80, 236 borrowers | 50 fail | None fails, in two runs. The p99 is 46 s, a disorder of 1.01 |
+| The same with no `bandwidth_mbit` | 143 fail | None fails. The p99 is 81 s, and 53 sessions are lost on the way |
+| 141 borrowers on 2/8/120, at an unstated 1 Gbit/s | Not run | None fails. The p99 is 18 s |
+
+Goodput at 300% and the regions weren't run on real processes.
+
 ## The misses
 
 - **Tenants' turns cost a sixth.** The largest tenant bears the whole backlog, at two thirds of the rate. Seeds 201 to 205 gave a disorder of 1.20 to 1.38 over all borrowers.
@@ -56,6 +83,6 @@ The first table predates the last row, which costs the lost region's borrowers w
 
 - That `choice/` could shrink to a page. Its demotion and its guess of a refusing load are gone. The rest finds the near region, or guards against a lying notary.
 - That a link can carry 16 s of downloads at once, as the model's does. A real one with a small buffer stalled, and 525 sessions were left by their borrowers. The window now narrows with each such loss.
-- That the simulation checks the node. Only real processes showed that the node never started its queue's timer.
+- That the simulation checks the node. Only real processes showed that the node never started its queue's timer, and that a borrower whose place was used up got no new one.
 
 We gave up quick sessions on a full link whose rate isn't stated. They took under 5 s with the experiments, and take up to 16 s now.
