@@ -57,21 +57,21 @@ async fn borrow(
 ) -> Result<(), borrower::Failure> {
     let Mode { suite, group } = proposal.plan().mode();
     let prepared = proposal.prepare(link, id).await?.finish(link).await?;
-    let random = borrower::ClientRandom::new(id);
+    let client = prepared.notary_point().client_values();
     let server_point = Scalar::new(group, [1; 32]).point();
     let (_, checking) = if suite == Suite::Tls13Aes128 {
-        let (_, reading) = prepared.handshake_secrets(link, random, &server_point, [2; 32]).await?;
+        let (_, reading) = prepared.handshake_secrets(link, client, &server_point, [2; 32]).await?;
         reading.handshake(link, [3; 32], REQUEST.len()).await?
     } else {
         let exchange = v12::Exchange {
             suite,
             server_point,
-            client_random: random.bytes(),
+            client_random: client.random(),
             server_random: [2; 32],
             handshake_hash: vec![3; if suite == Suite::Tls12Aes256 { 48 } else { 32 }],
             extended_master: true,
         };
-        prepared.handshake(link, random, &exchange, REQUEST.len()).await?
+        prepared.handshake(link, client, &exchange, REQUEST.len()).await?
     };
     let (_, sent) = checking.seal(link, REQUEST).await?;
     sent.commit(link, b"records", [0; 32]).await?.prove(link).await

@@ -48,6 +48,8 @@ impl Starting {
                 let (holder, trees) = setup.finish(context, &channel.recv(link, ot::REPLY_LEN).await?)?;
                 let (keeper, reverse) = holder.reverse();
                 channel.send(&[trees, reverse].concat());
+                // The notary can answer these while the longer batch is still on its way.
+                channel.flush(link).await?;
                 let base = send_base(&holder, channel, 0, demand.batches(Role::Borrower));
                 Self::Borrower { holder: holder.into(), keeper, base }
             }

@@ -161,7 +161,9 @@ impl Engine {
         self.supply.own.draw(&mut self.party.channel, link, len).await
     }
 
-    async fn answer(&mut self, link: &mut impl Link) -> Result<(), Error> {
+    /// For the notary: answers the borrower's check of its trees, unless it has. Every step here does that before it
+    /// waits for a message, and so must a caller that reads the channel itself.
+    pub async fn answer(&mut self, link: &mut impl Link) -> Result<(), Error> {
         self.supply.answer(&mut self.party.channel, link).await
     }
 

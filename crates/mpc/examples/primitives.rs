@@ -145,13 +145,15 @@ fn conversion(prg: &mut Prg) -> Result<(), Error> {
             &setup,
         )
     };
-    let point = borrower()?.client_point().to_vec();
+    let (secret, point) = convert::joint_key::<convert::P256>(&convert::notary_key::<convert::P256>().1)?;
     time("conversion set-up, notary", 1, || (), |()| notary());
     time("conversion set-up, borrower", 1, || (), |()| borrower());
     time("conversion online, notary", 1, notary, |(notary, _)| {
-        notary.answer(&point, &[1; 64])?.0.finish(&[1; 32])
+        notary.answer(&secret, &point, &[1; 64])?.0.finish(&[1; 32])
     });
-    time("conversion online, borrower", 1, borrower, |borrower| borrower?.start(&point)?.0.finish(&[1; 64]));
+    time("conversion online, borrower", 1, borrower, |borrower| {
+        borrower?.start(&secret, &point)?.0.finish(&[1; 64])
+    });
     Ok(())
 }
 

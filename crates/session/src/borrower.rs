@@ -1,38 +1,22 @@
 //! The borrower's side of a session.
 
 use blindnotary_crypto::random;
-use blindnotary_engine::{Frozen, Revealed, Start};
+use blindnotary_engine::{Frozen, Revealed, Role, Start};
 use blindnotary_mpc::ot::HolderSetup;
 use blindnotary_mpc::{Error, Link};
-use blindnotary_statement::{Statement, client_random, received_hash};
+use blindnotary_statement::{Statement, received_hash};
 use blindnotary_tls::v13::HandshakeSecrets;
 use blindnotary_tls::{KeyExchange, Keys, Mode, Point, Suite, v12};
 use blindnotary_trust::SessionId;
 use zeroize::Zeroizing;
 
 pub use crate::failure::{Failure, Fault};
+pub use crate::hello::{ClientValues, NotaryPoint};
 use crate::joint::{self, Greeted, Witness};
+use crate::key_share::Half;
 use crate::message::{Greeting, Next, Offer, Transcript};
 use crate::plan::Plan;
 use crate::request::Unsent;
-
-/// The random of one ClientHello, which ties the server's signature to one session.
-pub struct ClientRandom {
-    session: SessionId,
-    salt: [u8; 32],
-}
-
-impl ClientRandom {
-    /// A fresh one.
-    pub fn new(session: SessionId) -> Self {
-        Self { session, salt: random() }
-    }
-
-    /// What the hello carries.
-    pub fn bytes(&self) -> [u8; 32] {
-        client_random(&self.session, &self.salt)
-    }
-}
 
 /// A session that a notary has yet to admit.
 pub struct Proposal {
@@ -61,20 +45,33 @@ impl Proposal {
 
     /// Answers the notary's first flight, which comes with the admission.
     pub async fn prepare(self, link: &mut impl Link, session: SessionId) -> Result<Preparing, Failure> {
-        let joint = joint::Preparing::new(link, session, &self.offer, Start::Borrower(self.setup)).await;
-        joint.map(Preparing).map_err(Failure::before_guess)
+        self.begin(link, session).await.map_err(Failure::before_guess)
+    }
+
+    async fn begin(self, link: &mut impl Link, session: SessionId) -> Result<Preparing, Error> {
+        let group = self.plan().mode().group;
+        let mut channel = joint::channel(Role::Borrower, self.plan());
+        let bytes = channel.recv(link, Half::notary_point_len(group)).await?;
+        let start = Start::Borrower(self.setup);
+        let joint = joint::Preparing::new(link, channel, session, &self.offer, start).await?;
+        Ok(Preparing(joint, NotaryPoint::new(session, Point { group, bytes })?))
     }
 }
 
-/// A session whose set-up is under way. If [`finish`](Self::finish) is slow, so is the link, and the
-/// server should be dialled only after [`Prepared::complete`].
-pub struct Preparing(joint::Preparing);
+/// A session whose set-up is under way, and whose server can be dialled meanwhile. If [`finish`](Self::finish) is
+/// slow, so is the link, and the server should be dialled anew after [`Prepared::complete`].
+pub struct Preparing(joint::Preparing, NotaryPoint);
 
 impl Preparing {
+    /// What a hello to the server is made from.
+    pub fn notary_point(&self) -> &NotaryPoint {
+        &self.1
+    }
+
     /// Does the rest of the set-up's steps, in two round trips that move about a fifth of the session's bytes.
     pub async fn finish(self, link: &mut impl Link) -> Result<Prepared, Failure> {
         let joint = self.0.finish(link).await.map_err(Failure::before_guess)?;
-        Ok(Prepared { joint, settled: false })
+        Ok(Prepared { joint, notary_point: self.1, settled: false })
     }
 }
 
@@ -84,6 +81,7 @@ impl Preparing {
 /// bound how often it retries a session that got so far.
 pub struct Prepared {
     joint: joint::SetUp,
+    notary_point: NotaryPoint,
     settled: bool,
 }
 
@@ -103,28 +101,28 @@ impl Prepared {
         self.joint.plan
     }
 
-    /// The client's key share.
-    pub fn client_point(&self) -> &Point {
-        self.joint.client_point()
+    /// What a hello to the server is made from.
+    pub fn notary_point(&self) -> &NotaryPoint {
+        &self.notary_point
     }
 
     /// In TLS 1.2: derives the keys with the notary, and returns the client's Finished record. With no
     /// `request_len`, the session will [pause](Checking::pause) for a request of up to its capacity.
     ///
     /// # Panics
-    /// Unless the handshake has the plan's mode and `random`, which is this session's.
+    /// Unless the handshake has the plan's mode and the random of `client`, which is this session's.
     pub async fn handshake(
         self,
         link: &mut impl Link,
-        random: ClientRandom,
+        client: ClientValues,
         exchange: &v12::Exchange,
         request_len: impl Into<Option<usize>>,
     ) -> Result<(Vec<u8>, Checking), Failure> {
         assert_eq!(Mode { suite: exchange.suite, group: exchange.server_point.group }, self.plan().mode());
-        assert_eq!(exchange.client_random, random.bytes(), "the hello must have had this random");
+        assert_eq!(exchange.client_random, client.random(), "the hello must have had this random");
         let request_len = request_len.into();
         self.plan().check_length(request_len).map_err(Failure::before_guess)?;
-        match self.greet(link, random, Greeting::Tls12 { exchange: exchange.clone(), request_len }).await? {
+        match self.greet(link, client, Greeting::Tls12 { exchange: exchange.clone(), request_len }).await? {
             Greeted::Tls12(unchecked) => Ok((unchecked.finished.clone(), Checking(unchecked))),
             Greeted::Tls13(_) => unreachable!("the greeting was of TLS 1.2"),
         }
@@ -133,17 +131,17 @@ impl Prepared {
     /// In TLS 1.3: derives the handshake's traffic secrets with the notary.
     ///
     /// # Panics
-    /// Unless the plan is for TLS 1.3 in the point's group, and `random` is this session's.
+    /// Unless the plan is for TLS 1.3 in the point's group, and `client` is this session's.
     pub async fn handshake_secrets(
         self,
         link: &mut impl Link,
-        random: ClientRandom,
+        client: ClientValues,
         server_point: &Point,
         hello_hash: [u8; 32],
     ) -> Result<(HandshakeSecrets, AwaitingFlight), Failure> {
         assert_eq!(Mode { suite: Suite::Tls13Aes128, group: server_point.group }, self.plan().mode());
         let greeting = Greeting::Tls13 { server_point: server_point.clone(), hello_hash };
-        let Greeted::Tls13(reading) = self.greet(link, random, greeting).await? else {
+        let Greeted::Tls13(reading) = self.greet(link, client, greeting).await? else {
             unreachable!("the greeting was of TLS 1.3")
         };
         let secret = |index: usize| Zeroizing::new(reading.secrets.value().as_chunks().0[index]);
@@ -153,13 +151,13 @@ impl Prepared {
     async fn greet(
         mut self,
         link: &mut impl Link,
-        random: ClientRandom,
+        client: ClientValues,
         greeting: Greeting,
     ) -> Result<Greeted, Failure> {
-        assert_eq!(random.session, self.joint.session, "the random must be this session's");
-        let random_salt = random.salt;
+        assert_eq!(client.session, self.joint.session, "the values must be this session's");
+        let random_salt = client.salt;
         Next::Handshake { random_salt, greeting: greeting.clone() }.send(self.joint.channel());
-        self.joint.greet(link, random_salt, greeting).await.map_err(Failure::after_guess)
+        self.joint.greet(link, client.half, random_salt, greeting).await.map_err(Failure::after_guess)
     }
 }
 

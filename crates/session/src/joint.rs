@@ -1,5 +1,7 @@
 //! The session up to the request, written once for both parties.
 
+use std::mem::replace;
+
 use blindnotary_engine::{Channel, Connecting, Demand, Engine, Frozen, Owned, Role, Secret, Start};
 use blindnotary_mpc::{Error, Link};
 use blindnotary_statement::{Facts, Statement, Timed, fingerprint_block};
@@ -9,7 +11,7 @@ use blindnotary_trust::SessionId;
 use crate::key_share::{Half, KeyShare};
 use crate::message::{Greeting, Offer, RequestLen, Transcript};
 use crate::plan::Plan;
-use crate::records::{Derived, Encrypted, Keyed, Records};
+use crate::records::{Derived, Encrypted, Keyed, PendingRecords, Records};
 use crate::request::Unsent;
 use crate::{v12, v13};
 
@@ -25,11 +27,11 @@ pub(crate) fn demand(plan: Plan) -> Demand {
 
 /// A party's channel: the most that it accepts in a session, and the size of its flights while it
 /// has bulk to send. Those spread the bulk evenly over the round trips up to the first round of AES.
-fn channel(start: &Start<'_>, plan: Plan) -> Channel {
+pub(crate) fn channel(role: Role, plan: Plan) -> Channel {
     let bytes = plan.cost().traffic;
-    match start {
-        Start::Borrower(_) => Channel::new(bytes * 3 / 2, 4096 + 3 * plan.request_capacity()),
-        Start::Notary(_) => Channel::new(bytes / 6, bytes / 14),
+    match role {
+        Role::Borrower => Channel::new(bytes * 3 / 2, 4096 + 3 * plan.request_capacity()),
+        Role::Notary => Channel::new(bytes / 6, bytes / 12),
     }
 }
 
@@ -60,12 +62,14 @@ pub(crate) struct SetUp {
     pub plan: Plan,
     key_share: KeyShare,
     schedule: Schedule,
-    records: Records,
+    records: PendingRecords,
 }
 
 impl Preparing {
+    /// Takes the first flight each way. The notary's point is the first message on the `channel`, and has passed.
     pub async fn new(
         link: &mut impl Link,
+        channel: Channel,
         session: SessionId,
         offer: &Offer,
         start: Start<'_>,
@@ -75,7 +79,6 @@ impl Preparing {
         let plan = offer.plan;
         let mode = plan.mode();
         let demand = demand(plan);
-        let channel = channel(&start, plan);
         // Every nested future keeps room for each state that it owns, so the states must be small.
         let mut connecting = Box::new(Connecting::new(link, channel, context, start, demand).await?);
         let party = &mut connecting.party;
@@ -94,7 +97,13 @@ impl Preparing {
             engine.close_supply();
         }
         let key_share = KeyShare::new(&mut engine, link, &context, plan.mode().group).await?;
-        let records = Records::prepare(&mut engine, link, plan).await?;
+        let mut records = PendingRecords::Planned(plan);
+        // The notary is idle until the borrower's trees come, while the borrower first asks for the key exchange.
+        if engine.party.role() == Role::Notary {
+            engine.party.channel.flush(link).await?;
+            records = records.start(&mut engine, link).await?;
+            engine.answer(link).await?;
+        }
         engine.party.channel.end_flight(link).await?;
         Ok(SetUp { engine, session, plan, key_share, schedule, records })
     }
@@ -107,13 +116,15 @@ impl SetUp {
 
     /// Moves all the set-up's bulk now, which would otherwise share the handshake's flights.
     pub async fn settle(&mut self, link: &mut impl Link) -> Result<(), Error> {
-        let Self { engine, records, plan, .. } = self;
+        let Self { engine, records: pending, plan, .. } = self;
+        let mut records = replace(pending, PendingRecords::Planned(*plan)).finish(engine, link).await?;
         if plan.folds() {
             Box::pin(records.cipher.fold(engine, link)).await?;
         }
         engine.party.channel.settle(link).await?;
         records.cipher.complete(engine, link).await?;
         records.cipher.rest();
+        *pending = PendingRecords::Finished(records);
         engine.rest();
         if engine.party.role() == Role::Notary {
             engine.party.channel.set_pace(settled_pace(*plan));
@@ -124,14 +135,11 @@ impl SetUp {
         Ok(())
     }
 
-    pub fn client_point(&self) -> &Point {
-        &self.key_share.half.client_point
-    }
-
     /// Runs the key schedule as far as `greeting` allows.
     pub async fn greet(
         self,
         link: &mut impl Link,
+        half: Half,
         random_salt: [u8; 32],
         greeting: Greeting,
     ) -> Result<Greeted, Error> {
@@ -140,7 +148,7 @@ impl SetUp {
             Greeting::Tls12 { exchange, .. } => &exchange.server_point,
             Greeting::Tls13 { server_point, .. } => server_point,
         };
-        let (shares, half) = key_share.convert(&mut engine, link, server_point).await?;
+        let (shares, records) = key_share.convert(&mut engine, link, &half, server_point, records).await?;
         match (schedule, greeting) {
             (Schedule::Tls12(schedule), Greeting::Tls12 { exchange, request_len }) => {
                 let derived = schedule.run(&mut engine, link, shares, &exchange).await?;
@@ -199,7 +207,7 @@ struct Keying {
     plan: Plan,
     random_salt: [u8; 32],
     half: Half,
-    records: Records,
+    records: Box<Records>,
 }
 
 impl Keying {

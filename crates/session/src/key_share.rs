@@ -1,32 +1,30 @@
 //! Each party's half of the client's ECDHE key, and the shared secret that comes of it.
 
 use blindnotary_engine::circuit::{Builder, Value};
-use blindnotary_engine::{Channel, Demand, Engine, Role, Wires};
+use blindnotary_engine::{Demand, Engine, Role, Wires};
 use blindnotary_mpc::convert::{self, Curve, P256, P384, X25519};
 use blindnotary_mpc::{Error, Link};
 use blindnotary_tls::{Group, Point};
 
-pub(crate) type SecretBytes = convert::Bytes;
+use crate::records::{PendingRecords, Records};
 
-pub(crate) struct KeyShare {
-    pub half: Half,
-    products: Products,
-}
+pub(crate) type SecretBytes = convert::Bytes;
 
 /// What a party keeps until the release, when the notary gives its scalar away.
 pub(crate) struct Half {
     pub scalar: SecretBytes,
-    /// The notary's has no bytes.
-    pub client_point: Point,
+    /// The borrower has the joint point, as TLS sends it. The notary has its own, as the borrower gets it.
+    pub point: Point,
 }
 
-enum Products {
+/// The products that turn the halves into shares of the shared secret. They depend on neither half.
+pub(crate) enum KeyShare {
     P256(Side<P256>),
     X25519(Side<X25519>),
     P384(Side<P384>),
 }
 
-enum Side<C: Curve> {
+pub(crate) enum Side<C: Curve> {
     Borrower(Box<convert::Borrower<C>>),
     Notary(Box<convert::Notary<C>>),
 }
@@ -47,37 +45,30 @@ impl KeyShare {
         context: &[u8; 32],
         group: Group,
     ) -> Result<Self, Error> {
-        let (half, products) = match group {
-            Group::P256 => {
-                let side = Side::new(engine, link, context).await?;
-                (side.half(group), Products::P256(side))
-            }
-            Group::X25519 => {
-                let side = Side::new(engine, link, context).await?;
-                (side.half(group), Products::X25519(side))
-            }
-            Group::P384 => {
-                let side = Side::new(engine, link, context).await?;
-                (side.half(group), Products::P384(side))
-            }
-        };
-        Ok(Self { half, products })
+        Ok(match group {
+            Group::P256 => Self::P256(Side::new(engine, link, context).await?),
+            Group::X25519 => Self::X25519(Side::new(engine, link, context).await?),
+            Group::P384 => Self::P384(Side::new(engine, link, context).await?),
+        })
     }
 
-    /// Commits both parties' additive shares of the secret that the server's point gives.
+    /// Commits both parties' additive shares of the secret that the server's point gives. The rest of the records'
+    /// set-up shares the round trip, so that the borrower computes it while it would otherwise wait.
     pub async fn convert(
         self,
         engine: &mut Engine,
         link: &mut impl Link,
+        half: &Half,
         server_point: &Point,
-    ) -> Result<(Wires, Half), Error> {
-        let channel = &mut engine.party.channel;
-        let share = match self.products {
-            Products::P256(side) => side.convert(channel, link, &server_point.bytes).await?,
-            Products::P384(side) => side.convert(channel, link, &server_point.bytes).await?,
-            Products::X25519(side) => side.convert(channel, link, &server_point.bytes).await?,
+        records: PendingRecords,
+    ) -> Result<(Wires, Box<Records>), Error> {
+        let inputs = [&half.scalar[..], &server_point.bytes];
+        let (share, records) = match self {
+            Self::P256(side) => side.convert(engine, link, inputs, records).await?,
+            Self::P384(side) => side.convert(engine, link, inputs, records).await?,
+            Self::X25519(side) => side.convert(engine, link, inputs, records).await?,
         };
-        Ok((commit_shares(engine, link, &share).await?, self.half))
+        Ok((commit_shares(engine, link, &share).await?, records))
     }
 }
 
@@ -109,11 +100,40 @@ pub(crate) fn add_shares(builder: &mut Builder, group: Group) -> Vec<Value> {
 }
 
 impl Half {
+    /// Draws the notary's half.
+    pub fn of_notary(group: Group) -> Self {
+        let (scalar, bytes) = match group {
+            Group::P256 => convert::notary_key::<P256>(),
+            Group::X25519 => convert::notary_key::<X25519>(),
+            Group::P384 => convert::notary_key::<P384>(),
+        };
+        Self { scalar, point: Point { group, bytes } }
+    }
+
+    /// The length of the notary's point.
+    pub fn notary_point_len(group: Group) -> usize {
+        match group {
+            Group::P256 => convert::point_len::<P256>(),
+            Group::X25519 => convert::point_len::<X25519>(),
+            Group::P384 => convert::point_len::<P384>(),
+        }
+    }
+
+    /// Draws the borrower's half for one connection. Fails if the notary's point is off the curve.
+    pub fn of_borrower(Point { group, bytes }: &Point) -> Result<Self, Error> {
+        let (scalar, bytes) = match group {
+            Group::P256 => convert::joint_key::<P256>(bytes),
+            Group::X25519 => convert::joint_key::<X25519>(bytes),
+            Group::P384 => convert::joint_key::<P384>(bytes),
+        }?;
+        Ok(Self { scalar, point: Point { group: *group, bytes } })
+    }
+
     /// For the borrower: the secret that the server has, if `theirs` is the notary's true scalar. This
     /// doesn't rest on the joint computation, so it shows up any lie in that.
     pub fn shared_secret(&self, theirs: &[u8], server_point: &Point) -> Option<SecretBytes> {
         let scalars = [&self.scalar[..], theirs];
-        let client = &self.client_point;
+        let client = &self.point;
         match client.group {
             Group::P256 => convert::shared_secret::<P256>(scalars, &client.bytes, &server_point.bytes),
             Group::P384 => convert::shared_secret::<P384>(scalars, &client.bytes, &server_point.bytes),
@@ -143,34 +163,33 @@ impl<C: Curve> Side<C> {
         Ok(Self::Borrower(convert::Borrower::new(context, &choices, &pads, &message)?.into()))
     }
 
-    fn half(&self, group: Group) -> Half {
-        let (scalar, bytes) = match self {
-            Self::Borrower(share) => (share.secret(), share.client_point().to_vec()),
-            Self::Notary(share) => (share.secret(), Vec::new()),
-        };
-        Half { scalar, client_point: Point { group, bytes } }
-    }
-
     /// This party's additive share, big-endian.
     async fn convert(
         self,
-        channel: &mut Channel,
+        engine: &mut Engine,
         link: &mut impl Link,
-        server_point: &[u8],
-    ) -> Result<SecretBytes, Error> {
+        [scalar, server_point]: [&[u8]; 2],
+        records: PendingRecords,
+    ) -> Result<(SecretBytes, Box<Records>), Error> {
+        let len = convert::secret_len::<C>();
         match self {
             Self::Borrower(share) => {
-                let (waiting, question) = share.start(server_point)?;
-                let answer = channel.exchange(link, &question).await?;
+                let (waiting, question) = share.start(scalar, server_point)?;
+                engine.party.channel.send(&question);
+                engine.party.channel.flush(link).await?;
+                let records = records.start(engine, link).await?;
+                let answer = engine.party.channel.recv(link, 2 * len).await?;
+                let records = records.finish(engine, link).await?;
                 let (share, last) = waiting.finish(&answer)?;
-                channel.send(&last);
-                Ok(share)
+                engine.party.channel.send(&last);
+                Ok((share, records))
             }
             Self::Notary(share) => {
-                let len = convert::secret_len::<C>();
-                let (waiting, answer) = share.answer(server_point, &channel.recv(link, 2 * len).await?)?;
-                channel.send(&answer);
-                waiting.finish(&channel.recv(link, len).await?)
+                let question = engine.party.channel.recv(link, 2 * len).await?;
+                let (waiting, answer) = share.answer(scalar, server_point, &question)?;
+                engine.party.channel.send(&answer);
+                let records = records.finish(engine, link).await?;
+                Ok((waiting.finish(&engine.party.channel.recv(link, len).await?)?, records))
             }
         }
     }

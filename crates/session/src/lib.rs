@@ -19,6 +19,7 @@ macro_rules! deviate {
 
 pub mod borrower;
 mod failure;
+mod hello;
 mod hmac;
 mod joint;
 mod key_share;

@@ -21,12 +21,13 @@
 //! ```
 
 use blindnotary_crypto::random;
-use blindnotary_engine::{Opened, Sealed, Start};
+use blindnotary_engine::{Opened, Role, Sealed, Start};
 use blindnotary_mpc::{Error, Link};
 use blindnotary_trust::{Digest, LoggedCommitment, SessionId};
 use zeroize::Zeroizing;
 
 use crate::joint::{self, Greeted, Witness};
+use crate::key_share::Half;
 use crate::key_share::SecretBytes;
 use crate::message::{self, Greeting, Next, Transcript};
 use crate::plan::Plan;
@@ -53,13 +54,17 @@ impl Offer {
 
     /// Does the heavy set-up.
     pub async fn prepare(self, link: &mut impl Link, session: SessionId) -> Result<Standing, Error> {
-        let preparing = joint::Preparing::new(link, session, &self.0, Start::Notary(&self.0.first)).await?;
-        preparing.finish(link).await.map(Standing)
+        let half = Half::of_notary(self.plan().mode().group);
+        let mut channel = joint::channel(Role::Notary, self.plan());
+        channel.send(&half.point.bytes);
+        let start = Start::Notary(&self.0.first);
+        let preparing = joint::Preparing::new(link, channel, session, &self.0, start).await?;
+        Ok(Standing(preparing.finish(link).await?, half))
     }
 }
 
 /// A session whose borrower has yet to hear from its server.
-pub struct Standing(joint::SetUp);
+pub struct Standing(joint::SetUp, Half);
 
 impl Standing {
     /// Waits until the borrower has the server's hello.
@@ -84,13 +89,14 @@ impl Standing {
         let Next::Handshake { random_salt, greeting } = next else {
             return Err(Error::Malformed("start of the handshake"));
         };
-        Ok(Started { joint: self.0, random_salt, greeting })
+        Ok(Started { joint: self.0, half: self.1, random_salt, greeting })
     }
 }
 
 /// A session whose server is waiting for the client's Finished.
 pub struct Started {
     joint: joint::SetUp,
+    half: Half,
     random_salt: [u8; 32],
     greeting: Greeting,
 }
@@ -99,7 +105,7 @@ impl Started {
     /// Derives the keys, answers the borrower's check, and tags its records. `now_ms` is a clock that started
     /// at the session id's time, and never runs back.
     pub async fn handshake(self, link: &mut impl Link, now_ms: impl Fn() -> u64) -> Result<Waiting, Error> {
-        let unchecked = match self.joint.greet(link, self.random_salt, self.greeting).await? {
+        let unchecked = match self.joint.greet(link, self.half, self.random_salt, self.greeting).await? {
             Greeted::Tls12(unchecked) => unchecked,
             Greeted::Tls13(mut reading) => {
                 let plan = reading.plan;

@@ -82,6 +82,35 @@ pub(crate) struct Records {
     powers: PendingPowers,
 }
 
+/// How far the parties have got with their [`Records`]. Nothing needs those before the key schedule has ended.
+pub(crate) enum PendingRecords {
+    Planned(Plan),
+    Started(Plan, Box<Cipher>),
+    Finished(Box<Records>),
+}
+
+impl PendingRecords {
+    /// Starts the S-boxes' masks, unless that has been done. The notary only sends, and the borrower only receives.
+    pub async fn start(self, engine: &mut Engine, link: &mut impl Link) -> Result<Self, Error> {
+        let Self::Planned(plan) = self else { return Ok(self) };
+        let (size, streams) = shape(plan);
+        let cipher = Box::pin(Cipher::start(engine, link, plan.sbox(), size, &streams)).await?;
+        Ok(Self::Started(plan, cipher.into()))
+    }
+
+    /// Does all that is left, in which each party waits for one flight of the other's.
+    pub async fn finish(self, engine: &mut Engine, link: &mut impl Link) -> Result<Box<Records>, Error> {
+        match self.start(engine, link).await? {
+            Self::Planned(_) => unreachable!("they have been started"),
+            Self::Started(plan, cipher) => {
+                let powers = Box::pin(engine.powers(link, highest_power(plan))).await?;
+                Ok(Box::new(Records { cipher: *cipher, powers }))
+            }
+            Self::Finished(records) => Ok(records),
+        }
+    }
+}
+
 /// The record layer once the keys exist.
 pub(crate) struct Keyed {
     pub tagger: Tagger,
@@ -117,12 +146,6 @@ impl Records {
     pub fn demand(plan: Plan) -> Demand {
         let (size, streams) = shape(plan);
         Cipher::demand(plan.sbox(), size, &streams) + Powers::demand(highest_power(plan))
-    }
-
-    pub async fn prepare(engine: &mut Engine, link: &mut impl Link, plan: Plan) -> Result<Self, Error> {
-        let (size, streams) = shape(plan);
-        let cipher = Cipher::start(engine, link, plan.sbox(), size, &streams).await?;
-        Ok(Self { cipher, powers: engine.powers(link, highest_power(plan)).await? })
     }
 
     pub async fn run(

@@ -229,6 +229,7 @@ impl Alert {
     /// The orderly end of a connection.
     pub const CLOSE_NOTIFY: Self = Self(0);
     pub(crate) const INTERNAL_ERROR: Self = Self(80);
+    pub(crate) const PROTOCOL_VERSION: Self = Self(70);
     pub(crate) const NO_APPLICATION_PROTOCOL: Self = Self(120);
     const USER_CANCELED: Self = Self(90);
 

@@ -3,7 +3,7 @@
 //! A server follows its own preferences, and its refusal is nearly always a bare `handshake_failure`. So
 //! one wide hello would tell little, and each suite gets a hello of its own.
 
-use crate::error::{Alert, Error, OTHER_SUITES};
+use crate::error::{Alert, Error, Lack, OTHER_SUITES};
 use crate::hello::{Offer, P256, P384, Terms, X25519};
 use crate::inquiry::Inquiry;
 use crate::mode::{Group, Mode, Suite, Version};
@@ -99,6 +99,15 @@ impl Survey {
             _ => return reason.or(unanswered).or(self.refusals.first()).cloned().map(Err),
         };
         None
+    }
+
+    /// The terms that the survey will most likely end with, if the server has shown that it needs TLS 1.3.
+    pub fn likely(&self) -> Option<Terms> {
+        let needs_tls13 = matches!(
+            self.refusals[..],
+            [Error::Lacks(Lack::UncachedSession) | Error::Refused(_, Some(Alert::PROTOCOL_VERSION))]
+        );
+        needs_tls13.then(|| asking(Suite::Tls13Aes128, OUR_GROUPS))
     }
 
     /// Whether a hello was dropped for no reason of its own. The server may take it yet, whatever it chose from others.

@@ -52,6 +52,9 @@ pub struct World {
     pub cuts_with_relay: bool,
     /// How far the clock moves for each byte that is read from a notary, as on a slow link.
     pub byte_time: Duration,
+    /// How many connections to servers have been asked for, and how many of them have carried a hello.
+    pub server_dials: usize,
+    pub greetings: usize,
     /// The bytes read from notaries when a server was last dialled.
     pub read_by_last_dial: usize,
     /// For each connection to a server that has ended: what was written to it, and the bytes read from notaries by then.
@@ -205,6 +208,7 @@ impl Platform for Puppet {
     }
 
     async fn locate_server(&self, host: &str, port: u16) -> io::Result<Self::Route> {
+        self.world().server_dials += 1;
         self.native.locate_server(host, port).await
     }
 
@@ -342,6 +346,7 @@ impl AsyncWrite for Stream {
     ) -> Poll<io::Result<usize>> {
         let written = std::task::ready!(Pin::new(&mut self.socket).poll_write(context, bytes))?;
         if self.line.is_none() {
+            self.puppet.world().greetings += usize::from(self.written.is_empty());
             self.written.extend(&bytes[..written]);
         }
         Poll::Ready(Ok(written))

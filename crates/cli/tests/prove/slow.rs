@@ -87,3 +87,28 @@ async fn a_slow_link_dials_again_at_once_if_the_server_can_wait_for_the_bulk() {
     let share = prove_slowly(&Stage::new(1, &[]), Duration::from_nanos(1150)).await;
     assert!(share < 1.0 / 3.0, "{share}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tls13_dials_at_admission_and_after_a_slow_set_up_again_with_another_random_and_key_share() {
+    /// The extension `key_share`, up to a share on X25519.
+    const KEY_SHARE: [u8; 10] = [0, 51, 0, 38, 0, 36, 0, 29, 0, 32];
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --only tls13");
+    let notaries = vec![stage.notary(0).to_string()];
+    let (client, puppet) = stage.puppet(notaries, "handshake", |world| world.lines[0].held = true);
+    let mut show = puppet.show(stage.prove_with(&client, stage.request().only_tls13()));
+    show.until("the hello", |world| world.has("handshake") && world.greetings == world.server_dials).await;
+    let before = puppet.world().server_dials;
+    show.advance(3_000).await;
+    puppet.change(|world| world.lines[0].held = false);
+    assert_eq!(show.finish().await.unwrap().stats.attempts, 1);
+
+    let world = puppet.world();
+    assert_eq!(world.server_dials, before + 1);
+    let randoms = world.hung_up.iter().map(|(sent, _)| &sent[11..43]);
+    let shares = world.hung_up.iter().map(|(sent, _)| {
+        let start = sent.windows(KEY_SHARE.len()).position(|bytes| bytes == KEY_SHARE).unwrap();
+        &sent[start + KEY_SHARE.len()..][..32]
+    });
+    assert_eq!(randoms.chain(shares).collect::<HashSet<_>>().len(), 2 * world.server_dials);
+}

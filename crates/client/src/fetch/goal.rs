@@ -4,10 +4,16 @@ use std::{future::pending, time::Duration};
 
 use blindnotary_session::Plan;
 use blindnotary_tls::Terms;
-use futures::{channel::mpsc, lock};
+use futures::{FutureExt, channel::mpsc, lock};
 
 use super::{budget::Permit, login::AwaitedLogin, order::Order};
-use crate::{Error, Platform, context::Context, fleet::lookup::Wanted, platform::within, server::Target};
+use crate::{
+    Error, Platform,
+    context::Context,
+    fleet::lookup::Wanted,
+    platform::{race, within},
+    server::Target,
+};
 
 /// How long a notary that is ready waits for a server's first answer. After that the cheapest mode is
 /// assumed, since nearly every server has it, and a wrong guess costs only the start of a set-up.
@@ -66,6 +72,18 @@ impl<'a> Goal<'a> {
         Plan::new(terms.mode, capacity).map_err(Error::usage)
     }
 
+    /// The `survey`'s terms. A fetch doesn't wait for it to confirm likely ones, since its own hello will.
+    pub async fn terms<P: Platform>(
+        &self,
+        context: &'a Context<P>,
+        survey: impl Future<Output = Result<Terms, Error>>,
+    ) -> Result<Terms, Error> {
+        match self {
+            Self::Fetch { .. } => race(survey, context.surveys.suggested(self.target(context)).map(Ok)).await,
+            _ => survey.await,
+        }
+    }
+
     /// The `guess`, unless the `survey` ends within a moment or is known to matter.
     pub async fn confirm<P: Platform>(
         &self,
@@ -74,7 +92,7 @@ impl<'a> Goal<'a> {
         survey: impl Future<Output = Result<Terms, Error>>,
     ) -> Result<Plan, Error> {
         let target = self.target(context);
-        let mut survey = std::pin::pin!(survey);
+        let mut survey = std::pin::pin!(self.terms(context, survey));
         let terms = match within(&*context.platform, GRACE, survey.as_mut()).await {
             Some(terms) => terms?,
             None if !target.only_tls13 && !context.surveys.has_heard_from(target) => return Ok(guess),

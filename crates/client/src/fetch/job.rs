@@ -86,9 +86,9 @@ impl<'a, P: Platform> Job<'a, P> {
             Self::Confirm(guess, surveyed) => {
                 Event::Planned(goal.confirm(context, guess, async { surveyed.wait().await.clone() }).await)
             }
-            Self::PlanForCertain => {
-                Event::Planned(survey().await.and_then(|terms| goal.plan(context, terms)))
-            }
+            Self::PlanForCertain => Event::Planned(
+                goal.terms(context, survey()).await.and_then(|terms| goal.plan(context, terms)),
+            ),
             Self::Propose(plan) => return Done::Proposed(Proposal::new(plan).into()),
             Self::Dial { link, address, is_listed } => match fleet.dial(context, &address, is_listed).await {
                 Ok((notary, reply)) => return Done::Greeted(link, notary.into(), reply),

@@ -73,7 +73,7 @@ pub struct ClientHello {
     pub terms: Terms,
     pub random: [u8; 32],
     /// The session's key share, which only a hello of TLS 1.3 needs.
-    pub share: Option<Point>,
+    pub share: Point,
     /// When the chain must be valid, in milliseconds since 1970.
     pub time_ms: u64,
 }
@@ -107,8 +107,8 @@ impl Target<'_> {
     ) -> Result<Said<(Server<'a, P>, Greeting)>, Error> {
         let mut server = Server::new(platform, self.connect(platform).await?);
         self.in_time(platform, async {
-            let said = match share.filter(|_| terms.mode.suite.version() == Version::Tls13) {
-                None => {
+            let said = match terms.mode.suite.version() {
+                Version::Tls12 => {
                     let (mut hello, bytes) = v12::Hello::new(self.name, terms, random);
                     let read = |bytes: &[u8], _: &mut _| {
                         if bytes.is_empty() { Err(hello.closed()) } else { hello.read(bytes) }
@@ -117,7 +117,7 @@ impl Target<'_> {
                     said.and_then(|()| hello.verify(&self.chain_roots(), time_ms))
                         .map(|it| Greeting::Tls12(it.into()))
                 }
-                Some(share) => {
+                Version::Tls13 => {
                     let (mut hello, bytes) = v13::Hello::new(self.name, terms, random, share);
                     let read = |bytes: &[u8], answer: &mut _| {
                         if bytes.is_empty() { Err(hello.closed()) } else { hello.read(bytes, answer) }

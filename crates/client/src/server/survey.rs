@@ -47,6 +47,8 @@ pub(super) struct Notes {
 enum Finding {
     /// It has refused the cheapest terms, and its survey has yet to succeed.
     Hardened,
+    /// The same, but its refusal points to these terms.
+    Suggests(Terms),
     Takes(Terms),
 }
 
@@ -72,8 +74,25 @@ impl Surveys {
     /// Returns once a session of this mode would be a bad guess: the server has refused the cheapest, or takes another.
     pub async fn rules_out(&self, target: Target<'_>, mode: Mode) {
         let notes = self.notes(target);
-        let is_against = |finding: &Finding| !matches!(finding, Finding::Takes(terms) if terms.mode == mode);
+        let is_against = |finding: &Finding| !matches!(finding, Finding::Takes(terms) | Finding::Suggests(terms) if terms.mode == mode);
         notes.finding.until(|finding| finding.filter(is_against)).await;
+    }
+
+    /// Returns if a refusal points to other terms, two round trips before the survey can confirm them.
+    pub async fn suggested(&self, target: Target<'_>) -> Terms {
+        let suggestion = |finding: &Option<Finding>| match finding {
+            Some(Finding::Suggests(terms)) => Some(*terms),
+            _ => None,
+        };
+        self.notes(target).finding.until(|finding| suggestion(finding)).await
+    }
+
+    /// The terms for a hello in this mode.
+    pub fn for_mode(&self, target: Target<'_>, mode: Mode) -> Terms {
+        match self.finding(target) {
+            Some(Finding::Takes(terms) | Finding::Suggests(terms)) if terms.mode == mode => terms,
+            _ => mode.into(),
+        }
     }
 
     /// The server has completed a handshake on these terms.
@@ -159,7 +178,7 @@ impl Surveys {
             if let Some(terms) = survey.conclude(&inquiries) {
                 break terms.map_err(|lack| mishap.unwrap_or(lack.into()))?;
             }
-            self.note(target, Finding::Hardened);
+            self.note(target, survey.likely().map_or(Finding::Hardened, Finding::Suggests));
             inquiries = survey.inquiries(random);
             // Each connection is dropped at its answer, so a server that takes one at a time gets to all.
             let asked =

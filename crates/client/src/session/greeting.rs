@@ -1,6 +1,6 @@
 //! Dialling the server and checking its hello, beside whatever is left of the set-up.
 
-use blindnotary_session::borrower::ClientRandom;
+use blindnotary_session::borrower::{ClientValues, NotaryPoint};
 use blindnotary_tls as tls;
 
 use super::{
@@ -11,7 +11,7 @@ use super::{
 use crate::{
     Error, Platform, Progress,
     fleet::notary::Phase,
-    server::{ClientHello, direct::refuses_terms},
+    server::{ClientHello, Greeting, Said, Server, direct::refuses_terms},
 };
 
 impl<'a, P: Platform> Handshake<'a, '_, P> {
@@ -29,37 +29,17 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         let dialling = admitted.before_dialling(context, start).await?;
 
         context.report_in(admitted.id, Progress::Handshake);
-        let terms = context.surveys.known(target).filter(|terms| terms.mode == mode).unwrap_or(mode.into());
-        // The certificate is judged at the notary's time, as the lender will judge it.
-        let hello = |terms, random: &ClientRandom, share| ClientHello {
-            terms,
-            random: random.bytes(),
-            share,
-            time_ms: admitted.id.time_ms(),
-        };
-        let greet = async |hello| target.greet(platform, hello).await;
-        let mut random = ClientRandom::new(admitted.id);
-        let (mut said, prepared) = match dialling {
-            Dialling::AfterSetUp(prepared) => {
-                let greeting = greet(hello(terms, &random, Some(prepared.client_point().clone())));
-                (admitted.notary.beside(Phase::HANDSHAKE, greeting).await?, *prepared)
-            }
+        let terms = context.surveys.for_mode(target, mode);
+        let point = dialling.notary_point().clone();
+        let (said, prepared) = match dialling {
+            Dialling::AfterSetUp(prepared) => (None, *prepared),
             Dialling::BesideSetUp(begun) => {
-                let greeting = greet(hello(terms, &random, None));
-                match admitted.beside_set_up(context, *begun, greeting).await? {
-                    (Some(said), prepared) => (said, prepared),
-                    (None, prepared) => {
-                        random = ClientRandom::new(admitted.id);
-                        (
-                            admitted
-                                .notary
-                                .beside(Phase::HANDSHAKE, greet(hello(terms, &random, None)))
-                                .await?,
-                            prepared,
-                        )
-                    }
-                }
+                admitted.beside_set_up(context, *begun, self.dial(&point, terms)).await?
             }
+        };
+        let mut said = match said {
+            Some(said) => said,
+            None => admitted.notary.beside(Phase::HANDSHAKE, self.dial(&point, terms)).await?,
         };
         if said.as_ref().is_err_and(refuses_terms) {
             let found = admitted
@@ -69,14 +49,26 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
             if found.mode != mode {
                 return Ok(None);
             }
-            // Only in TLS 1.2 can one mode have other terms, so no key share goes out twice.
             if found != terms {
-                random = ClientRandom::new(admitted.id);
-                said = admitted.notary.beside(Phase::HANDSHAKE, greet(hello(found, &random, None))).await?;
+                said = admitted.notary.beside(Phase::HANDSHAKE, self.dial(&point, found)).await?;
             }
         }
-        let (server, greeting) = said?;
+        let (server, greeting, client) = said?;
         admitted.check_standing(context)?;
-        Ok(Some(Greeted { server, prepared, random, greeting }))
+        Ok(Some(Greeted { server, prepared, client, greeting }))
+    }
+
+    /// Greets the server on a new connection, with a random and a key share that no other connection has.
+    async fn dial(
+        &self,
+        point: &NotaryPoint,
+        terms: tls::Terms,
+    ) -> Result<Said<(Server<'a, P>, Greeting, ClientValues)>, Error> {
+        let client = point.client_values();
+        // The certificate is judged at the notary's time, as the lender will judge it.
+        let time_ms = self.admitted.id.time_ms();
+        let hello = ClientHello { terms, random: client.random(), share: client.point().clone(), time_ms };
+        let said = self.target.greet(&*self.context.platform, hello).await?;
+        Ok(said.map(|(server, greeting)| (server, greeting, client)))
     }
 }

@@ -1,6 +1,6 @@
 //! Deriving the keys with the notary, checking the notary, and sending the request.
 
-use blindnotary_session::borrower::{self, ClientRandom};
+use blindnotary_session::borrower::{self, ClientValues};
 use blindnotary_tls::{self as tls, Collector, record, v12, v13};
 
 use super::Session;
@@ -25,7 +25,7 @@ pub struct Handshake<'a, 'b, P: Platform> {
 pub struct Greeted<'a, P: Platform> {
     pub server: Server<'a, P>,
     pub prepared: borrower::Prepared,
-    pub random: ClientRandom,
+    pub client: ClientValues,
     pub greeting: Greeting,
 }
 
@@ -55,12 +55,12 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
     /// Runs the key exchange. From its first message on, the notary can test a guess.
     pub(super) async fn derive_keys(
         &self,
-        Greeted { server, prepared, random, greeting }: Greeted<'a, P>,
+        Greeted { server, prepared, client, greeting }: Greeted<'a, P>,
         _: &Exposure,
     ) -> Result<(Keyed<'a, P>, borrower::Checking), Error> {
         match greeting {
-            Greeting::Tls12(verified) => self.finish_tls12(server, prepared, random, *verified).await,
-            Greeting::Tls13(hello) => self.finish_tls13(server, prepared, random, *hello).await,
+            Greeting::Tls12(verified) => self.finish_tls12(server, prepared, client, *verified).await,
+            Greeting::Tls13(hello) => self.finish_tls13(server, prepared, client, *hello).await,
         }
     }
 
@@ -68,13 +68,13 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         &self,
         mut server: Server<'a, P>,
         prepared: borrower::Prepared,
-        random: ClientRandom,
+        client: ClientValues,
         verified: v12::Verified,
     ) -> Result<(Keyed<'a, P>, borrower::Checking), Error> {
         let link = &mut self.admitted.notary.link.clone();
-        let (exchanged, key_exchange) = verified.exchange(prepared.client_point());
+        let (exchanged, key_exchange) = verified.exchange(client.point());
         server.send(&key_exchange).await?;
-        let handshake = prepared.handshake(link, random, &exchanged.exchange, self.request_len);
+        let handshake = prepared.handshake(link, client, &exchanged.exchange, self.request_len);
         let (finished_record, checking) = self.admitted.notary.step(Phase::HANDSHAKE, handshake).await?;
         let flight = [&record::CHANGE_CIPHER_SPEC[..], &finished_record].concat();
         let held_back = self.send_unless_pausing(&mut server, flight).await?;
@@ -86,12 +86,12 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         &self,
         mut server: Server<'a, P>,
         prepared: borrower::Prepared,
-        random: ClientRandom,
+        client: ClientValues,
         greeted: v13::Greeted,
     ) -> Result<(Keyed<'a, P>, borrower::Checking), Error> {
         let notary = &self.admitted.notary;
         let link = &mut notary.link.clone();
-        let secrets = prepared.handshake_secrets(link, random, &greeted.server_point, greeted.hello_hash);
+        let secrets = prepared.handshake_secrets(link, client, &greeted.server_point, greeted.hello_hash);
         let (secrets, reading) = notary.step(Phase::HANDSHAKE, secrets).await?;
         let time_ms = self.admitted.id.time_ms();
         let flight = self.target.finish_tls13(&mut server, greeted.unlock(secrets)?, time_ms);

@@ -3,7 +3,6 @@
 use std::{future::pending, pin::pin, time::Duration};
 
 use blindnotary_session::{Plan, borrower};
-use blindnotary_tls::Version;
 use futures::future::maybe_done;
 
 use super::{
@@ -54,6 +53,15 @@ pub struct Begun {
 pub enum Dialling {
     AfterSetUp(Box<borrower::Prepared>),
     BesideSetUp(Box<Begun>),
+}
+
+impl Dialling {
+    pub fn notary_point(&self) -> &borrower::NotaryPoint {
+        match self {
+            Self::AfterSetUp(prepared) => prepared.notary_point(),
+            Self::BesideSetUp(begun) => begun.preparing.notary_point(),
+        }
+    }
 }
 
 impl<P: Platform> Admitted<P> {
@@ -117,8 +125,7 @@ impl<P: Platform> Admitted<P> {
         self.notary.step(Phase::SETUP, prepared.complete(&mut self.notary.link.clone())).await
     }
 
-    /// Runs as much of the set-up as must come before the server is dialled. A hello of TLS 1.3 carries the
-    /// key share, so it waits for that, and is never sent on a connection that might be given up.
+    /// Runs as much of the set-up as must come before the server is dialled. That is its first flight.
     pub(super) async fn before_dialling(
         &self,
         context: &Context<P>,
@@ -130,10 +137,7 @@ impl<P: Platform> Admitted<P> {
             Start::Ready(_) => unreachable!("a ready session has dialled its server"),
         };
         self.report(context);
-        match proposal.plan().mode().suite.version() {
-            Version::Tls12 => Ok(Dialling::BesideSetUp(self.begin_set_up(context, proposal).await?.into())),
-            Version::Tls13 => Ok(Dialling::AfterSetUp(self.set_up_enough(context, proposal).await?.into())),
-        }
+        Ok(Dialling::BesideSetUp(self.begin_set_up(context, proposal).await?.into()))
     }
 
     /// Finishes the set-up while the server is greeted. If the link proves slow, this hangs up on the

@@ -51,10 +51,11 @@ pub(super) fn random_scalar<C: Curve>() -> Zeroizing<Scalar<C>> {
 
 /// The coordinates of a non-zero `secret` times the server's point.
 pub(super) fn multiply<C: Curve>(
-    secret: &Scalar<C>,
+    secret: &[u8],
     server_point: &[u8],
 ) -> Result<Zeroizing<[C::Element; 2]>, Error> {
+    let secret = Zeroizing::new(field::parse::<Scalar<C>>(secret).expect("this party drew the scalar"));
     let point = C::lift(server_point).filter(|point| !bool::from(point.is_identity()));
-    let product = Zeroizing::new(point.ok_or(Error::Malformed("server point"))? * secret);
+    let product = Zeroizing::new(point.ok_or(Error::Malformed("server point"))? * *secret);
     Ok(Zeroizing::new(C::coordinates(&product)))
 }

@@ -40,24 +40,42 @@ pub type Bytes = Zeroizing<Vec<u8>>;
 
 /// The length of the notary's set-up message.
 pub const fn setup_len<C: Curve>() -> usize {
-    C::ENCODED_LEN + 3 * ole::message_len::<C::Element>()
+    3 * ole::message_len::<C::Element>()
+}
+
+/// The length of the notary's point.
+pub const fn point_len<C: Curve>() -> usize {
+    C::ENCODED_LEN
+}
+
+/// Draws the notary's scalar, and returns it with its point.
+pub fn notary_key<C: Curve>() -> (Bytes, Vec<u8>) {
+    let secret = curve::random_scalar::<C>();
+    (field::encode(std::slice::from_ref(&*secret)), C::encode(C::Point::mul_by_generator(&secret)))
+}
+
+/// Draws the borrower's scalar, and returns it with the joint public key as TLS sends it. The notary's point is
+/// fixed by now, so that key is uniform whatever the point is.
+pub fn joint_key<C: Curve>(notary_point: &[u8]) -> Result<(Bytes, Vec<u8>), Error> {
+    let point = C::decode(notary_point).ok_or(Error::Malformed("key share"))?;
+    let secret = curve::random_scalar::<C>();
+    let client_point = C::key_share(point + C::Point::mul_by_generator(&secret));
+    Ok((field::encode(std::slice::from_ref(&*secret)), client_point))
 }
 
 /// The notary, before it knows the server's point.
 pub struct Notary<C: Curve> {
-    secret: Zeroizing<Scalar<C>>,
     products: [Half<C::Element>; 3],
 }
 
 impl<C: Curve> Notary<C> {
-    /// Draws the notary's key share, and returns the set-up message. `context` is unique to the session.
+    /// Draws the notary's factors, and returns the set-up message. `context` is unique to the session.
     ///
     /// Panics unless `pads` holds both pads of [`ots`] random OTs.
     pub fn new(context: &[u8; 32], pads: &[[Gf128; 2]]) -> (Self, Vec<u8>) {
         assert_eq!(pads.len(), ots::<C>());
         let each = ole::ots::<C::Element>();
-        let secret = curve::random_scalar::<C>();
-        let mut message = C::encode(C::Point::mul_by_generator(&secret));
+        let mut message = Vec::with_capacity(setup_len::<C>());
         // Drawing the ratio in place of r1 saves an inversion.
         let [ratio, r2]: [C::Element; 2] = [(); 2].map(|()| field::sample(field::fill_randomly));
         let factors = Zeroizing::new([ratio * r2, r2, ratio.square()]);
@@ -68,17 +86,17 @@ impl<C: Curve> Notary<C> {
             message.extend(part);
             half
         });
-        (Self { secret, products }, message)
+        (Self { products }, message)
     }
 
-    /// The notary's scalar, for [`shared_secret`].
-    pub fn secret(&self) -> Bytes {
-        field::encode(std::slice::from_ref(&*self.secret))
-    }
-
-    /// Answers the message of [`Borrower::start`].
-    pub fn answer(self, server_point: &[u8], message: &[u8]) -> Result<(NotaryWaiting<C>, Bytes), Error> {
-        let own = curve::multiply::<C>(&self.secret, server_point)?;
+    /// Answers the message of [`Borrower::start`]. `secret` is the scalar from [`notary_key`].
+    pub fn answer(
+        self,
+        secret: &[u8],
+        server_point: &[u8],
+        message: &[u8],
+    ) -> Result<(NotaryWaiting<C>, Bytes), Error> {
+        let own = curve::multiply::<C>(secret, server_point)?;
         let masked = field::decode_pair::<C::Element>(message)?;
         let answer = [0, 1].map(|i| self.products[i].factor * (own[i] - masked[i]) - self.products[i].share);
         let [_, _, mut last] = self.products;
@@ -99,13 +117,11 @@ impl<C: Curve> NotaryWaiting<C> {
 
 /// The borrower, before it knows the server's point.
 pub struct Borrower<C: Curve> {
-    secret: Zeroizing<Scalar<C>>,
-    client_point: Vec<u8>,
     products: [Half<C::Element>; 3],
 }
 
 impl<C: Curve> Borrower<C> {
-    /// Checks the notary's set-up message, and draws the borrower's key share.
+    /// Checks the notary's set-up message.
     ///
     /// Panics unless `choices` (packed, lowest bit first) and `pads` are those of [`ots`] random OTs.
     pub fn new(context: &[u8; 32], choices: &[u8], pads: &[Gf128], message: &[u8]) -> Result<Self, Error> {
@@ -114,37 +130,21 @@ impl<C: Curve> Borrower<C> {
         if message.len() != setup_len::<C>() {
             return Err(Error::Malformed("key share"));
         }
-        let (point, parts) = message.split_at(C::ENCODED_LEN);
-        let point = C::decode(point).ok_or(Error::Malformed("key share"))?;
         let product = |i: usize| {
             let pads = &pads[i * each..][..each];
             ole::receive(
                 &Oracle::new(context, i),
                 &choices[i * each / 8..],
                 pads,
-                &parts[i * parts.len() / 3..(i + 1) * parts.len() / 3],
+                &message[i * message.len() / 3..(i + 1) * message.len() / 3],
             )
         };
-        let products = [product(0)?, product(1)?, product(2)?];
-        // It is drawn after the notary's point has come, so the sum is uniform whatever that was.
-        let secret = curve::random_scalar::<C>();
-        let client_point = C::key_share(point + C::Point::mul_by_generator(&secret));
-        Ok(Self { secret, client_point, products })
+        Ok(Self { products: [product(0)?, product(1)?, product(2)?] })
     }
 
-    /// The joint public key, as TLS sends it.
-    pub fn client_point(&self) -> &[u8] {
-        &self.client_point
-    }
-
-    /// The borrower's scalar, for [`shared_secret`].
-    pub fn secret(&self) -> Bytes {
-        field::encode(std::slice::from_ref(&*self.secret))
-    }
-
-    /// Multiplies the server's point, and returns the message for [`Notary::answer`].
-    pub fn start(self, server_point: &[u8]) -> Result<(BorrowerWaiting<C>, Bytes), Error> {
-        let own = curve::multiply::<C>(&self.secret, server_point)?;
+    /// Multiplies the server's point by the scalar from [`joint_key`], and returns the message for [`Notary::answer`].
+    pub fn start(self, secret: &[u8], server_point: &[u8]) -> Result<(BorrowerWaiting<C>, Bytes), Error> {
+        let own = curve::multiply::<C>(secret, server_point)?;
         let message = field::encode(&[0, 1].map(|i| own[i] - self.products[i].factor));
         let mut products = self.products;
         products[2].share -= own[0];
@@ -179,5 +179,7 @@ pub fn shared_secret<C: Curve>(
     if bool::from(sum.is_zero()) || C::key_share(C::Point::mul_by_generator(&sum)) != client_point {
         return None;
     }
-    Some(field::encode(&[curve::multiply::<C>(&sum, server_point).ok()?[0]]))
+    Some(field::encode(&[
+        curve::multiply::<C>(&field::encode(std::slice::from_ref(&*sum)), server_point).ok()?[0]
+    ]))
 }

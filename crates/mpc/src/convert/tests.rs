@@ -12,6 +12,7 @@ const OTS: usize = ots::<P256>();
 const PRODUCT_OTS: usize = ole::ots::<Element>();
 const SETUP_LEN: usize = setup_len::<P256>();
 const CONTEXT: [u8; 32] = [5; 32];
+const SCALARS: [[u8; 32]; 2] = [[1; 32], [2; 32]];
 
 struct Ots {
     pairs: Vec<[Gf128; 2]>,
@@ -51,11 +52,10 @@ fn server(secret: u64) -> [u8; 65] {
 /// The client's point and the sum of the shares, which the parties' scalars must give too.
 fn convert<C: Curve>(seed: u128, server: &[u8]) -> (Vec<u8>, Vec<u8>) {
     let (borrower, notary) = parties::<C>(seed);
-    let client = borrower.client_point().to_vec();
-    let ours = borrower.secret();
-    let theirs = notary.secret();
-    let (borrower, first) = borrower.start(server).unwrap();
-    let (notary, answer) = notary.answer(server, &first).unwrap();
+    let (theirs, point) = notary_key::<C>();
+    let (ours, client) = joint_key::<C>(&point).unwrap();
+    let (borrower, first) = borrower.start(&ours, server).unwrap();
+    let (notary, answer) = notary.answer(&theirs, server, &first).unwrap();
     let (share, last) = borrower.finish(&answer).unwrap();
     let shares =
         [share, notary.finish(&last).unwrap()].map(|share| field::decode::<C::Element>(&share).unwrap());
@@ -82,7 +82,7 @@ fn the_shares_sum_to_what_a_server_on_p384_derives() {
         assert_eq!(sum, (P384::decode(&client).unwrap() * secret).to_affine().x()[..]);
     }
     assert_eq!(ole::ots::<<P384 as Curve>::Element>(), 384 + 160);
-    assert!(matches!(parties::<P384>(3).0.start(&server(3)), Err(Error::Malformed(_))));
+    assert!(matches!(parties::<P384>(3).0.start(&[1; 48], &server(3)), Err(Error::Malformed(_))));
 }
 
 /// A wrong sign rule would fail half of these. RFC 7748 ignores the top bit, and clears a point's small part.
@@ -104,8 +104,8 @@ fn points_of_the_twist_and_of_low_order_are_refused() {
     let twist = std::array::from_fn(|i| if i == 0 { 2 } else { 0 });
     for point in EIGHT_TORSION.map(|point| point.to_montgomery().0).into_iter().chain([twist]) {
         let (borrower, notary) = parties::<X25519>(3);
-        assert!(matches!(borrower.start(&point), Err(Error::Malformed(_))));
-        assert!(matches!(notary.answer(&point, &[0; 64]), Err(Error::Malformed(_))));
+        assert!(matches!(borrower.start(&SCALARS[0], &point), Err(Error::Malformed(_))));
+        assert!(matches!(notary.answer(&SCALARS[1], &point, &[0; 64]), Err(Error::Malformed(_))));
     }
 }
 
@@ -130,7 +130,7 @@ fn a_sender_that_changes_its_factor_in_one_ot_is_caught_unless_that_has_no_effec
 fn an_altered_set_up_is_refused() {
     let ots = Ots::new(2);
     let (_, message) = Notary::<P256>::new(&CONTEXT, &ots.pairs);
-    let ends = (1..=3).flat_map(|i| [1, 33].map(|back| 65 + i * ole::message_len::<Element>() - back));
+    let ends = (1..=3).flat_map(|i| [1, 33].map(|back| i * ole::message_len::<Element>() - back));
     for byte in (0..SETUP_LEN).step_by(4099).chain([1, 64]).chain(ends) {
         let mut altered = message.clone();
         altered[byte] ^= 1;
@@ -154,24 +154,27 @@ fn points_off_the_curve_and_numbers_above_the_prime_are_refused() {
     };
     for point in [[0; 65], altered(64, 1), altered(0, 2), altered(0, 3), altered(0, 6)] {
         let (borrower, notary) = parties::<P256>(3);
-        assert!(matches!(borrower.start(&point), Err(Error::Malformed(_))));
-        assert!(matches!(notary.answer(&point, &[0; 64]), Err(Error::Malformed(_))));
+        assert!(matches!(joint_key::<P256>(&point), Err(Error::Malformed(_))));
+        assert!(matches!(borrower.start(&SCALARS[0], &point), Err(Error::Malformed(_))));
+        assert!(matches!(notary.answer(&SCALARS[1], &point, &[0; 64]), Err(Error::Malformed(_))));
     }
-    assert!(matches!(parties::<P256>(3).1.answer(&server(3), &[0xff; 64]), Err(Error::Malformed(_))));
+    assert!(matches!(
+        parties::<P256>(3).1.answer(&SCALARS[1], &server(3), &[0xff; 64]),
+        Err(Error::Malformed(_))
+    ));
     let (borrower, notary) = parties::<P256>(3);
-    let (borrower, first) = borrower.start(&server(3)).unwrap();
+    let (borrower, first) = borrower.start(&SCALARS[0], &server(3)).unwrap();
     assert!(matches!(borrower.finish(&[0xff; 64]), Err(Error::Malformed(_))));
     assert!(matches!(
-        notary.answer(&server(3), &first).unwrap().0.finish(&[0xff; 32]),
+        notary.answer(&SCALARS[1], &server(3), &first).unwrap().0.finish(&[0xff; 32]),
         Err(Error::Malformed(_))
     ));
 }
 
 #[test]
 fn a_notary_that_forces_a_division_by_zero_is_caught() {
-    let (borrower, mut notary) = parties::<P256>(4);
-    notary.secret = borrower.secret.clone();
-    let (borrower, first) = borrower.start(&server(3)).unwrap();
-    let (_, answer) = notary.answer(&server(3), &first).unwrap();
+    let (borrower, notary) = parties::<P256>(4);
+    let (borrower, first) = borrower.start(&SCALARS[0], &server(3)).unwrap();
+    let (_, answer) = notary.answer(&SCALARS[0], &server(3), &first).unwrap();
     assert!(matches!(borrower.finish(&answer), Err(Error::CheckFailed(_))));
 }

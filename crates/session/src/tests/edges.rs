@@ -1,5 +1,6 @@
 //! A session's offer, its limits, and the steps that an ordinary one leaves out.
 
+use blindnotary_engine::Role;
 use blindnotary_engine::Start;
 use blindnotary_engine::testing::{End, ends, run_until_stalled};
 use blindnotary_mpc::Link;
@@ -101,11 +102,13 @@ fn tls13_has_no_tag_before_the_requests() {
     let session = Fleet::new().session(0);
     let (setup, first) = HolderSetup::new();
     let offer = message::Offer { plan: Plan::new(tls13(), 16).unwrap(), first };
-    let finished = async |link: &mut End<'_>, start| -> Result<Vec<u8>, Error> {
-        let set_up = Preparing::new(link, session, &offer, start).await?.finish(link).await?;
+    let finished = async |link: &mut End<'_>, role, start| -> Result<Vec<u8>, Error> {
+        let channel = crate::joint::channel(role, offer.plan);
+        let half = crate::key_share::Half::of_notary(offer.plan.mode().group);
+        let set_up = Preparing::new(link, channel, session, &offer, start).await?.finish(link).await?;
         let server_point = Scalar::new(tls13().group, [1; 32]).point();
         let greeted =
-            set_up.greet(link, [2; 32], Greeting::Tls13 { server_point, hello_hash: [3; 32] }).await?;
+            set_up.greet(link, half, [2; 32], Greeting::Tls13 { server_point, hello_hash: [3; 32] }).await?;
         let Greeted::Tls13(reading) = greeted else { panic!("another version") };
         let unchecked =
             reading.finish(link, Transcript { handshake_hash: [4; 32], request_len: Some(0) }).await?;
@@ -114,8 +117,8 @@ fn tls13_has_no_tag_before_the_requests() {
     };
     let mut record = None;
     run_until_stalled(join(
-        async { record = finished(&mut near, Start::Borrower(setup)).await.ok() },
-        finished(&mut far, Start::Notary(&offer.first)),
+        async { record = finished(&mut near, Role::Borrower, Start::Borrower(setup)).await.ok() },
+        finished(&mut far, Role::Notary, Start::Notary(&offer.first)),
     ));
     assert_eq!(record, Some(Vec::new()));
 }

@@ -8,7 +8,7 @@ use blindnotary_tls::v13::HandshakeSecrets;
 use blindnotary_tls::{Iv, KeyExchange, Keys, Mode, Scalar, Version, v12, v13};
 use blindnotary_trust::testing::Fleet;
 
-use crate::borrower::{ClientRandom, Failure};
+use crate::borrower::Failure;
 use crate::{Error, Plan, borrower, notary};
 use blindnotary_engine::testing::cheat::SCRIPT;
 use blindnotary_engine::testing::{End, Tamper, ends, run_until_stalled};
@@ -20,6 +20,8 @@ pub struct Case<'a> {
     pub request_len: usize,
     pub extended_master: bool,
     pub complete_first: bool,
+    /// How many connections to the server are given up before the one that is used.
+    pub redials: usize,
     /// Whether the notary is checked before the request is known.
     pub pauses: bool,
     /// Whether a borrower in TLS 1.3 finds that the server's flight doesn't decrypt.
@@ -38,6 +40,7 @@ impl Default for Case<'_> {
             request_len: 40,
             extended_master: true,
             complete_first: false,
+            redials: 0,
             pauses: false,
             acquits: false,
             logged: |digest| digest,
@@ -50,6 +53,7 @@ impl Default for Case<'_> {
 #[derive(Default)]
 pub struct Seen {
     pub request: Vec<u8>,
+    pub abandoned: Vec<borrower::ClientValues>,
     pub exchange: Option<KeyExchange>,
     pub shared_secret: Vec<u8>,
     /// In TLS 1.3, what the borrower was given to read the server's flight and its first records.
@@ -164,12 +168,14 @@ async fn borrow(
     };
     let Mode { suite, group } = case.mode;
     let server = Scalar::new(group, array());
-    let random = ClientRandom::new(session);
+    let preparing = proposal.prepare(link, session).await?;
+    seen.abandoned = (0..case.redials).map(|_| preparing.notary_point().client_values()).collect();
+    let client = preparing.notary_point().client_values();
     let exchange = seen.exchange.insert(match suite.version() {
         Version::Tls12 => KeyExchange::Tls12(v12::Exchange {
             suite,
             server_point: server.point(),
-            client_random: random.bytes(),
+            client_random: client.random(),
             server_random: array(),
             handshake_hash: [array(), array()].concat()[..crate::hmac::hash_of(suite).digest_len()].to_vec(),
             extended_master: case.extended_master,
@@ -181,11 +187,11 @@ async fn borrow(
         }),
     });
 
-    let mut prepared = proposal.prepare(link, session).await?.finish(link).await?;
+    let mut prepared = preparing.finish(link).await?;
     if case.complete_first {
         prepared = prepared.complete(link).await?;
     }
-    seen.shared_secret = server.shared_secret(prepared.client_point()).to_vec();
+    seen.shared_secret = server.shared_secret(client.point()).to_vec();
     TRUTH.set(Some((seen.shared_secret.clone(), exchange.clone())));
     let keys = seen.server_keys.insert(exchange.keys(&seen.shared_secret));
     if let [Iv::Tls12(client), Iv::Tls12(server)] = [keys.client_iv, keys.server_iv] {
@@ -195,13 +201,13 @@ async fn borrow(
     let request_len = (!case.pauses).then_some(case.request_len);
     let checking = match exchange {
         KeyExchange::Tls12(exchange) => {
-            let (finished, checking) = prepared.handshake(link, random, exchange, request_len).await?;
+            let (finished, checking) = prepared.handshake(link, client, exchange, request_len).await?;
             seen.finished_record = Some(finished);
             checking
         }
         KeyExchange::Tls13(exchange) => {
             let (secrets, reading) =
-                prepared.handshake_secrets(link, random, &exchange.server_point, exchange.hello_hash).await?;
+                prepared.handshake_secrets(link, client, &exchange.server_point, exchange.hello_hash).await?;
             seen.handshake_secrets = Some(secrets);
             if case.acquits {
                 return reading.acquit(link).await;

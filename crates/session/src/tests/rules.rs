@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use blindnotary_tls::{Group, Mode};
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256};
 
@@ -100,6 +101,39 @@ fn nothing_random_is_used_twice() {
         let mut known = HashSet::new();
         let repeats = blocks.filter(|&block| !known.insert(block)).count();
         assert!(known.len() > least && repeats <= allowed, "{repeats} of {} blocks repeat", known.len());
+    }
+}
+
+/// Were the key share any fixed function of the notary's point, one release would tell it how to choose the next.
+#[test]
+fn a_notary_that_fixes_its_point_fixes_no_key_share_and_is_caught_at_the_release() {
+    // The identity of X25519, in Edwards form.
+    let identity: [u8; 32] = std::array::from_fn(|i| u8::from(i == 0));
+    let tamper = |role, index, frame: &mut Vec<u8>| {
+        if (role, index) == (Notary, 0) {
+            frame[2..34].copy_from_slice(&identity);
+        }
+    };
+    let mode = Mode { group: Group::X25519, ..TLS13 };
+    let outcomes = [(); 2].map(|()| run(&Case { mode, redials: 2, tamper: &tamper, ..Case::default() }));
+    let values = || outcomes.iter().flat_map(|outcome| &outcome.seen.abandoned);
+    assert_eq!(values().map(|client| &client.point().bytes).collect::<HashSet<_>>().len(), 4);
+    assert_eq!(values().map(|client| client.random()).collect::<HashSet<_>>().len(), 4);
+    assert_ne!(outcomes[0].seen.shared_secret, outcomes[1].seen.shared_secret);
+    assert_eq!(failed_check(&outcomes[0].borrower), Some("key share"));
+}
+
+#[test]
+fn the_notary_hears_nothing_of_a_connection_that_was_given_up() {
+    for mode in [Mode::default(), TLS13] {
+        let outcome = run(&Case { mode, redials: 1, ..Case::default() });
+        assert_correct(&outcome);
+        let abandoned = &outcome.seen.abandoned[0];
+        for value in
+            [&abandoned.salt[..], &abandoned.random(), &abandoned.half.scalar, &abandoned.point().bytes]
+        {
+            assert!(!holds(&outcome.ends[0], value));
+        }
     }
 }
 
