@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use blindnotary_proof::{Completeness, completeness};
+use blindnotary_tls::Plaintext;
+
 use crate::error::{Advice, Error, Kind, Party};
 
 /// The wait suggested after a server says that it is busy or failing.
@@ -13,6 +16,8 @@ pub struct ResponseSummary {
     pub status: u16,
     pub is_html: bool,
     pub asks_for_password: bool,
+    /// Whether the server has been [found](crate::server::filter) to refuse this program, whatever the login.
+    pub client_refused: bool,
 }
 
 impl ResponseSummary {
@@ -21,11 +26,29 @@ impl ResponseSummary {
         let fields = [&b"type=password"[..], b"type=\"password\"", b"type='password'"];
         let asks_for_password =
             is_html && fields.iter().any(|field| memchr::memmem::find(response, field).is_some());
-        Self { status, is_html, asks_for_password }
+        Self { status, is_html, asks_for_password, client_refused: false }
+    }
+
+    /// There is none unless the response is whole.
+    pub fn of(response: &Plaintext, method: &str) -> Option<Self> {
+        match completeness(response, method).ok()? {
+            Completeness::Complete { status, content_type, .. } => {
+                Some(Self::new(status, content_type.as_deref(), &response.data))
+            }
+            Completeness::Incomplete { .. } => None,
+        }
+    }
+
+    /// Whether it looks like the page of a front end that filters clients.
+    pub fn may_be_filtered(self) -> bool {
+        self.status == 403 && self.is_html && !self.asks_for_password
     }
 
     /// Puts the likelier cause before an error about the page's fields.
     pub fn explain(self, error: blindnotary_proof::Error, wants_html: bool) -> Error {
+        if self.client_refused {
+            return client_refused();
+        }
         if let Some((advice, remedy)) = remedy(self.status) {
             // An error about a field of the body names the status already.
             let answer = format!("the server answered with status {}", self.status);
@@ -44,6 +67,14 @@ impl ResponseSummary {
         }
         error.into()
     }
+}
+
+/// The failure of a server that refuses this program, whatever the login.
+pub fn client_refused() -> Error {
+    let message = "the server refuses this program, and not a login: it answers even its home page with status 403. \
+        It may let in only browsers, which it can tell by User-Agent, HTTP/2, compression or the TLS hello, or it may \
+        block this network";
+    Error::new(Kind::ClientRefused, Party::Server, message)
 }
 
 /// The failure that a status other than 2xx stands for.

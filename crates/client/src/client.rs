@@ -56,6 +56,7 @@ impl<P: Platform> Client<P> {
             platform: Arc::new(platform),
             roots: Roots::default(),
             only_tls13: false,
+            meter: Arc::default(),
             retry_for: crate::choice::PATIENCE,
             observer: Box::new(|_, _| {}),
             budgets: Budgets::default(),

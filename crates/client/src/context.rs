@@ -1,6 +1,6 @@
 //! What all the sessions of one client share.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use blindnotary_tls::{Roots, ServerName};
 use blindnotary_trust::SessionId;
@@ -9,11 +9,14 @@ use crate::{
     choice::Memory,
     error::Error,
     fetch::budget::{Budget, Budgets},
-    platform::{Platform, idle::IdleWork},
+    platform::{Platform, idle::IdleWork, meter::Meter, within},
     progress::Progress,
     request::Request,
     server::{Target, direct::Direct, survey::Surveys},
 };
+
+/// More than heartbeats and short messages add up to in a few seconds.
+const DOWNLOAD: u64 = 16 << 10;
 
 /// Is told each step, and its session if it is the step of one.
 type Observer = dyn Fn(Option<SessionId>, &Progress<'_>) + Send + Sync;
@@ -30,9 +33,25 @@ pub struct Context<P> {
     pub memory: Memory,
     pub surveys: Surveys,
     pub idle_work: IdleWork,
+    /// The traffic of all sessions.
+    pub meter: Arc<Meter>,
 }
 
 impl<P: Platform> Context<P> {
+    /// The output of `work`, unless a whole `limit` passes in which no session downloads. A server's answer queues
+    /// behind our own bulk, so its silence means nothing until that has stopped.
+    pub async fn within_idle<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
+        loop {
+            let (_, before) = self.meter.totals();
+            let output = within(&*self.platform, limit, work.as_mut()).await;
+            let (_, after) = self.meter.totals();
+            if output.is_some() || after - before < DOWNLOAD {
+                return output;
+            }
+        }
+    }
+
     /// An ordinary connection to a server. With no notary to tell the time, this machine's clock judges the chain.
     pub async fn connect_directly(&self, target: Target<'_>) -> Result<Direct<'_, P>, Error> {
         let time_ms = self.platform.wall_clock().as_millis() as u64;

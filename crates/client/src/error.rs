@@ -74,6 +74,8 @@ pub enum Kind {
     Status,
     /// The response seems to be a login form, in place of the page.
     LoginPage,
+    /// The server refuses this program whatever the login, as a front end does that lets only browsers in.
+    ClientRefused,
     /// A redirect couldn't be followed.
     Redirect,
     /// The fleet has fewer notaries in service than a template asks for.
@@ -109,6 +111,7 @@ impl Kind {
             Self::Truncated => "truncated",
             Self::Status => "status",
             Self::LoginPage => "login_page",
+            Self::ClientRefused => "client_refused",
             Self::Redirect => "redirect",
             Self::TooFewNotaries => "too_few_notaries",
             Self::LoginSpent => "login_spent",

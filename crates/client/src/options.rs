@@ -44,12 +44,20 @@ impl<C> Proved<C> {
 impl Proved {
     /// Fails unless the status is 2xx.
     pub fn check_status(&self) -> Result<(), Error> {
-        answer::refusal(self.verified.status()).map_or(Ok(()), |error| Err(self.stats.effects.advise(error)))
+        let refusal = self.stats.client_refused.then(answer::client_refused);
+        let refusal = refusal.or_else(|| answer::refusal(self.verified.status()));
+        refusal.map_or(Ok(()), |error| Err(self.stats.effects.advise(error)))
     }
 
     /// If the status isn't 2xx, says that this proves no page, and what to do.
     pub fn warning(&self) -> Option<String> {
         let status = self.verified.status();
+        if self.stats.client_refused {
+            return Some(format!(
+                "this proves a {status} answer, not the page; {}",
+                answer::client_refused()
+            ));
+        }
         answer::remedy(status)
             .map(|(_, remedy)| format!("this proves a {status} answer, not the page; {remedy}"))
     }

@@ -83,7 +83,11 @@ async fn prove_since<P: Platform>(
     match outcome.await {
         Ok(proved) => {
             let elapsed = context.platform.now() - started;
-            Ok(Proved { stats: Stats { redirects: hop.redirects, elapsed, ..fetch.stats() }, ..proved })
+            let client_refused = proved.stats.client_refused;
+            Ok(Proved {
+                stats: Stats { redirects: hop.redirects, elapsed, client_refused, ..fetch.stats() },
+                ..proved
+            })
         }
         Err(error) => Err(fetch.attempts().conclude(error)),
     }
@@ -117,6 +121,7 @@ impl Hop {
             methods: vec![self.request.method_name().to_owned()],
             marked: with_marker(&request).ok(),
             shared_silence: None,
+            declared_silence: None,
             template: None,
             secrets: self.secrets,
             record: request,
@@ -149,8 +154,9 @@ impl Hop {
         let attached = checked.expect("the order said how to prove it").and_then(|checked| {
             checked.attach(slice::from_ref(&capture.attestation), slice::from_ref(&fleet.access.trust))
         });
+        let stats = Stats { client_refused: answers[0].client_refused, ..Stats::default() };
         match attached.map_err(|error| answers[0].explain(error, self.options.wants_html())) {
-            Ok((proof, verified)) => Ok(Proved { proof, verified, capture, stats: Stats::default() }),
+            Ok((proof, verified)) => Ok(Proved { proof, verified, capture, stats }),
             Err(error) => Err(error.with_capture(capture)),
         }
     }

@@ -94,6 +94,8 @@ pub struct Stats {
     pub bytes_down: u64,
     /// The wait for the proof. Preparing ahead doesn't count.
     pub elapsed: Duration,
+    /// Whether the proof is of a 403 with which the server refuses this program, whatever the login.
+    pub client_refused: bool,
     /// Pass through this any failure of your own that follows the proof, such as a file that can't be written.
     pub effects: Effects,
 }

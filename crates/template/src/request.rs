@@ -36,6 +36,7 @@ pub struct Request {
     pub(crate) refuses_others: bool,
     pub(crate) allow_unreadable_date: bool,
     pub(crate) repeatable: bool,
+    pub(crate) ends_after_silence_ms: Option<usize>,
     pub(crate) certificate: Pins,
     pub(crate) is_fragment: bool,
     pub(crate) allow_no_alpn: bool,
@@ -88,6 +89,11 @@ impl Request {
     /// Whether sending it twice is harmless.
     pub fn repeatable(&self) -> bool {
         self.repeatable
+    }
+
+    /// The author's word that the bank keeps the connection open after this page, and never pauses so long within it.
+    pub fn ends_after_silence(&self) -> Option<std::time::Duration> {
+        self.ends_after_silence_ms.map(|ms| std::time::Duration::from_millis(ms as u64))
     }
 
     /// What the server's own certificate must be.

@@ -33,7 +33,6 @@ pub struct Collector {
     peek: std::vec::IntoIter<u8>,
     handshake_len: usize,
     data_len: usize,
-    last_data_len: usize,
     alert_len: usize,
     is_last_like_close_notify: bool,
 }
@@ -79,7 +78,6 @@ impl Collector {
             whole: 0,
             handshake_len: 0,
             data_len: 0,
-            last_data_len: 0,
             alert_len: 0,
             is_last_like_close_notify: false,
         }
@@ -117,7 +115,6 @@ impl Collector {
         while let Some(frame) = Frame::parse(&self.wire[self.whole..], Some(version))? {
             let (_, ciphertext, _) = frame.parts(version);
             let len = ciphertext.len();
-            let data_before = self.data_len;
             match frame.ty {
                 // A response starts with "HTTP", and a ticket or an alert does not. Nothing can be told of what
                 // follows a KeyUpdate, so that counts as data too.
@@ -135,7 +132,6 @@ impl Collector {
                 _ => self.handshake_len += len,
             }
             self.whole += frame.wire_len();
-            self.last_data_len = self.data_len - data_before;
             if self.data_len > MAX_RESPONSE_PLAINTEXT {
                 return Err(Error::TooLarge { what: "response", limit: MAX_RESPONSE_PLAINTEXT });
             }
@@ -186,11 +182,6 @@ impl Collector {
     /// first of them counts too.
     pub fn data_len(&self) -> usize {
         self.data_len
-    }
-
-    /// How much of [`Self::data_len`] the last whole record holds.
-    pub fn last_data_len(&self) -> usize {
-        self.last_data_len
     }
 
     /// Whether the bytes so far end with a whole encrypted record.

@@ -42,9 +42,13 @@ pub(crate) async fn serve(socket: TcpStream, shared: Arc<Shared>) -> io::Result<
     let mut received = Vec::new();
     loop {
         let request = timeout(IDLE, connection.request(&mut received)).await??;
-        let (page, style) = site::answer(&request, peer, &connection.shared.sessions);
-        let response = style.encode(&page, request.method == "HEAD");
         let options = &connection.shared.options;
+        let (mut page, mut style) = site::answer(&request, peer, &connection.shared.sessions);
+        if options.browsers_only && !request.values("user-agent").any(|agent| agent.starts_with("Mozilla/")) {
+            page = site::blocked();
+        }
+        style.record = options.record.map_or(style.record, |most| most.min(style.record));
+        let response = style.encode(&page, request.method == "HEAD");
         let end = match options.pipelined {
             Pipelined::Close if !received.is_empty() => End::Fin,
             _ => style.end(request.wants_close && !options.ignore_close),

@@ -57,6 +57,12 @@ pub struct Options {
     /// Stay open after every response, whatever the request's `Connection` says.
     #[arg(long)]
     pub ignore_close: bool,
+    /// Answer 403 to any request whose User-Agent isn't a browser's, as a bot filter does
+    #[arg(long)]
+    pub browsers_only: bool,
+    /// Put at most so many bytes of any response in a record
+    #[arg(long, value_name = "BYTES")]
+    pub record: Option<std::num::NonZeroUsize>,
     /// After close_notify, keep the socket open until the client closes, as Python's asyncio does.
     #[arg(long)]
     pub linger: bool,

@@ -23,6 +23,11 @@ pub(crate) fn answer(request: &Request, peer: IpAddr, sessions: &Sessions) -> (P
     (Page { status: style.status.unwrap_or(page.status), ..page }, style)
 }
 
+/// The page of a front end that has turned a request away.
+pub(crate) fn blocked() -> Page {
+    Page::notice(403, "Forbidden", "Our network has blocked this request.")
+}
+
 fn plain(request: &Request, path: &str, style: &Style, peer: IpAddr, sessions: &Sessions) -> Page {
     let login = request.values("cookie").find_map(Login::from_cookies);
     match (path, &login.filter(|login| sessions.admits(login, peer))) {
@@ -45,7 +50,7 @@ fn plain(request: &Request, path: &str, style: &Style, peer: IpAddr, sessions: &
         ("/api/accounts", None) => Page::new(401, "Unauthorized", JSON, r#"{"error":"Please log in."}"#),
         ("/redirect", _) => Page::redirect(302, "Found", style.to.as_deref().unwrap_or("/account")),
         ("/terms.pdf", _) => Page::new(200, "OK", "application/pdf", b"%PDF-1.4\n%\xe2\xe3\xcf\xd3\n%%EOF\n"),
-        ("/blocked", _) => Page::notice(403, "Forbidden", "Our network has blocked this request."),
+        ("/blocked", _) => blocked(),
         _ => Page::notice(404, "Not Found", "There is no such page."),
     }
 }

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::{failure::Failure, output::Output, resolve::ServerArgs};
 
-/// Say whether a site can be notarized, and if not why. Needs no notary and sends no request
+/// Say whether a site can be notarized, and if not why. Needs no notary, and asks only for the home page
 #[derive(clap::Args)]
 pub struct Args {
     /// An https URL, or just a host name
@@ -42,8 +42,12 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let now_ms = crate::now().as_millis() as u64;
     let started = Instant::now();
     let details = crate::block_on(async {
-        let probed = target.probe(&args.server.platform(), now_ms).await;
-        probed.map_err(|error| Failure::from(error).with("notarizable", false))
+        let platform = args.server.platform();
+        let probing = async {
+            let details = target.probe(&platform, now_ms).await?;
+            target.check_admission(&platform).await.map(|()| details)
+        };
+        probing.await.map_err(|error| Failure::from(error).with("notarizable", false))
     })?;
     let seconds = started.elapsed().as_secs_f64();
     let unchecked: &[_] = if details.version == Version::Tls12.name() { &["renegotiation"] } else { &[] };

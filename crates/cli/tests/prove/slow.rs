@@ -99,7 +99,8 @@ async fn tls13_dials_at_admission_and_after_a_slow_set_up_again_with_another_ran
     let mut show = puppet.show(stage.prove_with(&client, stage.request().only_tls13()));
     show.until("the hello", |world| world.has("handshake") && world.greetings == world.server_dials).await;
     let before = puppet.world().server_dials;
-    show.advance(3_000).await;
+    puppet.change(|world| world.now += Duration::from_secs(3));
+    show.until("the hang-up", |world| world.hung_up.len() == before).await;
     puppet.change(|world| world.lines[0].held = false);
     assert_eq!(show.finish().await.unwrap().stats.attempts, 1);
 

@@ -292,10 +292,13 @@ async fn a_post_takes_no_more_than_its_share_of_the_silence_while_a_get_is_unans
 
 /// Whether a POST on a route that stays open, with two GETs to follow, is ended by so many seconds of `silence` after
 /// its page has taken `delay`.
-async fn silence_ends_a_post(delay: u64, silence: u64) -> bool {
+async fn silence_ends_a_post(delay: u64, silence: u64, declared_ms: Option<u64>) -> bool {
     let stage = Stage::without_pipelining(1);
     let mut kinds = [("?end=open", false), ("", true), ("", true)].into_iter();
     let template = stage.write_three_requests(|request| {
+        if let Some(ms) = declared_ms {
+            request["ends_after_silence_ms"] = ms.into();
+        }
         let (query, repeatable) = kinds.next().unwrap();
         request["repeatable"] = repeatable.into();
         request["url"] = format!("{}{query}", request["url"].as_str().unwrap()).into();
@@ -309,20 +312,53 @@ async fn silence_ends_a_post(delay: u64, silence: u64) -> bool {
     puppet.change(|world| world.servers_held = false);
     show.until("the page", |world| world.has("receiving")).await;
     puppet.change(skip(silence));
-    // After two idle minutes the bank hangs up, which ends the page too.
-    let committing = show.until("its commitment", |world| world.has("attesting"));
-    tokio::time::timeout(Duration::from_secs(60), committing).await.is_ok()
+    show.advance_until(100, |world| world.has("attesting")).await;
+    puppet.world().has("attesting")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_ends_after_the_silence_that_its_template_declares_and_no_sooner() {
+    assert!(silence_ends_a_post(0, 3, Some(3000)).await, "it waits for longer");
+    assert!(!silence_ends_a_post(0, 2, Some(3000)).await, "a pause was taken for the page's end");
+}
+
+/// The clock moves only with the download, at 5 Mbit/s, and until that stops the bank isn't heard.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_gets_its_marker_though_the_download_delays_the_rehearsal_or_the_answer_is_split() {
+    for flags in ["", "--record 100"] {
+        let mut stage = Stage::new(1, &[]);
+        stage.change_bank(&format!("--key p256 --ignore-close {flags}"));
+        let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+        puppet.change(|world| (world.servers_held, world.byte_time) = (true, Duration::from_nanos(1600)));
+        let mut show = puppet.show(stage.prove_with(&client, stage.request().body("a=1")));
+        show.until("the hellos", |world| world.greetings == 2).await;
+        // Another session of the same client's, which needs no bank.
+        tokio::select! {
+            prepared = client.prepare(1024) => drop(prepared.unwrap()),
+            () = show.until("the download", |_| false) => {}
+        }
+        assert!(puppet.world().now > Duration::from_secs(5));
+        puppet.change(|world| (world.servers_held, world.byte_time) = (false, Duration::ZERO));
+        show.until("the marker", |world| world.has("receiving") && stage.bank.heads().len() == 3).await;
+        // The clock stops short of the minute that a POST without the marker waits.
+        tokio::select! {
+            outcome = show.finish() => drop(outcome.unwrap()),
+            never = tick(&puppet, 50) => never,
+        }
+        assert!(puppet.world().now < Duration::from_secs(55), "{flags}");
+        assert_eq!(stage.bank.exchanges().len(), 1);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_post_that_is_answered_late_does_not_wait_past_the_proofs_minute() {
-    assert!(silence_ends_a_post(24, 32).await, "it waits for longer");
+    assert!(silence_ends_a_post(24, 32, None).await, "it waits for longer");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a GET of 24 s misses the minute")]
 async fn known_issue_a_post_that_stays_open_leaves_a_slow_get_its_time() {
-    assert!(silence_ends_a_post(0, 36).await, "a GET of 24 s misses the minute");
+    assert!(silence_ends_a_post(0, 36, None).await, "a GET of 24 s misses the minute");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -101,6 +101,24 @@ fn a_redirect_a_block_or_a_lapsed_login_is_not_mistaken_for_the_page() {
 }
 
 #[test]
+fn a_server_that_lets_only_browsers_in_is_told_from_one_that_refuses_a_login() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --browsers-only");
+    assert_eq!(stage.probe().refused(1, "refuses this program")["kind"], "client_refused");
+    for flags in [&["--reveal", "/name"][..], &["--fail"]] {
+        assert_eq!(stage.prove("/api/accounts", flags).failed(1, "server")["kind"], "client_refused");
+    }
+    assert!(stage.prove("/api/accounts", &[]).stderr.contains("refuses this program"));
+    let home = stage.bank.exchanges().pop().unwrap().request;
+    assert!(home.starts_with(b"GET / ") && !String::from_utf8_lossy(&home).contains("Cookie"));
+
+    // This client gets the home page, so its 403 may be the login's.
+    let browser = ["-A", "Mozilla/5.0", "--fail"];
+    assert_eq!(stage.prove("/blocked", &browser).failed(1, "server")["kind"], "status");
+    stage.prove("/api/accounts", &browser).ok();
+}
+
+#[test]
 fn a_redirect_is_followed_with_a_new_session_on_the_same_host_only() {
     let stage = Stage::new(1, &[]);
     stage.assert_proves("/redirect?to=/account", &["-L"]);

@@ -133,7 +133,13 @@ impl<'a, P: Platform> Fetch<'a, P> {
         self.machine.fetch(self.context.platform.now(), order.demand(self.context.retry_for));
         let (lookups, wanted) = mpsc::unbounded();
         let goal = Goal::Fetch { order, lookups };
-        let served = self.drive(&goal, wanted.map(Done::Wanted)).await?;
+        let mut served = self.drive(&goal, wanted.map(Done::Wanted)).await?;
+        if let Some(Served::Pages(fetched)) = &mut served {
+            let Context { platform, surveys, .. } = self.context;
+            for answer in &mut fetched.answers {
+                order.target(self.context).diagnose(&**platform, surveys, &order.record, answer).await;
+            }
+        }
         Ok(served.unwrap_or(Served::Apart))
     }
 

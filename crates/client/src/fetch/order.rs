@@ -62,6 +62,8 @@ pub struct Order<'a> {
     pub repeatable: bool,
     /// The silence that it shares with a proof's other sessions, if there are any and it isn't repeatable.
     pub shared_silence: Option<Arc<SharedSilence>>,
+    /// The silence that ends the response, if the template declares one. It takes the place of the shared one.
+    pub declared_silence: Option<Duration>,
     /// The template that they are from, if any.
     pub template: Option<&'a Template>,
     /// What they hide, which limits the sessions that may fail.
@@ -81,10 +83,13 @@ impl Order<'_> {
 
     /// What the machine needs to know of it. It waits for room as long as `patience`.
     pub fn demand(&self, patience: Duration) -> Demand {
-        let expectation = match (self.repeatable, self.is_shared()) {
-            (false, _) => self.shared_silence.as_deref().map_or(Expectation::ONCE, Expectation::once_among),
-            (true, true) => Expectation::SHARED,
-            (true, false) => Expectation::EAGER,
+        let expectation = match (self.repeatable, self.is_shared(), self.declared_silence) {
+            (false, _, Some(silence)) => Expectation::declared(silence),
+            (false, _, None) => {
+                self.shared_silence.as_deref().map_or(Expectation::ONCE, Expectation::once_among)
+            }
+            (true, true, _) => Expectation::SHARED,
+            (true, false, _) => Expectation::EAGER,
         };
         let only_once = (!self.repeatable).then(|| self.methods[0].clone());
         Demand { secrets: self.secrets, only_once, expectation, patience }

@@ -95,7 +95,9 @@ impl Fleet {
             resolved.lock().extend(ip);
             is_listed || reach.allows(address, ip)
         };
-        let dialled = Notary::dial(&context.platform, connector, &self.meter, address, allowed).await?;
+        let dialled =
+            Notary::dial(&context.platform, connector, [&self.meter, &context.meter], address, allowed)
+                .await?;
         if is_listed {
             reach.note(resolved.into_inner());
         }

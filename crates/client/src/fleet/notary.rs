@@ -85,7 +85,7 @@ impl<P: Platform> Notary<P> {
     pub async fn dial(
         platform: &Arc<P>,
         connector: &TlsConnector,
-        meter: &Arc<Meter>,
+        meters: [&Arc<Meter>; 2],
         address: &str,
         allowed: impl Fn(Option<IpAddr>) -> bool,
     ) -> Result<(Self, Reply), DialError> {
@@ -110,7 +110,7 @@ impl<P: Platform> Notary<P> {
                 platform.dial_notary_if(address, allowed).await.map_err(|error| unreachable(&error, true))?;
             let private = "another notary named it, and it may be in a private network";
             let stream = stream.ok_or_else(|| failure(Kind::PrivateAddress, false, &private))?;
-            let stream = connector.connect(tls::server_name(), meter.wrap(stream)).await.map_err(
+            let stream = connector.connect(tls::server_name(), Meter::wrap(meters, stream)).await.map_err(
                 |error| match error.kind() {
                     io::ErrorKind::InvalidData => {
                         let cause =

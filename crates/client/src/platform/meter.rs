@@ -1,4 +1,4 @@
-//! Counts the bytes that one proof exchanges with notaries.
+//! Counts the bytes that are exchanged with notaries, for one proof and for the whole client.
 
 use std::{
     io,
@@ -19,8 +19,9 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn wrap<S>(self: &Arc<Self>, stream: S) -> Metered<S> {
-        Metered { stream, meter: self.clone() }
+    /// Counts a stream's bytes on each of the `meters`.
+    pub fn wrap<S>(meters: [&Arc<Self>; 2], stream: S) -> Metered<S> {
+        Metered { stream, meters: meters.map(Arc::clone) }
     }
 
     /// Bytes up, and bytes down.
@@ -32,27 +33,29 @@ impl Meter {
 /// A stream whose bytes are counted.
 pub struct Metered<S> {
     stream: S,
-    meter: Arc<Meter>,
+    meters: [Arc<Meter>; 2],
 }
 
-fn count(total: &AtomicU64, poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+fn count(totals: [&AtomicU64; 2], poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
     if let Poll::Ready(Ok(length)) = poll {
-        total.fetch_add(length as u64, Relaxed);
+        for total in totals {
+            total.fetch_add(length as u64, Relaxed);
+        }
     }
     poll
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
-        let Self { stream, meter } = self.get_mut();
-        count(&meter.down, Pin::new(stream).poll_read(cx, buffer))
+        let Self { stream, meters } = self.get_mut();
+        count(meters.each_ref().map(|meter| &meter.down), Pin::new(stream).poll_read(cx, buffer))
     }
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let Self { stream, meter } = self.get_mut();
-        count(&meter.up, Pin::new(stream).poll_write(cx, bytes))
+        let Self { stream, meters } = self.get_mut();
+        count(meters.each_ref().map(|meter| &meter.up), Pin::new(stream).poll_write(cx, bytes))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -17,6 +17,9 @@ use crate::{
     fetch::{budget::Budget, secrets::Secrets},
 };
 
+/// The User-Agent of a request that names none.
+pub const USER_AGENT: &str = concat!("blindnotary/", env!("CARGO_PKG_VERSION"));
+
 /// The longest request, headers and body together. It has to fit in one TLS record.
 pub const MAX_REQUEST: usize = blindnotary_session::MAX_REQUEST;
 
@@ -233,7 +236,7 @@ impl Request {
         const OURS: [&str; 5] = ["host", "content-length", "connection", "accept-encoding", "cookie"];
         let defaults = [
             ("Authorization", self.credentials.as_ref().map(|value| value.as_bytes())),
-            ("User-Agent", Some(concat!("blindnotary/", env!("CARGO_PKG_VERSION")).as_bytes())),
+            ("User-Agent", Some(USER_AGENT.as_bytes())),
             ("Accept", Some(b"*/*")),
             ("Content-Type", self.body.as_ref().map(|_| &b"application/x-www-form-urlencoded"[..])),
         ];

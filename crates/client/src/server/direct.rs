@@ -27,7 +27,7 @@ pub struct Direct<'a, P: Platform> {
 /// A [`Direct`] connection whose requests have left.
 pub struct Answering<'a, P: Platform> {
     pub response: Response<'a, P>,
-    keys: Keys,
+    pub(super) keys: Keys,
 }
 
 impl Target<'_> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::silence::SharedSilence;
+use super::{marker::MarkerAnswer, silence::SharedSilence};
 
 /// How long a server may be silent where its response can't have ended.
 pub const STALL: Duration = Duration::from_secs(60);
@@ -19,8 +19,8 @@ pub struct Expectation {
     pub(super) length: usize,
     /// The silence needed before that.
     pub(super) patience: Duration,
-    /// A brief silence is also enough after a record of this length, which is that of the marker's answer.
-    pub(super) marker_answer: Option<usize>,
+    /// A brief silence is also enough once the records end as the marker's answer does.
+    pub(super) marker_answer: Option<MarkerAnswer>,
 }
 
 /// How a stretch of reading ended.
@@ -51,8 +51,13 @@ impl Expectation {
         Self::brief_from(usize::MAX, others.share)
     }
 
-    /// For a record of requests that ends with the marker, if there is an `answer`'s length to look for.
-    pub(crate) fn or_marker(self, answer: Option<usize>) -> Self {
+    /// For a request that is sent only once, whose template says how much silence ends its response.
+    pub(crate) fn declared(silence: Duration) -> Self {
+        Self::brief_from(usize::MAX, silence)
+    }
+
+    /// For a record of requests that ends with the marker, if there is an `answer` to look for.
+    pub(crate) fn or_marker(self, answer: Option<MarkerAnswer>) -> Self {
         Self { marker_answer: answer, ..self }
     }
 

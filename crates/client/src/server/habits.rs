@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use blindnotary_proof::marker;
 
+use super::marker::MarkerAnswer;
+
 /// What a request grows by when another follows it: `keep-alive` in place of `close`.
 const KEEP_ALIVE: usize = 5;
 
@@ -16,7 +18,7 @@ pub enum Habits {
     /// It answers them all, and closes when the last one asks it to.
     Closes,
     /// It answers them all and stays open. Its answer to the marker is a record of this many bytes.
-    StaysOpen { marker_answer: usize },
+    StaysOpen { marker_answer: MarkerAnswer },
 }
 
 impl Habits {
@@ -25,8 +27,8 @@ impl Habits {
         self != Self::OneAtATime
     }
 
-    /// The length of the marker's answer, if the marker is both needed and safe.
-    pub fn marker_answer(self) -> Option<usize> {
+    /// How the marker's answer looks, if the marker is both needed and safe.
+    pub fn marker_answer(self) -> Option<MarkerAnswer> {
         if let Self::StaysOpen { marker_answer } = self { Some(marker_answer) } else { None }
     }
 }

@@ -2,7 +2,9 @@
 
 pub mod direct;
 pub mod expectation;
+pub mod filter;
 pub mod habits;
+mod marker;
 mod probe;
 mod rehearsal;
 pub mod relay;

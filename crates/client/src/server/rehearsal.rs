@@ -11,19 +11,20 @@ use blindnotary_tls::Plaintext;
 use crate::{
     context::Context,
     error::Error,
-    platform::{Platform, within},
+    platform::Platform,
     server::{
         Target,
         direct::Answering,
         habits::Habits,
+        marker::MarkerAnswer,
         response::{End, Expectation},
     },
 };
 
-/// The most that a rehearsal may take, from the dial.
+/// The most that a rehearsal may take, from the dial. Like the next two, it runs only while no session downloads.
 const REHEARSAL: Duration = Duration::from_secs(5);
 /// How long the server may think before its first answer. A slower marker would cost more than it saves.
-const FIRST_ANSWER: Duration = Duration::from_secs(1);
+const FIRST_ANSWER: Duration = Duration::from_secs(2);
 /// How much longer than the first answer the second may take.
 const SECOND_ANSWER: Duration = Duration::from_millis(300);
 
@@ -35,7 +36,7 @@ impl<P: Platform> Context<P> {
         if let Some(known) = habits.recall(self.platform.now()) {
             return known;
         }
-        let found = within(&*self.platform, REHEARSAL, Box::pin(self.rehearse(target))).await;
+        let found = self.within_idle(REHEARSAL, Box::pin(self.rehearse(target))).await;
         // A connection that failed says nothing about the server.
         if let Some(Err(_)) = found {
             return Habits::default();
@@ -67,27 +68,29 @@ impl<P: Platform> Context<P> {
         let platform = &*self.platform;
         let sent = platform.now();
         let begins = answering.response.read(Expectation::AT_ONCE, |_| {});
-        if within(platform, patience, begins).await.transpose()?.is_none() {
+        if self.within_idle(patience, begins).await.transpose()?.is_none() {
             return Ok(Habits::OneAtATime);
         }
         let first = answering.plaintext()?;
         let patience = 2 * (platform.now() - sent) + SECOND_ANSWER;
         let rest = match is_whole(&first, pipeline) {
             true => None,
-            false => within(platform, patience, answering.read_all(pipeline)).await.transpose()?,
+            false => self.within_idle(patience, answering.read_all(pipeline)).await.transpose()?,
         };
         let answers = rest.as_ref().unwrap_or(&first);
         if !is_whole(answers, pipeline) {
             return Ok(Habits::OneAtATime);
         }
-        let marker_answer = answering.response.collector.last_data_len();
-        Ok(match answering.response.await_close().await? {
-            End::Closed => Habits::Closes,
-            End::Quiet if answering.plaintext()?.close_notify() => Habits::Closes,
-            End::Quiet if last_head_len(&answers.data) == Some(marker_answer) => {
-                Habits::StaysOpen { marker_answer }
-            }
-            End::Quiet => Habits::OneAtATime,
+        let end = answering.response.await_close().await?;
+        let records = answering.response.collector.records();
+        let found =
+            last_head_len(&answers.data).and_then(|len| MarkerAnswer::find(records, &answering.keys, len));
+        Ok(match (end, found) {
+            (End::Closed, _) => Habits::Closes,
+            // A session can't tell close_notify from two bytes of a page, so a server that then keeps its socket is open.
+            (End::Quiet, Some(marker_answer)) => Habits::StaysOpen { marker_answer },
+            (End::Quiet, None) if answering.plaintext()?.close_notify() => Habits::Closes,
+            (End::Quiet, None) => Habits::OneAtATime,
         })
     }
 }

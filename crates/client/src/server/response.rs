@@ -7,7 +7,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindnotary_tls::{self as tls, Collector};
+use blindnotary_tls::{self as tls, Collector, record::ALERT_LEN};
 
 use futures::FutureExt;
 
@@ -91,8 +91,9 @@ impl<'a, P: Platform> Response<'a, P> {
         while !self.collector.alerted() {
             let length = self.collector.data_len();
             let may_end = length > self.seen && self.collector.at_record_boundary();
-            let last = self.collector.last_data_len();
-            let is_marked = expectation.marker_answer == Some(last) && length > last;
+            // A page's own head is the likeliest thing to look like the answer, and nothing comes before that.
+            let marked = (expectation.marker_answer)
+                .filter(|answer| length > answer.len + ALERT_LEN && answer.ends(self.collector.records()));
             let mut shared = None;
             let limit = match may_end {
                 false => STALL,
@@ -101,11 +102,13 @@ impl<'a, P: Platform> Response<'a, P> {
                 true if self.collector.seems_closed() && length < expectation.length => {
                     BRIEF_AT_MOST.min(expectation.patience)
                 }
-                true if length < expectation.length && !is_marked => {
+                true if length < expectation.length && marked.is_none() => {
                     shared = self.shared_silence.as_deref();
                     let at_most = shared.map(|shared| shared.at_most(self.began, platform.now()));
                     expectation.patience.min(at_most.unwrap_or(Duration::MAX))
                 }
+                // A server that splits the answer splits pages too, and a part of one may end alike.
+                true if marked.is_some_and(|answer| answer.is_split) => BRIEF_AT_MOST,
                 // Slow start and lost packets pause a stream for a round trip or two.
                 true => (self.server.round_trip * 5 / 2).clamp(BRIEF, BRIEF_AT_MOST),
             };

@@ -35,8 +35,9 @@ use crate::{
     },
 };
 
-/// How long a session that could send its request waits for a rehearsal to end. Without one it sends no marker.
-const REHEARSAL_GRACE: Duration = Duration::from_millis(500);
+/// How long a session keeps its server waiting for a rehearsal to end. It downloads nothing meanwhile, so the link
+/// drains. Without a rehearsal it sends no marker.
+const REHEARSAL_GRACE: Duration = Duration::from_secs(5);
 
 impl<'a, P: Platform> Session<'a, P> {
     /// Runs the session.

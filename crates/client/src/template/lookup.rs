@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use blindnotary_proof::{Completeness, Template, Values, completeness, learn, template::Request};
+use blindnotary_proof::{Template, Values, learn, template::Request};
 use blindnotary_tls::{Details, Plaintext};
 use futures::future::join_all;
 
@@ -107,12 +107,12 @@ pub async fn fetch<P: Platform>(
 ) -> Option<(ResponseSummary, Plaintext)> {
     let plaintext =
         within(&*context.platform, PATIENCE, direct?.fetch(request.method(), bytes)).await?.ok()?;
-    match completeness(&plaintext, request.method()).ok()? {
-        Completeness::Complete { status, content_type, .. } => {
-            Some((ResponseSummary::new(status, content_type.as_deref(), &plaintext.data), plaintext))
-        }
-        Completeness::Incomplete { .. } => None,
-    }
+    let mut answer = ResponseSummary::of(&plaintext, request.method())?;
+    let name = request.host().parse().ok()?;
+    target_of(context, &name, request)
+        .diagnose(&*context.platform, &context.surveys, bytes, &mut answer)
+        .await;
+    Some((answer, plaintext))
 }
 
 async fn connect_all<'a, P: Platform>(

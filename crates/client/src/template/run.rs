@@ -94,6 +94,7 @@ impl<'a> Run<'a> {
         let first = template.request(group[0]);
         let is_only_session =
             first.page() == 0 && group.len() == template.requests().len() && template.fetches() == 1;
+        let shares_silence = !first.repeatable() && !is_only_session && first.ends_after_silence().is_none();
         let drafting = || Drafting::Template(template.clone().into(), group.to_vec(), options.clone());
         let secrets_of = |&index: &usize| {
             secrets::of_request((template, template.request(index)), (values, &self.login), options.secrets)
@@ -107,7 +108,8 @@ impl<'a> Run<'a> {
             record: template.fill_group(group, values, false)?,
             marked: template.fill_group(group, values, true).ok(),
             repeatable: first.repeatable(),
-            shared_silence: (!first.repeatable() && !is_only_session).then(|| self.silence.clone()),
+            shared_silence: shares_silence.then(|| self.silence.clone()),
+            declared_silence: first.ends_after_silence(),
             template: Some(template),
             secrets: group.iter().map(secrets_of).fold(Secrets::Random, Ord::min),
             binding: Box::new(|| Binding::for_template(&options.bind, template)),

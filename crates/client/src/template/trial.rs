@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::{lookup::objections, paging::is_past_end, values};
 use crate::{
+    answer::{ResponseSummary, client_refused},
     error::Error,
     fetch::effects::Effects,
     platform::Platform,
@@ -57,7 +58,7 @@ impl<'a, P: Platform> Sender<'a, P> {
         Self { platform, roots, template, surveys: Surveys::default(), delivered: OnceLock::new() }
     }
 
-    /// Sends `bytes` to the server of request `index`.
+    /// Sends `bytes` to the server of request `index`. Fails if the server refuses this program, whatever the login.
     async fn send(&self, index: usize, bytes: &[u8]) -> Result<(Plaintext, Details), Error> {
         let request = self.template.request(index);
         let target = Target {
@@ -73,7 +74,14 @@ impl<'a, P: Platform> Sender<'a, P> {
         if !request.repeatable() {
             self.delivered.get_or_init(|| request.method().to_owned());
         }
-        Ok((direct.fetch(request.method(), bytes).await?, server))
+        let response = direct.fetch(request.method(), bytes).await?;
+        if let Some(mut answer) = ResponseSummary::of(&response, request.method()) {
+            target.diagnose(self.platform, &self.surveys, bytes, &mut answer).await;
+            if answer.client_refused {
+                return Err(client_refused());
+            }
+        }
+        Ok((response, server))
     }
 
     fn advise(&self, error: Error) -> Error {

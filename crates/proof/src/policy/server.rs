@@ -37,7 +37,7 @@ impl HandshakeRules {
         expect("tls_version", !self.require_tls13 || peer.version == Version::Tls13, problem)?;
         let problem = "the session asked for a TLS 1.2 ticket, as releases before 0.3.0 did";
         expect("tls_ticket", !(self.refuse_tls_tickets && peer.asked_for_ticket), problem)?;
-        let problem = "the server caches TLS 1.2 sessions, so it may have given out a ticket for this one";
+        let problem = "the server gave the session an id, so if it caches TLS 1.2 sessions it may have given out a ticket for this one";
         expect("tls_ticket", !self.refuse_tls_tickets || peer.caching == Caching::None, problem)
     }
 }

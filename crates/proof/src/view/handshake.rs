@@ -32,7 +32,7 @@ impl View {
                 (self.statement_version == 1, "The session is of release 0.1.0, so the server's signature isn't tied to it."),
                 (!peer.alpn, "The server didn't agree to HTTP/1.1, so it may be another service with the same certificate."),
                 (peer.asked_for_ticket, "The session asked for a TLS 1.2 ticket, so it could be forged if the server's ticket key was weak."),
-                (!peer.asked_for_ticket && peer.caching != Caching::None, "The server caches TLS 1.2 sessions, so this one could be forged if it also issues tickets under a weak key."),
+                (!peer.asked_for_ticket && peer.caching != Caching::None, "The server gave this session an id. If it caches TLS 1.2 sessions, and also issues tickets under a weak key, this one could be forged."),
                 (peer.may_know_client, "The server asked for a client certificate, so it may have known the borrower by one."),
             ]
         });
