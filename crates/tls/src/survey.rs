@@ -101,13 +101,14 @@ impl Survey {
         None
     }
 
-    /// The terms that the survey will most likely end with, if the server has shown that it needs TLS 1.3.
+    /// Terms that will most likely do, if the server has shown that it needs TLS 1.3. RFC 8446 has every server
+    /// implement that suite and group.
     pub fn likely(&self) -> Option<Terms> {
         let needs_tls13 = matches!(
             self.refusals[..],
             [Error::Lacks(Lack::UncachedSession) | Error::Refused(_, Some(Alert::PROTOCOL_VERSION))]
         );
-        needs_tls13.then(|| asking(Suite::Tls13Aes128, OUR_GROUPS))
+        needs_tls13.then(|| Mode { suite: Suite::Tls13Aes128, group: Group::P256 }.into())
     }
 
     /// Whether a hello was dropped for no reason of its own. The server may take it yet, whatever it chose from others.

@@ -90,8 +90,8 @@ async fn a_slow_link_dials_again_at_once_if_the_server_can_wait_for_the_bulk() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn tls13_dials_at_admission_and_after_a_slow_set_up_again_with_another_random_and_key_share() {
-    /// The extension `key_share`, up to a share on X25519.
-    const KEY_SHARE: [u8; 10] = [0, 51, 0, 38, 0, 36, 0, 29, 0, 32];
+    /// The extension `key_share`, up to a share on P-256.
+    const KEY_SHARE: [u8; 10] = [0, 51, 0, 71, 0, 69, 0, 23, 0, 65];
     let mut stage = Stage::new(1, &[]);
     stage.change_bank("--key p256 --only tls13");
     let notaries = vec![stage.notary(0).to_string()];
@@ -107,9 +107,11 @@ async fn tls13_dials_at_admission_and_after_a_slow_set_up_again_with_another_ran
     let world = puppet.world();
     assert_eq!(world.server_dials, before + 1);
     let randoms = world.hung_up.iter().map(|(sent, _)| &sent[11..43]);
-    let shares = world.hung_up.iter().map(|(sent, _)| {
-        let start = sent.windows(KEY_SHARE.len()).position(|bytes| bytes == KEY_SHARE).unwrap();
-        &sent[start + KEY_SHARE.len()..][..32]
+    let shares = world.hung_up.iter().filter_map(|(sent, _)| {
+        let start = sent.windows(KEY_SHARE.len()).position(|bytes| bytes == KEY_SHARE)?;
+        Some(&sent[start + KEY_SHARE.len()..][..65])
     });
-    assert_eq!(randoms.chain(shares).collect::<HashSet<_>>().len(), 2 * world.server_dials);
+    let shares = Vec::from_iter(shares);
+    assert_eq!(randoms.collect::<HashSet<_>>().len(), world.server_dials);
+    assert!(shares.len() >= 2 && shares.iter().collect::<HashSet<_>>().len() == shares.len());
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use blindnotary_tls::{Inquiry, Mode, Survey, Terms};
+use blindnotary_tls::{Inquiry, Mode, Survey, Terms, Version};
 use futures::{future::join_all, lock};
 use parking_lot::Mutex;
 
@@ -74,7 +74,12 @@ impl Surveys {
     /// Returns once a session of this mode would be a bad guess: the server has refused the cheapest, or takes another.
     pub async fn rules_out(&self, target: Target<'_>, mode: Mode) {
         let notes = self.notes(target);
-        let is_against = |finding: &Finding| !matches!(finding, Finding::Takes(terms) | Finding::Suggests(terms) if terms.mode == mode);
+        // In TLS 1.3 a server may take several groups, and the session's own hello finds out.
+        let fits = |terms: &Terms| match mode.suite.version() {
+            Version::Tls12 => terms.mode == mode,
+            Version::Tls13 => terms.mode.suite == mode.suite,
+        };
+        let is_against = |finding: &Finding| !matches!(finding, Finding::Takes(terms) | Finding::Suggests(terms) if fits(terms));
         notes.finding.until(|finding| finding.filter(is_against)).await;
     }
 
