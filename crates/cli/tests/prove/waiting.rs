@@ -322,10 +322,11 @@ async fn a_post_ends_after_the_silence_that_its_template_declares_and_no_sooner(
     assert!(!silence_ends_a_post(0, 2, Some(3000)).await, "a pause was taken for the page's end");
 }
 
-/// The clock moves only with the download, at 5 Mbit/s, and until that stops the bank isn't heard.
+/// The clock moves only with the download, at 5 Mbit/s, and until that stops the bank isn't heard. A bank that
+/// drops a second request gets no marker, and its POST waits a minute.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_post_gets_its_marker_though_the_download_delays_the_rehearsal_or_the_answer_is_split() {
-    for flags in ["", "--record 100"] {
+    for (flags, heads) in [("", 3), ("--record 100", 3), ("--pipelined drop", 1)] {
         let mut stage = Stage::new(1, &[]);
         stage.change_bank(&format!("--key p256 --ignore-close {flags}"));
         let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
@@ -339,14 +340,24 @@ async fn a_post_gets_its_marker_though_the_download_delays_the_rehearsal_or_the_
         }
         assert!(puppet.world().now > Duration::from_secs(5));
         puppet.change(|world| (world.servers_held, world.byte_time) = (false, Duration::ZERO));
-        show.until("the marker", |world| world.has("receiving") && stage.bank.heads().len() == 3).await;
-        // The clock stops short of the minute that a POST without the marker waits.
+        show.until("the rehearsal", |_| stage.bank.heads().len() == heads.min(2)).await;
         tokio::select! {
-            outcome = show.finish() => drop(outcome.unwrap()),
-            never = tick(&puppet, 50) => never,
+            () = show.until("the request", |world| world.has("waiting")) => {}
+            never = creep(&puppet, |_| {}) => never,
         }
-        assert!(puppet.world().now < Duration::from_secs(55), "{flags}");
-        assert_eq!(stage.bank.exchanges().len(), 1);
+        show.until("the page", |world| world.has("receiving") && stage.bank.heads().len() == heads).await;
+        // A page that is still coming starts the silence anew.
+        let began = puppet.world().now;
+        while !puppet.world().has("attesting") {
+            let heard = |world: &World| world.lines.iter().map(|line| line.bytes_read).sum::<usize>();
+            let before = heard(&puppet.world());
+            show.until("a heartbeat", |world| heard(world) > before).await;
+            show.advance_until(3_000, |world| world.has("attesting")).await;
+        }
+        let waited = puppet.world().now - began;
+        assert_eq!(waited < Duration::from_secs(55), heads == 3, "{flags}: {waited:?}");
+        show.finish().await.unwrap();
+        assert_eq!((stage.bank.exchanges().len(), stage.bank.heads().len()), (1, heads));
     }
 }
 
