@@ -194,7 +194,7 @@ fn a_notary_that_failed_one_proof_is_passed_over_by_the_next_for_a_minute() {
         );
     }
     assert!(Borrower::new(&listed[..1], &memory, 0).find(Session, &nodes).is_ok());
-    assert!(!memory.recall(&nodes[0].address, 61_000 * MS).doubted_until.is_some());
+    assert!(memory.recall(&nodes[0].address, 61_000 * MS).doubted_until.is_none());
 }
 
 #[test]

@@ -63,7 +63,7 @@ pub const BOUND: Duration = Duration::from_secs(4);
 /// The longest that a hello is kept waiting. A borrower gives a notary 10 s to answer.
 const LONGEST_HOLD: Duration = Duration::from_secs(8);
 /// The seconds of started work up to which a hello of low priority gets in. It never waits.
-const SPARE: f64 = 0.5;
+const SPARE: f64 = 0.35;
 /// The shortest hint and the longest.
 const RETRY: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(30));
 /// How long after there is room in its line a borrower is told to come back. It still gets in ahead of those younger.
