@@ -33,6 +33,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Checking that no secret steers a notary](constant-time.md) | Current |
 | [Kernels: one source for three register widths, and AES without AES instructions](kernels.md) | Current |
 | [Arm's kernels, and products in a browser](portable-kernels.md) | Current |
+| [Cheaper arithmetic, with the same bytes on the wire](cheaper-arithmetic.md) | Current |
 
 ## TLS
 
@@ -50,7 +51,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Proving AES to a lender: a sumcheck instead of a witness per block](zero-knowledge.md) | Current |
 | [Shapes inside the sumcheck: automata, and states committed once in eight bytes](scan.md) | Current |
 | [Reading a whole page in zero knowledge: the table scan, and slots](table-scan.md) | Built, not yet used |
-| [Shapes: what a page must look like, compiled to a reader](shapes.md) | Built for JSON, not yet used |
+| [Shapes: what a page must look like, compiled to a reader](shapes.md) | Current |
 | [What a proof binds, and what it costs](proof-format.md) | Current |
 | [Proving where a field is, while its surroundings stay hidden](disclosure.md) | Current |
 | [Selectors that search, on pages that stay hidden](selectors.md) | Replaced in part, by [misleading-pages.md](misleading-pages.md) |
@@ -78,6 +79,10 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [One session for a template's requests](shared-sessions.md) | Current |
 | [Reading several responses from one session](pipelined-responses.md) | Current |
 | [The lender's proof in a browser](proving-speed.md) | Current |
+| [Compiling shapes of markup](markup-shapes.md) | Current |
+| [Joining shapes to templates and proofs](format-5.md) | Current |
+| [Drafting shapes](drafting.md) | Current |
+| [Verifying from any language](verifying-service.md) | Current |
 
 ## Borrowers and browsers
 
@@ -94,15 +99,18 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A worker, and what is left of the browser's wait](browser-worker.md) | Current |
 | [Hiding the browser's wait, and halving its module](browser-wait.md) | Current |
 | [Python and Kotlin](bindings.md) | Current |
+| [The client's retries as a state machine](client-machine.md) | Current |
+| [One flow, for the extension and for apps](one-flow.md) | Current |
+| [From a phone to a computer](phone-handover.md) | Current |
 
 ## Notaries
 
 | Decision | State |
 |---|---|
 | [Admitting sessions by real room](notary-admission.md) | Replaced in part, by [full-links.md](full-links.md) |
-| [Admitting by what the link delivers](full-links.md) | Replaced in part, by the next |
-| [Waiting nearby, and working off a backlog](backlogs.md) | Replaced in part, by the next and for logins |
-| [Knowing when a notary has room](spare-room.md) | Current |
+| [Admitting by what the link delivers](full-links.md) | Replaced, by [queue.md](queue.md) |
+| [Waiting nearby, and working off a backlog](backlogs.md) | Replaced, by [queue.md](queue.md) |
+| [Knowing when a notary has room](spare-room.md) | Replaced, by [queue.md](queue.md) |
 | [Starting early must never end later](starting-early.md) | Current |
 | [Regions, and two pools of notaries on one log](regions-and-pools.md) | Current |
 | [Telling a slow borrower from one that holds a place](notary-deadlines.md) | Current |
@@ -115,6 +123,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Simulating the fleet, and checking that on machines](fleet-simulation.md) | Replaced in part, by [backlogs.md](backlogs.md) |
 | [The runs on 200 notaries](fleet-runs.md) | Current |
 | [The promises checked again, for release 0.3.0](promises-checked.md) | Current |
+| [A real queue](queue.md) | Current |
 
 ## The log
 
@@ -135,6 +144,9 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Replicas that are alive and of no use](grey-failures.md) | Current |
 | [Knowing that a store is whole](store-integrity.md) | Replaced in part, by [sealed-segments.md](sealed-segments.md) |
 | [Fuzzing a replica's data folder](damaged-folders.md) | Replaced in part, by [sealed-segments.md](sealed-segments.md) |
+| [When the keys of replaced replicas stop counting](dated-retirements.md) | Current |
+| [Disks that go forward](disks-that-go-forward.md) | Current |
+| [Each loss begins a new origin](origins.md) | Current |
 
 ## Testing
 
