@@ -209,6 +209,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## The packages and the extension
 
+- [A proof that had arrived was delivered again](proof-delivered-twice.md)
 - [The extension failed in Firefox with first-party isolation, or at a quarantined bank](firefox-isolation-hides-cookies.md)
 - [`--body-out` wrote another response's body](body-of-the-wrong-page.md)
 - [A tab opened with Ctrl+T was taken for the bank's](extension-adopts-new-tab.md)

@@ -51,7 +51,11 @@ impl Machine {
     }
 
     pub(super) fn delivered(&mut self, has_arrived: bool) {
-        let Phase::Delivering(Delivering { delivery, timer: None, next_pause }) = &self.phase else { return };
+        let Phase::Delivering(Delivering { delivery, timer, next_pause }) = &self.phase else { return };
+        // A try may yet succeed during a pause that some other failure of the host's began.
+        if timer.is_some() && !has_arrived {
+            return;
+        }
         let (delivery, pause) = (delivery.clone(), *next_pause);
         match &delivery {
             Delivery::Proof(proof) if has_arrived => self.keep_parcels(|parcel| parcel.proof != *proof),

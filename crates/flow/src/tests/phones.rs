@@ -144,6 +144,13 @@ fn a_shared_proof_is_offered_until_the_marketplace_has_it() {
 }
 
 #[test]
+fn a_proof_that_arrives_during_a_pause_isnt_delivered_again() {
+    let mut sim = undelivered();
+    assert!(sim.send(Event::Delivered { arrived: true }).is_closed() && sim.parcels.is_empty());
+    assert_eq!(sim.wait(60_000).deliveries().len(), 1);
+}
+
+#[test]
 fn a_shared_proof_outlives_the_app_and_goes_only_to_its_own_ask() {
     let (own, mut killed) = (template(json!({})), undelivered());
     let sim = killed.next_ask(&own);
