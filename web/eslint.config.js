@@ -5,7 +5,17 @@ import typescript from "typescript-eslint";
 const markup = ["innerHTML", "outerHTML", "insertAdjacentHTML", "setHTMLUnsafe", "srcdoc"];
 
 export default defineConfig(
-  { ignores: ["**/dist/", "package/build/", "package/src/generated/", "package/wasm/", "eslint.config.js"] },
+  {
+    ignores: [
+      "**/dist/",
+      "package/build/",
+      "package/src/generated/",
+      "package/wasm/",
+      "eslint.config.js",
+      "phone/src/generated.ts",
+      "**/*.cjs",
+    ],
+  },
   js.configs.recommended,
   typescript.configs.recommendedTypeChecked,
   {

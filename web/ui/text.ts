@@ -5,7 +5,7 @@ import type { Piece } from "blindnotary";
 import { h } from "./dom.js";
 
 /** Characters that show nothing, or that reorder their neighbours. Tabs and line ends stay. */
-const INVISIBLE = /((?![\t\n]|\r\n)[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800])/u;
+export const INVISIBLE = /((?![\t\n]|\r\n)[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800])/u;
 /** How much is laid out at a time. A page may have 16 MiB, or a million gaps. */
 const STEP = 20_000;
 /** What a gap or a code counts for, in characters. */

@@ -1,0 +1,18 @@
+# Hosting the flow in React Native, with no native code
+
+Most borrowers bank by phone, where no extension runs. The sources of `react-native-webview` 17.2 and `@preeternal/react-native-cookie-manager` 7.0 decided most of the design. The rejected options were ruled out by reading, and not built.
+
+| Need | Rejected | Chosen |
+|---|---|---|
+| Wipe the login | `incognito` on iOS and `profile` on Android have stores of their own, which the cookie module isn't given. Android can't list cookies | Delete all cookies, and put back the marketplace's |
+| Wipe storage | Neither module can on Android | An empty page at each visited origin. The list is on disk, in case the app is killed |
+| Try a login without a session | React Native's `fetch` follows redirects | The same empty page, opened when cookies are first read |
+| A secret for each load | React Native has no secure random numbers | The prover's WebView makes it |
+| The prover's thread | Android's WebViews share one, so the login page would freeze | A worker from a blob, with the module in the page as gzip |
+| The origin in the bar | iOS reports an address before its page has come, and a script can cause `onLoad` through the history handler | Only a finished load's |
+
+## Testing
+
+A test renderer would give no picture, and WebDriver has no user scripts. So the example runs on `react-native-web` in one view, and its WebViews are other real views: Chromium's by DevTools, and WebKitGTK's by `gjs`.
+
+Two wrong guesses. Chromium's first failures looked like a slow notary, but it treats a page given as text as public, and kept it from the loopback fleet. In WebKit a lost press looked like a hung wipe. The likely cause is that `react-native-web` enables a button just before its handler learns of that, so the tests press until the screen changes.

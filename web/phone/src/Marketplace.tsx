@@ -1,0 +1,108 @@
+// A marketplace's own site in an app, where its `requestProof` works as it does with the extension.
+
+import type { Delivery, HostSettings } from "blindnotary/host";
+import { type ReactElement, useEffect, useMemo, useRef, useState } from "react";
+import { View } from "react-native";
+import { WebView } from "react-native-webview";
+
+import { BankCheck, type BankCheckHandle } from "./BankCheck";
+import { wipeLeftovers } from "./device";
+import { MARKETPLACE_SCRIPT } from "./generated";
+import { type FromMarketplace, originOf, telling, withGiven } from "./messages";
+import { Layer, styles } from "./styles";
+
+/** How long the page has to say that it got an answer. */
+const RECEIPT_MS = 10_000;
+
+export interface MarketplaceProps {
+  /** The page to open. Only pages at its origin can ask. */
+  url: string;
+  /** What the app was built to trust. Never take it from the network. */
+  settings: HostSettings;
+  /** The app's version, which the page can demand with `minVersion`. */
+  version: string;
+}
+
+/** Shows your site, and a `BankCheck` over it whenever the site calls `requestProof`. */
+export function Marketplace({ url, settings, version }: MarketplaceProps): ReactElement {
+  const origin = originOf(url);
+  if (!origin) throw new TypeError(`${url} is no address of a marketplace's page`);
+  const view = useRef<WebView>(null);
+  const check = useRef<BankCheckHandle>(null);
+  const onReceipt = useRef<() => void>(undefined);
+  // The first is under way. A second waits for it to wipe its login.
+  const [[ask], setAsks] = useState<(FromMarketplace & { type: "ask" })[]>([]);
+  const source = useMemo(() => ({ uri: url }), [url]);
+  const script = withGiven(MARKETPLACE_SCRIPT, { origin, version });
+  const [isClean, setClean] = useState(false);
+  // If this fails, so will the next flow's wipe, which tells the borrower.
+  useEffect(
+    () =>
+      void wipeLeftovers(origin)
+        .catch(() => {})
+        .then(() => setClean(true)),
+    [origin],
+  );
+
+  function hear(text: string, sender: string): void {
+    const message = originOf(sender) === origin ? parse(text) : undefined;
+    if (message?.type === "ask") setAsks((asks) => [...asks.slice(0, 1), message]);
+    else if (!message || message.id !== ask?.id) return;
+    if (message.type === "got") onReceipt.current?.();
+    else check.current?.withdraw();
+  }
+
+  function answer(id: string, delivery?: Delivery): void {
+    // The WebView may have gone to another site since the ask.
+    view.current?.injectJavaScript(`if (location.origin === ${JSON.stringify(origin)}) ${telling({ id, delivery })}`);
+  }
+
+  function deliver(id: string, delivery: Delivery): Promise<void> {
+    return new Promise((resolve, reject) => {
+      onReceipt.current = resolve;
+      setTimeout(() => reject(new Error("the page didn't answer")), RECEIPT_MS);
+      answer(id, delivery);
+    });
+  }
+
+  if (!isClean) return <View style={styles.fill} />;
+  return (
+    <View style={styles.fill}>
+      <Layer isInFront={!ask}>
+        <WebView
+          ref={view}
+          source={source}
+          injectedJavaScriptBeforeContentLoaded={script}
+          injectedJavaScript={script}
+          onMessage={({ nativeEvent }) => hear(nativeEvent.data, nativeEvent.url)}
+        />
+      </Layer>
+      {ask && (
+        <Layer isInFront>
+          <BankCheck
+            key={ask.id}
+            ref={check}
+            settings={settings}
+            signed={ask.signed}
+            origin={origin}
+            deliver={(delivery) => deliver(ask.id, delivery)}
+            onClose={() => {
+              answer(ask.id);
+              setAsks((asks) => asks.filter((other) => other !== ask));
+            }}
+          />
+        </Layer>
+      )}
+    </View>
+  );
+}
+
+/** The site may use the bridge for messages of its own. */
+function parse(text: string): FromMarketplace | undefined {
+  try {
+    const message = JSON.parse(text) as FromMarketplace;
+    return typeof message.id === "string" ? message : undefined;
+  } catch {
+    return undefined;
+  }
+}

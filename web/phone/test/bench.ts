@@ -1,0 +1,103 @@
+// Times the example's app on a slow phone: TLS 1.3 and a request of 4 KB, in Chromium with every thread slowed.
+// The notaries and the relay are behind the shaped link. Each run has a new browser.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:https";
+import { loadavg } from "node:os";
+import { setTimeout as sleep } from "node:timers/promises";
+import { parseArgs } from "node:util";
+
+import { byName } from "../../test/browser.js";
+import { Market, REVIEW, startRelay } from "../../test/market.js";
+import { listen, start, startDemo, stopAll, until } from "../../test/stage.js";
+import { throttled } from "../../test/throttle.js";
+import { chromium } from "./chromium.js";
+import { Phone, press, see } from "./phone.js";
+
+const { values: flags } = parseArgs({
+  options: {
+    runs: { type: "string", default: "3" },
+    /** Mbit/s up, Mbit/s down, and the round trip in milliseconds. */
+    link: { type: "string", default: "8/30/70" },
+    slowdown: { type: "string", default: "4" },
+  },
+});
+const LOGIN_MS = 10_000;
+const CHECK_MS = 1500;
+const ROUND_TRIP_MS = Number(flags.link.split("/")[2]);
+
+const demo = await startDemo();
+const market = await Market.start(demo);
+let loggedInAt = 0;
+const identity = { cert: demo.read("bank/chain.pem"), key: demo.read("bank/key.pem") };
+const server = createServer({ ...identity, minVersion: "TLSv1.3" }, ({ method, url, headers }, response) => {
+  function answer(): void {
+    if (url === "/me") return void response.setHeader("Content-Type", "application/json").end('{"name":"Ann"}');
+    response.setHeader("Content-Type", "text/html");
+    if (method !== "POST") return void response.end('<form method="post"><button>Log in</button></form>');
+    loggedInAt = performance.now();
+    response.setHeader("Set-Cookie", `id=${crypto.randomUUID().padEnd(3900, "x")}; Secure; HttpOnly`);
+    response.end('<script>fetch("/me")</script>');
+  }
+  // The WebView's own requests don't pass the link, so they wait out its round trip here.
+  setTimeout(answer, (method === "POST" ? CHECK_MS : 0) + (headers["sec-fetch-site"] ? ROUND_TRIP_MS : 0));
+});
+const site = `harbor.test:${await listen(server)}`;
+const shaper = start(
+  "examples/shape",
+  flags.link,
+  new URL(await startRelay(demo, [site])).host,
+  ...demo.notaries.map((it) => it.replace(/^ws:\/\/|\/$/g, "")),
+);
+const [relay, ...notaries] = (await shaper.next<string[]>()).map((address) => `ws://${address}`);
+const request = { url: `https://${site}/me`, headers: { Cookie: "id={{id}}" }, fields: { name: { select: "/name" } } };
+const template = market.sign({ login: `https://${site}/`, requests: [request] });
+
+async function downloaded(): Promise<number> {
+  shaper.child.stdin.write("\n");
+  return (await shaper.next<{ down: number }>()).down;
+}
+
+/** The most that a process has had resident, with the browser's shared code. */
+function peakMiB(pid: number): number {
+  return Number(/VmHWM:\s*(\d+)/.exec(readFileSync(`/proc/${pid}/status`, "utf8"))![1]) >> 10;
+}
+
+async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string> {
+  const before = await downloaded();
+  const phone = new Phone(engine, demo);
+  const page = await phone.launch(market.origin);
+  const signed = await market.ask(template, { relays: [relay!], notaries: notaries.map(byName) });
+  await until("the page's script", () => page.evaluate("'requestProof' in window"));
+  await page.evaluate(`void requestProof(${JSON.stringify(signed)}).then((it) => (window.answer = it.status))`);
+  const { driver } = engine.browser;
+  const waited = await throttled(driver.process()!.pid!, Number(flags.slowdown), async () => {
+    await phone.choose("Agree and log in");
+    const bank = await phone.view(`https://${site}`);
+    await see(bank, "Log in");
+    await sleep(LOGIN_MS - CHECK_MS);
+    await press(bank, "Log in");
+    await see(phone.app, REVIEW);
+    return (performance.now() - loggedInAt) / 1000;
+  });
+  // Only a finished proof names its notary.
+  await press(phone.app, "Details");
+  await see(phone.app, "Notary:");
+  const { processInfo } = await (await driver.target().createCDPSession()).send("SystemInfo.getProcessInfo");
+  const peaks = processInfo.filter(({ type }) => type === "renderer").map(({ id }) => peakMiB(id));
+  await phone.choose("Share");
+  assert.equal(await until("the answer", () => page.evaluate("window.answer")), "shared");
+  const megabytes = ((await downloaded()) - before) / 1e6;
+  const memory = `peak of each page's process ${peaks.sort((a, b) => b - a).join(", ")} MiB`;
+  return `review after ${waited.toFixed(2)} s; ${memory}; ${megabytes.toFixed(1)} MB down; load average ${loadavg()[0]!.toFixed(0)}`;
+}
+
+try {
+  for (let turn = 0; turn < Number(flags.runs); turn++) {
+    const engine = await chromium(demo);
+    console.log(await run(engine).finally(() => engine.stop()));
+  }
+} finally {
+  await stopAll();
+}

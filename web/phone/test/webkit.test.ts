@@ -1,0 +1,4 @@
+import { webkit } from "./webkit.js";
+import { story } from "./story.js";
+
+story("webkit", webkit);
