@@ -20,10 +20,13 @@ const { values: flags } = parseArgs({
     runs: { type: "string", default: "3" },
     /** Mbit/s up, Mbit/s down, and the round trip in milliseconds. */
     link: { type: "string", default: "8/30/70" },
+    /** The template declares its cookie's length, so the session that is prepared is large enough. */
+    declared: { type: "boolean", default: false },
     slowdown: { type: "string", default: "4" },
   },
 });
 const LOGIN_MS = 10_000;
+const COOKIE_BYTES = 3900;
 const CHECK_MS = 1500;
 const ROUND_TRIP_MS = Number(flags.link.split("/")[2]);
 
@@ -37,7 +40,7 @@ const server = createServer({ ...identity, minVersion: "TLSv1.3" }, ({ method, u
     response.setHeader("Content-Type", "text/html");
     if (method !== "POST") return void response.end('<form method="post"><button>Log in</button></form>');
     loggedInAt = performance.now();
-    response.setHeader("Set-Cookie", `id=${crypto.randomUUID().padEnd(3900, "x")}; Secure; HttpOnly`);
+    response.setHeader("Set-Cookie", `id=${crypto.randomUUID().padEnd(COOKIE_BYTES, "x")}; Secure; HttpOnly`);
     response.end('<script>fetch("/me")</script>');
   }
   // The WebView's own requests don't pass the link, so they wait out its round trip here.
@@ -52,7 +55,8 @@ const shaper = start(
 );
 const [relay, ...notaries] = (await shaper.next<string[]>()).map((address) => `ws://${address}`);
 const request = { url: `https://${site}/me`, headers: { Cookie: "id={{id}}" }, fields: { name: { select: "/name" } } };
-const template = market.sign({ login: `https://${site}/`, requests: [request] });
+const holes = flags.declared ? { id: { length: COOKIE_BYTES } } : undefined;
+const template = market.sign({ login: `https://${site}/`, holes, requests: [request] });
 
 async function downloaded(): Promise<number> {
   shaper.child.stdin.write("\n");
