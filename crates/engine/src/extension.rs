@@ -10,7 +10,7 @@ use crate::supply::{Base, Demand, OwnBits, Shelf, Supply, TheirBits, Unanswered}
 
 /// The most batches whose MACs a borrower in WebAssembly keeps from the check's pass over their trees.
 /// That spares a second pass. With AES instructions, the memory is worth more.
-const KEPT_BATCHES: usize = if cfg!(target_family = "wasm") { 12 } else { 0 };
+const KEPT_BATCHES: usize = 12;
 
 /// Each party's view of the borrower's first message, which travels in its hello.
 pub enum Start<'a> {
@@ -155,7 +155,8 @@ impl Extension {
         let holder = silent::Holder::new(&base.hash, &base.bits, base.macs, &trees)?;
         channel.send(&holder.challenge());
         channel.flush(link).await?;
-        let mut macs = vec![Secret::default(); own_batches.min(KEPT_BATCHES)];
+        let kept = if cfg!(target_family = "wasm") { own_batches.min(KEPT_BATCHES) } else { 0 };
+        let mut macs = vec![Secret::default(); kept];
         let expected = holder.expect(&mut macs);
         let answer = channel.expect(silent::RESPONSE_LEN + silent::CHALLENGE_LEN);
         let answer = channel.collect(link, answer).await?;
