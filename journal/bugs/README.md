@@ -169,6 +169,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## Where a response ends
 
+- [Our own download cost a POST its marker](download-delays-the-rehearsal.md)
 - [A KeyUpdate before the page took 60 s to be refused](key-update-refused-late.md)
 - [A memo forged the next response of a shared session](memo-forges-the-next-response.md)
 - [A memo imitated the line `Met` on a terminal](memo-imitates-a-line.md)
@@ -188,6 +189,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## Failover, waits and advice
 
+- [A bot filter's refusal was blamed on the login](filter-blamed-on-the-login.md)
 - [A borrower kept its bank waiting for over 30 s](bank-kept-waiting.md)
 - [A bank that restarted behind a load balancer was called unsupported](bank-restart-gives-up.md)
 - [A notary that named dead addresses held a borrower for minutes](dead-addresses-hold-borrower.md)
