@@ -13,10 +13,21 @@ const BEGIN_MS: u64 = 1_767_225_600_000;
 /// A term, or a claim's number, beyond all that were used before `now_ms`, even if every disk has forgotten them. It
 /// counts tenths of a second, and no log elects leaders or starts replicas at that pace.
 pub(crate) fn by_clock(now_ms: u64) -> u64 {
-    now_ms.saturating_sub(BEGIN_MS) / 100
+    // Once the clocks are mended, `check` must still pass it.
+    (now_ms.saturating_sub(BEGIN_MS) / 100).min(BEGIN_MS)
 }
 
 /// Refuses a message with this term or number.
 pub(crate) fn check(count: u64, now_ms: u64) -> Result<(), &'static str> {
     (count <= ALWAYS.saturating_add(now_ms)).then_some(()).ok_or("no honest term or claim is that high")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_right_clock_accepts_the_term_that_any_wrong_one_gave() {
+        assert_eq!(check(by_clock(u64::MAX) + 1_000_000, BEGIN_MS), Ok(()));
+    }
 }

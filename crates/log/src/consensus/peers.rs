@@ -191,13 +191,15 @@ impl Peers {
         configured: Vec<String>,
         clock: WallClock,
     ) -> Self {
+        let log = folder.raft_log.clone();
+        let last_term = move || log.last().map_or(0, |last| last.leader_id.term);
         Self {
             own: folder.id,
             lineage: folder.lineage.clone(),
             epoch: folder.epoch().cloned(),
             epochs,
             is_superseded: folder.is_superseded,
-            register: Arc::new(Mutex::new(Register::new(folder.id, folder.starts.clone()))),
+            register: Arc::new(Mutex::new(Register::new(folder.id, folder.starts.clone(), last_term))),
             connector,
             configured,
             ledger: folder.ledger.clone(),

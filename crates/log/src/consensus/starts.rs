@@ -10,6 +10,9 @@
 //!
 //! The operator's word that a seat is gone travels in the same way, so every later leader knows of it, and shows it to that
 //! seat if it returns. So does the term at which the log last resumed after an outage.
+//!
+//! A disk that such a recovery didn't hear may have batches of later terms all the same, if the clocks were wrong. Terms
+//! then don't say which history is the log's, so it *contests* them, and every disk keeps its last batches.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -52,7 +55,12 @@ impl Starts {
 
     /// The term at which the log last resumed after an outage.
     pub fn resumed_at(&self) -> Option<u64> {
-        self.0.get(&RaftId::RESUMED).map(|claim| claim.number)
+        self.resumption().map(|claim| claim.number)
+    }
+
+    /// That term, with the token of the start that gathered the testimonies.
+    pub fn resumption(&self) -> Option<Claim> {
+        self.0.get(&RaftId::RESUMED).copied()
     }
 
     /// Whether it has each claim of `other`, or a later one. No answer waits for the term of an outage to be known or saved,
@@ -71,14 +79,24 @@ pub(crate) struct Register {
     term: Option<(Vote, Starts)>,
     /// The tokens of the starts for which this disk has testified, or may have before this process.
     witnessed: BTreeSet<u64>,
-    /// The latest term at which the log resumed without a testimony of this disk that it could rank.
+    /// The latest term at which the log resumed without a testimony of this disk.
     passed_over: Option<u64>,
+    /// Gives the term of this disk's last batch.
+    last_term: Box<dyn Fn() -> u64 + Send>,
 }
 
 impl Register {
-    pub fn new(id: RaftId, known: Starts) -> Self {
+    pub fn new(id: RaftId, known: Starts, last_term: impl Fn() -> u64 + Send + 'static) -> Self {
         let witnessed = known.0.values().map(|claim| claim.token).collect();
-        Self { id, known, own: None, term: None, witnessed, passed_over: None }
+        Self {
+            id,
+            known,
+            own: None,
+            term: None,
+            witnessed,
+            passed_over: None,
+            last_term: Box::new(last_term),
+        }
     }
 
     pub fn known(&self) -> &Starts {
@@ -90,7 +108,11 @@ impl Register {
             && Some(resumed) > self.known.0.get(&RaftId::RESUMED)
             && !self.witnessed.contains(&resumed.token)
         {
-            self.pass_over(resumed.number);
+            self.passed_over = Some(resumed.number);
+            let last_term = (self.last_term)();
+            if last_term > resumed.number {
+                self.learn(&Starts([(RaftId::CONTESTED, Claim { number: last_term, token: 0 })].into()));
+            }
         }
         for (&id, &claim) in &starts.0 {
             let known = self.known.0.entry(id).or_insert(claim);
@@ -118,14 +140,10 @@ impl Register {
         self.learn(&Starts([(RaftId::RESUMED, Claim { number: term, token: start })].into()));
     }
 
-    /// Records that leaders after `term` may lack batches of this disk that were confirmed.
-    pub fn pass_over(&mut self, term: u64) {
-        self.passed_over = self.passed_over.max(Some(term));
-    }
-
-    /// The latest term at which the log went on without regard to this disk.
+    /// The latest term in which this disk may hold confirmed batches that later leaders lack.
     pub fn passed_over_at(&self) -> Option<u64> {
-        self.passed_over.max(self.given_up_at(self.id.seat()))
+        let contested = self.known.0.get(&RaftId::CONTESTED).map(|claim| claim.number);
+        self.passed_over.max(self.given_up_at(self.id.seat())).max(contested)
     }
 
     /// The latest term whose batches an outage may have taken from the log.
@@ -189,7 +207,7 @@ mod tests {
     #[test]
     fn a_candidacy_that_began_before_a_claim_never_shows_it_and_nor_does_the_superseded() {
         let [mut original, mut clone, mut candidate] =
-            [0, 0, 1].map(|seat| Register::new(RaftId::founder(seat), Starts::default()));
+            [0, 0, 1].map(|seat| Register::new(RaftId::founder(seat), Starts::default(), || 0));
         let vote = |term| Vote::new(term, RaftId::founder(1));
         original.claim(None);
         clone.learn(&original.shown());

@@ -32,6 +32,8 @@ impl RaftId {
     pub const NOBODY: Self = Self(u64::MAX);
     /// No replica's id. The claim to it records the term at which the log last resumed after an outage.
     pub const RESUMED: Self = Self(1 << 63 | 1 << 8);
+    /// No replica's id. The claim to it records the last term that two histories may both have reached.
+    pub const CONTESTED: Self = Self(1 << 63 | 2 << 8);
 
     pub fn founder(seat: u8) -> Self {
         Self(seat.into())

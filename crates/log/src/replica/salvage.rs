@@ -25,7 +25,7 @@ use crate::{
     store::{
         files::damage,
         folder::Flaw,
-        ledger::Ledger,
+        ledger::{Ledger, preview::Preview},
         lost::{self, Unchecked},
         machine::Progress,
         raft_log::RaftLog,
@@ -104,16 +104,10 @@ impl Salvage {
         let mut kept_for = self.kept_for.lock().await;
         if *kept_for < term && self.log.last().is_some_and(|last| last.leader_id.term <= term) {
             let first = self.core.progress.borrow().applied.next_index();
-            let unchecked = |entry: RaftEntry| match entry.payload {
-                EntryPayload::Normal(batch) if batch.entry_count() > 0 => {
-                    Some(Unchecked { id: entry.log_id, entries: batch.entries().to_vec() })
-                }
-                _ => None,
-            };
             let batches = self.log.clone().try_get_log_entries(first..).await?;
-            let batches: Vec<_> = batches.into_iter().filter_map(unchecked).collect();
-            let folder = self.folder.clone();
-            self.core.ledger.jobs.run(move || lost::keep_unchecked(&folder, term, &batches)).await?;
+            let (folder, ledger) = (self.folder.clone(), self.core.ledger.clone());
+            let keep = move || lost::keep_unchecked(&folder, term, &accepted(&ledger, &batches));
+            self.core.ledger.jobs.run(keep).await?;
             self.has_kept.notify_one();
         }
         *kept_for = term.max(*kept_for);
@@ -155,7 +149,7 @@ impl Salvage {
                 jobs.run(move || lost::settle_unread(&folder, term)).await?;
                 continue;
             }
-            let lacking = self.lacking(term, batches?).await?;
+            let lacking = self.lacking(batches?).await?;
             let entries = lacking.len();
             jobs.run(move || lost::settle(&folder, term, &lacking)).await?;
             if entries > 0 {
@@ -170,23 +164,26 @@ impl Salvage {
         Ok(())
     }
 
-    /// The entries of `batches` that the log lacks, but for those that it has judged and refused.
-    async fn lacking(&self, term: u64, batches: Vec<Unchecked>) -> io::Result<Vec<Entry>> {
-        let mut dropped = Vec::new();
-        let judged = match self.core.seen.filter(|seen| seen.size <= self.core.ledger.size()) {
-            Some(seen) if self.core.root_at(seen.size).await == Ok(seen.root) => seen.applied,
-            _ => None,
-        };
-        let judged = judged.filter(|id| id.leader_id.term <= term);
-        for Unchecked { id, entries } in batches.into_iter().filter(|batch| Some(batch.id) > judged) {
-            let present = self.log.clone().try_get_log_entries(id.index..=id.index).await?;
-            if present.first().is_none_or(|batch| batch.log_id != id) {
-                dropped.extend(entries);
-            }
-        }
+    /// The entries of `batches` that the log lacks.
+    async fn lacking(&self, batches: Vec<Unchecked>) -> io::Result<Vec<Entry>> {
+        let entries: Vec<_> = batches.into_iter().flat_map(|batch| batch.entries).collect();
         let ledger = self.core.ledger.clone();
-        self.core.ledger.jobs.run_past_damage(move || not_in(&ledger, &dropped)).await
+        self.core.ledger.jobs.run_past_damage(move || not_in(&ledger, &entries)).await
     }
+}
+
+/// What `batches` would add to the ledger. No other entry of theirs can have had a receipt. From where the ledger can't be
+/// read, all count.
+fn accepted(ledger: &Ledger, batches: &[RaftEntry]) -> Vec<Unchecked> {
+    let mut preview = Preview::of(ledger).ok();
+    let judge = |entry: &RaftEntry| {
+        let EntryPayload::Normal(batch) = &entry.payload else { return None };
+        let all = batch.entries();
+        let accepted = preview.as_mut().and_then(|preview| preview.apply(batch.time_ms, &all[..]).ok());
+        preview.take_if(|_| accepted.is_none());
+        Some(Unchecked { id: entry.log_id, entries: accepted.unwrap_or_else(|| all.to_vec()) })
+    };
+    batches.iter().filter_map(judge).filter(|batch| !batch.entries.is_empty()).collect()
 }
 
 /// Those of `entries` that the ledger lacks. An attestation comes after its key's registration, without which it

@@ -5,6 +5,7 @@
 //!
 //! If all their holders have been rolled back, entries are lost unnoticed, and a disk that has them may yet return. So the
 //! log resumes at a term that the clocks give. No term is then used twice, and no such disk passes for the longest log.
+//! With wrong clocks it may, and it then [contests](crate::consensus::starts) its terms, so that nothing is erased.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -14,7 +15,11 @@ use tokio::time::timeout;
 
 use super::{core::Core, restore};
 use crate::{
-    consensus::{counters, peers::Peer, starts::GivenUp},
+    consensus::{
+        counters,
+        peers::Peer,
+        starts::{Claim, GivenUp},
+    },
     protocol::peer::{PeerReply, PeerRequest, Standing, Testimony},
     raft::types::{LogId, RaftId, Vote},
 };
@@ -82,8 +87,8 @@ async fn ask_all(core: &Core) -> Option<Heard> {
         longest.roster.voter_ids().filter(|&id| !answers(id)).map(RaftId::seat).collect();
     let missing = Vec::from_iter(missing);
     // A disk that missed the last outage must hear of it, and keep its last batches, before this one takes its place.
-    let last_outage = core.peers.register.lock().resumed_at();
-    let was_used = last_outage < longest.last.map(|id| id.leader_id.term);
+    let last_outage = core.peers.register.lock().known().resumption();
+    let was_used = last_outage.map(|it| it.number) < longest.last.map(|id| id.leader_id.term);
     if was_used && resumed_at.iter().any(|known| *known < last_outage) {
         return None;
     }
@@ -95,10 +100,6 @@ async fn ask_all(core: &Core) -> Option<Heard> {
     let mut register = core.peers.register.lock();
     let term = register.known().highest_number().max(least?).max(own_term);
     register.resume(start, term);
-    // Clocks that are behind the terms can't tell which of two histories is the later.
-    if word_term.max(Some(by_clock)) < Some(own_term) {
-        register.pass_over(term);
-    }
     let vote = std::cmp::max_by_key(vote, Vote::new(term, RaftId::NOBODY), |vote| vote.leader_id);
     Some(Heard::Enough(vote, longest.last))
 }
@@ -145,9 +146,9 @@ fn is_from_before(core: &Core, seat: u8) -> bool {
 }
 
 /// A witness's answer, and the term at which the log last resumed as far as it knows.
-async fn hear(core: &Core, peer: Arc<Peer>, start: u64) -> Option<((Testimony, Standing), Option<u64>)> {
+async fn hear(core: &Core, peer: Arc<Peer>, start: u64) -> Option<((Testimony, Standing), Option<Claim>)> {
     let reply = timeout(PATIENCE, peer.call(PeerRequest::Testify { start }, PATIENCE)).await;
     let Ok(Ok(PeerReply::Testified(testimony, standing, _, starts))) = reply else { return None };
     core.peers.register.lock().learn(&starts);
-    Some(((testimony, standing), starts.resumed_at()))
+    Some(((testimony, standing), starts.resumption()))
 }

@@ -198,6 +198,38 @@ async fn intact_disks_that_know_of_no_commit_keep_their_entries_even_with_wrong_
     assert_recoverable(&mut cluster, 1, &confirmed).await;
 }
 
+/// The log resumes while the clocks are behind, so the forgotten history keeps the later terms. They are right again when
+/// its disk returns, and no replica knows that its last batches were confirmed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_is_erased_though_the_log_resumed_while_the_clocks_were_behind() {
+    let mut cluster = snapshotted_log().await;
+    run_ahead(&mut cluster).await;
+    run_ahead(&mut cluster).await;
+    let forgotten = cluster.notary().await.issue(1).await.remove(0);
+    cluster.verify(std::slice::from_ref(&forgotten)).await;
+    power_cut(&mut cluster, |cluster| {
+        snapshot(cluster, "ahead");
+        (0..3).for_each(|seat| revert(cluster, "first", seat));
+        set_clocks(cluster, -HOUR_MS);
+    });
+    cluster.await_leader().await;
+    set_clocks(&cluster, 0);
+    let confirmed = cluster.notary().await.issue(1).await.remove(0);
+    cluster.verify(std::slice::from_ref(&confirmed)).await;
+    power_cut(&mut cluster, |cluster| {
+        revert(cluster, "ahead", 0);
+        for node in &cluster.nodes {
+            fs::remove_file(node.config.data_dir.join("seen")).ok();
+        }
+    });
+    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
+    match log.attestation(confirmed.session, deadline()).await.unwrap() {
+        None => assert_recoverable(&mut cluster, 1, &confirmed).await,
+        // A slow machine has held more elections in the later history.
+        Some(_) => assert_recoverable(&mut cluster, 0, &forgotten).await,
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_checkpoint_from_before_the_word_does_not_halt_a_replica_that_was_waiting_to_compare_it() {
     let mut cluster = snapshotted_log().await;

@@ -4,6 +4,7 @@
 //! is the last snapshot's, and Raft applies the later entries again, to the same effect.
 
 pub(crate) mod losses;
+pub(crate) mod preview;
 pub(crate) mod queries;
 mod snapshot;
 mod staging;

@@ -1,0 +1,118 @@
+//! Judges batches that the ledger has not applied, and changes nothing.
+
+use std::{collections::HashMap, io};
+
+use blindnotary_trust::{Entry, LostEntry, PublicKey, Revocation};
+
+use super::Ledger;
+use crate::judge::{History, Subject, Verdict, bars, judge};
+
+/// The ledger as it would be after some more batches.
+pub(crate) struct Preview<'a> {
+    ledger: &'a Ledger,
+    added: HashMap<Subject, (u64, Entry)>,
+    revocations: Vec<Revocation>,
+    size: u64,
+    time_ms: u64,
+    floor_ms: u64,
+}
+
+impl<'a> Preview<'a> {
+    pub fn of(ledger: &'a Ledger) -> io::Result<Self> {
+        Ok(Self {
+            ledger,
+            added: HashMap::new(),
+            revocations: Vec::new(),
+            size: ledger.size(),
+            time_ms: ledger.time_ms(),
+            floor_ms: ledger.floor_ms()?,
+        })
+    }
+
+    /// Takes the next batch, whose time is `clock_ms`, and gives the entries that it would add to the log.
+    pub fn apply(&mut self, clock_ms: u64, entries: &[Entry]) -> io::Result<Vec<Entry>> {
+        self.time_ms = self.time_ms.max(clock_ms);
+        let mut accepted = Vec::new();
+        for entry in entries {
+            if judge(&self.ledger.root, self, self.time_ms, entry)? == Verdict::Append {
+                self.push(clock_ms, entry);
+                accepted.push(entry.clone());
+            }
+        }
+        Ok(accepted)
+    }
+
+    fn push(&mut self, clock_ms: u64, entry: &Entry) {
+        self.added.insert(Subject::of(entry), (self.size, entry.clone()));
+        self.size += 1;
+        match entry {
+            Entry::Revocation(revocation) => self.revocations.push(Revocation::clone(revocation)),
+            Entry::TimeReset { to_ms, .. } => {
+                self.time_ms = self.time_ms.min(clock_ms.max(*to_ms));
+                self.floor_ms = self.floor_ms.min(*to_ms);
+            }
+            Entry::Loss(loss) => self.floor_ms = loss.to_ms,
+            _ => {}
+        }
+    }
+}
+
+impl History for Preview<'_> {
+    type Error = io::Error;
+
+    fn find(&self, subject: Subject) -> io::Result<Option<(u64, Entry)>> {
+        self.added.get(&subject).map_or_else(|| self.ledger.find(subject), |found| Ok(Some(found.clone())))
+    }
+
+    fn is_revoked(&self, node: PublicKey) -> bool {
+        self.ledger.is_revoked(node) || bars(&self.revocations, node, self.size)
+    }
+
+    fn voids(&self, lost: &LostEntry) -> bool {
+        self.ledger.voids(lost) || self.revocations.iter().any(|it| lost.is_voided_by(it))
+    }
+
+    fn floor_ms(&self) -> io::Result<u64> {
+        Ok(self.floor_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindnotary_trust::{Loss, LossCause, Scope, testing::Fleet};
+
+    use super::*;
+    use crate::store::folder;
+
+    #[test]
+    fn it_accepts_just_what_the_ledger_then_does() {
+        let (fleet, dir) = (Fleet::new(), tempfile::tempdir().unwrap());
+        let path = dir.path().join("entries");
+        Ledger::create(&path, 4, &()).unwrap();
+        let ledger =
+            Ledger::open::<()>(&path, fleet.root.key(), folder::lock(dir.path()).unwrap()).unwrap().0;
+        let [first, second, late] = [9000, 9000, 90_000].map(|time_ms| fleet.session(time_ms));
+        let commit = |session, byte| Entry::Commitment { session, digest: [byte; 32] };
+        let key = &fleet.signing_key;
+        let entries = [
+            commit(first, 1),
+            commit(first, 2),
+            commit(late, 1),
+            Entry::KeyRegistered(Box::new(key.certificate().clone())),
+            key.attest(first, [1; 32]),
+            Entry::Loss(Loss { cause: LossCause::Restore { epoch: 1 }, from_ms: 0, to_ms: 9500 }),
+            commit(second, 2),
+            Entry::TimeReset { from_ms: 10_000, to_ms: 8000 },
+            commit(second, 1),
+            Entry::Revocation(Box::new(fleet.root.revoke(fleet.notary.certificate(), Scope::FromIndex(0)))),
+            key.attest(second, [1; 32]),
+        ];
+        let accepted = Preview::of(&ledger).unwrap().apply(10_000, &entries).unwrap();
+        assert_eq!((accepted.len(), ledger.size()), (7, 0));
+        ledger.advance(10_000);
+        for entry in &entries {
+            ledger.apply(entry).unwrap().ok();
+        }
+        assert_eq!(ledger.entries(0..ledger.size()).unwrap(), accepted);
+    }
+}
