@@ -64,6 +64,8 @@ pub enum Case {
     MovedSeat,
     /// A clone of a replica's disk starts while that replica is cut off, and the others are parted between the two.
     Clones,
+    /// The syncs of most replicas, or of all, begin to take seconds.
+    SlowDisks,
 }
 
 use Case::*;
@@ -73,7 +75,9 @@ impl Case {
         event(format_args!("case: {self:?}"));
         let sites = match self {
             Rollbacks if chance(12) => &[0, 0, 0, 1, 1, 2, 2][..],
-            Restores | Rollbacks | Forward | Damage | Clones if chance(60) => &[0, 0, 1, 1, 2][..],
+            Restores | Rollbacks | Forward | Damage | Clones | SlowDisks if chance(60) => {
+                &[0, 0, 1, 1, 2][..]
+            }
             LateSnapshotReply | OverwrittenRoster | EmptyWitness | TwoOldDisks => &[0, 0, 1, 1, 2][..],
             _ => &[0, 1, 2],
         };
@@ -100,6 +104,7 @@ impl Case {
             Forward => rollbacks::go_forward(&mut run).await,
             Damage => damage::play(&mut run).await,
             Clones => clones::play(&mut run).await,
+            SlowDisks => slow_disks(&mut run).await,
             DeposedLeader => deposed_leader(&run, &seats).await,
             LateSnapshotReply => late_snapshot_reply(&run, &seats).await,
             CutSnapshot => cut_snapshot(&seats).await,
@@ -359,6 +364,24 @@ async fn unreachable_leader(run: &Run, leader: &Seat) -> Option<()> {
     run.await_issuance("another replica leads").await;
     event(format_args!("receipts stopped for {} ms", now_ms() - closed_ms));
     Some(())
+}
+
+/// The log must go on giving receipts. The last step is reached if its leader then stays.
+async fn slow_disks(run: &mut Run) -> Option<()> {
+    let fleet = run.fleet.clone();
+    let seats = fleet.shuffled(false);
+    let slow = &seats[..pick(&[seats.len() / 2 + 1, seats.len()])];
+    let sync_ms = pick(&[1600, 2200]);
+    event(format_args!("syncs take {sync_ms} ms on machines {:?}", machines(slow)));
+    slow.iter().for_each(|seat| change(seat, |machine| machine.sync_ms = sync_ms));
+    run.resume_ms = 20 * sync_ms;
+    run.await_issuance("slow disks give receipts").await;
+    run.await_issuance("they give more").await;
+    let term = fleet.term_after(seats[0], 0).await?;
+    run.await_issuance("they go on").await;
+    let is_steady = fleet.term_after(seats[0], 0).await? == term;
+    slow.iter().for_each(|seat| change(seat, |machine| machine.sync_ms = 2));
+    is_steady.then_some(())
 }
 
 async fn malformed(run: &Run, leader: &Seat) -> Option<()> {

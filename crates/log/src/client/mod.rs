@@ -3,6 +3,7 @@
 pub(crate) mod gone;
 mod lost;
 pub(crate) mod reader;
+mod route;
 mod tracker;
 
 use std::{sync::Arc, time::Duration};
@@ -13,12 +14,13 @@ use blindnotary_trust::{
     Role, SessionId,
 };
 use parking_lot::Mutex;
+use route::Route;
 use tokio::{
     sync::Semaphore,
     task::AbortHandle,
     time::{Instant, sleep, timeout, timeout_at},
 };
-use tracker::{Route, Tracker};
+use tracker::Tracker;
 
 use crate::{
     epochs::EpochMemory,
@@ -34,7 +36,8 @@ use crate::{
 
 /// How long the log counts as reachable after a leader's last answer: longer than an election takes.
 const REACHABLE: Duration = Duration::from_secs(2);
-const PATIENCE: Duration = Duration::from_secs(5);
+/// Long enough for slow disks. The polls notice a leader that is lost.
+const PATIENCE: Duration = Duration::from_secs(25);
 const RETRY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_millis(500);
 /// The most requests under way at once. A backlog waits here, in order, where it costs the leader nothing.
@@ -332,7 +335,7 @@ impl LogClient {
                     Ok(Reply::Refused(refusal)) => return Err(refusal.into()),
                     Ok(Reply::Retry(obstacle @ (Obstacle::Busy | Obstacle::NewLeader))) => {
                         trouble = Some(obstacle.to_string());
-                        sleep(pause.mul_f32(0.5 + rand::random::<f32>())).await;
+                        sleep(jittered(pause)).await;
                         pause = LONGEST_RETRY.min(2 * pause);
                         continue;
                     }
@@ -345,7 +348,8 @@ impl LogClient {
                 };
                 trouble = Some(why);
                 tracker.suspect();
-                timeout(RETRY, leaders.changed()).await.ok();
+                timeout(jittered(pause), leaders.changed()).await.ok();
+                pause = LONGEST_RETRY.min(2 * pause);
             }
         };
         timeout_at(deadline, attempts).await.unwrap_or_else(|_| {
@@ -353,6 +357,11 @@ impl LogClient {
             Err(if self.is_reachable() { LogError::Unavailable(why) } else { self.lost() })
         })
     }
+}
+
+/// About `pause`, so that clients which failed together don't return together.
+fn jittered(pause: Duration) -> Duration {
+    pause.mul_f32(0.5 + rand::random::<f32>())
 }
 
 fn notaries(reply: Reply) -> Option<Vec<NotaryLoad>> {

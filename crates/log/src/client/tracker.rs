@@ -1,7 +1,8 @@
 //! Keeps track of which replica leads.
 //!
 //! While the leader answers, only it is polled. As soon as it fails to, all replicas are, and the first to report
-//! that it is committing takes its place. A paused or cut-off leader thus costs no time-out of an append.
+//! that it is committing takes its place. A paused or cut-off leader thus costs no time-out of an append. A replica
+//! that doesn't lead holds such a poll for about a second, so a search adds little to its load.
 //!
 //! One that stands for election, or has only just won, gets the appends already, so that they travel with its first batch.
 //!
@@ -21,7 +22,7 @@ use std::{
 };
 
 use blindnotary_net::Connector;
-use blindnotary_trust::{Certificate, Revocation, canonical};
+use blindnotary_trust::{Certificate, Revocation};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -29,15 +30,16 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+use super::{
+    jittered,
+    route::{PATIENCE, Route},
+};
 use crate::{
     consensus::peers::FAR_MS,
     epochs::EpochMemory,
-    protocol::{
-        message::{Reply, Request},
-        status::{State, Status},
-    },
+    protocol::status::{State, Status},
     revoked::Revoked,
-    rpc::{Remote, unexpected},
+    rpc::Remote,
 };
 
 const POLL: Duration = Duration::from_millis(400);
@@ -46,7 +48,8 @@ const SEARCH: Duration = Duration::from_millis(50);
 const KEEP_WARM: Duration = Duration::from_secs(5);
 /// A leader that takes longer than this over a poll is in doubt.
 const SLOW: Duration = Duration::from_millis(400);
-const PATIENCE: Duration = Duration::from_secs(2);
+/// The time between two tries of a detour, through any followers. Each costs the leader too.
+const DETOURS: Duration = Duration::from_millis(300);
 
 /// The latest word from a leader.
 pub(super) struct Contact {
@@ -82,44 +85,6 @@ impl Polled {
     }
 }
 
-/// A way to the leader.
-pub(super) struct Route {
-    remote: Arc<Remote>,
-    /// Whether the replica passes requests on.
-    detour: bool,
-    /// Those in its last status, which it can leave out of the next.
-    revocations: Mutex<Vec<Revocation>>,
-}
-
-impl Route {
-    pub async fn call(&self, request: &Request, patience: Duration) -> io::Result<Reply> {
-        if self.detour {
-            self.remote.call(&Request::Forward(canonical::encode(request)), patience).await
-        } else {
-            self.remote.call(request, patience).await
-        }
-    }
-
-    async fn status(&self) -> io::Result<Status> {
-        // After a failure the replica may be another.
-        let known = std::mem::take(&mut *self.revocations.lock());
-        let unless = |last: &Revocation| Request::StatusUnless(known.len() as u64, last.signature);
-        let reply = if self.detour {
-            self.call(&Request::Status, PATIENCE).await
-        } else {
-            self.remote.probe(&known.last().map_or(Request::Status, unless), PATIENCE).await
-        };
-        let status = match reply? {
-            Reply::Status(status) => status,
-            Reply::ShortStatus(status) => Status { revocations: known, ..status },
-            Reply::Retry(obstacle) => return Err(io::Error::other(obstacle)),
-            _ => return Err(unexpected()),
-        };
-        self.revocations.lock().clone_from(&status.revocations);
-        Ok(status)
-    }
-}
-
 /// What the replica at one address last said of itself.
 struct Sighting {
     seat: u8,
@@ -147,6 +112,8 @@ pub(super) struct Tracker {
     newest_term: AtomicU64,
     /// The addresses that replicas name for the seats, which may be newer than the configured ones.
     named: watch::Sender<Vec<String>>,
+    /// Held by the detour whose turn it is.
+    detour_turn: tokio::sync::Mutex<()>,
 }
 
 impl Tracker {
@@ -166,6 +133,7 @@ impl Tracker {
             leader_known,
             newest_term,
             named,
+            detour_turn: tokio::sync::Mutex::default(),
         }
     }
 
@@ -260,8 +228,7 @@ impl Tracker {
     }
 
     async fn poll(self: Arc<Self>, address: String, remote: Arc<Remote>) {
-        let [direct, detour] = [false, true]
-            .map(|detour| Arc::new(Route { remote: remote.clone(), detour, revocations: Mutex::default() }));
+        let [direct, detour] = Route::both(remote);
         tokio::join!(self.poll_directly(&address, direct), self.poll_through(&address, detour));
     }
 
@@ -286,10 +253,14 @@ impl Tracker {
                 }
                 Err(_) => self.sightings.lock().remove(address),
             };
+            let has_failed = polled.is_err();
             match self.note_status(&route, polled) {
                 Ok(()) => self.troubles.lock().remove(address),
                 Err(why) => self.troubles.lock().insert(address.into(), why),
             };
+            if has_failed {
+                sleep(jittered(2 * SEARCH)).await;
+            }
             self.pause(if self.leads(&route) || self.is_on_detour() { POLL } else { KEEP_WARM }).await;
         }
     }
@@ -297,13 +268,27 @@ impl Tracker {
     async fn poll_through(&self, address: &str, route: Arc<Route>) {
         loop {
             self.pause(if self.leads(&route) { POLL } else { KEEP_WARM }).await;
-            if !*self.leader_known.borrow() {
-                // The direct way gets a head start.
-                sleep(SEARCH).await;
+            let ask = async { self.note_status(&route, self.ask(&route).await).ok() };
+            if self.leads(&route) {
+                ask.await;
+                continue;
             }
-            let forwards = self.sightings.lock().get(address).is_some_and(|seen| seen.forwards);
-            if self.leads(&route) || forwards && !*self.leader_known.borrow() {
-                self.note_status(&route, self.ask(&route).await).ok();
+            let is_wanted = || {
+                let forwards = self.sightings.lock().get(address).is_some_and(|seen| seen.forwards);
+                forwards && !*self.leader_known.borrow()
+            };
+            let turn = self.detour_turn.lock().await;
+            if is_wanted() {
+                // The direct way gets a head start, and a longer one if the leader's process seems to be gone.
+                let is_gone = self.leader.borrow().as_ref().is_some_and(|it| it.remote.refused.load(Relaxed));
+                sleep(if is_gone { DETOURS } else { SEARCH }).await;
+            }
+            if is_wanted() {
+                let pass_on = async {
+                    sleep(jittered(DETOURS)).await;
+                    drop(turn);
+                };
+                tokio::join!(ask, pass_on);
             }
         }
     }
@@ -327,7 +312,8 @@ impl Tracker {
     /// The status at the end of `route`.
     async fn ask(&self, route: &Arc<Route>) -> io::Result<Polled> {
         let asked = Instant::now();
-        let mut call = std::pin::pin!(route.status());
+        let seeks = !*self.leader_known.borrow();
+        let mut call = std::pin::pin!(route.status(seeks));
         let status = match timeout(SLOW, &mut call).await {
             Ok(status) => status,
             Err(_) => {
@@ -407,7 +393,10 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
-    use crate::{protocol::status::Seat, rpc};
+    use crate::{
+        protocol::{message::Reply, status::Seat},
+        rpc,
+    };
 
     /// That of a follower that has no leader, and names one address.
     fn following(names: String) -> Status {
@@ -505,7 +494,7 @@ mod tests {
     async fn a_reply_that_waited_out_a_pause_sets_no_time_back() {
         let root = Fleet::new().root.key();
         let remote = Remote::new(rpc::anonymous(root), Vec::new()).into();
-        let route = Arc::new(Route { remote, detour: false, revocations: Mutex::default() });
+        let [route, _] = Route::both(remote);
         let tracker = Tracker::new(root);
         let hear = async |time_ms, pause_ms| {
             let status = Status { state: State::Leader, time_ms, ..following(String::new()) };
@@ -527,12 +516,8 @@ mod tests {
     fn the_latest_replica_to_take_over_gets_requests_while_the_search_goes_on() {
         let root = Fleet::new().root.key();
         let connector = rpc::anonymous(root);
-        let route = || Route {
-            remote: Remote::new(connector.clone(), Vec::new()).into(),
-            detour: false,
-            revocations: Mutex::default(),
-        };
-        let [first, second] = [(); 2].map(|()| Arc::new(route()));
+        let [[first, _], [second, _]] =
+            [(); 2].map(|()| Route::both(Remote::new(connector.clone(), Vec::new()).into()));
         let tracker = Tracker::new(root);
         let hear = |route, term, state, taking_over| {
             let status = Status { term, state, taking_over, ..following(String::new()) };

@@ -7,3 +7,4 @@ pub(crate) mod network;
 pub(crate) mod peers;
 pub(crate) mod settings;
 pub(crate) mod starts;
+pub(crate) mod tempo;

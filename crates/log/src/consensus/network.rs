@@ -28,7 +28,7 @@ use openraft::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::peers::Peers;
+use super::{peers::Peers, tempo::Tempo};
 use crate::{
     protocol::{
         message::MAX_READ,
@@ -58,6 +58,7 @@ pub(crate) struct Network {
     pub peers: Arc<Peers>,
     pub ledger: Arc<Ledger>,
     pub log: RaftLog,
+    pub tempo: Arc<Tempo>,
     /// Where each voter's log ended when it last voted, until it has been sent entries.
     pub voters_ends: Arc<Mutex<HashMap<RaftId, LogId>>>,
 }
@@ -102,7 +103,8 @@ impl Channel {
 
     async fn send(&self, vote: Option<Vote>, message: RaftRequest) -> Result<PeerReply, Unreachable<Types>> {
         let request = self.address(vote, message);
-        self.network.peers.shared(self.to).call(request, PATIENCE).await.map_err(unreachable)
+        let patience = self.network.tempo.stretch(PATIENCE);
+        self.network.peers.shared(self.to).call(request, patience).await.map_err(unreachable)
     }
 
     /// How many appends may be under way. To a quick follower, more would only be smaller ones.

@@ -37,8 +37,6 @@ use crate::{
 pub(crate) const FAR_MS: u32 = 8;
 /// How long after its last answer a replica counts as alive.
 pub(crate) const ALIVE: Duration = Duration::from_secs(1);
-/// How long a replica may take over a request that needs a commit.
-const ANSWER: Duration = Duration::from_secs(4);
 
 pub(crate) struct Peers {
     own: RaftId,
@@ -267,7 +265,7 @@ impl Peers {
         let ask = |peer: Arc<Peer>| {
             let request = request.clone();
             async move {
-                peer.call(request, ANSWER).await.map_err(|why| format!("seat {}: {why}", peer.id.seat()))
+                peer.call(request, patience).await.map_err(|why| format!("seat {}: {why}", peer.id.seat()))
             }
         };
         let mut replies: FuturesUnordered<_> = self.others().into_iter().map(ask).collect();

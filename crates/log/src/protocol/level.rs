@@ -9,5 +9,7 @@ pub(crate) const OLDEST: u8 = 4;
 pub(crate) const LOSSES: u8 = 5;
 /// From this level on, a replica reads an attestation that has a key digest.
 pub(crate) const KEY_DIGESTS: u8 = 5;
+/// From this level on, a replica answers a [`Poll`](super::poll::Poll).
+pub(crate) const POLLS: u8 = 5;
 /// This release's level.
 pub(crate) const CURRENT: u8 = 5;

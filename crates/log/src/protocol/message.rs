@@ -14,6 +14,7 @@ use super::{
     lost::{LostReply, LostRequest},
     needs::Needs,
     peer::{PeerReply, PeerRequest},
+    poll::Poll,
     status::{self, Signed, Status},
 };
 use crate::{
@@ -60,8 +61,8 @@ pub(crate) enum Request {
     ReportInPool(Load, Sender, Pool),
     /// Asks any replica for the receipt of a session's entry that is on its way to the leader.
     AwaitReceipt(Entry),
-    /// Asks for the status without its revocations, if they are this many and the last has this signature. They only
-    /// grow in number, and every node polls the leader.
+    /// Asks for the status without its revocations, if they are this many and the last has this signature. It is
+    /// release 0.4.0's [`Self::Poll`].
     StatusUnless(u64, Signature),
     /// The leader's status, in which a seat is alive only if it has answered since this request came.
     Census,
@@ -88,6 +89,7 @@ pub(crate) enum Request {
     Lost(LostRequest),
     /// Asks whether the log takes attestations that have a key digest.
     KeyDigests,
+    Poll(Poll),
 }
 
 impl Request {
@@ -97,6 +99,7 @@ impl Request {
             Self::Needs | Self::Gone(_) | Self::Epochs(_) => 5,
             Self::Lost(_) => level::LOSSES,
             Self::KeyDigests => level::KEY_DIGESTS,
+            Self::Poll(_) => level::POLLS,
             _ => level::OLDEST,
         }
     }
@@ -119,7 +122,7 @@ pub(crate) enum Reply {
     Names(Vec<String>),
     Attested(Listing),
     Sample(Vec<Sampled>),
-    /// A status whose revocations are left out, since the caller has them.
+    /// A status with only those revocations that follow the caller's.
     ShortStatus(#[serde(with = "status::wire")] Status),
     Namesakes(Vec<Certificate>),
     Root(Option<Digest>),

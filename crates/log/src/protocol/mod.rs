@@ -7,6 +7,7 @@ pub(crate) mod lost;
 pub(crate) mod message;
 pub(crate) mod needs;
 pub(crate) mod peer;
+pub(crate) mod poll;
 #[cfg(test)]
 mod samples;
 pub(crate) mod status;

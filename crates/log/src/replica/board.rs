@@ -19,6 +19,8 @@ const SAMPLE: usize = 16;
 /// How much of a sample is kept for other regions, where borrowers go when their own is full or lost.
 const FROM_AFAR: usize = 4;
 const RELIST: Duration = Duration::from_millis(100);
+/// Up to this many nodes, a change is listed at once. To a new leader every node is a change.
+const RELIST_AT_ONCE: usize = 256;
 /// How often the reports under one key must go back to an earlier process before that counts as a twin. Once may
 /// be a late report from before a restart.
 const RETURNS: u8 = 2;
@@ -139,7 +141,8 @@ impl Board {
             self.reporters.insert(node.node_id(), reporter);
             true
         };
-        if changed || self.listed_at.is_none_or(|at| at.elapsed() > RELIST) {
+        let is_small = self.reporters.len() <= RELIST_AT_ONCE;
+        if changed && is_small || self.listed_at.is_none_or(|at| at.elapsed() > RELIST) {
             self.reporters.retain(|_, reporter| reporter.latest.is_live());
             let listed = self.reporters.iter().filter_map(|(id, reporter)| Some((reporter.listing()?, *id)));
             self.listed = listed.collect();

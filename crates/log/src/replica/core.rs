@@ -30,6 +30,7 @@ use crate::{
         lineage::{Lineage, Outsider},
         peers::{FAR_MS, Peers},
         settings::Raft,
+        tempo::Tempo,
     },
     epochs::EpochMemory,
     error::ReplicaError,
@@ -97,6 +98,7 @@ pub(super) struct Core {
     pub ledger: Arc<Ledger>,
     pub peers: Arc<Peers>,
     pub metrics: Arc<Metrics>,
+    pub tempo: Arc<Tempo>,
     /// Raft starts only once recovery has learned which votes this replica may have cast.
     pub raft: OnceLock<Raft>,
     /// What the disk held at the start.
@@ -145,6 +147,7 @@ impl Core {
             ledger: folder.ledger.clone(),
             peers: Arc::new(peers),
             metrics,
+            tempo: Arc::new(Tempo::new(folder.raft_log.clone())),
             raft: OnceLock::new(),
             found,
             provenance,
@@ -218,15 +221,15 @@ impl Core {
 
     /// Whether the log has committed something lately, as far as this replica can see.
     pub fn is_fresh(&self) -> bool {
-        self.progress.borrow().at.is_some_and(|at| at.elapsed() < FRESH)
+        self.progress.borrow().at.is_some_and(|at| at.elapsed() < self.tempo.stretch(FRESH))
     }
 
     pub fn is_disk_stuck(&self) -> bool {
-        self.ledger.jobs.longest_wait() > DISK_STUCK
+        self.ledger.jobs.longest_wait() > self.tempo.stretch(DISK_STUCK)
     }
 
     pub fn is_disk_hung(&self) -> bool {
-        self.ledger.jobs.longest_wait() > DISK_HUNG
+        self.ledger.jobs.longest_wait() > self.tempo.stretch(DISK_HUNG)
     }
 
     fn lag(&self) -> Duration {
@@ -245,7 +248,8 @@ impl Core {
             let progress = self.progress.borrow();
             (progress.last_batch, progress.at)
         };
-        let halting = self.fitness.lock().unsigned || at.is_some_and(|at| at.elapsed() > LEADER_FRESH);
+        let halting = self.fitness.lock().unsigned
+            || at.is_some_and(|at| at.elapsed() > self.tempo.stretch(LEADER_FRESH));
         let state = self.inspect(|raft| match raft.state {
             _ if !fresh => State::Stalled,
             _ if self.is_leaving.load(SeqCst) => State::Lagging,

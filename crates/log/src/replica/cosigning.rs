@@ -168,7 +168,8 @@ pub(super) async fn receipt(core: &Core, index: u64) -> Result<Receipt, Obstacle
     let mut watcher = core.checkpoints.latest.subscribe();
     let covering =
         watcher.wait_for(|signed| signed.as_ref().is_some_and(|signed| signed.checkpoint.size > index));
-    let signed = timeout(PATIENCE, covering).await.ok().and_then(|signed| signed.ok()?.clone());
+    let signed =
+        timeout(core.tempo.stretch(PATIENCE), covering).await.ok().and_then(|signed| signed.ok()?.clone());
     let Signed { checkpoint, cosignatures } = Arc::unwrap_or_clone(signed.ok_or(Obstacle::NoQuorum)?);
     let path = match core.ledger.recent_path(index, checkpoint.size) {
         Some(path) => path,

@@ -104,7 +104,9 @@ pub(super) async fn run(core: Arc<Core>, mut queue: mpsc::Receiver<Submission>) 
         }
         // Raft would turn the batch down, and its clients would each need a round trip to try again.
         let is_early = || (core.is_elected() || core.is_taking_over()) && !core.is_heeded(LEASE);
-        while is_early() && early_since.get_or_insert_with(Instant::now).elapsed() < LEADER_FRESH {
+        while is_early()
+            && early_since.get_or_insert_with(Instant::now).elapsed() < core.tempo.stretch(LEADER_FRESH)
+        {
             sleep(Duration::from_millis(2)).await;
         }
         early_since.take_if(|_| !is_early());
@@ -118,21 +120,27 @@ pub(super) async fn run(core: Arc<Core>, mut queue: mpsc::Receiver<Submission>) 
             let entries = submissions.iter().filter_map(|submission| submission.entry.clone()).collect();
             let mut batch = Batch::new(time_ms, entries);
             batch.check(|id| core.ledger.recent_key(id));
-            batches.spawn(timeout(PATIENCE, commit(raft.clone(), batch, submissions)));
+            batches.spawn(timeout(
+                core.tempo.stretch(PATIENCE),
+                commit(core.clone(), raft.clone(), batch, submissions),
+            ));
             last = Instant::now();
         }
     }
 }
 
 async fn election(core: &Core) {
+    core.tempo.forget_commits();
     while !core.is_elected() {
         sleep(Duration::from_millis(10)).await;
     }
 }
 
 /// If the batch's fate is unknown its submissions are dropped, and their clients try again.
-async fn commit(raft: Raft, batch: Batch, submissions: Vec<Submission>) {
+async fn commit(core: Arc<Core>, raft: Raft, batch: Batch, submissions: Vec<Submission>) {
+    let begun = Instant::now();
     let Ok(response) = raft.client_write(batch).await else { return };
+    core.tempo.note_commit(begun.elapsed().saturating_sub(core.far_quorum().unwrap_or_default()));
     let mut verdicts = response.data.into_iter();
     for Submission { entry, outcome } in submissions {
         outcome.send((response.log_id, entry.and_then(|_| verdicts.next()))).ok();

@@ -96,14 +96,16 @@ impl Symptoms {
     fn unheeded(&mut self, core: &Core) -> Option<Vote> {
         let vote = core.inspect(|raft| raft.state.is_leader().then_some(raft.vote)).flatten();
         let lasted = self.leading.observe(vote);
-        let is_idle = core.progress.borrow().at.is_none_or(|at| at.elapsed() > BARREN);
+        let barren = core.tempo.stretch(BARREN);
+        let is_idle = core.progress.borrow().at.is_none_or(|at| at.elapsed() > barren);
         let has_caught_up = |health: &Health| !matches!(health.state, State::Recovering | State::Learner);
-        if lasted > BARREN && is_idle && voters(core, GREETED).filter(has_caught_up).count() >= core.quorum()
+        if lasted > barren && is_idle && voters(core, GREETED).filter(has_caught_up).count() >= core.quorum()
         {
             core.fitness.lock().barren = Some(Instant::now());
             return vote;
         }
-        vote.filter(|_| lasted > FRESH && !core.is_fresh() && !core.is_heeded(FRESH))
+        let fresh = core.tempo.stretch(FRESH);
+        vote.filter(|_| lasted > fresh && !core.is_fresh() && !core.is_heeded(fresh))
     }
 
     /// What keeps it from giving receipts. A follower watches its ledger too, so that it isn't chosen as a successor.
@@ -111,12 +113,13 @@ impl Symptoms {
         let committed = core.inspect(|raft| raft.local_committed).flatten();
         let applied = core.progress.borrow().applied;
         let signed = core.checkpoints.size().unwrap_or(0);
-        let stuck = self.applying.observe((committed > applied).then_some(applied.next_index())) > APPLYING;
+        let applying = core.tempo.stretch(APPLYING);
+        let stuck = self.applying.observe((committed > applied).then_some(applied.next_index())) > applying;
         let hung = core.is_disk_stuck();
         // A leader that commits nothing either is cut off, and its successor is for the others to elect.
-        let commits = core.progress.borrow().at.is_some_and(|at| at.elapsed() < APPLYING);
+        let commits = core.progress.borrow().at.is_some_and(|at| at.elapsed() < applying);
         let awaited = commits && core.is_elected() && core.ledger.size() > signed;
-        let unsigned = self.signing.observe(awaited.then_some(signed)) > LEADER_FRESH;
+        let unsigned = self.signing.observe(awaited.then_some(signed)) > core.tempo.stretch(LEADER_FRESH);
         let timeless = core.is_elected() && core.batch_time().is_none();
         let fault = (stuck || hung).then_some(Handover::Ledger);
         let fault =

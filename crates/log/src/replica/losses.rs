@@ -34,7 +34,7 @@ impl Recorder {
     pub async fn record(&mut self, core: &Core) -> Option<()> {
         for cause in causes(core) {
             if !self.logged.contains(&cause) {
-                timeout(PATIENCE, Box::pin(record(core, cause))).await.ok()??;
+                timeout(core.tempo.stretch(PATIENCE), Box::pin(record(core, cause))).await.ok()??;
                 self.logged.push(cause);
             }
         }

@@ -18,6 +18,7 @@ mod losses;
 mod metrics;
 mod origin;
 mod peer_requests;
+mod polls;
 mod recovery;
 mod repair;
 mod requests;
@@ -206,13 +207,16 @@ impl Replica {
             keeper.clone(),
             salvage.clone(),
         );
-        let desk = Desk::new(core.clone(), issuer, board.clone(), peer_desk, config.data_dir.clone());
+        let polls = Arc::new(polls::Polls::new(core.clone()));
+        let desk =
+            Desk::new(core.clone(), issuer, board.clone(), peer_desk, polls.clone(), config.data_dir.clone());
         let address = config.replicas[usize::from(core.id.seat())].clone();
 
         let greeting = restore::greeting(&core, folder.record);
 
         let mut tasks = JoinSet::new();
         tasks.spawn(door::accept(listener, core.credentials.clone(), greeting.clone(), Arc::new(desk)));
+        tasks.spawn(polls.run());
         tasks.spawn(gossip::run(core.clone(), claims.clone()));
         tasks.spawn(agreement::compare(core.clone(), claims));
         tasks.spawn(scrub::run(core.clone(), config.data_dir.clone(), folder.raft_log.clone()));

@@ -45,6 +45,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub(super) const GRACE: Duration = Duration::from_secs(2);
 /// How long a floor may go unreached, with nothing committed, before it is asked for again.
 const STUCK: Duration = Duration::from_secs(3);
+const SLOWEST_COMMIT: Duration = Duration::from_secs(25);
 const COMPLAIN: Duration = Duration::from_secs(10);
 
 /// How far a replica must be.
@@ -177,6 +178,7 @@ async fn start_raft(core: &Core, mut log: RaftLog, machine: Machine, finding: &F
         peers: core.peers.clone(),
         ledger: core.ledger.clone(),
         log: log.clone(),
+        tempo: core.tempo.clone(),
         voters_ends: Arc::default(),
     };
     let raft =
@@ -218,10 +220,19 @@ async fn ask_leader(core: &Core) -> Option<LogId> {
 }
 
 async fn barrier(core: &Core) -> Option<LogId> {
-    match core.peers.ask_any(PeerRequest::Barrier, 2 * PATIENCE).await {
-        Ok(PeerReply::Committed(committed)) => Some(committed),
-        _ => None,
-    }
+    // It can't tell how slow the others' disks are, so it waits for as long as one of them says that it commits.
+    let leads = |id| core.peers.health(id).is_some_and(|health| health.state == State::Leader);
+    let is_hopeless = async {
+        sleep(2 * PATIENCE).await;
+        while core.peers.others().iter().any(|peer| leads(peer.id)) {
+            sleep(PAUSE).await;
+        }
+    };
+    let reply = tokio::select! {
+        reply = core.peers.ask_any(PeerRequest::Barrier, SLOWEST_COMMIT) => reply,
+        () = is_hopeless => return None,
+    };
+    if let Ok(PeerReply::Committed(committed)) = reply { Some(committed) } else { None }
 }
 
 /// The vote under which an entry was made.

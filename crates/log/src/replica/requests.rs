@@ -16,6 +16,7 @@ use super::{
     issuer::Issuer,
     losses,
     peer_requests::PeerDesk,
+    polls::Polls,
     word,
 };
 use crate::{
@@ -55,6 +56,7 @@ pub(super) struct Desk {
     issuer: Issuer,
     board: Arc<Mutex<Board>>,
     peers: PeerDesk,
+    polls: Arc<Polls>,
     forwarding: Semaphore,
     /// The data folder.
     folder: PathBuf,
@@ -66,9 +68,10 @@ impl Desk {
         issuer: Issuer,
         board: Arc<Mutex<Board>>,
         peers: PeerDesk,
+        polls: Arc<Polls>,
         folder: PathBuf,
     ) -> Self {
-        Self { core, issuer, board, peers, forwarding: Semaphore::new(MAX_FORWARDED), folder }
+        Self { core, issuer, board, peers, polls, forwarding: Semaphore::new(MAX_FORWARDED), folder }
     }
 
     pub async fn reply(self: Arc<Self>, caller: Option<Arc<Certificate>>, request: Request) -> Reply {
@@ -105,7 +108,10 @@ impl Desk {
             _ if self.core.is_disk_hung()
                 && !matches!(
                     request,
-                    Request::Status | Request::StatusUnless(..) | Request::Peer(PeerRequest::Hello)
+                    Request::Status
+                        | Request::StatusUnless(..)
+                        | Request::Poll(_)
+                        | Request::Peer(PeerRequest::Hello)
                 ) =>
             {
                 Err(Obstacle::Recovering.into())
@@ -120,7 +126,9 @@ impl Desk {
                 self.core.peers.epochs.learn(&Vec::from_iter(known.records())).await;
                 Ok(Reply::Reminded)
             }
-            Request::Status | Request::StatusUnless(..) => self.answer(caller, request).await,
+            Request::Status | Request::StatusUnless(..) | Request::Poll(_) => {
+                self.answer(caller, request).await
+            }
             _ if self.core.caught_up.get().is_some() && self.core.peers.is_outdated() => {
                 Err(Obstacle::Stopping.into())
             }
@@ -141,10 +149,15 @@ impl Desk {
 
     async fn forward(&self, caller: Option<&Certificate>, bytes: Vec<u8>) -> Result<Reply, No> {
         let core = &self.core;
-        let patience = if bytes == canonical::encode(&Request::Status) { STATUS_PATIENCE } else { PATIENCE };
+        let leader = core.leader().ok_or(Obstacle::NotLeader)?;
+        let (bytes, patience) = match canonical::decode(&bytes) {
+            Ok(Request::Poll(_)) if core.peers.level(leader) < level::POLLS => {
+                (canonical::encode(&Request::Status), STATUS_PATIENCE)
+            }
+            Ok(Request::Poll(_) | Request::Status) => (bytes, STATUS_PATIENCE),
+            _ => (bytes, core.tempo.stretch(PATIENCE)),
+        };
         let request = Request::Forwarded(caller.cloned().map(Box::new), bytes);
-        let leader =
-            core.leader().filter(|&id| core.peers.level(id) >= request.level()).ok_or(Obstacle::NotLeader)?;
         let _place = self.forwarding.try_acquire().map_err(|_| Obstacle::Busy)?;
         core.metrics.forwarded.inc();
         Ok(core.peers.shared(leader).ask(request, patience).await.map_err(|_| Obstacle::NotLeader)?)
@@ -162,6 +175,7 @@ impl Desk {
             Request::StatusUnless(count, last) => {
                 Ok(self.with_revocations(core.status(), Some((count, last))))
             }
+            Request::Poll(poll) => Ok(self.polls.answer(poll).await),
             Request::Remind(_) => Ok(Reply::Reminded),
             Request::Needs => {
                 let folder = self.folder.clone();

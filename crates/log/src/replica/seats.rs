@@ -70,7 +70,7 @@ impl Seating {
                 self.tell_the_lost(&address).await;
             }
             if self.core.state() == State::Leader {
-                timeout(PATIENCE, self.finish_changes()).await.ok();
+                timeout(self.core.tempo.stretch(PATIENCE), self.finish_changes()).await.ok();
             } else if asks {
                 let request = PeerRequest::Join { id: self.core.id, address: address.clone() };
                 if let Err(why) = self.core.peers.ask_any(request, PATIENCE).await
@@ -182,7 +182,7 @@ impl Seating {
             }
         };
         tracing::info!(%id, address, ?change, "changing the roster");
-        let changed = timeout(PATIENCE, raft.change_membership(change, false)).await;
+        let changed = timeout(self.core.tempo.stretch(PATIENCE), raft.change_membership(change, false)).await;
         changed
             .map_err(|_| "the change was not committed in time")?
             .map(drop)

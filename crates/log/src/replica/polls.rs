@@ -1,0 +1,110 @@
+//! Answers the polls of thousands of nodes, which must not crowd out an election.
+//!
+//! A node that seeks the leader leaves one poll with each replica, and the one that takes over answers at once.
+
+use std::{sync::Arc, time::Duration};
+
+use blindnotary_trust::Revocation;
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use super::core::Core;
+use crate::protocol::{
+    message::Reply,
+    poll::{Cursor, Poll},
+    status::{State, Status},
+};
+
+const LOOK: Duration = Duration::from_millis(10);
+/// Well within a caller's patience.
+const HOLD: Duration = Duration::from_millis(1200);
+
+/// That this replica leads, or is about to.
+#[derive(Clone, Copy, PartialEq)]
+enum Lead {
+    TakingOver { term: u64 },
+    Commits,
+}
+
+pub(super) struct Polls {
+    core: Arc<Core>,
+    lead: watch::Sender<Option<Lead>>,
+    index: Mutex<Index>,
+}
+
+impl Polls {
+    pub fn new(core: Arc<Core>) -> Self {
+        Self { core, lead: watch::Sender::default(), index: Mutex::default() }
+    }
+
+    /// Releases the polls that wait.
+    pub async fn run(self: Arc<Self>) {
+        let core = &self.core;
+        loop {
+            sleep(LOOK).await;
+            let lead = if core.is_taking_over() {
+                core.inspect(|raft| Lead::TakingOver { term: raft.current_term })
+            } else {
+                (core.is_elected() && core.state() == State::Leader).then_some(Lead::Commits)
+            };
+            self.lead.send_if_modified(|last| std::mem::replace(last, lead) != lead);
+        }
+    }
+
+    pub async fn answer(&self, Poll { known, seeks }: Poll) -> Reply {
+        if let Some(term) = seeks {
+            let is_news = |lead: &Option<Lead>| lead.is_some_and(|lead| lead != Lead::TakingOver { term });
+            timeout(HOLD, self.lead.subscribe().wait_for(is_news)).await.ok();
+        }
+        let status = self.core.status();
+        // Read second, so that none under the status's size is missing.
+        let all = self.core.progress.borrow().head.revocations.clone();
+        if self.index.lock().begins_with(&all, known) {
+            Reply::ShortStatus(Status { revocations: all[known.count..].to_vec(), ..status })
+        } else {
+            Reply::Status(Status { revocations: all.to_vec(), ..status })
+        }
+    }
+}
+
+/// The cursor after each revocation of a list.
+#[derive(Default)]
+struct Index {
+    of: Arc<Vec<Revocation>>,
+    cursors: Vec<Cursor>,
+}
+
+impl Index {
+    fn begins_with(&mut self, list: &Arc<Vec<Revocation>>, known: Cursor) -> bool {
+        if !Arc::ptr_eq(&self.of, list) {
+            let shared = self.of.iter().zip(list.iter()).take_while(|(old, new)| old == new).count();
+            self.cursors.truncate(shared);
+            for revocation in &list[shared..] {
+                self.cursors.push(self.cursors.last().copied().unwrap_or_default().then(revocation));
+            }
+            self.of = list.clone();
+        }
+        known.count.checked_sub(1).is_none_or(|last| self.cursors.get(last) == Some(&known))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindnotary_trust::{Scope, testing::Fleet};
+
+    use super::*;
+
+    #[test]
+    fn a_cursor_fits_a_list_that_has_grown_and_none_that_differs_before_it() {
+        let fleet = Fleet::new();
+        let revoke = |index: &u64| fleet.root.revoke(fleet.notary.certificate(), Scope::FromIndex(*index));
+        let known = Cursor::default().then(&revoke(&1)).then(&revoke(&2));
+        let mut index = Index::default();
+        let fits = |list: &[u64]| index.begins_with(&Arc::new(list.iter().map(revoke).collect()), known);
+        let lists = [&[1, 2][..], &[1, 2, 3], &[3, 2], &[1], &[1, 2]];
+        assert_eq!(lists.map(fits), [true, true, false, false, true]);
+    }
+}
