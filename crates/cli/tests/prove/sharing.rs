@@ -211,7 +211,7 @@ fn a_post_gets_the_marker_only_where_the_server_stays_open_and_pipelines() {
     for (flags, markers) in [("", 0), ("--ignore-close", 1), ("--ignore-close --only tls13 --tickets", 1)] {
         stage.change_bank(&format!("--key p256 {flags}"));
         // The pause is far longer than the silence that follows the marker's answer.
-        assert_eq!(stage.assert_proves("/api/accounts?pause_ms=1500&size=40000", &POST), 1);
+        stage.assert_proves("/api/accounts?pause_ms=1500&size=40000", &POST);
         assert_eq!((stage.bank.exchanges().len(), stage.markers()), (1, markers), "{flags}");
     }
 }

@@ -27,6 +27,8 @@ fn is_one_record(bytes: &[u8]) -> bool {
 async fn prove(stage: &Stage, byte_time: Duration) -> Seen {
     let notaries = vec![stage.notary(0).to_string()];
     let (client, puppet) = stage.puppet(notaries, "handshake", |world| world.lines[0].held = true);
+    // No spare, whose race with the first session would depend on the machine's speed.
+    puppet.change(|world| world.notary_dials = Some(1));
     let request = stage.request().header("X-Padding", "x".repeat(4000)).unwrap();
     let before = stage.bank.client_randoms().len();
     let mut show = puppet.show(stage.prove_with(&client, request));
@@ -96,6 +98,8 @@ async fn tls13_dials_at_admission_and_after_a_slow_set_up_again_with_another_ran
     stage.change_bank("--key p256 --only tls13");
     let notaries = vec![stage.notary(0).to_string()];
     let (client, puppet) = stage.puppet(notaries, "handshake", |world| world.lines[0].held = true);
+    // No spare, whose race with the first session would depend on the machine's speed.
+    puppet.change(|world| world.notary_dials = Some(1));
     let mut show = puppet.show(stage.prove_with(&client, stage.request().only_tls13()));
     show.until("the hello", |world| world.has("handshake") && world.greetings == world.server_dials).await;
     let before = puppet.world().server_dials;
