@@ -267,6 +267,19 @@ impl Field {
     pub fn is_copied(&self) -> bool {
         self.show || !matches!((&self.kind, &self.home), (Kind::Word { .. }, Home::List(_)))
     }
+
+    /// Whether a value may have no `*`, and may not start with [`MASK_LEN`] characters that [`may_mask`].
+    pub fn refuses_masks(&self) -> bool {
+        self.is_link && self.digits.is_some_and(|digits| digits > 0)
+    }
+}
+
+/// Fewer characters may be an id's prefix, as in `XX12345`.
+pub const MASK_LEN: usize = 3;
+
+/// Whether `c` may stand for a hidden digit.
+pub fn may_mask(c: char) -> bool {
+    matches!(c, 'X' | 'x') || c.is_ascii_punctuation()
 }
 
 /// Where a field's values come from.

@@ -144,14 +144,14 @@ impl<'t> Unit<'t, '_> {
                 values.flat_map(|it| Vec::from_iter(it.1.written().split_whitespace().map(str::to_owned))),
             )
         };
-        let mut classes = BTreeSet::new();
+        let own = &self.alike.twins[0];
+        let (mut classes, mut is_open) = (Vec::new(), false);
         for class in BTreeSet::from_iter(self.peers().iter().flat_map(of)) {
             let has = |row: &&Row| of(row).contains(&class);
             let shown = |row: &Row| if has(&row) { "present" } else { "absent" }.to_owned();
-            let own = &self.alike.twins[0];
             let name = self.name(&format!("class.{class}"));
             if !interview.may_write(&class, customers(self.peers().iter().filter(has))) {
-                classes.insert(ANY.to_owned());
+                is_open = true;
                 continue;
             }
             let varies = !self.peers().iter().all(|row| has(&row)) || interview.is_freed(&name);
@@ -159,12 +159,15 @@ impl<'t> Unit<'t, '_> {
             let other_rows = self.peers().iter().map(shown).collect();
             let beside = Beside { name, values, other_rows, held: Some(shown(own)) };
             if varies && matches!(interview.decide(beside)?, Decision::Free) {
-                classes.insert(format!("{class}?"));
+                classes.push(format!("{class}?"));
             } else if has(&own) {
-                classes.insert(class.clone());
+                classes.push(class.clone());
             }
         }
-        let classes = Vec::from_iter(classes).join(" ");
+        // Four or more needed classes must have the page's order.
+        classes.sort_by_cached_key(|class| of(own).iter().position(|it| it == class).unwrap_or(usize::MAX));
+        classes.extend(is_open.then(|| ANY.to_owned()));
+        let classes = classes.join(" ");
         let quote = if classes.contains('\'') { '"' } else { '\'' };
         Ok(if classes.is_empty() { classes } else { format!(" class={quote}{classes}{quote}") })
     }

@@ -68,7 +68,7 @@ fn a_text_planted_in_one_sample_never_reaches_the_template_unasked() {
     for (content_type, page) in PAGES {
         let places = page.matches('@').count();
         let (mut written, mut shared) = (0, 0);
-        for place in (0..places).cycle().take(8 * places) {
+        for place in (0..places).cycle().take(16 * places) {
             let planted = String::from_iter((&mut random).sample_iter(Alphabetic).take(9).map(char::from))
                 .to_lowercase();
             let is_in =

@@ -113,6 +113,14 @@ fn a_greeting_may_be_freed_and_a_field_may_be_in_an_attribute_or_a_script() {
 }
 
 #[test]
+fn text_that_could_be_an_amounts_sign_cannot_be_freed() {
+    let of = |sum: &str| format!("<html><p class='sum px bold credit'>{sum}</p></html>");
+    let pages = [&*of("$6,000.50 Haben"), &of("$1.00 Haben")];
+    draft(HTML, &pages, &format!("{FUNDS}; free rest")).fails("hide its sign");
+    draft(HTML, &pages, &format!("{FUNDS}; hold funds.text1")).judge(&[pages[0]], &[&of("$6,000.50 Soll")]);
+}
+
+#[test]
 fn xml_holds_attributes_and_the_element_around_a_row() {
     let of = |list: &str, unit: &str, sum: &str| {
         format!(

@@ -97,14 +97,16 @@ impl<'t> Pages<'t> {
         Ok((located, layout))
     }
 
-    /// Checks each page of `group` by itself, and sets each hole that it gives. It judges no total.
+    /// Checks each page of `group` by itself, and sets each hole that it gives. It judges no bound, or a later
+    /// page's failure would tell that this one's were met.
     ///
     /// # Panics
     /// If one of those pages wasn't added.
     pub fn learn(&self, group: &[usize], values: &mut Values) -> Result<()> {
         for index in group {
             let request = self.template.request(*index);
-            let peek = self.shape.peek(request.origin(), &borrowed(&self.pages[index]));
+            let peek = |shape: &Shape| shape.peek(request.origin(), &borrowed(&self.pages[index]));
+            let peek = peek(self.shape).or_else(|_| peek(&self.shape.without_bounds()));
             let peek = peek.map_err(|unmet| refusal(self.template, &unmet))?;
             for (name, found) in
                 request.given_holes().filter_map(|it| Some((it, peek.fields.get(it)?.first()?)))
@@ -175,7 +177,17 @@ impl<'t> Pages<'t> {
     }
 
     /// Finds the rows to pick. It ignores the names in `ignored`, and any others that it must.
+    ///
+    /// An error's report comes from the shape without its bounds, so that it can't tell whether one was met.
     pub(crate) fn meet(&self, ignored: BTreeSet<NewName>) -> Result<Met> {
+        self.solve_or_explain(ignored.clone()).map_err(|mut error| {
+            error.mismatch = None;
+            let unbounded = Pages { shape: &self.shape.without_bounds(), ..self.clone() };
+            unbounded.solve_or_explain(ignored).err().filter(|it| it.mismatch.is_some()).unwrap_or(error)
+        })
+    }
+
+    fn solve_or_explain(&self, ignored: BTreeSet<NewName>) -> Result<Met> {
         self.solve(ignored).map_err(|unmet| {
             let unmet = self.shape.cause(&self.in_order(), unmet);
             match self.open_lists(&unmet).next() {

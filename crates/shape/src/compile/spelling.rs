@@ -6,7 +6,7 @@ use blindnotary_zk::relation::reading::DatePart;
 
 use super::machine::{Out, Pattern};
 use crate::escapes::{Escapes, forms};
-use crate::language::{Field, Kind, Word};
+use crate::language::{Field, Kind, MASK_LEN, Word, may_mask};
 use crate::like::{AmountLike, Calendar, DateLike, Piece, Sign, is_in_time};
 
 /// A value of the field, without any quotes. For a word, that includes its test.
@@ -17,7 +17,7 @@ pub fn value(field: &Field, escapes: Escapes) -> Pattern {
         Kind::Name => containing(escapes.any_letter(out), escapes, out),
         Kind::Word { take, .. } if !take.is_empty() => words(take, escapes, out),
         Kind::Text | Kind::Word { .. } => containing(escapes.any_letter(out).or(digit()), escapes, out),
-        Kind::Id => id(field.digits.unwrap_or(0), escapes),
+        Kind::Id => id(field, escapes),
         Kind::Date { like: DateLike::Calendar(calendar), .. } => date(calendar, field.show, escapes),
         Kind::Date { like: DateLike::Epoch(epoch), .. } => {
             fillers(&epoch.prefix, escapes).then(above_zero()).then(fillers(&epoch.suffix, escapes))
@@ -111,16 +111,24 @@ fn decoded(chars: impl Iterator<Item = char>, escapes: Escapes) -> Pattern {
 }
 
 /// Without its fillers, an id has one spelling. Spaces may only stand inside it.
-fn id(fewest_digits: usize, escapes: Escapes) -> Pattern {
-    let among = |test: fn(&char) -> bool| decoded((' '..='~').filter(test), escapes);
+fn id(field: &Field, escapes: Escapes) -> Pattern {
+    let allowed = || (' '..='~').filter(|&c| c != '*' || !field.refuses_masks());
+    let among = |test: fn(&char) -> bool| decoded(allowed().filter(test), escapes);
     let spaces = || among(|&c| c == ' ').repeated();
     let before = |test| among(test).then(spaces()).repeated();
     let after = spaces().then(among(char::is_ascii_graphic)).repeated();
-    let Some(further) = fewest_digits.checked_sub(1) else {
+    let Some(further) = field.digits.unwrap_or(0).checked_sub(1) else {
         return before(char::is_ascii_punctuation).then(among(char::is_ascii_alphanumeric)).then(after);
     };
     let to_digit = || before(|&c| c != ' ' && !c.is_ascii_digit()).then(among(char::is_ascii_digit));
-    to_digit().then(spaces().then(to_digit()).times(further, further)).then(after)
+    let unmasked = || {
+        let prefix = |fewest| among(|&c| may_mask(c)).times(fewest, MASK_LEN - 1);
+        let letter = among(|&c| c.is_ascii_alphabetic() && !may_mask(c));
+        let start = prefix(0).then(letter).or(prefix(1).then(among(|&c| c == ' ')));
+        prefix(0).then(among(char::is_ascii_digit)).or(start.then(spaces()).then(to_digit()))
+    };
+    let first = if field.refuses_masks() { unmasked() } else { to_digit() };
+    first.then(spaces().then(to_digit()).times(further, further)).then(after)
 }
 
 /// An address whose query has `key`. The slot gets that key's first value, and fillers for all that follows.

@@ -2,7 +2,7 @@
 
 use jiff::civil::Date;
 
-use crate::language::{Field, Home, Kind, Word};
+use crate::language::{Field, Home, Kind, MASK_LEN, Word, may_mask};
 use crate::{Escapes, Fault, NewName};
 
 /// A field's value, with the way that the page spells it.
@@ -87,6 +87,7 @@ impl Field {
                     && text.chars().all(|c| matches!(c, ' '..='~'))
                     && text.trim() == text
                     && text.bytes().filter(u8::is_ascii_digit).count() >= self.digits.unwrap_or(0)
+                    && !(self.refuses_masks() && is_mask(&text))
             }
             Kind::Date { like, .. } => return like.read(&text).map(Value::Date),
             Kind::Amount { like, .. } => return like.read(&text).map(Value::Amount),
@@ -115,6 +116,10 @@ impl Field {
             _ => Ok(values),
         }
     }
+}
+
+fn is_mask(text: &str) -> bool {
+    text.contains('*') || text.chars().take_while(|&c| may_mask(c)).count() >= MASK_LEN
 }
 
 fn is_one_of(words: &[Word], text: &str) -> bool {

@@ -19,8 +19,8 @@ pub const MAX_COLUMNS: usize = 32;
 /// The most ancestors that a unit names.
 pub const MAX_ANCESTORS: usize = 4;
 
-/// Up to this many needed classes of a tag are each looked for. More are counted, since each one that a
-/// reader remembers doubles its states.
+/// Up to this many needed classes of a tag may come in any order. More must keep the shape's, since each one
+/// that a reader remembers doubles its states.
 pub const MAX_REMEMBERED_CLASSES: usize = 3;
 
 #[derive(Clone, Debug)]

@@ -117,5 +117,5 @@ fn a_claim_needs_the_shapes_pages_and_shown_fields() {
 fn the_examples_readers_are_the_same_everywhere() {
     let readers = Rig::new(example()).claim(&[plain(&[b""])], &holder("Ann")).unwrap().reading.readers;
     let found: Vec<_> = readers.iter().map(|it| (it.states(), hex::encode(&it.digest()[..8]))).collect();
-    assert_eq!(found, [(1164, "aefab11637ad142d".into()), (426, "75f05d164b36e254".into())]);
+    assert_eq!(found, [(1191, "a4fa4fbd58c572dc".into()), (426, "75f05d164b36e254".into())]);
 }

@@ -95,6 +95,20 @@ fn a_link_in_rows_keeps_a_strangers_rows_out_of_a_total() {
         assert!(claim.reading.interpret(&texts, &picks).is_ok());
     }
 
+    // Nor can a page without a taken row lend its name.
+    let mut named = shape.clone();
+    let request = &mut named["requests"][0];
+    request["json"] = json!({"name": "{holder}", "rows": request["json"].take()});
+    request["lists"] = json!({"/rows": request["lists"][""].take()});
+    named["fields"]["holder"] = json!({"type": "name"});
+    let rig = Rig::new(named);
+    let paid: &[u8] = br#"{"rows":[{"of":70001,"id":1,"sum":100}],"name":"Bob"}"#;
+    for (empty, is_honest) in
+        [(br#"{"rows":[],"name":"Bob"}"#, true), (br#"{"rows":[],"name":"Ann"}"#, false)]
+    {
+        assert_eq!(rig.compare(&[plain(&[empty, paid])], &[Pick { page: 1, offset: 9 }]).is_ok(), is_honest);
+    }
+
     // A stranger's page without rows could end the list, or serve another request.
     let mut whole = shape.clone();
     whole["requests"][0]["pages"] = 1.into();

@@ -68,3 +68,24 @@ fn a_mismatch_is_reported_by_its_place_and_kind_and_a_failed_test_is_not() {
     let moved = loan.only(&page(FUNDED).replace("200 OK", "404 Not Found")).proof().unwrap_err();
     assert_eq!(moved.mismatch, report("/requests/0/status", "status"));
 }
+
+#[test]
+fn a_report_is_the_same_whether_or_not_a_bound_is_met() {
+    let mut template = funds();
+    let later = request("/more", json!({"of": "{owner}", "plan": "basic"}));
+    template["requests"].as_array_mut().unwrap().push(later);
+    template["link"] = "owner".into();
+    template["fields"]["owner"]["digits"] = 2.into();
+    let outcome = |balance: &str, plan: &str| {
+        let mut loan = Loan::new(&template);
+        loan.fetch(&[0], &page(&FUNDED.replace("8200", balance)));
+        // The second page is fetched in either case.
+        loan.sessions[0].1.recording.learn(&loan.template, &[0], &mut loan.values).unwrap();
+        loan.fetch(&[1], &page(&json!({"of": "c-17", "plan": plan}).to_string())).proof()
+    };
+    let [rich, poor] = ["8200", "12"].map(|balance| outcome(balance, "gold").unwrap_err().mismatch);
+    assert_eq!(rich, poor);
+    assert_eq!(rich.unwrap().place, "/requests/1/json/plan");
+    assert!(outcome("8200", "basic").is_ok());
+    assert_eq!(reason(outcome("12", "basic")), "unmet");
+}

@@ -167,12 +167,15 @@ fn a_mask_or_a_placeholder_links_no_pages() {
         loan.fetch(&[1], &page(&json!({"balance": 8200, "of": owner}).to_string()));
         loan
     };
-    for shared in [json!("****1234"), json!("unknown"), json!(0)] {
+    let masks = ["****1234", "****12345", "411111******1111", "XXX12345", "xx-12345", "...12345", "unknown"];
+    for shared in masks.map(Value::from).into_iter().chain([json!(0)]) {
         let loan = linked_by(&template, shared);
         refused(loan.lie(|_| {}), Kind::Disclosure, UNPROVED);
         refused(loan.proof(), Kind::Selector, "`digits`");
     }
     linked_by(&template, json!("c-123 45")).assert_valid();
+    linked_by(&template, json!("XX12345")).assert_valid();
+    linked_by(&template, json!("# 12345")).assert_valid();
     linked_by(&template, json!(12345)).assert_valid();
     template["fields"]["owner"]["digits"] = 0.into();
     linked_by(&template, json!("ann@mail.test")).assert_valid();

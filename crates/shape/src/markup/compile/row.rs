@@ -332,10 +332,10 @@ impl<'a> PartMachine<'a> {
 /// What has been seen once a class ends, and whether that is all that is needed.
 fn after_class(classes: &Classes, allowed: &[&str], class: Prefix, seen: u8) -> Option<(u8, bool)> {
     let needed = classes.needed.len();
-    let is_counted = needed > MAX_REMEMBERED_CLASSES;
-    let all = if is_counted { needed as u8 } else { (1 << needed) - 1 };
+    let is_ordered = needed > MAX_REMEMBERED_CLASSES;
+    let all = if is_ordered { needed as u8 } else { (1 << needed) - 1 };
     let seen = match class.whole(allowed) {
-        Some(index) if index < needed && is_counted => all.min(seen + 1),
+        Some(index) if index < needed && is_ordered => seen + u8::from(index == usize::from(seen)),
         Some(index) if index < needed => seen | 1 << index,
         None if class != Prefix::default() && !classes.is_open => return None,
         _ => seen,

@@ -1,7 +1,8 @@
 //! Texts with holes, as a shape gives them.
 
 use crate::language::{Kind, Shape};
-use crate::markup::language::{Hole, Text};
+use crate::like::DateLike;
+use crate::markup::language::{Hole, Text, ends_itself};
 use crate::markup::read::text::fit;
 use crate::markup::{Spelled, references};
 use crate::parse::source::Source;
@@ -45,8 +46,74 @@ pub fn parse(written: &Spelled, escapes: Escapes, place: &mut Place) -> Result<T
     Ok(text)
 }
 
-/// Refuses a text in which a number could end in two places.
+/// Refuses a text in which a field could be read as other than the bank meant it.
 pub fn check(shape: &Shape, text: &Text) -> Result<(), &'static str> {
+    check_ends(shape, text)?;
+    check_starts(shape, text)?;
+    check_signs(shape, text)
+}
+
+fn kind_of<'s>(shape: &'s Shape, hole: &Hole) -> Option<&'s Kind> {
+    match hole {
+        Hole::Any => None,
+        Hole::Field(field) | Hole::Skip(field) => Some(&shape.fields[*field].kind),
+    }
+}
+
+/// Whether the hole takes whatever a customer writes, such as a nickname.
+fn is_free(shape: &Shape, hole: &Hole) -> bool {
+    match kind_of(shape, hole) {
+        None | Some(Kind::Text) => true,
+        Some(Kind::Word { take, .. }) => take.is_empty(),
+        Some(_) => false,
+    }
+}
+
+/// Whether only a value's start is tested.
+fn has_free_end(kind: &Kind) -> bool {
+    match kind {
+        Kind::Word { take, skip } => take.iter().chain(skip).any(|word| word.is_prefix),
+        Kind::Date { like: DateLike::Calendar(_), .. } => !ends_itself(kind),
+        _ => false,
+    }
+}
+
+/// Free text can spell the constant after it, and then a field. So nothing may have room for the true value.
+fn check_starts(shape: &Shape, text: &Text) -> Result<(), &'static str> {
+    let holes = text.holes.iter().map(|(hole, _)| hole);
+    let after_free = holes.skip_while(|hole| !is_free(shape, hole)).skip(1);
+    for (index, hole) in after_free.skip_while(|hole| **hole == Hole::Any).enumerate() {
+        let kind = kind_of(shape, hole);
+        let has_room = is_free(shape, hole) || matches!(kind, Some(Kind::Name | Kind::Id));
+        if index > 0 && has_room || kind.is_some_and(has_free_end) {
+            return Err("a nickname could spell a field that has free text before it, and a `*` or more \
+                        free text after it; hold the text before the field");
+        }
+        if shape.lists.iter().any(|list| list.distinct.is_some_and(|id| *hole == Hole::Field(id))) && has_room
+        {
+            return Err("free text before a `distinct` id could make one row count twice; hold that text");
+        }
+    }
+    Ok(())
+}
+
+/// Spaces, symbols and a currency's capitals may stand between a sign and its digits, so they part nothing.
+fn check_signs(shape: &Shape, text: &Text) -> Result<(), &'static str> {
+    let could_sign =
+        |one, other| is_free(shape, one) && matches!(kind_of(shape, other), Some(Kind::Amount { .. }));
+    for [(left, between), (right, _)] in text.holes.array_windows() {
+        let is_parted =
+            between.contains(|c: char| matches!(c, ':' | '：') || c.is_alphabetic() && !c.is_uppercase());
+        if !is_parted && (could_sign(left, right) || could_sign(right, left)) {
+            return Err("free text beside an amount could hide its sign; hold that text, or a colon or a \
+                        word between them");
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a text in which a number could end in two places.
+fn check_ends(shape: &Shape, text: &Text) -> Result<(), &'static str> {
     let starts_with_digit = |text: &str| text.starts_with(|c: char| c.is_ascii_digit());
     for (index, (hole, after)) in text.holes.iter().enumerate() {
         let Hole::Field(field) = hole else { continue };

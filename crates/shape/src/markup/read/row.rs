@@ -91,10 +91,11 @@ impl<'a> Fitter<'a> {
     }
 
     fn classes(&self, classes: &Classes, value: &Spelled, matched: &mut Matched) -> Result<(), Fault> {
-        let times = |class: &String| value.words().filter(|word| *word == class.as_bytes()).count();
+        let mut needed = classes.needed.iter().map(String::as_bytes);
+        let mut later = value.words();
         let has_all = match classes.needed.len() {
-            ..=MAX_REMEMBERED_CLASSES => classes.needed.iter().all(|class| times(class) > 0),
-            len => classes.needed.iter().map(times).sum::<usize>() >= len,
+            ..=MAX_REMEMBERED_CLASSES => needed.all(|class| value.words().any(|word| word == class)),
+            _ => needed.all(|class| later.any(|word| word == class)),
         };
         for word in value.words().filter(|_| !classes.is_open) {
             let name = String::from_utf8(word.to_vec()).map_err(|_| Fault::Differs)?;

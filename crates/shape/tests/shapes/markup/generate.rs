@@ -1,7 +1,7 @@
 //! Seeded shapes, and pages that meet them in every spelling.
 //!
 //! A page is written with marks that [`Speller`] fills in: `~` is anything free, `^` is white space or a
-//! comment, and `@` is free attributes. Tags' attributes and classes get any order and quoting.
+//! comment, and `@` is free attributes. Tags' attributes and up to three classes get any order and quoting.
 
 use serde_json::json;
 
@@ -212,7 +212,7 @@ impl Speller<'_> {
         let mut attributes = Vec::new();
         for (name, value) in rest.split_inclusive("' ").filter_map(|attribute| attribute.split_once("='")) {
             let mut words = Vec::from_iter(value.trim_end().trim_end_matches('\'').split(' '));
-            if name == "class" {
+            if name == "class" && words.len() <= 3 {
                 self.rng.shuffle(&mut words);
             }
             let value = words.join(self.rng.choose(&[" ", "\n  "]));

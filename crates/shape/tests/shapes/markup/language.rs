@@ -35,6 +35,33 @@ fn a_faulty_row_is_refused_with_its_cause() {
 }
 
 #[test]
+fn free_text_can_neither_spell_a_field_nor_hide_a_sign() {
+    let markup = |text: &str| shape_of(json!({"markup": [{"row": format!("<p>{text}</p>")}]}));
+    let csv =
+        |text: &str| shape_of(json!({"csv": {"columns": ["A"], "row": [text], "take": "some", "most": 1}}));
+    for (text, cause, twin) in [
+        ("{any}: {funds} as of {any}", "could spell", "Balance: {funds} as of {any}"),
+        ("{any}: {funds} for {holder}", "could spell", "{any}: {funds} on {day}"),
+        ("{any} for {holder} and {any}", "could spell", "{any}, {any} for {holder}"),
+        ("{any}: {kind}", "could spell", "{kind}: {any}"),
+        ("{funds} {any}", "hide its sign", "{funds} in {any}"),
+        ("{funds} USD {any}", "hide its sign", "{funds} USD"),
+        ("{any} {euros}", "hide its sign", "{any}: {euros}"),
+    ] {
+        for shape in [markup, csv] {
+            refused(&shape(text), cause);
+            Shape::parse(&shape(twin)).unwrap();
+        }
+    }
+    let list =
+        |row: &str| shape_of(json!({"markup": [{"row": row, "take": "some", "most": 2, "distinct": "tx"}]}));
+    refused(&list("<p>{any} #{tx}<b>{pay}</b></p>"), "count twice");
+    Shape::parse(&list("<p>#{tx} {any}<b>{pay}</b></p>")).unwrap();
+    let file = json!({"columns": ["A", "B"], "row": ["{any} #{tx}", "{pay}"], "take": "some", "most": 2, "distinct": "tx"});
+    refused(&shape_of(json!({"csv": file})), "count twice");
+}
+
+#[test]
 fn a_unit_that_could_mislead_is_refused() {
     let all = |key: &str, value: serde_json::Value| {
         let mut unit = json!({"take": "all", "most": 2, "end": {"fewer_than": 9}, "row": "<li><h3>Loan</h3>{debt}</li>"});

@@ -147,9 +147,18 @@ fn shown_values_are_decoded_and_have_nothing_around_them() {
 
 #[test]
 fn a_value_ends_at_the_first_occurrence_of_the_constant_after_it() {
-    let rig = Rig::new(json!({"markup": [{"row": "<p>{any} for {holder} and {any}</p>"}]}));
+    let rig = Rig::new(json!({"markup": [{"row": "<p>for {holder} and {any}</p>"}]}));
     assert_eq!(rig.accepts("<p>for Ada for Bo and Eve and</p></html>"), "holder=Ada for Bo");
     rig.refuses("<p>for &nbsp; and Eve and</p></html>", "markup/0/row", Fault::Type);
+    let rig = Rig::new(json!({"markup": [{"row": "<p>{any} for {holder}</p>"}]}));
+    assert_eq!(rig.accepts("<p>for Ada for Bo</p></html>"), "holder=Ada for Bo");
+}
+
+#[test]
+fn a_nickname_before_an_amount_cannot_spell_it() {
+    let rig = Rig::new(json!({"markup": [{"row": "<p>{any}: {funds}</p>"}]}));
+    rig.accepts("<p>Rainy day: $6,000</p></html>");
+    rig.refuses("<p>Mine: $6,000 : $1</p></html>", "markup/0/row", Fault::Type);
 }
 
 #[test]
@@ -229,9 +238,12 @@ fn a_picked_row_closes_no_row_that_it_could_be_part_of() {
 }
 
 #[test]
-fn many_classes_come_in_any_order_but_none_may_be_dropped() {
+fn many_classes_keep_their_order_and_none_may_be_dropped_or_replaced() {
     let rig = Rig::new(json!({"markup": [{"row": "<b class='a b c credit'>{funds}</b>"}]}));
-    rig.accepts("<b class='credit c a b'>$6,000</b></html>");
+    rig.accepts("<b class='a b c credit'>$6,000</b></html>");
+    rig.accepts("<b class='c a b a c credit b'>$6,000</b></html>");
+    rig.refuses("<b class='a b c c'>$6,000</b></html>", "markup/0/row", Fault::Missing);
+    rig.refuses("<b class='credit c a b'>$6,000</b></html>", "markup/0/row", Fault::Missing);
     rig.refuses("<b class='a b c'>$6,000</b></html>", "markup/0/row", Fault::Missing);
 }
 
