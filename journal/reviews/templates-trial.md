@@ -18,7 +18,7 @@ One seeded script made the same 25 customers for all four, before any drafting:
 
 - **Names** had accents (composed and not), apostrophes, quotes, `&`, digits, and eight other scripts.
 - **Accounts** were one to five, of five kinds and two currencies, in any order. Other balances were zero, negative or over a billion. Qualifying ones ran from exactly 5,000 to 250 million.
-- **Transactions** were 3 to 383, 50 to a page. Eight customers had over 100. Salaries came in 1 to 13 payments, and some totalled exactly 9,000.
+- **Transactions** were 2 to 383, 50 to a page. Eight customers had over 100. Salaries came in 1 to 13 payments, and some totalled exactly 9,000.
 - **Memos** were empty, or had quotes, backslashes, emoji, JSON, or markup such as `</td></tr><tr><td>checking`.
 - **Three didn't qualify.** One was a cent short. One had the money under another kind or currency. One had a negative amount, and a salary one day too early.
 
@@ -83,6 +83,8 @@ Inside the row, and so not counted: a new key or class gave `changed` at all fou
 5. **A borrower with no such row isn't always "told that they fall short".** With 10 USD in one checking account and 90,000 EUR in another, the admin's customer was told "the page has something else here", and offered a report for the author. `try` pointed at `EUR`. A marketplace would count a broken template.
 6. **Falling short is put in the author's terms.** "The value fails the field's test" and "too few rows fit and pass their tests" name neither the field nor the bound.
 7. **Some findings read badly:** "owner is there, in 1 to 32 rows, each with its own tx", and `data_trees_children_account is "Assets:Checking*"` for a held prefix.
+
+The guide and the specification were corrected for the first five. The trial changed no code.
 
 ## What this doesn't show
 
