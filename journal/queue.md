@@ -33,7 +33,9 @@ These are simulated: medians of seeds 101 to 107, after tuning on 1 to 7. Banks 
 
 Refusals alone lose when room frees up at a moment that nobody foresaw. Holding is as fair as both, but keeps a connection for each of a flood's borrowers, ties each to one notary for a minute, and loses its place with that notary. So we kept both.
 
-## At the final code
+## Before the review
+
+[The review](reviews/queue.md) changed two rules and undid one change to the choice. It also found that the 9.1 s above depends on the seed.
 
 Simulated, as medians and ranges of seeds 301 to 307:
 
@@ -85,4 +87,4 @@ The first table predates the last row, which costs the lost region's borrowers w
 - That a link can carry 16 s of downloads at once, as the model's does. A real one with a small buffer stalled, and 525 sessions were left by their borrowers. The window now narrows with each such loss.
 - That the simulation checks the node. Only real processes showed that the node never started its queue's timer, and that a borrower whose place was used up got no new one.
 
-We gave up quick sessions on a full link whose rate isn't stated. They took under 5 s with the experiments, and take up to 16 s now.
+We gave up quick sessions on a full link whose rate isn't stated. They took under 5 s with the experiments, and take up to 25 s now, with their wait in line.

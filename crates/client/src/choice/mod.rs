@@ -460,9 +460,7 @@ impl Chooser {
 
     /// The predicted time of a session at an unloaded node whose dial takes this long.
     fn unloaded(&self, dial_time: Duration, nearest: Duration) -> Duration {
-        let shortest = (nearest - NOISE) * 4 / 5;
-        let dial_time = if dial_time <= nearest { shortest } else { dial_time };
-        if self.fixed { Duration::ZERO } else { dial_time * DIALS_IN_A_SESSION }
+        if self.fixed { Duration::ZERO } else { dial_time.max(nearest) * DIALS_IN_A_SESSION }
     }
 
     /// The wait that a load stands for, to a borrower whose `nearest` node takes this long to dial.

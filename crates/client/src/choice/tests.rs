@@ -224,11 +224,11 @@ fn only_an_open_list_grows_and_leads_to_a_lighter_notary() {
 #[test]
 fn a_crowded_region_is_left_but_only_for_room_and_not_if_it_is_barely_full_or_has_a_closed_notary() {
     for (reason, hint_ms, far_load, labelled, expected) in [
-        (Reason::Busy, 3000, 100, true, "r1"),
-        (Reason::Busy, 3000, 100, false, "r1"),
-        (Reason::Busy, 3000, 2000, true, "r0"),
+        (Reason::Busy, 2500, 100, true, "r1"),
+        (Reason::Busy, 2500, 100, false, "r1"),
+        (Reason::Busy, 2500, 2000, true, "r0"),
         (Reason::Busy, 250, 100, true, "r0"),
-        (Reason::Draining, 3000, 100, true, "r0"),
+        (Reason::Draining, 2500, 100, true, "r0"),
     ] {
         let mut nodes = fleet(3, &[80, 300]);
         nodes[..3].iter_mut().for_each(|node| node.reply.load = Load::FULL);
@@ -277,6 +277,15 @@ fn a_hint_keeps_a_borrower_from_other_notaries_only_as_far_as_a_second_agrees() 
         search.refused(&borrower.chooser, hint, refused_at);
         borrower.run(&mut search, &nodes).unwrap();
         assert_eq!(borrower.now - refused_at, MS * rest_ms);
+    }
+}
+
+#[test]
+fn only_a_borrower_who_is_far_from_every_region_goes_farther_for_a_lighter_load() {
+    for (dial_ms, region) in [([80, 220], "r0"), ([240, 380], "r1")] {
+        let mut nodes = fleet(3, &dial_ms);
+        nodes[..3].iter_mut().for_each(|node| node.reply.load = Load(950));
+        assert_eq!(Borrower::cold(&nodes, true, 0).find(Session, &nodes).unwrap().region, region);
     }
 }
 

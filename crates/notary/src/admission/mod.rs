@@ -159,6 +159,7 @@ impl Admission {
         self.budget.advance(now.saturating_sub(self.now), runnable);
         self.now = self.now.max(now);
         self.downloads.advance(self.now);
+        self.queue.advance(self.now);
     }
 
     /// Takes a hello. An [`Order`] for its slot answers it, now or within 8 s.
@@ -203,8 +204,7 @@ impl Admission {
             && self.queue.heads(&self.downloads.origins).into_iter().any(|rank| self.start(rank, false))
         {
         }
-        while self.queue.len() > 1
-            && self.budget.backlog(self.queue.bytes()) > (BURST + BOUND).as_secs_f64()
+        while self.budget.backlog(self.queue.bytes()) > (BURST + BOUND).as_secs_f64()
             && let Some(((since_ms, slot), bytes_ahead)) = self.queue.turn_away()
         {
             let waited = Duration::from_millis((self.now.as_millis() as i64 - since_ms) as u64);
@@ -341,12 +341,12 @@ impl Admission {
         if !self.make_room(&owner, cost, is_low, fits) {
             return false;
         }
-        self.queue.start(rank);
         self.seats.change(slot, |seat| {
             seat.charged = self.budget.charge(cost.traffic as u64);
             seat.memory = cost.memory as u64;
             seat.progress = Some(Progress::default());
         });
+        self.queue.start(rank, self.now + Duration::from_secs_f64(self.budget.backlog(0)));
         self.progress(slot, Progress { transferring: true, ..Progress::default() });
         self.orders.push((slot, Order::Start));
         true

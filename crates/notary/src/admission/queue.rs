@@ -50,10 +50,19 @@ pub(super) struct Queue {
     /// The tenants that have someone waiting, in the order of their turns.
     lines: VecDeque<Line>,
     origins: Shares<Origin>,
+    /// The sessions whose work has yet to drain from the budgets, by when it will have, and how many each address has.
+    charges: BTreeMap<(Duration, Slot), Origin>,
+    charged: Shares<Origin>,
     bytes: u64,
 }
 
 impl Queue {
+    pub fn advance(&mut self, now: Duration) {
+        while let Some(charge) = self.charges.first_entry().filter(|charge| charge.key().0 <= now) {
+            self.charged.remove(&charge.remove(), 1);
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.lines.iter().map(|line| line.waiting.len()).sum()
     }
@@ -87,19 +96,22 @@ impl Queue {
     }
 
     /// Each tenant's next hello, in turn. It is the oldest from the addresses that have the fewest sessions `running`,
-    /// so one address's flood doesn't hold up the rest of its tenant.
+    /// so one address's flood doesn't hold up the rest of its tenant. A quick session counts until its work has drained.
     pub fn heads(&self, running: &Shares<Origin>) -> Vec<Rank> {
+        let sessions = |origin: &Origin| running.held(origin).max(self.charged.held(origin));
         let heads = self.lines.iter().filter_map(|line| {
-            line.waiting.iter().map(|(rank, waiter)| (running.held(&waiter.owner.origin), *rank)).min()
+            line.waiting.iter().map(|(rank, waiter)| (sessions(&waiter.owner.origin), *rank)).min()
         });
         heads.map(|(_, rank)| rank).collect()
     }
 
-    /// Takes out a hello whose session starts. Its tenant goes behind the others.
-    pub fn start(&mut self, rank: Rank) {
+    /// Takes out a hello whose session starts, and whose work will have `drained` at a time. Its tenant goes behind the others.
+    pub fn start(&mut self, rank: Rank, drained: Duration) {
         let position = self.lines.iter().position(|line| line.waiting.contains_key(&rank));
         let Some(mut line) = position.and_then(|position| self.lines.remove(position)) else { return };
-        let bytes = line.waiting[&rank].bytes;
+        let Waiter { bytes, owner: Owner { origin, .. }, .. } = line.waiting[&rank];
+        self.charges.insert((drained, rank.1), origin);
+        self.charged.add(origin, 1);
         line.served += bytes;
         line.passed += bytes;
         self.lines.push_back(line);
@@ -108,10 +120,11 @@ impl Queue {
     }
 
     /// Takes out the youngest hello of the address with the most, in the longest line. Returns its rank, and the bytes
-    /// of the sessions that will start before there is room for it.
+    /// of the sessions that will start before there is room for it. A tenant keeps its last hello, or it could miss
+    /// every turn where the queue holds only one.
     pub fn turn_away(&mut self) -> Option<(Rank, u64)> {
         let length = |line: &&mut Line| (line.waiting.len(), line.waiting.keys().next_back().copied());
-        let line = self.lines.iter_mut().max_by_key(length)?;
+        let line = self.lines.iter_mut().filter(|line| line.waiting.len() > 1).max_by_key(length)?;
         let (_, rank) =
             line.waiting.iter().map(|(rank, it)| (self.origins.held(&it.owner.origin), *rank)).max()?;
         let (since_ms, _) = rank;

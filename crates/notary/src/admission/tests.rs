@@ -111,11 +111,13 @@ fn a_flood_is_cut_to_the_bandwidth() {
     assert!((4.5..5.0).contains(&rate), "{rate}");
 }
 
-#[test]
-fn a_new_notary_refuses_nobody_while_its_threads_have_under_a_second_of_work() {
+fn assert_a_new_notary_starts_a_second_of_work_at_once(is_stated: bool) {
     for threads in [1, 8, 64] {
-        let mut ledger =
-            Admission::new(Capacity { threads, bandwidth: Some(threads as u64 * 125_000_000), ..ROOMY });
+        let mut ledger = Admission::new(Capacity {
+            threads,
+            bandwidth: is_stated.then_some(threads as u64 * 125_000_000),
+            ..ROOMY
+        });
         let mut running = VecDeque::new();
         // Six borrowers for each thread come at once, and each is followed by another.
         for tenth in 0..50 {
@@ -126,10 +128,21 @@ fn a_new_notary_refuses_nobody_while_its_threads_have_under_a_second_of_work() {
                 ledger.leave(slot);
             }
             while running.len() < 6 * threads {
-                running.push_back(ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap());
+                running.push_back(ledger.admit(owner("a", 1), cost(2048), USUAL).expect("kept waiting"));
             }
         }
     }
+}
+
+#[test]
+fn a_new_notary_refuses_nobody_while_its_threads_have_under_a_second_of_work() {
+    assert_a_new_notary_starts_a_second_of_work_at_once(true);
+}
+
+#[test]
+#[should_panic(expected = "kept waiting")]
+fn known_issue_a_new_notary_on_an_unstated_link_keeps_its_first_crowd_waiting() {
+    assert_a_new_notary_starts_a_second_of_work_at_once(false);
 }
 
 #[test]
@@ -324,6 +337,13 @@ fn a_hello_of_low_priority_leaves_room_for_others_and_never_waits() {
     assert!(spare > 4 && refusal == Some(Reason::Busy));
     while ledger.admit(owner("a", 1), cost(2048), USUAL).is_ok() {}
     assert!(ledger.sessions() >= 2 * spare - 1);
+    assert_eq!(ledger.admit(owner("a", 1), cost(2048), LOW), Err(Some(Reason::Busy)));
+}
+
+#[test]
+#[should_panic(expected = "no room is kept for it")]
+fn known_issue_a_small_tenant_cannot_prepare_ahead_at_a_full_notary() {
+    busy().admit(owner("b", 2), cost(2048), LOW).expect("no room is kept for it");
 }
 
 #[test]
@@ -343,4 +363,108 @@ fn a_flood_that_has_waited_long_crowds_out_no_small_tenant_at_its_address() {
             ledger.leave(slot);
         }
     }
+}
+
+/// Whether each of ten newcomers gets a session, beside a flood whose `n`th hello is `flood(n)` with a place of 69 s.
+/// Downloads end at once, as they do where `bandwidth_mbit` is less than the link can carry.
+fn newcomers_beside_saved_places(bandwidth: u64, flood: fn(u32) -> Request, tenant: &str) -> Vec<bool> {
+    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(bandwidth), ..ROOMY });
+    let mut newcomer = None;
+    let mut admitted = Vec::new();
+    for step in 0..5500 {
+        ledger.advance(step * TICK, 0);
+        ledger.ask(Request { waited: Duration::from_secs(69), ..flood(step) });
+        if step > 0 && step % 500 == 0 {
+            newcomer = Some(ledger.ask(request(owner(tenant, u32::MAX - step), 0)));
+        }
+        for (slot, order) in ledger.take_orders() {
+            admitted.extend((newcomer == Some(slot)).then_some(order == Order::Start));
+            deliver(&mut ledger, slot);
+            ledger.shrink(slot, Duration::from_millis(40));
+            ledger.leave(slot);
+        }
+    }
+    admitted
+}
+
+#[test]
+fn saved_places_keep_no_other_tenant_out_though_the_queue_has_room_for_only_one_hello() {
+    let usual = |n| request(owner("a", n), 0);
+    let large = |n| Request { cost: cost(16_384), ..request(owner("a", n), 0) };
+    for flood in [usual, large] {
+        let bandwidth = flood(0).cost.traffic as u64 / 3;
+        assert_eq!(newcomers_beside_saved_places(bandwidth, flood, "b"), [true; 10]);
+    }
+}
+
+#[test]
+fn saved_places_at_one_address_keep_none_of_its_tenant_out() {
+    assert_eq!(newcomers_beside_saved_places(6_250_000, |_| request(owner("a", 1), 0), "a"), [true; 10]);
+}
+
+/// A notary can't tell them from a crowd that has really waited.
+#[test]
+#[should_panic(expected = "the tenant's other borrowers are kept out")]
+fn known_issue_saved_places_at_many_addresses_keep_their_own_tenant_out() {
+    let admitted = newcomers_beside_saved_places(6_250_000, |n| request(owner("a", n), 0), "a");
+    assert!(admitted.contains(&true), "the tenant's other borrowers are kept out");
+}
+
+#[test]
+fn a_flood_of_sessions_that_end_before_their_backlog_has_drained_leaves_turns_to_others() {
+    for finishes in [true, false] {
+        let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(6_250_000), ..ROOMY });
+        let mut small = None;
+        for step in 0..3200 {
+            ledger.advance(step * TICK, 0);
+            ledger.ask(request(owner("big", 1), 0));
+            if step % 200 == 199 {
+                assert_eq!(small.replace(ledger.ask(request(owner("small", 2), 0))), None, "at step {step}");
+            }
+            for (slot, order) in ledger.take_orders() {
+                assert!(small.take_if(|small| *small == slot).is_none() || order == Order::Start);
+                if finishes {
+                    deliver(&mut ledger, slot);
+                    ledger.shrink(slot, Duration::from_millis(40));
+                }
+                ledger.leave(slot);
+            }
+        }
+        (1..=ledger.hellos).for_each(|slot| ledger.leave(slot));
+        ledger.advance(Duration::from_secs(70), 0);
+        assert_eq!((ledger.seats.len(), ledger.queue.bytes(), ledger.downloads.bytes()), (0, 0, 0));
+    }
+}
+
+#[test]
+fn the_retry_hint_is_short_again_soon_after_any_crowd() {
+    let mut ledger = Admission::new(Capacity { sessions: 1, ..ROOMY });
+    ledger.admit(owner("a", 1), cost(0), USUAL).unwrap();
+    let hello = Request { cost: cost(0), ..request(owner("a", 1), 0) };
+    (0..100_000).for_each(|_| _ = ledger.ask(hello.clone()));
+    ledger.advance(Duration::from_secs(4), 0);
+    ledger.ask(hello);
+    let Some((_, Order::Refuse(full))) = ledger.take_orders().pop() else { panic!("it wasn't refused") };
+    assert!(full.retry_after < Duration::from_millis(600));
+}
+
+#[test]
+#[should_panic(expected = "the load hides them")]
+fn known_issue_unfinished_sessions_that_are_not_downloading_add_nothing_to_the_load() {
+    let mut ledger = Admission::new(ROOMY);
+    let mut slots = Vec::new();
+    let mut loads = vec![ledger.load()];
+    for second in 1..=100 {
+        slots.push(ledger.admit(owner("a", 0), cost(2048), USUAL).unwrap());
+        deliver(&mut ledger, slots[slots.len() - 1]);
+        ledger.advance(Duration::from_secs(second), 0);
+        loads.push(ledger.load());
+    }
+    assert!(loads.is_sorted_by(|less, more| less < more), "the load hides them");
+    assert!((Load(500)..Load::FULL).contains(&ledger.load()));
+
+    let (idle, done) = slots.split_at(50);
+    idle.iter().for_each(|&slot| ledger.set_idle(slot, true));
+    done.iter().for_each(|&slot| ledger.shrink(slot, Duration::from_millis(1)));
+    assert_eq!(ledger.load(), Load(0));
 }

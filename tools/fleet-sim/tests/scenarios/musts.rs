@@ -71,6 +71,20 @@ fn three_times_the_capacity_costs_under_a_twentieth_of_the_goodput_if_a_greeting
 }
 
 #[test]
+#[should_panic(expected = "too few proofs")]
+fn known_issue_three_times_the_capacity_costs_over_a_twentieth_of_the_goodput() {
+    let goodput = runs(3.0, ONE_SITE, "--stated").map(|(report, capacity)| report.goodput(10..60) / capacity);
+    assert!(median(goodput) >= 0.95, "too few proofs: {goodput:?}");
+}
+
+#[test]
+#[should_panic(expected = "over 2.6 s")]
+fn known_issue_the_p99_of_three_regions_at_four_fifths_of_capacity_is_too_long() {
+    let p99 = median(runs(0.8, THREE_REGIONS, "--stated").map(p99));
+    assert!(p99 <= 2.6, "over 2.6 s: {p99}");
+}
+
+#[test]
 fn nobody_fails_when_a_region_is_lost_at_three_fifths_of_capacity() {
     for (report, _) in runs(0.6, THREE_REGIONS, "--stated --lose c") {
         assert_eq!(report.of(|_| true).failed, 0.0, "{report}");
