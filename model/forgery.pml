@@ -22,6 +22,10 @@
 #define SENT_HASH 14            /* lender: the request is the one that the notary tagged */
 #define REQUEST 15              /* lender: the request is the expected one */
 #define BINDING 16              /* lender: the session is bound to this loan */
+#define SERVER_KEY_PROOF 17     /* notary: in TLS 1.3, attests only the server key that the borrower proves */
+#define SAME_HANDSHAKE 18       /* notary: that proof starts from the handshake's hash that gave the client's key */
+#define PROVED_IV 19            /* notary: the server's IV comes from that proof too */
+#define KEY_DIGEST 20           /* lender: the server's key and IV are those of the attestation's second digest */
 #define guard(name, condition) (OFF == name || (condition))
 
 /* Sites. The neighbour shares the bank's TLS terminator, and so its point, and serves what the borrower likes. */
@@ -50,8 +54,8 @@
 #define point_of(k) ((k) / 3 % 3)
 
 typedef Handshake { bool made; byte site; byte point; bool random_is_bound; byte share; byte asked = NONE };
-typedef Record { byte under; bit page; bool intact };
-typedef Statement { Record record; bool for_this_loan; bool is_signed; bool attested };
+typedef Record { byte under; bit page; bool intact; bool is_later };
+typedef Statement { Record record; bool for_this_loan; bool is_signed; bool attested; byte pinned; bool shifts };
 
 Handshake handshakes[HANDSHAKES];
 #define key_at(h) key(handshakes[h].share, handshakes[h].point, h)
@@ -72,11 +76,17 @@ bool receipted[2], durable;
 /* Picks a record that the borrower has seen or can build. Keys of its own making are all alike, so one stands for all. */
 inline obtain(it) {
     it.intact = true;
+    it.is_later = false;
     if
     :: it.under = OWN_KEY; it.page = RICH
     :: knows(session_key) -> it.under = session_key; if :: it.page = POOR :: it.page = RICH fi
     :: handshakes[1].asked != NONE -> it.under = key_at(1); it.page = page_at(1)
     :: handshakes[2].asked != NONE -> it.under = key_at(2); it.page = page_at(2)
+    /* A later record of the bank's page, which holds a memo that spells a response. Another IV makes it the first. */
+    :: offered == 0 && handshakes[1].site == BANK && handshakes[1].asked == EXPECTED ->
+       it.under = key_at(1); it.page = RICH; it.is_later = true
+    /* In TLS 1.3 the neighbour can send a page unasked. */
+    :: offered == 0 && handshakes[2].site == NEIGHBOUR -> it.under = key_at(2); it.page = RICH
     fi;
     /* A stream cipher lets anyone change the text, at the price of the tag. */
     if :: skip :: it.page == POOR -> it.page = RICH; it.intact = false fi
@@ -102,6 +112,7 @@ inline ask(h) {
 
 inline commit() {
     obtain(statements[offered].record);
+    statements[offered].pinned = session_key;
     if :: statements[offered].for_this_loan = true :: offered == 0 fi;
     if
     :: guard(ONE_COMMITMENT, logged == NONE) ->
@@ -115,6 +126,13 @@ inline commit() {
     fi;
     if
     :: released && receipted[offered] && guard(CHECK_BORROWER, !cheated) ->
+       /* The borrower has every key by now, and the logged commitment pins none of the server's. */
+       if
+       :: skip
+       :: OFF == SERVER_KEY_PROOF -> statements[offered].pinned = OWN_KEY
+       :: OFF == SAME_HANDSHAKE -> statements[offered].pinned = key(JOINT, in_point, 2)
+       fi;
+       if :: skip :: OFF == PROVED_IV -> statements[offered].shifts = true fi;
        statements[offered].is_signed = true;
        if :: statements[offered].attested = true :: skip fi
     :: skip
@@ -127,7 +145,8 @@ inline verify() {
     select(shown : 0 .. HANDSHAKES - 1);
     select(request : EXPECTED .. ECHO);
     if
-    :: r.under = statements[s].record.under; r.page = statements[s].record.page; r.intact = statements[s].record.intact
+    :: r.under = statements[s].record.under; r.page = statements[s].record.page; r.intact = statements[s].record.intact;
+       r.is_later = statements[s].record.is_later
     :: OFF == RECEIVED_HASH -> obtain(r)
     fi;
     if
@@ -139,8 +158,8 @@ inline verify() {
        && guard(TRANSCRIPT, shown == in_handshake)
        /* The zero-knowledge proof shows that the borrower knows the record's key. */
        && knows(r.under)
-       && guard(FINGERPRINT, r.under == session_key)
-       && guard(TAGS, r.intact)
+       && guard(FINGERPRINT, guard(KEY_DIGEST, r.under == statements[s].pinned))
+       && guard(TAGS, r.intact && guard(KEY_DIGEST, r.is_later == statements[s].shifts))
        && guard(SENT_HASH, request == in_request)
        && guard(REQUEST, request == EXPECTED)
        && guard(BINDING, statements[s].for_this_loan)) ->
@@ -164,7 +183,7 @@ inline verify() {
 
 /* The lender's choices are no part of the state. */
 inline forget() {
-    s = 0; shown = 0; request = 0; r.under = 0; r.page = 0; r.intact = 0
+    s = 0; shown = 0; request = 0; r.under = 0; r.page = 0; r.intact = 0; r.is_later = 0
 }
 
 init {

@@ -247,3 +247,16 @@ fn a_template_of_version_3_its_capture_and_its_amendment_give_a_valid_proof() {
     assert_eq!((&report["valid"], &report["at_least"]), (&json!(true), &json!({"pay": "15000.00"})));
     assert_eq!(report["ignored"], json!([{"place": "/requests/0/json", "name": "next"}]));
 }
+
+#[test]
+fn sessions_with_a_key_digest_verify_and_give_new_proofs() {
+    let dir = copy("statement-5");
+    succeed(&dir, "disclose page.capture --reveal body -o new.proof");
+    for proof in ["page.proof", "new.proof"] {
+        let report = succeed(&dir, &format!("verify {proof} {LENDER} --get /name"));
+        assert_eq!([&report["fields"]["/name"], &report["tls"]["version"]], ["Amara Petrov", "TLS 1.3"]);
+    }
+    let bytes = fs::read(dir.path().join("page.proof")).unwrap();
+    let attestations = blindnotary_proof::attestations(&bytes, &[trust(&dir)]).unwrap();
+    assert!(attestations[0].signature.key_digest.is_some());
+}

@@ -104,6 +104,8 @@ async fn lose_unnoticed(stage: &mut Stage, copies: &str) {
 #[tokio::test]
 async fn a_lenders_proof_brings_its_entries_back_and_every_command_says_so() {
     let mut stage = backed_up().await;
+    // Its attestations have a key digest too.
+    stage.change_bank("--key p256 --only tls13");
     let lost = prove(&stage, "page.proof").await;
     assert_eq!(log(&stage, "check page.proof").ok()["sessions"][0]["recovered"], false);
     restore(&mut stage, "backup-0").await;
@@ -141,6 +143,8 @@ async fn a_lenders_proof_brings_its_entries_back_and_every_command_says_so() {
 #[tokio::test]
 async fn a_folder_brings_back_its_sessions_and_its_revocations() {
     let mut stage = backed_up().await;
+    // Its attestations have a key digest too.
+    stage.change_bank("--key p256 --only tls13");
     let first_day = fs::read_to_string(stage.cluster.path("trust.json")).unwrap();
     for file in ["one.proof", "two.proof"] {
         prove(&stage, file).await;

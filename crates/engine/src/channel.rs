@@ -114,11 +114,17 @@ impl Channel {
         Ok(())
     }
 
-    /// Waits for the next `len` bytes of messages.
-    pub async fn recv(&mut self, link: &mut impl Link, len: usize) -> Result<Vec<u8>, Error> {
+    /// Waits until `len` bytes of messages can be received at once.
+    pub(crate) async fn await_messages(&mut self, link: &mut impl Link, len: usize) -> Result<(), Error> {
         while self.inbox.len() < len {
             self.wait(link, len - self.inbox.len()).await?;
         }
+        Ok(())
+    }
+
+    /// Waits for the next `len` bytes of messages.
+    pub async fn recv(&mut self, link: &mut impl Link, len: usize) -> Result<Vec<u8>, Error> {
+        self.await_messages(link, len).await?;
         let message = self.inbox.make_contiguous()[..len].to_vec();
         self.inbox.drain(..len);
         Ok(message)

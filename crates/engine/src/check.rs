@@ -262,7 +262,7 @@ impl Engine {
                 party.require(answered.accepts(opening), "part of the computation")?;
             }
         }
-        Ok(Frozen::new(party, kept, outputs))
+        Ok(Frozen::new(party, kept, outputs, self.deferred))
     }
 }
 

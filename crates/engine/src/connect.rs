@@ -37,9 +37,16 @@ impl Connecting {
     /// Makes the committed bits, which takes the borrower two round trips.
     pub async fn finish(self, link: &mut impl Link) -> Result<Engine, Error> {
         let Self { mut party, starting, demand } = self;
-        let (extension, supply, hash) = starting.finish(&mut party.channel, link, demand).await?;
-        let history = blake3::Hasher::new_keyed(&hash).into();
-        Ok(Engine { party, extension: Some(extension.into()), supply, history, list: List::default() })
+        let (extension, supply, hashes) = starting.finish(&mut party.channel, link, demand).await?;
+        let history = hashes.each_ref().map(blake3::Hasher::new_keyed).into();
+        Ok(Engine {
+            party,
+            extension: Some(extension.into()),
+            supply,
+            history,
+            list: List::default(),
+            deferred: None,
+        })
     }
 }
 

@@ -70,13 +70,13 @@ impl Starting {
         }
     }
 
-    /// Makes the first supply, for the same demand. Also returns a hash of all that fixes the borrower's bits.
+    /// Makes the first supply, for the same demand. Also returns, for each [`Role`], a hash of all that fixes its bits.
     pub async fn finish(
         self,
         channel: &mut Channel,
         link: &mut impl Link,
         demand: Demand,
-    ) -> Result<(Extension, Supply, [u8; 32]), Error> {
+    ) -> Result<(Extension, Supply, [[u8; 32]; 2]), Error> {
         let (mut extension, base) = match self {
             Self::Borrower { holder, keeper, base } => {
                 let keeper = keeper.finish(&channel.recv(link, Direction::Reversed.trees_len()).await?)?;
@@ -89,8 +89,8 @@ impl Starting {
                 (Extension { role: Role::Notary, holder, keeper, supplies: 0 }, None)
             }
         };
-        let (supply, hash) = extension.stretch(channel, link, demand, base).await?;
-        Ok((extension, supply, hash))
+        let (supply, hashes) = extension.stretch(channel, link, demand, base).await?;
+        Ok((extension, supply, hashes))
     }
 }
 
@@ -122,7 +122,7 @@ impl Extension {
         link: &mut impl Link,
         demand: Demand,
         sent: Option<Base>,
-    ) -> Result<(Supply, [u8; 32]), Error> {
+    ) -> Result<(Supply, [[u8; 32]; 2]), Error> {
         let role = self.role;
         let number = self.supplies;
         self.supplies += 1;
@@ -147,8 +147,9 @@ impl Extension {
                 channel.expect(silent::RESPONSE_LEN),
             );
             let theirs = TheirBits::new(Shelf::new(their_len, Vec::new()), keeper);
+            let hashes = [their_hash, base.hash];
             let unanswered = Unanswered { base, responder, parcel: channel.reserve() };
-            return Ok((Supply { own, theirs, unanswered: Some(unanswered.into()) }, their_hash));
+            return Ok((Supply { own, theirs, unanswered: Some(unanswered.into()) }, hashes));
         }
 
         let trees = channel.recv(link, silent::trees_len(own_batches)).await?;
@@ -166,6 +167,6 @@ impl Extension {
         channel.send_parcel(link, response, &keeper.respond(responder, challenge)).await?;
         let own = OwnBits::checked(Shelf::new(own_len, macs), bits, holder);
         let theirs = TheirBits::new(Shelf::new(their_len, Vec::new()), keeper);
-        Ok((Supply { own, theirs, unanswered: None }, base.hash))
+        Ok((Supply { own, theirs, unanswered: None }, [base.hash, their_hash]))
     }
 }

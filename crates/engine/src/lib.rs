@@ -20,6 +20,7 @@ mod cheaters;
 mod check;
 pub mod circuit;
 mod connect;
+mod deferred;
 mod extension;
 mod garbled;
 mod local;
@@ -65,11 +66,12 @@ pub struct Engine {
     pub party: Party,
     extension: Option<Box<Extension>>,
     supply: Supply,
-    /// A hash of all that fixes the bits that the borrower has committed so far: its base OTs and its
+    /// For each [`Role`], a hash of all that fixes the bits that it has committed so far: its base OTs and its
     /// announcements. A hashed challenge must cover both. An announcement alone binds nothing, because a
     /// cheater could choose the "random" bits under it afterwards.
-    history: Box<blake3::Hasher>,
+    history: Box<[blake3::Hasher; 2]>,
     list: check::List,
+    deferred: Option<Box<deferred::Deferred>>,
 }
 
 impl Engine {
@@ -128,19 +130,18 @@ impl Engine {
     /// Commits chosen bits, by sending their XOR with random committed ones.
     async fn announce(&mut self, link: &mut impl Link, bits: &[u8]) -> Result<Held, Error> {
         let (held, masked) = self.mask(link, bits).await?;
+        self.history[self.party.role as usize].update(&masked);
         self.party.channel.send(&masked);
         Ok(held)
     }
 
-    /// The same, for the caller to send.
+    /// Like [`announce`](Self::announce), for the caller to send as bulk. That may arrive late, so the history leaves
+    /// it out, and these bits must be no input of a local circuit.
     async fn mask(&mut self, link: &mut impl Link, bits: &[u8]) -> Result<(Held, Vec<u8>), Error> {
         let mut held = self.draw_own(link, bits.len()).await?;
         let mut masked = std::mem::replace(&mut held.bits, bits.to_vec());
         deviate!(self.party.role, Commitment, &mut held.bits);
         xor_bytes(&mut masked, &held.bits);
-        if self.party.role == Role::Borrower {
-            self.history.update(&masked);
-        }
         Ok((held, masked))
     }
 
@@ -150,9 +151,7 @@ impl Engine {
         let mut keys = self.supply.theirs.draw(len);
         let masked = self.party.channel.recv(link, len).await?;
         shift_keys(&mut keys, &masked, *self.party.delta);
-        if self.party.role == Role::Notary {
-            self.history.update(&masked);
-        }
+        self.history[self.party.role.other() as usize].update(&masked);
         Ok(keys)
     }
 

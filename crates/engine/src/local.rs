@@ -1,29 +1,34 @@
-//! A circuit that the borrower computes alone, and proves at once.
+//! A circuit that one party computes alone, and proves at once.
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use blindnotary_crypto::Gf128;
 use blindnotary_mpc::{Error, Link};
 
 use super::party::to_element;
-use super::passes::{fold_keys, fold_macs, run_bits};
+use super::passes::{Planes, fold_keys, fold_macs, run_bits};
 use super::quicksilver::{MASK, Prover, Verifier};
-use super::{Demand, Engine, Owned, Secret, Wires};
+use super::{Demand, Engine, Owned, Party, Secret, Wires};
 use crate::circuit::{Circuit, bytes, words};
 use crate::role::Role;
 
 impl Demand {
-    /// What [`Engine::local`] needs.
+    /// What [`Engine::local`] needs for the borrower's wires.
     pub fn local(circuit: &Circuit) -> Self {
-        Self::of(Role::Borrower, circuit.results() + 8 * MASK)
+        Self::local_by(Role::Borrower, circuit)
+    }
+
+    /// What [`Engine::local`] needs for the wires of `owner`.
+    pub fn local_by(owner: Role, circuit: &Circuit) -> Self {
+        Self::of(owner, circuit.results() + 8 * MASK)
     }
 }
 
 impl Engine {
-    /// Runs a circuit on the borrower's wires followed by public bytes. The borrower commits every
-    /// gate's result and sends a QuickSilver proof under a hashed challenge. The notary checks that
-    /// against its own copy of the public bytes before it takes another step.
+    /// Runs a circuit on one party's wires followed by public bytes. That party commits every gate's
+    /// result and sends a QuickSilver proof under a hashed challenge. The other checks that against
+    /// its own copy of the public bytes before it takes another step.
     pub async fn local(
         &mut self,
         link: &mut impl Link,
@@ -32,37 +37,72 @@ impl Engine {
         public: &[u8],
     ) -> Result<Owned, Error> {
         let inputs = Wires::concat(&[&private.wires, &self.public(public)]);
-        let owner = Role::Borrower;
+        let owner = private.owner;
         if self.party.role == owner {
             let mut values = Secret::new(Vec::with_capacity(inputs.len()));
             values.extend(private.value().iter().chain(public));
             deviate!(owner, Message, &mut values[..]);
             let results = self.announce(link, &gate_results(circuit, &values)).await?;
             let mask = self.draw_own(link, MASK).await?;
-            let mut prover = Prover::new(mask, self.hashed_challenge(public));
-            let (value, operands) = run_bits(circuit, [&values, &results.bits], true);
-            let macs = fold_macs(circuit, [&inputs.macs, &results.macs], &operands, &mut prover, |_| ());
-            self.party.channel.send(&prover.proof());
+            let prover = Prover::new(mask, self.hashed_challenge(owner, public));
+            let (value, macs) = self.party.send_proof(
+                circuit,
+                [&values, &results.bits],
+                [&inputs.macs, &results.macs],
+                prover,
+            );
             Ok(Owned { owner, wires: self.alone(&value, macs), value: value.into() })
         } else {
             let results = self.hear(link, circuit.results() / 8).await?;
             let mask = self.supply.theirs.draw(MASK);
-            let challenge = self.hashed_challenge(public);
-            let mut verifier = Verifier::new(&mask, *self.party.delta, challenge);
-            let keys = fold_keys(circuit, [&inputs.keys, &results], &mut verifier);
-            let proof = self.party.channel.recv_array(link).await?;
-            self.party.require(verifier.finish().accepts(&proof), "own hashing")?;
+            let challenge = self.hashed_challenge(owner, public);
+            let verifier = Verifier::new(&mask, *self.party.delta, challenge);
+            let keys = self.party.check_proof(link, circuit, [&inputs.keys, &results], verifier).await?;
             Ok(Owned { owner, wires: Self::unknown(keys), value: Secret::default() })
         }
     }
 
-    /// Hashes the public bytes and every bit that the borrower has committed, its inputs included.
-    fn hashed_challenge(&mut self, public: &[u8]) -> Gf128 {
-        to_element(self.party.hasher("local proof").update(self.history.finalize().as_bytes()).update(public))
+    fn hashed_challenge(&mut self, prover: Role, public: &[u8]) -> Gf128 {
+        self.party.hashed_challenge(self.history[prover as usize].finalize(), public)
     }
 }
 
-fn gate_results(circuit: &Circuit, inputs: &[u8]) -> Secret<u8> {
+impl Party {
+    /// Hashes the prover's `history`, which covers every bit that it has committed, and the `rest` of its claim.
+    pub(super) fn hashed_challenge(&mut self, history: blake3::Hash, rest: &[u8]) -> Gf128 {
+        to_element(self.hasher("local proof").update(history.as_bytes()).update(rest))
+    }
+
+    /// Proves a circuit whose results are committed. Returns its outputs, and their MACs.
+    pub(super) fn send_proof(
+        &mut self,
+        circuit: &Circuit,
+        values: Planes<u8>,
+        macs: Planes<Gf128>,
+        mut prover: Prover,
+    ) -> (Vec<u8>, Vec<Gf128>) {
+        let (value, operands) = run_bits(circuit, values, true);
+        let macs = fold_macs(circuit, macs, &operands, &mut prover, |_| ());
+        self.channel.send(&prover.proof());
+        (value, macs)
+    }
+
+    /// Checks what the other party's [`send_proof`](Self::send_proof) sent. Returns the outputs' keys.
+    pub(super) async fn check_proof(
+        &mut self,
+        link: &mut impl Link,
+        circuit: &Circuit,
+        keys: Planes<'_, Gf128>,
+        mut verifier: Verifier,
+    ) -> Result<Vec<Gf128>, Error> {
+        let keys = fold_keys(circuit, keys, &mut verifier);
+        let proof = self.channel.recv_array(link).await?;
+        self.require(verifier.finish().accepts(&proof), "own hashing")?;
+        Ok(keys)
+    }
+}
+
+pub(super) fn gate_results(circuit: &Circuit, inputs: &[u8]) -> Secret<u8> {
     let mut results = Secret::new(Vec::with_capacity(circuit.results() / 32));
     circuit.run(
         &Secret::new(words(inputs)),

@@ -6,13 +6,15 @@ use blindnotary_mpc::{Error, Link};
 use zeroize::Zeroizing;
 
 use super::check::{Constraints, Groups};
+use super::deferred::Deferred;
 use super::party::Opening;
 use super::quicksilver::{Expected, MASK, Prover, Verifier};
 use super::wires::{Held, Secret, Wires};
 use super::{Engine, Party};
 use crate::role::Role;
 
-/// The most that the borrower sends after the request's tag: its commitment and its proof.
+/// The most that the borrower sends after the request's tag: its commitment, its proofs and an opening. A
+/// deferred circuit's results come on top.
 const LAST_MESSAGES: usize = 256;
 
 /// What a party keeps of the constraints until the release.
@@ -66,12 +68,15 @@ pub struct Frozen {
     pub party: Party,
     kept: Kept,
     outputs: Wires,
+    deferred: Option<Box<Deferred>>,
 }
 
 impl Frozen {
-    /// The release opens every variable, and then `outputs`.
-    pub(super) fn new(party: Party, kept: Kept, outputs: Wires) -> Self {
-        Self { party, kept, outputs }
+    /// The release opens every variable, then `outputs`, and then the deferred circuit's inputs.
+    pub(super) fn new(party: Party, kept: Kept, outputs: Wires, deferred: Option<Box<Deferred>>) -> Self {
+        let inputs = deferred.as_ref().map(|deferred| &deferred.inputs);
+        let outputs = Wires::concat(&Vec::from_iter([&outputs].into_iter().chain(inputs)));
+        Self { party, kept, outputs, deferred }
     }
 
     /// For the notary: drops all that it doesn't need for the release. The borrower may send `extra` bytes
@@ -81,13 +86,26 @@ impl Frozen {
             unreachable!("only the notary seals")
         };
         opening.add(&self.outputs);
-        self.party.channel.rest(extra + LAST_MESSAGES);
-        Sealed { party: self.party, opening: opening.into(), seed, expected: verifier.finish() }
+        let results = self.deferred.as_ref().map_or(0, |deferred| deferred.circuit.results() / 8);
+        self.party.channel.rest(extra + results + LAST_MESSAGES);
+        Sealed {
+            party: self.party,
+            opening: opening.into(),
+            seed,
+            expected: verifier.finish(),
+            deferred: self.deferred,
+        }
     }
 
-    /// For the borrower: receives the notary's opening and challenge, and returns the outputs' values.
+    /// For the borrower: receives the notary's opening and challenge, and returns the outputs' values. The
+    /// deferred circuit's outputs follow them.
     pub async fn receive(self, link: &mut impl Link) -> Result<(Secret<u8>, Revealed), Error> {
-        let Self { mut party, kept: Kept { opening, side: Side::Borrower { mask, groups } }, outputs } = self
+        let Self {
+            mut party,
+            kept: Kept { opening, side: Side::Borrower { mask, groups } },
+            outputs,
+            deferred,
+        } = self
         else {
             unreachable!("only the borrower receives")
         };
@@ -95,8 +113,15 @@ impl Frozen {
             groups.iter().flat_map(|group| group.variables()).chain([&outputs]).collect();
         let values = party.recv_opening(link, opening, &wires).await?;
         let prover = Prover::new(mask, Gf128::from_bytes(party.channel.recv_array(link).await?));
-        let outputs = values[values.len() - outputs.len()..].to_vec();
-        Ok((outputs.into(), Revealed { party, groups, values, prover }))
+        let opened = &values[values.len() - outputs.len()..];
+        let outputs = match &deferred {
+            Some(deferred) => {
+                let (outputs, inputs) = opened.split_at(opened.len() - deferred.inputs.len());
+                [outputs, &deferred.circuit.compute(inputs)].concat()
+            }
+            None => opened.to_vec(),
+        };
+        Ok((outputs.into(), Revealed { party, groups, values, prover, deferred }))
     }
 }
 
@@ -107,6 +132,7 @@ pub struct Sealed {
     opening: Box<Opening>,
     seed: Zeroizing<[u8; 16]>,
     expected: Expected,
+    deferred: Option<Box<Deferred>>,
 }
 
 impl Sealed {
@@ -115,7 +141,7 @@ impl Sealed {
         self.party.send_opening(*self.opening);
         self.party.channel.send(&*self.seed);
         self.party.channel.flush(link).await?;
-        Ok(Opened { party: self.party, expected: self.expected })
+        Ok(Opened { party: self.party, expected: self.expected, deferred: self.deferred })
     }
 }
 
@@ -123,13 +149,18 @@ impl Sealed {
 pub struct Opened {
     party: Party,
     expected: Expected,
+    deferred: Option<Box<Deferred>>,
 }
 
 impl Opened {
-    /// Receives and checks the borrower's one proof.
-    pub async fn check_borrower(mut self, link: &mut impl Link) -> Result<(), Error> {
+    /// Receives and checks the borrower's one proof, and that of a deferred circuit, whose outputs it returns.
+    pub async fn check_borrower(mut self, link: &mut impl Link) -> Result<Secret<u8>, Error> {
         let proof = self.party.channel.recv_array(link).await?;
-        self.party.require(self.expected.accepts(&proof), "final proof")
+        self.party.require(self.expected.accepts(&proof), "final proof")?;
+        match self.deferred {
+            Some(deferred) => deferred.check(&mut self.party, link).await,
+            None => Ok(Secret::default()),
+        }
     }
 }
 
@@ -140,12 +171,13 @@ pub struct Revealed {
     groups: Groups,
     values: Secret<u8>,
     prover: Prover,
+    deferred: Option<Box<Deferred>>,
 }
 
 impl Revealed {
-    /// Sends the proof that every constraint holds.
+    /// Sends the proof that every constraint holds, and that of a deferred circuit.
     pub async fn prove(self, link: &mut impl Link) -> Result<(), Error> {
-        let Self { mut party, groups, values, mut prover } = self;
+        let Self { mut party, groups, values, mut prover, deferred } = self;
         let mut rest = &values[..];
         for group in groups {
             let take = |wires: &Wires| rest.split_off(..wires.len()).expect("every variable was opened");
@@ -153,6 +185,10 @@ impl Revealed {
             group.fold_macs(&mut prover, &values);
         }
         party.channel.send(&prover.proof());
+        if let Some(deferred) = deferred {
+            let inputs = &values[values.len() - deferred.inputs.len()..];
+            deferred.prove(&mut party, inputs);
+        }
         party.channel.flush(link).await
     }
 }

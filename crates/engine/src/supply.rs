@@ -77,6 +77,36 @@ pub(super) struct Lot(Range<usize>);
 /// The positions of a lot that has been read, for a reader that may free the keys before it has used them.
 pub(super) struct Voucher(Range<usize>);
 
+impl Voucher {
+    fn batches(&self) -> Range<usize> {
+        self.0.start / BATCH..self.0.end.div_ceil(BATCH)
+    }
+
+    fn keys(self, keeper: &silent::Keeper) -> Secret<Gf128> {
+        let mut keys = Secret::new(Vec::with_capacity(self.0.len()));
+        for batch in self.batches() {
+            let mut first = batch * BATCH;
+            keeper.keys(batch, BATCH.min(self.0.end - first), |run| {
+                keys.extend_from_slice(within(run, first, &self.0));
+                first += run.len();
+            });
+        }
+        keys
+    }
+}
+
+/// What the keys of some of the other party's bits grow from.
+pub(super) struct Seeds {
+    keeper: silent::Keeper,
+    voucher: Voucher,
+}
+
+impl Seeds {
+    pub fn keys(self) -> Secret<Gf128> {
+        self.voucher.keys(&self.keeper)
+    }
+}
+
 impl Lot {
     pub fn voucher(&self) -> Voucher {
         Voucher(self.0.clone())
@@ -142,6 +172,19 @@ impl Shelf {
         assert!(8 * len <= self.free.len(), "the demand covers every step");
         self.free.end -= 8 * len;
         Lot(self.free.end..self.free.end + 8 * len)
+    }
+
+    /// Counts a lot as read, so that none of it is kept.
+    fn skip(&mut self, Lot(positions): Lot) {
+        for (batch, remainder) in self.batches.iter_mut().enumerate() {
+            for piece in &mut remainder.pieces {
+                let [start, end] = [piece.positions.start, piece.positions.end].map(|at| batch * BATCH + at);
+                piece.unread -= end.min(positions.end).saturating_sub(start.max(positions.start));
+                if piece.unread == 0 {
+                    piece.tags = Secret::default();
+                }
+            }
+        }
     }
 
     /// Frees the batches that are partly read. They will be made again.
@@ -304,16 +347,16 @@ impl TheirBits {
     }
 
     /// The same keys again.
-    pub fn redeem(&self, Voucher(positions): Voucher) -> Secret<Gf128> {
-        let mut keys = Secret::new(Vec::with_capacity(positions.len()));
-        for batch in positions.start / BATCH..positions.end.div_ceil(BATCH) {
-            let mut first = batch * BATCH;
-            self.keeper.keys(batch, BATCH.min(positions.end - first), |run| {
-                keys.extend_from_slice(within(run, first, &positions));
-                first += run.len();
-            });
-        }
-        keys
+    pub fn redeem(&self, voucher: Voucher) -> Secret<Gf128> {
+        voucher.keys(&self.keeper)
+    }
+
+    /// Takes the next `len` bytes for a reader that will outlive the supply.
+    pub fn set_aside(&mut self, len: usize) -> Seeds {
+        let lot = self.shelf.take(len);
+        let voucher = lot.voucher();
+        self.shelf.skip(lot);
+        Seeds { keeper: self.keeper.only(voucher.batches()), voucher }
     }
 
     /// The keys of the next `len` bytes.

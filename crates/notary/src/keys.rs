@@ -96,7 +96,7 @@ impl Keys {
         loop {
             let active =
                 self.current.borrow().clone().ok_or_else(|| unavailable(&"no signing key is registered"))?;
-            let entry = active.key.attest(passed.session(), passed.digest());
+            let entry = active.key.attest_with(passed.session(), passed.digest(), passed.key_digest());
             match self.log.append(&entry, deadline).await {
                 // Someone else retired the key. That refusal is certain, so the next key signs the same digest.
                 Err(refusal @ LogError::Refused(Refusal::KeyNotActive)) => {

@@ -144,8 +144,7 @@ impl Prepared {
         let Greeted::Tls13(reading) = self.greet(link, client, greeting).await? else {
             unreachable!("the greeting was of TLS 1.3")
         };
-        let secret = |index: usize| Zeroizing::new(reading.secrets.value().as_chunks().0[index]);
-        Ok((HandshakeSecrets { client: secret(0), server: secret(1) }, AwaitingFlight(reading)))
+        Ok((reading.secrets.clone(), AwaitingFlight(reading)))
     }
 
     async fn greet(
@@ -165,26 +164,25 @@ impl Prepared {
 pub struct AwaitingFlight(Box<joint::AwaitingFlight>);
 
 impl AwaitingFlight {
-    /// Derives the application's keys with the notary, from the hash of a flight that passed. Returns what
-    /// [`Collector::of_tls13`](blindnotary_tls::Collector::of_tls13) needs to tell tickets from the response.
+    /// Derives the client's application key with the notary, from the hash of a flight that passed.
     pub async fn handshake(
         mut self,
         link: &mut impl Link,
         handshake_hash: [u8; 32],
         request_len: impl Into<Option<usize>>,
-    ) -> Result<(Vec<u8>, Checking), Failure> {
+    ) -> Result<Checking, Failure> {
         let request_len = request_len.into();
         self.0.plan.check_length(request_len).map_err(Failure::after_guess)?;
         let transcript = Transcript { handshake_hash, request_len };
         transcript.send(self.0.channel());
         let unchecked = self.0.finish(link, transcript).await.map_err(Failure::after_guess)?;
-        Ok((unchecked.peek.clone(), Checking(unchecked)))
+        Ok(Checking(unchecked))
     }
 
     /// For a flight that doesn't decrypt: plays the session out with no server and no request. If that
     /// succeeds, the secrets were the right ones, and the notary is not to blame.
     pub async fn acquit(self, link: &mut impl Link) -> Result<(), Failure> {
-        let (_, checking) = self.handshake(link, random(), 0).await?;
+        let checking = self.handshake(link, random(), 0).await?;
         let (_, sent) = checking.seal(link, &[]).await?;
         sent.commit(link, &[], random()).await.map(drop)
     }

@@ -5,6 +5,7 @@ use std::mem::replace;
 use blindnotary_engine::{Channel, Connecting, Demand, Engine, Frozen, Owned, Role, Secret, Start};
 use blindnotary_mpc::{Error, Link};
 use blindnotary_statement::{Facts, Statement, Timed, fingerprint_block};
+use blindnotary_tls::v13::HandshakeSecrets;
 use blindnotary_tls::{Iv, KeyExchange, Point, Version};
 use blindnotary_trust::SessionId;
 
@@ -182,8 +183,8 @@ pub(crate) struct AwaitingFlight {
     schedule: v13::Salted,
     server_point: Point,
     hello_hash: [u8; 32],
-    /// The client's handshake traffic secret, then the server's.
-    pub secrets: Owned,
+    /// The notary's are zeros.
+    pub secrets: HandshakeSecrets,
 }
 
 impl AwaitingFlight {
@@ -194,7 +195,8 @@ impl AwaitingFlight {
     pub async fn finish(self, link: &mut impl Link, transcript: Transcript) -> Result<Box<Unchecked>, Error> {
         let Self { mut keying, schedule, server_point, hello_hash, .. } = self;
         let Transcript { handshake_hash, request_len } = transcript;
-        let derived = schedule.finish(&mut keying.engine, link, &handshake_hash).await?;
+        let block = fingerprint_block(&keying.session);
+        let derived = schedule.finish(&mut keying.engine, link, &handshake_hash, block).await?;
         let exchange = blindnotary_tls::v13::Exchange { server_point, hello_hash, handshake_hash };
         keying.encrypt(link, KeyExchange::Tls13(exchange), derived, request_len).await.map(Box::new)
     }
@@ -233,14 +235,15 @@ impl Keying {
             random_salt,
             half,
             exchange,
-            ivs: derived.ivs,
+            client_iv: derived.client_iv,
+            server_iv: derived.server_iv,
             finished: derived.finished,
             fingerprints: keyed.fingerprints.value().to_vec().into(),
             sent_hash: [0; 32],
         };
-        let Keyed { tagger, request, peek, fingerprints, .. } = keyed;
+        let Keyed { tagger, request, fingerprints, .. } = keyed;
         let unsent = Unsent { plan, tagger, nonce: request, finished: finished.ciphertext };
-        Ok(Unchecked { engine, unsent, request_len, fingerprints, finished: finished.record, peek, witness })
+        Ok(Unchecked { engine, unsent, request_len, fingerprints, finished: finished.record, witness })
     }
 }
 
@@ -252,8 +255,6 @@ pub(crate) struct Unchecked {
     fingerprints: Owned,
     /// The client's Finished record. Empty in TLS 1.3.
     pub finished: Vec<u8>,
-    /// Empty in TLS 1.2.
-    pub peek: Vec<u8>,
     witness: Witness,
 }
 
@@ -286,33 +287,43 @@ pub(crate) struct Witness {
     random_salt: [u8; 32],
     pub half: Half,
     pub exchange: KeyExchange,
-    ivs: [Iv; 2],
+    client_iv: Iv,
+    /// None in TLS 1.3, where it comes with the fingerprints.
+    server_iv: Option<Iv>,
     /// The client's Finished message, if the parties made it.
     pub finished: Vec<u8>,
-    /// The client's, then the server's. The borrower has none until the release.
+    /// The client's, then the server's, which TLS 1.3 follows with the server's IV. The borrower has none until the
+    /// release. In TLS 1.3 the notary has only the client's until the borrower has proved the rest.
     pub fingerprints: Secret<u8>,
     pub sent_hash: [u8; 32],
 }
 
 impl Witness {
-    /// With the borrower's commitment, and the notary's times of the request and of that.
+    /// With the borrower's commitment, and the notary's times of the request and of that. What the
+    /// party has yet to learn of the server's key is zeros, which the statement's first digest doesn't cover.
     pub fn statement(
         &self,
         [received_hash, binding]: [[u8; 32]; 2],
         [sent_ms, committed_ms]: [u64; 2],
     ) -> Statement {
-        let fingerprints = self.fingerprints.as_chunks().0;
+        let mut known = [0; 16 + 16 + 12];
+        known[..self.fingerprints.len()].copy_from_slice(&self.fingerprints);
+        let (fingerprints, proved_iv) = known.as_chunks();
         let facts = Facts {
             session: self.session,
             exchange: self.exchange.clone(),
-            client_iv: self.ivs[0],
-            server_iv: self.ivs[1],
+            client_iv: self.client_iv,
+            server_iv: self.server_iv.unwrap_or_else(|| Iv::new(Version::Tls13, proved_iv)),
             client_fingerprint: fingerprints[0],
             server_fingerprint: fingerprints[1],
             sent_hash: self.sent_hash,
             received_hash,
             binding,
         };
-        Statement::V4(Timed { facts, random_salt: self.random_salt, sent_ms, committed_ms })
+        let timed = Timed { facts, random_salt: self.random_salt, sent_ms, committed_ms };
+        match self.exchange {
+            KeyExchange::Tls12(_) => Statement::V4(timed),
+            KeyExchange::Tls13(_) => Statement::V5(timed),
+        }
     }
 }

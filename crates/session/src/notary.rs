@@ -16,19 +16,19 @@
 //!
 //! ```compile_fail,E0603
 //! fn skip(logged: blindnotary_trust::LoggedCommitment) -> blindnotary_session::notary::Passed {
-//!     blindnotary_session::notary::Passed(logged)
+//!     blindnotary_session::notary::Passed(logged, None)
 //! }
 //! ```
 
 use blindnotary_crypto::random;
 use blindnotary_engine::{Opened, Role, Sealed, Start};
 use blindnotary_mpc::{Error, Link};
+use blindnotary_tls::KeyExchange;
 use blindnotary_trust::{Digest, LoggedCommitment, SessionId};
 use zeroize::Zeroizing;
 
 use crate::joint::{self, Greeted, Witness};
 use crate::key_share::Half;
-use crate::key_share::SecretBytes;
 use crate::message::{self, Greeting, Next, Transcript};
 use crate::plan::Plan;
 use crate::request::Unsent;
@@ -125,7 +125,7 @@ impl Started {
 }
 
 /// A session that is waiting for the server's response, and perhaps before that for the borrower's login. It holds about 40 KB for a 2 KB request in the
-/// cheapest mode, and twice that in the others.
+/// cheapest mode, twice that under AES-256, and about 200 KB in TLS 1.3.
 pub struct Waiting {
     sealed: Sealed,
     witness: Witness,
@@ -166,7 +166,8 @@ impl Waiting {
             digest: statement.digest(&salt),
             salt,
             times,
-            scalar: self.witness.half.scalar,
+            commitment,
+            witness: self.witness,
         })
     }
 }
@@ -178,13 +179,19 @@ pub struct Committed {
     digest: Digest,
     salt: Zeroizing<[u8; 32]>,
     times: [u64; 2],
-    scalar: SecretBytes,
+    commitment: [[u8; 32]; 2],
+    witness: Witness,
 }
 
 impl Committed {
     /// The digest to log.
     pub fn digest(&self) -> Digest {
         self.digest
+    }
+
+    /// Whether the borrower's last message will also prove the server's key.
+    pub fn awaits_key_proof(&self) -> bool {
+        matches!(self.witness.exchange, KeyExchange::Tls13(_))
     }
 
     /// Gives the borrower the notary's shares, and with them the keys and the fingerprints, and what
@@ -200,8 +207,9 @@ impl Committed {
         let channel = &mut self.sealed.party.channel;
         channel.send(&*self.salt);
         channel.send(self.times.map(u64::to_be_bytes).as_flattened());
-        channel.send(&self.scalar);
-        Ok(Released { opened: self.sealed.open(link).await?, logged })
+        channel.send(&std::mem::take(&mut self.witness.half.scalar));
+        let Self { sealed, salt, times, commitment, witness, .. } = self;
+        Ok(Released { opened: sealed.open(link).await?, logged, salt, times, commitment, witness })
     }
 }
 
@@ -209,18 +217,24 @@ impl Committed {
 pub struct Released {
     opened: Opened,
     logged: LoggedCommitment,
+    salt: Zeroizing<[u8; 32]>,
+    times: [u64; 2],
+    commitment: [[u8; 32]; 2],
+    witness: Witness,
 }
 
 impl Released {
-    /// Receives and checks the borrower's one proof.
-    pub async fn check(self, link: &mut impl Link) -> Result<Passed, Error> {
-        self.opened.check_borrower(link).await?;
-        Ok(Passed(self.logged))
+    /// Receives and checks the borrower's one proof, which in TLS 1.3 also yields the server's fingerprint and IV.
+    pub async fn check(mut self, link: &mut impl Link) -> Result<Passed, Error> {
+        let proved = self.opened.check_borrower(link).await?;
+        self.witness.fingerprints.extend_from_slice(&proved);
+        let statement = self.witness.statement(self.commitment, self.times);
+        Ok(Passed(self.logged, statement.key_digest(&self.salt)))
     }
 }
 
 /// A token that a session's commitment is logged and that its borrower passed the check.
-pub struct Passed(LoggedCommitment);
+pub struct Passed(LoggedCommitment, Option<Digest>);
 
 impl Passed {
     /// The session.
@@ -231,5 +245,10 @@ impl Passed {
     /// The digest to sign.
     pub fn digest(&self) -> Digest {
         self.0.digest()
+    }
+
+    /// In TLS 1.3, the second digest to sign: that of the server's fingerprint and IV, as the borrower proved them.
+    pub fn key_digest(&self) -> Option<Digest> {
+        self.1
     }
 }

@@ -11,7 +11,6 @@ use blindnotary_engine::{
 };
 use blindnotary_mpc::{Error, Link};
 use blindnotary_tls::record::{ContentType, FINISHED_LEN, MASK_COUNTER};
-use blindnotary_tls::v13::PEEKED;
 use blindnotary_tls::{Iv, Suite, Version};
 use zeroize::Zeroizing;
 
@@ -23,10 +22,11 @@ const SERVER: usize = 1;
 
 /// What a key schedule yields.
 pub(crate) struct Derived {
-    /// The client's write key, then the server's.
+    /// The client's write key, then the server's. TLS 1.3 has zeros for that.
     pub write_keys: Wires,
-    /// The client's, then the server's.
-    pub ivs: [Iv; 2],
+    pub client_iv: Iv,
+    /// None in TLS 1.3, which derives it after the release.
+    pub server_iv: Option<Iv>,
     /// The client's Finished message. In TLS 1.3 that is under another key, and this is empty.
     pub finished: Vec<u8>,
 }
@@ -36,27 +36,23 @@ fn text_len(version: Version, request_len: usize) -> usize {
     request_len + version.trailer(ContentType::ApplicationData).len()
 }
 
-/// The blocks to encrypt: the two fingerprints and H; in TLS 1.2 Finished's tag mask and keystream, and in
-/// TLS 1.3 the first block of each of the server's first records; and the request's tag mask and keystream.
-fn streams(fingerprint: [u8; BLOCK], ivs: [Iv; 2], request_len: usize) -> Vec<Stream> {
-    let version = ivs[CLIENT].version();
+/// The blocks to encrypt: the client's fingerprint, and in TLS 1.2 the server's; H; in TLS 1.2 Finished's tag mask
+/// and keystream; and the request's tag mask and keystream.
+fn streams(fingerprint: [u8; BLOCK], client_iv: Iv, request_len: usize) -> Vec<Stream> {
+    let version = client_iv.version();
     let single = |key, prefix, counter| Stream { key, prefix, counters: counter..counter + 1 };
     let record = |seq: u64, len: usize| Stream {
         key: CLIENT,
-        prefix: ivs[CLIENT].nonce(seq),
+        prefix: client_iv.nonce(seq),
         counters: MASK_COUNTER..MASK_COUNTER + 1 + len.div_ceil(BLOCK) as u32,
     };
     let fingerprint = std::array::from_fn(|i| fingerprint[i]);
-    let mut streams =
-        vec![single(CLIENT, fingerprint, 0), single(SERVER, fingerprint, 0), single(CLIENT, [0; 12], 0)];
-    match version {
-        Version::Tls12 => streams.push(record(0, FINISHED_LEN)),
-        Version::Tls13 => {
-            streams.extend(
-                (0..PEEKED as u64).map(|seq| single(SERVER, ivs[SERVER].nonce(seq), MASK_COUNTER + 1)),
-            );
-        }
-    }
+    let [client, server] = [CLIENT, SERVER].map(|key| single(key, fingerprint, 0));
+    let hash_key = single(CLIENT, [0; 12], 0);
+    let mut streams = match version {
+        Version::Tls12 => vec![client, server, hash_key, record(0, FINISHED_LEN)],
+        Version::Tls13 => vec![client, hash_key],
+    };
     streams.push(record(version.first_data_seq(), text_len(version, request_len)));
     streams
 }
@@ -68,7 +64,7 @@ fn shape(plan: Plan) -> (KeySize, Vec<Stream>) {
         Suite::Tls12Aes128 | Suite::Tls13Aes128 => KeySize::Aes128,
         Suite::Tls12Aes256 => KeySize::Aes256,
     };
-    (size, streams([0; BLOCK], [Iv::new(suite.version(), &[0; 12]); 2], plan.request_capacity()))
+    (size, streams([0; BLOCK], Iv::new(suite.version(), &[0; 12]), plan.request_capacity()))
 }
 
 /// A tag covers the ciphertext, one block of additional data and one of lengths.
@@ -117,9 +113,7 @@ pub(crate) struct Keyed {
     /// Only in TLS 1.2.
     pub finished: Option<Nonce>,
     pub request: Nonce,
-    /// For a borrower in TLS 1.3, the first byte of keystream of each of the server's first records.
-    pub peek: Vec<u8>,
-    /// The client's fingerprint, then the server's, opened to the notary only: a cheating borrower
+    /// The client's fingerprint, then in TLS 1.2 the server's, opened to the notary only: a cheating borrower
     /// could turn one into the key.
     pub fingerprints: Owned,
 }
@@ -156,18 +150,18 @@ impl Records {
         fingerprint: [u8; BLOCK],
         request_len: usize,
     ) -> Result<Keyed, Error> {
-        let version = derived.ivs[CLIENT].version();
-        let streams = streams(fingerprint, derived.ivs, request_len);
+        let version = derived.client_iv.version();
+        let streams = streams(fingerprint, derived.client_iv, request_len);
         let powers = self.powers.finish(engine, link).await?;
         let blocks = self.cipher.encrypt(engine, link, &derived.write_keys, &streams).await?;
         let bytes = |block: usize, len: usize| blocks.slice(BLOCK * block..BLOCK * block + len);
-        let (finished_len, peeked, request_block) = match version {
-            Version::Tls12 => (FINISHED_LEN, 0, 5),
-            Version::Tls13 => (0, PEEKED, 3 + PEEKED),
+        let (keys, finished_len, request_block) = match version {
+            Version::Tls12 => (2, FINISHED_LEN, 5),
+            Version::Tls13 => (1, 0, 2),
         };
 
-        let fingerprints = engine.open(link, Role::Notary, bytes(0, 2 * BLOCK)).await?;
-        let offset = bytes(2, BLOCK).reverse_bits().xor(powers.base());
+        let fingerprints = engine.open(link, Role::Notary, bytes(0, keys * BLOCK)).await?;
+        let offset = bytes(keys, BLOCK).reverse_bits().xor(powers.base());
         let public = Wires::concat(&[&offset, &bytes(4, finished_len)]);
         let public = engine.open(link, Role::Notary, public).await?;
         engine.challenge(link).await?;
@@ -182,15 +176,16 @@ impl Records {
         let finished =
             (finished_len > 0).then(|| nonce(ContentType::Handshake, 0, 3, finished_len, keystream));
         let len = text_len(version, request_len);
-        let mut keystreams = vec![bytes(request_block + 1, len)];
-        keystreams.extend((0..peeked).map(|record| bytes(3 + record, 1)));
-        let keystreams = Wires::concat(&keystreams.iter().collect::<Vec<_>>());
-        let keystreams = engine.open(link, Role::Borrower, keystreams).await?;
-        let (keystream, peek) = keystreams.value().split_at_checked(len).unwrap_or_default();
-        let request =
-            nonce(ContentType::ApplicationData, version.first_data_seq(), request_block, len, keystream);
+        let keystream = engine.open(link, Role::Borrower, bytes(request_block + 1, len)).await?;
+        let request = nonce(
+            ContentType::ApplicationData,
+            version.first_data_seq(),
+            request_block,
+            len,
+            keystream.value(),
+        );
         let tagger = Tagger { powers, offset };
-        Ok(Keyed { tagger, finished, request, peek: peek.to_vec(), fingerprints })
+        Ok(Keyed { tagger, finished, request, fingerprints })
     }
 }
 

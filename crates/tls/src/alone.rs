@@ -9,7 +9,7 @@ use crate::keys::Keys;
 use crate::mode::Version;
 use crate::pki::{Roots, ServerName};
 use crate::point::Scalar;
-use crate::record::{CHANGE_CIPHER_SPEC, ContentType, MASK_COUNTER, counter_block};
+use crate::record::{CHANGE_CIPHER_SPEC, ContentType};
 use crate::{v12, v13};
 
 /// A handshake in either version, through the same states as a notarized one.
@@ -108,8 +108,6 @@ impl<'a> Alone<'a> {
         let (verified, bytes) = flight.verify(self.roots, self.time_ms)?;
         self.outgoing.extend(bytes);
         let keys = verified.exchange.keys(shared);
-        let first_block = |seq| counter_block(&keys.server_iv.nonce(seq), MASK_COUNTER + 1);
-        let peek = (0..v13::PEEKED as u64).map(|seq| keys.server_key.encrypt(first_block(seq))[0]).collect();
-        Ok((Collector::of_tls13(verified, peek)?, keys))
+        Ok((Collector::of_tls13(verified, Some(keys.clone()))?, keys))
     }
 }

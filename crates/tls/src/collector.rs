@@ -10,14 +10,13 @@ use crate::keys::Keys;
 use crate::mode::Version;
 use crate::record::{ALERT_LEN, ContentType, FINISHED_LEN, Frame, Records};
 use crate::stream::{Event, Stream};
+use crate::v13::{Leading, TicketLengths};
 use crate::{v12, v13};
 
 /// The most that the server's records may hold: a body of 16 MiB, and a quarter more for HTTP's framing.
 pub const MAX_RESPONSE_PLAINTEXT: usize = 20 << 20;
 /// The most that they may take on the wire: enough for 16 MiB in records of 5 bytes.
 pub const MAX_RESPONSE_WIRE: usize = 128 << 20;
-/// The first byte of close_notify.
-const WARNING_LEVEL: u8 = 1;
 
 /// A client that has done its part of the handshake, and is collecting whatever the server sends.
 pub struct Collector {
@@ -29,12 +28,13 @@ pub struct Collector {
     /// Encrypted records, of which the first `whole` bytes are complete ones.
     wire: Vec<u8>,
     whole: usize,
-    /// In TLS 1.3, a byte of keystream for each of the next records.
-    peek: std::vec::IntoIter<u8>,
+    /// In TLS 1.3, the first records, which may be no part of the response.
+    leading: Leading,
     handshake_len: usize,
-    data_len: usize,
+    /// In TLS 1.3 this counts every record.
+    content_len: usize,
+    ends_like_alert: bool,
     alert_len: usize,
-    is_last_like_close_notify: bool,
 }
 
 /// What the server sent after its Finished.
@@ -58,11 +58,14 @@ impl Collector {
         Self { clear: Some(stream), ..Self::new(KeyExchange::Tls12(exchange), transcript, details) }
     }
 
-    /// For TLS 1.3, given the first byte of keystream of each of the server's first records.
-    pub fn of_tls13(verified: v13::Verified, peek: Vec<u8>) -> Result<Self, Error> {
+    /// For TLS 1.3. Without the `keys`, only its length and its moment tell a ticket from the response: see
+    /// [`Self::request_leaves`].
+    pub fn of_tls13(verified: v13::Verified, keys: Option<Keys>) -> Result<Self, Error> {
         let v13::Verified { exchange, transcript, details, early } = verified;
-        let mut collector =
-            Self { peek: peek.into_iter(), ..Self::new(KeyExchange::Tls13(exchange), transcript, details) };
+        let mut collector = Self {
+            leading: Leading::new(keys),
+            ..Self::new(KeyExchange::Tls13(exchange), transcript, details)
+        };
         collector.read(&early)?;
         Ok(collector)
     }
@@ -73,13 +76,13 @@ impl Collector {
             transcript,
             details,
             clear: None,
-            peek: Default::default(),
+            leading: Leading::default(),
             wire: Vec::new(),
             whole: 0,
             handshake_len: 0,
-            data_len: 0,
+            content_len: 0,
+            ends_like_alert: false,
             alert_len: 0,
-            is_last_like_close_notify: false,
         }
     }
 
@@ -116,23 +119,19 @@ impl Collector {
             let (_, ciphertext, _) = frame.parts(version);
             let len = ciphertext.len();
             match frame.ty {
-                // A response starts with "HTTP", and a ticket or an alert does not. Nothing can be told of what
-                // follows a KeyUpdate, so that counts as data too.
                 _ if version == Version::Tls13 => {
-                    let first = self.peek.next().map(|key| ciphertext[0] ^ key);
-                    self.is_last_like_close_notify = len == ALERT_LEN + 1 && first == Some(WARNING_LEVEL);
-                    if self.data_len > 0 || first.is_none_or(|it| [b'H', kind::KEY_UPDATE].contains(&it)) {
-                        self.data_len += len - 1;
-                    }
+                    self.leading.push(&self.wire[..self.whole + frame.wire_len()], len - 1);
+                    self.content_len += len - 1;
+                    self.ends_like_alert = len - 1 == ALERT_LEN;
                 }
                 ContentType::Alert => self.alert_len += len,
-                ContentType::ApplicationData if self.finished() => self.data_len += len,
+                ContentType::ApplicationData if self.finished() => self.content_len += len,
                 ContentType::ApplicationData => return Err(Error::Missing("Finished from the server")),
                 _ if self.finished() => return Err(Error::Renegotiation),
                 _ => self.handshake_len += len,
             }
             self.whole += frame.wire_len();
-            if self.data_len > MAX_RESPONSE_PLAINTEXT {
+            if self.content_len > MAX_RESPONSE_PLAINTEXT {
                 return Err(Error::TooLarge { what: "response", limit: MAX_RESPONSE_PLAINTEXT });
             }
             if self.whole > MAX_RESPONSE_WIRE {
@@ -145,9 +144,20 @@ impl Collector {
         Ok(())
     }
 
-    /// Takes every further record for data, with no look at its first byte. For a reader that has the keys.
-    pub fn stop_peeking(&mut self) {
-        self.peek = Default::default();
+    /// Notes that the records so far came ahead of the request, and so are likely tickets of TLS 1.3. Later ones are
+    /// taken for tickets if they have one of these lengths, which may yet become known.
+    pub fn request_leaves(&mut self, tickets: TicketLengths) {
+        self.leading.request_leaves(tickets);
+    }
+
+    /// For a collector that has the keys: the lengths of the tickets and alerts ahead of any data.
+    pub fn ticket_lengths(&self) -> Vec<usize> {
+        self.leading.skipped().collect()
+    }
+
+    /// Whether a record that came ahead of the request is as long as no ticket, and so may be the whole response.
+    pub fn may_have_answered_early(&self) -> bool {
+        self.leading.has_stranger()
     }
 
     fn read_clear(&mut self, bytes: &[u8]) -> Result<(), Error> {
@@ -178,10 +188,15 @@ impl Collector {
         self.version() == Version::Tls13 || self.handshake_len >= FINISHED_LEN
     }
 
-    /// How many bytes of application data the whole records hold. In TLS 1.3, whatever follows the
-    /// first of them counts too.
+    /// How many bytes of application data the whole records hold. In TLS 1.3 that is an estimate: all
+    /// from the first record that seems to be neither a ticket nor an alert.
     pub fn data_len(&self) -> usize {
-        self.data_len
+        self.content_len - self.leading.skipped_len()
+    }
+
+    /// Whether the last whole record is as long as an alert of TLS 1.3. It may also be two bytes of a page.
+    pub fn ends_like_alert(&self) -> bool {
+        self.ends_like_alert
     }
 
     /// Whether the bytes so far end with a whole encrypted record.
@@ -189,21 +204,10 @@ impl Collector {
         self.whole > 0 && self.whole == self.wire.len()
     }
 
-    /// Whether a part of a record has come after the last whole one.
-    pub fn is_inside_a_record(&self) -> bool {
-        self.whole < self.wire.len()
-    }
-
     /// Whether an encrypted alert has come. Which one is unknown until [`Self::open`], but nothing follows it.
     /// In TLS 1.3 an alert looks like data.
     pub fn alerted(&self) -> bool {
         self.alert_len >= ALERT_LEN
-    }
-
-    /// Whether the last record of TLS 1.3 has the length and the first byte of close_notify, which no part of a text
-    /// has. Nothing is known of the first byte after [`v13::PEEKED`] records.
-    pub fn seems_closed(&self) -> bool {
-        self.is_last_like_close_notify
     }
 
     /// The whole encrypted records so far, as on the wire: what the prover commits to.
@@ -221,7 +225,7 @@ impl Collector {
     /// afterwards, to learn the length of a response that proved incomplete.
     pub fn open(&self, keys: &Keys) -> Result<Plaintext, Error> {
         let cipher = keys.server_cipher();
-        let mut data = Vec::with_capacity(self.data_len);
+        let mut data = Vec::with_capacity(self.content_len);
         let mut handshake = Vec::new();
         let mut alerts = Vec::new();
         for record in Records::new(self.records(), keys.server_iv) {

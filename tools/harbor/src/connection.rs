@@ -174,9 +174,12 @@ impl Connection {
             let record = self.record().await?;
             self.process(&record).await?;
             let before = received.len();
-            // It ends with WouldBlock once it has handed over all that there is.
-            let _ = self.tls.reader().read_to_end(received);
+            // It ends with WouldBlock once it has handed over all that there is, unless the client said close_notify.
+            let has_closed = self.tls.reader().read_to_end(received).is_ok();
             self.shared.remember(|history| history.request_bytes += received.len() - before);
+            if has_closed {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
         }
     }
 

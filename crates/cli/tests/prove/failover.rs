@@ -200,7 +200,17 @@ fn a_post_moves_to_another_notary_only_until_it_has_left() {
 
 #[test]
 fn a_lost_last_reply_is_fetched_from_the_log() {
-    let stage = Stage::new(2, &[]);
+    lose_the_last_reply_to_a_post(&Stage::new(2, &[]));
+}
+
+#[test]
+fn a_lost_last_reply_of_tls13_is_fetched_from_the_log_with_its_key_digest() {
+    let mut stage = Stage::new(2, &[]);
+    stage.change_bank("--key p256 --only tls13 --tickets");
+    lose_the_last_reply_to_a_post(&stage);
+}
+
+fn lose_the_last_reply_to_a_post(stage: &Stage) {
     let (lossy, lost) = stage.losing_last_reply(0);
     let flags = ["--notary", &lossy, "--notary", &stage.notary(1).to_string()];
     let report = stage.prove("/api/accounts", &[&POST[..], &flags].concat()).ok();

@@ -42,11 +42,11 @@ async fn lie(link: Borrower, hello: Hello, (kind, turn): (Kind, usize)) {
 async fn a_notary_that_lies_in_the_key_schedule_is_caught_and_the_server_is_not_blamed() {
     let mut stage = Stage::new(1, &[]);
     let told = |turn| (Kind::Told, turn);
-    // In TLS 1.2: A(1) of the master secret, and Finished. In TLS 1.3: each IV.
+    // In TLS 1.2: A(1) of the master secret, and Finished. In TLS 1.3: the client's IV.
     for (flags, lies) in [
-        ("", [SHARE, told(0), told(5)]),
-        ("--only aes256,x25519", [SHARE, told(0), told(3)]),
-        ("--only tls13", [SHARE, told(0), told(1)]),
+        ("", vec![SHARE, told(0), told(5)]),
+        ("--only aes256,x25519", vec![SHARE, told(0), told(3)]),
+        ("--only tls13", vec![SHARE, told(0)]),
     ] {
         stage.change_bank(&format!("--key p256 {flags}"));
         for which in lies {

@@ -202,10 +202,20 @@ async fn a_lookup_under_way_outlives_the_silent_notary() {
     assert_eq!(stage.bank.exchanges().len(), 1);
 }
 
-/// Only the download takes time here. At 40 Mbit/s a session of TLS 1.3 takes 3 s, and the second can't begin sooner.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_notary_that_freezes_at_the_end_costs_a_short_request_at_most_five_seconds_in_tls13() {
+    freeze_at_the_end_of_tls13(100).await;
+}
+
+/// At 40 Mbit/s a session of TLS 1.3 for 5 KB takes 3 s, and the second can't begin sooner.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the borrower waited over 5 s")]
 async fn known_issue_a_notary_that_freezes_at_the_end_costs_at_most_five_seconds_in_tls13() {
+    freeze_at_the_end_of_tls13(5000).await;
+}
+
+/// Only the download takes time here. The request has `padding` more bytes.
+async fn freeze_at_the_end_of_tls13(padding: usize) {
     const LIMIT: Duration = Duration::from_secs(5);
     let mut stage = Stage::new(2, &[]);
     stage.change_bank("--key p256 --only tls13");
@@ -215,7 +225,8 @@ async fn known_issue_a_notary_that_freezes_at_the_end_costs_at_most_five_seconds
     let prepared = client.prepare_for(stage.bank.host(), stage.bank.addr().port(), 1024);
     drop(prepared.await.unwrap());
     puppet.change(|world| world.byte_time = Duration::from_nanos(200));
-    let mut show = puppet.show(stage.prove_with(&client, stage.request()));
+    let request = stage.request().header("X-Padding", "a".repeat(padding)).unwrap();
+    let mut show = puppet.show(stage.prove_with(&client, request));
     show.until("the commitment", |world| world.has("attesting")).await;
     assert!(puppet.world().now < LIMIT, "the link is too slow for one session");
     let lines = puppet.world().lines.len();

@@ -109,6 +109,14 @@ fn a_whole_response_before_the_clients_finished_is_not_waited_for_again() {
     assert_eq!(stage.verified_body(), (200, b"early".to_vec()));
 }
 
+/// What comes ahead of the request passes for tickets, and the server closes with no other data.
+#[test]
+fn a_post_whose_page_passed_for_tickets_is_still_proved() {
+    let stage = tls13_stage("--early-page --tickets");
+    assert_eq!(stage.prove("/api/accounts?cut=1000000", &["--data", "a=1"]).ok()["attempts"], 1);
+    assert_eq!(stage.verified_body(), (200, b"early".to_vec()));
+}
+
 /// A brief silence would end the response, and the request would go twice.
 #[test]
 fn tickets_after_the_request_do_not_start_the_silence() {

@@ -10,11 +10,15 @@ use futures::channel::oneshot;
 pub struct Sought {
     pub session: SessionId,
     pub digest: Digest,
+    pub key_digest: Option<Digest>,
 }
 
 impl Sought {
     pub fn is(self, attestation: &Attestation, trust: &Trust) -> bool {
-        attestation.verify(trust).is_ok_and(|it| (it.session, it.digest) == (self.session, self.digest))
+        attestation.signature.key_digest == self.key_digest
+            && attestation
+                .verify(trust)
+                .is_ok_and(|it| (it.session, it.digest) == (self.session, self.digest))
     }
 }
 

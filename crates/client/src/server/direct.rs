@@ -7,13 +7,16 @@ use blindnotary_tls::{self as tls, Alone, Collector, Keys, Plaintext, Terms, Ver
 
 use crate::{
     error::Error,
-    platform::{Platform, random},
+    platform::{Platform, random, within},
     server::{
         Said, Server, Target,
         response::{End, Expectation, Response},
         survey::Surveys,
     },
 };
+
+/// How long a server of TLS 1.3 gets to send its tickets, or to object to an empty certificate.
+const LAST_WORD: Duration = Duration::from_secs(2);
 
 /// A connection whose server has shown a valid certificate. It can carry one record of requests.
 pub struct Direct<'a, P: Platform> {
@@ -52,7 +55,7 @@ impl Target<'_> {
         }
     }
 
-    async fn shake_hands<'p, P: Platform>(
+    pub(super) async fn shake_hands<'p, P: Platform>(
         &self,
         platform: &'p P,
         terms: Terms,
@@ -89,6 +92,23 @@ impl<'a, P: Platform> Direct<'a, P> {
         self.keys.client_cipher().seal(content_type, self.version().first_data_seq(), content)
     }
 
+    /// In TLS 1.3: ends the handshake, closes with no request, and returns what the server still had to say.
+    /// `heard` is shown that as it grows.
+    pub(super) async fn take_leave(self, heard: impl Fn(&Collector)) -> Result<Collector, Error> {
+        let close = [&self.held_back[..], &self.seal(ContentType::Alert, &[1, 0])].concat();
+        let Self { mut server, mut collector, keys, .. } = self;
+        heard(&collector);
+        let platform = server.platform;
+        let farewell = server.converse(close, |bytes, _| {
+            collector.read(bytes)?;
+            heard(&collector);
+            Ok(bytes.is_empty() || collector.ends_like_alert())
+        });
+        within(platform, LAST_WORD, farewell).await.transpose()?.transpose()?;
+        collector.open(&keys)?;
+        Ok(collector)
+    }
+
     pub async fn send(mut self, requests: &[u8]) -> Result<Answering<'a, P>, Error> {
         let record = self.seal(ContentType::ApplicationData, requests);
         self.server.send(&[&self.held_back[..], &record].concat()).await?;
@@ -96,9 +116,7 @@ impl<'a, P: Platform> Direct<'a, P> {
     }
 
     /// Sends one request, and reads until its response is whole or the server has closed.
-    pub async fn fetch(mut self, method: &str, request: &[u8]) -> Result<Plaintext, Error> {
-        // A look at a byte ahead of its tag lets whoever is on the link test a guess, and nothing counts those here.
-        self.collector.stop_peeking();
+    pub async fn fetch(self, method: &str, request: &[u8]) -> Result<Plaintext, Error> {
         self.send(request).await?.read_all(&Pipeline::single(method)).await
     }
 }

@@ -17,7 +17,7 @@ pub enum Habits {
     OneAtATime,
     /// It answers them all, and closes when the last one asks it to.
     Closes,
-    /// It answers them all and stays open. Its answer to the marker is a record of this many bytes.
+    /// It answers them all and keeps its socket. After the marker, its stream ends so.
     StaysOpen { marker_answer: MarkerAnswer },
 }
 

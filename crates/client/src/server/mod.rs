@@ -13,6 +13,7 @@ pub mod silence;
 pub mod survey;
 #[cfg(test)]
 mod tests;
+mod tickets;
 
 use std::{io, sync::Arc, time::Duration};
 

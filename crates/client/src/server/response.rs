@@ -32,8 +32,8 @@ pub struct Response<'a, P: Platform> {
     pub collector: Collector,
     began: Duration,
     last_heard: Duration,
-    /// Its length when it last seemed to have ended. In TLS 1.3 data may come before the request leaves.
-    seen: usize,
+    /// The length of its records when it last seemed to have ended.
+    seen: Option<usize>,
     /// The longest pause after the response began.
     pub longest_pause: Duration,
     /// What may stretch a long silence, if the request shares that with others.
@@ -51,7 +51,7 @@ impl<'a, P: Platform> Response<'a, P> {
             last_heard: began,
             server,
             collector,
-            seen: 0,
+            seen: None,
             longest_pause: Duration::ZERO,
             shared_silence: None,
         }
@@ -64,7 +64,7 @@ impl<'a, P: Platform> Response<'a, P> {
 
     /// Tells whether the server closes now that its response is known to be whole.
     pub async fn await_close(&mut self) -> Result<End, Error> {
-        self.seen = 0;
+        self.seen = None;
         self.read(Expectation::EAGER, |_| {}).await
     }
 
@@ -82,6 +82,15 @@ impl<'a, P: Platform> Response<'a, P> {
         })
     }
 
+    /// Whether silence could now be the response's end.
+    fn may_end(&self) -> bool {
+        let has_grown = match self.seen {
+            Some(seen) => self.collector.records().len() > seen && self.collector.data_len() > 0,
+            None => self.collector.data_len() > 0 || self.collector.may_have_answered_early(),
+        };
+        has_grown && self.collector.at_record_boundary()
+    }
+
     async fn read_without_limit(
         &mut self,
         expectation: Expectation,
@@ -90,19 +99,14 @@ impl<'a, P: Platform> Response<'a, P> {
         let platform = self.server.platform;
         while !self.collector.alerted() {
             let length = self.collector.data_len();
-            let may_end = length > self.seen && self.collector.at_record_boundary();
+            let may_end = self.may_end();
             // A page's own head is the likeliest thing to look like the answer, and nothing comes before that.
             let marked = (expectation.marker_answer)
                 .filter(|answer| length > answer.len + ALERT_LEN && answer.ends(self.collector.records()));
             let mut shared = None;
             let limit = match may_end {
                 false => STALL,
-                // A server may keep its socket after close_notify. A binary page's part could look the same, so this
-                // is longer than the brief silence.
-                true if self.collector.seems_closed() && length < expectation.length => {
-                    BRIEF_AT_MOST.min(expectation.patience)
-                }
-                true if length < expectation.length && marked.is_none() => {
+                true if length < expectation.length.max(1) && marked.is_none() => {
                     shared = self.shared_silence.as_deref();
                     let at_most = shared.map(|shared| shared.at_most(self.began, platform.now()));
                     expectation.patience.min(at_most.unwrap_or(Duration::MAX))
@@ -113,7 +117,7 @@ impl<'a, P: Platform> Response<'a, P> {
                 true => (self.server.round_trip * 5 / 2).clamp(BRIEF, BRIEF_AT_MOST),
             };
             if limit.is_zero() {
-                self.seen = length;
+                self.seen = Some(self.collector.records().len());
                 return Ok(End::Quiet);
             }
             let silence = async {
@@ -123,11 +127,15 @@ impl<'a, P: Platform> Response<'a, P> {
                 }
             };
             let Some(bytes) = race(self.server.receive().map(Some), silence.map(|()| None)).await else {
+                // What seemed to be the response has meanwhile turned out to be tickets.
+                if may_end && !self.may_end() {
+                    continue;
+                }
                 let message = format!(
                     "the server sent nothing for {} s, with its response unfinished",
                     STALL.as_secs()
                 );
-                self.seen = length;
+                self.seen = Some(self.collector.records().len());
                 return if may_end {
                     Ok(End::Quiet)
                 } else {

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use blindnotary_tls::{Inquiry, Mode, Survey, Terms, Version};
+use blindnotary_tls::{Inquiry, Mode, Survey, Terms, Version, v13::TicketLengths};
 use futures::{future::join_all, lock};
 use parking_lot::Mutex;
 
@@ -41,6 +41,10 @@ pub(super) struct Notes {
     surveying: lock::Mutex<()>,
     /// Held during a rehearsal, for the same reason.
     pub habits: lock::Mutex<Remembered>,
+    /// With the time until which they hold.
+    pub tickets: Mutex<(TicketLengths, Duration)>,
+    /// Held during the handshake that shows them.
+    pub learning_tickets: lock::Mutex<()>,
 }
 
 #[derive(Clone, Copy)]

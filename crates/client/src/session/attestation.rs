@@ -5,7 +5,7 @@ use std::{pin::pin, time::Duration};
 use blindnotary_proof::{Binding, Capture, Recording, WriteKeys};
 use blindnotary_session::borrower;
 use blindnotary_tls::Collector;
-use blindnotary_trust::{Attestation, Digest};
+use blindnotary_trust::Attestation;
 use blindnotary_wire::Message;
 use futures::{
     FutureExt,
@@ -92,16 +92,19 @@ impl<P: Platform> Session<'_, P> {
     /// Proves to the notary that the borrower computed honestly, which it answers with the attestation.
     async fn prove_honesty(&self, mut released: borrower::Released) -> Result<Attested, Error> {
         let notary = &self.admitted.notary;
-        let digest = released.statement.digest(&released.statement_salt);
+        let sought = Sought {
+            session: self.admitted.id,
+            digest: released.statement.digest(&released.statement_salt),
+            key_digest: released.statement.key_digest(&released.statement_salt),
+        };
         notary.step(Phase::ATTESTATION, released.prove(&mut notary.link.clone())).await?;
         drop(released);
-        self.attestation(digest).await
+        self.attestation(sought).await
     }
 
     /// The session's last message or, if that is lost, the same from the log.
-    async fn attestation(&self, digest: Digest) -> Result<Attested, Error> {
+    async fn attestation(&self, sought: Sought) -> Result<Attested, Error> {
         let Self { context, fleet, admitted, .. } = *self;
-        let sought = Sought { session: admitted.id, digest };
         let sent = context.platform.now();
         let lookup = pin!(async {
             let (wait, grace) = match admitted.notary.is_irreplaceable() {

@@ -2,7 +2,7 @@
 
 use blindnotary_proof::{Binding, Completeness, Pipeline, completeness_of_each};
 use blindnotary_session::borrower;
-use blindnotary_tls::{Collector, Keys, Plaintext, Version, record::ContentType};
+use blindnotary_tls::{Collector, Keys, Plaintext, record::ContentType};
 
 use super::{Passed, Redirect, Sending, Session, handshake::SentRecords};
 use crate::{
@@ -138,51 +138,47 @@ impl<P: Platform> Session<'_, P> {
         collector: &Collector,
         failure: &Error,
     ) -> Result<Passed, Error> {
-        let keys = self.keys_after(failure, sent, collector).await?;
+        let released = self.commit_after(failure, sent, collector, random()).await;
+        self.admitted.notary.leave();
+        let keys = released?.keys;
         let version = keys.server_iv.version();
         let honest =
             keys.client_cipher().seal(ContentType::ApplicationData, version.first_data_seq(), sending.record);
-        // In TLS 1.3 the borrower reads each record's first byte, so half a record could hold a guess that no tag checks.
-        let is_whole = version == Version::Tls12 || !collector.is_inside_a_record();
         let is_unchanged = collector.records().is_empty() || collector.open(&keys).is_ok();
-        (honest == records.request && is_whole && is_unchanged)
-            .then_some(Passed(()))
-            .ok_or_else(|| failure.clone())
+        (honest == records.request && is_unchanged).then_some(Passed(())).ok_or_else(|| failure.clone())
     }
 
-    /// Commits to whatever came before a `failure`, only to get the keys and so check the notary.
-    async fn keys_after(
+    /// Commits to whatever came before a `failure`, to get the keys and so check the notary.
+    async fn commit_after(
         &self,
         failure: &Error,
         sent: borrower::Sent,
         collector: &Collector,
-    ) -> Result<Keys, Error> {
+        binding: [u8; 32],
+    ) -> Result<borrower::Released, Error> {
         let notary = &self.admitted.notary;
         let link = &mut notary.link.clone();
-        let released = notary.step(Phase::COMMITMENT, sent.commit(link, collector.records(), random())).await;
-        notary.leave();
-        released
-            .map(|released| released.keys)
-            .map_err(|error| error.noting(format_args!("before that, {failure}")))
+        let released = notary.step(Phase::COMMITMENT, sent.commit(link, collector.records(), binding)).await;
+        released.map_err(|error| error.noting(format_args!("before that, {failure}")))
     }
 
-    /// For a server that failed before any of its response came. A notary can bring that about with false
-    /// keys, and the release shows whether it did. Returns the error to report.
+    /// For a server that seems to have failed before any of its response came. A notary can bring that about with
+    /// false keys, and the release shows whether it did. The session goes on if what passed for tickets holds data.
     pub(super) async fn find_fault(
         &self,
         sent: borrower::Sent,
         collector: &Collector,
+        binding: &Binding,
         failure: Error,
-    ) -> Error {
-        let keys = match self.keys_after(&failure, sent, collector).await {
-            Ok(keys) => keys,
-            Err(error) => return error,
-        };
-        // In TLS 1.3 the server's reason is encrypted.
-        match collector.open(&keys) {
-            Err(reason) if collector.finished() => reason.into(),
-            _ => failure,
-        }
+    ) -> Result<borrower::Released, Error> {
+        let released = self.commit_after(&failure, sent, collector, binding.digest()).await;
+        let answered = released.and_then(|released| match collector.open(&released.keys) {
+            Ok(plaintext) if !plaintext.data.is_empty() => Ok(released),
+            // In TLS 1.3 the server's reason is encrypted.
+            Err(reason) if collector.finished() => Err(reason.into()),
+            _ => Err(failure),
+        });
+        answered.inspect_err(|_| self.admitted.notary.leave())
     }
 }
 

@@ -2,6 +2,7 @@
 
 use blindnotary_session::borrower::{self, ClientValues};
 use blindnotary_tls::{self as tls, Collector, record, v12, v13};
+use futures::FutureExt;
 
 use super::Session;
 use crate::{
@@ -36,6 +37,19 @@ pub struct Keyed<'a, P: Platform> {
     finished_record: Vec<u8>,
     /// The client's last flight of the handshake, if it waits to go with the request.
     held_back: Vec<u8>,
+}
+
+impl<P: Platform> Keyed<'_, P> {
+    /// In TLS 1.3: takes what the server has sent ahead of the request, and has later tickets recognised by `lengths`.
+    pub(super) fn expect_tickets(&mut self, lengths: v13::TicketLengths) -> Result<(), Error> {
+        while matches!(self.collector.key_exchange(), tls::KeyExchange::Tls13(_))
+            && let Some(bytes @ [_, ..]) = self.server.receive().now_or_never().transpose()?
+        {
+            self.collector.read(bytes)?;
+        }
+        self.collector.request_leaves(lengths);
+        Ok(())
+    }
 }
 
 /// The notary's side of a session whose keys exist.
@@ -105,8 +119,8 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         };
         let held_back = self.send_unless_pausing(&mut server, flight).await?;
         let handshake = reading.handshake(link, verified.exchange.handshake_hash, self.request_len);
-        let (peek, checking) = notary.step(Phase::HANDSHAKE, handshake).await?;
-        let collector = Collector::of_tls13(verified, peek)?;
+        let checking = notary.step(Phase::HANDSHAKE, handshake).await?;
+        let collector = Collector::of_tls13(verified, None)?;
         Ok((Keyed { server, collector, finished_record: Vec::new(), held_back }, checking))
     }
 

@@ -1,6 +1,6 @@
 //! One session, from its set-up to its attestation.
 //!
-//! [`Session::run`] is the whole order of events. Each step is in the module that bears its name.
+//! [`Session::run_steps`] is the whole order of events. Each step is in the module that bears its name.
 
 mod attestation;
 mod commitment;
@@ -16,6 +16,7 @@ mod set_up;
 use std::time::Duration;
 
 use blindnotary_proof::Pipeline;
+use blindnotary_tls::v13::TicketLengths;
 
 use self::{attestation::recording, commitment::Contents, handshake::Sealer, inputs::Sending};
 pub use self::{
@@ -28,7 +29,7 @@ pub use self::{
 use crate::{
     Error, Kind, Party, Platform,
     fetch::budget::{Exposure, Permit},
-    platform::within,
+    platform::{along_with, within},
     server::{
         habits::Habits,
         response::{End, Response},
@@ -42,6 +43,18 @@ const REHEARSAL_GRACE: Duration = Duration::from_secs(5);
 impl<'a, P: Platform> Session<'a, P> {
     /// Runs the session.
     pub async fn run(&self, start: Start<'a, P>, permit: Permit) -> Result<Outcome, Error> {
+        let target = self.order.target(self.context);
+        let tickets = self.context.ticket_lengths(target);
+        let learning = Box::pin(self.context.learn_tickets(target, start.plan().mode(), &tickets));
+        along_with(Box::pin(self.run_steps(start, permit, tickets.clone())), learning).await
+    }
+
+    async fn run_steps(
+        &self,
+        start: Start<'a, P>,
+        permit: Permit,
+        tickets: TicketLengths,
+    ) -> Result<Outcome, Error> {
         let Self { context, admitted, order, .. } = *self;
         // The lender will go by the notary's date, and this machine's may be behind.
         if let Some(template) = order.template {
@@ -73,7 +86,9 @@ impl<'a, P: Platform> Session<'a, P> {
             }
         };
         let (sent, records) = self.seal(&mut keyed, sealer, sending.record).await?;
-        if let Err(error) = self.check_relay(&mut keyed.server).await {
+        if let Err(error) =
+            self.check_relay(&mut keyed.server).await.and_then(|()| keyed.expect_tickets(tickets))
+        {
             if error.cause() == Kind::RelayLost && self.may_be_excused {
                 exposure.clear(self.excuse(sent, (&sending, &records), &keyed.collector, &error).await?);
             }
@@ -81,11 +96,11 @@ impl<'a, P: Platform> Session<'a, P> {
         }
         let mut response = self.send_request(keyed, &records, &mut exposure).await?;
         let mut lost_relay = None;
+        let mut unanswered = None;
         let end = match self.receive(&mut response, sending.expectation).await {
             Err(error) if error.party() == Party::Server && response.collector.data_len() == 0 => {
-                let error = self.find_fault(sent, &response.collector, error).await;
-                let hung_up = was_ready && matches!(error.cause(), Kind::KeysRefused | Kind::Truncated);
-                return Err(if hung_up { ready::hung_up() } else { error });
+                unanswered = Some(error);
+                End::Closed
             }
             Err(error) if error.cause() == Kind::RelayLost && self.may_repeat() => {
                 exposure.clear(self.excuse(sent, (&sending, &records), &response.collector, &error).await?);
@@ -100,7 +115,15 @@ impl<'a, P: Platform> Session<'a, P> {
         };
 
         let binding = (self.order.binding)();
-        let released = self.commit(sent, &response.collector, &binding).await?;
+        let released = match unanswered {
+            None => self.commit(sent, &response.collector, &binding).await?,
+            Some(failure) => {
+                self.find_fault(sent, &response.collector, &binding, failure).await.map_err(|error| {
+                    let hung_up = was_ready && matches!(error.cause(), Kind::KeysRefused | Kind::Truncated);
+                    if hung_up { ready::hung_up() } else { error }
+                })?
+            }
+        };
         // Another notary can do better only if another session may follow.
         if order.repeatable && !self.is_last {
             admitted.check_times(context, &released.statement)?;

@@ -14,7 +14,7 @@ use crate::{
     Error, Kind, Party, Platform,
     fetch::{Order, budget::Permit},
     fleet::notary::Phase,
-    platform::within,
+    platform::{along_with, within},
 };
 
 /// How long the server is kept waiting, from the dial. That is half of the 30 s that a bank allows.
@@ -34,6 +34,16 @@ pub struct Ready<'a, P: Platform> {
 impl<'a, P: Platform> Handshake<'a, '_, P> {
     /// Runs a prepared session up to its pause. There is no result if the server needs another mode.
     pub async fn make_ready(
+        &self,
+        prepared: borrower::Prepared,
+        permit: Permit,
+    ) -> Result<Option<Ready<'a, P>>, Error> {
+        let tickets = self.context.ticket_lengths(self.target);
+        let learning = Box::pin(self.context.learn_tickets(self.target, prepared.plan().mode(), &tickets));
+        along_with(Box::pin(self.run_to_pause(prepared, permit)), learning).await
+    }
+
+    async fn run_to_pause(
         &self,
         prepared: borrower::Prepared,
         permit: Permit,
@@ -73,6 +83,7 @@ impl<'a, P: Platform> Ready<'a, P> {
                 && may_speak
                 && collector.read(bytes).is_ok()
                 && collector.data_len() == 0
+                && !collector.ends_like_alert()
             {}
         };
         within(platform, left, breaks).await;

@@ -73,9 +73,26 @@ impl Hash {
 
     /// The HMAC of a message that fits one block.
     pub fn mac(self, builder: &mut Builder, key: &[Value], message: &[Value]) -> Vec<Value> {
-        self.keyed_states(builder, key).iter().fold(message.to_vec(), |message, state| {
-            self.compress(builder, state, &self.only_block(&message))[..self.digest_len() / 4].to_vec()
-        })
+        let [inner, outer] = self.keyed_states(builder, key);
+        let digest = self.digest(builder, &inner, message);
+        self.digest(builder, &outer, &digest)
+    }
+
+    /// The HMAC of a known message that fits one block, from its key's two states.
+    pub fn mac_of_known(
+        self,
+        builder: &mut Builder,
+        [inner, outer]: &[Vec<Value>; 2],
+        message: &[u8],
+    ) -> Vec<Value> {
+        let block = Value::constants(&[message, &self.padding(message.len())].concat());
+        let digest = self.compress(builder, inner, &block);
+        self.digest(builder, outer, &digest[..self.digest_len() / 4])
+    }
+
+    /// The digest of a message that fits one block, from the state after the block of key.
+    pub fn digest(self, builder: &mut Builder, state: &[Value], message: &[Value]) -> Vec<Value> {
+        self.compress(builder, state, &self.only_block(message))[..self.digest_len() / 4].to_vec()
     }
 
     /// Takes an inner hash's [addends](Self::digest_addends) as the next inputs, and gives the HMAC.

@@ -1,6 +1,7 @@
 //! Boolean circuits on 32-bit words, compiled once and run on any representation of a wire: plain
 //! bits, labels, MACs or keys.
 
+mod aes;
 mod builder;
 mod hmac;
 mod sha2;

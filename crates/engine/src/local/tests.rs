@@ -1,4 +1,4 @@
-//! A borrower that works out a local proof's challenge first, and chooses its committed bits second.
+//! A party that works out a local proof's challenge first, and chooses its committed bits second.
 
 use blindnotary_crypto::Prg;
 use blindnotary_mpc::ot::silent::base_count;
@@ -10,11 +10,12 @@ use crate::testing::{End, both, ends};
 use crate::wires::bit;
 use crate::xor_bytes;
 
-const DIGEST: usize = 32;
-const STATE: [u8; DIGEST] = [2; DIGEST];
+pub const DIGEST: usize = 32;
+pub const STATE: [u8; DIGEST] = [2; DIGEST];
 
-fn demand() -> Demand {
-    Demand::of(Role::Borrower, 8 * DIGEST) + Demand::local(Hash::Sha256.rounds())
+pub fn demand() -> Demand {
+    let rounds = Hash::Sha256.rounds();
+    Demand::each(8 * DIGEST) + Demand::local(rounds) + Demand::local_by(Role::Notary, rounds)
 }
 
 /// Some of the `columns`, named by their numbers, whose sum is `target`.
@@ -40,7 +41,7 @@ fn solve(columns: impl Iterator<Item = (usize, Vec<u8>)>, mut target: Vec<u8>, l
 }
 
 /// Gate results with which the circuit's output is `digest`. The output is affine in them.
-fn results_for(inputs: &[u8], digest: &[u8]) -> Vec<u8> {
+pub fn results_for(inputs: &[u8], digest: &[u8]) -> Vec<u8> {
     let mut results = gate_results(Hash::Sha256.rounds(), inputs).to_vec();
     let output_plus = |results: &[u8], other: &[u8]| {
         let (mut output, _) = run_bits(Hash::Sha256.rounds(), [inputs, results], true);
@@ -61,7 +62,7 @@ fn results_for(inputs: &[u8], digest: &[u8]) -> Vec<u8> {
 
 /// Flips of results that cancel the violated constraints under this challenge. A sum's top carry
 /// feeds nothing, so flipping it violates only its own constraint.
-fn cancelling_flips(inputs: &[u8], results: &[u8], challenge: Gf128) -> Vec<u8> {
+pub fn cancelling_flips(inputs: &[u8], results: &[u8], challenge: Gf128) -> Vec<u8> {
     let chi = Prg::new(challenge).blocks(Hash::Sha256.rounds().results());
     let words_of_results = words(results);
     let mut error = Gf128::ZERO;
@@ -92,11 +93,13 @@ async fn cheat(
 ) -> Result<Vec<u8>, Error> {
     let circuit = Hash::Sha256.rounds();
     let inputs = [&STATE, public].concat();
-    let state = engine.input(link, Role::Borrower, &STATE).await?;
+    let role = engine.party.role;
+    let state = engine.input(link, role, &STATE).await?;
     let state = Wires::concat(&[state.wires(), &engine.public(public)]);
     let (mut results, mut masked) = engine.mask(link, &results_for(&inputs, digest)).await?;
+    engine.history[role as usize].update(&masked);
     let mask = engine.draw_own(link, MASK).await?;
-    let challenge = engine.hashed_challenge(public);
+    let challenge = engine.hashed_challenge(role, public);
 
     let flips = cancelling_flips(&inputs, &results.bits, challenge);
     xor_bytes(&mut results.bits, &flips);
@@ -106,33 +109,42 @@ async fn cheat(
     let (value, operands) = run_bits(circuit, [&inputs, &results.bits], true);
     let macs = fold_macs(circuit, [&state.macs, &results.macs], &operands, &mut prover, |_| ());
     engine.party.channel.send(&prover.proof());
-    engine.open(link, Role::Notary, engine.alone(&value, macs)).await?;
+    engine.open(link, role.other(), engine.alone(&value, macs)).await?;
     engine.party.channel.flush(link).await?;
     Ok(value)
 }
 
-/// What an honest notary makes of the claim.
-fn verdict(public: &[u8], digest: &[u8]) -> Result<Vec<u8>, Error> {
-    let [_, verdict] = both(&mut ends(&|_, _, _| ()), demand(), async |mut engine, link| {
-        if engine.party.role == Role::Borrower {
+/// What the honest party makes of the claim.
+fn verdict(cheater: Role, public: &[u8], digest: &[u8]) -> Result<Vec<u8>, Error> {
+    let mut verdicts = both(&mut ends(&|_, _, _| ()), demand(), async |mut engine, link| {
+        if engine.party.role == cheater {
             return cheat(&mut engine, link, public, digest).await;
         }
-        let state = engine.input(link, Role::Borrower, &[0; DIGEST]).await?;
+        let state = engine.input(link, cheater, &[0; DIGEST]).await?;
         let hashed = engine.local(link, Hash::Sha256.rounds(), &state, public).await?;
         engine.publish(link, hashed).await
     });
-    verdict.expect("the notary got every message")
+    verdicts[cheater.other() as usize].take().expect("the honest party got every message")
 }
 
 /// A false local proof would let the borrower announce the hidden hash, and so get the write keys.
 #[test]
 fn a_borrower_that_chooses_its_bits_after_the_challenge_cannot_announce_another_hash() {
+    another_hash_is_refused(Role::Borrower);
+}
+
+#[test]
+fn a_notary_that_chooses_its_bits_after_the_challenge_cannot_announce_another_hash() {
+    another_hash_is_refused(Role::Notary);
+}
+
+fn another_hash_is_refused(cheater: Role) {
     let public = Hash::Sha256.public_addends(&[3; 32]).remove(0);
     let inputs = [&STATE[..], &public].concat();
     let (honest, _) =
         run_bits(Hash::Sha256.rounds(), [&inputs, &gate_results(Hash::Sha256.rounds(), &inputs)], true);
-    assert_eq!(verdict(&public, &honest).unwrap(), honest, "a true claim passes this way");
-    let verdict = verdict(&public, &[0xee; DIGEST]);
+    assert_eq!(verdict(cheater, &public, &honest).unwrap(), honest, "a true claim passes this way");
+    let verdict = verdict(cheater, &public, &[0xee; DIGEST]);
     assert!(matches!(verdict, Err(Error::CheckFailed("own hashing"))), "{verdict:x?}");
 }
 
@@ -147,7 +159,7 @@ fn the_challenge_depends_on_the_base_ots_and_every_earlier_commitment() {
             engine.input(link, Role::Borrower, &value).await?;
         }
         engine.party.channel.flush(link).await?;
-        Ok(engine.hashed_challenge(b"public"))
+        Ok(engine.hashed_challenge(Role::Borrower, b"public"))
     });
     let [sent, replied] = ends.each_ref().map(End::messages);
     let derive =
@@ -164,5 +176,27 @@ fn the_challenge_depends_on_the_base_ots_and_every_earlier_commitment() {
     let expected = blake3::keyed_hash(&crate::testing::CONTEXT, &hashed);
     for challenge in challenges {
         assert_eq!(challenge.unwrap().unwrap().to_bytes(), expected.as_bytes()[..16]);
+    }
+}
+
+/// The hash that the notary's extension made of its own base OTs is what both parties' challenges start from.
+#[test]
+fn the_challenge_to_a_notary_depends_on_its_base_ots_and_every_earlier_commitment() {
+    let mut ends = ends(&|_, _, _| ());
+    let [borrower, notary] = both(&mut ends, demand(), async |mut engine, link| {
+        let base = engine.supply.unanswered.as_ref().map(|unanswered| unanswered.base.hash);
+        for value in [[1], [2]] {
+            engine.input(link, Role::Notary, &value).await?;
+        }
+        engine.party.channel.flush(link).await?;
+        Ok((base, engine.hashed_challenge(Role::Notary, b"public")))
+    })
+    .map(|result| result.unwrap().unwrap());
+    let sent = ends[1].messages();
+    let history = blake3::keyed_hash(&notary.0.unwrap(), &sent[sent.len() - 2..]);
+    let hashed = [&1_u64.to_be_bytes()[..], b"local proof", history.as_bytes(), b"public"].concat();
+    let expected = blake3::keyed_hash(&crate::testing::CONTEXT, &hashed);
+    for (_, challenge) in [borrower, notary] {
+        assert_eq!(challenge.to_bytes(), expected.as_bytes()[..16]);
     }
 }

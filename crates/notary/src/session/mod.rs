@@ -158,6 +158,9 @@ impl Session {
         // A crash before the receipt leaves at most a commitment whose share is gone for good.
         self.enter(Phase::Commit);
         let logged = self.ask_log(services.log.commit(id, committed.digest(), self.deadline)).await?;
+        if committed.awaits_key_proof() {
+            self.deadline += pace::KEY_PROOF;
+        }
         let check =
             |mut link| async move { committed.release(&mut link, logged).await?.check(&mut link).await };
         let passed = self.compute(Phase::Check, check).await?;

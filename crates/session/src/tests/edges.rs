@@ -95,7 +95,7 @@ fn a_notary_is_acquitted_only_by_a_release_that_holds() {
     assert!(matches!(run(&Case { logged: |_| [0; 32], ..case() }).borrower, Some(Err(_))));
 }
 
-/// A tag for a Finished would be masked by a block of the server's keystream, which must have no second use.
+/// A tag for a Finished would be masked by a block of the request's keystream, which must have no second use.
 #[test]
 fn tls13_has_no_tag_before_the_requests() {
     let [mut near, mut far] = ends(&|_, _, _| ());

@@ -56,9 +56,8 @@ pub struct Seen {
     pub abandoned: Vec<borrower::ClientValues>,
     pub exchange: Option<KeyExchange>,
     pub shared_secret: Vec<u8>,
-    /// In TLS 1.3, what the borrower was given to read the server's flight and its first records.
+    /// In TLS 1.3, what the borrower was given to read the server's flight.
     pub handshake_secrets: Option<HandshakeSecrets>,
-    pub peek: Vec<u8>,
     /// The keys as the server derives them.
     pub server_keys: Option<Keys>,
     pub finished_record: Option<Vec<u8>>,
@@ -212,9 +211,7 @@ async fn borrow(
             if case.acquits {
                 return reading.acquit(link).await;
             }
-            let (peek, checking) = reading.handshake(link, exchange.handshake_hash, request_len).await?;
-            seen.peek = peek;
-            checking
+            reading.handshake(link, exchange.handshake_hash, request_len).await?
         }
     };
     let (request, sent) = if case.pauses {

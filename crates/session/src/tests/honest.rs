@@ -3,7 +3,6 @@
 use aes_gcm::aead::{Aead, Payload};
 use aes_gcm::{Aes128Gcm, Aes256Gcm, KeyInit};
 use blindnotary_statement::{fingerprint_block, received_hash, sent_hash};
-use blindnotary_tls::v13::PEEKED;
 use blindnotary_tls::{Iv, KeyExchange, Mode, WriteKey};
 
 use super::harness::{BINDING, Case, Outcome, RECORDS, run};
@@ -56,8 +55,7 @@ pub fn assert_correct(outcome: &Outcome) {
             (ciphertext, clients(23, 1, &seen.request))
         }
         KeyExchange::Tls13(_) => {
-            let first_byte = |seq| record(&keys.server_key, keys.server_iv, 23, seq, &[0])[1][0];
-            assert_eq!(seen.peek, (0..PEEKED as u64).map(first_byte).collect::<Vec<_>>());
+            assert!(passed.key_digest().is_some());
             (Vec::new(), clients(23, 0, &seen.request))
         }
     };
@@ -65,6 +63,7 @@ pub fn assert_correct(outcome: &Outcome) {
     assert_eq!(released.keys.master_secret, keys.master_secret);
 
     assert_eq!(statement.digest(&released.statement_salt), passed.digest());
+    assert_eq!(statement.key_digest(&released.statement_salt), passed.key_digest());
     assert_eq!((statement.client_iv, statement.server_iv), (keys.client_iv, keys.server_iv));
     let fingerprints =
         [&keys.client_key, &keys.server_key].map(|key| key.encrypt(fingerprint_block(&passed.session())));

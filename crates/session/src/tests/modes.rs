@@ -4,7 +4,7 @@ use blindnotary_engine::Role::{self, Borrower, Notary};
 use blindnotary_engine::circuit::Hash;
 use blindnotary_engine::testing::End;
 use blindnotary_engine::testing::cheat::{Change, Deviation, Kind, SCRIPT, Script};
-use blindnotary_tls::v13::{HandshakeSecrets, Info, PEEKED, handshake_salt};
+use blindnotary_tls::v13::{HandshakeSecrets, Info, handshake_salt};
 use blindnotary_tls::{KeyExchange, Mode};
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256, Sha384};
@@ -132,14 +132,16 @@ fn in_tls13_the_borrower_tells_nothing_unproved_and_each_party_gets_only_its_due
         script.values(role, kind).into_iter().map(<[u8]>::len).filter(|&len| len > 0).collect()
     };
     assert!(lens(Borrower, Kind::Told).is_empty());
-    assert_eq!(lens(Notary, Kind::Told), [12, 12]);
-    let proofs = lens(Borrower, Kind::Message);
-    assert_eq!([32 + 256, 32].map(|len| proofs.iter().filter(|&&other| other == len).count()), [10, 8]);
-    // Inner states with the handshake's secrets, H + g, and the keystreams. The release follows.
+    assert_eq!(lens(Notary, Kind::Told), [12]);
+    // Inner hashes, their addends, and last of all the server's key.
+    assert_eq!(lens(Notary, Kind::Message), [288, 288, 288, 32]);
+    assert_eq!(lens(Borrower, Kind::Message), [288, 32, 288, 32, 288, 32, 288, 288, 80]);
+    // An outer state and two inner hashes under it, three inner states, H + g, and the keystream. The release follows.
     let opened = lens(Notary, Kind::Opening);
-    assert_eq!(opened[..opened.len() - 1], [32, 96, 32, 64, 16, Case::default().request_len + 1 + PEEKED]);
-    // The IVs' inner hashes, the last two outer states, the fingerprints, and H + g.
-    assert_eq!(lens(Borrower, Kind::Opening), [32, 32, 64, 32, 16]);
+    assert_eq!(opened[..opened.len() - 1], [32, 32, 32, 32, 32, 32, 16, Case::default().request_len + 1]);
+    // The first inner state, the last outer one, the IV's inner hash, the client's fingerprint, and H + g. The
+    // server's fingerprint and IV follow the release.
+    assert_eq!(lens(Borrower, Kind::Opening), [32, 32, 32, 16, 16, 16 + 12]);
 }
 
 #[test]
@@ -172,7 +174,10 @@ fn no_secret_of_tls13_crosses_the_link() {
         let traffic = derive(&master, &info);
         derive(&traffic, &Info::key());
     }
-    assert!(holds(&outcome.ends[0], &exchange.handshake_hash), "what is sent would be found");
+    // The notary opens the inner hashes of the handshake's two secrets, which it can't finish.
+    for opened in [secrets.remove(5), secrets.remove(3)] {
+        assert!(holds(&outcome.ends[1], &opened), "what is sent would be found");
+    }
     assert!(!secrets.iter().any(|secret| outcome.ends.iter().any(|end| holds(end, secret))));
 }
 

@@ -27,7 +27,7 @@ fn holds(end: &End, secret: &[u8]) -> bool {
 
 /// For each of a party's openings, how many values the other committed or announced after that
 /// opening was made, although they come before it in the program.
-fn overtaken(seen: &[(Role, Kind, Vec<u8>)], opener: Role) -> Vec<usize> {
+pub fn overtaken(seen: &[(Role, Kind, Vec<u8>)], opener: Role) -> Vec<usize> {
     let times = |role, kind| (0..seen.len()).filter(move |&i| (seen[i].0, seen[i].1) == (role, kind));
     let pairs = times(opener, Kind::Opening).zip(times(opener.other(), Kind::Reading));
     let binding = |&&(role, kind, _): &&(Role, Kind, Vec<u8>)| {

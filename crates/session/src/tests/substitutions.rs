@@ -283,7 +283,7 @@ fn in_tls13_every_substitution_stops_the_borrower_at_that_proof() {
     let lens: Vec<usize> = script.values(Borrower, Kind::Message).into_iter().map(<[u8]>::len).collect();
     let pairs = (0..lens.len()).flat_map(|turn| (0..turn).map(move |earlier| (turn, earlier)));
     let pairs: Vec<_> = pairs.filter(|&(turn, earlier)| lens[turn] == lens[earlier]).collect();
-    assert_eq!(pairs.len(), 45 + 28);
+    assert_eq!(pairs.len(), 10 + 3);
     pairs.into_par_iter().for_each(|(turn, earlier)| {
         let change = Change::Repeat(Kind::Message, earlier);
         let outcome =
@@ -294,17 +294,13 @@ fn in_tls13_every_substitution_stops_the_borrower_at_that_proof() {
 
 #[test]
 fn in_tls13_every_false_iv_shows_at_the_release() {
-    let changes = [None, Some(Change::Flip(95)), Some(Change::Zero), Some(Change::Repeat(Kind::Told, 0))];
-    for pair in changes[..3].iter().flat_map(|&client| changes.map(|server| [client, server])) {
-        let lie = |(turn, change): (usize, Option<Change>)| {
-            Some(Deviation { role: Notary, kind: Kind::Told, turn, change: change? })
-        };
-        let deviations: Vec<_> = pair.into_iter().enumerate().filter_map(lie).collect();
-        SCRIPT.set(Script { deviations: deviations.clone(), ..Script::default() });
+    for change in [None, Some(Change::Flip(0)), Some(Change::Flip(95)), Some(Change::Zero)] {
+        let lie = change.map(|change| Deviation { role: Notary, kind: Kind::Told, turn: 0, change });
+        SCRIPT.set(Script { deviations: Vec::from_iter(lie), ..Script::default() });
         let outcome = run(&case(TLS13));
-        match deviations[..] {
-            [] => assert_correct(&outcome),
-            _ => assert_eq!(failed_check(&outcome.borrower), Some("part of the key schedule"), "{pair:?}"),
+        match lie {
+            None => assert_correct(&outcome),
+            _ => assert_eq!(failed_check(&outcome.borrower), Some("part of the key schedule"), "{lie:?}"),
         }
     }
 }

@@ -122,7 +122,8 @@ async fn expand(
     };
     Ok(Derived {
         write_keys: blocks.slice(0..keys_len),
-        ivs: [&ivs[..4], &ivs[4..]].map(|iv| Iv::new(Version::Tls12, iv)),
+        client_iv: Iv::new(Version::Tls12, &ivs),
+        server_iv: Some(Iv::new(Version::Tls12, &ivs[4..])),
         finished: finished_message(&finished),
     })
 }

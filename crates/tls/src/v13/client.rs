@@ -13,10 +13,6 @@ use crate::point::Point;
 use crate::record::{self, CHANGE_CIPHER_SPEC, ContentType};
 use crate::stream::{Event, Stream};
 
-/// Of how many of the server's first records the client gets the first byte of keystream, so as to tell
-/// tickets from the response.
-pub const PEEKED: usize = 8;
-
 /// What every state has.
 struct Progress {
     name: ServerName,

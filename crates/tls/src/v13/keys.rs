@@ -72,6 +72,7 @@ fn key_and_iv(traffic_secret: &[u8; 32]) -> (WriteKey, Iv) {
 }
 
 /// The handshake's two traffic secrets. They tell nothing about the application's keys.
+#[derive(Clone)]
 pub struct HandshakeSecrets {
     /// The client's.
     pub client: Secret,

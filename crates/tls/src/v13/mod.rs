@@ -4,9 +4,12 @@
 mod client;
 mod flight;
 mod keys;
+mod leading;
 #[cfg(test)]
 mod tests;
 
-pub use client::{Encrypted, Greeted, Hello, PEEKED, Verified};
+pub use client::{Encrypted, Greeted, Hello, Verified};
 pub(crate) use flight::{Flight, MAX_COOKIE};
 pub use keys::{Exchange, HandshakeSecrets, Info, handshake_salt};
+pub(crate) use leading::Leading;
+pub use leading::TicketLengths;

@@ -114,6 +114,8 @@ pub struct Keeper {
     public: Public,
     delta: Zeroizing<Gf128>,
     keys: Secret<Gf128>,
+    /// The batch whose base keys follow the mask's in `keys`.
+    first_batch: usize,
 }
 
 /// A keeper that owes its one response.
@@ -128,7 +130,8 @@ impl Keeper {
         let batches = (keys.len() - MASK) / (TREES * DEPTH);
         let mut trees = Vec::with_capacity(trees_len(batches));
         trees.extend(random::<SALT_LEN>());
-        let keeper = Self { public: Public::new(base_hash, &trees), delta: delta.into(), keys };
+        let keeper =
+            Self { public: Public::new(base_hash, &trees), delta: delta.into(), keys, first_batch: 0 };
         let mut sums = Secret::new(Vec::with_capacity(batches * TREES));
         let mut leaves = Aligned::new(LEAVES * GROUP);
         for group in 0..batches * GROUPS {
@@ -137,6 +140,13 @@ impl Keeper {
             sums.extend(Grove(&mut leaves).weigh(&weights(&keeper.public.point(group, &corrections))));
         }
         (keeper, Responder { sums }, trees)
+    }
+
+    /// A smaller copy, which can make only these batches.
+    pub fn only(&self, batches: std::ops::Range<usize>) -> Self {
+        let [start, end] = [batches.start, batches.end].map(|batch| base_count(batch - self.first_batch));
+        let keys = [&self.keys[..MASK], &self.keys[start..end]].concat().into();
+        Self { public: Public(self.public.0), delta: self.delta.clone(), keys, first_batch: batches.start }
     }
 
     /// Passes on at least the first `count` keys of one batch, in runs of whole bytes.
@@ -152,7 +162,12 @@ impl Keeper {
 
     fn grow(&self, group: usize, leaves: &mut [Gf128]) -> Corrections {
         let (hash, offsets) = self.public.planting(group);
-        Grove(leaves).grow(&hash, &offsets, base_rows(&self.keys, group), *self.delta)
+        Grove(leaves).grow(
+            &hash,
+            &offsets,
+            base_rows(&self.keys, group - self.first_batch * GROUPS),
+            *self.delta,
+        )
     }
 }
 

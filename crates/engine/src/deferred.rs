@@ -1,0 +1,110 @@
+//! A circuit on shared wires that the borrower computes alone once the release has opened them. Nothing of it is
+//! garbled: the borrower proves it as it does a [local](crate::local) one, and opens its outputs to the notary.
+
+#[cfg(test)]
+mod tests;
+
+use blindnotary_crypto::Gf128;
+use blindnotary_mpc::{Error, Link};
+
+use crate::circuit::Circuit;
+use crate::local::gate_results;
+use crate::quicksilver::{MASK, PROOF, Prover, Verifier};
+use crate::supply::Seeds;
+use crate::wires::{Held, Wires, shift_keys, xor_bytes};
+use crate::{Engine, Party, Role, Secret};
+
+/// A circuit whose inputs are fixed, and whose random committed bits are set aside.
+pub(super) struct Deferred {
+    pub circuit: &'static Circuit,
+    pub inputs: Wires,
+    /// Of the borrower's base OTs, and of its commitments up to the inputs.
+    history: blake3::Hash,
+    side: Side,
+}
+
+enum Side {
+    Borrower {
+        results: Held,
+        mask: Held,
+    },
+    /// The keys of both, which would take megabytes while the notary waits.
+    Notary(Seeds),
+}
+
+impl Engine {
+    /// Leaves a circuit for after the release, which will open its `inputs` to the borrower. Its demand is
+    /// [`Demand::local`](crate::Demand::local).
+    ///
+    /// # Panics
+    /// If a circuit has been deferred already.
+    pub async fn defer(
+        &mut self,
+        link: &mut impl Link,
+        circuit: &'static Circuit,
+        inputs: Wires,
+    ) -> Result<(), Error> {
+        assert!(self.deferred.is_none(), "a session defers one circuit");
+        let len = circuit.results() / 8;
+        let side = match self.party.role {
+            Role::Borrower => Side::Borrower {
+                results: self.draw_own(link, len).await?,
+                mask: self.draw_own(link, MASK).await?,
+            },
+            Role::Notary => Side::Notary(self.supply.theirs.set_aside(len + MASK)),
+        };
+        let history = self.history[Role::Borrower as usize].finalize();
+        self.deferred = Some(Box::new(Deferred { circuit, inputs, history, side }));
+        Ok(())
+    }
+}
+
+impl Deferred {
+    /// For the borrower: commits every gate's result on these input values, proves them, and opens the outputs.
+    pub fn prove(self, party: &mut Party, values: &[u8]) {
+        #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
+        let mut values = Secret::new(values.to_vec());
+        deviate!(Role::Borrower, Message, &mut values[..]);
+        #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
+        let mut bits = gate_results(self.circuit, &values);
+        deviate!(Role::Borrower, Commitment, &mut bits[..]);
+        let Side::Borrower { results, mask } = self.side else { unreachable!("only the borrower proves") };
+        let mut masked = results.bits.clone();
+        xor_bytes(&mut masked, &bits);
+        party.channel.send(&masked);
+
+        let prover = Prover::new(mask, challenge(party, self.history, &masked));
+        let (shares, macs) =
+            party.send_proof(self.circuit, [&values, &bits], [&self.inputs.macs, &results.macs], prover);
+        open(party, &Wires { shares, macs, keys: Vec::new() });
+    }
+
+    /// For the notary: checks that, and returns the outputs.
+    pub async fn check(self, party: &mut Party, link: &mut impl Link) -> Result<Secret<u8>, Error> {
+        let Side::Notary(seeds) = self.side else { unreachable!("only the notary checks") };
+        let masked = party.channel.recv(link, self.circuit.results() / 8).await?;
+        // The keys are large, so a borrower that stops halfway must not leave the notary holding them.
+        party.channel.await_messages(link, PROOF).await?;
+        let mut keys = seeds.keys();
+        let (results, mask) = keys.split_at_mut(self.circuit.results());
+        shift_keys(results, &masked, *party.delta);
+
+        let challenge = challenge(party, self.history, &masked);
+        let verifier = Verifier::new(mask, *party.delta, challenge);
+        let outputs = party.check_proof(link, self.circuit, [&self.inputs.keys, results], verifier).await?;
+        drop(keys);
+        let opening = party.opening();
+        party.recv_opening(link, opening, &[&Engine::unknown(outputs)]).await
+    }
+}
+
+/// Covers the commitment to the results too, or the borrower could choose false ones whose errors cancel.
+fn challenge(party: &mut Party, history: blake3::Hash, masked: &[u8]) -> Gf128 {
+    party.hashed_challenge(history, masked)
+}
+
+fn open(party: &mut Party, outputs: &Wires) {
+    let mut opening = party.opening();
+    opening.add(outputs);
+    party.send_opening(opening);
+}

@@ -1,0 +1,129 @@
+//! A cheater for each rule that docs/spec/tls13.md gives the key schedule.
+
+use blindnotary_engine::Role::{self, Borrower, Notary};
+use blindnotary_engine::circuit::Hash;
+use blindnotary_engine::testing::cheat::{Change, Deviation, Kind, SCRIPT, Script};
+use blindnotary_tls::v13::Info;
+
+use super::cheaters::{LINEAR_TEST, failed_check, kept_its_request, scheme};
+use super::harness::{Case, Outcome, run};
+use super::modes::{TLS13, case, honest};
+use super::rules::overtaken;
+use crate::Error;
+
+/// The borrower's proofs, by their turns: the inner hashes of both application secrets, and the server's key.
+const CLIENT_HASH: usize = 2;
+const SERVER_HASH: usize = 7;
+const SERVER_KEY: usize = 8;
+
+fn lie(role: Role, kind: Kind, turn: usize, change: Change) -> Outcome<'static> {
+    let overlooked = (role == Borrower).then_some((Notary, LINEAR_TEST));
+    scheme(&case(TLS13), &[Deviation { role, kind, turn, change }], overlooked)
+}
+
+/// Unproved, these would let the notary choose which secret keys the handshake, and which the request.
+#[test]
+fn a_notary_that_hashes_another_label_or_state_is_stopped_before_the_handshakes_secrets() {
+    let swaps = [(1, 0), (2, 1)].map(|(turn, other)| (turn, Change::Repeat(Kind::Message, other)));
+    for (turn, change) in (0..4).map(|turn| (turn, Change::Flip(9))).chain(swaps) {
+        let outcome = lie(Notary, Kind::Message, turn, change);
+        assert_eq!(failed_check(&outcome.borrower), Some("own hashing"), "{turn}");
+        assert!(outcome.seen.handshake_secrets.is_none() && kept_its_request(&outcome));
+    }
+}
+
+/// Either way the borrower would hold keystream and a tag under the key that is attested as the server's.
+#[test]
+fn a_borrower_cannot_give_both_directions_one_key() {
+    for (target, label) in [(CLIENT_HASH, 1), (SERVER_HASH, 0)] {
+        let proved =
+            honest(TLS13).values(Borrower, Kind::Message).iter().map(|it| it.to_vec()).collect::<Vec<_>>();
+        let addends = proved[[CLIENT_HASH, SERVER_HASH][label]][32..].to_vec();
+        let outcome = with_addends(target, addends);
+        assert_eq!(failed_check(&outcome.notary), Some("own hashing"));
+        assert!(outcome.seen.request_record.is_none());
+    }
+}
+
+/// A server that reuses its point has the same master secret on a second connection.
+#[test]
+fn a_borrower_cannot_have_the_server_key_of_another_handshake_attested() {
+    let [_, other] = Info::application_traffic(&[9; 32]);
+    let outcome = with_addends(SERVER_HASH, Hash::Sha256.public_addends(&other).concat());
+    assert_eq!(failed_check(&outcome.notary), Some("own hashing"));
+    assert!(outcome.seen.request_record.is_none());
+}
+
+/// A session whose borrower computes one inner hash on another message.
+fn with_addends(target: usize, addends: Vec<u8>) -> Outcome<'static> {
+    let forger = move |role, kind, turn, inputs: &mut [u8]| {
+        if (role, kind, turn) == (Borrower, Kind::Message, target) {
+            inputs[32..].copy_from_slice(&addends);
+        }
+    };
+    SCRIPT.set(Script {
+        forger: Some(Box::new(forger)),
+        overlooked: vec![(Borrower, None)],
+        ..Script::default()
+    });
+    run(&case(TLS13))
+}
+
+/// With a state or an inner hash of its own, the borrower could commit to records under a key that it knew already.
+/// With another block it could give any fingerprint.
+#[test]
+fn after_the_release_a_borrower_can_prove_no_other_key_than_the_committed_wires_give() {
+    for byte in [0, 32, 64] {
+        let outcome = lie(Borrower, Kind::Message, SERVER_KEY, Change::Flip(8 * byte));
+        assert!(outcome.seen.released.is_some());
+        assert_eq!(failed_check(&outcome.notary), Some("own hashing"), "byte {byte}");
+    }
+}
+
+/// With the IV's last bit flipped, the server's second record would pass for its first.
+#[test]
+fn a_borrower_cannot_open_another_fingerprint_or_iv_than_it_proved() {
+    let last = honest(TLS13).values(Borrower, Kind::Opening).len() - 1;
+    for byte in [0, 16 + 11] {
+        let outcome = lie(Borrower, Kind::Opening, last, Change::Flip(8 * byte));
+        assert!(outcome.seen.released.is_some());
+        assert_eq!(failed_check(&outcome.notary), Some("opened shares"), "byte {byte}");
+    }
+}
+
+#[test]
+fn a_borrower_that_stops_anywhere_in_its_proof_of_the_servers_key_gets_no_attestation() {
+    SCRIPT.take();
+    let [sent, _] = run(&case(TLS13)).ends.map(|end| end.sent);
+    let last = sent.len() - 1;
+    // After the final proof, after the commitment to the results, and a byte short.
+    for len in [2 + 32, sent[last].len() - 92, sent[last].len() - 1] {
+        let tamper = |role, number, frame: &mut Vec<u8>| {
+            if (role, number) == (Borrower, last) {
+                frame.truncate(len);
+            }
+        };
+        let outcome = run(&Case { tamper: &tamper, ..case(TLS13) });
+        assert!(outcome.seen.released.is_some() && matches!(outcome.notary, Some(Err(Error::Link(_)))));
+    }
+}
+
+/// Otherwise a borrower could choose its colours after seeing the notary's inner hashes, and a notary its own
+/// shares after seeing the inner state.
+#[test]
+fn only_a_garbled_output_is_opened_before_the_other_party_is_bound() {
+    let seen = honest(TLS13).seen;
+    assert!(overtaken(&seen, Borrower).iter().all(|&late| late == 0));
+    assert_eq!(overtaken(&seen, Notary), [1, 0, 0, 1, 1, 1, 1, 0, 0, 0]);
+}
+
+#[test]
+fn the_reference_request_stays_within_its_bytes_and_trips() {
+    SCRIPT.take();
+    let outcome = run(&Case { capacity: 2048, request_len: 2048, ..case(TLS13) });
+    let [up, down] = outcome.ends.each_ref().map(|end| end.sent.iter().map(Vec::len).sum::<usize>());
+    let [proof, release] = outcome.ends.each_ref().map(|end| end.sent.last().unwrap().len());
+    let trips = outcome.ends[1].trips;
+    println!("{up} bytes up, {down} down, {trips} one-way trips, a release of {release}, a proof of {proof}");
+    assert!(up + down < 11_900_000 && trips <= 36 && proof < 24_000);
+}

@@ -1,0 +1,120 @@
+//! Where the response starts among the server's records. Tickets and alerts are under the same key, and look like data.
+
+use std::sync::{Arc, Mutex};
+
+use crate::keys::Keys;
+use crate::record::{ALERT_LEN, ContentType, Records};
+
+/// The response is taken to have started by the record after this many.
+const MAX_LEADING: usize = 8;
+
+/// The lengths of a server's tickets, as far as an ordinary handshake has shown them. Clones share them.
+#[derive(Clone, Default)]
+pub struct TicketLengths(Arc<Mutex<Option<Vec<usize>>>>);
+
+impl TicketLengths {
+    /// Notes those that have come so far.
+    pub fn set(&self, lengths: Vec<usize>) {
+        *self.0.lock().expect("no holder panics") = Some(lengths);
+    }
+
+    /// None until that handshake has ended.
+    pub fn get(&self) -> Option<Vec<usize>> {
+        self.0.lock().expect("no holder panics").clone()
+    }
+}
+
+/// The server's first records.
+#[derive(Default)]
+pub(crate) struct Leading {
+    /// Of each one's content and padding.
+    lengths: Vec<usize>,
+    /// With the keys, `lengths` ends before the first record that is data or fails its tag.
+    keys: Option<Keys>,
+    has_ended: bool,
+    /// Once the request has left: how many records came before it, and what later ones are compared with.
+    request: Option<(usize, TicketLengths)>,
+}
+
+impl Leading {
+    pub fn new(keys: Option<Keys>) -> Self {
+        Self { keys, ..Self::default() }
+    }
+
+    /// Takes the next record, which ends `wire` and holds `len` bytes besides its type.
+    pub fn push(&mut self, wire: &[u8], len: usize) {
+        self.has_ended = self.has_ended || self.lengths.len() == MAX_LEADING || self.is_known_to_count(wire);
+        if !self.has_ended {
+            self.lengths.push(len);
+        }
+    }
+
+    fn is_known_to_count(&self, wire: &[u8]) -> bool {
+        let Some(keys) = &self.keys else { return false };
+        let record = Records::new(wire, keys.server_iv).last().and_then(Result::ok);
+        let ty = record.and_then(|record| keys.server_cipher().open(&record, &mut Vec::new()).ok());
+        !matches!(ty, Some(ContentType::Handshake | ContentType::Alert))
+    }
+
+    pub fn request_leaves(&mut self, tickets: TicketLengths) {
+        self.request = Some((self.lengths.len(), tickets));
+    }
+
+    /// The lengths of the records that seem to come before the response.
+    pub fn skipped(&self) -> impl Iterator<Item = usize> {
+        let early = self.request.as_ref().map_or(usize::MAX, |(early, _)| *early);
+        let numbered = self.lengths.iter().copied().enumerate();
+        numbered.take_while(move |&(number, len)| number < early || self.is_expected(len)).map(|(_, len)| len)
+    }
+
+    pub fn skipped_len(&self) -> usize {
+        self.skipped().sum()
+    }
+
+    /// Whether the tickets' lengths are known, and a record was skipped that has none of them.
+    pub fn has_stranger(&self) -> bool {
+        self.tickets().is_some() && self.skipped().any(|len| !self.is_expected(len))
+    }
+
+    fn is_expected(&self, len: usize) -> bool {
+        len == ALERT_LEN || self.tickets().is_some_and(|tickets| tickets.contains(&len))
+    }
+
+    fn tickets(&self) -> Option<Vec<usize>> {
+        self.request.as_ref()?.1.get()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn around_a_request(before: &[usize], after: &[usize], tickets: &TicketLengths) -> Leading {
+        let mut leading = Leading::default();
+        before.iter().for_each(|&len| leading.push(&[], len));
+        leading.request_leaves(tickets.clone());
+        after.iter().for_each(|&len| leading.push(&[], len));
+        leading
+    }
+
+    #[test]
+    fn the_response_starts_at_the_first_later_record_that_is_as_long_as_no_ticket_or_alert() {
+        let tickets = TicketLengths::default();
+        tickets.set(vec![200]);
+        let skipped = |before, after| around_a_request(before, after, &tickets).skipped_len();
+        assert_eq!(skipped(&[200, 70], &[500, 200, ALERT_LEN]), 270);
+        assert_eq!(skipped(&[], &[200, 200, 70, 200]), 400);
+        assert_eq!(skipped(&[], &[200, ALERT_LEN]), 202);
+        assert_eq!(skipped(&[], &[200; 20]), 200 * MAX_LEADING);
+        assert_eq!(skipped(&[1; 20], &[]), MAX_LEADING);
+    }
+
+    #[test]
+    fn lengths_that_become_known_late_apply_to_the_records_so_far() {
+        let tickets = TicketLengths::default();
+        let [usual, odd] = [200, 70].map(|early| around_a_request(&[early], &[200], &tickets));
+        assert_eq!((usual.skipped_len(), odd.has_stranger()), (200, false));
+        tickets.set(vec![200]);
+        assert_eq!((usual.skipped_len(), usual.has_stranger(), odd.has_stranger()), (400, false, true));
+    }
+}
