@@ -62,8 +62,14 @@ impl Engine {
         }
     }
 
+    /// The notary's also covers the borrower's commitments. Its tables decide the borrower's colours, so it could
+    /// otherwise work out the challenge first, and choose the input second.
     fn hashed_challenge(&mut self, prover: Role, public: &[u8]) -> Gf128 {
-        self.party.hashed_challenge(self.history[prover as usize].finalize(), public)
+        let [borrowers, notarys] = self.history.each_ref().map(blake3::Hasher::finalize);
+        match prover {
+            Role::Borrower => self.party.hashed_challenge(borrowers, public),
+            Role::Notary => self.party.hashed_challenge(notarys, &[borrowers.as_bytes(), public].concat()),
+        }
     }
 }
 

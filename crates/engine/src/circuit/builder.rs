@@ -60,7 +60,7 @@ impl Builder {
         }
     }
 
-    pub(super) fn and(&mut self, a: Value, b: Value) -> Value {
+    pub(crate) fn and(&mut self, a: Value, b: Value) -> Value {
         match (a, b) {
             (Value::Constant(mask), other) | (other, Value::Constant(mask)) => {
                 self.shuffle(other, |lane| (mask >> lane & 1 == 1).then_some(lane))

@@ -5,10 +5,10 @@ use blindnotary_mpc::ot::silent::base_count;
 use blindnotary_mpc::ot::{Direction, REVERSE_LEN};
 
 use super::*;
-use crate::circuit::{Gate, Hash, LANES};
+use crate::circuit::{Builder, Gate, Hash, LANES};
 use crate::testing::{End, both, ends};
 use crate::wires::bit;
-use crate::xor_bytes;
+use crate::{Channel, xor_bytes};
 
 pub const DIGEST: usize = 32;
 pub const STATE: [u8; DIGEST] = [2; DIGEST];
@@ -189,14 +189,83 @@ fn the_challenge_to_a_notary_depends_on_its_base_ots_and_every_earlier_commitmen
             engine.input(link, Role::Notary, &value).await?;
         }
         engine.party.channel.flush(link).await?;
-        Ok((base, engine.hashed_challenge(Role::Notary, b"public")))
+        let borrowers = engine.history[Role::Borrower as usize].finalize();
+        Ok((base, borrowers, engine.hashed_challenge(Role::Notary, b"public")))
     })
     .map(|result| result.unwrap().unwrap());
     let sent = ends[1].messages();
     let history = blake3::keyed_hash(&notary.0.unwrap(), &sent[sent.len() - 2..]);
-    let hashed = [&1_u64.to_be_bytes()[..], b"local proof", history.as_bytes(), b"public"].concat();
+    let histories = [*history.as_bytes(), *borrower.1.as_bytes()];
+    let hashed = [&1_u64.to_be_bytes()[..], b"local proof", histories.as_flattened(), b"public"].concat();
     let expected = blake3::keyed_hash(&crate::testing::CONTEXT, &hashed);
-    for (_, challenge) in [borrower, notary] {
+    for (.., challenge) in [borrower, notary] {
         assert_eq!(challenge.to_bytes(), expected.as_bytes()[..16]);
     }
+}
+
+/// Words in [`products`]' first operand.
+const STEERED: usize = 8;
+
+/// The AND of the first half of its input with the second.
+fn products() -> Circuit {
+    let mut builder = Builder::default();
+    let [first, second] = [(); 2].map(|()| builder.big_endian_inputs(4 * STEERED));
+    let outputs: Vec<_> = first.into_iter().zip(second).map(|(a, b)| builder.and(a, b)).collect();
+    builder.finish_big_endian(&outputs)
+}
+
+/// Wires whose share at the borrower is the notary's choice, as false tables make a garbled circuit's outputs.
+async fn steered(engine: &mut Engine, link: &mut End<'_>, value: &[u8]) -> Result<Owned, Error> {
+    let colours = engine.tell(link, Role::Notary, value).await?;
+    let input = engine.input(link, Role::Borrower, &colours).await?;
+    engine.open(link, Role::Notary, input.wires).await
+}
+
+/// The borrower's verdict on a claim that all products are zero. A notary that `lies` works out the challenge
+/// first, and then steers the input to a value that isn't zero, but whose errors cancel.
+fn verdict_on_zeros(lies: bool) -> Result<(), Error> {
+    let circuit = products();
+    let [zeros, ones] = [0, 0xff].map(|byte| [byte; 4 * STEERED]);
+    let demand = demand() + Demand::local_by(Role::Notary, &circuit);
+    let [verdict, _] = both(&mut ends(&|_, _, _| ()), demand, async |mut engine, link| {
+        if engine.party.role == Role::Borrower {
+            let input = steered(&mut engine, link, &zeros).await?;
+            return engine.local(link, &circuit, &input, &ones).await.map(drop);
+        }
+        let (results, masked) = engine.mask(link, &zeros).await?;
+        engine.history[Role::Notary as usize].update(&masked);
+        let mask = engine.draw_own(link, MASK).await?;
+        let rehearsal = Party::new(Role::Notary, Channel::new(0, 0), Gf128::ZERO, crate::testing::CONTEXT);
+        let party = std::mem::replace(&mut engine.party, rehearsal);
+        engine.party.opening();
+        let chi = Prg::new(engine.hashed_challenge(Role::Notary, &ones)).blocks(circuit.results());
+        engine.party = party;
+
+        let error_of = |wire: usize| {
+            let mut inputs = [zeros, ones].concat();
+            inputs[wire / 8] = 1 << (wire % 8);
+            let violated = gate_results(&circuit, &inputs);
+            chi[(0..chi.len()).find(|&gate| bit(&violated, gate)).unwrap()].to_bytes().to_vec()
+        };
+        let mut value = zeros.to_vec();
+        if lies {
+            value = solve((1..32 * STEERED).map(|wire| (wire, error_of(wire))), error_of(0), zeros.len());
+            value[0] ^= 1;
+        }
+        let input = steered(&mut engine, link, &value).await?;
+        let inputs = Wires::concat(&[input.wires(), &engine.public(&ones)]);
+        engine.party.channel.send(&masked);
+        let prover = Prover::new(mask, engine.hashed_challenge(Role::Notary, &ones));
+        let values = [&value[..], &ones].concat();
+        engine.party.send_proof(&circuit, [&values, &results.bits], [&inputs.macs, &results.macs], prover);
+        engine.party.channel.flush(link).await
+    });
+    verdict.expect("the borrower got every message")
+}
+
+#[test]
+fn a_notary_cannot_steer_the_borrowers_share_of_an_input_after_the_challenge() {
+    verdict_on_zeros(false).expect("a true claim passes this way");
+    let verdict = verdict_on_zeros(true);
+    assert!(matches!(verdict, Err(Error::CheckFailed("own hashing"))), "{verdict:?}");
 }
