@@ -160,6 +160,11 @@ impl Collector {
         self.leading.has_stranger()
     }
 
+    /// Whether all that [`Self::data_len`] counts may be tickets of a length that wasn't expected.
+    pub fn may_all_be_tickets(&self) -> bool {
+        self.leading.may_all_be_tickets()
+    }
+
     fn read_clear(&mut self, bytes: &[u8]) -> Result<(), Error> {
         let Some(stream) = &mut self.clear else { return Ok(()) };
         stream.push(bytes);

@@ -184,14 +184,14 @@ impl Connection {
     }
 
     async fn respond(&mut self, parts: &[Vec<u8>], style: &Style) -> io::Result<()> {
-        self.insert(|resealer| resealer.tickets(style.tickets)).await?;
+        self.insert(|resealer| resealer.tickets_of(style.tickets, style.ticket_len)).await?;
         if style.key_update {
             self.insert(Resealer::update_key).await?;
         }
         wait(style.delay_ms).await;
         for (index, part) in parts.iter().enumerate() {
             if index > 0 {
-                self.insert(|resealer| resealer.tickets(style.tickets)).await?;
+                self.insert(|resealer| resealer.tickets_of(style.tickets, style.ticket_len)).await?;
                 wait(style.pause_ms).await;
             }
             let batch_len = style.record.get() * 1024;

@@ -12,6 +12,8 @@ use sha2::Sha256;
 const HEADER_LEN: usize = 5;
 const MAX_INNER_LEN: usize = 16385;
 const HANDSHAKE: u8 = 22;
+/// The usual length of a ticket's message.
+pub const TICKET_LEN: u8 = 225;
 const APPLICATION_DATA: u8 = 23;
 
 /// Catches one connection's secret.
@@ -85,8 +87,13 @@ impl Resealer {
 
     /// Tickets that nobody can use, each as long as OpenSSL's.
     pub fn tickets(&mut self, count: usize) -> Vec<u8> {
-        let ticket = b"harbor-ticket...".repeat(13);
-        let fields = [&[0, 0, 28, 32, 1, 2, 3, 4, 0, 0, ticket.len() as u8][..], &ticket, &[0, 0]].concat();
+        self.tickets_of(count, TICKET_LEN)
+    }
+
+    /// Tickets whose messages have `len` bytes, of which 17 are framing.
+    pub fn tickets_of(&mut self, count: usize, len: u8) -> Vec<u8> {
+        let ticket = &b"harbor-ticket...".repeat(16)[..len.saturating_sub(17).into()];
+        let fields = [&[0, 0, 28, 32, 1, 2, 3, 4, 0, 0, ticket.len() as u8][..], ticket, &[0, 0]].concat();
         let inner = [&[4, 0, 0, fields.len() as u8][..], &fields, &[HANDSHAKE]].concat();
         (0..count).flat_map(|_| self.seal(inner.clone())).collect()
     }

@@ -44,6 +44,8 @@ pub struct Style {
     pub bad_tag: bool,
     /// In TLS 1.3, this many tickets once the request has come, and again in the middle of a paused body.
     pub tickets: usize,
+    /// The length of each of those.
+    pub ticket_len: u8,
     /// In TLS 1.3, change the key before the response.
     pub key_update: bool,
     /// What follows the response. By default close_notify, unless the connection can be kept alive.
@@ -72,6 +74,7 @@ impl Default for Style {
             cut: 0,
             bad_tag: false,
             tickets: 0,
+            ticket_len: crate::reseal::TICKET_LEN,
             key_update: false,
             end: None,
             drop_next: false,

@@ -216,6 +216,17 @@ fn a_post_gets_the_marker_only_where_the_server_stays_open_and_pipelines() {
     }
 }
 
+/// No ordinary handshake shows these tickets, and the page comes long after the silence that follows a marker.
+#[test]
+fn tickets_as_long_as_the_markers_answer_do_not_end_a_post() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --ignore-close --only tls13");
+    stage.assert_proves("/api/accounts", &POST);
+    let answer = stage.bank.heads().pop().unwrap().response_len;
+    let path = format!("/api/accounts?tickets=2&ticket_len={answer}&delay_ms=2500");
+    assert_eq!(stage.assert_proves(&path, &POST), 1);
+}
+
 #[test]
 fn a_post_that_is_cut_before_the_markers_answer_is_no_proof_and_is_not_sent_again() {
     let mut stage = Stage::new(1, &[]);

@@ -102,7 +102,8 @@ impl<'a, P: Platform> Response<'a, P> {
             let may_end = self.may_end();
             // A page's own head is the likeliest thing to look like the answer, and nothing comes before that.
             let marked = (expectation.marker_answer)
-                .filter(|answer| length > answer.len + ALERT_LEN && answer.ends(self.collector.records()));
+                .filter(|answer| length > answer.len + ALERT_LEN && answer.ends(self.collector.records()))
+                .filter(|_| !self.collector.may_all_be_tickets());
             let mut shared = None;
             let limit = match may_end {
                 false => STALL,

@@ -76,6 +76,12 @@ impl Leading {
         self.tickets().is_some() && self.skipped().any(|len| !self.is_expected(len))
     }
 
+    /// Whether all the records that count as data have one length, as tickets do that no handshake has shown.
+    pub fn may_all_be_tickets(&self) -> bool {
+        let counted = &self.lengths[self.skipped().count()..];
+        !self.has_ended && counted.first().is_some_and(|first| counted.iter().all(|len| len == first))
+    }
+
     fn is_expected(&self, len: usize) -> bool {
         len == ALERT_LEN || self.tickets().is_some_and(|tickets| tickets.contains(&len))
     }
