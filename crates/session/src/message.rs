@@ -1,6 +1,6 @@
 //! The session's own messages. Everything else on the link belongs to a step of the engine.
 
-use blindnotary_engine::Channel;
+use blindnotary_engine::{Channel, SboxKind};
 use blindnotary_mpc::{Error, Link, ot};
 use blindnotary_statement::client_random;
 use blindnotary_tls::{Mode, Point, Version, v12};
@@ -12,6 +12,9 @@ use crate::plan::Plan;
 /// The version of the joint computation. Any change to its steps changes this.
 pub const VERSION: u8 = 9;
 
+/// The bit of an offer's capacity that asks for tower S-boxes.
+const TOWER: u16 = 1 << 15;
+
 /// What the borrower's hello proposes.
 #[derive(Clone)]
 pub(crate) struct Offer {
@@ -21,7 +24,8 @@ pub(crate) struct Offer {
 
 impl Offer {
     pub fn to_bytes(&self) -> Vec<u8> {
-        let capacity = (self.plan.request_capacity() as u16).to_be_bytes();
+        let flag = if self.plan.sbox() == SboxKind::Tower { TOWER } else { 0 };
+        let capacity = (self.plan.request_capacity() as u16 | flag).to_be_bytes();
         [&[VERSION], &canonical::encode(&self.plan.mode())[..], &capacity, &self.first].concat()
     }
 
@@ -29,7 +33,9 @@ impl Offer {
         match bytes {
             [VERSION, suite, group, high, low, first @ ..] if first.len() == ot::FIRST_LEN => {
                 let mode = canonical::decode(&[*suite, *group]).map_err(|_| Error::Malformed("mode"))?;
-                let plan = Plan::new(mode, u16::from_be_bytes([*high, *low]).into())?;
+                let capacity = u16::from_be_bytes([*high, *low]);
+                let sbox = if capacity & TOWER == 0 { SboxKind::Table } else { SboxKind::Tower };
+                let plan = Plan::new(mode, (capacity & !TOWER).into())?.with_sbox(sbox);
                 Ok(Self { plan, first: first.to_vec() })
             }
             _ => Err(Error::Malformed("offer, or one for another version of the protocol")),

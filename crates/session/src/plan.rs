@@ -13,6 +13,9 @@ pub const MAX_REQUEST: usize = blindnotary_tls::record::MAX_PLAINTEXT;
 
 /// A capacity is a multiple of this, so the set-up shows only a rough length.
 const CAPACITY_STEP: usize = 16;
+/// Above this capacity, a session from cold has tower S-boxes. They then spare over 2 MB, for ten more round trips.
+/// That shortens the wait on slow links, where it is longest. See journal/tower-sbox.md.
+const TOWER_ABOVE: usize = 5120;
 /// What a notary holds for any session besides: a batch of committed bits, and buffers.
 const WORKING_MEMORY: usize = 4 << 20;
 
@@ -21,6 +24,7 @@ const WORKING_MEMORY: usize = 4 << 20;
 pub struct Plan {
     mode: Mode,
     request_capacity: usize,
+    sbox: SboxKind,
 }
 
 /// What a session takes from its notary.
@@ -36,12 +40,24 @@ pub struct Cost {
 }
 
 impl Plan {
-    /// For a request of up to this many bytes.
+    /// For a request of up to this many bytes, with the fewest round trips. That suits a session which is set up
+    /// ahead of its request.
     pub fn new(mode: Mode, request_len: usize) -> Result<Self, Error> {
         if request_len > MAX_REQUEST {
             return Err(Error::RequestTooLong { length: request_len, limit: MAX_REQUEST });
         }
-        Ok(Self { mode, request_capacity: request_len.max(1).next_multiple_of(CAPACITY_STEP) })
+        let request_capacity = request_len.max(1).next_multiple_of(CAPACITY_STEP);
+        Ok(Self { mode, request_capacity, sbox: SboxKind::Table })
+    }
+
+    /// For a request of up to this many bytes, whose borrower waits for the set-up's download too.
+    pub fn cold(mode: Mode, request_len: usize) -> Result<Self, Error> {
+        let plan = Self::new(mode, request_len)?;
+        Ok(if plan.request_capacity > TOWER_ABOVE { plan.with_sbox(SboxKind::Tower) } else { plan })
+    }
+
+    pub(crate) fn with_sbox(self, sbox: SboxKind) -> Self {
+        Self { sbox, ..self }
     }
 
     /// The version, the suite and the group.
@@ -56,7 +72,7 @@ impl Plan {
 
     /// How the session computes AES.
     pub(crate) fn sbox(self) -> SboxKind {
-        SboxKind::Table
+        self.sbox
     }
 
     /// Whether a set-up that is completed ahead also folds the test of AES. For a shorter request the plain
@@ -67,21 +83,28 @@ impl Plan {
 
     /// What a session takes from its notary. After the first call for a mode, this is cheap.
     pub fn cost(self) -> Cost {
-        /// For each mode, the download of the key schedule, and that for [`SPAN`] bytes of capacity.
-        static LINES: [OnceLock<[usize; 2]>; Mode::ALL.len()] = [const { OnceLock::new() }; _];
+        /// For each mode, the download of the key schedule, and that for [`SPAN`] bytes of capacity: with
+        /// tables, and then with towers.
+        static LINES: [OnceLock<[[usize; 2]; 2]>; Mode::ALL.len()] = [const { OnceLock::new() }; _];
         const SPAN: usize = 2048;
         let index = Mode::ALL.iter().position(|&mode| mode == self.mode).expect("every mode is listed");
-        let [fixed, for_span] = *LINES[index].get_or_init(|| {
+        let line = |sbox| {
             let [none, some] =
-                [0, SPAN].map(|request_capacity| demand(Self { request_capacity, ..self }).download());
+                [0, SPAN].map(|request_capacity| demand(Self { request_capacity, sbox, ..self }).download());
             [none, some - none]
+        };
+        let lines = LINES[index].get_or_init(|| [SboxKind::Table, SboxKind::Tower].map(line));
+        let [table, tower] = lines.map(|[fixed, for_span]| {
+            [fixed, for_span / CAPACITY_STEP * self.request_capacity / (SPAN / CAPACITY_STEP)]
         });
-        let growing = for_span / CAPACITY_STEP * self.request_capacity / (SPAN / CAPACITY_STEP);
+        let download = if self.sbox == SboxKind::Table { table } else { tower };
+        // Towers have as many wires, so the tables' line gives the memory of both.
+        let [fixed, growing] = table;
         // Garbled tables are held about once. Each byte for the request stands for keys and masks of nearly three,
         // and of over half a byte while the session rests. A borrower may ask for a fold, which adds to both.
         let fold = if self.folds() { growing } else { 0 };
         Cost {
-            traffic: fixed + growing,
+            traffic: download.iter().sum(),
             memory: WORKING_MEMORY + fixed + (growing * 11 + fold * 7) / 4,
             resting: fixed / 8 + growing * 3 / 5 + fold / 2,
         }

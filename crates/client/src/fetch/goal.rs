@@ -60,16 +60,17 @@ impl<'a> Goal<'a> {
 
     /// The plan of a session for a server that takes these terms.
     pub fn plan<P: Platform>(&self, context: &'a Context<P>, terms: Terms) -> Result<Plan, Error> {
-        let capacity = match self {
-            Self::StandBy { expected, .. } => expected.capacity,
+        let plan = match self {
+            Self::StandBy { expected, .. } => Plan::new(terms.mode, expected.capacity),
             _ => {
                 let habits = context.known_habits(self.target(context));
                 let may_mark = habits.is_none_or(|habits| habits.marker_answer().is_some());
                 let order = self.order();
-                order.marked().filter(|_| may_mark).map_or(0, <[_]>::len).max(order.record.len())
+                let marked_len = order.marked().filter(|_| may_mark).map_or(0, <[_]>::len);
+                Plan::cold(terms.mode, marked_len.max(order.record.len()))
             }
         };
-        Plan::new(terms.mode, capacity).map_err(Error::usage)
+        plan.map_err(Error::usage)
     }
 
     /// The `survey`'s terms. A fetch doesn't wait for it to confirm likely ones, since its own hello will.

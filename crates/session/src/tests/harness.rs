@@ -10,6 +10,7 @@ use blindnotary_trust::testing::Fleet;
 
 use crate::borrower::Failure;
 use crate::{Error, Plan, borrower, notary};
+use blindnotary_engine::SboxKind;
 use blindnotary_engine::testing::cheat::SCRIPT;
 use blindnotary_engine::testing::{End, Tamper, ends, run_until_stalled};
 
@@ -17,6 +18,7 @@ pub struct Case<'a> {
     pub seed: u64,
     pub mode: Mode,
     pub capacity: usize,
+    pub sbox: SboxKind,
     pub request_len: usize,
     pub extended_master: bool,
     pub complete_first: bool,
@@ -37,6 +39,7 @@ impl Default for Case<'_> {
             seed: 0,
             mode: Mode::default(),
             capacity: 48,
+            sbox: SboxKind::Table,
             request_len: 40,
             extended_master: true,
             complete_first: false,
@@ -114,7 +117,7 @@ pub fn run<'a>(case: &Case<'a>) -> Outcome<'a> {
     let fleet = Fleet::new();
     let session = fleet.session(1_800_000_000_000);
     let now_ms = session.time_ms();
-    let proposal = borrower::Proposal::new(Plan::new(case.mode, case.capacity).unwrap());
+    let proposal = borrower::Proposal::new(Plan::new(case.mode, case.capacity).unwrap().with_sbox(case.sbox));
     let offer = notary::Offer::parse(proposal.offer()).unwrap();
     let mut seen = Seen::default();
     let mut borrower = None;
