@@ -298,7 +298,8 @@ async fn a_borrower_who_was_refused_during_its_login_insists_as_soon_as_that_end
 /// On the test's clock no notary seems silent or slow, however busy the machine is.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_second_notary_adds_no_session_to_those_that_a_login_needs_or_wastes() {
-    let stage = Stage::new(2, &[]);
+    // A notary counts its backlog in real time. Spread over these threads, five sessions never make it refuse a hello.
+    let stage = Stage::new(2, &["threads = 32"]);
     for wasted in [0, 3] {
         let (client, puppet) = stage.puppet(stage.both_notaries(), "", |_| {});
         let (request, signal) = (stage.request(), LoginSignal::default());
