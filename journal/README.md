@@ -11,7 +11,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Which protocol splits the keys](protocol.md) | Current |
 | [Garbling: three halves in place of half-gates](garbling.md) | Current |
 | [Table S-boxes or garbled AES](table-sbox.md) | Current |
-| [The tower S-box](tower-sbox.md) | Rejected |
+| [The tower S-box](tower-sbox.md) | Current, for long requests from cold |
 | [Which way the borrower's check travels](linear-test.md) | Current |
 | [Which local hashes need a proof](local-hashes.md) | Current |
 | [Searching the key schedule's unproved hashes](substitutions.md) | Current |
@@ -40,9 +40,11 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | Decision | State |
 |---|---|
 | [The TLS client](tls-client.md) | Current |
-| [TLS 1.3 in a split key schedule](tls13.md) | Current |
+| [TLS 1.3 in a split key schedule](tls13.md) | Replaced in part, by [fourteen compressions](fourteen-compressions.md) |
 | [AES-256, X25519, and choosing a mode](suites.md) | Current |
 | [Knowing when a response has ended](end-of-response.md) | Current |
+| [Fourteen garbled compressions for TLS 1.3](fourteen-compressions.md) | Current |
+| [Dialling the bank at admission](dialling-at-admission.md) | Current |
 
 ## Proofs and templates
 
@@ -102,6 +104,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The client's retries as a state machine](client-machine.md) | Current |
 | [One flow, for the extension and for apps](one-flow.md) | Current |
 | [From a phone to a computer](phone-handover.md) | Current |
+| [Hosting the flow in React Native, with no native code](react-native-host.md) | Current |
 
 ## Notaries
 
@@ -147,6 +150,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [When the keys of replaced replicas stop counting](dated-retirements.md) | Current |
 | [Disks that go forward](disks-that-go-forward.md) | Current |
 | [Each loss begins a new origin](origins.md) | Current |
+| [Finding a new leader, with 5,000 notaries](leader-search.md) | Current |
 
 ## Testing
 

@@ -441,7 +441,8 @@ async fn retired_keys_that_a_restore_brings_back_lose_their_dates() {
 async fn a_replicas_word_that_a_notary_is_revoked_ends_nothing() {
     let mut stage = Stage::new(1, &[]);
     [NOTARY, "replica-0", "replica-1", "replica-2"].iter().for_each(|name| stage.cluster.kill(name).unwrap());
-    let impostor = Impostor::start(&stage, "replica-0", 4);
+    // At an older level the notary would wait for an upgrade, and never ask for its keys.
+    let impostor = Impostor::start(&stage, "replica-0", 5);
     stage.cluster.restart(NOTARY).unwrap();
     until("it tries again", async || {
         assert!(stage.cluster.is_running(NOTARY));

@@ -179,7 +179,7 @@ fn accepted(ledger: &Ledger, batches: &[RaftEntry]) -> Vec<Unchecked> {
     let judge = |entry: &RaftEntry| {
         let EntryPayload::Normal(batch) = &entry.payload else { return None };
         let all = batch.entries();
-        let accepted = preview.as_mut().and_then(|preview| preview.apply(batch.time_ms, &all[..]).ok());
+        let accepted = preview.as_mut().and_then(|preview| preview.apply(batch.time_ms, all).ok());
         preview.take_if(|_| accepted.is_none());
         Some(Unchecked { id: entry.log_id, entries: accepted.unwrap_or_else(|| all.to_vec()) })
     };
