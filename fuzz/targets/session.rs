@@ -59,7 +59,7 @@ async fn borrow(
     let prepared = proposal.prepare(link, id).await?.finish(link).await?;
     let client = prepared.notary_point().client_values();
     let server_point = Scalar::new(group, [1; 32]).point();
-    let (_, checking) = if suite == Suite::Tls13Aes128 {
+    let checking = if suite == Suite::Tls13Aes128 {
         let (_, reading) = prepared.handshake_secrets(link, client, &server_point, [2; 32]).await?;
         reading.handshake(link, [3; 32], REQUEST.len()).await?
     } else {
@@ -71,7 +71,7 @@ async fn borrow(
             handshake_hash: vec![3; if suite == Suite::Tls12Aes256 { 48 } else { 32 }],
             extended_master: true,
         };
-        prepared.handshake(link, client, &exchange, REQUEST.len()).await?
+        prepared.handshake(link, client, &exchange, REQUEST.len()).await?.1
     };
     let (_, sent) = checking.seal(link, REQUEST).await?;
     sent.commit(link, b"records", [0; 32]).await?.prove(link).await

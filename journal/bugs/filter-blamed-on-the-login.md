@@ -5,3 +5,5 @@
 **Cause.** `probe` sent no request, and a 403 doesn't say what was refused.
 
 **Fix.** Both ask for the home page with no login. If that is a 403 in HTML with no login form too, the error is `client_refused`. JSON doesn't count, since some APIs want a login for every path. A filter that spares the home page still passes for a lapsed login, and a site that forbids its home page to everyone passes for a filter.
+
+**Wrong guess.** The home page alone isn't enough for `probe`: stock nginx with no index file answers it with 403 to everybody. So the URL's own path must be refused too. An empty answer is no sign of another protocol.

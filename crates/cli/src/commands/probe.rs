@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::{failure::Failure, output::Output, resolve::ServerArgs};
 
-/// Say whether a site can be notarized, and if not why. Needs no notary, and asks only for the home page
+/// Say whether a site can be notarized, and if not why. Needs no notary, and sends no login
 #[derive(clap::Args)]
 pub struct Args {
     /// An https URL, or just a host name

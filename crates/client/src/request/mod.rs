@@ -167,6 +167,10 @@ impl Request {
         self.address.port()
     }
 
+    pub(crate) fn path(&self) -> &str {
+        self.address.path()
+    }
+
     pub(crate) fn method_name(&self) -> &str {
         self.method.as_deref().unwrap_or(if self.body.is_some() { "POST" } else { "GET" })
     }

@@ -10,17 +10,21 @@ use crate::{
     Error, Kind, Party, Platform,
     answer::{ResponseSummary, client_refused},
     platform::within,
-    request::USER_AGENT,
+    request::{Request, USER_AGENT},
 };
 
 /// How long the home page is waited for.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 impl Target<'_> {
-    /// Fails if the server refuses this program its home page. It sends no login.
-    pub async fn check_admission<P: Platform>(&self, platform: &P) -> Result<(), Error> {
-        let request = format!("User-Agent: {USER_AGENT}\r\n");
-        self.refusal(platform, &Surveys::default(), request.as_bytes()).await.map_or(Ok(()), Err)
+    /// Fails if the server refuses this program both its home page and the path of `request`. A server that has no home
+    /// page may refuse that to everybody. No login and no query is sent.
+    pub async fn check_admission<P: Platform>(&self, platform: &P, request: &Request) -> Result<(), Error> {
+        let (head, surveys) = (format!("User-Agent: {USER_AGENT}\r\n"), Surveys::default());
+        if self.refusal(platform, &surveys, "/", head.as_bytes()).await.is_none() {
+            return Ok(());
+        }
+        self.refusal(platform, &surveys, request.path(), head.as_bytes()).await.map_or(Ok(()), Err)
     }
 
     /// Notes in the `answer` to `request` whether the server would have refused any login.
@@ -31,18 +35,24 @@ impl Target<'_> {
         request: &[u8],
         answer: &mut ResponseSummary,
     ) {
-        answer.client_refused =
-            answer.may_be_filtered() && Box::pin(self.refusal(platform, surveys, request)).await.is_some();
+        answer.client_refused = answer.may_be_filtered()
+            && Box::pin(self.refusal(platform, surveys, "/", request)).await.is_some();
     }
 
-    /// Asks for the home page with the User-Agent of `request`, and nothing else of it. A failure to ask is no refusal.
-    async fn refusal<P: Platform>(&self, platform: &P, surveys: &Surveys, request: &[u8]) -> Option<Error> {
+    /// Asks for `path` with the User-Agent of `request`, and nothing else of it. A failure to ask is no refusal.
+    async fn refusal<P: Platform>(
+        &self,
+        platform: &P,
+        surveys: &Surveys,
+        path: &str,
+        request: &[u8],
+    ) -> Option<Error> {
         let ask = async |method| {
-            let start = format!("{method} / HTTP/1.1\r\nHost: {}\r\nAccept: */*\r\n", self.authority());
+            let start = format!("{method} {path} HTTP/1.1\r\nHost: {}\r\nAccept: */*\r\n", self.authority());
             let home = [start.as_bytes(), user_agent_line(request), b"Connection: close\r\n\r\n"].concat();
             let time_ms = platform.wall_clock().as_millis() as u64;
             let direct = self.connect_directly(platform, surveys, time_ms).await.ok()?;
-            direct.fetch(method, &home).await.ok()
+            direct.fetch(method, &home).await.ok().filter(|response| !response.data.is_empty())
         };
         // Some servers refuse every HEAD, so a GET confirms it.
         for method in ["HEAD", "GET"] {
