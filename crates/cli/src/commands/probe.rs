@@ -45,7 +45,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         let platform = args.server.platform();
         let probing = async {
             let details = target.probe(&platform, now_ms).await?;
-            target.check_admission(&platform).await.map(|()| details)
+            target.check_admission(&platform, &request).await.map(|()| details)
         };
         probing.await.map_err(|error| Failure::from(error).with("notarizable", false))
     })?;
