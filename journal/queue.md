@@ -73,7 +73,7 @@ Goodput at 300% and the regions weren't run on real processes.
 | Choice | One way | The other |
 |---|---|---|
 | Disorder at 110% for 240 s; refusals in the burst | The hint is how much younger a borrower is than the line: 1.18; 520 | **It is the work of those refused before: 1.01; 279** |
-| Goodput at 300% | Hints have 0.5 s to spare: 87% | **1.5 s: 92%** |
+| Goodput at 300% | Hints have 0.5 s to spare: 87% | 1.5 s: 92%, but under 90% in a flood of prepared sessions. **2 s** keeps that above 90%, as do 1.75 to 3 s, and still misses 95% here |
 | The smallest tenant's p99 then | Threads go by a hello's arrival: 6.0 s | **By its start: 4.3 s** |
 | p99 at 80% | 0.5 s of work may start: 2.72 s | **1 s: 2.54 s** |
 | The same | The load ignores running sessions: 2.74 s | **It counts a part of them: 2.50 to 2.54 s** |

@@ -276,8 +276,8 @@ impl Impostor {
                         let more = Some((level, leader, now_ms, none, false));
                         let status = (2u8, name, 0u8, leader, 0u64, now_ms, 1u64 << 40, none, none, more);
                         let reply = if frame[head] == 0 { canonical::encode(&status) } else { vec![0, 5] };
-                        // A notary begins each try at its first key by asking for its active ones.
-                        refusals.fetch_add(usize::from(frame[head] == 5), Relaxed);
+                        // A notary begins each try at its first key by asking whether the log takes its entries.
+                        refusals.fetch_add(usize::from(frame[head] == 28), Relaxed);
                         write_frame(&mut stream, &[&frame[..head], &reply].concat()).await.ok()?;
                     }
                     Some(())
@@ -441,7 +441,7 @@ async fn retired_keys_that_a_restore_brings_back_lose_their_dates() {
 async fn a_replicas_word_that_a_notary_is_revoked_ends_nothing() {
     let mut stage = Stage::new(1, &[]);
     [NOTARY, "replica-0", "replica-1", "replica-2"].iter().for_each(|name| stage.cluster.kill(name).unwrap());
-    // At an older level the notary would wait for an upgrade, and never ask for its keys.
+    // At an older level the notary would only wait for an upgrade.
     let impostor = Impostor::start(&stage, "replica-0", 5);
     stage.cluster.restart(NOTARY).unwrap();
     until("it tries again", async || {

@@ -52,13 +52,13 @@ impl Target<'_> {
             let home = [start.as_bytes(), user_agent_line(request), b"Connection: close\r\n\r\n"].concat();
             let time_ms = platform.wall_clock().as_millis() as u64;
             let direct = self.connect_directly(platform, surveys, time_ms).await.ok()?;
-            direct.fetch(method, &home).await.ok().filter(|response| !response.data.is_empty())
+            direct.fetch(method, &home).await.ok()
         };
         // Some servers refuse every HEAD, so a GET confirms it.
         for method in ["HEAD", "GET"] {
             let response = within(platform, PATIENCE, ask(method)).await??;
-            if !response.data.trim_ascii_start().starts_with(b"HTTP/1.") {
-                let message = "the server lacks HTTP/1.1: it answers in another protocol, such as HTTP/2";
+            if is_http2(&response.data) {
+                let message = "the server lacks HTTP/1.1: it answers in HTTP/2";
                 return Some(Error::new(Kind::ClientRefused, Party::Server, message));
             }
             if !ResponseSummary::of(&response, method)?.may_be_filtered() {
@@ -67,6 +67,11 @@ impl Target<'_> {
         }
         Some(client_refused())
     }
+}
+
+/// Whether `data` starts with a SETTINGS or GOAWAY frame: three bytes of length, a type, flags and stream 0.
+fn is_http2(data: &[u8]) -> bool {
+    matches!(data, [0, _, _, 4 | 7, _, 0, 0, 0, 0, ..])
 }
 
 /// A request's User-Agent header with its line's end, or nothing.

@@ -67,7 +67,7 @@ const SPARE: f64 = 0.35;
 /// The shortest hint and the longest.
 const RETRY: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(30));
 /// How long after there is room in its line a borrower is told to come back. It still gets in ahead of those younger.
-const RETRY_SLACK: Duration = Duration::from_millis(1500);
+const RETRY_SLACK: Duration = Duration::from_secs(2);
 /// How long a borrower keeps asking.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The hint for a hello of low priority. A longer one would still bind its borrower when the login had ended.
