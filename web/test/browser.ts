@@ -171,12 +171,13 @@ export async function reloads(page: Page, cause: () => Promise<void>): Promise<v
   await until("the page to load again", () => page.evaluate("!window.isOld"));
 }
 
+/** Not `$eval`, which loads a script of the driver's that rejects unheard if the page is replaced meanwhile. */
 export function textOf(page: Page, selector = "body"): Promise<string> {
-  return page.$eval(selector, (element) => (element as HTMLElement).innerText);
+  return page.evaluate((selector) => document.querySelector<HTMLElement>(selector)!.innerText, selector);
 }
 
 export function textsOf(page: Page, selector: string): Promise<string[]> {
-  return page.$$eval(selector, (elements) => elements.map((element) => element.textContent));
+  return page.evaluate((selector) => [...document.querySelectorAll(selector)].map((it) => it.textContent), selector);
 }
 
 /** Waits until the page says this, and returns all that it says. */

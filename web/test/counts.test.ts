@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
 import type { Ledger } from "../extension/storage.js";
-import { BRANDS, Browser, close, look, press, see } from "./browser.js";
+import { BRANDS, Browser, close, look, press, reloads, see } from "./browser.js";
 import { begin, Market, REVIEW, useBrowser } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 import { holdWrites, store, stored } from "./storage.js";
@@ -115,7 +115,7 @@ for (const brand of BRANDS) {
         const { flow, bank } = await apply();
         if (isLeft) {
           // Without its ask, the tab can still read the storage, but no longer holds the access.
-          await flow.evaluate("void setTimeout(() => location.reload())");
+          await reloads(flow, () => flow.evaluate(() => void setTimeout(() => location.reload())));
           await see(flow, "This tab was reloaded");
         }
         const [now, day] = [Date.now(), 24 * 3600_000];
