@@ -146,7 +146,7 @@ pub(crate) fn change(
         Some(latest) => theirs.is_same(latest) && (has_ended || has_quorum(theirs)),
         // An epoch counts only with its record.
         None if matches!(theirs, Lineage::Epoch { .. }) => false,
-        // An empty folder has nothing to lose, and no roster from which to learn where the rest of a quorum has moved.
+        // An empty folder has nothing to lose, and no membership from which to learn where the rest of a quorum has moved.
         None if own.is_empty => has_quorum(theirs) || theirs.outdates(&own.lineage),
         None => has_quorum(theirs) && !own.lineage.outdates(theirs) && !own.lineage.seems_later_than(theirs),
     };

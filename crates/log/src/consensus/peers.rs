@@ -27,7 +27,7 @@ use crate::{
         peer::{Health, Hello, PeerReply, PeerRequest, RaftRequest},
         status::Seat,
     },
-    raft::types::{RaftId, Roster, Vote},
+    raft::types::{Members, RaftId, Vote},
     replica::clock::WallClock,
     rpc::{Remote, unexpected},
     store::{folder::Folder, ledger::Ledger},
@@ -57,13 +57,13 @@ pub(crate) struct Peers {
 
 #[derive(Default)]
 struct Known {
-    /// The newest roster that anyone has shown. It serves to find replicas, never to count them.
-    roster: Roster,
+    /// The newest membership that anyone has shown. It serves to find replicas, never to count them.
+    members: Members,
     links: HashMap<RaftId, Arc<Peer>>,
     heard: HashMap<RaftId, Heard>,
     /// When each seat last asked something of this replica.
     callers: HashMap<u8, Instant>,
-    /// Where a seat has said that it is, while no leader could put that in the roster.
+    /// Where a seat has said that it is, while no leader could put that in the membership.
     moved: HashMap<u8, String>,
     /// The passes as they were when this replica's latest candidacy began.
     term: Option<(Vote, HashMap<RaftId, u64>)>,
@@ -240,7 +240,7 @@ impl Peers {
 
     fn link(&self, id: RaftId, known: &Known) -> Peer {
         let configured = self.configured.get(usize::from(id.seat())).cloned();
-        let advertised = known.roster.get_node(&id).and_then(|member| member.address.clone());
+        let advertised = known.members.get_node(&id).and_then(|member| member.address.clone());
         let moved = known.moved.get(&id.seat()).cloned();
         let mut addresses: Vec<_> = configured.into_iter().chain(advertised).chain(moved).collect();
         addresses.dedup();
@@ -251,9 +251,9 @@ impl Peers {
         self.peer(id, remote)
     }
 
-    /// Every member outside this replica's seat; with no roster yet, every other seat.
+    /// Every member outside this replica's seat; with no membership yet, every other seat.
     pub fn others(&self) -> Vec<Arc<Peer>> {
-        let mut ids: Vec<_> = self.known.lock().roster.nodes().map(|(id, _)| *id).collect();
+        let mut ids: Vec<_> = self.known.lock().members.nodes().map(|(id, _)| *id).collect();
         if ids.is_empty() {
             ids.extend((0..self.configured.len() as u8).map(RaftId::founder));
         }
@@ -281,21 +281,21 @@ impl Peers {
         timeout(patience, first).await.ok().flatten().ok_or_else(|| refusals.join("; "))
     }
 
-    pub fn roster(&self) -> Roster {
-        self.known.lock().roster.clone()
+    pub fn members(&self) -> Members {
+        self.known.lock().members.clone()
     }
 
-    pub fn learn_roster(&self, roster: &Roster) {
+    pub fn learn_members(&self, members: &Members) {
         let known = &mut *self.known.lock();
-        if roster.log_id() > known.roster.log_id() {
-            known.links.retain(|id, _| roster.get_node(id) == known.roster.get_node(id));
-            known.heard.retain(|id, heard| roster.get_node(id).is_some() || heard.at.elapsed() < ALIVE);
-            known.roster = roster.clone();
+        if members.log_id() > known.members.log_id() {
+            known.links.retain(|id, _| members.get_node(id) == known.members.get_node(id));
+            known.heard.retain(|id, heard| members.get_node(id).is_some() || heard.at.elapsed() < ALIVE);
+            known.members = members.clone();
         }
     }
 
     pub fn learn(&self, hello: &Hello) {
-        self.learn_roster(&hello.roster);
+        self.learn_members(&hello.members);
         let heard = Heard {
             pass: hello.pass,
             clock_ms: hello.clock_ms,
@@ -407,13 +407,13 @@ impl Peers {
 
     /// Every seat, given this replica's `own` health.
     pub fn seats(&self, own: &Health) -> Vec<Seat> {
-        let roster = self.roster();
+        let members = self.members();
         let seat = |(seat, configured): (usize, &String)| {
-            let holder = roster.voter_ids().find(|id| usize::from(id.seat()) == seat);
-            // The roster's address may be from before a restore or a move.
+            let holder = members.voter_ids().find(|id| usize::from(id.seat()) == seat);
+            // The membership's address may be from before a restore or a move.
             let address = holder.filter(|id| *id != self.own).and_then(|id| {
                 let reached = self.shared(id).remote.reached().map(|(address, _)| address);
-                reached.or_else(|| roster.get_node(&id)?.address.clone())
+                reached.or_else(|| members.get_node(&id)?.address.clone())
             });
             let health =
                 holder.and_then(|id| if id == self.own { Some(own.clone()) } else { self.health(id) });

@@ -15,7 +15,7 @@ use crate::{
     },
     raft::{
         format,
-        types::{LogId, RaftId, Roster, Types, Vote},
+        types::{LogId, Members, RaftId, Types, Vote},
     },
     store::{leaves::Leaves, machine::Saved},
 };
@@ -138,7 +138,7 @@ pub(crate) struct Hello {
     pub pass: u64,
     pub clock_ms: u64,
     #[serde(with = "format")]
-    pub roster: Roster,
+    pub members: Members,
     pub signed: Option<Signed>,
     /// Always `true`. It means nothing, and keeps the message's bytes.
     pub spacer: bool,
@@ -170,13 +170,13 @@ pub(crate) struct Testimony {
     #[serde(with = "format")]
     pub last: Option<LogId>,
     #[serde(with = "format")]
-    pub roster: Roster,
+    pub members: Members,
 }
 
 impl Testimony {
-    /// Whether its own roster gives the replica a vote.
+    /// Whether its own membership gives the replica a vote.
     pub fn is_voter(&self) -> bool {
-        self.roster.voter_ids().any(|id| id == self.id)
+        self.members.voter_ids().any(|id| id == self.id)
     }
 }
 

@@ -22,7 +22,7 @@ use crate::{
         starts::{Claim, Starts},
     },
     epochs::{Greeting, Known},
-    raft::types::{Batch, LogId, Member, Membership, RaftEntry, RaftId, Roster, Vote},
+    raft::types::{Batch, LogId, Member, Members, Membership, RaftEntry, RaftId, Vote},
     rpc,
     store::{leaves::Leaves, ledger::Head, machine::Saved},
 };
@@ -40,7 +40,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
         (c, Member { address: Some("c:7".into()) }),
     ]);
     let membership = Membership::new(vec![BTreeSet::from([a, b]), BTreeSet::from([a, c])], members).unwrap();
-    let roster = Roster::new(Some(id(9)), membership.clone());
+    let members = Members::new(Some(id(9)), membership.clone());
     let entry = Entry::Commitment { session: SessionId::from_bytes([5; 32]), digest: [6; 32] };
     let batch = Batch::new(1 << 40, vec![entry.clone()]);
     let payloads = [EntryPayload::Blank, EntryPayload::Normal(batch), EntryPayload::Membership(membership)];
@@ -52,7 +52,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
         VoteRequest { vote: candidate, last_log_id: Some(id(13)), leadership_transfer_from: Some(leader) };
     let saved = Saved {
         applied: Some(id(12)),
-        roster: roster.clone(),
+        members: members.clone(),
         head: Head { time_ms: 77, ..Head::default() },
     };
     let load = Load { address: "n:7".into(), sessions: 1, capacity: 2, accepting: true, detail: vec![3] };
@@ -92,7 +92,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
     let outsider = |lineage| {
         peer(PeerReply::Outsider(Outsider { lineage, serves: true, is_empty: false, has_set_aside: false }))
     };
-    let testimony = Testimony { id: c, vote: leader, last: Some(id(13)), roster: roster.clone() };
+    let testimony = Testimony { id: c, vote: leader, last: Some(id(13)), members: members.clone() };
     let starts = Starts([(c, Claim { number: 2, token: 8 })].into());
     let sightings = vec![Sighting { id: a, reached: Some(id(13)) }];
     let bookmark = Bookmark { lineage: lineage.clone(), committed: Some(id(13)) };
@@ -132,7 +132,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
                 id: c,
                 pass: 4,
                 clock_ms: 5,
-                roster,
+                members,
                 signed: None,
                 spacer: true,
                 health: health.clone(),
@@ -144,7 +144,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
                 id: c,
                 pass: 4,
                 clock_ms: 5,
-                roster: Roster::default(),
+                members: Members::default(),
                 signed: None,
                 spacer: true,
                 health,

@@ -11,7 +11,7 @@ use openraft::{
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::types::{Batch, LeaderId, LogId, Member, Membership, RaftEntry, RaftId, Roster, Types, Vote};
+use super::types::{Batch, LeaderId, LogId, Member, Members, Membership, RaftEntry, RaftId, Types, Vote};
 
 /// A type of openraft's, with a form of ours. Use this module in `#[serde(with)]`, or wrap the value in [`Written`].
 pub(crate) trait Format: Sized {
@@ -102,7 +102,7 @@ impl Format for Membership {
     }
 }
 
-impl Format for Roster {
+impl Format for Members {
     type Form = (Written<Option<LogId>>, Written<Membership>);
 
     fn to_form(&self) -> Self::Form {

@@ -18,7 +18,7 @@ pub(crate) type Membership = openraft::Membership<RaftId, Member>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
 /// Who votes and who learns, with the id of the entry that says so.
-pub(crate) type Roster = alias::StoredMembershipOf<Types>;
+pub(crate) type Members = alias::StoredMembershipOf<Types>;
 
 /// The most log entries in one Raft entry.
 pub(crate) const MAX_BATCH: usize = 256;
@@ -68,7 +68,7 @@ impl fmt::Display for RaftId {
     }
 }
 
-/// What the roster says about a replica.
+/// What the membership says about a replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Member {
     /// The address that it gave when it joined. Founders are found through the configuration file alone.

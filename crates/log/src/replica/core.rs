@@ -136,7 +136,7 @@ impl Core {
     ) -> Self {
         let connector = credentials.connector(Role::Replica);
         let peers = Peers::new(folder, epochs, connector, addresses, clock.clone());
-        peers.learn_roster(&found.roster);
+        peers.learn_members(&found.members);
         metrics.wait_for(&[], credentials.certificate().cluster().replicas);
         Self {
             id: folder.id,
@@ -344,7 +344,7 @@ impl Core {
             id,
             vote: *state.vote_ref(),
             last: state.log_ids.last().copied(),
-            roster: state.membership_state.effective().as_ref().clone(),
+            members: state.membership_state.effective().as_ref().clone(),
         });
         read.await.ok()
     }

@@ -1,4 +1,4 @@
-//! Each replica keeps asking every other for its clock, its pass, its roster, its latest checkpoint and its health.
+//! Each replica keeps asking every other for its clock, its pass, its membership, its latest checkpoint and its health.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
@@ -33,7 +33,7 @@ pub(super) fn hello(core: &Core) -> Hello {
         id: core.id,
         pass,
         clock_ms: core.clock.now_ms(),
-        roster: core.peers.roster(),
+        members: core.peers.members(),
         signed,
         spacer: true,
         health: core.health(),
@@ -48,8 +48,8 @@ pub(super) async fn run(core: Arc<Core>, claims: Claims) {
     loop {
         tokio::select! {
             _ = ticks.tick() => if !platform::gossip_stalls() {
-                if let Some(roster) = core.inspect(|raft| raft.membership_config.clone()) {
-                    core.peers.learn_roster(&roster);
+                if let Some(members) = core.inspect(|raft| raft.membership_config.clone()) {
+                    core.peers.learn_members(&members);
                 }
                 for peer in core.peers.others().into_iter().filter(|peer| waiting.insert(peer.id)) {
                     let core = &core;
@@ -100,10 +100,10 @@ pub(super) async fn census(core: &Core) -> Status {
     let ask = |peer: Arc<Peer>| async move { timeout(ALIVE, peer.greet(PATIENCE)).await.ok()?.ok() };
     let hellos: Vec<_> =
         join_all(core.peers.others().into_iter().map(ask)).await.into_iter().flatten().collect();
-    let roster = core.peers.roster();
+    let members = core.peers.members();
     let mut status = core.status();
     for (number, seat) in (0..).zip(&mut status.members).filter(|(number, _)| *number != core.id.seat()) {
-        let holder = roster.voter_ids().find(|id| id.seat() == number);
+        let holder = members.voter_ids().find(|id| id.seat() == number);
         let health = hellos.iter().find(|hello| Some(hello.id) == holder).map(|hello| &hello.health);
         *seat = Seat::new(std::mem::take(&mut seat.address), health);
     }

@@ -65,8 +65,8 @@ pub(super) async fn read_disk(folder: &mut Folder) -> io::Result<Testimony> {
         vote = leader_of(last);
         log.save_vote(&vote).await?;
     }
-    let rosters = StorageHelper::new(log, machine).get_membership().await.map_err(io::Error::other)?;
-    Ok(Testimony { id, vote, last, roster: rosters.effective().as_ref().clone() })
+    let stored = StorageHelper::new(log, machine).get_membership().await.map_err(io::Error::other)?;
+    Ok(Testimony { id, vote, last, members: stored.effective().as_ref().clone() })
 }
 
 /// Starts Raft once that is safe, and from then on reopens the gate whenever it has been closed.

@@ -1,4 +1,4 @@
-//! Changes of the roster. A replica with a new Raft id asks for its seat; the leader adds it as a learner, and
+//! Changes of the membership. A replica with a new Raft id asks for its seat; the leader adds it as a learner, and
 //! swaps it for the seat's last holder once it has caught up. The number of voters never changes.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -11,7 +11,7 @@ use super::core::{Core, PATIENCE};
 use crate::{
     consensus::peers::{ALIVE, Peer},
     protocol::{load::MAX_ADDRESS_LEN, peer::PeerRequest, status::State},
-    raft::types::{Member, RaftId, Roster},
+    raft::types::{Member, Members, RaftId},
 };
 
 const PAUSE: Duration = Duration::from_millis(200);
@@ -25,7 +25,7 @@ const RECENT: Duration = Duration::from_secs(2);
 
 pub(super) struct Seating {
     core: Arc<Core>,
-    /// Held while the roster is being changed.
+    /// Held while the membership is being changed.
     reseating: tokio::sync::Mutex<Lead>,
 }
 
@@ -56,8 +56,8 @@ impl Seating {
             if self.core.is_fresh() || self.core.raft().is_err() {
                 heard = Instant::now();
             }
-            // The newest roster that anyone has shown counts here, since this replica's own may be old.
-            let seated = self.core.peers.roster().voter_ids().any(|id| id == self.core.id)
+            // The newest membership that anyone has shown counts here, since this replica's own may be old.
+            let seated = self.core.peers.members().voter_ids().any(|id| id == self.core.id)
                 && heard.elapsed() < UNHEARD;
             let asks = match self.core.raft() {
                 Ok(_) => !seated,
@@ -90,7 +90,7 @@ impl Seating {
     }
 
     /// Gives this replica's address to each that recovers and doesn't call it. If this one moved while that one was
-    /// away, and has led since, no roster says where to ask for the way back.
+    /// away, and has led since, no membership says where to ask for the way back.
     async fn tell_the_lost(&self, address: &str) {
         let peers = &self.core.peers;
         let is_lost = |peer: &Arc<Peer>| {
@@ -102,16 +102,16 @@ impl Seating {
         timeout(ALIVE, join_all(peers.others().into_iter().filter(is_lost).map(tell))).await.ok();
     }
 
-    /// Clears up after a leader that died during a change of the roster.
+    /// Clears up after a leader that died during a change of the membership.
     ///
     /// Between the two steps of a swap, it leaves both sets of voters in force. If its step was never committed, it
-    /// leaves a roster that the replicas go on showing each other as the newest. Logging the true one again outranks that.
+    /// leaves a membership that the replicas go on showing each other as the newest. Logging the true one again outranks that.
     async fn finish_changes(&self) -> Option<()> {
         let _changing = self.reseating.try_lock().ok()?;
-        let (roster, vote) = self.core.inspect(|raft| (raft.membership_config.clone(), raft.vote))?;
-        let shown = *self.core.peers.roster().log_id();
-        let overwritten = shown > *roster.log_id() && shown.is_some_and(|id| id.leader_id < vote.leader_id);
-        let voters = match &roster.get_joint_config()[..] {
+        let (members, vote) = self.core.inspect(|raft| (raft.membership_config.clone(), raft.vote))?;
+        let shown = *self.core.peers.members().log_id();
+        let overwritten = shown > *members.log_id() && shown.is_some_and(|id| id.leader_id < vote.leader_id);
+        let voters = match &members.get_joint_config()[..] {
             [_, next] => next,
             [voters] if overwritten => voters,
             _ => return None,
@@ -137,26 +137,27 @@ impl Seating {
         if self.core.state() != State::Leader {
             return Err("not the leader".into());
         }
-        let mut lead = self.reseating.try_lock().map_err(|_| "another change of the roster is under way")?;
+        let mut lead =
+            self.reseating.try_lock().map_err(|_| "another change of the membership is under way")?;
         let raft = self.core.raft().map_err(|why| why.to_string())?;
-        let (roster, applied, matched) = self
+        let (members, applied, matched) = self
             .core
             .inspect(|raft| {
                 let matched = raft.replication.as_ref().and_then(|all| *all.get(&id)?);
-                (Roster::clone(&raft.membership_config), raft.last_applied.next_index(), matched)
+                (Members::clone(&raft.membership_config), raft.last_applied.next_index(), matched)
             })
             .unwrap_or_default();
         let close_enough = lead.close_enough(applied, Instant::now());
         let is_close = matched.is_some_and(|it| it.index >= close_enough);
-        let holders = roster.nodes().map(|(id, _)| *id);
+        let holders = members.nodes().map(|(id, _)| *id);
         let rivals: Vec<_> = holders.filter(|&other| other.seat() == id.seat() && other != id).collect();
         if rivals.iter().any(|&rival| self.core.peers.is_alive(rival)) {
             return Err("the seat's present holder is running; stop it first".into());
         }
-        let voters: BTreeSet<_> = roster.voter_ids().collect();
+        let voters: BTreeSet<_> = members.voter_ids().collect();
         let abandoned: BTreeSet<_> = rivals.into_iter().filter(|rival| !voters.contains(rival)).collect();
         let member = Member { address: Some(address.clone()) };
-        let change = match roster.get_node(&id) {
+        let change = match members.get_node(&id) {
             _ if !abandoned.is_empty() => ChangeMembers::RemoveNodes(abandoned),
             None => ChangeMembers::AddNodes([(id, member)].into()),
             // The asker hears no leader, so it is not the process that serves under this id.
@@ -173,7 +174,7 @@ impl Seating {
             }
             Some(_) if voters.contains(&id) || !is_close => return Ok(()),
             // Both holders of the other seat would stay voters, and that seat would have two votes.
-            Some(_) if roster.get_joint_config().len() > 1 => {
+            Some(_) if members.get_joint_config().len() > 1 => {
                 return Err("another seat's swap is under way".into());
             }
             Some(_) => {
@@ -181,7 +182,7 @@ impl Seating {
                 ChangeMembers::ReplaceAllVoters(others.chain([id]).collect())
             }
         };
-        tracing::info!(%id, address, ?change, "changing the roster");
+        tracing::info!(%id, address, ?change, "changing the membership");
         let changed = timeout(self.core.tempo.stretch(PATIENCE), raft.change_membership(change, false)).await;
         changed
             .map_err(|_| "the change was not committed in time")?

@@ -109,6 +109,6 @@ async fn is_served(core: &Core, witness: RaftId) -> Option<bool> {
     };
     let state = status.members.get(usize::from(core.id.seat()))?.state;
     let holds_seat =
-        core.peers.roster().voter_ids().any(|id| id == core.id || core.former_id.get() == Some(&id));
+        core.peers.members().voter_ids().any(|id| id == core.id || core.former_id.get() == Some(&id));
     Some(holds_seat && state.is_some_and(State::is_current))
 }

@@ -84,7 +84,7 @@ async fn ask_all(core: &Core) -> Option<Heard> {
         witnesses.iter().any(counts) || is_from_before(core, id.seat())
     };
     let missing: BTreeSet<_> =
-        longest.roster.voter_ids().filter(|&id| !answers(id)).map(RaftId::seat).collect();
+        longest.members.voter_ids().filter(|&id| !answers(id)).map(RaftId::seat).collect();
     let missing = Vec::from_iter(missing);
     // A disk that missed the last outage must hear of it, and keep its last batches, before this one takes its place.
     let last_outage = core.peers.register.lock().known().resumption();
@@ -121,7 +121,7 @@ fn give_up(core: &Core, word: &GoneWord, seats: &[u8]) {
 pub(super) fn hears_quorum(core: &Core) -> bool {
     let alive = core
         .peers
-        .roster()
+        .members()
         .voter_ids()
         .filter(|&id| core.peers.is_alive(id))
         .map(RaftId::seat)
@@ -131,9 +131,9 @@ pub(super) fn hears_quorum(core: &Core) -> bool {
 
 /// The seats in which no voter answers greetings.
 fn silent_seats(core: &Core) -> Vec<u8> {
-    let roster = core.peers.roster();
-    let is_heard = |seat: u8| roster.voter_ids().any(|id| id.seat() == seat && core.peers.is_alive(id));
-    let seats: BTreeSet<_> = roster.voter_ids().map(RaftId::seat).collect();
+    let members = core.peers.members();
+    let is_heard = |seat: u8| members.voter_ids().any(|id| id.seat() == seat && core.peers.is_alive(id));
+    let seats: BTreeSet<_> = members.voter_ids().map(RaftId::seat).collect();
     seats.into_iter().filter(|&seat| !is_heard(seat) && !is_from_before(core, seat)).collect()
 }
 

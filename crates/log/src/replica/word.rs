@@ -104,7 +104,7 @@ pub(super) fn needs(core: &Core) -> Needs {
         term: core.inspect(|raft| raft.current_term).unwrap_or(core.found.vote.leader_id.term),
         holds_seat: core.peers.lineage.has_begun()
             && (core.found.last.is_some_and(|last| last.index > 0) || !is_recovering)
-            && core.peers.roster().voter_ids().filter(|id| id.seat() == core.id.seat()).eq([core.id]),
+            && core.peers.members().voter_ids().filter(|id| id.seat() == core.id.seat()).eq([core.id]),
         nonce: is_recovering.then_some(waiting.nonce),
         missing: if is_recovering { waiting.missing.clone() } else { Vec::new() },
         rival: waiting.rival.filter(|_| !core.is_fresh()).map(|leader| leader.node_id.seat()),

@@ -24,7 +24,7 @@ use crate::{
     config::ReplicaConfig,
     consensus::lineage::Lineage,
     error::ReplicaError,
-    raft::types::{LogId, Membership, RaftEntry, Roster},
+    raft::types::{LogId, Members, Membership, RaftEntry},
 };
 
 /// How far a copy of a data folder goes. A restore from it gives up whatever the log confirmed later.
@@ -87,7 +87,7 @@ pub async fn adopt(config: &ReplicaConfig, epoch: &Epoch) -> Result<Description,
 struct Checked {
     folder: Folder,
     description: Description,
-    roster: Roster,
+    members: Members,
     /// The end of its snapshot.
     applied: Option<LogId>,
     closing: Option<RaftEntry>,
@@ -109,9 +109,9 @@ impl Checked {
             folder.raft_log.truncate_after(applied).await?;
         }
         let last = folder.raft_log.last().max(applied);
-        let rosters = StorageHelper::new(&mut folder.raft_log, &mut folder.machine).get_membership().await;
-        let roster = Roster::clone(rosters.map_err(io::Error::other)?.effective());
-        let closing = last.and_then(|end| end_swap(&roster, end));
+        let stored = StorageHelper::new(&mut folder.raft_log, &mut folder.machine).get_membership().await;
+        let members = Members::clone(stored.map_err(io::Error::other)?.effective());
+        let closing = last.and_then(|end| end_swap(&members, end));
         folder.apply_rest().await?;
         let head = folder.ledger.head();
 
@@ -130,7 +130,7 @@ impl Checked {
             is_cut_short: Mark::open(&path.join(MARK), false).map_or(true, |mark| mark.last() > last),
             checkpoint: head.checkpoint,
         };
-        Ok(Self { folder, description, roster, applied, closing })
+        Ok(Self { folder, description, members, applied, closing })
     }
 
     fn check_fits(&self, epoch: &Epoch) -> Result<(), String> {
@@ -162,7 +162,7 @@ impl Checked {
 
     async fn claim(mut self, config: &ReplicaConfig, seat: u8, epoch: &Epoch) -> io::Result<()> {
         let (path, root) = (&config.data_dir, self.description.root);
-        let id = self.roster.get_joint_config().last().into_iter().flatten().find(|id| id.seat() == seat);
+        let id = self.members.get_joint_config().last().into_iter().flatten().find(|id| id.seat() == seat);
         let id = *id.ok_or_else(|| io::Error::other("its log has no voter in this seat"))?;
         let record = PledgedEpoch::new(epoch.clone(), Vec::new());
         // The label comes first, so that no crash leaves a shortened log in its old history.
@@ -183,10 +183,10 @@ impl Checked {
 /// The entry after `end` that completes a seat's swap, if the copy stops in the middle of one. Every seat makes the same.
 ///
 /// That seat has two Raft ids, and only one gets a holder. The other's set of voters would be a member short.
-fn end_swap(roster: &Roster, end: LogId) -> Option<RaftEntry> {
-    let [_, voters] = &roster.get_joint_config()[..] else { return None };
+fn end_swap(members: &Members, end: LogId) -> Option<RaftEntry> {
+    let [_, voters] = &members.get_joint_config()[..] else { return None };
     let members =
-        roster.nodes().filter(|(id, _)| voters.contains(id)).map(|(id, member)| (*id, member.clone()));
+        members.nodes().filter(|(id, _)| voters.contains(id)).map(|(id, member)| (*id, member.clone()));
     let membership = Membership::new(vec![voters.clone()], BTreeMap::from_iter(members)).ok()?;
     Some(RaftEntry {
         log_id: LogId::new(end.leader_id, end.index + 1),

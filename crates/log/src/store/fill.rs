@@ -64,11 +64,11 @@ pub async fn fill(
 
     let root = tree::root(segments, |node| roots.get(node).ok_or(io::ErrorKind::NotFound))?;
     let head = Head { checkpoint: Checkpoint { size: segments * length, root }, time_ms, ..Head::default() };
-    let rosters = StorageHelper::new(&mut raft_log, &mut machine).get_membership().await;
-    let roster = rosters.map_err(io::Error::other)?.effective().as_ref().clone();
+    let stored = StorageHelper::new(&mut raft_log, &mut machine).get_membership().await;
+    let members = stored.map_err(io::Error::other)?.effective().as_ref().clone();
     let vote = Vote::new(1, RaftId::founder(0));
     let last = LogId::new(vote.leader_id, 1);
-    let saved = Saved { applied: Some(last), roster, head };
+    let saved = Saved { applied: Some(last), members, head };
     ledger.install(&saved.head, &Applied::of(&saved))?;
     raft_log.purge(last).await?;
     raft_log.save_vote(&vote).await?;

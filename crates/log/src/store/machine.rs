@@ -19,7 +19,7 @@ use crate::{
     judge::Refusal,
     raft::{
         format,
-        types::{LogId, RaftEntry, Roster, Types},
+        types::{LogId, Members, RaftEntry, Types},
     },
     signatures::Checks,
 };
@@ -33,7 +33,7 @@ pub(crate) struct Saved {
     #[serde(with = "format")]
     pub applied: Option<LogId>,
     #[serde(with = "format")]
-    pub roster: Roster,
+    pub members: Members,
     pub head: Head,
 }
 
@@ -43,19 +43,19 @@ pub(super) struct Applied {
     #[serde(with = "format")]
     last: Option<LogId>,
     #[serde(with = "format")]
-    roster: Roster,
+    members: Members,
 }
 
 impl Applied {
     pub fn of(saved: &Saved) -> Self {
-        Self { last: saved.applied, roster: saved.roster.clone() }
+        Self { last: saved.applied, members: saved.members.clone() }
     }
 }
 
 impl From<Saved> for Snapshot {
     fn from(saved: Saved) -> Self {
         Self {
-            meta: Meta { last_log_id: saved.applied, last_membership: saved.roster },
+            meta: Meta { last_log_id: saved.applied, last_membership: saved.members },
             snapshot: saved.head,
         }
     }
@@ -63,7 +63,7 @@ impl From<Saved> for Snapshot {
 
 impl From<Snapshot> for Saved {
     fn from(Snapshot { meta, snapshot }: Snapshot) -> Self {
-        Self { applied: meta.last_log_id, roster: meta.last_membership, head: snapshot }
+        Self { applied: meta.last_log_id, members: meta.last_membership, head: snapshot }
     }
 }
 
@@ -80,7 +80,7 @@ pub(crate) struct Progress {
 
 pub(crate) struct Machine {
     disk: Arc<Disk>,
-    roster: Roster,
+    members: Members,
     progress: watch::Sender<Progress>,
 }
 
@@ -104,12 +104,12 @@ impl Disk {
 
 impl Machine {
     /// Resumes from the snapshot at which the ledger has just been opened.
-    pub(super) fn new(ledger: Arc<Ledger>, Applied { last: applied, roster }: Applied) -> Self {
+    pub(super) fn new(ledger: Arc<Ledger>, Applied { last: applied, members }: Applied) -> Self {
         let head = ledger.head();
-        let saved = applied.map(|_| Saved { applied, roster: roster.clone(), head: head.clone() });
+        let saved = applied.map(|_| Saved { applied, members: members.clone(), head: head.clone() });
         let progress = watch::Sender::new(Progress { applied, last_batch: None, head, at: None });
         let disk = Arc::new(Disk { ledger, saved: Mutex::new(saved), saving: Mutex::default() });
-        Self { disk, roster, progress }
+        Self { disk, members, progress }
     }
 
     pub fn progress(&self) -> watch::Receiver<Progress> {
@@ -129,8 +129,8 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotData = Head;
     type SnapshotBuilder = Builder;
 
-    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Roster)> {
-        Ok((self.progress.borrow().applied, self.roster.clone()))
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Members)> {
+        Ok((self.progress.borrow().applied, self.members.clone()))
     }
 
     async fn apply<S>(&mut self, entries: S) -> io::Result<()>
@@ -145,7 +145,7 @@ impl RaftStateMachine<Types> for Machine {
             for entry in &entries {
                 match &entry.payload {
                     EntryPayload::Membership(members) => {
-                        self.roster = Roster::new(Some(entry.log_id), members.clone())
+                        self.members = Members::new(Some(entry.log_id), members.clone())
                     }
                     EntryPayload::Normal(_) => last_batch = Some(entry.log_id),
                     EntryPayload::Blank => {}
@@ -168,14 +168,14 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn get_snapshot_builder(&mut self) -> Builder {
         let Progress { applied, head, .. } = self.progress.borrow().clone();
-        Builder { disk: self.disk.clone(), saved: Saved { applied, roster: self.roster.clone(), head } }
+        Builder { disk: self.disk.clone(), saved: Saved { applied, members: self.members.clone(), head } }
     }
 
     async fn install_snapshot(&mut self, meta: &Meta, head: Head) -> io::Result<()> {
         let disk = self.disk.clone();
         let saved = Saved::from(Snapshot { meta: meta.clone(), snapshot: head });
         self.disk.ledger.jobs.run_past_damage(move || disk.save(saved.clone(), Ledger::install)).await?;
-        self.roster = meta.last_membership.clone();
+        self.members = meta.last_membership.clone();
         self.publish(meta.last_log_id, None);
         Ok(())
     }

@@ -29,8 +29,8 @@ async fn a_folder_of_the_first_release_is_converted() {
     assert!(refusal(root, 0).contains("another process"));
     let names: Vec<_> = files::names(dir.path()).unwrap().into_iter().collect();
     assert_eq!(names, ["batches", "confirmed", "entries", "lock", "replica.toml"]);
-    let (_, roster) = machine.applied_state().await.unwrap();
-    assert_eq!(roster.voter_ids().filter(|id| *id != RaftId::founder(id.seat())).count(), 1);
+    let (_, members) = machine.applied_state().await.unwrap();
+    assert_eq!(members.voter_ids().filter(|id| *id != RaftId::founder(id.seat())).count(), 1);
     assert_eq!(ledger.find(Subject::Attestation(session)).unwrap().unwrap().0, 16);
     assert!(raft_log.read_vote().await.unwrap().is_some());
     drop((raft_log, ledger, machine));
