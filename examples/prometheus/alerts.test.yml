@@ -16,7 +16,7 @@ tests:
       - { series: blindnotary_log_keeps_lost_entries, values: 0x30 }
       - { series: blindnotary_log_recovery_conflicts_total, values: 0x30 }
       - { series: blindnotary_log_clock_offset_seconds, values: 1x30 }
-      - { series: blindnotary_log_disk_days_left, values: 400x30 }
+      - { series: blindnotary_log_disk_left_seconds, values: 34560000x30 }
       - { series: blindnotary_log_disk_free_bytes, values: 1e11x30 }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: [] }
@@ -30,7 +30,7 @@ tests:
       - { series: blindnotary_notary_admitted_total, values: 0+600x1500 }
       - { series: 'blindnotary_notary_refused_total{reason="busy"}', values: 0+90x1500 }
       - { series: blindnotary_log_margin, values: 0x1500 }
-      - { series: blindnotary_log_disk_days_left, values: 2x1500 }
+      - { series: blindnotary_log_disk_left_seconds, values: 172800x1500 }
       - { series: blindnotary_log_set_aside, values: 1x1500 }
       - { series: blindnotary_log_keeps_lost_entries, values: 1x1500 }
       - { series: blindnotary_log_recovery_conflicts_total, values: 1x1500 }

@@ -65,13 +65,13 @@ groups:
         annotations:
           summary: The replica found its store damaged or forked, and has rebuilt it or waits to. Check the disk.
       - alert: LogDiskFillsThisMonth
-        expr: blindnotary_log_disk_days_left < 30
+        expr: blindnotary_log_disk_left_seconds < 30 * 86400
         for: 1h
         labels: { severity: ticket }
         annotations:
           summary: 'The log fills this disk in {{ $value | printf "%.0f" }} days. Enlarge it.'
       - alert: LogDiskIsNearlyFull
-        expr: blindnotary_log_disk_days_left < 3 or blindnotary_log_disk_free_bytes < 2^30
+        expr: blindnotary_log_disk_left_seconds < 3 * 86400 or blindnotary_log_disk_free_bytes < 2^30
         for: 5m
         labels: { severity: page }
         annotations:

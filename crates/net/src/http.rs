@@ -1,11 +1,12 @@
 //! The read-only HTTP endpoints that every node offers.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use hyper::server::conn::http1;
@@ -44,25 +45,27 @@ const FOR_NODES: Limits = Limits {
     grace: Duration::ZERO,
 };
 
-/// `/metrics` in OpenMetrics text, `/healthz`, and `/readyz`, which answers 503 and the reason
+/// `/metrics` in Prometheus's text or, if asked, OpenMetrics; `/healthz`, and `/readyz`, which answers 503 and the reason
 /// whenever `ready` gives one. The metrics start with `blindnotary_build_info`.
 pub fn probes<Reason: std::fmt::Display>(
     registry: Arc<Registry>,
     ready: impl Fn() -> Result<(), Reason> + Clone + Send + Sync + 'static,
 ) -> Router {
-    let metrics = async move || {
+    let metrics = async move |headers: HeaderMap| {
         let mut text = format!(
-            "# HELP blindnotary_build The release that this node runs.\n# TYPE blindnotary_build info\n\
+            "# HELP blindnotary_build_info The release that this node runs.\n# TYPE blindnotary_build_info gauge\n\
              blindnotary_build_info{{version=\"{}\"}} 1\n",
             crate::VERSION
         );
-        match prometheus_client::encoding::text::encode(&mut text, &registry) {
-            Ok(()) => {
-                let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-                ([(header::CONTENT_TYPE, kind)], text).into_response()
-            }
-            Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
+        if prometheus_client::encoding::text::encode(&mut text, &registry).is_err() {
+            return StatusCode::INTERNAL_SERVER_ERROR.into_response();
         }
+        let accepted = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok()).unwrap_or_default();
+        let (kind, text) = match accepted.contains("application/openmetrics-text") {
+            true => ("application/openmetrics-text; version=1.0.0; charset=utf-8", text),
+            false => ("text/plain; version=0.0.4; charset=utf-8", classic(&text)),
+        };
+        ([(header::CONTENT_TYPE, kind)], text).into_response()
     };
     let readiness = async move || match ready() {
         Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
@@ -72,6 +75,17 @@ pub fn probes<Reason: std::fmt::Display>(
         .route("/metrics", get(metrics))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(readiness))
+}
+
+/// Rewrites OpenMetrics text in Prometheus's own format, which describes a counter under its name with `_total`.
+fn classic(open: &str) -> String {
+    let counters: HashSet<_> =
+        open.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter")).collect();
+    let rewrite = |line: &str| match line.splitn(4, ' ').collect::<Vec<_>>()[..] {
+        ["#", kind, name, rest] if counters.contains(name) => format!("# {kind} {name}_total {rest}\n"),
+        _ => format!("{line}\n"),
+    };
+    open.lines().map(rewrite).collect()
 }
 
 /// Serves `routes` until the future is dropped. No page that it serves can run a script.

@@ -16,6 +16,9 @@ const VERSION: u32 = 1;
 #[serde(deny_unknown_fields)]
 pub struct RelayConfig {
     version: u32,
+    /// The file that these settings came from, whose list of servers is read again while the relay runs.
+    #[serde(skip)]
+    pub(crate) source: Option<PathBuf>,
     /// The folder with the relay's identity.
     pub credentials: PathBuf,
     /// Where browsers and operators connect.
@@ -26,7 +29,7 @@ pub struct RelayConfig {
     pub replicas: Vec<String>,
     /// Where to serve metrics, health and readiness. Off if absent.
     pub http: Option<SocketAddr>,
-    /// The servers that browsers may reach, as `HOST:PORT`.
+    /// The servers that browsers may reach, as `HOST:PORT` or `*.HOST:PORT`.
     #[serde(default)]
     pub allow: Vec<String>,
     /// Connections at once. By default 4,096.
@@ -46,6 +49,7 @@ impl RelayConfig {
     pub fn new(listen: SocketAddr, advertise: String, replicas: Vec<String>) -> Self {
         Self {
             version: VERSION,
+            source: None,
             credentials: ".".into(),
             listen,
             advertise,
@@ -64,7 +68,12 @@ impl RelayConfig {
         let config: Self = disk::read_toml(path, VERSION)?;
         config.check().map_err(FileError::at(path))?;
         let dir = disk::parent(path);
-        Ok(Self { credentials: dir.join(&config.credentials), web: config.web.under(dir), ..config })
+        Ok(Self {
+            source: Some(path.into()),
+            credentials: dir.join(&config.credentials),
+            web: config.web.under(dir),
+            ..config
+        })
     }
 
     /// The text of a settings file.
@@ -81,7 +90,9 @@ impl RelayConfig {
         if Endpoint::parse(&self.advertise)?.scheme == Scheme::Tcp {
             return Err(format!("a relay's address is a URL, such as wss://{}", self.advertise));
         }
-        self.allow.iter().try_for_each(|address| check_address(address))?;
+        self.allow
+            .iter()
+            .try_for_each(|address| check_address(address.strip_prefix("*.").unwrap_or(address)))?;
         match self.resolve.keys().find(|server| !self.allow.contains(server)) {
             Some(server) => Err(format!("resolve names {server}, but allow doesn't")),
             None => Ok(()),

@@ -1,6 +1,7 @@
 //! A relay as a member of the fleet: it reports to the log, serves metrics, obeys operators and drains.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindnotary_log::{EpochMemory, Load, LogClient, REPORT_INTERVAL};
 use blindnotary_net::control::{self, Command, ControlReply};
@@ -9,7 +10,7 @@ use blindnotary_net::{Credentials, Endpoint, FileError, ListenError, http, liste
 use blindnotary_trust::{Certificate, Role};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::config::RelayConfig;
 use crate::limits::Limits;
@@ -20,6 +21,8 @@ use crate::tunnel::Tunnels;
 
 /// The most operators that wait for a drain at once.
 const WAITING_OPERATORS: usize = 16;
+/// How often the list of servers is read again.
+const RELOAD: Duration = Duration::from_secs(2);
 
 /// Why a relay didn't start, or stopped.
 #[derive(Debug, thiserror::Error)]
@@ -77,6 +80,7 @@ pub async fn run(config: RelayConfig, stop: impl Future<Output = ()>) -> Result<
     tokio::select! {
         () = drain => {}
         () = obey => {}
+        () = follow_list(&config, &tunnels) => {}
         () = report(&log, credentials.certificate(), &config.advertise, &tunnels) => return Err(Error::Revoked),
     }
     // The port is free before anyone is told, so that a successor can take it at once.
@@ -87,11 +91,28 @@ pub async fn run(config: RelayConfig, stop: impl Future<Output = ()>) -> Result<
 }
 
 fn servers(config: &RelayConfig) -> Servers {
-    let allowed = config.allow.iter().filter_map(|server| Endpoint::parse(server).ok());
-    allowed.fold(Servers::default(), |servers, server| {
-        let pinned = config.resolve.get(server.text).cloned().unwrap_or_default();
-        servers.allow(server.host, server.port, pinned)
+    config.allow.iter().fold(Servers::default(), |servers, text| {
+        let (star, address) = text.strip_prefix("*.").map_or(("", text.as_str()), |parent| ("*.", parent));
+        let Ok(server) = Endpoint::parse(address) else { return servers };
+        let pinned = config.resolve.get(text).cloned().unwrap_or_default();
+        servers.allow(&format!("{star}{}", server.host), server.port, pinned)
     })
+}
+
+/// Keeps the allow-list as the settings file has it, for ever. Tunnels that are open go on.
+async fn follow_list(config: &RelayConfig, tunnels: &Tunnels) {
+    let Some(path) = &config.source else { return std::future::pending().await };
+    loop {
+        sleep(RELOAD).await;
+        match RelayConfig::load(path).map(|config| servers(&config)) {
+            Ok(listed) if listed == **tunnels.servers.borrow() => {}
+            Ok(listed) => {
+                tunnels.servers.send_replace(listed.into());
+                tracing::info!("the list of servers has changed");
+            }
+            Err(error) => tracing::warn!(%error, "keeping the list of servers that was read before"),
+        }
+    }
 }
 
 fn limits(config: &RelayConfig) -> Limits {

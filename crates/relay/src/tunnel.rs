@@ -2,7 +2,10 @@
 
 use std::{
     pin::pin,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -11,6 +14,7 @@ use futures::{SinkExt, Stream, StreamExt};
 use serde::Deserialize;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
+    sync::watch,
     time::{Instant, MissedTickBehavior, interval_at, sleep, timeout},
 };
 use tokio_tungstenite::{
@@ -62,7 +66,7 @@ pub(crate) type Admitted = (Open, Place<()>, Place<String>, Place<(String, Origi
 /// What every tunnel uses.
 pub(crate) struct Tunnels {
     pub tickets: Tickets,
-    pub servers: Servers,
+    pub servers: watch::Sender<Arc<Servers>>,
     pub limits: Limits,
     pub metrics: Metrics,
     /// No more browsers are admitted.
@@ -76,7 +80,7 @@ impl Tunnels {
     pub fn new(tickets: Tickets, servers: Servers, limits: Limits) -> Self {
         Self {
             tickets,
-            servers,
+            servers: watch::Sender::new(servers.into()),
             all: Quota::new(),
             tenants: Quota::new(),
             addresses: Quota::new(),
@@ -140,7 +144,8 @@ impl Tunnels {
 
     async fn forward(&self, browser: &mut WebSocketStream<impl Io>, open: &Open) -> Result<(), End> {
         let limits = &self.limits;
-        let locate = timeout(limits.step, self.servers.locate(&open.host, open.port));
+        let servers = self.servers.borrow().clone();
+        let locate = timeout(limits.step, servers.locate(&open.host, open.port));
         let addresses = locate.await.unwrap_or(Err(End::Unreachable))?;
         browser.send(Message::text(if open.heartbeat { ALIVE } else { "ready" })).await.or(Err(End::Done))?;
 

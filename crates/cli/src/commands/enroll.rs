@@ -1,11 +1,11 @@
 //! `blindnotary enroll`
 
 use std::io::{self, IsTerminal};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use blindnotary_net::web::WebSettings;
+use blindnotary_net::web::{IpRange, WebSettings};
 use blindnotary_trust::Role;
 use serde_json::json;
 
@@ -52,8 +52,8 @@ pub struct Args {
     #[arg(long, value_name = "PATH", requires = "web_certificate")]
     web_key: Option<PathBuf>,
     /// A proxy in front of a notary or a relay, whose X-Forwarded-For is believed
-    #[arg(long = "proxy", value_name = "IP")]
-    proxies: Vec<IpAddr>,
+    #[arg(long = "proxy", value_name = "IP[/BITS]")]
+    proxies: Vec<IpRange>,
     #[command(flatten)]
     servers: AllowArgs,
 }

@@ -76,7 +76,7 @@ paths:
       operationId: metrics
       summary: Metrics for Prometheus
       responses:
-        "200": { description: The metrics., content: { application/openmetrics-text: { schema: { type: string } } } }
+        "200": { description: The metrics., content: { text/plain: { schema: { type: string } }, application/openmetrics-text: { schema: { type: string } } } }
 components:
   schemas:
     Refusal:

@@ -6,6 +6,7 @@ mod borrower;
 mod clocks;
 mod keys;
 mod operation;
+mod relay;
 mod release;
 #[path = "../rig/mod.rs"]
 mod rig;

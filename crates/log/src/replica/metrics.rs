@@ -70,7 +70,7 @@ pub(super) struct Metrics {
     pub mended: Counter,
     pub scrub_seconds: Fraction,
     pub disk_free: Fraction,
-    pub days_left: Fraction,
+    pub seconds_left: Fraction,
     pub forwarded: Counter,
     pub recovery_conflicts: Counter,
 }
@@ -95,7 +95,7 @@ impl Default for Metrics {
             mended: Counter::default(),
             scrub_seconds: unknown(),
             disk_free: unknown(),
-            days_left: unknown(),
+            seconds_left: unknown(),
             forwarded: Counter::default(),
             recovery_conflicts: Counter::default(),
         }
@@ -139,9 +139,9 @@ impl Metrics {
         );
         registry.register("disk_free_bytes", "Free space on the data folder's disk", self.disk_free.clone());
         registry.register(
-            "disk_days_left",
-            "Days until the log fills that, at its recent pace",
-            self.days_left.clone(),
+            "disk_left_seconds",
+            "Seconds until the log fills that, at its recent pace",
+            self.seconds_left.clone(),
         );
         registry.register(
             "recovery_conflicts",

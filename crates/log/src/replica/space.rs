@@ -20,7 +20,7 @@ pub(super) async fn watch(core: Arc<Core>, path: PathBuf) {
         {
             let days_left = free as f64 / per_day.max(1) as f64;
             core.metrics.disk_free.set(free as f64);
-            core.metrics.days_left.set(days_left);
+            core.metrics.seconds_left.set(days_left * 86_400.0);
             if days_left < WARN_DAYS && warned.is_none_or(|at| at.elapsed() > BETWEEN_WARNINGS) {
                 warned = Some(Instant::now());
                 let (days_left, free_mib) = (days_left as u64, free >> 20);

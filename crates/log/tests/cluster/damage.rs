@@ -181,6 +181,6 @@ async fn a_damaged_segment_is_copied_anew_while_the_replica_serves() {
         .await;
     assert_eq!(fs::read(&file).unwrap(), sound);
     assert_eq!(cluster.metric(seat, "repairs_total{reason=\"Damaged\"}"), 0.0);
-    assert!(cluster.metric(seat, "disk_days_left") > 0.0);
+    assert!(cluster.metric(seat, "disk_left_seconds") > 0.0);
     cluster.verify(&issued).await;
 }

@@ -17,7 +17,7 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::{WebSocketStream, accept_hdr_async_with_config};
 use zeroize::Zeroizing;
 
-use super::{HTTP_ALPN, Io};
+use super::{HTTP_ALPN, Io, IpRange};
 use crate::address::Origin;
 use crate::disk::{self, FileError};
 
@@ -34,7 +34,7 @@ pub struct WebSettings {
     pub key: Option<PathBuf>,
     /// The proxies whose `X-Forwarded-For` is believed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub proxies: Vec<IpAddr>,
+    pub proxies: Vec<IpRange>,
 }
 
 impl WebSettings {
@@ -54,7 +54,7 @@ impl WebSettings {
 #[derive(Default)]
 pub struct Front {
     tls: Option<Mutex<Loaded>>,
-    proxies: Vec<IpAddr>,
+    proxies: Vec<IpRange>,
 }
 
 struct Loaded {
@@ -77,7 +77,7 @@ impl Front {
                 None => None,
             },
         };
-        Ok(Self { tls, proxies: settings.proxies.iter().map(IpAddr::to_canonical).collect() })
+        Ok(Self { tls, proxies: settings.proxies.clone() })
     }
 
     /// The settings of the outer TLS, if the node has a certificate for it.
@@ -117,7 +117,7 @@ impl Front {
         for hop in lines.flat_map(|line| line.split(',')).rev().map(str::trim) {
             let named = hop.parse().or_else(|_| hop.parse().map(|with_port: SocketAddr| with_port.ip()));
             match named {
-                Ok(named) if self.proxies.contains(&client.to_canonical()) => client = named,
+                Ok(named) if self.proxies.iter().any(|range| range.contains(client)) => client = named,
                 _ => break,
             }
         }
@@ -149,7 +149,7 @@ mod tests {
 
     #[test]
     fn only_a_listed_proxy_can_name_the_client() {
-        let proxies = vec!["127.0.0.1".parse().unwrap(), "192.0.2.9".parse().unwrap()];
+        let proxies = ["127.0.0.1", "192.0.2.9", "10.8.0.0/14"].map(|text| text.parse().unwrap()).to_vec();
         let front = Front::new(&WebSettings { proxies, ..WebSettings::default() }).unwrap();
         for (peer, lines, expected) in [
             ("127.0.0.1", &["198.51.100.7"][..], "198.51.100.7"),
@@ -157,6 +157,8 @@ mod tests {
             ("127.0.0.1", &["203.0.113.1, 198.51.100.7"], "198.51.100.7"),
             ("127.0.0.1", &["203.0.113.1", "198.51.100.7, 192.0.2.9"], "198.51.100.7"),
             ("127.0.0.1", &["203.0.113.1, unknown"], "127.0.0.1"),
+            ("10.11.0.3", &["203.0.113.1, 198.51.100.7, 10.8.0.1"], "198.51.100.7"),
+            ("10.12.0.3", &["203.0.113.1"], "10.12.0.3"),
             ("127.0.0.1", &[], "127.0.0.1"),
             ("198.51.100.7", &["203.0.113.1"], "198.51.100.7"),
         ] {

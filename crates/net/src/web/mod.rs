@@ -3,6 +3,8 @@
 mod dial;
 #[cfg(feature = "node")]
 mod front;
+#[cfg(feature = "node")]
+mod range;
 mod stream;
 
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -10,6 +12,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub use self::dial::{carry, open};
 #[cfg(feature = "node")]
 pub use self::front::{Front, WebSettings};
+#[cfg(feature = "node")]
+pub use self::range::IpRange;
 pub use self::stream::WebSocket;
 
 /// Any byte stream.
