@@ -72,6 +72,8 @@ pub(crate) enum Subject {
     Revocation(PublicKey, Scope),
     TimeReset(u64, u64),
     Loss(LossCause),
+    /// By the number of the roster.
+    Reseat(u32),
 }
 
 impl Subject {
@@ -84,6 +86,7 @@ impl Subject {
             Entry::Revocation(revocation) => Self::Revocation(revocation.key, revocation.scope),
             Entry::TimeReset { from_ms, to_ms } => Self::TimeReset(*from_ms, *to_ms),
             Entry::Loss(loss) => Self::Loss(loss.cause),
+            Entry::Reseat(reseat) => Self::Reseat(reseat.roster.number),
             Entry::Recovered(recovered) => Self::of(&recovered.lost.original()),
         }
     }
@@ -198,6 +201,7 @@ pub(crate) fn judge<'a, H: History>(
             None => return refuse(Refusal::KeyNotActive),
         },
         Entry::Revocation(revocation) => revocation.verify(root),
+        Entry::Reseat(_) => return refuse(Refusal::NotYours),
         Entry::Loss(loss) if loss.from_ms <= loss.to_ms && loss.to_ms <= time_ms => Ok(()),
         Entry::Loss(_) => return refuse(Refusal::OutsideWindow),
         Entry::Recovered(recovered) => {

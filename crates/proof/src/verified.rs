@@ -56,7 +56,9 @@ impl Witness {
             let refusal = Kind::Attestation.error(format!("the attestation fails: {error}"));
             if matches!(
                 error,
-                blindnotary_trust::Error::Revoked { .. } | blindnotary_trust::Error::FormerReplicas
+                blindnotary_trust::Error::Revoked { .. }
+                    | blindnotary_trust::Error::FormerReplicas
+                    | blindnotary_trust::Error::FormerRoster
             ) {
                 refusal.because("revoked")
             } else {

@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine as _};
 use serde::{Deserialize, Serialize};
 
 use crate::fixed::fixed_bytes;
-use crate::{Error, PublicKey, Role, SecretKey, Signature, canonical};
+use crate::{Error, PublicKey, Role, Roster, SecretKey, Signature, canonical};
 
 /// The public key that a whole fleet chains to.
 pub type RootKey = PublicKey;
@@ -31,14 +31,14 @@ impl FromStr for Role {
     }
 }
 
-/// What is fixed for a fleet's whole life. Every certificate repeats it.
+/// The fleet that a certificate belongs to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cluster {
     /// The root's public key.
     pub root: RootKey,
     /// The operator's name for the fleet.
     pub name: String,
-    /// The number of seats in the log.
+    /// The number of seats in a replica's [`Roster`]. Other roles' certificates have that of the founding one.
     pub replicas: u8,
 }
 
@@ -63,41 +63,38 @@ struct Subject {
     cluster: Cluster,
     name: String,
     role: Role,
-    seat: Option<u8>,
+    tenure: Tenure,
     key: PublicKey,
+}
+
+/// The terms on which a key holds its role. The first two are encoded as the optional seat of releases up to 0.4.0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+enum Tenure {
+    Unseated,
+    FoundingSeat(u8),
+    Seat(Roster, u8),
 }
 
 impl Subject {
     /// What the root signs.
-    fn message(&self, roster: u64) -> Vec<u8> {
-        match roster {
-            0 => canonical::labelled("node certificate v1", self),
-            _ => canonical::labelled("roster certificate v1", &(roster, self)),
-        }
+    fn message(&self) -> Vec<u8> {
+        canonical::labelled("node certificate v1", self)
     }
 }
 
 impl Certificate {
     /// Checks that `root` issued this certificate, for any role.
     pub fn verify_issuer(&self, root: &RootKey) -> Result<(), Error> {
-        self.verify_issuer_in(root, 0)
-    }
-
-    fn verify_issuer_in(&self, root: &RootKey, roster: u64) -> Result<(), Error> {
         if self.subject.cluster.root != *root {
             return Err(Error::ForeignRoot);
         }
-        root.verify("node certificate", &self.subject.message(roster), &self.signature)
+        root.verify("node certificate", &self.subject.message(), &self.signature)
     }
 
     /// Checks that `root` issued this certificate, for `role`.
     pub fn verify(&self, root: &RootKey, role: Role) -> Result<(), Error> {
-        self.verify_in(root, 0, role)
-    }
-
-    /// Checks that `root` issued this certificate for `role`, in the [roster](crate::Cosignatures::roster) of this number.
-    pub(crate) fn verify_in(&self, root: &RootKey, roster: u64, role: Role) -> Result<(), Error> {
-        self.verify_issuer_in(root, roster)?;
+        self.verify_issuer(root)?;
         if self.role() == role { Ok(()) } else { Err(Error::Role { expected: role, found: self.role() }) }
     }
 
@@ -120,7 +117,18 @@ impl Certificate {
     ///
     /// A replacement takes over its predecessor's seat, and a quorum counts seats, so the two never add up.
     pub fn seat(&self) -> Option<u8> {
-        self.subject.seat
+        match self.subject.tenure {
+            Tenure::FoundingSeat(seat) | Tenure::Seat(_, seat) => Some(seat),
+            _ => None,
+        }
+    }
+
+    /// The roster that a replica's seat is in. For other roles it is the founding one.
+    pub fn roster(&self) -> Roster {
+        match self.subject.tenure {
+            Tenure::Seat(roster, _) => roster,
+            _ => Roster::FOUNDING,
+        }
     }
 
     /// The node's identity key.
@@ -160,16 +168,36 @@ impl FromStr for Certificate {
 pub struct Root {
     pub(crate) secret: SecretKey,
     cluster: Cluster,
+    roster: Roster,
+    seats: u8,
 }
 
 impl Root {
-    /// The root of the fleet `name`, whose log has `replicas` seats.
+    /// The root of the fleet `name`, whose log was founded with `replicas` seats.
     pub fn new(secret: SecretKey, name: &str, replicas: u8) -> Result<Self, Error> {
         check_name("cluster", name)?;
-        if !(1..=MAX_REPLICAS).contains(&replicas) {
-            return Err(Error::Invalid("a log has 1 to 9 replicas"));
+        check_seats(replicas)?;
+        let cluster = Cluster { root: secret.public(), name: name.to_owned(), replicas };
+        Ok(Self { secret, cluster, roster: Roster::FOUNDING, seats: replicas })
+    }
+
+    /// A copy that certifies replicas, and signs epochs, for `roster`, which has `seats` seats.
+    pub fn for_roster(&self, roster: Roster, seats: u8) -> Result<Self, Error> {
+        check_seats(seats)?;
+        if roster.number == 0 && (roster, seats) != (Roster::FOUNDING, self.cluster.replicas) {
+            return Err(Error::Invalid("roster 0 is the one that the log was founded with"));
         }
-        Ok(Self { cluster: Cluster { root: secret.public(), name: name.to_owned(), replicas }, secret })
+        Ok(Self { secret: self.secret.duplicate(), cluster: self.cluster.clone(), roster, seats })
+    }
+
+    /// The roster for which it certifies replicas and signs epochs.
+    pub fn roster(&self) -> Roster {
+        self.roster
+    }
+
+    /// The number of seats in its [`roster`](Self::roster).
+    pub fn seats(&self) -> u8 {
+        self.seats
     }
 
     /// The public key.
@@ -177,7 +205,7 @@ impl Root {
         self.cluster.root
     }
 
-    /// The fleet.
+    /// The fleet, as it was founded.
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
     }
@@ -194,11 +222,17 @@ impl Root {
         if (role == Role::Replica) != seat.is_some() {
             return Err(Error::Invalid("a replica needs a seat, and no other role has one"));
         }
-        if seat.is_some_and(|seat| seat >= self.cluster.replicas) {
+        if seat.is_some_and(|seat| seat >= self.seats) {
             return Err(Error::Invalid("seats are numbered from 0 and lie below the number of replicas"));
         }
-        let subject = Subject { cluster: self.cluster.clone(), name: name.to_owned(), role, seat, key };
-        Ok(Certificate { signature: self.secret.sign(&subject.message(0)), subject })
+        let (tenure, replicas) = match seat {
+            None => (Tenure::Unseated, self.cluster.replicas),
+            Some(seat) if self.roster == Roster::FOUNDING => (Tenure::FoundingSeat(seat), self.seats),
+            Some(seat) => (Tenure::Seat(self.roster, seat), self.seats),
+        };
+        let cluster = Cluster { replicas, ..self.cluster.clone() };
+        let subject = Subject { cluster, name: name.to_owned(), role, tenure, key };
+        Ok(Certificate { signature: self.secret.sign(&subject.message()), subject })
     }
 
     /// Makes a key and certifies it.
@@ -206,13 +240,13 @@ impl Root {
         let secret = SecretKey::generate();
         Ok(Identity { certificate: self.certify(name, role, seat, secret.public())?, secret })
     }
+}
 
-    /// Makes a replica of a later roster. Receipts can name one, though no command changes a log's seats.
-    #[cfg(feature = "testing")]
-    pub fn enroll_in_roster(&self, roster: u64, seat: u8) -> Result<Identity, Error> {
-        let mut replica = self.enroll("replica", Role::Replica, Some(seat))?;
-        replica.certificate.signature = self.secret.sign(&replica.certificate.subject.message(roster));
-        Ok(replica)
+fn check_seats(seats: u8) -> Result<(), Error> {
+    if (1..=MAX_REPLICAS).contains(&seats) {
+        Ok(())
+    } else {
+        Err(Error::Invalid("a log has 1 to 9 replicas"))
     }
 }
 

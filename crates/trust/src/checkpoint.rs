@@ -46,7 +46,7 @@ impl Checkpoint {
     pub fn verify(&self, root: &RootKey, cosignatures: &Cosignatures) -> Result<(), Error> {
         cosignatures.check_quorum()?;
         cosignatures.iter().try_for_each(|cosignature| {
-            cosignature.replica.verify_in(root, cosignatures.roster, Role::Replica)?;
+            cosignature.replica.verify(root, Role::Replica)?;
             cosignature.verify_signature(cosignatures.origin, self)
         })
     }

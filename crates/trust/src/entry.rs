@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Endorsement, Error, KeyCertificate, KeyId, Loss, Recovered, Revocation, SessionId, SigningKey,
-    canonical,
+    Digest, Endorsement, Error, KeyCertificate, KeyId, Loss, Recovered, Reseat, Revocation, SessionId,
+    SigningKey, canonical,
 };
 
 const VERSION: u8 = 1;
@@ -52,6 +52,8 @@ pub enum Entry {
     Loss(Loss),
     /// A commitment or an attestation that was lost, and that the root has had logged again.
     Recovered(Box<Recovered>),
+    /// The log passes to a new roster.
+    Reseat(Box<Reseat>),
 }
 
 impl Entry {
@@ -90,6 +92,7 @@ impl Entry {
             Self::Loss(_) => "loss",
             Self::Recovered(recovered) if recovered.lost.signed.is_some() => "recovered_attestation",
             Self::Recovered(_) => "recovered_commitment",
+            Self::Reseat(_) => "reseat",
         }
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 use crate::fixed::fixed_bytes;
-use crate::{Certificate, Checkpoint, Error, Identity, Role, Root, RootKey, Signature, canonical};
+use crate::{Certificate, Checkpoint, Error, Identity, Role, Root, RootKey, Roster, Signature, canonical};
 
 const LABEL: &str = "log epoch v1";
 const PLEDGE: &str = "epoch pledge v1";
@@ -27,7 +27,9 @@ fixed_bytes!(
 pub struct Epoch {
     /// Higher than that of every earlier epoch, and so at least 1.
     pub number: u32,
-    /// How many seats the log has in it.
+    /// The seats that it begins with.
+    pub roster: Roster,
+    /// How many they are.
     pub seats: u8,
     /// What it goes on from.
     pub start: EpochStart,
@@ -92,7 +94,7 @@ impl Epoch {
     }
 
     fn message(&self) -> Vec<u8> {
-        canonical::labelled(LABEL, &(self.number, self.seats, &self.start))
+        canonical::labelled(LABEL, &(self.number, self.roster, self.seats, &self.start))
     }
 }
 
@@ -112,7 +114,8 @@ impl Root {
         let start = EpochStart::RestoreInto { restore: Restore { signed_ms, ..restore }, folders };
         let unsigned = Epoch {
             number,
-            seats: self.cluster().replicas,
+            roster: self.roster(),
+            seats: self.seats(),
             start,
             signature: Signature::from_bytes([0; 64]),
         };
@@ -161,7 +164,7 @@ impl PledgedEpoch {
         self.pledges.len() > usize::from(self.epoch.seats) / 2
     }
 
-    /// Checks that `root` signed the record, and that each pledge comes from another of that root's seats.
+    /// Checks that `root` signed the record, and that each pledge comes from another seat of the record's roster.
     pub fn verify(&self, root: &RootKey) -> Result<(), Error> {
         self.epoch.verify(root)?;
         if !self.pledges.is_sorted_by(|a, b| a.replica.seat() < b.replica.seat()) {
@@ -170,6 +173,9 @@ impl PledgedEpoch {
         let message = canonical::labelled(PLEDGE, &self.epoch.id());
         self.pledges.iter().try_for_each(|Pledge { replica, signature }| {
             replica.verify(root, Role::Replica)?;
+            if replica.roster() != self.epoch.roster {
+                return Err(Error::Invalid("an epoch has a pledge from a replica of another roster"));
+            }
             replica.key().verify("pledge", &message, signature)
         })
     }

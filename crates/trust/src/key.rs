@@ -86,6 +86,10 @@ impl SecretKey {
         self.sign(&canonical::labelled(PROOF, hash))
     }
 
+    pub(crate) fn duplicate(&self) -> Self {
+        Self(self.0.clone())
+    }
+
     pub(crate) fn sign(&self, message: &[u8]) -> Signature {
         Signature(self.0.sign(message).to_bytes())
     }

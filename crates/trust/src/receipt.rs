@@ -27,22 +27,16 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    /// Assembles a receipt from any number of signatures on `checkpoint`, keeping the lowest quorum of seats.
+    /// Assembles a receipt from any number of signatures on `checkpoint`, keeping the lowest quorum of seats in the
+    /// latest roster that has one.
     pub fn new(
         index: u64,
         path: Vec<Digest>,
         checkpoint: Checkpoint,
         origin: Origin,
-        mut cosignatures: Vec<Cosignature>,
+        cosignatures: Vec<Cosignature>,
     ) -> Result<Self, Error> {
-        let quorum = cosignatures.first().ok_or(Error::Quorum)?.replica.cluster().quorum();
-        cosignatures.sort_by_key(|c| c.replica.seat());
-        cosignatures.dedup_by_key(|c| c.replica.seat());
-        if cosignatures.len() < quorum {
-            return Err(Error::Quorum);
-        }
-        cosignatures.truncate(quorum);
-        Ok(Self { index, path, checkpoint, cosignatures: Cosignatures::new(origin, cosignatures) })
+        Ok(Self { index, path, checkpoint, cosignatures: Cosignatures::quorum_of(origin, cosignatures)? })
     }
 
     /// Checks that the log of the fleet under `root` holds `entry` at this receipt's index.
@@ -65,8 +59,8 @@ impl Receipt {
 /// Checks many receipts as [`Receipt::verify`] does, without checking any recent signature twice.
 pub struct ReceiptVerifier {
     root: RootKey,
-    /// Each with its roster. Newest first, as is `signed`.
-    replicas: VecDeque<(u64, Certificate)>,
+    /// Newest first, as is `signed`.
+    replicas: VecDeque<Certificate>,
     signed: VecDeque<(Checkpoint, Cosignatures)>,
 }
 
@@ -84,12 +78,12 @@ impl ReceiptVerifier {
         let Receipt { checkpoint, cosignatures, .. } = receipt;
         if !self.signed.iter().any(|known| known.0 == *checkpoint && known.1 == *cosignatures) {
             cosignatures.check_quorum()?;
-            let Cosignatures { origin, roster, ref signers } = *cosignatures;
+            let Cosignatures { origin, ref signers } = *cosignatures;
             for cosignature @ Cosignature { replica, .. } in signers {
-                if !self.replicas.iter().any(|known| known.0 == roster && known.1 == *replica) {
-                    replica.verify_in(&self.root, roster, Role::Replica)?;
+                if !self.replicas.contains(replica) {
+                    replica.verify(&self.root, Role::Replica)?;
                     self.replicas.truncate(Self::REMEMBERED - 1);
-                    self.replicas.push_front((roster, replica.clone()));
+                    self.replicas.push_front(replica.clone());
                 }
                 cosignature.verify_signature(origin, checkpoint)?;
             }

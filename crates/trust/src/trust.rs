@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::time::Rfc3339;
-use crate::{Certificate, Error, PublicKey, Receipt, Revocation, RootKey, SessionId};
+use crate::{Certificate, Error, PublicKey, Receipt, Revocation, RootKey, Roster, SessionId};
 
 /// Version 1 has no `issued`, and revokes only by index. Version 2 has no `shut_out` or `latest_session`.
-const VERSION: u64 = 3;
-/// A file without those two is written as this version, so that release 0.3.0 can read it.
+const DATED_VERSION: u64 = 3;
+/// Adds `rosters`, and is written only for a file that has some.
+const VERSION: u64 = 4;
+/// A file without dates is written as this version, so that release 0.3.0 can read it.
 const UNDATED_VERSION: u64 = 2;
 /// How far the replicas' clocks may once have been ahead of the one that dated their shutting out.
 const CLOCK_LEAD_MS: u64 = 3_600_000;
@@ -24,6 +26,15 @@ pub struct Trust {
     shut_out: BTreeMap<PublicKey, Rfc3339>,
     /// The latest date of any proof that the log was seen to hold. A restore of the log may have lost it since.
     latest_session: Option<Rfc3339>,
+    /// For each roster that the log has passed to, a time by which it had.
+    rosters: BTreeMap<Roster, Rfc3339>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Handover {
+    roster: Roster,
+    since: Rfc3339,
 }
 
 /// Unknown fields are refused: a misspelt `revocations` must not be ignored.
@@ -40,6 +51,8 @@ struct File {
     shut_out: BTreeMap<PublicKey, Rfc3339>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     latest_session: Option<Rfc3339>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    rosters: Vec<Handover>,
 }
 
 #[derive(Deserialize)]
@@ -59,6 +72,7 @@ impl Trust {
             revocations: Vec::new(),
             shut_out: BTreeMap::new(),
             latest_session: None,
+            rosters: BTreeMap::new(),
         }
     }
 
@@ -88,15 +102,30 @@ impl Trust {
         if !file.shut_out.keys().all(|key| revoked.contains(key)) {
             return Err(Error::TrustFile("shut_out has a key that isn't revoked".to_owned()));
         }
-        Ok(Self { shut_out: file.shut_out, latest_session: file.latest_session, ..trust })
+        let rosters = file.rosters.into_iter().map(|it| (it.roster, it.since)).collect();
+        Ok(Self { shut_out: file.shut_out, latest_session: file.latest_session, rosters, ..trust })
     }
 
     /// Writes `trust.json`.
     pub fn to_json(&self) -> String {
-        let Self { root, issued_ms, revocations, shut_out, latest_session } = self.clone();
-        let version = if shut_out.is_empty() && latest_session.is_none() { UNDATED_VERSION } else { VERSION };
-        let file =
-            File { version, root, issued: issued_ms.map(Rfc3339), revocations, shut_out, latest_session };
+        let Self { root, issued_ms, revocations, shut_out, latest_session, rosters } = self.clone();
+        let version = if !rosters.is_empty() {
+            VERSION
+        } else if !shut_out.is_empty() || latest_session.is_some() {
+            DATED_VERSION
+        } else {
+            UNDATED_VERSION
+        };
+        let rosters = rosters.into_iter().map(|(roster, since)| Handover { roster, since }).collect();
+        let file = File {
+            version,
+            root,
+            issued: issued_ms.map(Rfc3339),
+            revocations,
+            shut_out,
+            latest_session,
+            rosters,
+        };
         serde_json::to_string_pretty(&file).expect("the file has only string keys") + "\n"
     }
 
@@ -148,6 +177,20 @@ impl Trust {
         }
     }
 
+    /// Notes that the log had passed to `roster` by `time_ms`, or by the latest session that was noted, if that is later.
+    /// Receipts of the rosters that it supersedes then count for no session that began over an hour after that. A roster
+    /// that has an earlier date keeps it.
+    pub fn note_roster(&mut self, roster: Roster, time_ms: u64) {
+        let since = self.latest_session.map_or(time_ms, |latest| latest.0.max(time_ms));
+        let date = self.rosters.entry(roster).or_insert(Rfc3339(since));
+        date.0 = date.0.min(since);
+    }
+
+    /// The latest roster that was [noted](Self::note_roster).
+    pub fn roster(&self) -> Roster {
+        self.rosters.keys().next_back().copied().unwrap_or_default()
+    }
+
     /// Moves the date of each replica that `may_have_signed` for a recovered `session`, if it would count against that
     /// session's proof. Says whether any has moved.
     pub fn allow_for(&mut self, session: SessionId, may_have_signed: impl Fn(PublicKey) -> bool) -> bool {
@@ -166,6 +209,9 @@ impl Trust {
                 self.shut_out.entry(key).and_modify(|ours| *ours = theirs.max(*ours)).or_insert(theirs);
             }
         }
+        for (&roster, &theirs) in &other.rosters {
+            self.rosters.entry(roster).or_insert(theirs);
+        }
         self.latest_session = self.latest_session.max(other.latest_session);
     }
 
@@ -174,11 +220,15 @@ impl Trust {
         self.shut_out.retain(|key, _| replicas.contains(key));
     }
 
-    /// Checks that some signer of `receipt` may still have held its seat when `session` began.
+    /// Checks that the roster of `receipt` may still have held the log, and some signer its seat, when `session` began.
     ///
     /// It can't be asked of every signer: after a restore, a retired replica may sign beside the others until the log
     /// has its retirement again.
     pub(crate) fn check_seats(&self, receipt: &Receipt, session: SessionId) -> Result<(), Error> {
+        let signed = receipt.cosignatures.roster();
+        if self.rosters.iter().any(|(roster, since)| roster.supersedes(signed) && had_left(*since, session)) {
+            return Err(Error::FormerRoster);
+        }
         let is_former = |key| self.shut_out.get(&key).is_some_and(|date| had_left(*date, session));
         let all_had_left = receipt.cosignatures.iter().all(|signer| is_former(signer.replica.key()));
         if all_had_left { Err(Error::FormerReplicas) } else { Ok(()) }

@@ -264,7 +264,7 @@ fn a_trust_file_is_read_strictly() {
         assert!(cause.contains(words) && cause.contains("line 4"), "{cause}");
     }
     assert_eq!(cause("123456789abcdef"), "expected a JSON object whose version is a whole number");
-    assert!(matches!(Trust::from_json(r#"{"version": 4}"#), Err(Error::Version { version: 4, .. })));
+    assert!(matches!(Trust::from_json(r#"{"version": 5}"#), Err(Error::Version { version: 5, .. })));
 }
 
 #[test]

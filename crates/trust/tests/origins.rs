@@ -1,4 +1,4 @@
-//! Receipts of restored logs, and of later rosters.
+//! Receipts of restored logs.
 
 use blindnotary_trust::testing::Fleet;
 use blindnotary_trust::*;
@@ -23,7 +23,7 @@ fn the_first_days_trust_verifies_a_restored_logs_receipt_and_no_bit_of_it_can_ch
     assert!(verifies(&bytes, &trust));
     let receipt = &attestation.receipt;
     let first = bytes.len() - canonical::encode(&receipt.cosignatures).len();
-    // Every bit of the tag, the origin and the roster, and one of each byte after those.
+    // Every bit of the tag and the origin, and one of each byte after those.
     for (at, bit) in
         (first..bytes.len()).flat_map(|at| (0..if at < first + 16 { 8 } else { 1 }).map(move |bit| (at, bit)))
     {
@@ -55,33 +55,10 @@ fn the_first_trees_receipt_is_a_bare_list_and_has_no_other_spelling() {
     let bare = canonical::encode(&(index, path, checkpoint, &cosignatures.signers));
     assert_eq!(canonical::encode(&attestation.receipt), bare);
     let tagged = |tag: u8, origin: Origin| {
-        let bytes =
-            canonical::encode(&(index, path, checkpoint, 0u8, tag, origin, 0u8, &cosignatures.signers));
+        let bytes = canonical::encode(&(index, path, checkpoint, 0u8, tag, origin, &cosignatures.signers));
         canonical::decode::<Receipt>(&bytes).is_ok()
     };
     assert_eq!([tagged(0, RESTORED), tagged(0, Origin::Founded), tagged(1, RESTORED)], [true, false, false]);
-}
-
-#[test]
-fn a_later_roster_may_have_another_size_and_its_keys_add_up_with_no_others() {
-    let (fleet, mut attestation) = attested(Origin::Founded);
-    let root = |seats| Root::new(fleet.root_secret(), "test", seats).unwrap();
-    let roster = |number, seats| {
-        Vec::from_iter((0..seats).map(|seat| root(seats).enroll_in_roster(number, seat).unwrap()))
-    };
-    let (five, three) = (roster(1, 5), roster(2, 3));
-    let mut accepts = |roster, signers: &[&Identity]| {
-        let checkpoint = attestation.receipt.checkpoint;
-        let signers = signers.iter().map(|it| checkpoint.sign(it, Origin::Founded)).collect();
-        attestation.receipt.cosignatures = Cosignatures { origin: Origin::Founded, roster, signers };
-        verifies(&canonical::encode(&attestation), &fleet.trust())
-    };
-    assert!(accepts(1, &[&five[0], &five[2], &five[4]]) && accepts(2, &[&three[0], &three[1]]));
-    assert!(!accepts(1, &[&five[0], &five[2]]));
-    for claimed in 0..4 {
-        assert!(!accepts(claimed, &[&fleet.replicas[0], &three[1]]), "{claimed}");
-        assert_eq!(accepts(claimed, &[&three[0], &three[1]]), claimed == 2);
-    }
 }
 
 #[test]

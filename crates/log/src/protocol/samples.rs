@@ -182,7 +182,7 @@ fn messages_keep_the_bytes_of_the_last_release() {
 fn messages_about_epochs_keep_their_bytes() {
     let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/epoch-v1.toml");
     let record = crate::epochs::files::read(file.as_ref()).unwrap();
-    let root = "2b501cff5100973cb327be46a593531f6426b1d07488c42d6e00f3f8778bf269".parse().unwrap();
+    let root = "e8d7fb41e913bb0d427d2261a79eb5d7584e4dfb66a9531d2b304aa850c17530".parse().unwrap();
     let mut known = Known::default();
     assert!(known.learn(&record, &root));
     let lineage = Lineage::of(&record);

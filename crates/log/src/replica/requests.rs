@@ -342,8 +342,8 @@ impl Desk {
             // The root's signature is the authority, so even an operator who has just been revoked may bring one.
             Entry::Revocation(_) => caller.is_some(),
             Entry::TimeReset { .. } => member?.role() == Role::Operator,
-            // The leader makes the one, and the other has a request of its own.
-            Entry::Loss(_) | Entry::Recovered(_) => false,
+            // No caller appends these as ordinary entries.
+            Entry::Loss(_) | Entry::Recovered(_) | Entry::Reseat(_) => false,
         };
         if !allowed {
             return Err(Refusal::NotYours.into());
@@ -407,6 +407,7 @@ pub(super) fn check_form(entry: &Entry, root: &RootKey) -> Result<(), Refusal> {
         Entry::KeyRegistered(key) => key.verify(root),
         Entry::Revocation(revocation) => revocation.verify(root),
         Entry::Recovered(recovered) => recovered.verify(root),
+        Entry::Reseat(reseat) => reseat.verify(root),
         Entry::Loss(_)
         | Entry::Commitment { .. }
         | Entry::Attestation { .. }

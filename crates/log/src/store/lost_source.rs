@@ -67,8 +67,11 @@ impl LostPart {
                 }
                 Entry::Recovered(recovered) => found.entries.push(recovered.lost),
                 Entry::KeyRetired { key_id } => found.retired.push(key_id),
-                Entry::KeyRegistered(_) | Entry::Revocation(_) | Entry::TimeReset { .. } | Entry::Loss(_) => {
-                }
+                Entry::KeyRegistered(_)
+                | Entry::Revocation(_)
+                | Entry::TimeReset { .. }
+                | Entry::Loss(_)
+                | Entry::Reseat(_) => {}
             }
         }
         Ok(found)

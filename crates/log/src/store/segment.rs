@@ -82,6 +82,7 @@ impl From<Subject> for Term {
             }
             Subject::TimeReset(from, to) => Self::Key(numbers_term(TIME_RESET, [from, to])),
             Subject::Loss(cause) => Self::Key(key_term(6, &canonical::encode(&cause))),
+            Subject::Reseat(number) => Self::Key(key_term(7, &number.to_be_bytes())),
         }
     }
 }

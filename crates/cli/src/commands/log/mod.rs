@@ -252,6 +252,7 @@ fn describe(index: u64, entry: &Entry) -> Value {
         Entry::Revocation(revocation) => json!(revocation),
         Entry::TimeReset { from_ms, to_ms } => json!({ "from_ms": from_ms, "to_ms": to_ms }),
         Entry::Loss(loss) => json!(loss),
+        Entry::Reseat(reseat) => json!(reseat),
         Entry::Recovered(recovered) => {
             let mut line = describe(index, &recovered.lost.original());
             if let Some(former_index) = recovered.lost.signed.as_ref().and_then(|it| it.former_index) {
