@@ -19,9 +19,6 @@ const SHAPE_KEYS: [&str; 4] = ["head", "lists", "guard", "last_tag"];
 /// A field's keys that test its value.
 const TESTS: [&str; 6] = ["at_least", "at_most", "sum_at_least", "sum_at_most", "from", "to"];
 
-/// The most digits of a link that is asked about. A shape needs five, unless its author says otherwise.
-const SHORT_LINK: usize = 7;
-
 /// A template's requests, and the shapes that they have so far.
 pub struct Draft {
     file: Value,
@@ -110,6 +107,9 @@ impl Draft {
         let ids = Vec::from_iter(ids.map(|it| it.name.as_str()));
         let sent = file["requests"].to_string();
         file["fields"] = Value::from_iter(ids.iter().map(|&name| (name, json!({"type": "id"}))));
+        if let Some(link) = self.file["link"].as_str() {
+            file["fields"][link]["pattern"] = self.any_link().into();
+        }
         for request in file::requests_mut(&mut file) {
             request["json"] = Value::from_iter(ids.iter().map(|&name| (name, format!("{{{name}}}"))));
             if let Some(cursor) = request["pages"]["cursor"].as_str().map(str::to_owned) {
@@ -188,6 +188,12 @@ impl Draft {
         Ok(text)
     }
 
+    /// A pattern that stands in for the link's until the author gives one.
+    fn any_link(&self) -> &'static str {
+        let has_space = self.pointers.iter().any(|it| self.file["link"] == it.name && it.text.contains(' '));
+        if has_space { "[!-~][ -~]+[!-~]" } else { "[!-~]+" }
+    }
+
     fn is_cursor(&self, name: &str) -> bool {
         file::requests(&self.file).iter().any(|request| request["pages"]["cursor"] == name)
     }
@@ -212,12 +218,12 @@ fn declared(pointer: &Pointer, mut field: Value) -> Value {
 fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) {
     for key in TESTS
         .into_iter()
-        .chain(["like", "negative", "label", "show", "longest", "digits", "take", "skip", "months"])
+        .chain(["like", "negative", "label", "show", "longest", "pattern", "take", "skip", "months"])
     {
         let Some(text) = interview.setting(&format!("{name}.{key}")) else { continue };
         interview.fields[name][key] = match key {
             "take" | "skip" | "months" => text.split('|').collect(),
-            "show" | "longest" | "digits" => serde_json::from_str(text).unwrap_or_else(|_| text.into()),
+            "show" | "longest" => serde_json::from_str(text).unwrap_or_else(|_| text.into()),
             _ => text.into(),
         };
     }
@@ -231,16 +237,20 @@ fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) {
     interview.answer(format!("{name}.{key}"), question, Vec::new());
 }
 
-/// Asks about a link that is so short that the shape would take it, or an older customer's, for a mask.
+/// Asks for the form of a link. No sample can show whether it is whole, or how other customers' ids vary.
 fn settle_link(interview: &mut Interview, Pointer { name, text, .. }: &Pointer) {
-    if text.matches(|c: char| c.is_ascii_digit()).count() <= SHORT_LINK
-        && interview.fields[name].get("digits").is_none()
-    {
+    if interview.fields[name].get("pattern").is_none() {
         let question = format!(
-            "What are the fewest digits that {name} can have? Say 0 if the bank never writes a mask or a \
-             placeholder there."
+            "What pattern does every customer's {name} fit? No masked id or placeholder may fit it, and if \
+             {text:?} is one, link by something else."
         );
-        interview.answer(format!("{name}.digits"), question, Vec::new());
+        let choices = [
+            ("[0-9]{5,}", "five digits or more"),
+            ("c-[0-9]{10}", "c- and ten digits"),
+            ("[0-9a-f-]{36}", "a UUID"),
+        ];
+        let choices = choices.map(|(answer, meaning)| (answer.to_owned(), meaning.to_owned()));
+        interview.answer(format!("{name}.pattern"), question, choices.into());
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::{
-    Beside, Pointer, Result,
+    Beside, Kind, Pointer, Result,
     interview::{Decision, Interview},
     spelling::{self, Written},
 };
@@ -57,9 +57,16 @@ impl Texts<'_> {
         if held.contains("}{") {
             return Err(crate::Error(format!("point at the whole value in {:?}", self.customers[0])));
         }
+        // Nothing but the words before it shows where a name starts.
+        let is_open = |it: &Pointer| {
+            matches!(it.kind, Kind::Name | Kind::Text | Kind::Id)
+                && interview.fields[&it.name].get("pattern").is_none()
+        };
+        let open = self.fields.iter().rfind(|it| is_open(it.1) && !interview.is_freed(&self.name));
+        let label = open.map_or(0, |(range, _)| range.start);
         let freed = match self.fields.is_empty() {
             true => ANY.to_owned(),
-            false => self.outline(|piece| !is_word(piece) && self.is_shared(piece)),
+            false => self.outline(|piece, at| (at < label || !is_word(piece)) && self.is_shared(piece)),
         };
         if held == freed && !self.fields.is_empty() && !held.contains(ANY) && !interview.is_held(&self.name) {
             return Ok(held);
@@ -85,7 +92,7 @@ impl Texts<'_> {
         let own = &self.customers[0];
         let has_shared_word = pieces(own).any(|piece| is_word(piece) && self.is_shared(piece));
         match has_shared_word || !self.fields.is_empty() || self.customers.iter().all(|it| it == own) {
-            true => self.outline(|piece| self.is_shared(piece)),
+            true => self.outline(|piece, _| self.is_shared(piece)),
             false => ANY.to_owned(),
         }
     }
@@ -99,14 +106,15 @@ impl Texts<'_> {
     }
 
     /// The first customer's text with its fields' marks, and `{any}` for each run of pieces that aren't kept.
-    fn outline(&self, keeps: impl Fn(&str) -> bool) -> String {
+    /// `keeps` also gets the offset at which the piece's stretch between fields starts.
+    fn outline(&self, keeps: impl Fn(&str, usize) -> bool) -> String {
         let own = &self.customers[0];
         let between = |range: Range<usize>| {
             let mut text = String::new();
             // Where the last `{any}` ends, if no word has followed it.
             let mut open = None;
-            for piece in pieces(&own[range]) {
-                if keeps(piece) {
+            for piece in pieces(&own[range.clone()]) {
+                if keeps(piece, range.start) {
                     text += &(self.escape)(piece);
                     open = open.filter(|_| !is_word(piece));
                 } else if let Some(end) = open {

@@ -127,7 +127,7 @@ pub enum Fault {
     Missing,
     #[error("the page has this twice")]
     Repeated,
-    #[error("the value doesn't fit the field's type and `like` or `digits`")]
+    #[error("the value doesn't fit the field's type and `like` or `pattern`")]
     Type,
     #[error("the value has more bytes than the field's `longest`")]
     TooWide,

@@ -6,7 +6,7 @@ use jiff::civil::Date;
 
 use crate::escapes::{Escapes, forms};
 use crate::head::Head;
-use crate::like::{AmountLike, DateLike, Piece};
+use crate::like::{AmountLike, DateLike, IdPattern, Piece};
 use crate::markup::csv::Csv;
 use crate::markup::language::Markup;
 
@@ -244,8 +244,8 @@ pub struct Field {
     pub longest: usize,
     /// What `longest` becomes if markup has the field. By default it has room for comments and references.
     pub longest_in_markup: usize,
-    /// The fewest digits of an id, if it declares them or links pages.
-    pub digits: Option<usize>,
+    /// The form that an id must have.
+    pub pattern: Option<IdPattern>,
     /// Whether it names the customer, and so has one value even in rows.
     pub is_link: bool,
     /// How the first place that has it spells it.
@@ -267,19 +267,6 @@ impl Field {
     pub fn is_copied(&self) -> bool {
         self.show || !matches!((&self.kind, &self.home), (Kind::Word { .. }, Home::List(_)))
     }
-
-    /// Whether a value may have no `*`, and may not start with [`MASK_LEN`] characters that [`may_mask`].
-    pub fn refuses_masks(&self) -> bool {
-        self.is_link && self.digits.is_some_and(|digits| digits > 0)
-    }
-}
-
-/// Fewer characters may be an id's prefix, as in `XX12345`.
-pub const MASK_LEN: usize = 3;
-
-/// Whether `c` may stand for a hidden digit.
-pub fn may_mask(c: char) -> bool {
-    matches!(c, 'X' | 'x') || c.is_ascii_punctuation()
 }
 
 /// Where a field's values come from.

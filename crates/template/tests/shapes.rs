@@ -15,7 +15,7 @@ fn income() -> Value {
             "lists": {"/rows": {"take": "some", "most": 16, "distinct": "tx"}}}],
         "fields": {
             "holder": {"type": "name", "show": true, "label": "Name"},
-            "owner": {"type": "id"}, "tx": {"type": "id"},
+            "owner": {"type": "id", "pattern": "c-[0-9]{10}"}, "tx": {"type": "id"},
             "day": {"type": "date", "like": "2026-12-31", "from": "{{since}}"},
             "pay": {"type": "amount", "like": "1234.56", "sum_at_least": "9000"}}})
 }

@@ -71,7 +71,7 @@ fn a_trial_that_fails_after_a_request_that_must_not_be_sent_twice_says_so() {
         };
         let requests =
             [request("/v2/me", "id", repeatable), request("/v2/statement?cut=9", "customer", true)];
-        let template = serde_json::json!({"version": 3, "link": "owner", "requests": requests, "fields": {"owner": {"type": "id"}}});
+        let template = serde_json::json!({"version": 3, "link": "owner", "requests": requests, "fields": {"owner": {"type": "id", "pattern": "c-[0-9]{10}"}}});
         stage.write("template.json", &template.to_string());
         let (token, host) = (stage.token_flag(), "harbor.test");
         let own = ["template", "try", "template.json", "--cacert", "ca.pem", "--resolve", &resolve];

@@ -22,7 +22,7 @@ impl Stage {
         request["lists"] = json!({"/rows": {"take": "some", "most": 12, "distinct": "tx"}});
         json!({"version": 3, "holes": {"token": "random"}, "link": "owner", "requests": [request], "fields": {
             "holder": {"type": "name", "show": true},
-            "owner": {"type": "id"}, "tx": {"type": "id", "longest": 8},
+            "owner": {"type": "id", "pattern": "c-[0-9]{10}"}, "tx": {"type": "id", "longest": 8},
             "day": {"type": "date", "like": "2026-12-31", "from": "2026-01-01"},
             "kind": {"type": "word", "take": ["SALARY"], "longest": 8},
             "pay": {"type": "amount", "like": "1234.56", "sum_at_least": least}}})
@@ -97,7 +97,7 @@ fn a_field_fills_a_later_request_in_one_session_or_through_two_notaries() {
     accounts["lists"] = json!({"/accounts": {"take": "some", "most": 1}});
     accounts["refuses_others"] = true.into();
     let mut template = json!({"version": 3, "link": "owner", "requests": [stage.api_request("me", me), accounts],
-        "fields": {"owner": {"type": "id"}, "holder": {"type": "name", "show": true},
+        "fields": {"owner": {"type": "id", "pattern": "c-[0-9]{10}"}, "holder": {"type": "name", "show": true},
             "funds": {"type": "amount", "like": "$1,234.56", "at_least": "5000"}}});
     assert_eq!(stage.sessions_and_pages(&template), (1, 2));
     template["notaries"] = 2.into();
@@ -158,4 +158,23 @@ fn check_service_takes_amendment(stage: &Stage) {
     assert_eq!(ask("harbor.v3"), (422, json!("changed")));
     std::fs::copy(at("amendment.json"), at("templates/harbor.v3/visit.json")).unwrap();
     assert_eq!([ask("harbor.v3"), ask("other")], [(200, Value::Null), (422, json!("changed"))]);
+}
+
+#[test]
+#[ignore = "rewrites fixtures/v5, which may change only until a release has written format 5"]
+fn write_the_stored_sample_of_format_5() {
+    let stage = Stage::new(1, &[]);
+    let author = SecretKey::generate();
+    let mut template = stage.income("page={{page}}&framing=chunked", json!(6), "15000");
+    template["requests"][0]["json"].as_object_mut().unwrap().remove("next");
+    let signed = Template::parse(&template.to_string()).unwrap().signed(&author);
+    stage.write("template.json", &signed.to_json());
+    stage.prove_template(&["--var", &stage.token_flag(), "--will-review", "--keep", "template.capture"]).ok();
+    let names: Vec<_> =
+        serde_json::from_value(stage.verify_template(&["--inspect"]).ok()["ignored"].take()).unwrap();
+    stage.write("amendment.json", &Amendment::sign(&signed, names, &author).to_json());
+    let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/v5");
+    for name in ["amendment.json", "ca.pem", "template.capture", "template.json", "trust.json"] {
+        std::fs::copy(stage.cluster.path(name), folder.join(name)).unwrap();
+    }
 }

@@ -148,8 +148,10 @@ fn an_upgraded_template_keeps_its_requests_its_link_and_its_tests() {
         ))
     };
     draft("").refused(1, "--amount balance=VALUE");
-    assert_eq!(draft("--amount balance=$6,000.00").json(2)["questions"][0]["name"], "customer.digits");
-    assert!(draft("--amount balance=$6,000.00 --set customer.digits=5").ok()["key"].is_null());
+    assert_eq!(draft("--amount balance=$6,000.00").json(2)["questions"][0]["name"], "customer.pattern");
+    assert!(
+        draft("--amount balance=$6,000.00 --set customer.pattern=c-[0-9]{5}[A-Za-z]+").ok()["key"].is_null()
+    );
     desk.run(&format!("try t.json {}", pages("Cy"))).ok();
     assert_eq!(desk.run(&format!("try t.json {}", pages("Bob"))).json(1)["customers"][0]["reason"], "unmet");
     assert_eq!(

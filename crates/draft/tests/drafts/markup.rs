@@ -98,7 +98,7 @@ fn a_row_that_a_borrower_could_swap_for_another_is_no_draft() {
 }
 
 #[test]
-fn a_greeting_may_be_freed_and_a_field_may_be_in_an_attribute_or_a_script() {
+fn a_greeting_before_a_name_is_held_and_a_field_may_be_in_an_attribute_or_a_script() {
     let of = |greeting: &str, name: &str, sum: &str| {
         format!(
             r#"<html><p class=hi>{greeting}, {name}!</p><a class=me href="/c/{}7/profile">Me</a><script>a([1])</script>
@@ -109,7 +109,8 @@ fn a_greeting_may_be_freed_and_a_field_may_be_in_an_attribute_or_a_script() {
     };
     let pages = [&*of("Good morning", "Ann Lee", "$6,000.50"), &of("Good morning", "Bob", "$1.00")];
     draft(HTML, &pages, &format!("name holder=Ann Lee; id owner=77; hold owner.href1; {FUNDS}; free rest"))
-        .judge(&[&of("Hi", "Cy", "$5,000.00")], &[pages[1]]);
+        .judge(&[&of("Good morning", "Cy", "$5,000.00")], &[pages[1], &of("Hi, Rich", "Cy", "$5,000.00")]);
+    draft(HTML, &pages, "name holder=Ann Lee; free holder.text1; free rest").fails("could spell");
 }
 
 #[test]

@@ -6,8 +6,8 @@ use blindnotary_zk::relation::reading::DatePart;
 
 use super::machine::{Out, Pattern};
 use crate::escapes::{Escapes, forms};
-use crate::language::{Field, Kind, MASK_LEN, Word, may_mask};
-use crate::like::{AmountLike, Calendar, DateLike, Piece, Sign, is_in_time};
+use crate::language::{Field, Kind, Word};
+use crate::like::{AmountLike, Calendar, DateLike, IdPattern, Piece, Run, Sign, is_in_time};
 
 /// A value of the field, without any quotes. For a word, that includes its test.
 pub fn value(field: &Field, escapes: Escapes) -> Pattern {
@@ -17,7 +17,8 @@ pub fn value(field: &Field, escapes: Escapes) -> Pattern {
         Kind::Name => containing(escapes.any_letter(out), escapes, out),
         Kind::Word { take, .. } if !take.is_empty() => words(take, escapes, out),
         Kind::Text | Kind::Word { .. } => containing(escapes.any_letter(out).or(digit()), escapes, out),
-        Kind::Id => id(field, escapes),
+        Kind::Id if let Some(pattern) = &field.pattern => runs(&pattern.runs, |_| true, escapes),
+        Kind::Id => id(escapes),
         Kind::Date { like: DateLike::Calendar(calendar), .. } => date(calendar, field.show, escapes),
         Kind::Date { like: DateLike::Epoch(epoch), .. } => {
             fillers(&epoch.prefix, escapes).then(above_zero()).then(fillers(&epoch.suffix, escapes))
@@ -40,10 +41,7 @@ pub fn of_escapes(field: &Field) -> Out {
 /// The values of the field that JSON has without quotes.
 pub fn bare(field: &Field) -> Pattern {
     match &field.kind {
-        Kind::Id => match field.digits {
-            Some(fewest @ 2..) => above_zero().then(digit().times(fewest - 1, fewest - 1)),
-            _ => whole_number(),
-        },
+        Kind::Id => field.pattern.as_ref().map_or_else(whole_number, bare_id),
         Kind::Word { take, .. } => bare_words(take, of_escapes(field)),
         Kind::Date { like, .. } if like.is_plain() => value(field, Escapes::None),
         Kind::Amount { like, .. } if like.is_plain() => {
@@ -111,24 +109,35 @@ fn decoded(chars: impl Iterator<Item = char>, escapes: Escapes) -> Pattern {
 }
 
 /// Without its fillers, an id has one spelling. Spaces may only stand inside it.
-fn id(field: &Field, escapes: Escapes) -> Pattern {
-    let allowed = || (' '..='~').filter(|&c| c != '*' || !field.refuses_masks());
-    let among = |test: fn(&char) -> bool| decoded(allowed().filter(test), escapes);
+fn id(escapes: Escapes) -> Pattern {
+    let among = |test: fn(&char) -> bool| decoded((' '..='~').filter(test), escapes);
     let spaces = || among(|&c| c == ' ').repeated();
-    let before = |test| among(test).then(spaces()).repeated();
+    let before = among(char::is_ascii_punctuation).then(spaces()).repeated();
     let after = spaces().then(among(char::is_ascii_graphic)).repeated();
-    let Some(further) = field.digits.unwrap_or(0).checked_sub(1) else {
-        return before(char::is_ascii_punctuation).then(among(char::is_ascii_alphanumeric)).then(after);
+    before.then(among(char::is_ascii_alphanumeric)).then(after)
+}
+
+/// The runs of an id's pattern, with only those characters that pass `test`.
+fn runs(runs: &[Run], test: fn(&char) -> bool, escapes: Escapes) -> Pattern {
+    let run = |run: &Run| {
+        let one = decoded(run.chars.iter().copied().filter(test), escapes);
+        match run.most {
+            Some(most) => one.times(run.fewest, most),
+            None => one.clone().times(run.fewest, run.fewest).then(one.repeated()),
+        }
     };
-    let to_digit = || before(|&c| c != ' ' && !c.is_ascii_digit()).then(among(char::is_ascii_digit));
-    let unmasked = || {
-        let prefix = |fewest| among(|&c| may_mask(c)).times(fewest, MASK_LEN - 1);
-        let letter = among(|&c| c.is_ascii_alphabetic() && !may_mask(c));
-        let start = prefix(0).then(letter).or(prefix(1).then(among(|&c| c == ' ')));
-        prefix(0).then(among(char::is_ascii_digit)).or(start.then(spaces()).then(to_digit()))
-    };
-    let first = if field.refuses_masks() { unmasked() } else { to_digit() };
-    first.then(spaces().then(to_digit()).times(further, further)).then(after)
+    Pattern::InTurn(runs.iter().map(run).collect())
+}
+
+/// The whole numbers of JSON that fit `pattern`. Only zero starts with a zero.
+fn bare_id(pattern: &IdPattern) -> Pattern {
+    let mut rest = pattern.runs.clone();
+    let first =
+        Pattern::byte((b'1'..=b'9').filter(|&digit| rest[0].chars.contains(&digit.into())), Out::Copy);
+    rest[0].fewest -= 1;
+    rest[0].most = rest[0].most.map(|most| most - 1);
+    let zero = if pattern.fits("0") { Pattern::bytes("0", Out::Copy) } else { Pattern::NEVER };
+    first.then(runs(&rest, char::is_ascii_digit, Escapes::None)).or(zero)
 }
 
 /// An address whose query has `key`. The slot gets that key's first value, and fillers for all that follows.

@@ -2,7 +2,7 @@
 
 use jiff::civil::Date;
 
-use crate::language::{Field, Home, Kind, MASK_LEN, Word, may_mask};
+use crate::language::{Field, Home, Kind, Word};
 use crate::{Escapes, Fault, NewName};
 
 /// A field's value, with the way that the page spells it.
@@ -82,12 +82,12 @@ impl Field {
             Kind::Name => text.contains(is_letter),
             Kind::Word { take, .. } if !take.is_empty() => true,
             Kind::Text | Kind::Word { .. } => text.contains(|c| is_letter(c) || c.is_ascii_digit()),
+            // `read` refuses a longer value, which would be slow to match.
+            Kind::Id if let Some(pattern) = &self.pattern => text.len() > self.longest || pattern.fits(&text),
             Kind::Id => {
                 text.contains(|c: char| c.is_ascii_alphanumeric())
                     && text.chars().all(|c| matches!(c, ' '..='~'))
                     && text.trim() == text
-                    && text.bytes().filter(u8::is_ascii_digit).count() >= self.digits.unwrap_or(0)
-                    && !(self.refuses_masks() && is_mask(&text))
             }
             Kind::Date { like, .. } => return like.read(&text).map(Value::Date),
             Kind::Amount { like, .. } => return like.read(&text).map(Value::Amount),
@@ -116,10 +116,6 @@ impl Field {
             _ => Ok(values),
         }
     }
-}
-
-fn is_mask(text: &str) -> bool {
-    text.contains('*') || text.chars().take_while(|&c| may_mask(c)).count() >= MASK_LEN
 }
 
 fn is_one_of(words: &[Word], text: &str) -> bool {

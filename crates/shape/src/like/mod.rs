@@ -1,7 +1,9 @@
-//! Spellings of amounts and dates, which an author gives by example.
+//! Spellings of amounts and dates, which an author gives by example, and the patterns of ids.
 
 mod amount;
 mod date;
+mod id;
 
 pub use self::amount::{AmountLike, Sign};
 pub use self::date::{Calendar, DateLike, Piece, is_in_time};
+pub use self::id::{IdPattern, Run};

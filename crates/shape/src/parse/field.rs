@@ -6,7 +6,7 @@ use super::source::{Object, Source};
 use crate::ShapeError;
 use crate::escapes::{Escapes, forms};
 use crate::language::{Field, Home, Kind, Word};
-use crate::like::{AmountLike, DateLike, Piece};
+use crate::like::{AmountLike, DateLike, IdPattern, Piece};
 
 /// The most words in `take`, and likewise in `skip`.
 const MAX_WORDS: usize = 32;
@@ -41,7 +41,7 @@ pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
     let show = object.optional("show", Source::flag)?.unwrap_or(false);
     let longest = object.optional("longest", |it| it.number(1..=widest))?;
     let [longest, longest_in_markup] = [usual, usual + 24].map(|usual| longest.unwrap_or(usual.min(widest)));
-    let digits = if let Kind::Id = kind { object.optional("digits", |it| it.number(0..=32))? } else { None };
+    let pattern = if let Kind::Id = kind { object.optional("pattern", pattern)? } else { None };
     object.finish()?;
     let home = Home::Requests(Vec::new());
     Ok(Field {
@@ -52,9 +52,18 @@ pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
         show,
         longest,
         longest_in_markup,
-        digits,
+        pattern,
         is_link: false,
         escapes: Escapes::None,
+    })
+}
+
+fn pattern(source: &Source) -> Result<IdPattern, ShapeError> {
+    IdPattern::parse(&source.text()?).ok_or_else(|| {
+        source.error(
+            "expected a pattern such as c-[0-9]{10}: ASCII characters or sets in brackets, each perhaps with +, \
+             {3}, {3,} or {3,5}. It may count 1 to 64 characters, and allow no space at either end",
+        )
     })
 }
 

@@ -13,9 +13,6 @@ use crate::markup::csv::Csv;
 use crate::markup::{self, Dialect};
 use crate::{Escapes, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError};
 
-/// The fewest digits of a link, unless it declares them. Many customers share `****1234`, `0` or `unknown`.
-const DIGITS_OF_LINK: usize = 5;
-
 impl Shape {
     /// Parses the pages' part of a template: its `fields` and `link`, and what each request says of its
     /// response. The caller takes out all other keys, and fills in the inputs.
@@ -55,8 +52,12 @@ impl Shape {
         })?;
         root.require(pages == 1 || link.is_some(), "several pages need a `link`, to be one customer's")?;
         link.into_iter().for_each(|link| shape.fields[link].is_link = true);
-        if let Some(link) = link.filter(|_| pages > 1) {
-            shape.fields[link].digits.get_or_insert(DIGITS_OF_LINK);
+        if let Some(link) = link.filter(|&link| pages > 1 && shape.fields[link].pattern.is_none()) {
+            return Err(ShapeError::new(
+                &shape.fields[link].place,
+                "a link needs a `pattern` that only a whole id fits, such as c-[0-9]{10}, since many customers \
+                 share a masked one",
+            ));
         }
         object.finish()?;
         Ok(shape)
@@ -167,7 +168,7 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         show: false,
         longest,
         longest_in_markup: longest,
-        digits: None,
+        pattern: None,
         is_link: false,
         escapes: Escapes::Json,
     };

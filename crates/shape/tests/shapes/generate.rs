@@ -122,7 +122,7 @@ impl Model {
             fields["kind"]["skip"] = json!(["FEE", "Zinsä*"]);
         }
         let mut text = json!({"requests": [request], "fields": fields, "link": "owner"});
-        text["fields"]["owner"]["digits"] = 2.into();
+        text["fields"]["owner"]["pattern"] = "[0-9]{2,}".into();
         Self { text, pages, root, takes_all, skips }
     }
 

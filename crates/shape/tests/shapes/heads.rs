@@ -14,7 +14,7 @@ fn rig() -> Rig {
     Rig::new(json!({
         "requests": [{"content_type": "application/json;v=2", "json": {},
                       "head": {"x-OWNER": "{owner}", "Content-Language": ["en", "en-*"]}}],
-        "fields": {"owner": {"type": "id", "digits": 0}}}))
+        "fields": {"owner": {"type": "id", "pattern": "[A-Za-z0-9/&-]+"}}}))
 }
 
 fn pages(head: &[u8]) -> [Vec<Page<&[u8]>>; 1] {
@@ -80,10 +80,11 @@ fn an_author_can_allow_another_status_and_an_attachment() {
 
 #[test]
 fn no_header_for_framing_or_age_can_be_hidden_changed_or_moved() {
-    let rig =
-        Rig::new(json!({"link": "owner", "fields": {"owner": {"type": "id", "digits": 0}}, "requests": [{
+    let rig = Rig::new(
+        json!({"link": "owner", "fields": {"owner": {"type": "id", "pattern": "[A-Za-z0-9/&-]+"}}, "requests": [{
         "pages": 2, "content_type": "application/json;v=2", "json": {},
-        "head": {"x-owner": "{owner}", "content-language": "{any}"}}]}));
+        "head": {"x-owner": "{owner}", "content-language": "{any}"}}]}),
+    );
     let headers = public_headers(HEAD.as_bytes()).unwrap();
     let expected =
         [("http", "1.1"), ("age", "  30"), ("cdn-cache-control", " max-age=60"), ("content-length", " 17")];

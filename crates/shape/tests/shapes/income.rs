@@ -76,7 +76,7 @@ fn two_requests_are_linked_and_show_dates_and_amounts() {
             {"json": {"of": "{owner}", "count": "{any}", "loans": [{"owed": "{debt}"}]},
              "lists": {"/loans": {"take": "all", "most": 3, "end": {"count": "/count"}}}}],
         "fields": {
-            "owner": {"type": "id", "digits": 0},
+            "owner": {"type": "id", "pattern": "[A-Za-z0-9/&-]+"},
             "since": {"type": "date", "like": "31 Dec 2026", "show": true},
             "debt": {"type": "amount", "like": "1.234,56 €", "show": true}}});
     let rig = Rig::new(text);
@@ -117,5 +117,5 @@ fn a_claim_needs_the_shapes_pages_and_shown_fields() {
 fn the_examples_readers_are_the_same_everywhere() {
     let readers = Rig::new(example()).claim(&[plain(&[b""])], &holder("Ann")).unwrap().reading.readers;
     let found: Vec<_> = readers.iter().map(|it| (it.states(), hex::encode(&it.digest()[..8]))).collect();
-    assert_eq!(found, [(1191, "a4fa4fbd58c572dc".into()), (426, "75f05d164b36e254".into())]);
+    assert_eq!(found, [(1129, "b61e453cd0cd01f8".into()), (426, "75f05d164b36e254".into())]);
 }

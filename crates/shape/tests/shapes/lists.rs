@@ -160,7 +160,7 @@ pub fn paged(end: serde_json::Value, more: serde_json::Value) -> Rig {
         "requests": [{"pages": 3, "cursor": "next", "cursor_longest": 24,
                       "json": {"of": "{owner}", "next": "{next}", "more": more, "rows": [{"owed": "{debt}"}]},
                       "lists": {"/rows": {"take": "all", "most": 4, "end": end}}}],
-        "fields": {"owner": {"type": "id", "digits": 0}, "debt": {"type": "amount", "like": "1234", "sum_at_most": "100"}}}))
+        "fields": {"owner": {"type": "id", "pattern": "[A-Za-z0-9/&-]+"}, "debt": {"type": "amount", "like": "1234", "sum_at_most": "100"}}}))
 }
 
 /// Each page is what its request sent as a cursor, and its body.

@@ -75,7 +75,7 @@ fn a_link_in_rows_keeps_a_strangers_rows_out_of_a_total() {
         "requests": [{"pages": 3, "content_type": "application/json",
                       "json": [{"of": "{owner}", "id": "{tx}", "sum": "{pay}"}],
                       "lists": {"": {"take": "some", "most": 4, "distinct": "tx"}}}],
-        "fields": {"owner": {"type": "id"}, "tx": {"type": "id"},
+        "fields": {"owner": {"type": "id", "pattern": "[0-9]{5}"}, "tx": {"type": "id"},
                    "pay": {"type": "amount", "like": "1234", "sum_at_least": "100"}}});
     let rig = Rig::new(shape.clone());
     let first: &[u8] = br#"[{"of":70001,"id":1,"sum":60}]"#;

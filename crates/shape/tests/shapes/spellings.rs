@@ -185,6 +185,30 @@ fn an_id_is_the_same_however_it_is_escaped() {
 }
 
 #[test]
+fn an_id_keeps_to_its_pattern() {
+    let cases: [(&str, &[&str], &[&str]); 4] = [
+        ("[0-9]{3,4}", &["123", "1234", r#""0\u00312""#], &["12", "12345", "012", r#""1X34""#]),
+        ("[0-9]+", &["0", "70"], &["00", "-1", r#""""#]),
+        ("c/[0-9a-f-]{2,}[.]7", &[r#""c\/a-0.7""#], &[r#""c/a.7""#, r#""c/aax7""#, r#""c/é0.7""#, "7"]),
+        ("[1-3]+[2-4 ]{1,2}4", &[r#""12 4""#, "1224"], &["14", r#""1   4""#]),
+    ];
+    for (pattern, fitting, others) in cases {
+        let field = Lone::new(json!({"type": "id", "pattern": pattern}));
+        for spelling in fitting {
+            assert!(field.value(spelling).is_some(), "{spelling}");
+            field.vary(spelling);
+        }
+        others.iter().for_each(|spelling| assert_eq!(field.value(spelling), None, "{spelling}"));
+    }
+    for faulty in
+        ["", ".+", r"\d+", "[^x]", "[9-0]", "[]", "[0-9", "a*", "a{0,2}", "a{3,2}", "a{60}b{5}", "[a ]+", "é"]
+    {
+        let error = parse(&lone(&json!({"type": "id", "pattern": faulty}))).expect_err(faulty);
+        assert_eq!(error.place, "/fields/v/pattern");
+    }
+}
+
+#[test]
 fn any_like_that_parses_compiles_and_fits_its_own_example() {
     let rng = &mut Rng::new(0);
     let texts = ["", "", "", " ", ".", ",", "/", "\"", "\\", "€", "\u{a0}", "u", "M", "*", "-", "\n"];

@@ -169,7 +169,8 @@ fn write(
         title: options.title.as_deref().unwrap_or(&host),
         login: format!("https://{}/", request.address().authority()),
         requests: [entry],
-        stand_in: (stage == Stage::Check).then(|| json!({"link": "_", "fields": {"_": {"type": "id"}}})),
+        stand_in: (stage == Stage::Check)
+            .then(|| json!({"link": "_", "fields": {"_": {"type": "id", "pattern": "_"}}})),
     };
     Ok(serde_json::to_string_pretty(&file).expect("every key is a string") + "\n")
 }

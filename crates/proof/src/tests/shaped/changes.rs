@@ -75,7 +75,7 @@ fn a_report_is_the_same_whether_or_not_a_bound_is_met() {
     let later = request("/more", json!({"of": "{owner}", "plan": "basic"}));
     template["requests"].as_array_mut().unwrap().push(later);
     template["link"] = "owner".into();
-    template["fields"]["owner"]["digits"] = 2.into();
+    template["fields"]["owner"]["pattern"] = "c-[0-9]+".into();
     let outcome = |balance: &str, plan: &str| {
         let mut loan = Loan::new(&template);
         loan.fetch(&[0], &page(&FUNDED.replace("8200", balance)));

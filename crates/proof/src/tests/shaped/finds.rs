@@ -114,7 +114,7 @@ fn a_header_can_name_the_owner() {
     accounts["head"] = json!({"X-Customer": "{owner}"});
     template["requests"] = json!([request("/me", json!({"name": "{holder}", "id": "{owner}"})), accounts]);
     template["link"] = "owner".into();
-    template["fields"]["owner"]["digits"] = 2.into();
+    template["fields"]["owner"]["pattern"] = "c-[0-9]+".into();
     let mut loan = Loan::new(&template);
     let accounts_of = |owner| page_with(&format!("X-Customer: {owner}\r\n"), r#"{"balance":8200}"#);
     loan.only(&page(r#"{"name":"Ann Archer","id":"c-17"}"#)).fetch(&[1], &accounts_of("c-17")).assert_valid();
@@ -161,22 +161,38 @@ fn a_mask_or_a_placeholder_links_no_pages() {
     let me = request("/me", json!({"name": "{holder}", "id": "{owner}"}));
     template["requests"] = json!([me, request("/accounts", json!({"balance": "{funds}", "of": "{owner}"}))]);
     template["link"] = "owner".into();
+    assert!(
+        Template::parse(&template.to_string()).unwrap_err().to_string().contains("a link needs a `pattern`")
+    );
+    template["fields"]["owner"]["pattern"] = "[0-9]{5,12}".into();
     let linked_by = |template: &Value, owner: Value| {
         let mut loan = Loan::new(template);
         loan.fetch(&[0], &page(&json!({"name": "Ann Archer", "id": owner}).to_string()));
         loan.fetch(&[1], &page(&json!({"balance": 8200, "of": owner}).to_string()));
         loan
     };
-    let masks = ["****1234", "****12345", "411111******1111", "XXX12345", "xx-12345", "...12345", "unknown"];
+    let masks = [
+        "4111XXXX1111",
+        "4111-xx-1111",
+        "****1234",
+        "****12345",
+        "411111******1111",
+        "XXX12345",
+        "xx-12345",
+        "...12345",
+        "unknown",
+    ];
     for shared in masks.map(Value::from).into_iter().chain([json!(0)]) {
         let loan = linked_by(&template, shared);
         refused(loan.lie(|_| {}), Kind::Disclosure, UNPROVED);
-        refused(loan.proof(), Kind::Selector, "`digits`");
+        refused(loan.proof(), Kind::Selector, "`pattern`");
     }
-    linked_by(&template, json!("c-123 45")).assert_valid();
-    linked_by(&template, json!("XX12345")).assert_valid();
-    linked_by(&template, json!("# 12345")).assert_valid();
+    linked_by(&template, json!("411122221111")).assert_valid();
     linked_by(&template, json!(12345)).assert_valid();
-    template["fields"]["owner"]["digits"] = 0.into();
-    linked_by(&template, json!("ann@mail.test")).assert_valid();
+    for (pattern, whole) in
+        [("c-[0-9]{3} [0-9]{2}", "c-123 45"), ("XXX[0-9]+", "XXX12345"), ("[a-z]+@[a-z.]+", "ann@mail.test")]
+    {
+        template["fields"]["owner"]["pattern"] = pattern.into();
+        linked_by(&template, json!(whole)).assert_valid();
+    }
 }

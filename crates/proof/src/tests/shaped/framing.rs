@@ -183,7 +183,7 @@ fn no_page_follows_one_that_is_read_only_up_to_an_inner_tag() {
         let mut template = funds();
         template["requests"].as_array_mut().unwrap().insert(0, first);
         template["link"] = "owner".into();
-        template["fields"]["owner"]["digits"] = 2.into();
+        template["fields"]["owner"]["pattern"] = "c-[0-9]+".into();
         let body = format!("<b>c-17</b>{last_tag}");
         Loan::new(&template).fetch(&[0, 1], &(html_of_length(body.len(), &body) + &page(FUNDED))).prove()
     };

@@ -329,7 +329,7 @@ fn funds_and_debt() -> Loan {
         request("/card", json!({"of": "{owner}", "debt": 0})),
     ];
     Loan::new(&json!({"version": 3, "link": "owner", "requests": requests, "fields": {
-        "owner": {"type": "id"}, "funds": {"type": "amount", "like": "1234", "at_least": "5000"}}}))
+        "owner": {"type": "id", "pattern": "[c0-9-]+"}, "funds": {"type": "amount", "like": "1234", "at_least": "5000"}}}))
 }
 
 #[test]

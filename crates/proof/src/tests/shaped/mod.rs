@@ -58,7 +58,7 @@ fn income() -> Value {
     request["pages"] = 3.into();
     request["lists"] = json!({"/rows": {"take": "some", "most": 3, "distinct": "tx"}});
     json!({"version": 3, "link": "owner", "requests": [request], "fields": {
-        "owner": {"type": "id", "digits": 2}, "tx": {"type": "id", "longest": 8},
+        "owner": {"type": "id", "pattern": "c-[0-9]+"}, "tx": {"type": "id", "longest": 8},
         "pay": {"type": "amount", "like": "1234", "sum_at_least": "9000"}}})
 }
 

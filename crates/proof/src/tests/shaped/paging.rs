@@ -76,7 +76,7 @@ fn pages_whose_order_would_matter_share_no_session() {
             .map(|(path, key, field)| request(path, json!({"customer": "{owner}", key: field})));
         requests[0]["headers"]["Authorization"] = format!("{scheme} {{{{token}}}}").into();
         let mut loan = Loan::new(&json!({"version": 3, "link": "owner", "requests": requests, "fields": {
-            "owner": {"type": "id", "digits": 0},
+            "owner": {"type": "id", "pattern": "[0-9]+"},
             "saved": {"type": "amount", "like": "1234", "at_least": "5000"},
             "owed": {"type": "amount", "like": "1234", "at_most": "100"}}}));
         let pages = [("balance", 9000), (key, 10)]
@@ -122,7 +122,7 @@ fn a_hole_with_a_fields_name_has_that_fields_value() {
     account["no_uploads"] = true.into();
     let mut loan = Loan::new(&json!({"version": 3, "link": "owner",
         "requests": [request("/me", json!({"customer": "{owner}", "checking": "{number}"})), account],
-        "fields": {"owner": {"type": "id", "digits": 0}, "number": {"type": "id"}}}));
+        "fields": {"owner": {"type": "id", "pattern": "[0-9]+"}, "number": {"type": "id"}}}));
     loan.fetch(&[0], &page(r#"{"customer":17,"checking":"A-100"}"#));
     loan.sessions[0].1.recording.learn(&loan.template, &[0], &mut loan.values).unwrap();
     assert_eq!(loan.values.get("number"), Some("A-100"));

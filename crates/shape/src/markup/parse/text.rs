@@ -1,7 +1,8 @@
 //! Texts with holes, as a shape gives them.
 
+use crate::escapes::forms;
 use crate::language::{Kind, Shape};
-use crate::like::DateLike;
+use crate::like::{DateLike, Piece};
 use crate::markup::language::{Hole, Text, ends_itself};
 use crate::markup::read::text::fit;
 use crate::markup::{Spelled, references};
@@ -62,36 +63,50 @@ fn kind_of<'s>(shape: &'s Shape, hole: &Hole) -> Option<&'s Kind> {
 
 /// Whether the hole takes whatever a customer writes, such as a nickname.
 fn is_free(shape: &Shape, hole: &Hole) -> bool {
-    match kind_of(shape, hole) {
-        None | Some(Kind::Text) => true,
-        Some(Kind::Word { take, .. }) => take.is_empty(),
-        Some(_) => false,
+    let (Hole::Field(field) | Hole::Skip(field)) = *hole else { return true };
+    match &shape.fields[field].kind {
+        Kind::Name | Kind::Text => true,
+        Kind::Id => shape.fields[field].pattern.is_none(),
+        Kind::Word { take, skip } => take.is_empty() || take.iter().chain(skip).any(|word| word.is_prefix),
+        Kind::Date { .. } | Kind::Amount { .. } => false,
     }
 }
 
-/// Whether only a value's start is tested.
-fn has_free_end(kind: &Kind) -> bool {
-    match kind {
-        Kind::Word { take, skip } => take.iter().chain(skip).any(|word| word.is_prefix),
-        Kind::Date { like: DateLike::Calendar(_), .. } => !ends_itself(kind),
-        _ => false,
-    }
-}
-
-/// Free text can spell the constant after it, and then a field. So nothing may have room for the true value.
-fn check_starts(shape: &Shape, text: &Text) -> Result<(), &'static str> {
-    let holes = text.holes.iter().map(|(hole, _)| hole);
-    let after_free = holes.skip_while(|hole| !is_free(shape, hole)).skip(1);
-    for (index, hole) in after_free.skip_while(|hole| **hole == Hole::Any).enumerate() {
-        let kind = kind_of(shape, hole);
-        let has_room = is_free(shape, hole) || matches!(kind, Some(Kind::Name | Kind::Id));
-        if index > 0 && has_room || kind.is_some_and(has_free_end) {
-            return Err("a nickname could spell a field that has free text before it, and a `*` or more \
-                        free text after it; hold the text before the field");
+/// Whether two values of the hole may differ in how often they have `c`.
+fn varies_in(shape: &Shape, hole: &Hole, c: char) -> bool {
+    let (Hole::Field(field) | Hole::Skip(field)) = *hole else { return true };
+    let has = |text: &str| forms(text).iter().any(|form| form.contains(c));
+    match &shape.fields[field].kind {
+        Kind::Id if let Some(pattern) = &shape.fields[field].pattern => pattern.allows(c),
+        Kind::Word { take, skip } if !is_free(shape, hole) => take.iter().chain(skip).any(|it| has(&it.text)),
+        Kind::Date { like: DateLike::Epoch(_), .. } => c.is_ascii_digit(),
+        kind @ Kind::Date { like: DateLike::Calendar(like), .. } if ends_itself(kind) => {
+            let names =
+                |piece: &Piece| matches!(piece, Piece::Named(names) if names.iter().any(|it| has(&it.1)));
+            c.is_ascii_digit() || like.pieces.iter().any(names)
         }
-        if shape.lists.iter().any(|list| list.distinct.is_some_and(|id| *hole == Hole::Field(id))) && has_room
-        {
-            return Err("free text before a `distinct` id could make one row count twice; hold that text");
+        Kind::Amount { like, .. } => {
+            c.is_ascii_digit()
+                || [like.group, like.mark].contains(&Some(c))
+                || like.signs.iter().any(|sign| has(&sign.outline()))
+        }
+        _ => true,
+    }
+}
+
+/// Refuses a text in which a field could start in two places.
+///
+/// Free text can spell the constant after it. So the constant before the next field needs a character whose number
+/// in the rest of the text is fixed. Counting that character back from the end then finds only one start.
+fn check_starts(shape: &Shape, text: &Text) -> Result<(), &'static str> {
+    for (index, [(before, constant), (hole, _)]) in text.holes.array_windows().enumerate() {
+        let is_fixed = |c| text.holes[index + 1..].iter().all(|(later, _)| !varies_in(shape, later, c));
+        if is_free(shape, before) && *hole != Hole::Any && !constant.chars().any(is_fixed) {
+            return Err(
+                "a nickname could spell the start of a field that follows free text. Hold that text, or \
+                        hold a character before the field that nothing after it can have, as an id's `pattern` \
+                        can ensure",
+            );
         }
     }
     Ok(())

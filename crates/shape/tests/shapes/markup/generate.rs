@@ -26,9 +26,9 @@ fn holder(rng: &mut Rng) -> Sample {
             "<span class='who'>Welcome, Eve.</span>",
         ),
         (
-            json!({"row": "<h1>{holder} (no. {owner}){any}</h1>"}),
+            json!({"row": "<h1>{holder} (no. {owner}), hello</h1>"}),
             "<h1@>^Ада Marsh^ (no. ^C/17^), hello</h1>",
-            "<h1>Eve (no. 1)</h1>",
+            "<h1>Eve (no. 1), hello</h1>",
         ),
         (
             json!({"row": "<input name='full name' value='{holder}' disabled style='{any}'>"}),

@@ -42,7 +42,13 @@ fn free_text_can_neither_spell_a_field_nor_hide_a_sign() {
     for (text, cause, twin) in [
         ("{any}: {funds} as of {any}", "could spell", "Balance: {funds} as of {any}"),
         ("{any}: {funds} for {holder}", "could spell", "{any}: {funds} on {day}"),
-        ("{any} for {holder} and {any}", "could spell", "{any}, {any} for {holder}"),
+        ("{any} for {holder} and {any}", "could spell", "For {holder} and {any}"),
+        ("{any} for {holder}", "could spell", "{day} for {holder}"),
+        ("{any}, {any} #{tx}", "could spell", "{any}, {any} #{owner}"),
+        ("{any}-{owner}", "could spell", "{any} - {owner}"),
+        ("{any} {owner} {tx}", "could spell", "{any} {owner} {day}"),
+        ("{holder}: {funds} as of {any}", "could spell", "{holder}: {funds}"),
+        ("{kind}: {funds} as of {any}", "could spell", "{owner}: {funds} as of {any}"),
         ("{any}: {kind}", "could spell", "{kind}: {any}"),
         ("{funds} {any}", "hide its sign", "{funds} in {any}"),
         ("{funds} USD {any}", "hide its sign", "{funds} USD"),
@@ -55,10 +61,10 @@ fn free_text_can_neither_spell_a_field_nor_hide_a_sign() {
     }
     let list =
         |row: &str| shape_of(json!({"markup": [{"row": row, "take": "some", "most": 2, "distinct": "tx"}]}));
-    refused(&list("<p>{any} #{tx}<b>{pay}</b></p>"), "count twice");
+    refused(&list("<p>{any} #{tx}<b>{pay}</b></p>"), "could spell");
     Shape::parse(&list("<p>#{tx} {any}<b>{pay}</b></p>")).unwrap();
     let file = json!({"columns": ["A", "B"], "row": ["{any} #{tx}", "{pay}"], "take": "some", "most": 2, "distinct": "tx"});
-    refused(&shape_of(json!({"csv": file})), "count twice");
+    refused(&shape_of(json!({"csv": file})), "could spell");
 }
 
 #[test]

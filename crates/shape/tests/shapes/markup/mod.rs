@@ -20,7 +20,7 @@ fn fields() -> serde_json::Value {
     json!({
         "holder": {"type": "name"},
         "named": {"type": "name", "show": true},
-        "owner": {"type": "id", "digits": 0},
+        "owner": {"type": "id", "pattern": "[A-Za-z0-9/&-]+"},
         "tx": {"type": "id"},
         "funds": {"type": "amount", "like": "$1,234.56", "at_least": "5000"},
         "euros": {"type": "amount", "like": "1\u{202f}234,56\u{a0}€", "show": true},

@@ -150,8 +150,9 @@ fn a_value_ends_at_the_first_occurrence_of_the_constant_after_it() {
     let rig = Rig::new(json!({"markup": [{"row": "<p>for {holder} and {any}</p>"}]}));
     assert_eq!(rig.accepts("<p>for Ada for Bo and Eve and</p></html>"), "holder=Ada for Bo");
     rig.refuses("<p>for &nbsp; and Eve and</p></html>", "markup/0/row", Fault::Type);
-    let rig = Rig::new(json!({"markup": [{"row": "<p>{any} for {holder}</p>"}]}));
-    assert_eq!(rig.accepts("<p>for Ada for Bo</p></html>"), "holder=Ada for Bo");
+    let rig = Rig::new(json!({"markup": [{"row": "<p>{any} for {owner}</p>"}]}));
+    assert_eq!(rig.accepts("<p>for c-17</p></html>"), "owner=c-17");
+    rig.refuses("<p>Mine for c-18 for c-17</p></html>", "markup/0/row", Fault::Type);
 }
 
 #[test]
