@@ -40,6 +40,7 @@ pub(crate) async fn serve(socket: TcpStream, shared: Arc<Shared>) -> io::Result<
     let mut connection = Connection { socket, tls, resealer: None, shared };
     let client_random = timeout(limit, connection.handshake(&log)).await??;
     let mut received = Vec::new();
+    let mut owes_tickets = connection.shared.options.late_tickets;
     loop {
         let request = timeout(IDLE, connection.request(&mut received)).await??;
         let options = &connection.shared.options;
@@ -67,6 +68,10 @@ pub(crate) async fn serve(socket: TcpStream, shared: Arc<Shared>) -> io::Result<
             true => history.heads.push(exchange),
             false => history.exchanges.push(exchange),
         });
+        if std::mem::take(&mut owes_tickets) {
+            let lengths = [style.ticket_len.saturating_sub(1), style.ticket_len];
+            connection.insert(|resealer| lengths.map(|len| resealer.tickets_of(1, len)).concat()).await?;
+        }
         connection.respond(&response, &style).await?;
         if end != End::Open {
             return connection.end(end).await;

@@ -90,6 +90,10 @@ pub struct Options {
     /// In TLS 1.3, send this many tickets before the client's Finished.
     #[arg(long, default_value_t = 0)]
     pub early_tickets: usize,
+    /// In TLS 1.3, send two tickets once the first request has come: one a byte shorter than its `ticket_len`, and one
+    /// of that length.
+    #[arg(long)]
+    pub late_tickets: bool,
     /// In TLS 1.3, send `103 Early Hints` before the client's Finished.
     #[arg(long)]
     pub early_hints: bool,

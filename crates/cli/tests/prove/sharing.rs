@@ -228,6 +228,15 @@ fn tickets_as_long_as_the_markers_answer_do_not_end_a_post() {
 }
 
 #[test]
+fn tickets_of_unequal_lengths_do_not_pass_for_a_page_and_the_markers_answer() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --ignore-close --only tls13 --late-tickets");
+    stage.assert_proves("/api/accounts", &POST);
+    let answer = stage.bank.heads().pop().unwrap().response_len;
+    assert_eq!(stage.assert_proves(&format!("/api/accounts?ticket_len={answer}&delay_ms=2500"), &POST), 1);
+}
+
+#[test]
 fn a_post_that_is_cut_before_the_markers_answer_is_no_proof_and_is_not_sent_again() {
     let mut stage = Stage::new(1, &[]);
     stage.change_bank("--key p256 --ignore-close");

@@ -188,6 +188,38 @@ async fn a_post_does_not_outwait_a_server_that_has_said_close_notify_and_keeps_i
     }
 }
 
+/// Neither bank takes a marker, and both streams end with a record of two bytes and stay open. Only the first bank
+/// keeps its socket after close_notify, so at the second those bytes are the page's.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_bytes_end_a_post_without_a_marker_only_where_close_notify_leaves_the_socket_open() {
+    for (flags, lingers) in [("--linger", true), ("", false)] {
+        let mut stage = Stage::new(1, &[]);
+        stage.change_bank(&format!("--key p256 --only tls13 --pipelined drop {flags}"));
+        let mut query = String::new();
+        if !lingers {
+            tokio::task::block_in_place(|| stage.assert_proves("/api/accounts?end=open", &[]));
+            query = format!("end=open&record={}", stage.bank.exchanges()[0].response_len - 2);
+        }
+        let sent = stage.bank.exchanges().len();
+        let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+        let mut show = puppet.show(stage.prove_with(&client, stage.request_for(&query).body("a=1")));
+        tokio::select! {
+            () = show.until("the question", |world| world.has("receiving") && stage.bank.heads().len() == 2) => {}
+            never = creep(&puppet, |_| {}) => never,
+        }
+        let limit = puppet.world().now + Duration::from_secs(if lingers { 25 } else { 5 });
+        tokio::select! {
+            () = show.until("the silence", |world| world.has("attesting") || world.now >= limit) => {}
+            never = tick(&puppet, 25) => never,
+        }
+        assert_eq!(puppet.world().has("attesting"), lingers);
+        if lingers {
+            show.finish().await.unwrap();
+        }
+        assert_eq!(stage.bank.exchanges().len(), sent + 1);
+    }
+}
+
 /// In TLS 1.3, two bytes of a page make a record that is as long as close_notify.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_post_outwaits_a_pause_after_two_bytes_at_a_server_that_keeps_its_socket() {
@@ -320,6 +352,23 @@ async fn silence_ends_a_post(delay: u64, silence: u64, declared_ms: Option<u64>)
 async fn a_post_ends_after_the_silence_that_its_template_declares_and_no_sooner() {
     assert!(silence_ends_a_post(0, 3, Some(3000)).await, "it waits for longer");
     assert!(!silence_ends_a_post(0, 2, Some(3000)).await, "a pause was taken for the page's end");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tickets_of_unexpected_lengths_do_not_start_the_silence_that_ends_a_post() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --only tls13 --pipelined close --late-tickets");
+    let template = stage.write_three_requests(|request| {
+        request["repeatable"] = false.into();
+        request["url"] = format!("{}?delay_ms=200000", request["url"].as_str().unwrap()).into();
+    });
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+    let options = crate::template::options();
+    let mut show = puppet.show(client.prove_template(&template, ok(stage.values().into()), &options));
+    show.until("a ticket", |world| world.has("receiving")).await;
+    puppet.change(skip(14));
+    show.advance(100).await;
+    assert!(!puppet.world().has("attesting"), "the page hadn't begun");
 }
 
 /// The clock moves only with the download, at 5 Mbit/s, and until that stops the bank isn't heard. A bank that

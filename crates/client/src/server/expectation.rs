@@ -21,6 +21,10 @@ pub struct Expectation {
     pub(super) patience: Duration,
     /// A brief silence is also enough once the records end as the marker's answer does.
     pub(super) marker_answer: Option<MarkerAnswer>,
+    /// Whether a wrong guess loses the page for good.
+    pub(super) is_once: bool,
+    /// Whether a template stated the patience, so that no guess may shorten it.
+    is_declared: bool,
 }
 
 /// How a stretch of reading ended.
@@ -38,22 +42,27 @@ impl Expectation {
     /// For several requests in one session, whose server should close or answer the marker.
     pub const SHARED: Self = Self::brief_from(usize::MAX, BETWEEN_ANSWERS);
     /// For a request that is sent only once. A wrong guess loses its page for good, so it waits as for a stall.
-    pub const ONCE: Self = Self::brief_from(usize::MAX, STALL);
+    pub const ONCE: Self = Self { is_once: true, ..Self::brief_from(usize::MAX, STALL) };
     /// For a reader that has the keys, and so needs no silence.
     pub const AT_ONCE: Self = Self::brief_from(usize::MAX, Duration::ZERO);
 
     const fn brief_from(length: usize, patience: Duration) -> Self {
-        Self { length, patience, marker_answer: None }
+        Self { length, patience, marker_answer: None, is_once: false, is_declared: false }
     }
 
     /// Like [`ONCE`](Self::ONCE), in a proof of several sessions.
     pub(crate) fn once_among(others: &SharedSilence) -> Self {
-        Self::brief_from(usize::MAX, others.share)
+        Self { patience: others.share, ..Self::ONCE }
     }
 
     /// For a request that is sent only once, whose template says how much silence ends its response.
     pub(crate) fn declared(silence: Duration) -> Self {
-        Self::brief_from(usize::MAX, silence)
+        Self { patience: silence, is_declared: true, ..Self::ONCE }
+    }
+
+    /// Whether nothing but close_notify could spare the response a long silence, if its server keeps the socket.
+    pub(super) fn needs_close_notify(self) -> bool {
+        self.is_once && !self.is_declared && self.marker_answer.is_none()
     }
 
     /// For a record of requests that ends with the marker, if there is an `answer` to look for.

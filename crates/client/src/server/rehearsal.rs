@@ -55,7 +55,22 @@ impl<P: Platform> Context<P> {
         let direct = self.connect_directly(target).await?;
         let patience = FIRST_ANSWER + 2 * direct.server.round_trip;
         let mut answering = direct.send(&record).await?;
-        self.observe(&mut answering, &pipeline, patience).await
+        let habits = self.observe(&mut answering, &pipeline, patience).await;
+        // Some servers send their tickets only once a request has come.
+        self.ticket_lengths(target).note_count(&answering.response.collector.ticket_lengths());
+        habits
+    }
+
+    /// Whether the server answers a lone request with close_notify, and then keeps its socket.
+    pub async fn lingers(&self, target: Target<'_>) -> bool {
+        let asking = async {
+            let request = marker(&target.authority());
+            let mut answering = self.connect_directly(target).await?.send(request.as_bytes()).await?;
+            answering.read_all(&Pipeline::single("HEAD")).await?;
+            let end = answering.response.await_close().await?;
+            Ok::<_, Error>(end == End::Quiet && answering.plaintext()?.close_notify())
+        };
+        Box::pin(asking).await.unwrap_or(false)
     }
 
     /// Reads a rehearsal's answers, of which the first may take as long as `patience`.

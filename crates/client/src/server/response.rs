@@ -5,11 +5,19 @@
 //! the rest of that response looked like tells the next session how long to wait. Where there can be no next
 //! session, the marker's answer takes the guess's place: see [`habits`](super::habits).
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    future::{pending, ready},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use blindnotary_tls::{self as tls, Collector, record::ALERT_LEN};
 
-use futures::FutureExt;
+use futures::{
+    FutureExt,
+    future::{join, maybe_done},
+};
 
 use super::expectation::STALL;
 pub use super::expectation::{End, Expectation};
@@ -70,11 +78,22 @@ impl<'a, P: Platform> Response<'a, P> {
 
     /// Reads until the response seems to have ended. It must first grow past where it last seemed to.
     pub async fn read(&mut self, expectation: Expectation, grew: impl FnMut(usize)) -> Result<End, Error> {
+        self.read_asking(expectation, grew, ready(false)).await
+    }
+
+    /// Like [`read`](Self::read). `lingers` tells whether the server keeps its socket after close_notify, and is polled
+    /// only once that matters.
+    pub async fn read_asking(
+        &mut self,
+        expectation: Expectation,
+        grew: impl FnMut(usize),
+        lingers: impl Future<Output = bool>,
+    ) -> Result<End, Error> {
         let platform = self.server.platform;
         let left = (self.began + WHOLE).saturating_sub(platform.now());
         let read = match left.is_zero() {
             true => None,
-            false => within(platform, left, self.read_without_limit(expectation, grew)).await,
+            false => within(platform, left, self.read_without_limit(expectation, grew, lingers)).await,
         };
         read.unwrap_or_else(|| {
             let message = format!("the server's response hadn't ended after {} s", WHOLE.as_secs());
@@ -95,14 +114,19 @@ impl<'a, P: Platform> Response<'a, P> {
         &mut self,
         expectation: Expectation,
         mut grew: impl FnMut(usize),
+        lingers: impl Future<Output = bool>,
     ) -> Result<End, Error> {
+        let mut lingers = pin!(maybe_done(lingers));
         let platform = self.server.platform;
         while !self.collector.alerted() {
             let length = self.collector.data_len();
+            let sure_length = if expectation.is_once { self.collector.sure_data_len() } else { length };
             let may_end = self.may_end();
             // A page's own head is the likeliest thing to look like the answer, and nothing comes before that.
             let marked = (expectation.marker_answer)
-                .filter(|answer| length > answer.len + ALERT_LEN && answer.ends(self.collector.records()))
+                .filter(|answer| {
+                    sure_length > answer.len + ALERT_LEN && answer.ends(self.collector.records())
+                })
                 .filter(|_| !self.collector.may_all_be_tickets());
             let mut shared = None;
             let limit = match may_end {
@@ -110,7 +134,10 @@ impl<'a, P: Platform> Response<'a, P> {
                 true if length < expectation.length.max(1) && marked.is_none() => {
                     shared = self.shared_silence.as_deref();
                     let at_most = shared.map(|shared| shared.at_most(self.began, platform.now()));
-                    expectation.patience.min(at_most.unwrap_or(Duration::MAX))
+                    // The page may not have begun.
+                    let patience =
+                        if expectation.is_once && sure_length == 0 { STALL } else { expectation.patience };
+                    patience.min(at_most.unwrap_or(Duration::MAX))
                 }
                 // A server that splits the answer splits pages too, and a part of one may end alike.
                 true if marked.is_some_and(|answer| answer.is_split) => BRIEF_AT_MOST,
@@ -127,6 +154,18 @@ impl<'a, P: Platform> Response<'a, P> {
                     platform.sleep(more).await;
                 }
             };
+            let seems_closed = may_end && expectation.needs_close_notify() && self.collector.seems_closed();
+            let closed = async {
+                if seems_closed {
+                    // Most servers hang up at once, and needn't be asked.
+                    platform.sleep(BRIEF).await;
+                    join(lingers.as_mut(), platform.sleep(BRIEF_AT_MOST - BRIEF)).await;
+                }
+                if !seems_closed || lingers.as_mut().output_mut() != Some(&mut true) {
+                    pending().await
+                }
+            };
+            let silence = race(silence, closed);
             let Some(bytes) = race(self.server.receive().map(Some), silence.map(|()| None)).await else {
                 // What seemed to be the response has meanwhile turned out to be tickets.
                 if may_end && !self.may_end() {

@@ -1,6 +1,6 @@
 //! Where the response starts among the server's records. Tickets and alerts are under the same key, and look like data.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::keys::Keys;
 use crate::record::{ALERT_LEN, ContentType, Records};
@@ -10,17 +10,35 @@ const MAX_LEADING: usize = 8;
 
 /// The lengths of a server's tickets, as far as an ordinary handshake has shown them. Clones share them.
 #[derive(Clone, Default)]
-pub struct TicketLengths(Arc<Mutex<Option<Vec<usize>>>>);
+pub struct TicketLengths(Arc<Mutex<Shown>>);
+
+#[derive(Default)]
+struct Shown {
+    lengths: Option<Vec<usize>>,
+    /// The most tickets that one connection had.
+    count: usize,
+}
 
 impl TicketLengths {
     /// Notes those that have come so far.
     pub fn set(&self, lengths: Vec<usize>) {
-        *self.0.lock().expect("no holder panics") = Some(lengths);
+        self.note_count(&lengths);
+        self.shown().lengths = Some(lengths);
+    }
+
+    /// Notes how many came on some ordinary connection. A server's count is steadier than its lengths.
+    pub fn note_count(&self, lengths: &[usize]) {
+        let mut shown = self.shown();
+        shown.count = shown.count.max(lengths.iter().filter(|&&len| len != ALERT_LEN).count());
     }
 
     /// None until that handshake has ended.
     pub fn get(&self) -> Option<Vec<usize>> {
-        self.0.lock().expect("no holder panics").clone()
+        self.shown().lengths.clone()
+    }
+
+    fn shown(&self) -> MutexGuard<'_, Shown> {
+        self.0.lock().expect("no holder panics")
     }
 }
 
@@ -62,13 +80,23 @@ impl Leading {
 
     /// The lengths of the records that seem to come before the response.
     pub fn skipped(&self) -> impl Iterator<Item = usize> {
-        let early = self.request.as_ref().map_or(usize::MAX, |(early, _)| *early);
+        self.skipped_after(0)
+    }
+
+    /// The lengths of the first `count` records, and of later ones that seem to come before the response.
+    fn skipped_after(&self, count: usize) -> impl Iterator<Item = usize> {
+        let early = self.request.as_ref().map_or(usize::MAX, |(early, _)| count.max(*early));
         let numbered = self.lengths.iter().copied().enumerate();
         numbered.take_while(move |&(number, len)| number < early || self.is_expected(len)).map(|(_, len)| len)
     }
 
     pub fn skipped_len(&self) -> usize {
         self.skipped().sum()
+    }
+
+    /// Like [`Self::skipped_len`], but skips at least as many records as the server is known to send tickets.
+    pub fn doubtful_len(&self) -> usize {
+        self.skipped_after(self.request.as_ref().map_or(0, |(_, tickets)| tickets.shown().count)).sum()
     }
 
     /// Whether the tickets' lengths are known, and a record was skipped that has none of them.
@@ -113,6 +141,18 @@ mod tests {
         assert_eq!(skipped(&[], &[200, ALERT_LEN]), 202);
         assert_eq!(skipped(&[], &[200; 20]), 200 * MAX_LEADING);
         assert_eq!(skipped(&[1; 20], &[]), MAX_LEADING);
+    }
+
+    #[test]
+    fn as_many_records_as_the_server_sends_tickets_are_doubtful_whatever_their_lengths() {
+        let tickets = TicketLengths::default();
+        tickets.set(vec![200, ALERT_LEN]);
+        let doubtful = |before, after| around_a_request(before, after, &tickets).doubtful_len();
+        assert_eq!(doubtful(&[], &[201, 202, 500]), 201);
+        tickets.note_count(&[190, 210]);
+        assert_eq!(doubtful(&[], &[201, 202, 500]), 403);
+        assert_eq!(doubtful(&[201], &[202, 200, 500]), 603);
+        assert_eq!(doubtful(&[201, 202], &[203]), 403);
     }
 
     #[test]
