@@ -186,6 +186,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A POST's whole page was thrown away if the relay died afterwards](post-page-lost-with-relay.md)
 - [A POST could be sent into a relay that had just frozen](post-sent-into-frozen-relay.md)
 - [A POST took 32 s at a server that keeps its socket after close_notify](post-waits-after-close-notify.md)
+- [A POST in TLS 1.3 waited a minute, or ended at a ticket](post-without-the-servers-keystream.md)
 
 ## Failover, waits and advice
 
