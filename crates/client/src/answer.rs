@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindnotary_proof::{Completeness, completeness};
 use blindnotary_tls::Plaintext;
 
-use crate::error::{Advice, Error, Kind, Party};
+use crate::error::{Advice, Error, Kind, Party, SOON};
 
 /// The wait suggested after a server says that it is busy or failing.
 const SERVERS_REST: Duration = Duration::from_secs(10);
@@ -16,27 +16,42 @@ pub struct ResponseSummary {
     pub status: u16,
     pub is_html: bool,
     pub asks_for_password: bool,
+    pub retry_after: Option<Duration>,
     /// Whether the server has been [found](crate::server::filter) to refuse this program, whatever the login.
     pub client_refused: bool,
 }
 
 impl ResponseSummary {
-    pub fn new(status: u16, content_type: Option<&str>, response: &[u8]) -> Self {
-        let is_html = content_type.is_some_and(|media| media.to_ascii_lowercase().contains("html"));
+    /// There is none unless the response was `judged` whole. `data` has it, and any others of its session.
+    pub fn new(judged: &Completeness, data: &[u8]) -> Option<Self> {
+        let &Completeness::Complete { status, ref content_type, retry_after, .. } = judged else {
+            return None;
+        };
+        let is_html = content_type.as_ref().is_some_and(|media| media.to_ascii_lowercase().contains("html"));
         let fields = [&b"type=password"[..], b"type=\"password\"", b"type='password'"];
         let asks_for_password =
-            is_html && fields.iter().any(|field| memchr::memmem::find(response, field).is_some());
-        Self { status, is_html, asks_for_password, client_refused: false }
+            is_html && fields.iter().any(|field| memchr::memmem::find(data, field).is_some());
+        Some(Self { status, is_html, asks_for_password, retry_after, client_refused: false })
     }
 
     /// There is none unless the response is whole.
     pub fn of(response: &Plaintext, method: &str) -> Option<Self> {
-        match completeness(response, method).ok()? {
-            Completeness::Complete { status, content_type, .. } => {
-                Some(Self::new(status, content_type.as_deref(), &response.data))
-            }
-            Completeness::Incomplete { .. } => None,
-        }
+        Self::new(&completeness(response, method).ok()?, &response.data)
+    }
+
+    /// Whether the server says that it is busy or failing.
+    pub fn is_busy(self) -> bool {
+        matches!(remedy(self.status), Some((Advice::Retry(_), _)))
+    }
+
+    /// Whether the server asks for no further request just now.
+    pub fn asks_to_wait(self) -> bool {
+        self.status == 429 || (self.is_busy() && self.retry_after.is_some())
+    }
+
+    /// The failure that it stands for, unless its status is 2xx.
+    pub fn refusal(self) -> Option<Error> {
+        refusal(self.status, self.retry_after)
     }
 
     /// Whether it looks like the page of a front end that filters clients.
@@ -58,7 +73,7 @@ impl ResponseSummary {
             };
             // An expired login or a busy server says nothing of the template.
             let mismatch = error.mismatch.filter(|_| advice == Advice::FixInput);
-            return Error::new(Kind::Status, Party::Server, message).advising(advice).reporting(mismatch);
+            return of_status(message, advice, self.retry_after).reporting(mismatch);
         }
         let lacks_field = error.kind == blindnotary_proof::Kind::Selector;
         if lacks_field && (self.asks_for_password || (self.is_html && !wants_html)) {
@@ -78,10 +93,21 @@ pub fn client_refused() -> Error {
 }
 
 /// The failure that a status other than 2xx stands for.
-pub fn refusal(status: u16) -> Option<Error> {
+pub fn refusal(status: u16, retry_after: Option<Duration>) -> Option<Error> {
     let (advice, remedy) = remedy(status)?;
     let message = format!("the server answered with status {status}; {remedy}");
-    Some(Error::new(Kind::Status, Party::Server, message).advising(advice))
+    Some(of_status(message, advice, retry_after))
+}
+
+fn of_status(message: String, advice: Advice, retry_after: Option<Duration>) -> Error {
+    let error = Error::new(Kind::Status, Party::Server, message);
+    match (advice, retry_after) {
+        (Advice::Retry(_), Some(wait)) => {
+            let error = error.noting(format_args!("it asks for a wait of {} s", wait.as_secs()));
+            error.advising(Advice::Retry(wait.max(SOON))).because("retry_after")
+        }
+        _ => error.advising(advice),
+    }
 }
 
 /// What to do about a status that isn't 2xx, for a program and in words.

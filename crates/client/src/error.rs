@@ -207,7 +207,8 @@ impl Error {
         self.kind.name()
     }
 
-    /// Where a page doesn't satisfy a template, a stable name for how, such as `unmet` for a bound.
+    /// Where a page doesn't satisfy a template, a stable name for how, such as `unmet` for a bound. It is
+    /// `retry_after` if the advised wait is the server's own.
     pub fn reason(&self) -> Option<&'static str> {
         self.reason
     }
@@ -284,6 +285,10 @@ impl Error {
 
     pub(crate) fn advising(self, advice: Advice) -> Self {
         Self { advice, ..self }
+    }
+
+    pub(crate) fn because(self, reason: &'static str) -> Self {
+        Self { reason: Some(reason), ..self }
     }
 
     pub(crate) fn noting(self, remark: impl fmt::Display) -> Self {

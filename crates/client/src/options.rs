@@ -45,7 +45,7 @@ impl Proved {
     /// Fails unless the status is 2xx.
     pub fn check_status(&self) -> Result<(), Error> {
         let refusal = self.stats.client_refused.then(answer::client_refused);
-        let refusal = refusal.or_else(|| answer::refusal(self.verified.status()));
+        let refusal = refusal.or_else(|| answer::refusal(self.verified.status(), self.stats.retry_after));
         refusal.map_or(Ok(()), |error| Err(self.stats.effects.advise(error)))
     }
 

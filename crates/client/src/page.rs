@@ -83,9 +83,15 @@ async fn prove_since<P: Platform>(
     match outcome.await {
         Ok(proved) => {
             let elapsed = context.platform.now() - started;
-            let client_refused = proved.stats.client_refused;
+            let Stats { client_refused, retry_after, .. } = proved.stats;
             Ok(Proved {
-                stats: Stats { redirects: hop.redirects, elapsed, client_refused, ..fetch.stats() },
+                stats: Stats {
+                    redirects: hop.redirects,
+                    elapsed,
+                    client_refused,
+                    retry_after,
+                    ..fetch.stats()
+                },
                 ..proved
             })
         }
@@ -154,7 +160,11 @@ impl Hop {
         let attached = checked.expect("the order said how to prove it").and_then(|checked| {
             checked.attach(slice::from_ref(&capture.attestation), slice::from_ref(&fleet.access.trust))
         });
-        let stats = Stats { client_refused: answers[0].client_refused, ..Stats::default() };
+        let stats = Stats {
+            client_refused: answers[0].client_refused,
+            retry_after: answers[0].retry_after,
+            ..Stats::default()
+        };
         match attached.map_err(|error| answers[0].explain(error, self.options.wants_html())) {
             Ok((proof, verified)) => Ok(Proved { proof, verified, capture, stats }),
             Err(error) => Err(error.with_capture(capture)),

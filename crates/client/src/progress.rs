@@ -38,6 +38,11 @@ pub enum Progress<'a> {
         /// What went wrong.
         cause: &'a Error,
     },
+    /// One of a template's optional cookies can't go along.
+    LeavingOut {
+        /// The cookie's name.
+        cookie: &'a str,
+    },
     /// A redirect is being followed with a new session.
     Redirected {
         /// The redirect's status.
@@ -65,6 +70,12 @@ impl fmt::Display for Progress<'_> {
             Self::Attesting => write!(f, "Logging the commitment"),
             Self::Proving => write!(f, "Making and checking the proof"),
             Self::Retrying { cause } => write!(f, "Trying again: {cause}"),
+            Self::LeavingOut { cookie } => {
+                write!(
+                    f,
+                    "Leaving out the cookie {cookie:?}, which has a character that the template rules out"
+                )
+            }
             Self::Redirected { status } => write!(f, "Following a redirect ({status})"),
         }
     }
@@ -96,6 +107,8 @@ pub struct Stats {
     pub elapsed: Duration,
     /// Whether the proof is of a 403 with which the server refuses this program, whatever the login.
     pub client_refused: bool,
+    /// The wait that the proved response asks for, by Retry-After.
+    pub retry_after: Option<Duration>,
     /// Pass through this any failure of your own that follows the proof, such as a file that can't be written.
     pub effects: Effects,
 }

@@ -113,6 +113,12 @@ impl Accepted {
         let login =
             login.ok_or_else(|| refused("template", "the template has no https address under `login`"))?;
         let mut sites = Vec::from_iter(site_at(login.as_str()));
+        let signed_site = || template.with_values(&[]).ok().and_then(|it| site_at(it.login()?));
+        if template.requests().iter().any(|it| it.has_lenders_host())
+            && signed_site().as_ref() != sites.first()
+        {
+            return Err(refused("template", "the template's signature doesn't cover the site of its login"));
+        }
         for request in template.all_requests() {
             // The client would refuse it too, but only after the borrower had logged in.
             let is_shown_login = |name: &&str| template.hole(name).shown && request.may_log_in_with(name);
@@ -128,11 +134,23 @@ impl Accepted {
                 return Err(refused("template", problem));
             }
             let site = site_of(host).to_owned();
+            if request.has_lenders_host() && site == host {
+                return Err(refused(
+                    "template",
+                    format!("the template's signature doesn't cover the site {site}"),
+                ));
+            }
             if !sites.contains(&site) {
                 sites.push(site);
             }
         }
         Ok(Self { ask, origin: origin.clone(), template, login, sites })
+    }
+
+    /// The bank, as the borrower knows it. Where the lender names one of a site's tenants, that is the tenant's host.
+    pub fn bank(&self) -> &str {
+        let tenant = self.template.requests().iter().find(|request| request.has_lenders_host());
+        tenant.map_or(&self.sites[0], |request| request.host())
     }
 
     /// Whether all of the template's requests are GETs, which the flow may send again by itself.

@@ -71,13 +71,13 @@ pub(crate) fn hash(text: impl AsRef<[u8]>) -> String {
     hex::encode(Sha256::digest(text))
 }
 
-/// Whether a hole is a customer's number: the template's link, which stands only in paths and which a page repeats.
+/// Whether a hole is a customer's number: the template's link, which stands only in paths and which a page gives unasked.
 /// Counting under that would pass each login's losses on to its owner's next.
 fn is_customer(template: &Template, name: &str) -> bool {
     let mut places = template.all_requests().flat_map(Request::holes).filter(|(other, _)| *other == name);
     template.link() == Some(name)
         && places.all(|(_, place)| *place == Place::Path)
-        && template.all_requests().any(|request| request.may_give(name))
+        && template.all_requests().any(|it| it.may_give(name) && it.holes().all(|(sent, _)| sent != name))
 }
 
 /// The hash and the role of each value that the template's requests hide, but for the browser's own headers and a
@@ -86,7 +86,7 @@ fn hidden(template: &Template, values: &Values) -> BTreeMap<String, Role> {
     let mut roles = BTreeMap::new();
     for request in template.all_requests() {
         let is_counted = |(name, place): &(&str, &Place)| {
-            !(template.hole(name).shown || matches!(place, Place::Header(_)) || is_customer(template, name))
+            !(matches!(place, Place::Header(_)) || is_customer(template, name))
         };
         let holes = request.holes().filter(is_counted).filter_map(|(name, _)| values.get(name));
         let cookies = request.optional_cookies(values).map(|(_, value)| value.trim_matches('"'));

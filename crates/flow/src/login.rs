@@ -1,7 +1,7 @@
 //! Which values a login gives a template, and whether the bank accepts it, without spending a session to find out.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use blindnotary_client::{ALLOW_READS, Choices, check_sending, login_parts};
+use blindnotary_client::{ALLOW_BODIES, ALLOW_READS, Choices, check_sending, login_parts};
 use blindnotary_page::{Edition, Quantity, body::Page, tape::Tape};
 use blindnotary_template::{
     Observed, Template, Values,
@@ -99,10 +99,15 @@ fn head_of(status: u16, headers: &[(String, String)], length: usize) -> Zeroizin
     format!("HTTP/1.1 {status} OK\r\n{lines}Content-Length: {length}\r\n\r\n").into()
 }
 
-/// Only templates that the marketplace has signed are run, and it vouches for their GETs. The review lists all that
-/// needs consent, and nothing is shared until the borrower presses Share.
+/// Only templates that the marketplace has signed are run, and it vouches for their GETs. The borrower has approved each
+/// body of the template's own on the first screen. The review lists all that needs consent, and nothing is shared until
+/// they press Share.
 pub(crate) fn choices() -> Choices {
-    Choices { allow: vec![ALLOW_READS.to_owned()], will_review: true, ..Choices::default() }
+    Choices {
+        allow: vec![ALLOW_READS.to_owned(), ALLOW_BODIES.to_owned()],
+        will_review: true,
+        ..Choices::default()
+    }
 }
 
 /// The values by which one login is told from another.
@@ -115,7 +120,7 @@ pub(crate) struct Login {
     pub identity: Identity,
     /// Why nothing may be sent yet.
     pub hindrance: Option<String>,
-    /// Whether the bank has given its own script what the template asks for. A navigation's 200 may be a login form.
+    /// Whether the bank has given its own script or form what the template asks for. A link's 200 may be a login page.
     pub is_served: bool,
     /// Whether the bank has yet to answer its own script's request for that.
     pub is_under_way: bool,
@@ -140,7 +145,7 @@ impl Login {
         };
         let has_script_got = |index: usize, status| {
             let mut own = matches[index].iter().filter_map(|&at| sightings.get(at));
-            own.any(|it| it.by_script && it.status == status)
+            own.any(|it| (it.by_script || it.seen.method != "GET") && it.status == status)
         };
         let requests = || template.requests().iter().enumerate();
         let identity =
@@ -165,10 +170,13 @@ impl Login {
             .into()
     }
 
-    /// The first of the template's requests that the host can safely make in the ordinary way, and its index.
+    /// The first of the template's requests that the host can safely make in the ordinary way, and its index. Only
+    /// the author vouches that a POST is harmless, so none is sent but for the proof itself.
     pub fn rehearsal(&self, template: &Template) -> Option<(usize, SeenRequest)> {
         let requests = template.requests().iter().enumerate();
-        let mut safe = requests.filter(|(_, request)| request.repeatable() && self.hindrance.is_none());
+        let mut safe = requests.filter(|(_, request)| {
+            request.method() == "GET" && request.repeatable() && self.hindrance.is_none()
+        });
         safe.find_map(|(index, _)| Some((index, as_fetch(template, index, &self.values)?)))
     }
 }

@@ -1,5 +1,7 @@
 //! Telling a borrower whether the response that it committed to is whole.
 
+use std::time::Duration;
+
 use blindnotary_tls::Plaintext;
 
 use crate::{
@@ -21,12 +23,25 @@ pub enum Completeness {
         content_type: Option<String>,
         /// The value of each Set-Cookie header.
         set_cookies: Vec<Vec<u8>>,
+        /// The wait that the Retry-After header asks for.
+        retry_after: Option<Duration>,
     },
     /// It is the beginning of one.
     Incomplete {
         /// How many bytes are still to come, if a Content-Length tells.
         missing: Option<u64>,
     },
+}
+
+/// The wait that a response asks for, up to a day. `header` gives its headers by their names in lower case. A date counts
+/// from the response's own, since this machine's clock may differ.
+pub fn retry_after<'a>(header: impl Fn(&str) -> Option<&'a str>) -> Option<Duration> {
+    const LONGEST: Duration = Duration::from_secs(24 * 3600);
+    let date = |name| httpdate::parse_http_date(header(name)?.trim()).ok();
+    let seconds = header("retry-after")?.trim().parse().ok().map(Duration::from_secs);
+    let wait =
+        seconds.or_else(|| Some(date("retry-after")?.duration_since(date("date")?).unwrap_or_default()));
+    wait.map(|wait| wait.min(LONGEST))
 }
 
 /// Judges the answer to one request with `method`, and no marker. An error means that no more bytes could help.
@@ -49,7 +64,12 @@ pub fn completeness_of_each(plaintext: &Plaintext, pipeline: &Pipeline) -> Resul
     };
     let complete = |Response { head, mut content_types, .. }| {
         let cookies = head.headers.iter().filter(|header| header.is("set-cookie"));
+        let text = |name: &str| {
+            let header = head.headers.iter().find(|header| header.is(name))?;
+            str::from_utf8(&plaintext.data[header.value.clone()]).ok()
+        };
         Ok(Completeness::Complete {
+            retry_after: retry_after(text),
             status: head.status,
             content_type: content_types.pop(),
             location: http::value(&head.headers, "location", &mut tape)?,
@@ -57,4 +77,23 @@ pub fn completeness_of_each(plaintext: &Plaintext, pipeline: &Pipeline) -> Resul
         })
     };
     responses.pages.into_iter().map(complete).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_wait_is_in_seconds_or_counts_from_the_responses_date() {
+        let date = "Fri, 08 Jan 2027 10:00:00 GMT";
+        for (text, seconds) in [
+            (" 60", Some(60)),
+            ("Fri, 08 Jan 2027 10:02:00 GMT", Some(120)),
+            ("Fri, 08 Jan 2027 09:00:00 GMT", Some(0)),
+            ("99999999999", Some(86_400)),
+            ("-1", None),
+            ("soon", None),
+        ] {
+            let wait = super::retry_after(|name| Some(if name == "date" { date } else { text }));
+            assert_eq!(wait.map(|it| it.as_secs()), seconds, "{text}");
+        }
+    }
 }

@@ -68,7 +68,7 @@ pub use blindnotary_tls::Roots;
 pub use blindnotary_trust::Trust;
 pub use blindnotary_zk::relation::HeadStart;
 pub use capture::{Capture, Kept, TemplateCapture};
-pub use completeness::{Completeness, completeness, completeness_of_each};
+pub use completeness::{Completeness, completeness, completeness_of_each, retry_after};
 pub use consent::{ConsentItem, ConsentKind, has_code};
 pub use contents::Contents;
 pub use disclosure::{DiscloseOptions, Disclosure};

@@ -1,6 +1,9 @@
-//! Sets of printable ASCII characters.
+//! Sets of printable ASCII characters, with all other characters or with none.
 
 use std::{fmt, str::FromStr};
+
+/// In a class, stands for every character beyond ASCII.
+const OTHERS: &str = "…";
 
 /// The characters that a hole's value may have. It is written as a class, such as `A-Za-z0-9_-`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,20 +16,34 @@ impl Alphabet {
     pub(crate) const PRINTABLE: Self = Self::range(b' ', b'~');
     /// RFC 6265's `cookie-octet`.
     pub const COOKIE: Self = Self::PRINTABLE.without(b" \",;\\");
+    /// Every byte beyond ASCII. They share the bit of DEL, which no alphabet has.
+    pub(crate) const BEYOND_ASCII: Self = Self(1 << 127);
 
     const fn range(first: u8, last: u8) -> Self {
         Self((u128::MAX << first) & (u128::MAX >> (127 - last)))
     }
 
     pub(crate) const fn with(self, bytes: &[u8]) -> Self {
-        match bytes {
-            [] => self,
-            [first, rest @ ..] => Self(self.0 | 1 << *first).with(rest),
+        let (mut bits, mut rest) = (self.0, bytes);
+        while let [first, later @ ..] = rest {
+            bits |= 1 << *first;
+            rest = later;
         }
+        Self(bits)
     }
 
     pub(crate) const fn without(self, bytes: &[u8]) -> Self {
         Self(self.0 & !Self(0).with(bytes).0)
+    }
+
+    pub(crate) const fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    /// The same, with every character of `text` that isn't a control character of ASCII.
+    pub fn widened_for(self, text: &str) -> Self {
+        let ascii = Vec::from_iter(text.bytes().filter(|&byte| Self::PRINTABLE.contains(byte)));
+        if text.is_ascii() { self } else { self.union(Self::BEYOND_ASCII) }.with(&ascii)
     }
 
     pub(crate) fn intersection(self, other: Self) -> Self {
@@ -45,12 +62,12 @@ impl Alphabet {
 
     /// Whether it has this byte.
     pub fn contains(self, byte: u8) -> bool {
-        byte < 128 && self.0 >> byte & 1 == 1
+        byte != 127 && self.0 >> byte.min(127) & 1 == 1
     }
 
     /// Its characters, in order.
     pub fn bytes(self) -> Vec<u8> {
-        (0..128).filter(|&byte| self.contains(byte)).collect()
+        (0..=u8::MAX).filter(|&byte| self.contains(byte)).collect()
     }
 
     /// Whether it has every byte of `text`.
@@ -66,11 +83,12 @@ impl FromStr for Alphabet {
     fn from_str(class: &str) -> Result<Self, Self::Err> {
         const EXPECTED: &str = "expected a class of printable ASCII characters, such as A-Za-z0-9._-";
         let class = class.strip_prefix('[').and_then(|inner| inner.strip_suffix(']')).unwrap_or(class);
-        if class.is_empty() || class.starts_with('^') || !Self::PRINTABLE.spells(class.as_bytes()) {
+        let ascii = class.replace(OTHERS, "");
+        if class.is_empty() || class.starts_with('^') || !Self::PRINTABLE.spells(ascii.as_bytes()) {
             return Err(EXPECTED);
         }
-        let mut alphabet = Self(0);
-        let mut rest = class.as_bytes();
+        let mut alphabet = if class.contains(OTHERS) { Self::BEYOND_ASCII } else { Self(0) };
+        let mut rest = ascii.as_bytes();
         loop {
             (alphabet, rest) = match rest {
                 [] => return Ok(alphabet),
@@ -84,7 +102,7 @@ impl FromStr for Alphabet {
 
 impl fmt::Display for Alphabet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut rest = self.without(b"-");
+        let mut rest = self.without(b"-").beyond(Self::BEYOND_ASCII);
         for (first, last) in [(b'A', b'Z'), (b'a', b'z'), (b'0', b'9')] {
             let range = Self::range(first, last);
             if rest.intersection(range) == range {
@@ -93,6 +111,7 @@ impl fmt::Display for Alphabet {
             }
         }
         f.write_str(&String::from_utf8_lossy(&rest.bytes()))?;
+        f.write_str(if self.contains(u8::MAX) { OTHERS } else { "" })?;
         f.write_str(if self.contains(b'-') { "-" } else { "" })
     }
 }

@@ -26,7 +26,7 @@ impl Template {
                 };
                 add(name.to_owned(), place);
             }
-            for entry in &request.optional_cookies {
+            for (entry, _) in &request.optional_cookies {
                 add(entry.clone(), "an optional cookie".to_owned());
             }
         }

@@ -105,6 +105,8 @@ impl fmt::Display for Hole {
 pub enum Place {
     /// A segment of the path.
     Path,
+    /// The value with this name after a `;` in the path.
+    Parameter(String),
     /// The value with this name in the query.
     Query(String),
     /// This cookie's value.
@@ -126,9 +128,9 @@ impl Place {
     pub(crate) fn widest_alphabet(&self) -> Alphabet {
         match self {
             // Servers decode a path before they split it, so it can have no percent sign.
-            Self::Path => Alphabet::WORD.with(b".~!$'()*+,=:@"),
+            Self::Path | Self::Parameter(_) => Alphabet::WORD.with(b".~!$'()*+,=:@"),
             Self::Query(_) | Self::Form(_) => Alphabet::WORD.with(b".~!$'()*+,=:@/%"),
-            Self::Cookie(_) => Alphabet::COOKIE,
+            Self::Cookie(_) => Alphabet::PRINTABLE.without(b";").union(Alphabet::BEYOND_ASCII),
             Self::Header(_) => Alphabet::PRINTABLE,
             Self::JsonString => Alphabet::PRINTABLE.without(b"\"\\"),
             Self::JsonNumber => Alphabet::DIGITS.with(b".-"),
@@ -142,6 +144,7 @@ impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Path => f.write_str("a path segment"),
+            Self::Parameter(name) => write!(f, "the path's value {name}"),
             Self::Query(name) => write!(f, "the query's value {name}"),
             Self::Cookie(name) => write!(f, "the cookie {name}"),
             Self::Header(name) => write!(f, "the header {name}"),

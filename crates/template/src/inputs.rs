@@ -23,12 +23,14 @@ pub struct Input {
     pub(crate) limits: Limits,
 }
 
-/// The type of an input, and its range. No value of either type can leave its place in a request.
+/// The type of an input, and its range. No value of any type can leave its place in a request.
 #[derive(Clone, Debug)]
 pub(crate) enum Limits {
     Integer(RangeInclusive<usize>),
     /// A date that is so many days before the session's.
     DaysAgo(RangeInclusive<usize>),
+    /// A part of a host's first label, such as an employer's name at a payroll provider.
+    Subdomain,
 }
 
 /// A date in UTC, spelled `2027-01-31`.

@@ -16,6 +16,12 @@ pub(crate) enum Json {
 }
 
 impl Json {
+    /// The JSON in a string of a template's body, if that has a hole inside it.
+    pub fn nested(&self) -> Option<Self> {
+        let Self::String(text) = self else { return None };
+        text.contains("{{").then(|| Self::parse(text).ok())?
+    }
+
     pub fn parse(text: &str) -> serde_json::Result<Self> {
         serde_json::from_str(text)
     }

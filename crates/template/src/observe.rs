@@ -77,7 +77,7 @@ fn take_headers(request: &Request, observed: &Observed, values: &mut Values) {
     let own = Vec::from_iter(own.split("; ").filter_map(|pair| pair.split_once('=')));
     let found = Vec::from_iter(own.iter().enumerate().filter_map(|(at, &(name, text))| {
         let nth = own[..at].iter().filter(|(other, _)| *other == name).count();
-        Some((name, hole_name(text.trim_matches('"'))?, sent(name).get(nth)?.trim_matches('"')))
+        Some((name, hole_name(text.trim_matches('"'))?, unquoted(sent(name).get(nth)?)))
     }));
     for &(name, hole, value) in &found {
         // One hole can't stand for two values.
@@ -90,6 +90,11 @@ fn take_headers(request: &Request, observed: &Observed, values: &mut Values) {
     }
 }
 
+/// A cookie's value without a pair of quotes around it.
+fn unquoted(value: &str) -> &str {
+    value.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(value)
+}
+
 fn in_url_and_body(request: &Request, observed: &Observed) -> Option<Found> {
     let url: Url = observed.url.parse().ok()?;
     (url.authority() == request.url.authority() && observed.method == request.method).then_some(())?;
@@ -97,11 +102,25 @@ fn in_url_and_body(request: &Request, observed: &Observed) -> Option<Found> {
     let (own_path, own_query) = request.url.path_and_query();
     let mut found = Found::new();
     (path.matches('/').count() == own_path.matches('/').count()).then_some(())?;
-    own_path.split('/').zip(path.split('/')).try_for_each(|(own, sent)| fit(own, sent, &mut found))?;
+    own_path
+        .split('/')
+        .zip(path.split('/'))
+        .try_for_each(|(own, sent)| fit_segment(own, sent, &mut found))?;
     fit_query(own_query.unwrap_or_default(), query.unwrap_or_default(), &mut found);
-    request.body.iter().try_for_each(|body| fit_body(body, observed.body, &mut found))?;
+    request.body.iter().try_for_each(|body| fit_body(body, &request.own_keys, observed.body, &mut found))?;
     // One hole can't stand for two values.
     found.iter().all(|(name, value)| found.iter().all(|it| it.0 != *name || it.1 == *value)).then_some(found)
+}
+
+fn fit_segment(own: &str, sent: &str, found: &mut Found) -> Option<()> {
+    if !own.contains(';') {
+        return fit(own, sent, found);
+    }
+    (own.matches(';').count() == sent.matches(';').count()).then_some(())?;
+    own.split(';').zip(sent.split(';')).try_for_each(|(own, sent)| {
+        let (name, own) = name_and_value(own);
+        fit(own, sent.strip_prefix(name)?, found)
+    })
 }
 
 /// A page's query often has a counter or a date, so only its holes matter. A key that comes several times gives its
@@ -121,24 +140,49 @@ fn fit_query(own: &str, sent: &str, found: &mut Found) {
     }
 }
 
-fn fit_body(body: &Body, sent: &[u8], found: &mut Found) -> Option<()> {
+/// Whatever either body has at the `own_keys` is passed over.
+fn fit_body(body: &Body, own_keys: &[String], sent: &[u8], found: &mut Found) -> Option<()> {
     let sent = str::from_utf8(sent).ok()?;
     match &body.json {
         Some(_) if sent == body.text && body.pattern.holes().next().is_none() => Some(()),
-        Some(own) => fit_json(&own.sorted(), &Json::parse(sent).ok()?.sorted(), found),
-        None => fit_form(body, sent, found),
+        Some(own) => {
+            let mut both = [own.sorted(), Json::parse(sent).ok()?.sorted()];
+            own_keys.iter().for_each(|keys| both.iter_mut().for_each(|json| remove(json, keys)));
+            fit_json(&both[0], &both[1], found)
+        }
+        None => fit_form(body, own_keys, sent, found),
+    }
+}
+
+/// Takes out the member that `keys` lead to, which are joined by dots. They lead into every item of a list.
+fn remove(json: &mut Json, keys: &str) {
+    match json {
+        Json::Array(items) => items.iter_mut().for_each(|item| remove(item, keys)),
+        Json::Object(members) => {
+            members.retain(|(key, _)| key != keys);
+            for (key, value) in members {
+                if let Some(rest) = keys.strip_prefix(key.as_str()).and_then(|rest| rest.strip_prefix('.')) {
+                    remove(value, rest);
+                }
+            }
+        }
+        _ => {}
     }
 }
 
 /// Parts with different names may stand in any order. Servers differ on whether `;` ends a part, so it must stay.
 /// A form's parts are compared decoded, since a browser doesn't tell its extension how they were spelled.
-fn fit_form(body: &Body, sent: &str, found: &mut Found) -> Option<()> {
+fn fit_form(body: &Body, own_keys: &[String], sent: &str, found: &mut Found) -> Option<()> {
     let decode = |text: &str| match body.is_form {
         true => Vec::from_iter(percent_decode_str(&text.replace('+', " "))),
         false => text.into(),
     };
+    let is_own = |part: &str| {
+        !part.contains(';')
+            && own_keys.iter().any(|key| decode(name_and_value(part).0) == format!("{key}=").as_bytes())
+    };
     let [own, sent] = [&body.text, sent].map(|text| {
-        let mut parts = Vec::from_iter(text.split('&'));
+        let mut parts = Vec::from_iter(text.split('&').filter(|part| !is_own(part)));
         parts.sort_by_cached_key(|part| decode(name_and_value(part).0));
         Vec::from_iter(parts.into_iter().flat_map(|part| part.split(';').map(name_and_value).enumerate()))
     });
@@ -162,7 +206,10 @@ fn fit(own: &str, sent: &str, found: &mut Found) -> Option<()> {
 /// The keys of both are sorted.
 fn fit_json(own: &Json, sent: &Json, found: &mut Found) -> Option<()> {
     match (own, sent) {
-        (Json::String(own), Json::String(sent)) => fit(own, sent, found),
+        (Json::String(text), Json::String(sent)) => match own.nested() {
+            Some(inner) => fit_json(&inner.sorted(), &Json::parse(sent).ok()?.sorted(), found),
+            None => fit(text, sent, found),
+        },
         (Json::String(own), Json::Number(sent)) if hole_name(own).is_some() => {
             fit(own, &sent.to_string(), found)
         }

@@ -22,9 +22,11 @@ pub struct Request {
     pub(crate) headers: Vec<(String, Pattern)>,
     /// The value of Cookie, without the optional ones.
     pub(crate) cookies: Pattern,
-    /// Each is a name, or a prefix followed by `*`.
-    pub(crate) optional_cookies: Vec<String>,
+    /// Each is a name, or a prefix followed by `*`, with what its value may have before its padding.
+    pub(crate) optional_cookies: Vec<(String, Alphabet)>,
     pub(crate) body: Option<Body>,
+    pub(crate) own_keys: Vec<String>,
+    pub(crate) has_lenders_host: bool,
     pub(crate) status: u16,
     /// The media type that the response must have.
     pub(crate) content_type: Option<String>,
@@ -158,6 +160,21 @@ impl Request {
         self.body.as_ref().is_some_and(|body| !body.text.is_empty())
     }
 
+    /// Its body, with its holes.
+    pub fn body(&self) -> &str {
+        self.body.as_ref().map_or("", |body| &body.text)
+    }
+
+    /// The keys at which its body may differ from the one that the bank's page posts. Those of JSON are joined by dots.
+    pub fn own_keys(&self) -> &[String] {
+        &self.own_keys
+    }
+
+    /// Whether the lender supplies a part of its host for each application, so that no signature vouches for that.
+    pub fn has_lenders_host(&self) -> bool {
+        self.has_lenders_host
+    }
+
     /// Whether its method is one that servers expect a body with.
     pub(crate) fn expects_body(&self) -> bool {
         ["POST", "PUT", "PATCH"].contains(&self.method.as_str())
@@ -186,19 +203,21 @@ impl Request {
     }
 
     /// For each place of the hole `name` in the query or the body, the keys that lead to it, outermost first.
-    pub(crate) fn keys_above(&self, name: &str) -> Vec<Vec<&str>> {
-        fn search<'j>(json: &'j Json, name: &str, above: &[&'j str]) -> Vec<Vec<&'j str>> {
+    pub(crate) fn keys_above(&self, name: &str) -> Vec<Vec<String>> {
+        fn search(json: &Json, name: &str, above: &[&str]) -> Vec<Vec<String>> {
             match json {
-                Json::String(text) if hole_name(text) == Some(name) => vec![above.to_vec()],
+                Json::String(text) if hole_name(text) == Some(name) => {
+                    vec![above.iter().map(|&key| key.to_owned()).collect()]
+                }
                 Json::Array(items) => items.iter().flat_map(|item| search(item, name, above)).collect(),
                 Json::Object(members) => (members.iter())
                     .flat_map(|(key, value)| search(value, name, &[above, &[key]].concat()))
                     .collect(),
-                _ => Vec::new(),
+                _ => json.nested().map_or(Vec::new(), |inner| search(&inner, name, above)),
             }
         }
         let named = self.holes().filter(|(other, _)| *other == name).filter_map(|(_, place)| match place {
-            Place::Query(key) | Place::Form(key) => Some(vec![key.as_str()]),
+            Place::Query(key) | Place::Form(key) => Some(vec![key.clone()]),
             _ => None,
         });
         let json = self.body.iter().filter_map(|body| body.json.as_ref());
@@ -207,7 +226,12 @@ impl Request {
 
     /// Whether a cookie with this name may go along, besides the template's own.
     pub fn allows_cookie(&self, name: &str) -> bool {
-        is_cookie_name(name) && self.optional_cookies.iter().any(|listed| lists(listed, name))
+        is_cookie_name(name) && self.alphabet_of_cookie(name).is_some()
+    }
+
+    /// That of the first entry of `optional_cookies` which covers `name`.
+    pub(crate) fn alphabet_of_cookie(&self, name: &str) -> Option<Alphabet> {
+        self.optional_cookies.iter().find(|(listed, _)| lists(listed, name)).map(|&(_, alphabet)| alphabet)
     }
 
     /// Whether a required field of the response equals the hole `name`.

@@ -14,6 +14,7 @@ use crate::{
     json::Json,
     pages::Pages,
     request::Request,
+    url::Url,
     values::Values,
 };
 
@@ -27,6 +28,7 @@ pub struct Template {
     pub(crate) is_strict: bool,
     pub(crate) title: Option<String>,
     pub(crate) login: Option<String>,
+    pub(crate) login_posts: Vec<Url>,
     pub(crate) max_age: MaxAge,
     pub(crate) link: Option<String>,
     pub(crate) link_by_login: bool,
@@ -63,6 +65,13 @@ impl Template {
     /// The page on which the borrower logs in.
     pub fn login(&self) -> Option<&str> {
         self.login.as_deref()
+    }
+
+    /// Whether `url` is at or under an address to which, by its author's word, the bank's script posts a login.
+    pub fn is_login_post(&self, url: &str) -> bool {
+        let folder =
+            |url: &Url| format!("{}{}/", url.authority(), url.path_and_query().0.trim_end_matches('/'));
+        url.parse().is_ok_and(|url| self.login_posts.iter().any(|own| folder(&url).starts_with(&folder(own))))
     }
 
     /// How long ago the oldest session may have begun.

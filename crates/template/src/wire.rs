@@ -20,9 +20,6 @@ use crate::{
 /// What [`Template::request_len`] takes a value's length to be, where the template doesn't say.
 const USUAL_VALUE: usize = 512;
 
-/// What an optional cookie's value may have before its padding.
-const OPTIONAL_COOKIE: Alphabet = Alphabet::COOKIE.without(b"=");
-
 /// One value of the borrower's in a request that was sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Filling<'t> {
@@ -125,11 +122,19 @@ impl Pass for Writer<'_> {
 impl Request {
     /// The name and the value of each of the borrower's cookies that goes along without a hole.
     pub fn optional_cookies<'v>(&self, values: &'v Values) -> impl Iterator<Item = (&'v str, &'v str)> {
-        values.cookies_for(self.host()).filter(|(name, value)| {
-            self.allows_cookie(name)
-                && !value.is_empty()
-                && OPTIONAL_COOKIE.spells(without_padding(value.as_bytes()))
-        })
+        values.cookies_for(self.host()).filter(|(name, value)| self.can_send(name, value))
+    }
+
+    /// The names of the borrower's cookies that `optional_cookies` lists, but that have a character which it rules out.
+    pub fn cookies_left_out<'v>(&self, values: &'v Values) -> impl Iterator<Item = &'v str> {
+        let listed =
+            values.cookies_for(self.host()).filter(|(name, _)| self.alphabet_of_cookie(name).is_some());
+        listed.filter(|(name, value)| !value.is_empty() && !self.can_send(name, value)).map(|(name, _)| name)
+    }
+
+    fn can_send(&self, name: &str, value: &str) -> bool {
+        let spells = |alphabet: Alphabet| alphabet.spells(without_padding(value.as_bytes()));
+        self.allows_cookie(name) && !value.is_empty() && self.alphabet_of_cookie(name).is_some_and(spells)
     }
 }
 
@@ -252,7 +257,8 @@ impl Pass for Matcher<'_, '_> {
         let problem = format_args!("the request has the cookie {name}, which the template doesn't allow");
         Kind::Request.unless(self.request.allows_cookie(&name), problem)?;
         self.text("=")?;
-        let alphabet = if self.template.inner_equals { Alphabet::COOKIE } else { OPTIONAL_COOKIE };
+        let listed = self.request.alphabet_of_cookie(&name).filter(|_| !self.template.inner_equals);
+        let alphabet = listed.unwrap_or(Alphabet::COOKIE);
         let range = self.secret(alphabet)?;
         let padding = self.padding();
         self.found.push(Filling { hole: None, name: name.into_owned(), range, padding, alphabet });

@@ -80,7 +80,7 @@ fn a_hole_is_one_whole_value() {
         (r#"[{"operationName":"{{x}}"}]"#, "GraphQL"),
         (r#"{"a":"id {{x}}"}"#, "whole JSON string"),
         (r#"{"a":"\"{{x}}"}"#, "whole JSON string"),
-        (r#"{"a":"{\"id\":\"{{x}}\"}"}"#, "whole JSON string"),
+        (r#"{"a":"{\"id\":\"a{{x}}\"}"}"#, "whole JSON string"),
         (r#"{"{{x}}":1}"#, "no key"),
         (r#"{"a":1{{x}}}"#, "isn't JSON"),
         (r#"{"a":1,"a":"{{x}}"}"#, "twice"),

@@ -101,7 +101,7 @@ if (siteAmong(given.sites, location.href) && !(INSTALLED in window)) {
   watchXhr();
   watchForms();
   const [load] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
-  // WebKit doesn't tell a page its status. The flow takes no page's 200 for a login.
+  // WebKit doesn't tell a page its status. The flow takes no link's 200 for a login.
   const status = load?.responseStatus || 200;
   report({ type: "arrived", url: location.href, referrer: document.referrer, status, headers: [agent] });
 }

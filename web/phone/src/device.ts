@@ -57,7 +57,12 @@ export function wipeCookiesExcept(origin: string): Promise<void> {
   });
 }
 
-/** Deletes the cookies of a login that was under way when the app was last killed. Call it when the app starts. */
+/** Deletes expired proofs, and the cookies of a login that a killed app left behind. Call it when the app starts. */
 export async function wipeLeftovers(origin: string): Promise<void> {
+  await inTurn(async () => {
+    const parcels = JSON.parse((await AsyncStorage.getItem("blindnotary.parcels")) ?? "[]") as Parcel[];
+    const kept = parcels.filter((parcel) => parcel.expiresMs > Date.now());
+    if (kept.length < parcels.length) await AsyncStorage.setItem("blindnotary.parcels", JSON.stringify(kept));
+  });
   if ((await load("visited"))?.length) await wipeCookiesExcept(origin);
 }

@@ -115,7 +115,8 @@ async fn a_templates_limit_goes_by_its_hidden_values_and_the_template_can_only_l
         ("", "X-Account: {{v}}", "1234", json!({}), None, 1),
         ("", "X-Proxy: Basic {{v}}", "YW5uLmFyY2hlckBleGFtcGxlOjQ3MTE", json!({}), None, 1),
         ("&year={{v}}", "X-Other: 1", "2026", json!({}), random, 3),
-        ("&year={{v}}", "authMethod: OAUTH2", "2026", json!({ "shown": true }), None, 3),
+        ("&year={{v}}", "authMethod: OAUTH2", "2026", json!({ "shown": true }), None, 1),
+        ("&year={{v}}", "authMethod: OAUTH2", "2026", json!({ "shown": true }), random, 3),
         ("", "X-Code: {{v}}", long, json!({}), None, 3),
         ("", "X-Code: {{v}}", long, json!({}), guessable, 1),
         ("", "X-Code: {{v}}", long, json!({ "guessable": true }), None, 1),
@@ -160,7 +161,7 @@ async fn a_short_value_is_a_cookie_or_a_browsers_header_only_if_the_borrower_gav
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_short_value_is_handed_out_only_if_a_response_gave_it_or_the_borrower_visited_it() {
+async fn a_short_value_is_handed_out_only_if_it_is_read_from_a_response() {
     let stage = Stage::new(1, &[]);
     let template = stage.write_changed_template(|template| add_query(template, 1, "cut=9"));
     let template: Value = serde_json::from_str(&template.to_json()).unwrap();
@@ -175,6 +176,20 @@ async fn a_short_value_is_handed_out_only_if_a_response_gave_it_or_the_borrower_
     for (values, limit) in [(from_response, 3), (visited, 3), (typed, 1)] {
         assert_eq!(limit_of(&stage, template.clone(), values, None).await, limit);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pin_in_a_visited_path_gets_one_session_whatever_a_response_is_said_to_repeat() {
+    let stage = Stage::new(1, &[]);
+    let request = json!({"url": stage.bank.api_url("/v2/customers/{{pin}}/accounts?cut=9"), "no_uploads": true,
+        "headers": {"Authorization": "Bearer {{token}}"}, "content_type": "application/json", "json": {"pin": "{pin}"}});
+    let template = json!({"version": 3, "requests": [request], "fields": {"pin": {"type": "id"}}});
+    let page = Request::new(&stage.bank.api_url(&format!("/v2/customers/{}/accounts", stage.login.customer)))
+        .unwrap();
+    let page = page.header("Authorization", format!("Bearer {}", stage.login.token)).unwrap();
+    let mut visited = Values::default();
+    page.give_values(&Template::parse(&template.to_string()).unwrap(), &mut visited).unwrap();
+    assert_eq!(limit_of(&stage, template, visited, None).await, 1);
 }
 
 /// Proves a template of two POSTs that each take over half of their minute, and hide eight digits in a header.

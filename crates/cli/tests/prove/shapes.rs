@@ -46,17 +46,19 @@ impl Stage {
 }
 
 #[test]
-fn a_statement_is_paged_until_its_total_is_met_and_later_pages_share_a_session() {
+fn a_statements_pages_share_a_session_wherever_its_total_is_met() {
     let mut stage = Stage::new(1, &[]);
     stage.change_bank("--key p256 --only tls13 --tickets");
-    assert_eq!(stage.sessions_and_pages(&stage.income("page={{page}}", json!(6), "5000")), (1, 1));
-    assert_eq!(stage.bank.exchanges().len(), 1);
-    assert_eq!(
-        stage.sessions_and_pages(&stage.income("page={{page}}&framing=chunked", json!(6), "20000")),
-        (2, 4)
-    );
+    assert_eq!(stage.sessions_and_pages(&stage.income("page={{page}}", json!(6), "5000")), (1, 6));
+    assert_eq!(stage.bank.exchanges().len(), 6);
+    for (query, pages) in [("page={{page}}&framing=chunked", 6), ("page={{page}}&beyond=404", 5)] {
+        assert_eq!(stage.sessions_and_pages(&stage.income(query, json!(6), "20000")), (1, pages));
+    }
+    let mut long = stage.income("page={{page}}", json!(6), "5000");
+    long["requests"][0]["headers"]["X-Context"] = "x".repeat(5000).into();
+    assert_eq!(stage.sessions_and_pages(&long), (2, 5));
     stage.change_bank("--key p256 --pipelined close");
-    assert_eq!(stage.sessions_and_pages(&stage.income("page={{page}}", json!(6), "15000")), (3, 3));
+    assert_eq!(stage.sessions_and_pages(&stage.income("page={{page}}", json!(6), "15000")), (5, 5));
 }
 
 #[test]
@@ -69,7 +71,7 @@ fn a_borrower_is_told_that_they_fall_short_only_at_the_lists_end() {
         assert_eq!(message.contains("may go on"), may_go_on, "{message}");
         assert!(ran.json(1)["mismatch"].is_null());
     }
-    assert_eq!(stage.metric("admitted"), 3.0, "pages that can't help get no session");
+    assert_eq!(stage.metric("admitted"), 4.0, "only a page beyond the end costs a second session");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use super::budget::{Budget, Key};
 use crate::request::headers::is_browsers_own;
 
 /// A value with fewer characters can't hold 128 random bits, even in Base64.
-const LONG: usize = 22;
+pub const LONG: usize = 22;
 
 /// What a request hides from the notary, which decides how many of its login's sessions may fail.
 ///

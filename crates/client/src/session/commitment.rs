@@ -74,13 +74,7 @@ impl<P: Platform> Session<'_, P> {
             }
             judged => judged?,
         };
-        let answers = judged.iter().filter_map(|response| match response {
-            Completeness::Complete { status, content_type, .. } => {
-                Some(ResponseSummary::new(*status, content_type.as_deref(), &plaintext.data))
-            }
-            Completeness::Incomplete { .. } => None,
-        });
-        let answers = answers.collect();
+        let answers = judged.iter().filter_map(|it| ResponseSummary::new(it, &plaintext.data)).collect();
         let contents = match judged.remove(0) {
             Completeness::Incomplete { missing } if end == End::Closed => return Err(cut_short(missing)),
             Completeness::Incomplete { .. } if self.may_repeat() => Contents::Unfinished,

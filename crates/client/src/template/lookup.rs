@@ -91,8 +91,7 @@ pub async fn look_up<'a, P: Platform>(
 pub fn likely_len(template: &Template, index: usize, values: &Values) -> usize {
     let mut likely = values.clone();
     for hole in template.holes().iter().filter(|hole| values.get(&hole.name).is_none()) {
-        let usual =
-            if template.requests()[index].may_log_in_with(&hole.name) { USUAL_TOKEN } else { USUAL_ID };
+        let usual = if template.request(index).may_log_in_with(&hole.name) { USUAL_TOKEN } else { USUAL_ID };
         likely.set(&hole.name, &"0".repeat(usual.clamp(*hole.length.start(), *hole.length.end())));
     }
     template.fill(index, &likely).map_or_else(|_| template.request_len(index), |request| request.len())

@@ -13,7 +13,7 @@ mod sharing;
 mod trial;
 mod values;
 
-use std::{cmp::Reverse, pin::pin, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, pin::pin, time::Duration};
 
 use blindnotary_proof::{Template, TemplateCapture, Values};
 use blindnotary_trust::Trust;
@@ -27,7 +27,7 @@ pub use self::{
     draft::{DraftOptions, Drafted, draft_template},
     options::{Preview, TemplateOptions},
     secrets::{LoginPart, login_parts},
-    sending::{ALLOW_READS, check_sending},
+    sending::{ALLOW_BODIES, ALLOW_READS, check_sending},
     sessions::Share,
     trial::{Needs, TriedRequest, try_template},
 };
@@ -40,7 +40,7 @@ use self::{
 };
 use crate::{
     context::Context,
-    error::Error,
+    error::{Error, Party},
     fetch::{Expected, Fetch, budget::Budget, login::AwaitedLogin, retry::Attempts},
     fleet::Fleet,
     machine::Roster,
@@ -121,6 +121,9 @@ pub async fn prove<P: Platform>(
         sessions.beside(along_with(race(login.as_mut(), ahead), compiling.as_mut())).await?;
     }
     let (values, attempts, started) = output(login).await?;
+    let left_out = template.requests().iter().flat_map(|request| request.cookies_left_out(&values));
+    let left_out = BTreeSet::from_iter(left_out.map(str::to_owned));
+    left_out.iter().for_each(|cookie| context.report(Progress::LeavingOut { cookie }));
 
     let sharing = Sharing::new(template, |name| values.get(name).is_some());
     let looking = lookup::look_up(context, (template, &sharing.sources), &values, held);
@@ -152,11 +155,24 @@ pub async fn prove<P: Platform>(
             sessions.open_further(shares, &run);
             stats.add(sessions.finish(&mut run, None).await?);
         }
-        let proved = disclose(context, trust, template, options, std::mem::take(&mut run.fetched)).await?;
+        let proved = disclose(context, trust, template, options, std::mem::take(&mut run.fetched)).await;
+        let proved = proved.map_err(|error| run.knowing_ends(error))?;
         let (elapsed, effects) = (context.platform.now() - started, run.attempts.effects());
         Ok(Proved { stats: Stats { elapsed, effects, ..stats }, ..proved })
     };
-    proved.await.map_err(|error| run.attempts.conclude(error))
+    proved.await.map_err(|error| run.attempts.conclude(blame_cookies(error, &left_out)))
+}
+
+/// Names the cookies that were `left_out`, if the server may have missed them.
+fn blame_cookies(error: Error, left_out: &BTreeSet<String>) -> Error {
+    if left_out.is_empty() || error.party() != Party::Server {
+        return error;
+    }
+    error.noting(format_args!(
+        "the cookies {:?} were left out, for a character that the template rules out. It can give each an alphabet \
+         under optional_cookies",
+        Vec::from_iter(left_out)
+    ))
 }
 
 /// Builds the readers of a template's shape, so that they are ready when its pages are.

@@ -1,7 +1,7 @@
-//! Asking for a list's later pages until the template's tests are met.
+//! Asking for a list's later pages, up to its end or the template's limit, whatever the tests say.
 //!
-//! A session pays for each byte of its requests, and its responses can be read only once it has ended. So the borrower
-//! first *looks ahead* over ordinary connections, and then has just the pages that are needed attested together.
+//! Numbered pages that fit go along in the first page's session. A session pays for each byte of its requests, so for
+//! any others the borrower first *looks ahead* over ordinary connections, and has only those that exist attested.
 
 use blindnotary_proof::{Pages, Template, Values, template::Request};
 
@@ -10,27 +10,42 @@ use super::{
     requests::{explain, target_of},
     sharing::may_be_followed,
 };
-use crate::{context::Context, error::Error, platform::Platform, request::MAX_REQUEST};
+use crate::{
+    answer::ResponseSummary, context::Context, error::Error, platform::Platform, request::MAX_REQUEST,
+};
 
-/// Whether this answer to a request for a numbered page says that the list has no such page.
-pub fn is_past_end(request: &Request, status: u16) -> bool {
-    let has_no_such_page = matches!(status, 204 | 400 | 404 | 416 | 422) && status != request.status();
-    request.page() > 0 && request.cursor().is_none() && has_no_such_page
+/// Takes in that the `answer` to request `index` is no page that can be used, and says whether its list ends there.
+/// Banks answer a number beyond the last page in many ways, and only some statuses are sure to mean that.
+pub fn ends_before(
+    pages: &mut Pages<'_>,
+    (index, request): (usize, &Request),
+    answer: &ResponseSummary,
+) -> bool {
+    if request.page() == 0 || request.cursor().is_some() || answer.is_busy() {
+        return false;
+    }
+    match answer.status {
+        204 | 400 | 404 | 416 | 422 if answer.status != request.status() => pages.end(index),
+        _ => pages.stop(index),
+    }
+    true
 }
 
-/// The groups of requests that one fetch needs next. There are none if no further page can help its `pages`.
+/// The groups of requests that one fetch needs next. There are none once its `pages` are complete.
 pub async fn next_groups<P: Platform>(
     context: &Context<P>,
     template: &Template,
-    (pages, values): (&Pages<'_>, &Values),
+    (pages, values): (&mut Pages<'_>, &Values),
+    may_share: bool,
 ) -> Result<Vec<Vec<usize>>, Error> {
+    let needed = look_ahead(context, template, pages, values.clone()).await?;
     let Some(next) = pages.wanted() else { return Ok(Vec::new()) };
-    let needed = look_ahead(context, template, pages.clone(), values.clone()).await?;
     if needed.len() < 2 {
         return Ok(vec![vec![next]]);
     }
     let request = template.request(next);
-    let pipelines = context.habits(target_of(context, &request.host().parse()?, request)).await.pipelines();
+    let pipelines =
+        may_share && context.habits(target_of(context, &request.host().parse()?, request)).await.pipelines();
     let mut groups: Vec<Vec<usize>> = Vec::new();
     for index in needed {
         let may_join = |group: &&mut Vec<usize>| {
@@ -51,34 +66,37 @@ pub async fn next_groups<P: Platform>(
     Ok(groups)
 }
 
-/// The requests for the pages that are needed, as far as ordinary connections can tell. It fails if all pages together
-/// don't meet the template, so that no session is spent on them.
+/// The requests for the further pages, as far as ordinary connections can tell. `attested` learns where lists end.
 async fn look_ahead<P: Platform>(
     context: &Context<P>,
     template: &Template,
-    mut pages: Pages<'_>,
+    attested: &mut Pages<'_>,
     mut values: Values,
 ) -> Result<Vec<usize>, Error> {
-    let mut needed = Vec::new();
+    let (mut pages, mut needed) = (attested.clone(), Vec::new());
     while let Some(index) = pages.wanted() {
         let request = template.request(index);
         if !request.repeatable() || request.holes().any(|(name, _)| template.hole(name).fresh) {
-            return Ok(needed);
+            break;
         }
         let sent = template.fill(index, &values)?;
         let connection = lookup::connect(context, request).await;
         let Some((answer, response)) = lookup::fetch(context, connection, request, &sent).await else {
-            return Ok(needed);
+            break;
         };
-        if is_past_end(request, answer.status) {
-            pages.end(index);
-            continue;
+        let mut more = pages.clone();
+        match more.add_unattested(index, &sent, &response).and_then(|()| more.learn(&[index], &mut values)) {
+            Ok(()) => {
+                pages = more;
+                needed.push(index);
+            }
+            Err(_) if ends_before(&mut pages, (index, request), &answer) => {
+                ends_before(attested, (index, request), &answer);
+            }
+            Err(error) => return Err(explain(request, answer, error)),
         }
-        let added =
-            pages.add_unattested(index, &sent, &response).and_then(|()| pages.learn(&[index], &mut values));
-        added.map_err(|error| explain(request, answer, error))?;
-        needed.push(index);
     }
-    pages.check()?;
+    // A page without rows isn't worth a session.
+    needed.extract_if(.., |index| pages.is_empty(*index)).for_each(|index| attested.end(index));
     Ok(needed)
 }

@@ -26,6 +26,8 @@ pub struct Run<'a> {
     pages: Vec<Pages<'a>>,
     foreseen: Foreseen,
     silence: Arc<SharedSilence>,
+    /// Whether no shared session has had to be taken apart.
+    may_share: bool,
     pub fetched: Vec<(Share, Box<Fetched>)>,
     /// Those of all sessions that have ended.
     pub attempts: Attempts,
@@ -45,7 +47,18 @@ impl<'a> Run<'a> {
         let silence = SharedSilence::among(all, unrepeatable, now).into();
         let (values, login) = (vec![values.clone(); template.fetches()], values);
         let pages = (0..template.fetches()).filter_map(|_| Pages::new(template)).collect();
-        Self { template, options, login, values, pages, foreseen, silence, fetched: Vec::new(), attempts }
+        Self {
+            template,
+            options,
+            login,
+            values,
+            pages,
+            foreseen,
+            silence,
+            may_share: true,
+            fetched: Vec::new(),
+            attempts,
+        }
     }
 
     /// The values for a session's requests, if all are known. One that was only looked up will do for a
@@ -72,11 +85,12 @@ impl<'a> Run<'a> {
     /// The sessions that a template of version 3 needs besides those that have ended.
     pub async fn further_shares<P: Platform>(&mut self, context: &Context<P>) -> Result<Vec<Share>, Error> {
         let mut shares = Vec::new();
-        for (fetch, pages) in self.pages.iter().enumerate() {
+        for (fetch, pages) in self.pages.iter_mut().enumerate() {
             // A list may have shrunk since the look ahead.
             self.fetched.retain(|(share, _)| share.fetch != fetch || pages.reaches(share.group[0]));
             let mut groups =
-                paging::next_groups(context, self.template, (pages, &self.values[fetch])).await?;
+                paging::next_groups(context, self.template, (pages, &self.values[fetch]), self.may_share)
+                    .await?;
             if groups.is_empty() {
                 let alike =
                     self.fetched.extract_if(.., |(it, _)| it.fetch == fetch && !pages.may_share(&it.group));
@@ -87,14 +101,35 @@ impl<'a> Run<'a> {
         Ok(shares)
     }
 
+    /// The share for the page after that of `share`, if that is a later page by cursor. A list that has gone on once
+    /// likely does again, so that page's session is worth preparing before its cursor is known.
+    pub fn likely_after(&self, share: &Share) -> Option<Share> {
+        let request = self.template.request(share.group[0]);
+        let next = self.template.pages_of(request.origin()).nth(request.page() + 1)?;
+        let is_likely = request.cursor().is_some()
+            && request.page() > 0
+            && !self.pages[share.fetch].reaches(share.group[0]);
+        is_likely.then(|| Share { group: vec![next], fetch: share.fetch, shunned: None })
+    }
+
+    /// Whether `share` is for a page by cursor, and the page before has turned out to be the last.
+    pub fn is_needless(&self, share: &Share) -> bool {
+        let (index, request) = (share.group[0], self.template.request(share.group[0]));
+        let has_ended =
+            |pages: &Pages<'_>| !pages.reaches(index) && pages.next_of(request.origin()).is_none();
+        request.cursor().is_some() && request.page() > 0 && has_ended(&self.pages[share.fetch])
+    }
+
     /// A session's requests. There are none yet if a value is missing.
     pub fn order(&self, share: &Share) -> Result<Option<Order<'a>>, Error> {
         let (Some(values), group) = (&self.values_for(share), &share.group) else { return Ok(None) };
         let Self { template, options, .. } = *self;
         let first = template.request(group[0]);
         let is_only_session =
-            first.page() == 0 && group.len() == template.requests().len() && template.fetches() == 1;
+            (0..template.requests().len()).all(|it| group.contains(&it)) && template.fetches() == 1;
         let shares_silence = !first.repeatable() && !is_only_session && first.ends_after_silence().is_none();
+        // Drafting takes longer if the tests pass, which the start of any later session would show.
+        let has_all_pages = is_only_session && group.len() == template.all_requests().count();
         let drafting = || Drafting::Template(template.clone().into(), group.to_vec(), options.clone());
         let secrets_of = |&index: &usize| {
             secrets::of_request((template, template.request(index)), (values, &self.login), options.secrets)
@@ -113,9 +148,17 @@ impl<'a> Run<'a> {
             template: Some(template),
             secrets: group.iter().map(secrets_of).fold(Secrets::Random, Ord::min),
             binding: Box::new(|| Binding::for_template(&options.bind, template)),
-            drafting: is_only_session.then(drafting),
+            drafting: has_all_pages.then(drafting),
             follow_redirects: false,
         }))
+    }
+
+    /// Corrects an `error` that says that a list may go on, if an answer which is in no session has ended it.
+    pub fn knowing_ends(&self, error: Error) -> Error {
+        let capture = error.template_capture().filter(|_| error.reason() == Some("next_page"));
+        let own = capture
+            .and_then(|it| Some((self.pages.iter().find_map(|pages| pages.check().err())?, it.clone())));
+        own.map_or(error, |(own, capture)| Error::from(own).with_template_capture(capture))
     }
 
     /// Takes out the sessions that are dated too long before another request's, if they may be repeated, and returns
@@ -132,16 +175,65 @@ impl<'a> Run<'a> {
         outdated.map(|(share, fetched)| Share { shunned: Some(fetched.notary), ..share }).collect()
     }
 
-    /// Takes in a session's answers. Returns false if sharing may be what spoiled them, so that each request needs a
-    /// session of its own: a value may have changed since its lookup, or a proxy may have cut a page short.
-    pub fn note(&mut self, share: &Share, fetched: Box<Fetched>) -> Result<bool, Error> {
+    /// The groups that take the place of a session which was called off, or whose requests can't share one. Later pages
+    /// that only went along with their first are left for the look ahead.
+    pub fn apart(&mut self, share: &Share) -> Vec<Vec<usize>> {
+        if self.is_needless(share) {
+            return Vec::new();
+        }
+        self.may_share = false;
+        let went_along = |index: usize| {
+            let origin = self.template.request(index).origin();
+            origin != index && share.group.contains(&origin)
+        };
+        share.group.iter().filter(|&&index| !went_along(index)).map(|&index| vec![index]).collect()
+    }
+
+    /// The requests of a session without those for numbered pages beyond their list's end, which is noted.
+    fn within_lists(&mut self, share: &Share, fetched: &Fetched, values: &Values) -> Vec<usize> {
+        let Self { template, .. } = *self;
+        let mut kept = share.group.clone();
+        if kept.iter().all(|&index| template.request(index).page() == 0) {
+            return kept;
+        }
+        let pages = &mut self.pages[share.fetch];
+        let (mut read, mut values) = (pages.clone(), values.clone());
+        let is_read = read.add_session(&share.group, &fetched.capture.recording).is_ok();
+        for (&index, answer) in share.group.iter().zip(&fetched.answers) {
+            let request = template.request(index);
+            let is_unfit = match is_read {
+                true => read.learn(&[index], &mut values).is_err(),
+                false => answer.status != request.status() || share.group.len() == 1,
+            };
+            if is_unfit && kept.contains(&index) && paging::ends_before(pages, (index, request), answer) {
+                kept.retain(|&it| it < index || template.request(it).origin() != request.origin());
+            } else if is_unfit && request.page() == 0 {
+                return share.group.clone();
+            }
+        }
+        kept
+    }
+
+    /// Takes in a session's answers, or returns the groups that must be fetched in its place. That is so if it went beyond
+    /// a list's end, or if sharing may be what spoiled it: a value may have changed since its lookup, or a proxy may have
+    /// cut a page short.
+    pub fn note(&mut self, share: &Share, fetched: Box<Fetched>) -> Result<Vec<Vec<usize>>, Error> {
         let Self { template, .. } = *self;
         let mut values = self.values_for(share).unwrap_or_else(|| self.values[share.fetch].clone());
         let pages = || share.group.iter().map(|&index| template.request(index)).zip(&fetched.answers);
-        if pages().any(|(request, answer)| paging::is_past_end(request, answer.status)) {
-            let [index] = share.group[..] else { return Ok(false) };
-            self.pages[share.fetch].end(index);
-            return Ok(true);
+        for (&index, (request, answer)) in share.group.iter().zip(pages()) {
+            if let Some(error) =
+                answer.refusal().filter(|_| answer.is_busy() && answer.status != request.status())
+            {
+                let was_looked_up = self.foreseen.sources.values().any(|&source| source == index);
+                let remark = "the request was first sent to look a value up. If the bank allows only one call, the \
+                              template must give it \"repeatable\": false";
+                return Err(if was_looked_up && answer.status == 429 { error.noting(remark) } else { error });
+            }
+        }
+        let kept = self.within_lists(share, &fetched, &values);
+        if kept != share.group {
+            return Ok(Vec::from_iter((!kept.is_empty()).then_some(kept)));
         }
         if let Err(error) = self.learn(share, &fetched, &mut values) {
             let is_guess = |(name, source): (&String, &usize)| {
@@ -152,7 +244,7 @@ impl<'a> Run<'a> {
             let may_part = share.group.len() > 1;
             let is_unframed = error.reason == Some("pipelining");
             if may_part && (may_be_cut || is_unframed || self.foreseen.sources.iter().any(is_guess)) {
-                return Ok(false);
+                return Ok(self.apart(share));
             }
             let culprit = pages().find(|(request, answer)| {
                 request.status() != answer.status
@@ -166,7 +258,7 @@ impl<'a> Run<'a> {
         }
         self.values[share.fetch] = values;
         self.fetched.push((share.clone(), fetched));
-        Ok(true)
+        Ok(Vec::new())
     }
 
     /// Checks a session's pages, keeps them, and adds what they give to `values`.

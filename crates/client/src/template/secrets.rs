@@ -2,7 +2,7 @@
 
 use blindnotary_proof::{
     Template, Values,
-    template::{Place, Request, Url},
+    template::{Place, Request},
 };
 
 use crate::{
@@ -28,17 +28,14 @@ pub struct LoginPart<'a> {
 /// `guessable`. With none in a cookie or such a header, any hidden hole may be the login. Unless one is a long cookie or
 /// bearer token, so may any long hidden value, since a header such as a request's number changes while the login stays.
 pub fn login_parts<'a>(template: &'a Template, values: &'a Values) -> Vec<LoginPart<'a>> {
-    let holes = || {
-        let all =
-            template.requests().iter().flat_map(|request| request.holes().map(move |hole| (request, hole)));
-        all.filter(|(_, (name, _))| !template.hole(name).shown)
-    };
+    let holes =
+        || template.requests().iter().flat_map(|request| request.holes().map(move |hole| (request, hole)));
     let is_carried = |place: &Place| match place {
         Place::Header(name) => !is_browsers_own(name, b""),
         _ => matches!(place, Place::Cookie(_)),
     };
     let has_carried = holes().any(|(_, (_, place))| is_carried(place));
-    let hidden = || template.requests().iter().flat_map(|request| hidden_holes(template, request, values));
+    let hidden = || template.requests().iter().flat_map(|request| hidden_holes(request, values));
     let lacks_login = !hidden().any(|(_, it)| it.is_long_login());
     let may_be_login = |name: &str| lacks_login && hidden().any(|(other, it)| other == name && it.is_long());
     let parts = holes().filter(|(_, (name, place))| {
@@ -48,8 +45,7 @@ pub fn login_parts<'a>(template: &'a Template, values: &'a Values) -> Vec<LoginP
         place: place_at(request, place),
         value: values.get(name),
         is_password: template.hole(name).guessable
-            || hidden_holes(template, request, values)
-                .any(|(other, it)| other == name && it.role == Role::Basic),
+            || hidden_holes(request, values).any(|(other, it)| other == name && it.role == Role::Basic),
     });
     let cookies = template.requests().iter().flat_map(|request| {
         let cookies = request.optional_cookies(values).filter(|(_, it)| lacks_login && cookie(it).is_long());
@@ -80,26 +76,39 @@ pub fn of_request(
     if request.holes().any(|(name, _)| template.hole(name).guessable) {
         return Secrets::Guessable;
     }
-    // A short value is let off as a cookie or a browser's header only if the borrower gave it as that. A template
-    // could otherwise raise the limit by putting a PIN there.
-    let placed = request.holes().filter_map(|(name, place)| {
-        let value = values.get(name).filter(|_| !template.hole(name).shown)?;
-        let is_templates_word = !login.was_taken_from(place, value);
-        is_templates_word.then_some((name, Hidden { role: Role::Other, bytes: value.as_bytes() }))
+    // Only a value that was read from a response is the bank's. Even that may be an echo of a PIN which was sent.
+    let is_read = |name: &str| login.get(name).is_none();
+    let may_echo = template.requests().iter().any(|other| {
+        let gives =
+            other.cursor().is_some() || template.holes().iter().any(|hole| other.may_give(&hole.name));
+        gives
+            && judged_holes(other, (login, login))
+                .any(|(name, it)| it.is_guessable() || template.hole(name).guessable)
     });
-    let holes = hidden_holes(template, request, values).chain(placed);
-    let holes = holes.map(|(name, hidden)| match hidden.is_guessable() {
-        true if is_handed_out(template, login, name) => Hidden { role: Role::HandedOut, ..hidden },
+    let holes = judged_holes(request, (values, login)).map(|(name, hidden)| match hidden.is_guessable() {
+        true if is_read(name) && !may_echo => Hidden { role: Role::HandedOut, ..hidden },
         _ => hidden,
     });
     declared.unwrap_or_else(|| Secrets::of(&Vec::from_iter(holes.chain(optional_cookies(request, values)))))
 }
 
+/// The values of `request` as the rule judges them. A short one is let off as a cookie or a browser's header only if the
+/// borrower gave it as that. A template could otherwise raise the limit by putting a PIN there.
+fn judged_holes<'a>(
+    request: &'a Request,
+    (values, login): (&'a Values, &'a Values),
+) -> impl Iterator<Item = (&'a str, Hidden<'a>)> {
+    let placed = request.holes().filter_map(|(name, place)| {
+        let value = values.get(name).filter(|value| !login.was_taken_from(place, value))?;
+        Some((name, Hidden { role: Role::Other, bytes: value.as_bytes() }))
+    });
+    hidden_holes(request, values).chain(placed)
+}
+
 /// What a client knows the login with these values by.
 pub fn login_key(template: &Template, values: &Values) -> Option<Key> {
-    let of_request = |request| {
-        hidden_holes(template, request, values).map(|(_, it)| it).chain(optional_cookies(request, values))
-    };
+    let of_request =
+        |request| hidden_holes(request, values).map(|(_, it)| it).chain(optional_cookies(request, values));
     key_of(&Vec::from_iter(template.requests().iter().flat_map(of_request)))
 }
 
@@ -107,13 +116,10 @@ fn optional_cookies<'a>(request: &'a Request, values: &'a Values) -> impl Iterat
     request.optional_cookies(values).map(|(_, it)| cookie(it))
 }
 
-/// The name and the value of each hidden hole of `request` that has a value.
-fn hidden_holes<'a>(
-    template: &'a Template,
-    request: &'a Request,
-    values: &'a Values,
-) -> impl Iterator<Item = (&'a str, Hidden<'a>)> {
-    request.holes().filter(|(name, _)| !template.hole(name).shown).filter_map(|(name, place)| {
+/// The name and the value of each hole of `request` that has a value. One that the template calls `shown` counts too:
+/// it is hidden from the notary, and the borrower may yet refuse to show it.
+fn hidden_holes<'a>(request: &'a Request, values: &'a Values) -> impl Iterator<Item = (&'a str, Hidden<'a>)> {
+    request.holes().filter_map(|(name, place)| {
         let bytes = values.get(name)?.as_bytes();
         let hidden = match place {
             Place::Cookie(_) => Hidden { role: Role::Cookie, bytes },
@@ -123,15 +129,4 @@ fn hidden_holes<'a>(
         };
         Some((name, hidden))
     })
-}
-
-/// Whether a hole's value came from the bank. The template's word that a response has it isn't enough, since it could
-/// say that of a PIN. So the value must have been read from a response, or be part of an address that the borrower
-/// really visited, as a customer's number is.
-fn is_handed_out(template: &Template, login: &Values, name: &str) -> bool {
-    let Some(value) = login.get(name) else { return true };
-    let mut addresses =
-        login.seen().filter(|seen| !seen.method.is_empty()).flat_map(|seen| seen.url.parse::<Url>());
-    template.requests().iter().any(|request| request.answers(name))
-        && addresses.any(|url| url.path_and_query().0.split('/').any(|segment| segment == value))
 }

@@ -15,11 +15,15 @@ use public_suffix::{DEFAULT_PROVIDER, EffectiveTLDProvider};
 
 use crate::{
     error::{Error, Party},
+    fetch::secrets::LONG,
     request::headers::{is_added, is_inert},
 };
 
 /// In [`Choices::allow`], permits every request whose form says that it only reads. It lets no value go further.
 pub const ALLOW_READS: &str = "reads";
+/// In [`Choices::allow`], permits a POST that differs from one which was seen only at its
+/// [own keys](Request::own_keys). Show the borrower each such body first.
+pub const ALLOW_BODIES: &str = "bodies";
 
 const CHANGING_METHODS: [&str; 5] = ["delete", "merge", "patch", "post", "put"];
 /// Headers that a tracing library adds too, but by which some banks know a payment that they have already made.
@@ -32,6 +36,7 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
     let is_allowed = |what: &str| choices.allow.iter().any(|allowed| allowed.eq_ignore_ascii_case(what));
     let is_action_allowed =
         |request: &Request| choices.allow.iter().any(|allowed| names_request(allowed, request));
+    let is_body_allowed = |index: usize| is_allowed(ALLOW_BODIES) && rules.varies_made(index);
     let is_named = |request: &Request| allowed_hosts(choices).any(|allowed| names_server(allowed, request));
     let refuse = |problem: String| Err(Error::new("credential", Party::Local, problem));
     let (mut spent, mut unspent) = (Vec::new(), Vec::from_iter(&choices.allow));
@@ -45,7 +50,7 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
             ));
         }
         let action = action_of(request);
-        if rules.only_reads(index) {
+        if rules.only_reads(index) || is_body_allowed(index) {
             continue;
         }
         let flag = flag_for(request);
@@ -59,6 +64,12 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
                 "the template would send {action} more often than you have made or allowed it, and each may take \
                  effect. If that is harmless, add {flag} once for each further time"
             ));
+        } else if rules.varies_made(index) {
+            return refuse(format!(
+                "the template would send {action} in your name with a body of its own, {:?}. If that only reads, add \
+                 --allow {ALLOW_BODIES}",
+                request.body()
+            ));
         } else {
             return refuse(format!(
                 "the template would send {action} in your name, which may change something at the bank, and you \
@@ -68,7 +79,10 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
     }
     // A bank may act on a GET too, and only the borrower can vouch that it doesn't.
     let requests = template.all_requests().enumerate().filter(|&(index, request)| {
-        rules.carries_value(request) && rules.made(index).next().is_none() && !is_action_allowed(request)
+        rules.carries_value(request)
+            && rules.made(index).next().is_none()
+            && !is_action_allowed(request)
+            && !is_body_allowed(index)
     });
     let (asks, flags): (Vec<_>, Vec<_>) =
         requests.map(|(_, it)| (format!("{} {}", it.method(), it.url()), flag_for(it))).unzip();
@@ -100,7 +114,10 @@ pub(super) fn drop_spent_tokens(template: &Template, values: &mut Values) {
 /// What the borrower has allowed, without the requests and [`ALLOW_READS`].
 fn allowed_hosts(choices: &Choices) -> impl Iterator<Item = &str> {
     let allowed = choices.allow.iter().map(String::as_str);
-    allowed.filter(|allowed| !allowed.contains(' ') && !allowed.eq_ignore_ascii_case(ALLOW_READS))
+    allowed.filter(|allowed| {
+        !allowed.contains(' ')
+            && ![ALLOW_READS, ALLOW_BODIES].iter().any(|it| allowed.eq_ignore_ascii_case(it))
+    })
 }
 
 /// The registered domain of a host, or the host itself if it has none.
@@ -196,12 +213,14 @@ struct Rules<'a> {
 }
 
 impl Rules<'_> {
-    /// The requests that were seen going to the host and port of `request`.
+    /// The requests that were seen going to the host and port of `request`. A cookie for a whole domain is saved for each
+    /// of its tenants, so it doesn't count at a host that the lender chose unless the borrower has been there.
     fn seen_to(&self, request: &Request) -> impl Iterator<Item = &Observed<'_>> {
         let authority = url_of(request).authority();
-        self.seen
-            .iter()
-            .filter(move |seen| seen.url.parse::<Url>().is_ok_and(|url| url.authority() == authority))
+        let to_host = (self.seen.iter())
+            .filter(move |seen| seen.url.parse::<Url>().is_ok_and(|url| url.authority() == authority));
+        let counts = !request.has_lenders_host() || to_host.clone().any(|seen| !seen.method.is_empty());
+        to_host.filter(move |_| counts)
     }
 
     /// The seen requests that have the method, path and body of request `index`, with the values in each.
@@ -213,7 +232,7 @@ impl Rules<'_> {
     }
 
     /// Whether `request` goes to the bank: to the server of one of the `evidence`, or, if all requests go to one site,
-    /// to a host that an allowed name [`covers`].
+    /// to a host that an allowed name [`covers`], unless that is one of many tenants'.
     fn is_at_bank(
         &self,
         request: &Request,
@@ -224,7 +243,9 @@ impl Rules<'_> {
         let is_named = allowed_hosts(choices).any(|allowed| {
             allowed.parse::<Url>().is_ok_and(|url| {
                 let is_any_port = allowed.eq_ignore_ascii_case(url.host());
-                covers(url.host(), request.host()) && (is_any_port || url.port() == request.port())
+                !request.has_lenders_host()
+                    && covers(url.host(), request.host())
+                    && (is_any_port || url.port() == request.port())
             })
         });
         (is_named && self.template.all_requests().all(|request| site_of(request.host()) == site))
@@ -274,7 +295,8 @@ impl Rules<'_> {
                 to_host.any(|seen| seen.header(header).any(|text| text.ends_with(value)))
             }
             Place::Cookie(cookie) => to_host.any(|seen| {
-                seen.cookies().any(|(other, text)| other == cookie && text.trim_matches('"') == value)
+                seen.cookies()
+                    .any(|(other, text)| other == cookie && text.trim_matches('"') == value.trim_matches('"'))
             }),
             _ => self.matching(index).any(|(_, found)| found.get(name) == Some(value)),
         }
@@ -311,8 +333,10 @@ impl Rules<'_> {
             let takes = request.holes().any(|(other, _)| other == name);
             (is_at_home || !(takes || gives(&request))) && (!takes || self.only_reads(index))
         });
-        // A customer's number doesn't wear out, and with it the sessions needn't wait for each other.
+        // A customer's number doesn't wear out, and with it the sessions needn't wait for each other. But only a response
+        // can show that a short one is no PIN.
         let is_customer = self.template.link() == Some(name)
+            && self.values.get(name).is_some_and(|value| value.len() >= LONG)
             && requests
                 .iter()
                 .flat_map(Request::holes)
@@ -326,30 +350,53 @@ impl Rules<'_> {
         let url = url_of(request);
         let (path, query) = url.path_and_query();
         let is_get = ["GET", "HEAD"].contains(&request.method());
-        // A response may yet give a hole another value.
-        let is_given = |name: &str| self.template.all_requests().any(|request| request.may_give(name));
-        let value_of = |name: &str| self.values.get(name).filter(|_| !is_given(name));
-        let acts = request.parts().any(|part| names_action(&part, value_of));
         let is_graphql = request.method() == "POST"
             && path.ends_with("/graphql")
             && !path.contains([';', '%'])
             && !path.contains("..");
         // Where real requests can be seen, nothing has to be inferred.
         let is_query = is_graphql && query.is_none() && request.is_graphql_query() && self.seen.is_empty();
-        !acts && (is_get || is_query)
+        !self.acts(request) && (is_get || is_query)
+    }
+
+    /// Whether `request` [names an action](names_action).
+    fn acts(&self, request: &Request) -> bool {
+        // A response may yet give a hole another value.
+        let is_given = |name: &str| self.template.all_requests().any(|request| request.may_give(name));
+        let value_of = |name: &str| self.values.get(name).filter(|_| !is_given(name));
+        request.parts().any(|part| names_action(&part, value_of))
     }
 
     /// The places, among those seen, of that very request. A query, a header or a cookie can change what one does, too.
     fn made(&self, index: usize) -> impl Iterator<Item = usize> {
-        (0..self.seen.len()).filter(move |&at| self.is_same(index, &self.seen[at]))
+        let is_copy = self.template.request(index).own_keys().is_empty();
+        (0..self.seen.len()).filter(move |&at| is_copy && self.is_same(index, &self.seen[at], self.values))
     }
 
-    fn is_same(&self, index: usize, seen: &Observed<'_>) -> bool {
+    /// Whether request `index` has keys of its own, names no action, and is otherwise one that was seen.
+    fn varies_made(&self, index: usize) -> bool {
+        let request = self.template.request(index);
+        if request.own_keys().is_empty() || self.acts(request) {
+            return false;
+        }
+        // A value that a response will give, such as a cursor, has a stand-in. It passes only under an own key.
+        let mut values = self.values.clone();
+        for (name, _) in
+            request.holes().filter(|(name, place)| !is_header(place) && self.values.get(name).is_none())
+        {
+            let hole = self.template.hole(name);
+            let first = hole.alphabet.bytes().into_iter().take(1).map(char::from);
+            values.set(name, &String::from_iter(first).repeat(*hole.length.start()));
+        }
+        self.seen.iter().any(|seen| self.is_same(index, seen, &values))
+    }
+
+    fn is_same(&self, index: usize, seen: &Observed<'_>, filling: &Values) -> bool {
         let (request, mut found) = (self.template.request(index), Values::default());
         if !self.template.take(index, seen, &mut found) {
             return false;
         }
-        let Ok(filled) = self.template.fill(index, self.values) else { return false };
+        let Ok(filled) = self.template.fill(index, filling) else { return false };
         let text = String::from_utf8_lossy(&filled);
         let mut lines = text.split("\r\n").take_while(|line| !line.is_empty());
         let target = lines.next().and_then(|line| line.split(' ').nth(1)).unwrap_or_default();

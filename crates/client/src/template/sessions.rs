@@ -14,6 +14,9 @@ use crate::{
     session::Fetched,
 };
 
+/// How many bytes longer than the last a cursor may be, and still fit the session that was prepared for it.
+const CURSORS_GROWTH: usize = 32;
+
 /// The part of a proof that one session is to fetch.
 #[derive(Clone)]
 pub struct Share {
@@ -118,14 +121,18 @@ where
             let Some(Ended { share, mut stats, attempts, outcome }) = self.open.next().await else {
                 return failure.map_or(Ok(total), Err);
             };
-            match outcome.and_then(|fetched| fetched.map_or(Ok(false), |fetched| run.note(&share, fetched))) {
-                Ok(false) if failure.is_none() => {
+            let heirs = outcome.and_then(|fetched| match fetched {
+                Some(fetched) => run.note(&share, fetched),
+                None => Ok(run.apart(&share)),
+            });
+            match heirs {
+                Ok(groups) if failure.is_none() && !groups.is_empty() => {
                     // Its heir reports them.
                     stats.setbacks.clear();
                     let mut history = Some(run.attempts.fork().having(attempts));
-                    for &index in &share.group {
-                        let alone = Share { group: vec![index], ..share.clone() };
-                        self.open(alone, self.template.request_len(index), history.take());
+                    for group in groups {
+                        let capacity = self.template.group_len(&group, false);
+                        self.open(Share { group, ..share.clone() }, capacity, history.take());
                     }
                 }
                 noted => {
@@ -144,11 +151,15 @@ where
     fn cue_those_ready(&mut self, run: &Run<'a>) -> Result<(), Error> {
         for Uncued { share, cue, inherited } in std::mem::take(&mut self.uncued) {
             match run.order(&share) {
+                Ok(None) if run.is_needless(&share) => {}
                 Ok(None) => self.uncued.push(Uncued { share, cue, inherited }),
                 Ok(Some(order)) => {
                     let attempts = inherited.unwrap_or_else(|| run.attempts.fork());
                     // A session that has failed already takes no cue.
                     drop(cue.send(Cue { order, attempts }));
+                    if let Some(next) = run.likely_after(&share) {
+                        self.open(next, run.record_len(&share) + CURSORS_GROWTH, None);
+                    }
                 }
                 Err(_) if share.group.len() > 1 => {}
                 Err(error) => return Err(error),

@@ -48,11 +48,19 @@ impl Sharing {
         }
 
         let server = |index: usize| {
-            let request = &requests[index];
+            let request = template.request(index);
             (request.host(), request.port(), request.requires_tls13())
         };
-        let mut ready =
-            Vec::from_iter((0..requests.len()).filter(|&index| is_ready(&requests[index], &known)));
+        let with_later_pages = |origin: usize| {
+            let may_go_along = move |&index: &usize| {
+                let is_fresh = template.request(index).holes().any(|(name, _)| template.hole(name).fresh);
+                index == origin
+                    || (!is_fresh && may_be_followed(template, origin) && template.may_precede(origin, index))
+            };
+            template.pages_of(origin).take_while(may_go_along)
+        };
+        let ready = (0..requests.len()).filter(|&index| is_ready(&requests[index], &known));
+        let mut ready = Vec::from_iter(ready.flat_map(with_later_pages));
         ready.sort_by_key(|&index| (server(index), !may_be_followed(template, index)));
         let by_server = ready.chunk_by(|&one, &other| server(one) == server(other));
         let candidates = Vec::from_iter(by_server.filter(|all| all.len() > 1).map(<[_]>::to_vec));
@@ -61,7 +69,8 @@ impl Sharing {
         let mut users = candidates.concat();
         let mut needed = Vec::new();
         for (index, gives) in sources.into_iter().rev() {
-            if users.iter().any(|&user| requests[user].holes().any(|(name, _)| gives.contains(&name))) {
+            if users.iter().any(|&user| template.request(user).holes().any(|(name, _)| gives.contains(&name)))
+            {
                 users.push(index);
                 needed.insert(0, index);
             }
@@ -69,7 +78,8 @@ impl Sharing {
         Self { candidates, sources: needed }
     }
 
-    /// Every request in exactly one group. `pipelines` has an entry for each list of candidates, and `len` gives
+    /// Every declared request in exactly one group, with as many of its later pages as fit there.
+    /// `pipelines` has an entry for each list of candidates, and `len` gives
     /// the bytes that a request takes in a record.
     pub fn groups(
         &self,
@@ -83,8 +93,15 @@ impl Sharing {
             for &index in candidates {
                 let may_follow =
                     |group: &[usize]| group.iter().all(|&earlier| template.may_precede(earlier, index));
-                match groups.last_mut().filter(|group| len(index) <= room && may_follow(group)) {
+                let request = template.request(index);
+                let before = template.pages_of(request.origin()).take(request.page()).last();
+                let has_page_before = |group: &[usize]| before.is_none_or(|it| group.contains(&it));
+                match groups
+                    .last_mut()
+                    .filter(|group| len(index) <= room && may_follow(group) && has_page_before(group))
+                {
                     Some(group) => group.push(index),
+                    None if before.is_some() => continue,
                     None => {
                         groups.push(vec![index]);
                         room = MAX_REQUEST;

@@ -6,10 +6,10 @@ use blindnotary_proof::{Choices, Pages, Template, Trial, Values, template::shape
 use blindnotary_tls::{Details, Plaintext, Roots};
 use serde::Serialize;
 
-use super::{lookup::objections, paging::is_past_end, values};
+use super::{lookup::objections, paging::ends_before, values};
 use crate::{
     answer::{ResponseSummary, client_refused},
-    error::Error,
+    error::{Error, Kind},
     fetch::effects::Effects,
     platform::Platform,
     server::{Target, survey::Surveys},
@@ -80,6 +80,12 @@ impl<'a, P: Platform> Sender<'a, P> {
             if answer.client_refused {
                 return Err(client_refused());
             }
+            // Leaving out a header may well cause a plain 500, which says nothing of the next request.
+            if let Some(error) = answer.refusal().filter(|_| answer.asks_to_wait()) {
+                return Err(error.noting(
+                    "a trial sends a request again without each cookie and header, unless it has \"repeatable\": false",
+                ));
+            }
         }
         Ok((response, server))
     }
@@ -108,12 +114,17 @@ impl<'a, P: Platform> Sender<'a, P> {
             pages.set_cursor(index, &mut values);
             let sent = template.fill(index, &values)?;
             let (response, server) = self.send(index, &sent).await?;
-            if Pages::status_of(&response).is_some_and(|status| is_past_end(request, status)) {
-                pages.end(index);
-                continue;
-            }
+            let mut before = pages.clone();
             let added = pages.add_unattested(index, &sent, &response);
             stopped = added.and_then(|()| pages.learn(&[index], &mut values)).err();
+            let answer = ResponseSummary::of(&response, request.method()).filter(|_| stopped.is_some());
+            // A page that a prover would do without is named only if the others don't suffice.
+            if answer.is_some_and(|answer| ends_before(&mut before, (index, request), &answer))
+                && !before.check().is_err_and(|error| error.reason == Some("next_page"))
+            {
+                (pages, stopped) = (before, None);
+                continue;
+            }
             let again = async |bytes: &[u8]| {
                 let mut pages = pages.clone();
                 let added = pages.add_unattested(index, &sent, &self.send(index, bytes).await?.0);
@@ -205,10 +216,11 @@ async fn find_needs(
     for part in kept.clone().into_iter().filter(is_optional).take(MAX_TRIED) {
         let without = Vec::from_iter(kept.iter().copied().filter(|other| *other != part));
         // Some bot filters drop the connection instead of answering.
-        let list = match fetch(&write(&without)).await.ok().flatten() {
-            None => &mut needs.needed,
-            Some(other) if other != *fields => &mut needs.change_fields,
-            Some(_) => {
+        let list = match fetch(&write(&without)).await {
+            Err(error) if error.cause() == Kind::Status => return Err(error),
+            Ok(None) | Err(_) => &mut needs.needed,
+            Ok(Some(other)) if other != *fields => &mut needs.change_fields,
+            Ok(Some(_)) => {
                 kept = without;
                 &mut needs.needless
             }

@@ -14,6 +14,8 @@ const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// No proof stays on a device for longer, however old a proof its template accepts.
 const LONGEST_KEPT: Duration = Duration::from_secs(24 * 3600);
+/// How far a device may set its clock back without losing a proof that it has just stored.
+const CLOCKS_STEP: Duration = Duration::from_secs(300);
 
 pub(super) struct Delivering {
     delivery: Delivery,
@@ -37,10 +39,14 @@ impl Machine {
         self.deliver(Delivery::Proof(proof));
     }
 
+    /// Deletes the stored proofs whose time is up, and those that a wrong clock dated far ahead.
+    pub(super) fn drop_expired_parcels(&mut self) {
+        let lifetime = self.now_ms + 1..=self.now_ms + (LONGEST_KEPT + CLOCKS_STEP).as_millis() as u64;
+        self.keep_parcels(|parcel| lifetime.contains(&parcel.expires_ms));
+    }
+
     /// Delivers the proof that the borrower shared for this very application in an earlier flow, if there is one.
     pub(super) fn deliver_kept(&mut self, accepted: &Accepted) -> bool {
-        let lifetime = self.now_ms + 1..=self.now_ms + LONGEST_KEPT.as_millis() as u64;
-        self.keep_parcels(|parcel| lifetime.contains(&parcel.expires_ms));
         let name = self.name_of(accepted);
         let Some(parcel) = self.start.parcels.iter().find(|parcel| parcel.ask == name).cloned() else {
             return false;

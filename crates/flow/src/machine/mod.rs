@@ -9,8 +9,10 @@
 //!
 //! Each file here has the transitions of one stretch of that way.
 
+mod approval;
 mod delivery;
 mod proving;
+mod resting;
 mod reviewing;
 mod watching;
 
@@ -94,6 +96,8 @@ enum Phase {
     LoggingIn(Box<Watch>),
     /// The cookies with this id are being read, to try the same login again.
     Retrying(u32),
+    /// The bank has asked for a pause, and the same login is tried at its end.
+    Resting,
     /// A proof was cut off, and starts again once the device is awake and online.
     Interrupted,
     Proving,
@@ -159,6 +163,7 @@ impl Machine {
             now_ms,
             outputs: Vec::new(),
         };
+        machine.drop_expired_parcels();
         match accepted {
             Ok(accepted) => machine.begin(accepted.into()),
             Err(error) => machine.stop(&Failure::from(error).diagnose(None, true)),
@@ -169,6 +174,9 @@ impl Machine {
 
     pub fn handle(&mut self, input: Input, now_ms: u64) -> Vec<Output> {
         self.now_ms = now_ms;
+        if !matches!(self.phase, Phase::Over) {
+            self.drop_expired_parcels();
+        }
         match (input, self.accepted.clone()) {
             _ if matches!(self.phase, Phase::Over) => {}
             (Input::Host(event), _) => self.hear(event),
@@ -186,7 +194,7 @@ impl Machine {
     }
 
     fn begin(&mut self, accepted: Arc<Accepted>) {
-        self.names.bank.clone_from(&accepted.sites[0]);
+        accepted.bank().clone_into(&mut self.names.bank);
         self.accepted = Some(accepted.clone());
         if self.start.host == HostKind::Extension {
             return self.act(Action::CheckAccess { sites: accepted.sites.clone() });
@@ -241,7 +249,11 @@ impl Machine {
 
     fn access_is(&mut self, accepted: &Arc<Accepted>, granted: bool) {
         let screen = match self.phase {
-            Phase::CheckingAccess => self.names.consent(accepted, granted),
+            Phase::CheckingAccess => {
+                let mut screen = self.names.consent(accepted, granted);
+                self.names.ask_about_bodies(&accepted.template, &mut screen);
+                screen
+            }
             Phase::AskingAccess if granted => return self.open_bank(accepted, None),
             Phase::AskingAccess => self.names.no_access(&accepted.sites),
             _ => return,

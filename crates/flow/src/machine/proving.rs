@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use blindnotary_client::Advice;
 
-use super::{Finished, Machine, News, Order, Output, Phase};
+use super::{Finished, Machine, News, Order, Output, Phase, resting::Rest};
 use crate::{
     Action, Sockets, Trouble,
     ask::Accepted,
@@ -33,6 +33,7 @@ pub(super) struct Attempts {
     told_afresh_at: Option<u64>,
     pub was_turned_away: bool,
     pub restarts: u32,
+    pub rest: Option<Rest>,
 }
 
 impl Machine {
@@ -107,6 +108,9 @@ impl Machine {
     }
 
     pub(super) fn prove(&mut self, accepted: &Accepted, login: Login) {
+        if let Some(seconds) = self.rest_left() {
+            return self.sit_out(seconds);
+        }
         if !self.prepare() {
             return;
         }
@@ -146,7 +150,7 @@ impl Machine {
         self.resume();
     }
 
-    fn resume(&mut self) {
+    pub(super) fn resume(&mut self) {
         match (&self.phase, &self.accepted.clone()) {
             (Phase::Delivering(_), _) if self.is_online => self.deliver_again(),
             _ if !self.is_in_front => {}
@@ -175,6 +179,9 @@ impl Machine {
             Ok(finished) => return self.proved(accepted, finished),
             Err(failure) => failure,
         };
+        if let (Some("retry_after"), Advice::Retry(wait)) = (failure.reason, failure.advice) {
+            self.rest_for(wait);
+        }
         // A POST may have reached the bank, so only the borrower can have it sent again.
         let may_restart = self.attempts.restarts < RESTARTS && (!had_login || accepted.only_gets());
         if may_restart && self.attempts.was_disturbed && failure.may_be_lost_connection() {

@@ -130,7 +130,7 @@ impl Machine {
 
     /// Has the host make a request of the template's in the ordinary way, if it safely can. Gives its id and index.
     pub(super) fn rehearse(&mut self, accepted: &Accepted, login: &Login) -> Option<(u32, usize)> {
-        let (index, request) = login.rehearsal(&accepted.template)?;
+        let (index, request) = login.rehearsal(&accepted.template).filter(|_| self.rest_left().is_none())?;
         let id = self.set_timer(Duration::from_millis(REHEARSAL_MS.into()));
         self.act(Action::Fetch { id, request, timeout_ms: REHEARSAL_MS });
         Some((id, index))
@@ -160,6 +160,7 @@ impl Machine {
         answered: u32,
         response: Option<BankResponse>,
     ) {
+        response.iter().for_each(|response| self.heed(response));
         let verdict = |index: usize| Rehearsed::of(&accepted.template, index, response);
         match &self.phase {
             Phase::LoggingIn(watch) => match watch.awaited {
@@ -182,6 +183,7 @@ impl Machine {
                 watch.grace = Grace::Over;
                 self.look(accepted);
             }
+            _ if self.attempts.rest.is_some_and(|rest| rest.timer == id) => self.rest_is_over(accepted),
             _ => self.fetched(accepted, id, None),
         }
     }
@@ -189,7 +191,7 @@ impl Machine {
     /// Carries on after the device has slept or changed its network, which may be why the last try failed.
     pub(super) fn resume_watching(&mut self, accepted: &Accepted) {
         let Phase::LoggingIn(watch) = &mut self.phase else { return };
-        watch.rehearsed.take_if(|_| accepted.only_gets());
+        watch.rehearsed = None;
         self.prepare_ahead();
         self.look(accepted);
     }

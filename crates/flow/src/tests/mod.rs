@@ -6,6 +6,7 @@ mod counts;
 mod logins;
 mod phones;
 mod reports;
+mod requests;
 mod reviews;
 mod sim;
 mod troubles;

@@ -124,11 +124,12 @@ fn the_device_never_makes_the_flow_send_a_post_again() {
     sim.send(ONLINE).send(Background).send(Foreground).wait(30_000).is_in(Trouble::Offline);
     assert_eq!((sim.logins().len(), sim.fetches().len()), (1, 0));
 
-    // Nor the ordinary request that tries a login, whose answer was lost.
+    // Nor is one sent from this device, to try a login or to learn why it failed.
     let mut sim = Sim::in_app(&template(post("/pay")));
     sim.direct = None;
     sim.visit(page("/pay").posting("a=1")).send(ONLINE).send(Background).send(Foreground).wait(30_000);
-    assert_eq!(sim.fetches(), ["POST https://bank.test/pay"]);
+    sim.fail(failure("status", Party::Server, Advice::LogInAgain)).is_in(Trouble::LoginLapsed);
+    assert_eq!((sim.logins().len(), sim.fetches().len()), (1, 0));
 }
 
 #[test]
@@ -161,6 +162,18 @@ fn a_shared_proof_outlives_the_app_and_goes_only_to_its_own_ask() {
     assert_eq!(killed.next_ask(&other).is_at(Consent).parcels.len(), 1);
     killed.now_ms += 24 * 3_600_000;
     assert!(killed.next_ask(&own).is_at(Consent).parcels.is_empty());
+}
+
+#[test]
+fn an_expired_proof_leaves_the_disk_during_its_flow_or_at_any_ask() {
+    let mut sim = undelivered();
+    let refused = Start { host: HostKind::App, parcels: sim.parcels.clone(), ..start(&template(json!({}))) };
+    for (hours, kept) in [(23, 1), (24, 0)] {
+        let mut later = Sim::with(refused.clone(), START_MS + hours * 3_600_000, |_| {});
+        assert_eq!(later.is_in(Trouble::Expired).parcels.len(), kept);
+    }
+    assert_eq!(sim.wait(24 * 3_600_000 - 1).parcels.len(), 1);
+    assert!(sim.wait(30_001).parcels.is_empty());
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::{
 
 use blindnotary_template::{
     Located, Place, Template, Values,
-    shape::{Fields, NewName, Page, Peek, Pick, Shape, Unmet},
+    shape::{Fields, MAX_TEXT, NewName, Page, Peek, Pick, Shape, Unmet},
 };
 use blindnotary_tls::Plaintext;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -35,8 +35,10 @@ pub struct Pages<'t> {
     pub(super) shape: &'t Shape,
     /// By their requests' indexes.
     pub(super) pages: BTreeMap<usize, Page<Text>>,
-    /// The declared requests whose servers have said that there is no further page.
+    /// The requests for pages that their servers have said not to exist.
     ended: BTreeSet<usize>,
+    /// Those whose pages can't be used, though their lists may go on.
+    stopped: BTreeSet<usize>,
 }
 
 /// How pages meet their template.
@@ -51,7 +53,13 @@ pub(crate) struct Met {
 impl<'t> Pages<'t> {
     /// No pages yet. There is nothing for a template of version 1 or 2.
     pub fn new(template: &'t Template) -> Option<Self> {
-        Some(Self { template, shape: template.shape()?, pages: BTreeMap::new(), ended: BTreeSet::new() })
+        Some(Self {
+            template,
+            shape: template.shape()?,
+            pages: BTreeMap::new(),
+            ended: BTreeSet::new(),
+            stopped: BTreeSet::new(),
+        })
     }
 
     /// Adds the pages of a session that carried the requests in `group`.
@@ -105,8 +113,10 @@ impl<'t> Pages<'t> {
     pub fn learn(&self, group: &[usize], values: &mut Values) -> Result<()> {
         for index in group {
             let request = self.template.request(*index);
-            let peek = |shape: &Shape| shape.peek(request.origin(), &borrowed(&self.pages[index]));
-            let peek = peek(self.shape).or_else(|_| peek(&self.shape.without_bounds()));
+            let so_far =
+                self.pages.range(..=index).map(|(_, it)| it.head.len() + it.body.len() + it.cursor.len());
+            let peek =
+                if so_far.sum::<usize>() > MAX_TEXT { Err(Unmet::TooLong) } else { self.glance(*index) };
             let peek = peek.map_err(|unmet| refusal(self.template, &unmet))?;
             for (name, found) in
                 request.given_holes().filter_map(|it| Some((it, peek.fields.get(it)?.first()?)))
@@ -119,12 +129,21 @@ impl<'t> Pages<'t> {
         Ok(())
     }
 
-    /// Sets the cursor for request `index`, if the page before has given one.
+    /// Reads the page of request `index`, whether or not it meets its bounds.
+    fn glance(&self, index: usize) -> std::result::Result<Peek, Unmet> {
+        let page = borrowed(self.pages.get(&index).ok_or(Unmet::Pages)?);
+        let peek = |shape: &Shape| shape.peek(self.template.request(index).origin(), &page);
+        peek(self.shape).or_else(|_| peek(&self.shape.without_bounds()))
+    }
+
+    /// Sets the cursor for request `index` to what the page before has given, or else takes it away.
     pub fn set_cursor(&self, index: usize, values: &mut Values) {
         let request = self.template.request(index);
         let before = self.template.pages_of(request.origin()).take(request.page()).last();
-        if let (Some(name), Some(cursor)) = (request.cursor(), before.and_then(|it| self.peek(it)?.cursor)) {
-            values.set(name, &self.spell_cursor(name, &cursor));
+        let Some(name) = request.cursor() else { return };
+        match before.and_then(|it| self.glance(it).ok()?.cursor) {
+            Some(cursor) => values.set(name, &self.spell_cursor(name, &cursor)),
+            None => values.remove(name),
         }
     }
 
@@ -139,8 +158,8 @@ impl<'t> Pages<'t> {
         let has_cursor = self.template.request(origin).cursor().is_some();
         let goes_on = |peek: Peek| if has_cursor { peek.cursor.is_some() } else { peek.rows > 0 };
         pages().count() > 1
-            && !self.ended.contains(&origin)
-            && last.and_then(|it| self.peek(it)).is_some_and(goes_on)
+            && self.first_missing(origin).is_none_or(|next| !self.ended.contains(&next))
+            && last.and_then(|it| self.glance(it).ok()).is_some_and(goes_on)
     }
 
     /// Whether the page of request `index` is there, and so is every page before it.
@@ -149,17 +168,34 @@ impl<'t> Pages<'t> {
         pages.take_while(|it| self.pages.contains_key(it)).any(|it| it == index)
     }
 
-    /// Notes that the list which request `index` asks for has no further page.
+    /// Notes that the list which request `index` asks for ends before that page.
     pub fn end(&mut self, index: usize) {
-        self.ended.insert(self.template.request(index).origin());
+        self.ended.insert(index);
     }
 
-    /// The index of the request for a further page, if these pages fail a test that it may help to pass.
+    /// Notes that the page of request `index` can't be used, and so no later page of its list.
+    pub fn stop(&mut self, index: usize) {
+        self.stopped.insert(index);
+    }
+
+    /// The index of the request for a further page. Only the template and the pages' own paging decide that, since
+    /// whoever sees the traffic can count the pages, and must not learn how a test came out.
     pub fn wanted(&self) -> Option<usize> {
-        self.template.all_requests().nth(self.pages.len())?;
-        let unmet = self.solve(BTreeSet::new()).err()?;
-        let mut lacking = self.open_lists(&unmet).flat_map(|origin| self.template.pages_of(origin));
-        lacking.find(|index| !self.pages.contains_key(index))
+        (0..self.template.requests().len()).find_map(|origin| self.next_of(origin))
+    }
+
+    /// [`Pages::wanted`] for the list of the declared request `origin`.
+    pub fn next_of(&self, origin: usize) -> Option<usize> {
+        self.first_missing(origin).filter(|next| !self.stopped.contains(next) && self.may_go_on(origin))
+    }
+
+    fn first_missing(&self, origin: usize) -> Option<usize> {
+        self.template.pages_of(origin).find(|index| !self.pages.contains_key(index))
+    }
+
+    /// Whether the page of request `index` is there, and has no rows.
+    pub fn is_empty(&self, index: usize) -> bool {
+        self.glance(index).is_ok_and(|peek| peek.rows == 0)
     }
 
     /// Fails unless the pages can be proved, and gives the names that the proof would have to ignore.

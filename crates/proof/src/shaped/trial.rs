@@ -39,11 +39,6 @@ pub struct Trial {
 }
 
 impl Pages<'_> {
-    /// The final status of a response that came over an ordinary connection.
-    pub fn status_of(response: &blindnotary_tls::Plaintext) -> Option<u16> {
-        status_of(&response.data)
-    }
-
     /// The page of request `index`, if it was added.
     pub fn get(&self, index: usize) -> Option<Page<&[u8]>> {
         self.pages.get(&index).map(super::pages::borrowed)

@@ -27,12 +27,16 @@ pub(super) fn read(
     inner_equals: bool,
     mistakes: &mut Mistakes,
 ) -> Vec<Hole> {
+    let declares = top.get("version") == Some(&Json::Number(3.into()));
     let mut uses: Vec<(&str, Vec<&Place>, Alphabet)> = Vec::new();
     for request in requests {
         let in_fields = request.fields.iter().filter_map(Field::hole).map(|name| (name, &Place::Field));
         for (name, place) in request.holes().chain(in_fields) {
             let default = match request.cursor() {
                 Some(cursor) if cursor == name => cursor_alphabet(place),
+                _ if declares && matches!(place, Place::Cookie(_)) => {
+                    Alphabet::COOKIE.union(Alphabet::BEYOND_ASCII)
+                }
                 _ => default_alphabet(request, place),
             };
             match uses.iter_mut().find(|(other, ..)| *other == name) {
@@ -51,7 +55,6 @@ pub(super) fn read(
         let is_used = uses.iter().any(|(other, ..)| other == name);
         mistakes.unless(is_used, &format!("holes.{name}"), "no request or field has this hole");
     }
-    let declares = top.get("version") == Some(&Json::Number(3.into()));
     let holes = uses.iter().map(|(name, places, default)| {
         let at = format!("holes.{name}");
         let json = described.as_ref().and_then(|object| object.get(name));
@@ -88,6 +91,7 @@ fn cursor_alphabet(place: &Place) -> Alphabet {
     match place {
         Place::Query(_) | Place::Form(_) => Alphabet::WORD.with(b".~%"),
         Place::Path => place.widest_alphabet().without(b"."),
+        Place::Cookie(_) => Alphabet::COOKIE,
         _ => place.widest_alphabet(),
     }
 }
@@ -100,6 +104,7 @@ fn default_alphabet(request: &Request, place: &Place) -> Alphabet {
     };
     match place {
         Place::Path | Place::Form(_) | Place::JsonString => Alphabet::WORD,
+        Place::Parameter(_) => Alphabet::WORD.with(b".~!:"),
         Place::Query(_) => Alphabet::WORD.with(b".~="),
         Place::Header(name) if name.eq_ignore_ascii_case("user-agent") => Alphabet::PRINTABLE,
         // It may bring its own scheme, but no comma for a second value.

@@ -30,10 +30,16 @@ fn input(name: &str, json: &Json, values: &Object, mistakes: &mut Mistakes) -> O
     let at = format!("inputs.{name}");
     let is_name = hole_name(&format!("{{{{{name}}}}}")) == Some(name);
     mistakes.unless(is_name, &at, "an input is named as a hole is");
-    let is_date = Object::open(json, at.clone(), mistakes)?
-        .text("type", mistakes)
-        .and_then(|kind| ["integer", "date"].contains(&kind).then_some(kind == "date"));
-    let is_date = mistakes.note(&format!("{at}.type"), is_date.ok_or("expected date or integer"))?;
+    let kind = Object::open(json, at.clone(), mistakes)?.text("type", mistakes);
+    let kind = kind.filter(|kind| ["integer", "date", "subdomain"].contains(kind));
+    let kind = mistakes.note(&format!("{at}.type"), kind.ok_or("expected date or integer, or subdomain"))?;
+    if kind == "subdomain" {
+        let object = Object::with_keys(json, at, &["type", "label"], mistakes)?;
+        let label = object.text("label", mistakes).unwrap_or(name).to_owned();
+        let value = subdomain(name, values, mistakes);
+        return Some(Input { name: name.to_owned(), label, value, limits: Limits::Subdomain });
+    }
+    let is_date = kind == "date";
     let key = if is_date { "days_ago" } else { "range" };
     let object = Object::with_keys(json, at, &["type", "label", key], mistakes)?;
     object.require(key, mistakes);
@@ -52,6 +58,40 @@ fn input(name: &str, json: &Json, values: &Object, mistakes: &mut Mistakes) -> O
         label: object.text("label", mistakes).unwrap_or(name).to_owned(),
         value,
         limits: if is_date { Limits::DaysAgo(range) } else { Limits::Integer(range) },
+    })
+}
+
+fn subdomain(name: &str, values: &Object, mistakes: &mut Mistakes) -> Option<String> {
+    let text = values.scalar(name, mistakes)?;
+    let fits = (1..=63).contains(&text.len())
+        && text.trim_matches('-') == text
+        && text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'));
+    let problem = "expected up to 63 small letters, digits and inner hyphens";
+    mistakes.note(&values.at(name), fits.then_some(text).ok_or(problem))
+}
+
+/// Puts each subdomain in the first label of the host of `url`, if two more labels follow that. Says whether any has a
+/// place there.
+pub(super) fn fill_host<'i>(url: &mut String, inputs: &'i [Input], used: &mut HashSet<&'i str>) -> bool {
+    let mut has_place = false;
+    for input in inputs.iter().filter(|input| matches!(input.limits, Limits::Subdomain)) {
+        let host = url.strip_prefix("https://").and_then(|rest| rest.split(['/', '?', '#', ':']).next());
+        let labels = Vec::from_iter(host.unwrap_or_default().split_terminator('.'));
+        let place = format!("{{{{{}}}}}", input.name);
+        if labels.len() > 2 && labels[0].contains(&place) {
+            *url = url.replacen(&place, input.value.as_deref().unwrap_or("subdomain"), 1);
+            used.insert(&input.name);
+            has_place = true;
+        }
+    }
+    has_place
+}
+
+/// Whether a subdomain stands in the host of `request`, which hasn't been filled.
+pub(super) fn is_in_host(request: &Json, inputs: &[Input]) -> bool {
+    members(&mut request.clone()).any(|(key, json)| match json {
+        Json::String(url) if key == "url" => fill_host(url, inputs, &mut HashSet::new()),
+        _ => false,
     })
 }
 
@@ -84,13 +124,18 @@ pub(super) fn fill_fields<'i>(fields: &Json, inputs: &'i [Input], used: &mut Has
 fn fill_text<'i>(key: &str, json: &mut Json, inputs: &'i [Input], used: &mut HashSet<&'i str>) {
     let Json::String(text) = json else { return };
     let is_upper_bound = ["at_most", "sum_at_most", "to"].contains(&key);
+    if key == "url" {
+        fill_host(text, inputs, used);
+    }
     for input in inputs {
-        let value = input.value.clone().unwrap_or_else(|| match &input.limits {
+        let stand_in = match &input.limits {
             Limits::Integer(range) if is_upper_bound => range.end().to_string(),
             Limits::Integer(range) => range.start().to_string(),
             Limits::DaysAgo(_) if is_upper_bound => "9999-12-31".to_owned(),
             Limits::DaysAgo(_) => "1970-01-01".to_owned(),
-        });
+            Limits::Subdomain => continue,
+        };
+        let value = input.value.clone().unwrap_or(stand_in);
         let has_place = replace(key, text, &format!("{{{{{}}}}}", input.name), &value);
         used.extend(has_place.then_some(input.name.as_str()));
     }

@@ -31,7 +31,9 @@ pub(super) fn check(template: &Template, mistakes: &mut Mistakes) {
                  in answer to a request with that one login"
             ),
         );
-        for entry in request.optional_cookies.iter().filter(|entry| is_tied && may_cover_login(entry)) {
+        for (entry, _) in
+            request.optional_cookies.iter().filter(|(entry, _)| is_tied && may_cover_login(entry))
+        {
             mistakes.add(
                 &format!("requests[{index}].optional_cookies"),
                 format_args!(
@@ -56,7 +58,7 @@ fn tied_holes<'t>(template: &'t Template, link: &'t str) -> HashSet<&'t str> {
             let own: HashSet<&str> = request.holes().map(|(name, _)| name).collect();
             // With two logins, a response might name one's owner and hand out the other's token.
             let has_one_login = has_only(request, &tied) || (request.answers(link) && own.len() == 1);
-            if !has_one_login || request.optional_cookies.iter().any(|entry| may_cover_login(entry)) {
+            if !has_one_login || request.optional_cookies.iter().any(|(entry, _)| may_cover_login(entry)) {
                 continue;
             }
             // A value that was sent may only be echoed, and one that the borrower picks may be a payee's.

@@ -16,8 +16,8 @@ use object::Object;
 use pages::Declared;
 
 use crate::{
-    MAX_FETCHES, MAX_FIELDS, MAX_REQUESTS, MAX_TEMPLATE, field::Field, json::Json, mistakes::Mistakes,
-    request::Request, template::Template, url::Url,
+    MAX_FETCHES, MAX_FIELDS, MAX_REQUESTS, MAX_TEMPLATE, field::Field, inputs::Input, json::Json,
+    mistakes::Mistakes, request::Request, template::Template, url::Url,
 };
 
 /// The most pages of a proof, each of which may need a session.
@@ -74,7 +74,7 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
     let json = mistakes.note("", json.map_err(|error| format!("the template isn't valid JSON: {error}")))?;
     // The keys of an unknown version aren't mistakes, so this comes first.
     let version = version(&Object::open(&json, String::new(), mistakes)?, mistakes)?;
-    let keys = [KEYS, if version >= 3 { &["fields"] } else { &[] }].concat();
+    let keys = [KEYS, if version >= 3 { &["fields", "login_posts"] } else { &[] }].concat();
     let top = Object::with_keys(&json, String::new(), &keys, mistakes)?;
     top.require("version", mistakes);
     top.text("$schema", mistakes);
@@ -87,18 +87,22 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
     let mistakes_before = mistakes.0.len();
     let inputs = inputs::read(&top, mistakes);
     let mut used = HashSet::new();
+    let in_host = Vec::from_iter(listed.iter().map(|(_, json)| inputs::is_in_host(json, &inputs)));
     let filled = listed.into_iter().map(|(at, json)| (at, inputs::fill(json, &inputs, &mut used)));
     let filled = Vec::from_iter(filled);
-    let Declared { requests, later_pages, pages } = match version {
+    let Declared { mut requests, mut later_pages, pages } = match version {
         3.. => pages::read(&top, &filled, (&inputs, &mut used), mistakes),
         _ => selecting_requests(filled, mistakes),
     };
+    for request in requests.iter_mut().chain(&mut later_pages) {
+        request.has_lenders_host = in_host[request.origin];
+    }
     let all_requests = Vec::from_iter(requests.iter().chain(&later_pages));
     for name in inputs.iter().map(|input| input.name.as_str()) {
         // Anywhere else it would be a hole, which the borrower fills.
         let is_hole = all_requests.iter().flat_map(|request| request.holes()).any(|(hole, _)| hole == name);
-        let problem =
-            "an input must stand in a URL after its host, a body, a bound or equals, and nowhere else";
+        let problem = "an input must stand in a URL after its host, a body, a bound or equals, and nowhere else. A \
+             subdomain stands only in the first of a host's three or more labels";
         mistakes.unless(used.contains(name) && !is_hole, &format!("inputs.{name}"), problem);
     }
     // Where a request couldn't be read, what is said of its holes would only mislead.
@@ -113,7 +117,10 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
         version,
         is_strict: version >= 2,
         title: top.text("title", mistakes).map(str::to_owned),
-        login: login(&top, mistakes),
+        login: top.text("login", mistakes).and_then(|url| address("login", url, &inputs, mistakes)),
+        login_posts: (top.texts("login_posts", mistakes).into_iter())
+            .filter_map(|(at, url)| address(&at, url, &inputs, mistakes)?.parse().ok())
+            .collect(),
         max_age: top.parsed("max_age", mistakes).unwrap_or_default(),
         link: top.text("link", mistakes).map(|link| crate::hole_name(link).unwrap_or(link).to_owned()),
         link_by_login: top.flag("link_by_login", mistakes).unwrap_or(false),
@@ -152,11 +159,13 @@ fn selecting_requests(listed: Vec<(String, Json)>, mistakes: &mut Mistakes) -> D
     Declared { requests: requests.collect(), later_pages: Vec::new(), pages: None }
 }
 
-fn login(top: &Object, mistakes: &mut Mistakes) -> Option<String> {
-    let text = top.text("login", mistakes)?;
-    let is_plain = text.starts_with("https://") && !text.contains("{{");
-    mistakes.unless(is_plain, "login", "expected a URL that starts with https:// and has no holes");
-    mistakes.note("login", text.parse::<Url>()).map(|_| text.to_owned())
+/// An address of the bank's login, with any subdomain filled in.
+fn address(at: &str, url: &str, inputs: &[Input], mistakes: &mut Mistakes) -> Option<String> {
+    let mut url = url.to_owned();
+    inputs::fill_host(&mut url, inputs, &mut HashSet::new());
+    let is_plain = url.starts_with("https://") && !url.contains("{{");
+    mistakes.unless(is_plain, at, "expected a URL that starts with https:// and has no holes");
+    mistakes.note(at, url.parse::<Url>()).map(|_| url)
 }
 
 fn check_requests(template: &Template, mistakes: &mut Mistakes) {

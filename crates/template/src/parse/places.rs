@@ -90,7 +90,16 @@ pub(super) fn target(url: &Url) -> Result<Pattern> {
     let mut pattern = Pattern::default();
     for segment in path.split('/').skip(1) {
         pattern.text("/");
-        value(&mut pattern, segment, Place::Path, "a whole path segment")?;
+        const WHOLE: &str = "a whole path segment, or a whole value after ;NAME=";
+        let mut parts = segment.split(';');
+        value(&mut pattern, parts.next().unwrap_or_default(), Place::Path, WHOLE)?;
+        for (name, text) in parts.map(name_and_value) {
+            fixed(&mut pattern, &format!(";{name}"), WHOLE)?;
+            match name.strip_suffix('=') {
+                Some(name) => value(&mut pattern, text, Place::Parameter(name.to_owned()), WHOLE)?,
+                None => fixed(&mut pattern, text, WHOLE)?,
+            }
+        }
     }
     if let Some(query) = query {
         pattern.text("?");
@@ -215,7 +224,11 @@ fn count_holes(json: &Json, key: &str, in_variables: bool) -> Result<usize> {
     match json {
         Json::String(text) if text.contains("{{") && is_steering(key) && !in_variables => Err(steers(key)),
         Json::String(text) if hole_name(text).is_some() => Ok(1),
-        Json::String(text) => fixed(&mut Pattern::default(), text, WHOLE).map(|()| 0),
+        // A value has neither a quote nor a backslash, so it can't leave a string at any depth.
+        Json::String(text) => match json.nested() {
+            Some(inner) => count_holes(&inner, key, in_variables),
+            None => fixed(&mut Pattern::default(), text, WHOLE).map(|()| 0),
+        },
         Json::Array(items) => items.iter().map(|item| count_holes(item, key, in_variables)).sum(),
         Json::Object(members) => (members.iter())
             .map(|(key, value)| {

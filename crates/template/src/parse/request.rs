@@ -9,12 +9,12 @@ use blindnotary_tls::MAX_INTERMEDIATES;
 use super::{fields, neighbours, object::Object, places};
 use crate::{
     alphabet::Alphabet,
-    hole::Pattern,
+    hole::{Pattern, Place},
     json::Json,
     logins::lists,
     mistakes::Mistakes,
     pins::Pins,
-    request::{Request, is_cookie_name},
+    request::{Body, Request, is_cookie_name},
     url::Url,
     values::Values,
     wire,
@@ -41,6 +41,8 @@ const KEYS: &[&str] = &[
 ];
 /// The keys with which versions 1 and 2 say what the page holds.
 const SELECTING_KEYS: &[&str] = &["fields", "neighbours"];
+/// The keys that only version 3 has.
+const KEYS_SINCE_3: &[&str] = &["own_keys"];
 /// Headers that the prover writes itself, or can't send.
 const RESERVED: &[&str] = &["host", "content-length", "connection", "accept-encoding", "transfer-encoding"];
 
@@ -52,15 +54,15 @@ struct Headers {
     content_type: String,
 }
 
-/// Whether a request has this key in every version.
+/// Whether a request of version 3 has this key, and not its shape.
 pub(super) fn is_own_key(key: &str) -> bool {
-    KEYS.contains(&key)
+    KEYS.contains(&key) || KEYS_SINCE_3.contains(&key)
 }
 
 /// A request that `selects` is of version 1 or 2.
 pub(super) fn read(json: &Json, at: String, selects: bool, mistakes: &mut Mistakes) -> Option<Request> {
     let mistakes_before = mistakes.0.len();
-    let keys = [KEYS, if selects { SELECTING_KEYS } else { &[] }].concat();
+    let keys = [KEYS, if selects { SELECTING_KEYS } else { KEYS_SINCE_3 }].concat();
     let object = Object::with_keys(json, at, &keys, mistakes)?;
     let method = object.text("method", mistakes).unwrap_or("GET");
     let is_method = !method.is_empty() && method.bytes().all(|byte| byte.is_ascii_uppercase());
@@ -72,7 +74,8 @@ pub(super) fn read(json: &Json, at: String, selects: bool, mistakes: &mut Mistak
     let body = object
         .text("body", mistakes)
         .and_then(|text| mistakes.note(&object.at("body"), places::body(text, &headers.content_type)));
-    let optional_cookies = optional_cookies(&object, &headers.cookie_names, mistakes);
+    let optional_cookies = optional_cookies(&object, &headers.cookie_names, selects, mistakes);
+    let own_keys = own_keys(&object, body.as_ref().filter(|_| method == "POST"), mistakes);
     let status = object.number("status", 200..=599, mistakes).unwrap_or(200) as u16;
     let repeatable = object.flag("repeatable", mistakes).unwrap_or(["GET", "HEAD"].contains(&method));
     let certificate = certificate(&object, mistakes).unwrap_or_default();
@@ -92,6 +95,8 @@ pub(super) fn read(json: &Json, at: String, selects: bool, mistakes: &mut Mistak
         cookies: headers.cookies,
         optional_cookies,
         body,
+        own_keys,
+        has_lenders_host: false,
         status,
         content_type,
         attachment,
@@ -151,21 +156,51 @@ fn headers(request: &Object, mistakes: &mut Mistakes) -> Headers {
     headers
 }
 
-fn optional_cookies(request: &Object, own: &[String], mistakes: &mut Mistakes) -> Vec<String> {
+fn own_keys(request: &Object, posted: Option<&Body>, mistakes: &mut Mistakes) -> Vec<String> {
+    let keys = request.texts("own_keys", mistakes);
+    let has_keys = posted.is_some_and(|body| body.is_form || body.json.is_some());
+    let problem = "only a POST of JSON or of a form can have keys of its own";
+    mistakes.unless(keys.is_empty() || has_keys, &request.at("own_keys"), problem);
+    keys.into_iter().map(|(_, key)| key.to_owned()).collect()
+}
+
+fn optional_cookies(
+    request: &Object,
+    own: &[String],
+    selects: bool,
+    mistakes: &mut Mistakes,
+) -> Vec<(String, Alphabet)> {
     // To some servers, names that differ only so are one name.
     let loosely = |name: &str| name.to_ascii_lowercase().replace('.', "_");
+    let ascii = Alphabet::COOKIE.without(b"=");
+    let usual = if selects { ascii } else { ascii.union(Alphabet::BEYOND_ASCII) };
     let mut entries = Vec::new();
     if request.get("optional_cookies") == Some(&Json::Array(Vec::new())) {
         return entries;
     }
-    for (at, entry) in request.texts("optional_cookies", mistakes) {
+    for (at, json) in request.list("optional_cookies", mistakes) {
+        let (entry, alphabet) = match json {
+            Json::String(entry) => (Some(entry.as_str()), None),
+            Json::Object(_) if !selects => {
+                let Some(object) = Object::with_keys(json, at.clone(), &["name", "alphabet"], mistakes)
+                else {
+                    continue;
+                };
+                (object.text("name", mistakes), object.parsed("alphabet", mistakes))
+            }
+            _ => (None, None),
+        };
+        let (entry, alphabet) = (entry.unwrap_or_default(), alphabet.unwrap_or(usual));
         let problem =
             "expected a cookie's name, or the start of one followed by *, in letters, digits and ._-";
         mistakes.unless(is_cookie_name(entry.strip_suffix('*').unwrap_or(entry)), &at, problem);
         for name in own.iter().filter(|name| lists(&loosely(entry), &loosely(name))) {
             mistakes.add(&at, format_args!("this would let the borrower send a second {name}"));
         }
-        entries.push(entry.to_owned());
+        let beyond = alphabet.beyond(Place::Cookie(entry.to_owned()).widest_alphabet());
+        let problem = format_args!("with [{beyond}], the value could leave its cookie");
+        mistakes.unless(beyond.bytes().is_empty(), &at, problem);
+        entries.push((entry.to_owned(), alphabet));
     }
     entries
 }

@@ -122,7 +122,7 @@ fn by_standard(slot: &Slot) -> Option<Decision> {
             Some(Decision::Constant)
         }
         (Part::Header, "content-type") if BODY_TYPES.contains(&&*slot.text) => Some(Decision::Constant),
-        (Part::Path, _) if slot.text.is_empty() => Some(Decision::Constant),
+        (Part::Path, key) if slot.text.is_empty() && !key.contains(';') => Some(Decision::Constant),
         _ => None,
     }
 }

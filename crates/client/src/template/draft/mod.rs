@@ -189,10 +189,7 @@ fn wider_alphabets(template: &Template, slots: &[Slot], decisions: &[Decision]) 
         let Decision::Hole(name) = decision else { return None };
         let hole = template.holes().iter().find(|hole| hole.name == *name)?;
         hole.check(slot.text.as_bytes()).err()?;
-        let more = slot.text.chars().filter(|c| !hole.alphabet.spells(c.to_string().as_bytes()));
-        let more = String::from_iter(std::collections::BTreeSet::from_iter(more));
-        let alphabet = format!("{}{more}-", hole.alphabet.to_string().trim_end_matches('-'));
-        Some((name.clone(), json!({ "alphabet": alphabet })))
+        Some((name.clone(), json!({ "alphabet": hole.alphabet.widened_for(&slot.text).to_string() })))
     });
     widened.collect()
 }

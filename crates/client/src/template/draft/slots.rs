@@ -1,5 +1,6 @@
 //! Taking a real request apart into its values, and putting it together again with others in their places.
 
+use blindnotary_proof::template::name_and_value;
 use serde::de::IgnoredAny;
 use serde_json::{Deserializer, Value};
 
@@ -183,8 +184,15 @@ impl Rewriter<'_> {
             target.split_once('?').map_or((target, None), |(path, query)| (path, Some(query)));
         let mut rewritten = String::new();
         for (position, segment) in path.split('/').enumerate().skip(1) {
-            let value = self.value(Part::Path, &position.to_string(), &format!("segment{position}"), segment);
+            let mut parts = segment.split(';');
+            let (key, hint) = (position.to_string(), format!("segment{position}"));
+            let value = self.value(Part::Path, &key, &hint, parts.next().unwrap_or_default());
             rewritten.extend(["/", &value.unwrap_or_default()]);
+            for (name, text) in parts.map(name_and_value) {
+                let hint = name.trim_end_matches('=');
+                let value = self.value(Part::Path, &format!("{position};{hint}"), hint, text);
+                rewritten.extend([";", name, &value.unwrap_or_default()]);
+            }
         }
         query.map_or(rewritten.clone(), |query| format!("{rewritten}?{}", self.pairs(Part::Query, query)))
     }
@@ -192,7 +200,7 @@ impl Rewriter<'_> {
     /// A query or a form.
     fn pairs(&mut self, part: Part, text: &str) -> String {
         let pair = |pair: &str| {
-            let (name, value) = blindnotary_proof::template::name_and_value(pair);
+            let (name, value) = name_and_value(pair);
             let key = name.trim_end_matches('=');
             format!("{name}{}", self.value(part, key, key, value).unwrap_or_default())
         };
@@ -202,6 +210,16 @@ impl Rewriter<'_> {
     /// A valid JSON value that stands under `keys`, which are joined by dots. The order of its members and the spelling
     /// of its numbers stay, since a server may depend on either.
     fn json(&mut self, keys: &str, text: &str) -> String {
+        // JSON in a string is taken apart too, if it can be put back with the same escapes.
+        let quoted = |inner: &str| Value::from(inner).to_string();
+        if let Ok(inner) = serde_json::from_str::<String>(text)
+            && inner.starts_with('{')
+            && inner.ends_with('}')
+            && serde_json::from_str::<IgnoredAny>(&inner).is_ok()
+            && quoted(&inner) == text
+        {
+            return quoted(&self.json(keys, &inner));
+        }
         // An empty container is a value too, or nobody would be asked about its key.
         if !text.starts_with(['{', '[']) || text[1..text.len() - 1].trim().is_empty() {
             let hint = keys.rsplit('.').find(|key| key.parse::<usize>().is_err()).unwrap_or_default();

@@ -25,11 +25,11 @@ impl Loan {
 }
 
 #[test]
-fn pages_are_wanted_until_the_tests_are_met() {
+fn pages_are_wanted_whether_or_not_the_tests_are_met() {
     let mut loan = Loan::new(&income());
     assert_eq!(loan.fetch(&[0], &page(&statement("c-17", &[(1, 5000), (2, -40)]))).pages().wanted(), Some(1));
     assert_eq!(reason(loan.proof()), "next_page");
-    assert_eq!(loan.fetch(&[1], &page(&statement("c-17", &[(3, 4000)]))).pages().wanted(), None);
+    assert_eq!(loan.fetch(&[1], &page(&statement("c-17", &[(3, 4000)]))).pages().wanted(), Some(2));
     let report = loan.prove().unwrap().report().unwrap();
     assert_eq!(report.at_least["pay"], "9000");
     assert_eq!(
