@@ -7,6 +7,8 @@ use jiff::civil::Date;
 use crate::escapes::forms;
 use crate::language::{Body, Field, Form, Home, Kind, List, Node, Shape, Take, Word};
 
+const IN_ONE_ROW: &str = ", in one row";
+
 /// A field as its author declared it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Declared {
@@ -53,7 +55,8 @@ impl Shape {
             let (kind, decimals, tests) = tests(field);
             let claims = Vec::from_iter(tests.iter().map(|test| test.2.as_str())).join(" and ");
             let claims = if claims.is_empty() { "is there" } else { &claims };
-            let rows = list.map(|list| self.rows(list)).unwrap_or_default();
+            let rows = list.map(|list| self.rows(list)).or(field.is_picked.then(|| IN_ONE_ROW.to_owned()));
+            let rows = rows.unwrap_or_default();
             Declared {
                 sentence: format!("{} {claims}{rows}", field.name),
                 name: field.name.clone(),
@@ -61,7 +64,7 @@ impl Shape {
                 show: field.show,
                 requests,
                 in_list: list.is_some(),
-                is_picked: list.is_some_and(|list| self.may_omit(list)),
+                is_picked: field.is_picked,
                 is_id: matches!(field.kind, Kind::Id),
                 decimals,
                 tests: tests.into_iter().map(|(key, values, _)| (key, values)).collect(),
@@ -118,7 +121,7 @@ impl Shape {
         let List { least, most, .. } = list;
         let rows = match list.take {
             Take::All(_) => format!(", in all rows, which are {least} to {most}"),
-            _ if *most == 1 => return ", in one row".to_owned(),
+            _ if *most == 1 => return IN_ONE_ROW.to_owned(),
             _ => format!(", in {least} to {most} rows"),
         };
         rows + &list

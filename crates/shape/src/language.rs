@@ -14,7 +14,7 @@ use crate::markup::language::Markup;
 #[derive(Clone, Debug)]
 pub struct Shape {
     pub(crate) requests: Vec<Request>,
-    /// In the order of their names.
+    /// In the order of their names, and then a copy of the link for each further home that it has.
     pub(crate) fields: Vec<Field>,
     pub(crate) lists: Vec<List>,
 }
@@ -36,6 +36,11 @@ impl Shape {
     pub(crate) fn may_omit(&self, list: &List) -> bool {
         let mut around = std::iter::successors(Some(list), |list| Some(&self.lists[list.parent?]));
         around.any(|list| !matches!(list.take, Take::All(_)))
+    }
+
+    /// The indices of the link and of its copies, which all have one value.
+    pub(crate) fn links(&self) -> impl Iterator<Item = usize> {
+        (0..self.fields.len()).filter(|&index| self.fields[index].is_link)
     }
 
     /// The fields that each taken row of a list gives, with their indices.
@@ -248,6 +253,8 @@ pub struct Field {
     pub pattern: Option<IdPattern>,
     /// Whether it names the customer, and so has one value even in rows.
     pub is_link: bool,
+    /// Whether the borrower chooses the rows that give it.
+    pub is_picked: bool,
     /// How the first place that has it spells it.
     pub escapes: Escapes,
 }

@@ -141,7 +141,10 @@ fn unlike(unit: &Unit, twin: &Row) -> Option<String> {
                 .is_err()
     };
     let text = shortened(&tree.read(&tree.span(tree.span(parent).find(is_unlike)?)));
-    Some(format!("A row with other tags can't count for {}, such as: {text}", unit.fields[0].0.name))
+    Some(format!(
+        "A row with other tags, unless they are in a free cell, can't count for {}, such as: {text}",
+        unit.fields[0].0.name
+    ))
 }
 
 fn script(interview: &mut Interview, unit: &Unit) -> Result<Value> {

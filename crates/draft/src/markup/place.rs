@@ -42,6 +42,11 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
                 row.tree.lineage(row.start).any(|it| row.tree.start_tag(it).as_ref() == Some(&tag))
             };
             interview.must_write(&tag, unit.alike.twins.iter().filter(has_it).count())?;
+            if !wants_ancestor {
+                interview
+                    .notes
+                    .push(format!("Only {tag} tells where {} is, so it is held.", unit.fields[0].0.name));
+            }
             ancestors.insert(element, tag);
         }
         // A named `div` is costly, and a table's titles say more.

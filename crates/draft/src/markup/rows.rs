@@ -6,8 +6,8 @@ use blindnotary_shape::markup::{Dialect, HEADINGS};
 
 use super::tree::Tree;
 use crate::{
-    Error, Kind, Pointer, Result,
-    interview::{Interview, shortened},
+    Beside, Error, Kind, Pointer, Result,
+    interview::{Decision, Interview, shortened},
     pointer::Occurrence,
     wording::likeness,
 };
@@ -130,9 +130,11 @@ pub fn around(
     let needs_label = !matches!(pointer.kind, Kind::Name | Kind::Id | Kind::Text);
     if !needs_label && interview.setting(&name).is_none() {
         let marked = rows.first().filter(|row| row.len() <= MAX_UNASKED).cloned();
-        let placed = || Some(tree.span(element)).filter(|row| sole_place(tree, row).is_some());
-        if let Some(row) = marked.or_else(placed) {
-            return Ok(Some(row));
+        if marked.is_some() {
+            return Ok(marked);
+        }
+        if let Some(place) = sole_place(tree, &tree.span(element)) {
+            return placed_or_labelled(interview, tree, pointer, element, place).map(Some);
         }
     }
     if rows.is_empty() {
@@ -141,6 +143,33 @@ pub fn around(
     let text = format!("Which is the smallest part of the page that says all that {} means?", pointer.name);
     let chosen = interview.choose(name, text, rows.iter().map(|row| shortened(&tree.read(row))).collect())?;
     Ok(chosen.map(|index| rows[index].clone()))
+}
+
+/// The row of an `element` that has no mark of its own, and is the only such in `place`. If it follows a label at the
+/// start of a `div`, the author chooses which of the two finds it.
+fn placed_or_labelled(
+    interview: &mut Interview,
+    tree: &Tree,
+    pointer: &Pointer,
+    element: usize,
+    place: usize,
+) -> Result<Range<usize>> {
+    let alone = tree.span(element);
+    let labelled = element - 1..alone.end;
+    let label = tree.text(labelled.start);
+    let alike = Alike::with_tags(std::slice::from_ref(tree), &labelled);
+    let has_label = tree.lineage(element).nth(1) == Some(labelled.start)
+        && tree.tag(labelled.start).name == "div"
+        && label.contains(char::is_alphabetic)
+        && alike.iter().filter(|row| tree.text(row.start) == label).count() == 1;
+    if !has_label {
+        return Ok(alone);
+    }
+    let held = tree.start_tag(place);
+    let other_rows = vec![format!("(if this is free, {label:?} is held instead)")];
+    let beside =
+        Beside { name: format!("{}.inside", pointer.name), values: vec![held.clone()], other_rows, held };
+    Ok(if let Decision::Free = interview.decide(beside)? { labelled } else { alone })
 }
 
 /// The nearest element around `row` that has a name, if it holds no other row with those tags.
@@ -202,6 +231,12 @@ impl<'t> Row<'t> {
     fn around(&self) -> impl Iterator<Item = &'t str> + use<'t> {
         let tree = self.tree;
         tree.lineage(self.start).map(move |it| &*tree.tag(it).name)
+    }
+
+    /// The classes of its tag at `offset`, in the page's order.
+    pub fn classes(&self, offset: usize) -> Vec<String> {
+        let values = self.tree.tag(self.start + offset).attributes.iter().filter(|it| it.0 == "class");
+        values.flat_map(|it| Vec::from_iter(it.1.written().split_whitespace().map(str::to_owned))).collect()
     }
 
     /// The text of the last heading, if that ends before the row.

@@ -130,7 +130,9 @@ impl Tree {
 
     /// The tokens of `span` whose texts lie inside it.
     pub fn texts_of(&self, span: &Range<usize>) -> Range<usize> {
-        let is_open = self.holder(span.end - 1).is_some_and(|holder| holder >= span.start);
+        let is_open = self
+            .holder(span.end - 1)
+            .is_some_and(|holder| holder >= span.start && self.span(holder).end <= span.end);
         span.start..span.end - usize::from(!is_open)
     }
 

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use blindnotary_shape::markup::Dialect;
+use blindnotary_shape::markup::{ANY_TAGS, Dialect, INLINE};
 
 use super::rows::{Alike, Part, Row, Spot, customers};
 use crate::{
-    Beside, Kind, Pointer, Result,
+    Beside, Error, Kind, Pointer, Result,
     interview::{Decision, Interview},
     wording::{ANY, Texts},
 };
@@ -43,33 +43,118 @@ impl<'t> Unit<'t, '_> {
 
     pub fn row(&self, interview: &mut Interview) -> Result<String> {
         let tree = self.alike.twins[0].tree;
-        let mut row = String::new();
+        let needed = self.needed_classes(interview)?;
+        // Each tag, and the text after it.
+        let mut parts: Vec<[String; 2]> = Vec::new();
         let mut texts = 0;
         for (offset, token) in self.span.clone().enumerate() {
             let tag = tree.tag(token);
             interview.must_write(&tag.name, self.alike.twins.len())?;
+            if offset == 0 && tree.span(token).end > self.span.end {
+                texts += 1;
+                parts.push([format!("<{} class='{ANY}' style='{ANY}'>", tag.name), self.label(interview)?]);
+                continue;
+            }
             // Another customer's cell may have a text, though these customers' are empty.
             let is_cell = (tag.name == "td" || tree.dialect == Dialect::Xml)
                 && !tag.is_end
                 && tree.span(token).skip(1).all(|it| tree.tag(it).is_end);
-            row += &match (tag.is_end, tag.is_empty && !is_cell) {
+            let written = match (tag.is_end, tag.is_empty && !is_cell) {
                 (true, _) => format!("</{}>", tag.name),
-                (_, true) => format!("<{}{}/>", tag.name, self.attributes(interview, offset)?),
-                _ => format!("<{}{}>", tag.name, self.attributes(interview, offset)?),
+                (_, true) => format!("<{}{}/>", tag.name, self.attributes(interview, offset, &needed)?),
+                _ => format!("<{}{}>", tag.name, self.attributes(interview, offset, &needed)?),
             };
             let has_text = tree.texts_of(&self.span).contains(&token)
                 && self.peers().iter().any(|row| !row.tree.text(row.start + offset).is_empty());
+            let mut text = String::new();
             if tree.is_raw(token) {
-                row += ANY;
+                text += ANY;
             } else if is_cell || has_text {
                 texts += 1;
-                row += &self.texts(self.name(&format!("text{texts}")), offset, None).decide(interview)?;
+                text = self.texts(self.name(&format!("text{texts}")), offset, None).decide(interview)?;
             }
             if is_cell && tag.is_empty {
-                row += &format!("</{}>", tag.name);
+                text += &format!("</{}>", tag.name);
+            }
+            parts.push([written, text]);
+        }
+        self.open_free_cells(&mut parts);
+        Ok(parts.as_flattened().concat())
+    }
+
+    /// Lets each cell in which nothing is held have other tags, such as a badge.
+    fn open_free_cells(&self, parts: &mut [[String; 2]]) {
+        let tree = self.alike.twins[0].tree;
+        let is_free = |text: &str| text.is_empty() || text == ANY;
+        // After the name, each word must be an attribute's name, an optional class or a free value.
+        let holds_nothing = |tag: &str| {
+            tag.split([' ', '\'', '>'])
+                .skip(1)
+                .all(|it| is_free(it) || it == "/" || it == "class=" || it == "style=" || it.ends_with('?'))
+        };
+        for cell in self.span.clone().filter(|_| tree.dialect == Dialect::Html) {
+            let (tag, span) = (tree.tag(cell), tree.span(cell));
+            if tag.is_end || !matches!(&*tag.name, "td" | "th") || span.end >= self.span.end {
+                continue;
+            }
+            let inner = span.clone().skip(1).take_while(|&it| INLINE.contains(&&*tree.tag(it).name)).count();
+            let parts = &mut parts[cell - self.span.start..][..=inner];
+            if span.skip(1 + inner).all(|it| tree.tag(it).name == tag.name)
+                && parts.iter().all(|[_, text]| is_free(text))
+                && parts[1..].iter().all(|[tag, _]| holds_nothing(tag))
+            {
+                parts[1..].fill(Default::default());
+                parts[0][1] = ANY_TAGS.to_owned();
             }
         }
-        Ok(row)
+    }
+
+    /// The text by which a row is found that is only the start of its first element.
+    fn label(&self, interview: &mut Interview) -> Result<String> {
+        let texts = self.texts(self.name("text1"), 0, None);
+        if interview.is_held(&texts.name) {
+            return texts.decide(interview);
+        }
+        let label = texts.shared();
+        if label == ANY {
+            return Err(Error(format!("nothing else finds this row, so add --hold {}", self.name("inside"))));
+        }
+        interview.must_write(&label, self.alike.twins.len()).map(|()| label)
+    }
+
+    /// Which of the classes that all its peers share a row must have, each with its tag's offset.
+    ///
+    /// Those are the few that tell it from the pages' other rows with the same tags, and any that the author holds.
+    fn needed_classes(&self, interview: &mut Interview) -> Result<Vec<(usize, String)>> {
+        let own = &self.alike.twins[0];
+        let has = |row: &Row, (offset, class): &(usize, String)| row.classes(*offset).contains(class);
+        let all =
+            (0..self.span.len()).flat_map(|at| own.classes(at).into_iter().map(move |class| (at, class)));
+        let mut shared = Vec::from_iter(all.filter(|class| self.peers().iter().all(|row| has(row, class))));
+        shared.retain(|(_, class)| !interview.is_freed(&self.name(&format!("class.{class}"))));
+        let mut needed = Vec::new();
+        for row in &self.alike.all {
+            if needed.iter().all(|class| has(row, class)) {
+                needed.extend(shared.iter().position(|class| !has(row, class)).map(|at| shared.remove(at)));
+            }
+        }
+        // A table's row is known by its cells. Any other may have nothing but a class.
+        if needed.is_empty() && !shared.is_empty() && own.tree.tag(own.start).name != "tr" {
+            needed.push(shared.remove(0));
+        }
+        if !shared.is_empty() {
+            let listed = Some(Vec::from_iter(shared.iter().map(|it| &*it.1)).join(" "));
+            let values = vec![listed.clone(); self.alike.twins.len()];
+            let beside = Beside { name: self.name("classes"), values, other_rows: Vec::new(), held: listed };
+            match interview.decide(beside)? {
+                Decision::Free => {}
+                Decision::Shared => needed.extend(shared),
+                Decision::Given(_) => {
+                    return Err(Error(format!("hold one class as in --hold {}", self.name("class.NAME"))));
+                }
+            }
+        }
+        Ok(needed)
     }
 
     /// What the rows have in an `attribute` of the tag at `offset`, or else after that tag.
@@ -97,14 +182,19 @@ impl<'t> Unit<'t, '_> {
     }
 
     /// The attributes of the tag at `offset`. Those that aren't listed are free, but for `style` and `hidden`.
-    fn attributes(&self, interview: &mut Interview, offset: usize) -> Result<String> {
+    fn attributes(
+        &self,
+        interview: &mut Interview,
+        offset: usize,
+        needed: &[(usize, String)],
+    ) -> Result<String> {
         let tree = self.alike.twins[0].tree;
         let token = self.span.start + offset;
         let number = (self.span.start..=token).filter(|&it| !tree.tag(it).is_end).count();
         let attributes = self.peers().iter().flat_map(|row| &row.tree.tag(row.start + offset).attributes);
         let has_field =
             self.fields.iter().any(|(_, it)| it.token == token && matches!(it.part, Part::Text(Some(_), _)));
-        let mut written = self.classes(interview, offset)?;
+        let mut written = self.classes(interview, offset, needed)?;
         for name in BTreeSet::from_iter(attributes.map(|it| it.0.as_str()).filter(|&name| name != "class")) {
             let has = |row: &&Row| row.tree.attribute(row.start + offset, name).is_some();
             let texts = self.texts(self.name(&format!("{name}{number}")), offset, Some(name));
@@ -137,15 +227,16 @@ impl<'t> Unit<'t, '_> {
     }
 
     /// The `class` of the tag at `offset`. The author decides about each class that only some rows have.
-    fn classes(&self, interview: &mut Interview, offset: usize) -> Result<String> {
-        let of = |row: &Row| {
-            let values = row.tree.tag(row.start + offset).attributes.iter().filter(|it| it.0 == "class");
-            Vec::from_iter(
-                values.flat_map(|it| Vec::from_iter(it.1.written().split_whitespace().map(str::to_owned))),
-            )
-        };
+    fn classes(
+        &self,
+        interview: &mut Interview,
+        offset: usize,
+        needed: &[(usize, String)],
+    ) -> Result<String> {
+        let of = |row: &Row| row.classes(offset);
         let own = &self.alike.twins[0];
-        let (mut classes, mut is_open) = (Vec::new(), false);
+        let mut classes = Vec::new();
+        let mut is_open = interview.setting(&self.name("new_classes")) == Some("any");
         for class in BTreeSet::from_iter(self.peers().iter().flat_map(of)) {
             let has = |row: &&Row| of(row).contains(&class);
             let shown = |row: &Row| if has(&row) { "present" } else { "absent" }.to_owned();
@@ -154,11 +245,16 @@ impl<'t> Unit<'t, '_> {
                 is_open = true;
                 continue;
             }
-            let varies = !self.peers().iter().all(|row| has(&row)) || interview.is_freed(&name);
+            let is_shared = self.peers().iter().all(|row| has(&row));
+            let is_asked = !is_shared || interview.is_freed(&name) || interview.is_held(&name);
             let values = self.alike.twins.iter().map(|row| Some(shown(row))).collect();
             let other_rows = self.peers().iter().map(shown).collect();
             let beside = Beside { name, values, other_rows, held: Some(shown(own)) };
-            if varies && matches!(interview.decide(beside)?, Decision::Free) {
+            let is_optional = match is_asked {
+                true => matches!(interview.decide(beside)?, Decision::Free),
+                false => !needed.contains(&(offset, class.clone())),
+            };
+            if is_optional {
                 classes.push(format!("{class}?"));
             } else if has(&own) {
                 classes.push(class.clone());

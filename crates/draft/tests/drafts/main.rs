@@ -6,7 +6,7 @@ mod markup;
 mod spellings;
 
 use blindnotary_draft::{Answers, Draft, Kind, Pointer, Question, Step};
-use blindnotary_shape::Page;
+use blindnotary_shape::{Page, Unmet};
 use blindnotary_template::Template;
 
 const JSON: &str = "application/json";
@@ -72,6 +72,17 @@ impl Outcome {
                 cursor: b"",
             }]]);
             assert_eq!(picked.is_ok(), is_honest, "{picked:?}\n{body}\n{text}");
+        }
+    }
+
+    /// The names for which a proof of this HTML would have the verdict `changed`.
+    #[track_caller]
+    fn new_names(&self, body: &str) -> Vec<String> {
+        let Self::Wrote(text) = self else { panic!("{self:#?}") };
+        let page = Page { head: &head(HTML)[..], body: body.as_bytes(), cursor: b"" };
+        match Template::parse(text).unwrap().shape().unwrap().pick(&[vec![page]]) {
+            Err(Unmet::NewNames(names)) => names.into_iter().map(|new| new.name).collect(),
+            other => panic!("{other:?}"),
         }
     }
 

@@ -27,6 +27,8 @@ fn a_table_takes_other_customers_and_any_change_outside_its_rows() {
     assert_eq!(
         draft(HTML, &[&ann, &bob], &said).asked(),
         [
+            "holder.inside",
+            "funds.classes",
             "funds.class.even",
             "funds.class.odd",
             "funds.text1",
@@ -44,6 +46,7 @@ fn a_table_takes_other_customers_and_any_change_outside_its_rows() {
         ("<table>", "<div><table class=wide data-testid=t>"),
         ("<a>Help</a>", "<div><a class=new>Support</a></div>"),
         ("id=user", "class=top id=user"),
+        ("id=user", "id=me"),
         ("<h2>Deposits</h2>", "<h3 class=x>\n<span>Deposits</span></h3><p>As of today</p>"),
         ("<th>Balance", "<th class=sorted><a>Balance</a>"),
         ("</body>", "<script>track('<tr>')</script><table><tr><td>Rates</table></body>"),
@@ -118,7 +121,8 @@ fn text_that_could_be_an_amounts_sign_cannot_be_freed() {
     let of = |sum: &str| format!("<html><p class='sum px bold credit'>{sum}</p></html>");
     let pages = [&*of("$6,000.50 Haben"), &of("$1.00 Haben")];
     draft(HTML, &pages, &format!("{FUNDS}; free rest")).fails("hide its sign");
-    draft(HTML, &pages, &format!("{FUNDS}; hold funds.text1")).judge(&[pages[0]], &[&of("$6,000.50 Soll")]);
+    draft(HTML, &pages, &format!("{FUNDS}; hold funds.text1; hold funds.classes"))
+        .judge(&[pages[0]], &[&of("$6,000.50 Soll")]);
 }
 
 #[test]
@@ -166,9 +170,48 @@ fn a_pictures_text_is_asked_about() {
 }
 
 #[test]
-#[should_panic(expected = "Differs")]
-fn known_issue_a_row_with_a_badge_in_a_free_cell_is_refused() {
+fn a_free_cell_may_have_a_badge_and_a_held_one_may_not() {
     let of = |name: &str, nickname: &str| page(name, &[("Checking", nickname, "$6,000.50")]);
-    draft(HTML, &[&of("Ann", "Main"), &of("Bob", "Rent")], &format!("{FUNDS}; free rest"))
-        .judge(&[&of("Cy", "Main <i>Joint</i>")], &[]);
+    let cy = of("Cy", "<img src=/star> Main <span class=badge><i>Joint</i></span>");
+    draft(
+        HTML,
+        &[&of("Ann", "Main"), &of("Bobby", "Rent")],
+        &format!("{FUNDS}; hold funds.text1; free rest"),
+    )
+    .judge(
+        &[&cy],
+        &[
+            &cy.replace(".50", ".50<b>DR</b>"),
+            &cy.replace("</a><td>", "</a><b>Closed</b><td>"),
+            &of("Cy", "a<td>b"),
+        ],
+    );
+}
+
+#[test]
+fn classes_are_needed_only_if_they_are_held_or_tell_rows_apart() {
+    let of = |classes: &str, sum: &str| {
+        format!(
+            "<table><tr class=own><td class='{classes}'>{sum}</td></tr></table><aside><table><tr><td>$9,000</td></tr></table></aside>"
+        )
+    };
+    let pages = [&*of("sum end px float", "$6,000.50"), &of("sum end px float", "$1.25")];
+    let [reordered, fewer, replaced] =
+        ["float px end sum", "sum end px", "sum end px int"].map(|it| of(it, "$5,000"));
+    let with = |said: &str| draft(HTML, &pages, &format!("{FUNDS}; {said}"));
+    assert_eq!(with("").asked(), ["funds.classes"]);
+    with("free rest").judge(&[&reordered, &fewer], &[pages[1]]);
+    assert_eq!(with("free rest").new_names(&replaced), ["int"]);
+    with("set funds.new_classes=any; free rest").judge(&[&replaced], &[pages[1]]);
+    with("hold funds.class.float; free rest").judge(&[&reordered], &[&fewer, &replaced]);
+    with("hold funds.classes").judge(&[pages[0]], &[&fewer]);
+}
+
+#[test]
+fn the_author_chooses_whether_a_label_or_an_id_finds_a_name() {
+    let pages = [&*page("Ann", &[]), &page("Bob", &[])];
+    let [renamed, greeted] =
+        [("id=user", "id=me"), ("Hello", "Hi")].map(|(old, new)| pages[0].replace(old, new));
+    draft(HTML, &pages, "name holder=Ann; free holder.inside").judge(&[&renamed], &[&greeted]);
+    draft(HTML, &pages, "name holder=Ann; hold holder.inside").judge(&[&greeted], &[&renamed]);
 }

@@ -159,6 +159,8 @@ impl Compiled {
             reading.fields.push(Room { width: if field.is_copied() { field.longest } else { 0 }, values });
             reading.checks.extend(test(field, slot(index)));
         }
+        let links = Vec::from_iter(shape.links().map(slot));
+        reading.checks.extend(links.array_windows().map(|&[one, other]| Check::Same(one, other)));
         reading.fields.extend(self.layout.rooms(shape, counts));
         for (request, count) in shape.requests.iter().zip(counts) {
             reading.most_picks += count * request.body.picks();

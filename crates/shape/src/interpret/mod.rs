@@ -149,6 +149,12 @@ impl Shape {
             let mut lists = (0..self.lists.len()).filter(|&list| self.lists[list].request == index);
             lists.try_for_each(|list| taken.check_list(self, list, matched))?;
         }
+        let owners = Vec::from_iter(self.links().flat_map(|link| &taken.values[link]));
+        if let Some(link) =
+            self.links().next().filter(|_| owners.iter().any(|it| it.value != owners[0].value))
+        {
+            return Err(Unmet::at(&self.fields[link].place, Fault::Varies));
+        }
         let mut fields = Fields::new();
         for (field, values) in self.fields.iter().zip(taken.values) {
             let values = field.together(values).map_err(|fault| Unmet::at(&field.place, fault))?;

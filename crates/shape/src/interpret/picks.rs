@@ -84,6 +84,12 @@ impl Shape {
         for (page, matched) in pages.iter().enumerate() {
             all.absorb(Chooser { shape: self, page, with_new_names }.settle(matched));
         }
+        // If a page names the customer, a joint list's other rows are of no use.
+        let owner =
+            |choice: &Choice| self.links().find_map(|link| Some(choice.value(Some(link))?.value.clone()));
+        if let Some(own) = owner(&all) {
+            all.open.retain(|(_, row)| owner(row).is_none_or(|it| it == own));
+        }
         let mut picks = self.select(None, &[&all]).picks;
         picks.extend(all.picks);
         picks.sort_unstable();

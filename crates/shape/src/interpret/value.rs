@@ -97,9 +97,6 @@ impl Field {
 
     /// Checks what concerns all of its values, and keeps one of those that every page repeats.
     pub(super) fn together(&self, mut values: Vec<Found>) -> Result<Vec<Found>, Fault> {
-        if self.is_link && values.iter().any(|found| found.value != values[0].value) {
-            return Err(Fault::Varies);
-        }
         if let Home::Requests(_) = self.home {
             let is_decoded = matches!(self.kind, Kind::Id | Kind::Date { .. } | Kind::Amount { .. });
             values.dedup_by(|later, first| {

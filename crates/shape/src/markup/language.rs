@@ -149,6 +149,10 @@ pub struct Part {
 }
 
 impl Part {
+    pub fn has_free_tags(&self) -> bool {
+        matches!(self.content, Content::Inline)
+    }
+
     pub fn texts(&self) -> impl Iterator<Item = &Text> {
         let values =
             self.attributes.iter().map(|(_, held)| if let Held::Value(it) = held { Some(it) } else { None });
@@ -197,6 +201,8 @@ pub enum Content {
     Text(Text),
     /// Free raw text.
     Raw,
+    /// Free texts and inline tags. The next part is not inline, and so ends them.
+    Inline,
     Script(Box<Script>),
 }
 

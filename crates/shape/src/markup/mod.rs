@@ -18,6 +18,15 @@ const RAW: [&str; 4] = ["script", "style", "textarea", "title"];
 /// The elements of HTML that are headings.
 pub const HEADINGS: [&str; 6] = ["h1", "h2", "h3", "h4", "h5", "h6"];
 
+/// What a row has for content that is free to have texts and [`INLINE`] tags.
+pub const ANY_TAGS: &str = "{any tags}";
+
+/// The elements of HTML of which badges, links and icons are made. None ends a cell or starts raw text.
+pub const INLINE: [&str; 16] = [
+    "a", "abbr", "b", "br", "button", "em", "i", "img", "mark", "path", "small", "span", "strong", "sup",
+    "svg", "use",
+];
+
 /// A kind of markup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Dialect {

@@ -32,6 +32,9 @@ impl Shape {
         let fields = declared.iter().map(|(name, it)| field::parse(name, it)).collect::<Result<_, _>>()?;
         let mut shape = Self { requests: Vec::new(), fields, lists: Vec::new() };
 
+        let link = object.optional("link", |source| list::id(source, &shape.fields))?;
+        link.into_iter().for_each(|link| shape.fields[link].is_link = true);
+
         let requests = object.needed("requests")?;
         requests.items(MAX_PAGES)?.iter().try_for_each(|request| shape.add_request(request))?;
         let pages: usize = shape.requests.iter().map(|request| request.most_pages).sum();
@@ -41,17 +44,13 @@ impl Shape {
         shape.fields.iter().try_for_each(check_home)?;
         (0..shape.lists.len()).try_for_each(|index| list::check(&shape, index))?;
 
-        let link = object.optional("link", |source| {
-            let link = list::id(source, &shape.fields)?;
-            source.require(
-                shape.can_link(link),
-                "every request must have this field outside its lists, unless one request has it in its only \
-                 list, which takes `some`",
-            )?;
-            Ok(link)
-        })?;
+        if link.is_some() && !(0..shape.requests.len()).all(|request| shape.is_linked(request)) {
+            return Err(ShapeError::new(
+                "/link",
+                "every request must have this field, outside its lists or in its only list, which takes `some`",
+            ));
+        }
         root.require(pages == 1 || link.is_some(), "several pages need a `link`, to be one customer's")?;
-        link.into_iter().for_each(|link| shape.fields[link].is_link = true);
         if let Some(link) = link.filter(|&link| pages > 1 && shape.fields[link].pattern.is_none()) {
             return Err(ShapeError::new(
                 &shape.fields[link].place,
@@ -97,21 +96,39 @@ impl Shape {
         object.finish()
     }
 
-    /// Whether this `field` ties all that the pages give to one customer.
+    /// Whether the link ties all that this request's pages give to one customer.
     ///
     /// In rows it does so only if a page without a taken row can give nothing. Fields outside lists are equal on all
     /// pages, but another list's rows or a list's end could come from a stranger's page.
-    fn can_link(&self, field: usize) -> bool {
-        match self.fields[field].home {
-            Home::Requests(ref requests) => requests.len() == self.requests.len(),
+    fn is_linked(&self, request: usize) -> bool {
+        self.links().any(|link| match self.fields[link].home {
+            Home::Requests(ref requests) => requests.contains(&request),
             Home::List(own) => {
-                let mut lists = self.lists.iter().enumerate();
-                self.requests.len() == 1
-                    && self.lists[own].distinct != Some(field)
+                let mut lists = self.lists.iter().enumerate().filter(|(_, list)| list.request == request);
+                self.lists[own].request == request
+                    && self.lists[own].distinct.is_none_or(|id| !self.fields[id].is_link)
                     && lists
                         .all(|(index, list)| list.take == if index == own { Take::Some } else { Take::One })
             }
+        })
+    }
+
+    /// The field that stands for `link` in the next request. A field has one home, so that may be a new copy.
+    fn link_for(&mut self, link: usize, list: Option<usize>) -> usize {
+        let request = self.requests.len();
+        let name = format!("{} of request {}", self.fields[link].name, request + 1);
+        let needs_copy = match &self.fields[link].home {
+            Home::Requests(requests) => list.is_some() && requests.last().is_some_and(|&it| it < request),
+            Home::List(own) => self.lists[*own].request < request,
+        };
+        if !needs_copy {
+            return link;
         }
+        self.fields.iter().position(|field| field.name == name).unwrap_or_else(|| {
+            let (home, link) = (Home::Requests(Vec::new()), self.fields[link].clone());
+            self.fields.push(Field { name, home, show: false, is_picked: false, ..link });
+            self.fields.len() - 1
+        })
     }
 
     /// Notes that the next request has the field `name`, in a row of `list` if any, and returns its index.
@@ -123,8 +140,11 @@ impl Shape {
     ) -> Result<usize, &'static str> {
         let index = self.fields.iter().position(|field| field.name == name);
         let index = index.ok_or("expected {any}, or one of `fields` alone in braces")?;
+        let is_picked = list.is_some_and(|list| self.may_omit(&self.lists[list]));
         let (request, list) = (self.requests.len(), self.owner(list));
+        let index = if self.fields[index].is_link { self.link_for(index, list) } else { index };
         let field = &mut self.fields[index];
+        field.is_picked |= is_picked;
         let is_first = field.home == Home::Requests(Vec::new());
         if is_first {
             field.escapes = escapes;
@@ -170,6 +190,7 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         longest_in_markup: longest,
         pattern: None,
         is_link: false,
+        is_picked: false,
         escapes: Escapes::Json,
     };
     Ok(Some(Cursor {

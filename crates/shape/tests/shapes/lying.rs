@@ -120,3 +120,28 @@ fn a_link_in_rows_keeps_a_strangers_rows_out_of_a_total() {
         assert_eq!(parse(&shape).unwrap_err().place, "/link");
     }
 }
+
+#[test]
+fn a_name_on_one_page_is_joined_only_to_rows_with_its_link() {
+    let me = json!({"json": {"id": "{user}", "name": "{holder}"}});
+    let list = json!({"pages": 2, "json": [{"of": "{user}", "id": "{tx}", "sum": "{pay}"}],
+                      "lists": {"": {"take": "some", "most": 4, "distinct": "tx"}}});
+    let rows = r#"[{"of":70002,"id":1,"sum":900},{"of":70001,"id":2,"sum":100}]"#;
+    for order in [[0, 1], [1, 0]] {
+        let rig = Rig::new(json!({"link": "user", "requests": order.map(|it| [&me, &list][it]), "fields": {
+            "holder": {"type": "name"}, "user": {"type": "id", "pattern": "[0-9]{5}"}, "tx": {"type": "id"},
+            "pay": {"type": "amount", "like": "1234", "sum_at_least": "100"}}}));
+        let pages = [plain(&[br#"{"id":"7\u0030001","name":"Ann"}"#]), plain(&[rows.as_bytes()])];
+        let pages = order.map(|it| pages[it].clone());
+        rig.honest(&pages).unwrap();
+        for (offset, is_honest) in [(rows.rfind('{').unwrap(), true), (1, false)] {
+            let picks = [Pick { page: order[1], offset }];
+            assert_eq!(rig.compare(&pages, &picks).is_ok(), is_honest);
+            let mut claim = rig.claim(&pages, &Shown::new()).unwrap();
+            let texts = rig.compiled.texts(pages.to_vec());
+            assert_eq!(prove(&relation(claim.clone(), &texts), &picks).is_some(), is_honest);
+            claim.reading.checks.retain(|check| !matches!(check, Check::Same(one, other) if one != other));
+            assert!(claim.reading.interpret(&texts, &picks).is_ok());
+        }
+    }
+}

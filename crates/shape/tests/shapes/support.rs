@@ -148,7 +148,8 @@ impl Rig {
 
     /// Whether the proof's checks take `slot` for this value.
     fn agrees(&self, name: &str, found: &blindnotary_shape::Found, slot: &[u8]) -> bool {
-        let kind = &self.text["fields"][name]["type"];
+        // A copy of the link has further words in its name.
+        let kind = &self.text["fields"][name.split(' ').next().unwrap()]["type"];
         match &found.value {
             Value::Text(text) if kind == "id" => {
                 slot.iter().copied().filter(|&byte| byte != 0).eq(text.bytes())

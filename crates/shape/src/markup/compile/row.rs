@@ -10,8 +10,8 @@ use super::names::Prefix;
 use super::script::{InScript, ScriptMachine};
 use super::text::{Effect, TextMachine, TextState};
 use crate::Escapes;
-use crate::markup::Dialect;
 use crate::markup::language::{Classes, Content, Held, MAX_REMEMBERED_CLASSES, Part, Row, Unit};
+use crate::markup::{Dialect, INLINE};
 
 pub struct RowMachine<'a> {
     dialect: Dialect,
@@ -43,6 +43,8 @@ enum ValueMachine<'a> {
 enum ContentMachine<'a> {
     Text(TextMachine),
     Raw,
+    /// With the name of the next part, and then those of the free tags.
+    Inline(Vec<&'a str>),
     Script(ScriptMachine<'a>),
 }
 
@@ -73,6 +75,13 @@ enum At {
     Closing,
     Text(TextState),
     Raw,
+    /// Among free tags, but not in a tag's name.
+    Inline,
+    /// In the name of a free tag or of the next part, which may be an end tag.
+    InlineName {
+        is_end: bool,
+        name: Prefix,
+    },
     Script(InScript),
     End,
 }
@@ -87,8 +96,8 @@ impl<'a> RowMachine<'a> {
         tally: Option<Field>,
     ) -> Result<Self, ReadingError> {
         let mut parts = Vec::new();
-        for part in &row.parts {
-            parts.push(PartMachine::of(target, unit, part)?);
+        for (index, part) in row.parts.iter().enumerate() {
+            parts.push(PartMachine::of(target, unit, part, row.parts.get(index + 1))?);
         }
         // After `<b>`, the fourth byte may be a value's last.
         let len = if row.name().len() == 1 { 3 } else { 4 };
@@ -136,6 +145,10 @@ impl<'a> RowMachine<'a> {
             At::Text(_) if matches!(state.lexer, Lexer::Open | Lexer::EndOpen) => {
                 split_letters(kinds, letter(state.part + 1, 0))
             }
+            At::Inline if matches!(state.lexer, Lexer::Open | Lexer::EndOpen) => {
+                split_letters(kinds, Prefix::default().next(machine.later_tags()))
+            }
+            At::InlineName { name, .. } => split_letters(kinds, name.next(machine.later_tags())),
             At::Name(len) => split_letters(kinds, letter(state.part, len)),
             At::Attribute(prefix) => split_letters(kinds, prefix.next(&machine.names)),
             At::Class(index, prefix, _)
@@ -224,8 +237,20 @@ impl<'a> RowMachine<'a> {
             (At::Attribute(_) | At::Free | At::Value(..) | At::Class(..), _) => {
                 machine.on(state, event, effect)?
             }
+            (At::Inline, Event::Open { is_end }) => At::InlineName { is_end, name: Prefix::default() },
+            (At::InlineName { is_end, name }, Event::Name(byte)) => {
+                At::InlineName { is_end, name: name.step(machine.later_tags(), byte) }
+            }
+            (At::InlineName { is_end, name }, Event::TagNamed) => match name.whole(machine.later_tags())? {
+                0 => {
+                    state.part += 1;
+                    (self.part(state).part.is_end == is_end).then_some(())?;
+                    if is_end { At::Closing } else { At::Attribute(Prefix::default()) }
+                }
+                _ => At::Inline,
+            },
             (At::Raw, Event::RawEnd) => self.end_raw(state),
-            (At::Closing | At::Raw, _) => state.at,
+            (At::Closing | At::Raw | At::Inline, _) => state.at,
             (At::Script(at), _) if let ContentMachine::Script(script) = &machine.content => match event {
                 Event::Raw(byte) => At::Script(script.step(at, byte, effect)?),
                 _ => at.may_end().then(|| self.end_raw(state))?,
@@ -247,6 +272,7 @@ impl<'a> RowMachine<'a> {
             _ if self.is_last(state) && self.row.closers.is_empty() => At::End,
             ContentMachine::Text(text) => At::Text(text.start()),
             ContentMachine::Raw => At::Raw,
+            ContentMachine::Inline(_) => At::Inline,
             ContentMachine::Script(script) => At::Script(script.start()),
         };
         if !is_empty || part.is_end || self.dialect.is_void(&part.name) {
@@ -261,7 +287,12 @@ impl<'a> RowMachine<'a> {
 }
 
 impl<'a> PartMachine<'a> {
-    fn of(target: &mut Target, unit: &'a Unit, part: &'a Part) -> Result<Self, ReadingError> {
+    fn of(
+        target: &mut Target,
+        unit: &'a Unit,
+        part: &'a Part,
+        next: Option<&'a Part>,
+    ) -> Result<Self, ReadingError> {
         let shape = target.shape;
         let text = |text: &_| TextMachine::of(shape, text, Escapes::Markup);
         let blank = Default::default();
@@ -286,9 +317,17 @@ impl<'a> PartMachine<'a> {
         let content = match &part.content {
             Content::Text(content) => ContentMachine::Text(text(content)?),
             Content::Raw => ContentMachine::Raw,
+            Content::Inline => {
+                ContentMachine::Inline(next.map(|it| &*it.name).into_iter().chain(INLINE).collect())
+            }
             Content::Script(script) => ContentMachine::Script(ScriptMachine::of(target, script)?),
         };
         Ok(Self { part, names, values, needed, content })
+    }
+
+    /// The names that the next tag may have, if the content has free tags.
+    fn later_tags(&self) -> &[&'a str] {
+        if let ContentMachine::Inline(names) = &self.content { names } else { &[] }
     }
 
     /// Reads the tag's attributes.

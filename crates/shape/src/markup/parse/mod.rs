@@ -7,7 +7,7 @@ pub(super) mod text;
 use super::language::{
     Ancestor, MAX_ANCESTORS, MAX_CAPTIONS, MAX_COLUMNS, MAX_KINDS_OF_ROW, MAX_UNITS, Markup, Part, Row, Unit,
 };
-use super::{Dialect, Tag, tokens};
+use super::{Dialect, INLINE, Tag, tokens};
 use crate::language::{End, Kind, Node, Shape, Take};
 use crate::parse::source::{Object, Source};
 use crate::parse::{Paging, list, skeleton};
@@ -101,6 +101,12 @@ impl Parser<'_> {
             is_declared || !row.fields().any(is_capped),
             "`at_most` needs `take`: all, or one if the borrower may choose among the rows that fit",
         )?;
+        // A row with a date, a word or an amount is one of several, of which its tests choose.
+        let is_tested =
+            |field: usize| !matches!(self.shape.fields[field].kind, Kind::Name | Kind::Text | Kind::Id);
+        if list.is_none() && row.fields().any(is_tested) {
+            row.fields().for_each(|field| self.shape.fields[field].is_picked = true);
+        }
         let skips = if takes_all { self.skips(&mut object, &row)? } else { Vec::new() };
         if let Some(list) = list {
             self.shape.lists[list].skips = !skips.is_empty();
@@ -238,6 +244,12 @@ fn check_in_context(markup: &Markup, unit: &Unit, row: &Row) -> Result<(), Shape
             &row.place,
             format!("<{}> names an ancestor, so it needs its end tag", it.name),
         ));
+    }
+    let of_all = markup.units.iter().filter(|it| it.takes_all).flat_map(Unit::rows).map(Row::name);
+    let mut watched = markup.ancestors.iter().map(|it| &*it.name).chain(of_all);
+    if let Some(name) = watched.find(|it| INLINE.contains(it) && row.parts.iter().any(Part::has_free_tags)) {
+        let cause = format!("{{any tags}} could hide a <{name}> that names an ancestor or starts a row");
+        return Err(ShapeError::new(&row.place, cause));
     }
     if unit.list.is_some() && unit.heading.is_some() && row.has_heading() {
         let cause = "a row's own heading would be the next row's last, so name the list by `inside`";

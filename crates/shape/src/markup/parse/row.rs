@@ -3,7 +3,7 @@
 use super::text::{self, Place};
 use crate::language::{Node, Shape};
 use crate::markup::language::{Classes, Content, Held, Part, Row, Script, Text};
-use crate::markup::{Dialect, Spelled, Tag, tokens};
+use crate::markup::{ANY_TAGS, Dialect, INLINE, Spelled, Tag, tokens};
 use crate::parse::source::Source;
 use crate::{Escapes, ShapeError};
 
@@ -51,6 +51,8 @@ fn parts(
         let attributes = if is_end { Vec::new() } else { attributes(&token.tag, place)? };
         let content = if is_raw && !is_empty {
             raw(&name, &written[token.span.clone()], json)?
+        } else if dialect == Dialect::Html && token.text.written() == ANY_TAGS {
+            Content::Inline
         } else {
             Content::Text(text::parse(&token.text, Escapes::Markup, place)?)
         };
@@ -64,6 +66,10 @@ fn parts(
     }
     if parts.len() > MAX_TAGS || parts.iter().any(|part| part.name.len() > MAX_NAME) {
         return Err("a row may have 128 tags, with names of 128 bytes");
+    }
+    let ends_free_tags = |index: usize| parts.get(index).is_some_and(|it| !INLINE.contains(&&*it.name));
+    if (0..parts.len()).any(|index| parts[index].has_free_tags() && !ends_free_tags(index + 1)) {
+        return Err("after {any tags} comes a tag that isn't inline, such as </td>");
     }
     Ok(parts)
 }
@@ -134,7 +140,9 @@ pub fn left_open(parts: &[Part], name: &str) -> Option<usize> {
 }
 
 fn closers(parts: &[Part], dialect: Dialect) -> Result<&'static [&'static str], String> {
-    for Part { name, .. } in parts {
+    // A row may be the start of a `div`, as far as some end tag.
+    let is_start_of_div = parts[0].name == "div" && left_open(&parts[1..], "div") == Some(0);
+    for Part { name, .. } in &parts[usize::from(is_start_of_div && parts[parts.len() - 1].is_end)..] {
         let may_stay_open = dialect.is_void(name) || !dialect.closers(name).is_empty();
         if !left_open(parts, name).is_some_and(|open| open == 0 || may_stay_open) {
             return Err(format!("<{name}> and </{name}> must come in pairs"));
@@ -175,7 +183,9 @@ pub fn differ(shape: &Shape, one: &Row, other: &Row) -> bool {
         (Held::Classes(one), Held::Classes(other)) => one.needed.iter().any(|class| !other.allows(class)),
         _ => false,
     };
-    let shared = one.parts.len().min(other.parts.len());
+    // Past free tags that only one has, equal indices are no longer the same tag.
+    let uneven = one.parts.iter().zip(&other.parts).position(|(a, b)| a.has_free_tags() != b.has_free_tags());
+    let shared = uneven.map_or(one.parts.len().min(other.parts.len()), |index| index + 1);
     let has_text = |row: &Row, index: usize| index + 1 < row.parts.len() || !row.closers.is_empty();
     (0..shared).any(|index| {
         let (left, right) = (&one.parts[index], &other.parts[index]);
@@ -185,5 +195,5 @@ pub fn differ(shape: &Shape, one: &Row, other: &Row) -> bool {
             || has_text(one, index)
                 && has_text(other, index)
                 && matches!((&left.content, &right.content), (Content::Text(left), Content::Text(right)) if texts(left, right))
-    }) || one.parts.len() != other.parts.len() && !one.closers.is_empty() && !other.closers.is_empty()
+    }) || uneven.is_none() && one.parts.len() != other.parts.len() && !one.closers.is_empty() && !other.closers.is_empty()
 }

@@ -8,7 +8,7 @@ use crate::language::Shape;
 use crate::markup::language::{
     Classes, Content, Held, MAX_REMEMBERED_CLASSES, Part, Row, Script, Text, Unit,
 };
-use crate::markup::{Dialect, Spelled, Tag, Token};
+use crate::markup::{Dialect, INLINE, Spelled, Tag, Token};
 use crate::{Escapes, Fault, NewName, Unmet};
 
 pub struct Fitter<'a> {
@@ -47,6 +47,11 @@ impl<'a> Fitter<'a> {
             match &part.content {
                 _ if index + 1 == row.parts.len() && row.closers.is_empty() => {}
                 Content::Raw => {}
+                Content::Inline if is_half_read => {}
+                Content::Inline => {
+                    fit.len +=
+                        tokens[fit.len..].iter().take_while(|it| INLINE.contains(&&*it.tag.name)).count()
+                }
                 Content::Text(text) if is_half_read => {
                     self.text(text, &Spelled::default(), &mut fit.matched).map_err(in_text)?
                 }

@@ -19,6 +19,8 @@ fn a_faulty_row_is_refused_with_its_cause() {
         ("<b>{holder}</b> x", "ends with a tag"),
         ("<b>{holder}", "in pairs"),
         ("<b>{holder}</b></div>", "in pairs"),
+        ("<p>{holder}<b>{any tags}</b></p>", "isn't inline"),
+        ("<tr><td>{holder}<td>{any tags}", "isn't inline"),
         ("<b>{holder}</b", "isn't closed"),
         ("<b>{holder}{any}</b>", "some constant between"),
         ("<b>{nobody}</b>", "one of `fields`"),
@@ -76,6 +78,12 @@ fn a_unit_that_could_mislead_is_refused() {
     };
     Shape::parse(&all("skip", json!(["<li><h3>Total</h3>{any}</li>"]))).unwrap();
     refused(&all("skip", json!(["<li><h3>{any}</h3>{any}</li>"])), "could skip any row");
+    refused(&all("skip", json!(["<li><h3>{any tags}</h3>{any}</li>"])), "could skip any row");
+    refused(&all("skip", json!(["<a><p>{any tags}</p></a>"])), "could hide a <a>");
+    let inside =
+        |ancestor: &str, row: &str| shape_of(json!({"markup": [{"inside": [ancestor], "row": row}]}));
+    refused(&inside("<span id=a>", "<dl><dt>{any tags}</dt>{holder}</dl>"), "could hide a <span>");
+    refused(&inside("<div id=a>", "<div><b>{holder}</b>"), "needs its end tag");
     refused(&all("heading", json!("Loans")), "a row's own heading");
     refused(&all("end", json!({"flag": "/0"})), "a unit of one row");
     refused(&all("end", json!({"count": "/0"})), "`flag` or `fewer_than`");

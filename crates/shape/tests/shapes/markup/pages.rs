@@ -278,3 +278,58 @@ fn json_goes_on_inside_a_script() {
     let page = r#"<script>me=JSON.parse("{\"name\":\"Ada\"}")</script></html>"#;
     assert_eq!(Rig::new(json!({"markup": [quoted]})).accepts(page), "named=Ada");
 }
+
+#[test]
+fn free_tags_are_inline_and_hide_no_cell_or_row() {
+    let pieces = [
+        "<span class='a>b'>",
+        "</span>",
+        "<SVG/>",
+        "<br>",
+        "<b",
+        "<abbrx>",
+        "<s>",
+        "</td>",
+        "<td>",
+        "<td/>",
+        "<tr>",
+        "</tr>",
+        "$1",
+        "<",
+        "</",
+        "</>",
+        ">",
+        "<!--",
+        "-->",
+        "<script>",
+        "<h2>",
+        "<table>",
+        " ",
+    ];
+    let rng = &mut crate::support::Rng::new(0);
+    for end in ["</td>", ""] {
+        let row = format!("<tr><td>{{any tags}}{end}<td>{{debt}}</td></tr>");
+        let rig =
+            Rig::new(json!({"markup": [{"row": row, "take": "all", "most": 3, "end": {"fewer_than": 9},
+            "skip": [format!("<tr><td>{{any tags}}{end}<th>{{any}}</th></tr>")]}]}));
+        let page = |cell: &str| {
+            format!("<tr><td>{cell}{end}<td>$5</td></tr><tr><td><b>Sum</b>{end}<th>5</th></tr></html>")
+        };
+        assert_eq!(rig.accepts(&page("Car <span class=new><img src=a>Joint</span>")), "debt=500");
+        assert_eq!(rig.accepts(&page("")), "debt=500");
+        assert!(rig.verdict(page(&format!("<b>{end}<td>$50,000</td></tr><tr><td></b>")).as_bytes()).is_err());
+        rig.refuses(&page("<h2>Paid</h2>"), "markup/0/row", Fault::Differs);
+        for _ in 0..600 {
+            drop(rig.verdict(page(&[(); 3].map(|()| rng.choose(&pieces)).concat()).as_bytes()));
+        }
+    }
+}
+
+#[test]
+fn a_row_may_be_the_start_of_a_div() {
+    let rig = Rig::new(json!({"markup": [{"row": "<div>Hello, <b>{holder}</b>"}]}));
+    assert_eq!(
+        rig.accepts("<div>To <b>Eve</b></div><div>Hello, <b>Ada</b>. <form></form></div></html>"),
+        "holder=Ada"
+    );
+}
