@@ -40,7 +40,7 @@ class JavaTest {
             Map<String, String> login = Map.of("token", read("ann"));
             List<String> allow = List.of("harbor.test", "reads");
             var picks = Unsigned.picks(Map.of());
-            proof = prover.proveTemplate(template, login, "loan 1", picks, allow, none, null, null, none, false).getFile();
+            proof = prover.proveTemplate(template, login, "loan 1", picks, allow, none, null, null, none, true).getFile();
             same(Unsigned.sessionsLost(budget), 0L);
         }
 

@@ -24,11 +24,14 @@ fun main() {
     val settings = ProverSettings(listOf(read("fleet/client.toml")), ca, listOf(Resolve("*", port, "127.0.0.1")))
 
     Prover(settings).use { prover ->
-        val proof = prover.proveTemplate(template, mapOf("token" to read("ann")), "loan 1", allow = allow).file
+        fun prove(text: String, user: String, loan: String) =
+            prover.proveTemplate(text, mapOf("token" to read(user)), loan, allow = allow, willReview = true).file
+
+        val proof = prove(template, "ann", "loan 1")
         val expected = Expected(trust, template = template, bind = "loan 1", cacert = ca)
         val verdict = verify(proof, expected)
         check(verdict.valid && verdict.fields == mapOf("holder" to read("ann.name"))) { verdict }
-        check(verdict.atLeast == mapOf("checking" to "5000")) { verdict }
+        check(verdict.atLeast == mapOf("checking" to "5000.00")) { verdict }
         check(thrown { verify(proof, expected.copy(bind = "loan 2")) }.reason() == "bind")
         check(thrown { verify(proof.copyOf(proof.size - 1), expected) }.kind() != "policy")
         val none = listOf<String>()
@@ -40,14 +43,19 @@ fun main() {
         check(thrown { verify(proof, expected.copy(crl = expected.crl + ca)) }.message.contains("of its own"))
         check(thrown { verify(proof, expected.copy(certificateNames = listOf("other.test"))) }.kind() == "policy")
 
-        prover.startTemplate(template, "loan 1", allow = allow).use { pending ->
+        prover.startTemplate(template, "loan 1", allow = allow, willReview = true).use { pending ->
             pending.loginSubmitted()
             check(verify(pending.finish(mapOf("token" to read("ann"))).file, expected).valid)
         }
 
-        val poor = thrown { prover.proveTemplate(template, mapOf("token" to read("bob")), "loan 3", allow = allow) }
+        val poor = thrown { prove(template, "bob", "loan 3") }
         check(poor.reason() == "unmet") { poor }
         check("5000" in poor.message) { poor }
+
+        val changed = prove(read("old.json"), "ann", "loan 1")
+        val ofOld = expected.copy(template = read("old.json"))
+        check(thrown { verify(changed, ofOld) }.reason() == "changed")
+        check(verify(changed, ofOld.copy(amendments = listOf(read("amendment.json")))).valid)
 
         val url = "https://api.harbor.test:$port/v2/me"
         val page = PageRequest(url, mapOf("Authorization" to "Bearer ${read("ann")}"))

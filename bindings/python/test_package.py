@@ -29,6 +29,7 @@ def read(name: str) -> str:
 PORT = int(os.environ["BANK_PORT"])
 URL = f"https://api.harbor.test:{PORT}/v2/me"
 ALLOW = ["harbor.test", "reads"]
+REVIEWED: dict[str, Any] = {"allow": ALLOW, "will_review": True}
 TRUST = [read("fleet/trust.json")]
 CA = read("bank/ca.pem")
 TEMPLATE = read("template.json")
@@ -43,6 +44,19 @@ def new_prover() -> Prover:
 PROVER = new_prover()
 
 
+def showing(key: str, kind: str, **others: object) -> str:
+    """A template that shows one member of the page at URL."""
+    free = dict.fromkeys(["id", "name", "email", "visit"], "{any}")
+    request = {
+        "url": URL,
+        "headers": {"Authorization": "Bearer {{token}}"},
+        "content_type": "application/json",
+        "json": {**free, key: "{shown}"},
+    }
+    fields = {"shown": {"type": kind, "show": True}}
+    return json.dumps({"version": 3, "requests": [request], "fields": fields, **others})
+
+
 class Package(unittest.TestCase):
     def refusal(self, proof: bytes, expected: Expected) -> tuple[str, str | None]:
         with self.assertRaises(Failure) as caught:
@@ -51,20 +65,20 @@ class Package(unittest.TestCase):
 
     def test_a_template_decides_a_loan(self) -> None:
         proof = PROVER.prove_template(
-            TEMPLATE, {"token": read("ann")}, "loan 1", allow=ALLOW
+            TEMPLATE, {"token": read("ann")}, "loan 1", **REVIEWED
         ).file
         expected = Expected(trust=TRUST, cacert=CA, template=TEMPLATE, bind="loan 1")
         verdict = verify(proof, expected)
         self.assertTrue(verdict.valid)
         self.assertEqual(verdict.fields, {"holder": read("ann.name")})
-        self.assertEqual(verdict.at_least, {"checking": "5000"})
+        self.assertEqual(verdict.at_least, {"checking": "5000.00"})
         self.assertEqual(len(verdict.sessions), 2)
         self.assertEqual(
             (verdict.tls_versions, verdict.cautions), (["TLS 1.2"] * 2, [])
         )
         self.assertIn("token", verdict.chosen)
         self.assertRegex("\n".join(verdict.findings), "is at least 5000")
-        self.assertRegex("\n".join(verdict.also_shown), "CHECKING")
+        self.assertEqual(verdict.also_shown, [])
         self.assertEqual(json.loads(verdict.json)["bind"], "loan 1")
         self.assertNotIn(read("ann").encode(), proof)
 
@@ -85,7 +99,7 @@ class Package(unittest.TestCase):
 
     def test_a_list_that_is_empty_or_none_switches_no_check_off(self) -> None:
         proof = PROVER.prove_template(
-            TEMPLATE, {"token": read("ann")}, "loan 7", allow=ALLOW
+            TEMPLATE, {"token": read("ann")}, "loan 7", **REVIEWED
         ).file
 
         def expecting(**lists: Any) -> Expected:
@@ -102,25 +116,18 @@ class Package(unittest.TestCase):
         other = expecting(certificate_names=["other.test"])
         self.assertEqual(self.refusal(proof, other)[0], "policy")
 
-    def test_an_absence_is_valid_only_if_that_is_allowed(self) -> None:
-        headers = {"Authorization": "Bearer {{token}}"}
-        absent = {"select": "/overdraft", "optional": True}
-        name = {"select": "/name"}
-        plain: dict[str, Any] = {"fields": {"debt": absent, "name": name}}
-        described: dict[str, Any] = {
-            "fields": {
-                "debt": {**absent, "form": "number"},
-                "name": {**name, "form": "name"},
-            },
-            "neighbours": {"/id": "any", "/email": "any", "/visit": "any"},
-        }
-        for version, keys in enumerate([plain, described], start=1):
-            request = {"url": URL, "headers": headers, **keys}
-            text = json.dumps({"version": version, "requests": [request]})
-            proof = PROVER.prove_template(
-                text, {"token": read("ann")}, "loan 6", allow=ALLOW, will_review=True
-            ).file
-            expected = Expected(trust=TRUST, cacert=CA, template=text, bind="loan 6")
+    def test_a_stored_total_is_valid_only_if_that_is_allowed(self) -> None:
+        for version, folder, template, file in [
+            (1, "v3-totals", "template.json", "page.proof"),
+            (2, "v4-neighbours", "list.json", "list.proof"),
+        ]:
+            proof = Path(folder, file).read_bytes()
+            expected = Expected(
+                trust=[read(f"{folder}/trust.json")],
+                cacert=read(f"{folder}/ca.pem"),
+                template=read(f"{folder}/{template}"),
+                bind="loan 7",
+            )
             reason = f"v{version}_template"
             self.assertEqual(self.refusal(proof, expected), ("policy", reason))
             setattr(expected, f"allow_{reason}", True)
@@ -129,27 +136,18 @@ class Package(unittest.TestCase):
             self.assertIn(f"version {version}", verdict.cautions[0])
 
     def test_a_login_is_shown_only_if_it_is_named(self) -> None:
-        headers = {"Authorization": "Bearer {{token}}"}
-        request = {"url": URL, "headers": headers, "fields": {"n": {"select": "/name"}}}
-        holes = {"token": {"shown": True}}
-        template = json.dumps({"version": 1, "requests": [request], "holes": holes})
+        template = showing("name", "name", holes={"token": {"shown": True}})
         values = {"token": read("ann")}
         with self.assertRaises(Failure) as caught:
-            PROVER.prove_template(template, values, "loan 5", allow=ALLOW)
+            PROVER.prove_template(template, values, "loan 5", **REVIEWED)
         self.assertEqual(caught.exception.kind(), "credential")
         proof = PROVER.prove_template(
-            template, values, "loan 5", allow=ALLOW, show_credentials=["token"]
+            template, values, "loan 5", show_credentials=["token"], **REVIEWED
         )
         self.assertIn(read("ann").encode(), proof.file)
 
     def test_free_text_needs_consent_to_its_very_text(self) -> None:
-        headers = {"Authorization": "Bearer {{token}}"}
-        request = {
-            "url": URL,
-            "headers": headers,
-            "fields": {"e": {"select": "/email"}},
-        }
-        template = json.dumps({"version": 1, "requests": [request]})
+        template = showing("email", "text")
         values = {"token": read("ann")}
         with self.assertRaises(Failure) as caught:
             PROVER.prove_template(
@@ -157,7 +155,7 @@ class Package(unittest.TestCase):
             )
         self.assertEqual(caught.exception.reason(), "consent")
         reviewed = PROVER.prove_template(
-            template, values, "loan 6", allow=ALLOW, will_review=True
+            template, values, "loan 6", **REVIEWED
         )
         [item] = reviewed.needs_consent
         self.assertEqual(item.kind, "text")
@@ -179,7 +177,7 @@ class Package(unittest.TestCase):
 
         def prove(text: str) -> tuple[bytes, Expected]:
             proof = PROVER.prove_template(
-                text, {"token": read("ann")}, "loan 8", allow=ALLOW, will_review=True
+                text, {"token": read("ann")}, "loan 8", **REVIEWED
             )
             expected = Expected(trust=TRUST, cacert=CA, template=text, bind="loan 8")
             return proof.file, expected
@@ -195,8 +193,18 @@ class Package(unittest.TestCase):
             json.loads(caught.exception.mismatch() or "")["kind"], "missing"
         )
 
+    def test_an_amendment_makes_a_changed_proof_valid(self) -> None:
+        old, values = read("old.json"), {"token": read("ann")}
+        proof = PROVER.prove_template(old, values, "loan 9", **REVIEWED).file
+        expected = Expected(trust=TRUST, cacert=CA, template=old, bind="loan 9")
+        self.assertEqual(self.refusal(proof, expected), ("policy", "changed"))
+        expected.amendments = [read("amendment.json").replace("visit", "other")]
+        self.assertEqual(self.refusal(proof, expected), ("usage", "amendment"))
+        expected.amendments = [read("amendment.json")]
+        self.assertTrue(verify(proof, expected).valid)
+
     def test_a_proof_can_start_before_the_login(self) -> None:
-        pending = PROVER.start_template(TEMPLATE, "loan 4", allow=ALLOW)
+        pending = PROVER.start_template(TEMPLATE, "loan 4", **REVIEWED)
         pending.login_submitted()
         time.sleep(1)
         proof = pending.finish({"token": read("ann")}).file
@@ -225,15 +233,15 @@ class Package(unittest.TestCase):
         values = {"token": read("ann")}
         with self.assertRaises(Failure) as caught:
             PROVER.prove_template(
-                TEMPLATE, values, "loan 8", allow=ALLOW, budget=budget
+                TEMPLATE, values, "loan 8", budget=budget, **REVIEWED
             )
         self.assertEqual(caught.exception.kind(), "login_spent")
-        PROVER.prove_template(TEMPLATE, values, "loan 8", allow=ALLOW, budget=Budget())
+        PROVER.prove_template(TEMPLATE, values, "loan 8", budget=Budget(), **REVIEWED)
 
     def test_too_little_money_gives_no_proof(self) -> None:
         with self.assertRaises(Failure) as caught:
             PROVER.prove_template(
-                TEMPLATE, {"token": read("bob")}, "loan 3", allow=ALLOW
+                TEMPLATE, {"token": read("bob")}, "loan 3", **REVIEWED
             )
         self.assertEqual(caught.exception.reason(), "unmet")
         self.assertIn("5000", str(caught.exception))
@@ -316,7 +324,7 @@ class Package(unittest.TestCase):
 
         def decide() -> None:
             proof = prover.prove_template(
-                TEMPLATE, {"token": read("ann")}, "loan 6", allow=ALLOW
+                TEMPLATE, {"token": read("ann")}, "loan 6", **REVIEWED
             )
             self.assertTrue(verify(proof.file, expected).valid)
 
@@ -324,7 +332,7 @@ class Package(unittest.TestCase):
         self.in_a_fork(decide)
 
     def test_a_fork_cannot_finish_its_parents_proof(self) -> None:
-        pending = new_prover().start_template(TEMPLATE, "loan 7", allow=ALLOW)
+        pending = new_prover().start_template(TEMPLATE, "loan 7", **REVIEWED)
         self.in_a_fork(lambda: self.assertRaises(Failure, pending.finish, {}))
         pending.finish({"token": read("ann")})
 

@@ -5,7 +5,7 @@ import type { VerifyOptions } from "blindnotary";
 export type Form = "template" | "url" | "inspect";
 
 /** All but the files. */
-export type Demands = Omit<VerifyOptions, "trust" | "template" | "templateKeys" | "cacert" | "crl">;
+export type Demands = Omit<VerifyOptions, "trust" | "template" | "templateKeys" | "amendments" | "cacert" | "crl">;
 
 /** What is pasted often has spaces or unseen marks around it. */
 function typed(id: string): string | undefined {

@@ -4,7 +4,7 @@ import { byId, fill } from "../ui/dom.js";
 import { foreign } from "../ui/text.js";
 import { copiesOf, haveSameBytes, MAX_FILE } from "./copies.js";
 
-const SLOTS = ["proof", "trust", "template", "crl"] as const;
+const SLOTS = ["proof", "trust", "template", "amendments", "crl"] as const;
 type Slot = (typeof SLOTS)[number];
 
 export type Files = Record<Slot, File[]> & {
@@ -13,14 +13,14 @@ export type Files = Record<Slot, File[]> & {
 };
 
 const PROOF_START = "BNPROOF";
-const NONE: Files = { proof: [], trust: [], template: [], crl: [], unused: [] };
+const NONE: Files = { proof: [], trust: [], template: [], amendments: [], crl: [], unused: [] };
 
 /** The files as they were when the officer gave them. */
 export async function asGiven(files: Files): Promise<Files> {
-  const [proof = [], trust = [], template = [], crl = []] = await Promise.all(
+  const [proof = [], trust = [], template = [], amendments = [], crl = []] = await Promise.all(
     SLOTS.map((slot) => copiesOf(files[slot])),
   );
-  return { ...files, proof, trust, template, crl };
+  return { ...files, proof, trust, template, amendments, crl };
 }
 
 /** The box that a file's content is for, if that is plain. */
@@ -36,6 +36,7 @@ async function slotOf(file: File): Promise<Slot | undefined> {
   const text = (await textUpTo(MAX_FILE)).replaceAll("\0", "");
   if (/"requests"\s*:/.test(text)) return "template";
   if (/"revocations"\s*:/.test(text)) return "trust";
+  if (/"amends"\s*:/.test(text)) return "amendments";
   // In DER, in bare Base64, or in PEM.
   return /^(0|MI)|BEGIN X509 CRL/.test(text) ? "crl" : undefined;
 }
@@ -49,7 +50,7 @@ export function watchFiles(
   heeds: (trust: File) => Promise<boolean>,
 ): (change: Partial<Files> | "none") => void {
   let files = NONE;
-  /** Proofs, templates, and trust files that are heeded. Any other file may revoke something, whatever it looks like. */
+  /** Proofs, templates, amendments, and trust files that are heeded. Any other file may revoke something, whatever it looks like. */
   const harmless = new WeakSet<File>();
   /** Those others that stay in a box, so that their fault is reported. */
   const faulty = new WeakSet<File>();
@@ -84,7 +85,7 @@ export function watchFiles(
   /** A file that is plainly for another box leaves this one at once. Any other stays, so that its fault is reported. */
   async function examine(boxed: File, slot: Slot): Promise<void> {
     const own = await slotOf(boxed);
-    if (own === "proof" || own === "template" || (slot === "trust" && (await heeds(boxed)))) {
+    if (own === "proof" || own === "template" || own === "amendments" || (slot === "trust" && (await heeds(boxed)))) {
       harmless.add(boxed);
       if (files.unused.includes(boxed)) take({ unused: files.unused.filter((file) => file !== boxed) });
     } else if (own !== undefined && own !== slot) {
@@ -138,7 +139,8 @@ export function watchFiles(
     const named = dropped.find(({ name }) => /\.proof$/i.test(name));
     // Whoever picks the template can make any proof pass, and a borrower may send their own.
     // So the lender's files count only if they are dropped on their own box, with no proof. Any name will do.
-    const fits = aimed === "crl" || aimed === "trust" || (aimed === "template" && dropped.length === 1);
+    const fits =
+      aimed === "crl" || aimed === "trust" || aimed === "amendments" || (aimed === "template" && dropped.length === 1);
     if (fits && !named) return put(aimed, dropped);
     // Anywhere else, a file that was taken for the proof would vanish with the next one, though it may revoke something.
     const others = aimed === "proof" ? dropped : [];

@@ -158,7 +158,9 @@ const take = watchFiles((...changed) => {
 }, heeds);
 form.oninput = ({ target }) => {
   // A file in a box that is out of sight would be neither used nor in the way.
-  if (chosenForm() !== "template" && files.template.length > 0) return take({ template: [] });
+  if (chosenForm() !== "template" && files.template.length + files.amendments.length > 0) {
+    return take({ template: [], amendments: [] });
+  }
   if (!(target instanceof HTMLInputElement && target.type === "file")) void check(TYPING_MS);
 };
 form.onsubmit = (event) => event.preventDefault();

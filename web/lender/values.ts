@@ -3,9 +3,9 @@
 import type { Verified } from "blindnotary";
 
 /** As much of a template as says what each field is. The verifier has checked its form. */
-interface Fields {
-  requests: { fields: Record<string, { select: string; amount?: string }> }[];
-}
+type Fields =
+  | { version: 1 | 2; requests: { fields: Record<string, { select: string; amount?: string }> }[] }
+  | { version: 3; requests: object[]; fields: Record<string, { type: string; like?: string }> };
 
 /** Without the fields and bounds that only the borrower chose. A template that is met has none. */
 export function asAsked(view: Verified, get: string[], atLeast: string[]): Verified {
@@ -19,11 +19,25 @@ export function asAsked(view: Verified, get: string[], atLeast: string[]): Verif
 /** The borrower may have written a template that nobody compared, so each field goes by what it selects. */
 export function withoutLabels(view: Verified): Verified {
   if (!view.template) return view;
-  const { requests } = JSON.parse(view.template.json) as Fields;
-  const labels = requests
-    .flatMap(({ fields }) => Object.entries(fields))
-    .map(
-      ([name, { select, amount }]) => [name, amount ? `${select}, if 1234.56 is spelled ${amount}` : select] as const,
-    );
+  const template = JSON.parse(view.template.json) as Fields;
+  const fields =
+    template.version === 3
+      ? Object.entries(template.fields).map(([name, { type, like }]) => {
+          const select = placesOf(name, template.requests, "/requests").join(" and ");
+          return [name, { select, amount: type === "amount" ? like : undefined }] as const;
+        })
+      : template.requests.flatMap(({ fields }) => Object.entries(fields));
+  const labels = fields.map(
+    ([name, { select, amount }]) => [name, amount ? `${select}, if 1234.56 is spelled ${amount}` : select] as const,
+  );
   return { ...view, labels: Object.fromEntries(labels) };
+}
+
+/** Where a shape has a field: its JSON pointer, or the row of markup around it. */
+function placesOf(name: string, shape: unknown, pointer: string): string[] {
+  if (shape === `{${name}}`) return [pointer];
+  if (typeof shape === "string") return shape.replaceAll(`{{${name}}}`, "").includes(`{${name}}`) ? [shape] : [];
+  return Object.entries(shape ?? {}).flatMap(([key, inner]) =>
+    [key, inner].flatMap((part) => placesOf(name, part, `${pointer}/${key}`)),
+  );
 }

@@ -37,7 +37,6 @@ const UNMET: Record<string, string> = {
   notaries: "it lacks an independent check",
   fleets: "it lacks an independent check",
   link: "its pages may be of two people",
-  changed: "the bank has changed its page",
   window: "its pages were fetched too far apart",
 };
 
@@ -92,9 +91,8 @@ export function verdict(
 
 /** What to do about a refusal that a new proof of the same kind wouldn't mend. */
 const INSTEAD: Record<string, string> = {
-  v1_template: "Get a template of version 2 from whoever wrote yours, and ask for a new proof that is made with it.",
-  v2_template: "A new proof won't help. Check this another way, or accept the risk under “More settings”.",
-  changed: "A new proof with this template won't help. Ask whoever wrote it to look at the change.",
+  v1_template: "Get a template of version 3 from whoever wrote yours, and ask for a new proof that is made with it.",
+  v2_template: "Ask for a new proof with a template of version 3, or accept the risk under “More settings”.",
   part: "Get a template for this bank, and ask for a new proof that is made with it.",
   bound: "Get a template for this bank and amount, and ask for a new proof that is made with it.",
 };
@@ -102,6 +100,12 @@ const INSTEAD: Record<string, string> = {
 export function refusal({ kind, party, reason = "", message }: Failure): Child[] {
   const why = sentence(message);
   if (party !== "borrower") return [notice("plain", "It couldn't be checked", why)];
+  if (kind === "policy" && reason === "changed") {
+    const advice =
+      "All else is as you asked, but what is new could change what the details mean. Ask whoever wrote the template " +
+      "to look at the bank's page. If they sign an amendment, add it here: the borrower needn't start again.";
+    return [notice("warn", "The bank has changed its page", why, advice)];
+  }
   if (kind === "policy") {
     const title = UNMET[reason] ? `Not met: ${UNMET[reason]}` : "Not met";
     const advice = INSTEAD[reason] ?? "The proof is genuine, but isn't the one that you need. Ask for a new one.";

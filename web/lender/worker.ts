@@ -43,6 +43,10 @@ function checkSize(file: File): void {
   if (file.size > MAX_FILE) throw new Error(`the file ${file.name} is far too large to be the right one`);
 }
 
+async function textsOf(files: File[]): Promise<string[] | undefined> {
+  return files.length > 0 ? Promise.all(files.map((file) => file.text())) : undefined;
+}
+
 /** An inspection without a server is of the one that the proof names. */
 async function read(builtIn: BuiltIn, files: Files, demands: Demands) {
   Object.values(files).flat().forEach(checkSize);
@@ -51,10 +55,10 @@ async function read(builtIn: BuiltIn, files: Files, demands: Demands) {
   const proof = new Uint8Array(await files.proof[0]!.arrayBuffer());
   // The verifier heeds every file's revocations, so an added one can't undo any.
   const trust = [...builtIn.fleets.map((fleet) => fleet.trust), ...added.keys()];
-  const crl = files.crl.length > 0 ? await Promise.all(files.crl.map((file) => file.text())) : undefined;
+  const [crl, amendments] = [await textsOf(files.crl), await textsOf(files.amendments)];
   const template = files.template[0] && (await ownTemplate(files.template[0], builtIn));
   const server = demands.inspect ? (demands.server ?? (await namedServer(proof, trust))) : undefined;
-  const all = Object.entries({ ...demands, ...template, server, crl, cacert: builtIn.testAuthority });
+  const all = Object.entries({ ...demands, ...template, server, crl, amendments, cacert: builtIn.testAuthority });
   const options = { ...Object.fromEntries(all.filter(([, value]) => value !== undefined)), trust };
   return { proof, options, inputs: template?.templateKeys ? (await readTemplate(template.template)).inputs : [] };
 }

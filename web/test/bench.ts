@@ -41,15 +41,20 @@ const [relay, ...notaries] = await shaper.next<string[]>();
 const large = {
   url: new URL(`/api/accounts?size=${flags.page}`, demo.bank).href,
   headers: { Cookie: "session={{session}}" },
-  fields: {
-    holder: { select: "/name" },
-    balance: { select: "$.accounts[?@.type=='checking'].balance", at_least: "5000" },
+  content_type: "application/json",
+  json: {
+    name: "{holder}",
+    branch: "{any}",
+    transactions: "{any}",
+    accounts: [{ number: "{any}", type: "checking", currency: "USD", balance: "{balance}" }],
   },
+  lists: { "/accounts": { take: "one" } },
 };
+const fields = { holder: { type: "name", show: true }, balance: { type: "amount", like: "1234.56", at_least: "5000" } };
 const cases = {
   "single-page site, two requests": demo.read("harbor-app.json"),
   "plain HTML, one request": demo.read("harbor-classic.json"),
-  [`${flags.page} bytes of JSON`]: market.sign({ login: demo.bank, requests: [large] }),
+  [`${flags.page} bytes of JSON`]: market.sign({ login: demo.bank, requests: [large], fields }),
 };
 
 const results = new Map<string, number[]>();

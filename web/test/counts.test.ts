@@ -7,7 +7,7 @@ import { after, before, describe, test } from "node:test";
 
 import type { Ledger } from "../extension/storage.js";
 import { BRANDS, Browser, close, look, press, reloads, see } from "./browser.js";
-import { begin, Market, REVIEW, useBrowser } from "./market.js";
+import { begin, Market, NAME_PAGE, REVIEW, useBrowser } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 import { holdWrites, store, stored } from "./storage.js";
 
@@ -21,7 +21,7 @@ before(async () => {
   market = await Market.start(demo);
   extension = market.makeExtension("own");
   const [login, headers] = [`https://${market.site}/`, { "X-Auth": "{{pin}}" }];
-  template = market.sign({ login, requests: [{ url: `${login}me`, headers, fields: { name: { select: "/name" } } }] });
+  template = market.sign({ login, requests: [{ url: `${login}me`, headers, ...NAME_PAGE }] });
 });
 
 after(stopAll);

@@ -20,14 +20,14 @@ export class Ledgerlight {
 
   private constructor(readonly demo: Demo) {}
 
-  static async start(demo: Demo): Promise<Ledgerlight> {
+  static async start(demo: Demo, changes: object = {}): Promise<Ledgerlight> {
     const it = new Ledgerlight(demo);
     // Proving blocks this process, and a connection that timed out meanwhile would be closed under the next request.
     const server = createServer({ keepAliveTimeout: 0 }, (...exchange) => it.#app(...exchange));
     it.origin = `http://127.0.0.1:${await listen(server)}`;
     server.on("connection", (socket) => socket.unref());
     const data = mkdtempSync(demo.file("applications-"));
-    const settings = { ...(JSON.parse(demo.read("ledgerlight.json")) as object), origin: it.origin, data };
+    const settings = { ...(JSON.parse(demo.read("ledgerlight.json")) as object), origin: it.origin, data, ...changes };
     writeFileSync(`${data}.json`, JSON.stringify(settings));
     it.site = await loadSite(`${data}.json`);
     it.restart();
@@ -73,10 +73,10 @@ export class Customer {
     return (await this.call<{ reference: string }>("/applications", { applicant, bank })).reference;
   }
 
-  /** A proof that is made with the login of `user`. */
+  /** A proof that is made at the first bank, with the login of `user`. */
   async prove(reference: string, user: string): Promise<Uint8Array<ArrayBuffer>> {
     const { demo } = this.at;
-    const { proof } = await proveTemplate(demo.read("harbor-app.json"), {
+    const { proof } = await proveTemplate(this.at.site.banks[0]!.template, {
       willReview: true,
       config: demo.read("client.toml"),
       cacert: demo.read("ca.pem"),

@@ -103,6 +103,59 @@ test("a decision keeps why it was referred, closes the customer's other applicat
   assert.match(await site.officersCard(other), /Closed/);
 });
 
+test("a proof of a changed page gets no loan until the author's amendment, and then needs no new login", async () => {
+  const old = demo.read("harbor-app.json").replace('"visit":', '"phone":');
+  writeFileSync(demo.file("old.json"), old);
+  demo.run("template", "sign", "old.json", "--key", "template.key");
+  site = await Ledgerlight.start(demo, { templates: ["old.json", "harbor-classic.json"] });
+  const customer = new Customer(site);
+  const { reference, outcome } = await customer.apply("Ann Archer", "ann");
+  site.restart();
+  assert.deepEqual([outcome, await customer.card()], ["changed", "changed"]);
+  assert.match(await site.officersCard("old.json"), /needs an amendment[^]*\/requests\/0\/json=visit<\/bdi>: 1/);
+  assert.match(await site.officersCard("harbor-classic.json"), /no news/);
+  assert.equal((await site.asOfficer(`/${reference}/approved`, "POST")).status, 404);
+
+  const checkAgain = async () => (await site.asOfficer("/amended", "POST")).text();
+  const amend = (name: string) =>
+    demo.run(
+      "template",
+      "amend",
+      "old.json",
+      `--ignore=/requests/0/json=${name}`,
+      "--key=template.key",
+      `-oold/${name}.json`,
+    );
+  fs.mkdirSync(demo.file("old"));
+  amend("tier");
+  assert.match(await checkAgain(), /Decided: 0\. Still waiting: 1/);
+  writeFileSync(demo.file("old/forged.json"), demo.read("old/tier.json").replace("tier", "visit"));
+  assert.match(await checkAgain(), /changed since it was signed/);
+  assert.equal(await customer.card(), "changed");
+  fs.rmSync(demo.file("old/forged.json"));
+  amend("visit");
+  assert.match(await checkAgain(), /Decided: 1\. Still waiting: 0/);
+  assert.equal(await customer.card(), "approved");
+  assert.equal((await new Customer(site).apply("Bob Barnes", "carla")).outcome, "declined");
+  const card = await site.officersCard("old.json");
+  for (const words of [/working/, /Approved: 1/, /Declined: 1/]) assert.match(card, words);
+});
+
+test("reports show which template has broken and where, until a proof of it comes", async () => {
+  const mismatch = { place: "/requests/0/json/<b>", kind: "missing", text: "private" };
+  const report = { template: site.site.banks[0]!.hash, failure: "page_changed", mismatch };
+  for (const customer of [new Customer(site), new Customer(site)]) {
+    const reference = await customer.open("Ann Archer");
+    for (let sent = 0; sent < 2; sent++) await customer.call(`/applications/${reference}/report`, report);
+    assert.doesNotMatch(fs.readFileSync(join(site.site.settings.data, `${reference}.json`), "utf8"), /private/);
+  }
+  assert.match(await site.officersCard("harbor-app.json"), /has broken[^]*json\/&lt;b&gt; \(missing\)<\/bdi>: 2/);
+  assert.match(await site.officersCard("harbor-classic.json"), /no news/);
+  site.nowMs++;
+  await new Customer(site).apply("Ann Archer", "ann");
+  assert.match(await site.officersCard("harbor-app.json"), /working[^]*Approved: 1/);
+});
+
 test("a page that withdraws its ask tells the extension which, and stops waiting", async (t) => {
   const document = new EventTarget();
   Object.assign(globalThis, { document });
@@ -289,24 +342,25 @@ test("each new folder and each rename is synced in its parent before the store r
 test("Ledgerlight doesn't start with a template that no borrower could use, or without a password or a way to install", () => {
   const settings = JSON.parse(demo.read("ledgerlight.json")) as object;
   const template = demo.read("harbor-classic.json");
-  writeFileSync(demo.file("renamed.json"), template.replace('"holder"', '"name"'));
-  writeFileSync(demo.file("constant.json"), template.replace('"form": "name"', '"equals": "Ann"'));
+  writeFileSync(demo.file("renamed.json"), template.replaceAll("holder", "name"));
+  writeFileSync(demo.file("hidden.json"), template.replace('"show": true', '"show": false'));
+  writeFileSync(demo.file("several.json"), template.replace('"row": "<h1>', '"take": "some", "most": 2, $&'));
   writeFileSync(demo.file("unsigned.json"), JSON.stringify({ ...JSON.parse(template), signature: undefined }));
   writeFileSync(demo.file("edited.json"), template.replace('"5000"', '"6000"'));
   const fields = { holder: { select: "/name" }, balance: { select: "/balance", at_least: "5000" } };
   writeFileSync(demo.file("open.json"), JSON.stringify({ version: 1, requests: [{ url: demo.bank, fields }] }));
-  writeFileSync(demo.file("formless.json"), template.replace('"form": "name",', ""));
-  writeFileSync(demo.file("first.json"), demo.read("harbor-app.json").replace(/\[\?[^\]]*\]/, "[0]"));
+  writeFileSync(demo.file("typeless.json"), template.replace('"type": "name"', '"longest": 99'));
   for (const [change, words] of [
-    [{ templates: ["formless.json"] }, /no proof of formless\.json would be valid, .*needs "form"/],
-    [{ templates: ["first.json"] }, /no proof of first\.json would be valid, since balance rests on an index/],
-    [{ templates: ["open.json"] }, /no proof of open\.json would be valid/],
+    [{ templates: ["typeless.json"] }, /the template is invalid: .*holder.*type/],
+    [{ templates: ["open.json"] }, /open\.json must be of version 3/],
+    [{ templates: [join(web, "../crates/cli/tests/fixtures/v4-neighbours/list.json")] }, /must be of version 3/],
     [{ templates: ["unsigned.json"] }, /unsigned\.json: an extension runs only signed templates/],
     [{ templates: ["edited.json"] }, /edited\.json: .*changed since it was signed/],
     [{ officerPassword: "" }, /officerPassword must be/],
     [{ officerPassword: undefined }, /officerPassword must be/],
     [{ templates: ["renamed.json"] }, /renamed\.json must show one text in a field named holder/],
-    [{ templates: ["constant.json"] }, /constant\.json must show/],
+    [{ templates: ["hidden.json"] }, /hidden\.json must show/],
+    [{ templates: ["several.json"] }, /several\.json must show/],
     [{ install: "/" }, /install\.chromium must be/],
   ] as const) {
     writeFileSync(demo.file("wrong.json"), JSON.stringify({ ...settings, ...change }));

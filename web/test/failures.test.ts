@@ -4,14 +4,13 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 
-import { type AskOptions, verify } from "blindnotary";
+import { type AskOptions, readTemplate, verify } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
 import { BRANDS, Browser, close, logIn, look, press, reloads, see, textOf, textsOf } from "./browser.js";
-import { BANK, begin, decide, FLOW, LOAN, Market, proved, REVIEW, useBrowser } from "./market.js";
+import { BANK, begin, decide, FLOW, LOAN, Market, NAME_PAGE, proved, REVIEW, useBrowser } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 
-const NAME = { name: { select: "/name" } };
 const JSON_TYPE = { "Content-Type": "application/json" };
 
 let demo: Demo;
@@ -55,8 +54,9 @@ for (const brand of BRANDS) {
         else response.writeHead(200, { "Content-Type": "text/html", "Set-Cookie": cookie }).end("Welcome");
       };
       const [login, headers] = [`https://${market.site}/`, { Cookie: "id={{id}}" }];
-      const requests = [{ url: `${login}me`, headers, fields: { ...NAME, note: { select: "/note" } } }];
-      const template = market.sign({ login, requests });
+      const requests = [{ url: `${login}me`, headers, ...NAME_PAGE, json: { name: "{name}", note: "{note}" } }];
+      const text = { type: "text", show: true };
+      const template = market.sign({ login, requests, fields: { name: text, note: text } });
       const { flow, answer } = await apply(undefined, {}, template);
       await proved(flow);
       await see(flow, "Check these codes");
@@ -74,7 +74,7 @@ for (const brand of BRANDS) {
     test("the balance is too low, and another account will do", async () => {
       const { flow, bank } = await apply("bob");
       const text = await fails(flow, "About your account", "Your account doesn't meet Ledgerlight's condition");
-      assert.match(text, /“Checking balance, USD” has to be at least 5,000/);
+      assert.match(text, /“Checking balance, USD” is at least 5,000/);
       await reloads(bank, () => press(flow, "Try another account"));
       await see(bank, "Bob Barnes");
       await see(flow, "log out and log in again");
@@ -83,20 +83,33 @@ for (const brand of BRANDS) {
       await see(flow, REVIEW);
     });
 
-    test("two accounts fit, and the borrower chooses", async () => {
-      const { flow } = await apply("eve");
-      await decide(flow, "Choose another");
-      await press(flow, "$15.00");
-      await see(flow, "That one doesn't meet the condition");
-      await look(flow, `${brand}-which-one`);
-      await press(flow, "$9,000.00");
-      await see(flow, REVIEW);
-      assert.deepEqual(await textsOf(flow, ".values dd"), [
-        "Eve Evans",
-        "At least 5,000 (1 of 2, picked by the borrower)",
-      ]);
-      assert.match(await textOf(flow), /"CHECKING" in 2 places/);
-      await look(flow, `${brand}-picked`);
+    test("of two accounts, the one that meets the condition is proved, and nothing tells of the other", async () => {
+      const { flow, answer } = await apply("eve");
+      await proved(flow);
+      assert.deepEqual(await textsOf(flow, ".values dd"), ["Eve Evans", "Is at least 5,000.00"]);
+      await press(flow, "Share");
+      const lender = { trust: demo.read("trust.json"), bind: LOAN, cacert: demo.read("ca.pem") };
+      const verified = await verify((await answer()).proof!, { ...lender, template: demo.read("harbor-app.json") });
+      const pieces = verified.sessions.flatMap(({ response }) => response.body);
+      assert.deepEqual([verified.valid, verified.also_shown, pieces.filter((it) => "text" in it)], [true, [], []]);
+    });
+
+    test("a page of another shape is reported only if the borrower says so, and without its text", async () => {
+      const renamed = demo.read("harbor-app.json").replace('"name": "{holder}"', '"fullName": "{holder}"');
+      const template = market.sign(JSON.parse(renamed) as object);
+      const mismatch = { place: "/requests/0/json/fullName", kind: "missing" };
+      const report = { template: (await readTemplate(template)).hash, failure: "page_changed", mismatch };
+      for (const [button, told] of [
+        ["Back to Ledgerlight", {}],
+        ["Tell Ledgerlight", { report }],
+      ] as const) {
+        const { flow, answer } = await apply("ann", {}, template);
+        const text = await fails(flow, "On Ledgerlight's side", "The details couldn't be read from harbor.test");
+        assert.match(text, /with no text of your page/);
+        await press(flow, button);
+        assert.deepEqual(await answer(), { status: "not_shared", ...told });
+        await browser.reset();
+      }
     });
 
     test("the bank's tab is closed, or the borrower is too quick to say that they have logged in", async () => {
@@ -148,7 +161,7 @@ for (const brand of BRANDS) {
         else response.writeHead(200, { "Content-Type": "text/html" }).end(pages[url]);
       };
       const requests = [
-        { url: `https://${market.site}/me`, headers: { Authorization: "Bearer {{token}}" }, fields: NAME },
+        { url: `https://${market.site}/me`, headers: { Authorization: "Bearer {{token}}" }, ...NAME_PAGE },
       ];
       const { flow, bank } = await apply(undefined, {}, market.sign({ login: `https://${market.site}/`, requests }));
       await press(bank, "Log in");

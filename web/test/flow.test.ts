@@ -8,7 +8,7 @@ import { type AskOptions, type Flow, type SignedAsk, startFlow, verify } from "b
 import type { Choice, FlowAction, FlowEvent, FlowScreen, ScreenKind } from "blindnotary/host";
 
 import { environment } from "../package/dist/environment.js";
-import { LOAN, Market, startRelay } from "./market.js";
+import { LOAN, Market, NAME_PAGE, startRelay } from "./market.js";
 import { type Demo, start, startDemo, stopAll, until } from "./stage.js";
 
 let demo: Demo;
@@ -105,7 +105,7 @@ before(async () => {
   await start("blindnotary", "cluster", "up", "--json", "--dir", demo.file("second"), ...small).next();
   market.answer = (_, response) => void response.setHeader("Content-Type", "application/json").end('{"name":"Ann"}');
   const [login, headers] = [`https://${market.site}/`, { Cookie: "id={{id}}" }];
-  draft = { login, requests: [{ url: `${login}me`, headers, fields: { name: { select: "/name" } } }] };
+  draft = { login, requests: [{ url: `${login}me`, headers, ...NAME_PAGE }] };
   const { webSocket } = environment;
   environment.webSocket = (url) => {
     assert.equal(new URL(url).hostname, "127.0.0.1");
@@ -161,7 +161,7 @@ test("both of an ask's fleets vouch", async () => {
   const template = market.sign({ ...draft, fleets: 2 });
   const proof = await (await logIn({ otherFleets }, template)).share();
   const lender = { trust: ["trust.json", "second/trust.json"].map(demo.read), cacert: demo.read("ca.pem") };
-  const { sessions } = await verify(proof, { ...lender, template, bind: LOAN, allowV1Template: true });
+  const { sessions } = await verify(proof, { ...lender, template, bind: LOAN });
   assert.equal(sessions.length, 2);
 });
 

@@ -52,9 +52,11 @@ for (const brand of BRANDS) {
       const request = {
         url: new URL(`/api/accounts?size=${size}`, demo.bank).href,
         headers: { Cookie: "session={{session}}" },
-        fields: { holder: { select: "/name" } },
+        content_type: "application/json",
+        json: { name: "{holder}", branch: "{any}", accounts: "{any}", transactions: "{any}" },
       };
-      const template = JSON.stringify({ version: 1, requests: [request] });
+      const fields = { holder: { type: "name", show: true } };
+      const template = JSON.stringify({ version: 3, requests: [request], fields });
       const shared = { cacert: demo.read("ca.pem"), bind: "loan 7" };
       const page = await browser.open(await servePackage(site));
       await page.evaluate(SPY);
@@ -72,11 +74,12 @@ for (const brand of BRANDS) {
           ...demo.atOneNotary,
           relay: demo.relay,
           allow: ["harbor.test", "reads"],
+          willReview: true,
         },
         session,
         waits,
       );
-      const lender = { ...shared, template, trust: demo.read("trust.json"), allowV1Template: true };
+      const lender = { ...shared, template, trust: demo.read("trust.json") };
       assert.ok((await blindnotary.verify(Uint8Array.from(proof), lender)).valid);
       return Number(await page.evaluate("pieces"));
     }

@@ -9,10 +9,8 @@ import type { SignedAsk } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
 import { BRANDS, Browser, control, look, press, see } from "./browser.js";
-import { begin, FLOW, Market, request, REVIEW, servePage } from "./market.js";
+import { begin, FLOW, Market, NAME, NAME_PAGE, request, REVIEW, servePage } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
-
-const NAME = { name: { select: "/name" } };
 
 let demo: Demo;
 let market: Market;
@@ -63,7 +61,9 @@ function visited(path: string): boolean {
 function onSite(request: object) {
   return {
     login: `${site}/`,
-    requests: [{ url: `${site}/me`, headers: { Cookie: "login={{login}}" }, fields: NAME, ...request }],
+    requests: [
+      { url: `${site}/me`, headers: { Cookie: "login={{login}}" }, no_uploads: true, ...NAME_PAGE, ...request },
+    ],
   };
 }
 
@@ -208,11 +208,9 @@ for (const brand of BRANDS) {
       servePages({ "/": `location = "${stranger}/other"`, "/other": postScript(`${site}/pay`) });
       const { requests } = repeatable(post(`${site}/pay`));
       const second = { ...onSite({}).requests[0], url: `${stranger}/me`, headers: {} };
-      const linked = [requests[0], second].map((one, index) => ({
-        ...one,
-        fields: { [`name${index}`]: { select: "/name", equals: "{{name}}" } },
-      }));
-      const template = market.sign({ login: `${site}/`, link: "name", requests: linked });
+      const linked = [requests[0], second].map((one) => ({ ...one, json: { name: "{name}", id: "{person}" } }));
+      const fields = { ...NAME, person: { type: "id" } };
+      const template = market.sign({ login: `${site}/`, link: "person", requests: linked, fields });
       const flow = await agree(await market.ask(template));
       await until("the other site's POST", () => posts().length > 0);
       await staysPut(flow, /would send POST .* in your name/);
@@ -342,7 +340,8 @@ for (const brand of BRANDS) {
     });
 
     test("the page can't tell too little money from a change of mind", async () => {
-      const template = market.sign(onSite({ fields: { balance: { select: "/balance", at_least: "5000" } } }));
+      const fields = { balance: { type: "amount", like: "1234", at_least: "5000" } };
+      const template = market.sign({ ...onSite({ json: { balance: "{balance}" } }), fields });
       const learned: unknown[] = [];
       for (const [balance, button] of [
         [9000, "Don't share"],

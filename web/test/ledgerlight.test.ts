@@ -93,7 +93,10 @@ for (const brand of BRANDS) {
 
         const flow = await browser.tab(FLOW);
         const consent = await see(flow, "Ledgerlight would like to confirm details with your bank");
-        assert.match(consent, /localhost:\d+ asks[^]*harbor\.test[^]*Account holder[^]*at least 5,000, not the amount/);
+        assert.match(
+          consent,
+          /localhost:\d+ asks[^]*harbor\.test[^]*Account holder[^]*at least 5,000\.00.*, not the amount/,
+        );
         assert.doesNotMatch(consent, JARGON);
         await look(flow, `${brand}-consent`);
         await use(flow, "Agree and log in");
@@ -107,7 +110,7 @@ for (const brand of BRANDS) {
         assert.doesNotMatch(await see(flow, "Share this with Ledgerlight?"), JARGON);
         await isInFront(flow);
         await proved(flow);
-        assert.deepEqual(await textsOf(flow, ".values dd"), [holder, "At least 5,000"]);
+        assert.deepEqual(await textsOf(flow, ".values dd"), [holder, "Is at least 5,000.00"]);
         await look(flow, `${brand}-review`);
         await use(flow, "Details");
         await look(flow, `${brand}-review-details`);
@@ -142,7 +145,7 @@ for (const brand of BRANDS) {
       assert.deepEqual(await browser.tabs(FLOW), []);
       const office = await (await officersPage()).text();
       assert.equal(office.match(/Applicant: <bdi>Eve Evans/g)?.length, 1);
-      assert.match(office, /is at least 5000 \(1 of 2, picked by the borrower\)/);
+      assert.match(office, /Checking balance, USD is at least 5000\.00/);
 
       await browser.reset();
       const asStranger = await apply("Eve Evans");

@@ -28,6 +28,7 @@ import { Harbor } from "./harbor.js";
 import { type Demo, startDemo, stopAll, until, web } from "./stage.js";
 
 const LOAN = "loan-1042";
+const SAVINGS = "<b id='savings'>{sum}</b>";
 const OPEN = "your template doesn't say what the page must look like";
 /** What release 0.1.0 made. */
 const SAMPLES = join(web, "../crates/cli/tests/fixtures/v1");
@@ -57,9 +58,8 @@ const MOVABLE_CLOCK = `{
   };
 }`;
 
-/** The decisions that a claim about every checking account needs, up to the key `~others`. */
-const KINDS =
-  '"/accounts/*/type": ["CHECKING", "SAVINGS"], "/accounts/*/currency": ["USD", "EUR"], "/accounts/~others"';
+/** Stored proofs of a template of version 1, and of 2. */
+const [STORED_V1, STORED_V2] = [join(SAMPLES, "../v3-totals"), join(SAMPLES, "../v4-neighbours")];
 
 let demo: Demo;
 let account: string;
@@ -85,17 +85,39 @@ before(async () => {
   prove("boast", account, ...bob, ...boast, ...bounds, "--reveal", "#branch");
   prove("slow", url("/account?size=200000"), ...bob, "--reveal", "css:#name", "--reveal-query", "size");
   const cookie = { Cookie: "session={{session}}" };
-  const fields = { sum: { select: "#savings", label: "Checking balance", at_least: "90000" } };
-  const requests = [{ url: `${account}?Income={{Income}}`, headers: cookie, fields }];
-  writeFileSync(demo.file("bobs.json"), JSON.stringify({ version: 1, requests, holes: { Income: { shown: true } } }));
+  const write = (name: string, template: object) =>
+    writeFileSync(demo.file(`${name}.json`), JSON.stringify({ version: 3, ...template }));
+  const amount = { type: "amount", like: "1234.56" };
+  const savings = { url: account, headers: cookie, content_type: "text/html", markup: [{ row: SAVINGS }] };
+  write("bobs", {
+    requests: [{ ...savings, url: `${account}?Income={{Income}}`, no_uploads: true }],
+    holes: { Income: { shown: true } },
+    fields: { sum: { ...amount, label: "Checking balance", at_least: "90000" } },
+  });
   prove("bobs", "--template", "bobs.json", "--var", "Income=250000", ...bob);
-  const debts = { debts: { select: "$.accounts[*].balance", label: "Debt", all: true, at_most: "100000" } };
-  const each = [{ url: url("/api/accounts"), headers: cookie, fields: debts }];
-  writeFileSync(demo.file("each.json"), JSON.stringify({ version: 1, requests: each }));
-  prove("each", "--template", "each.json", ...bob);
-  const first = [{ ...each[0], fields: { debt: { select: "/accounts/0/balance", label: "Debt", at_most: "100000" } } }];
-  writeFileSync(demo.file("first.json"), JSON.stringify({ version: 1, requests: first }));
-  prove("first", "--template", "first.json", ...bob);
+  const accounts = [{ number: "{any}", type: "{any}", currency: "USD", balance: "{debt}" }];
+  const json = { name: "{any}", branch: "{any}", transactions: "{any}", accounts };
+  const all = { take: "all", most: 4, end: { fewer_than: 5 } };
+  for (const [name, list, test] of [
+    ["each", all, { at_most: "100000" }],
+    ["total", all, { sum_at_most: "100000" }],
+    ["shown", all, { show: true }],
+    ["first", { take: "some", most: 1 }, { at_most: "100000" }],
+  ] as const) {
+    write(name, {
+      requests: [
+        {
+          url: url("/api/accounts"),
+          headers: cookie,
+          content_type: "application/json",
+          json,
+          lists: { "/accounts": list },
+        },
+      ],
+      fields: { debt: { ...amount, label: "Debt", ...test } },
+    });
+    prove(name, "--template", `${name}.json`, ...bob);
+  }
   const { notary } = demo.run<Verified>(
     "verify",
     "ann.proof",
@@ -117,17 +139,26 @@ before(async () => {
   writeFileSync(demo.file("broken.json"), demo.read("harbor-app.json").replace('"link"', '"lnk"'));
   copyFileSync(demo.file("bobs.json"), demo.file("part-1.proof"));
   const inputs = { least: { type: "integer", range: [1, 90000], label: "Least savings" } };
-  const open = [{ url: account, headers: cookie, fields: { sum: { select: "#savings", at_least: "{{least}}" } } }];
-  writeFileSync(demo.file("open.json"), JSON.stringify({ version: 1, inputs, requests: open }));
+  write("open", { inputs, requests: [savings], fields: { sum: { ...amount, at_least: "{{least}}" } } });
   const { privateKey } = generateKeyPairSync("ed25519");
   writeFileSync(demo.file("key.pem"), privateKey.export({ type: "pkcs8", format: "pem" }));
   const { key } = demo.run<{ key: string }>("template", "sign", "open.json", "--key", "key.pem");
   demo.run("template", "fill", "open.json", "--value", "least=1", "-o", "filled.json");
   prove("filled", "--template", "filled.json", ...bob);
-  const all = demo.read("harbor-app.json").replace('"any": true', '"all": true');
-  writeFileSync(demo.file("all.json"), all.replace('"/accounts/~others"', KINDS));
-  prove("all", "--template", "all.json", "--var", `token=${token}`, ...api);
-  const own = ["harbor-app", "all", "stricter", "other-bank", "each", "first", "bobs"].flatMap((it) => [
+  writeFileSync(demo.file("changed.json"), demo.read("harbor-app.json").replace('"visit":', '"phone":'));
+  demo.run("template", "sign", "changed.json", "--key", "key.pem");
+  prove("changed", "--template", "changed.json", "--var", `token=${token}`, ...api);
+  for (const name of ["visit", "tier"]) {
+    demo.run(
+      "template",
+      "amend",
+      "changed.json",
+      `--ignore=/requests/0/json=${name}`,
+      "--key=key.pem",
+      `-o${name}.json`,
+    );
+  }
+  const own = ["harbor-app", "total", "shown", "stricter", "other-bank", "each", "first", "bobs"].flatMap((it) => [
     "--template",
     `${it}.json`,
   ]);
@@ -222,7 +253,10 @@ for (const brand of BRANDS) {
       await drop(page, "h1", "harbor-app.json");
       await verdict(page, "Not used: harbor-app.json");
       await drop(page, "#template", "harbor-app.json");
-      assert.match(await verdict(page, "Met"), /Account holder\s+Ann Archer\s+Checking balance, USD\s+At least 5,000/);
+      assert.match(
+        await verdict(page, "Met"),
+        /Account holder\s+Ann Archer\s+Checking balance, USD\s+Is at least 5,000\.00/,
+      );
       assert.match(await textOf(page, ".facts"), /Chosen by the borrower[^]*token: [^]*Connection\s+TLS 1\.2/);
       await look(page, `${brand}-lender-met`);
       await pressByKeyboard(page, "More settings");
@@ -263,7 +297,6 @@ for (const brand of BRANDS) {
     test("a signed template with values that the borrower may have filled in isn't green", async () => {
       const page = await open("template", "filled");
       await choose(page, "#template", demo.file("filled.json"));
-      await acceptAsStored(page, OPEN);
       assert.match(await verdict(page, "Compare these values with the application"), /Least savings: 1/);
     });
 
@@ -289,11 +322,43 @@ for (const brand of BRANDS) {
       }
     });
 
-    test("a whole list is met only if the officer takes the risk, and then with a caution", async () => {
-      const page = await open("template", "all");
-      await choose(page, "#template", demo.file("all.json"));
+    test("a changed page is met only with its author's amendment of every new name", async () => {
+      const page = await open("template", "changed");
+      await choose(page, "#template", demo.file("changed.json"));
+      const text = await verdict(page, "The bank has changed its page");
+      assert.match(text, /"visit" at \/requests\/0\/json[^]*needn't start again/);
+      assert.doesNotMatch(text, /--\w|Ann Archer/);
+      await look(page, `${brand}-lender-changed`);
+      writeFileSync(demo.file("unsigned.json"), demo.read("tier.json").replace("tier", "visit"));
+      await choose(page, "#amendments", demo.file("unsigned.json"));
+      assert.match(await verdict(page, "It couldn't be checked"), /changed since it was signed/);
+      await choose(page, "#amendments", demo.file("tier.json"));
+      await verdict(page, "The bank has changed its page");
+      await drop(page, "#amendments", "tier.json", "visit.json");
+      assert.match(await verdict(page, "Met"), /Ann Archer[^]*New, and ignored\s+“visit”/);
+      await look(page, `${brand}-lender-amended`);
+    });
+
+    /** A proof that an earlier release made, with its template. */
+    async function openStored(folder: string, proof: string, template: string): Promise<Page> {
+      const [fleet, own] = [`Old=${join(folder, "trust.json")}`, join(folder, template)];
+      const page = await browser.openApart(makePage("stored", fleet, join(folder, "ca.pem"), "--template", own));
+      await choose(page, "#proof", join(folder, proof));
+      await choose(page, "#template", own);
+      await type(page, "#bind", "loan 7");
+      return page;
+    }
+
+    test("a stored proof of version 1 is met only if the officer accepts it as that", async () => {
+      const page = await openStored(STORED_V1, "page.proof", "template.json");
+      await acceptAsStored(page, OPEN);
+      assert.match(await verdict(page, "Met"), /At least 5,000\s+\(the total of/);
+    });
+
+    test("a stored total of version 2 is met only if the officer takes the risk, and then with a caution", async () => {
+      const page = await openStored(STORED_V2, "list.proof", "list.json");
       const text = await verdict(page, "Not met: a true page can get this wrong");
-      assert.match(text, /genuine, but not valid[^]*rests on a whole list/);
+      assert.match(text, /genuine, but not valid[^]*rests on a sum/);
       assert.doesNotMatch(text, /--\w/);
       await pressByKeyboard(page, "More settings");
       await press(page, "Accept totals");
@@ -303,17 +368,26 @@ for (const brand of BRANDS) {
     test("a bound on each of several amounts doesn't read as one on their total", async () => {
       const page = await open("template", "each");
       await choose(page, "#template", demo.file("each.json"));
-      await acceptAsStored(page, OPEN);
       await verdict(page, "Met");
-      assert.deepEqual(await textsOf(page, ".field"), ["DebtAt most 100,000 (each of 2 on this page)"]);
+      assert.deepEqual(await textsOf(page, ".field"), ["DebtIs at most 100,000.00, in all rows, which are 0 to 4"]);
+      for (const [name, words] of [
+        ["total", /^DebtTotals at most 100,000\.00/],
+        ["shown", /^Debt312\.40\s90000\.00$/],
+      ] as const) {
+        const other = await open("template", name);
+        await choose(other, "#template", demo.file(`${name}.json`));
+        await verdict(other, "Met");
+        assert.match((await textsOf(other, ".field")).join(), words);
+      }
     });
 
-    test("nor does a bound on the first of them", async () => {
+    test("nor does a bound on one of them", async () => {
       const page = await open("template", "first");
       await choose(page, "#template", demo.file("first.json"));
-      await acceptAsStored(page, OPEN);
       await verdict(page, "Met");
-      assert.deepEqual(await textsOf(page, ".field"), ["DebtAt most 100,000 (one item, by its position)"]);
+      assert.deepEqual(await textsOf(page, ".field"), [
+        "DebtIs at most 100,000.00, in one row (picked by the borrower)",
+      ]);
     });
 
     test("a login page is never green", async () => {
@@ -681,12 +755,11 @@ for (const brand of BRANDS) {
       await choose(page, "#proof", demo.file("bobs.proof"));
       await see(page, "250000");
       const income = "IncomeFrom the request, not from the bank250000";
-      assert.deepEqual(await fields(), [income, "#savingsAt least 90,000"]);
+      assert.deepEqual(await fields(), [income, `${SAVINGS}, if 1234.56 is spelled 1234.56Is at least 90,000.00`]);
       await type(page, "#form", "template");
       await choose(page, "#template", demo.file("bobs.json"));
-      await acceptAsStored(page, OPEN);
       await verdict(page, "Met");
-      assert.deepEqual(await fields(), [income, "Checking balanceAt least 90,000"]);
+      assert.deepEqual(await fields(), [income, "Checking balanceIs at least 90,000.00"]);
     });
 
     test("a file that is named like a proof is a proof, wherever it lands", async () => {

@@ -21,6 +21,10 @@ export const REVIEW = "Share this with Ledgerlight?";
 export const FLOW = /flow\.html/;
 export const BANK = /^https:.*harbor\.test/;
 
+/** The shape of `{"name":"Ann"}`, and its field. */
+export const NAME_PAGE = { content_type: "application/json", json: { name: "{name}" } };
+export const NAME = { name: { type: "name", show: true } };
+
 /** The page keeps all that it can hear, with the random ids taken out. */
 const PAGE = `<!doctype html><title>Market</title><script type="module">
   import * as page from "/page.js";
@@ -108,24 +112,23 @@ export class Market {
 
   /** The example's template, with the input `least` as a bound on the total of all checking accounts. */
   totalTemplate(): string {
-    const tested = '"/accounts/*/type": ["CHECKING", "SAVINGS"], "/accounts/*/currency": ["USD", "EUR"]';
-    return this.demo
-      .read("harbor-app.json")
-      .replace('"any": true', '"sum": true, "item": "/type"')
-      .replace('"5000"', '"{{least}}"')
-      .replace('"/accounts/*/number"', `${tested}, $&`);
+    return JSON.stringify(JSON.parse(this.demo.read("harbor-app.json")))
+      .replace('"take":"one"', '"take":"some","most":4,"distinct":"account"')
+      .replace('"number":"{any}"', '"number":"{account}"')
+      .replace('"fields":{', '$&"account":{"type":"id"},')
+      .replace('"at_least":"5000"', '"sum_at_least":"{{least}}"');
   }
 
-  /** Signs a template with the offline key, or with another. */
+  /** Signs a template with the offline key, or with another. Its fields are `NAME`, unless it has others. */
   sign(template: object, key = "template.key"): string {
-    writeFileSync(this.demo.file("draft.json"), JSON.stringify({ version: 1, ...template }));
+    writeFileSync(this.demo.file("draft.json"), JSON.stringify({ version: 3, fields: NAME, ...template }));
     this.demo.run("template", "sign", "draft.json", "--key", key);
     return this.demo.read("draft.json");
   }
 
   /** Signs without the command, which refuses what a dishonest marketplace would sign anyway. */
   signUnchecked(template: object): string {
-    const draft = { version: 1, ...template };
+    const draft = { version: 3, fields: NAME, ...template };
     writeFileSync(this.demo.file("draft.json"), JSON.stringify(draft));
     const { hash } = this.demo.run<{ hash: string }>("template", "check", "draft.json");
     const secret = createPrivateKey(this.demo.read("template.key"));

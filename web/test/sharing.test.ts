@@ -8,7 +8,7 @@ import { verify } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
 import { Browser } from "./browser.js";
-import { LOAN, Market } from "./market.js";
+import { LOAN, Market, NAME } from "./market.js";
 import { ENTRY, servePackage } from "./package-site.js";
 import { startDemo, stopAll } from "./stage.js";
 
@@ -30,7 +30,7 @@ before(async () => {
   // This bank ignores `Connection: close`.
   market.answer = ({ url }, response) => {
     response.setHeaders(new Headers({ "Content-Type": "application/json", Connection: "keep-alive" }));
-    response.end(JSON.stringify({ id: "customer-7", ...(url === "/me" ? { name: "Ann" } : { sum: 7 }) }));
+    response.end(JSON.stringify({ id: "customer-70001", ...(url === "/me" ? { name: "Ann" } : { sum: 7 }) }));
   };
 });
 
@@ -61,23 +61,25 @@ function connections(): string[][] {
 
 test("a dependent request shares the session, after a lookup over an ordinary connection", async () => {
   const [site, headers] = [`https://${market.site}`, { Cookie: "id={{id}}" }];
-  const customer = { select: "/id", equals: "{{customer}}" };
+  const common = { headers, content_type: "application/json" };
   const requests = [
-    { url: `${site}/me`, headers, fields: { customer, name: { select: "/name" } } },
-    { url: `${site}/sums/{{customer}}`, headers, fields: { owner: customer, sum: { select: "/sum" } } },
+    { ...common, url: `${site}/me`, json: { id: "{customer}", name: "{name}" } },
+    { ...common, url: `${site}/sums/{{customer}}`, refuses_others: true, json: { id: "{customer}", sum: "{sum}" } },
   ];
-  const template = market.sign({ link: "customer", requests });
+  const declared = { ...NAME, customer: { type: "id" }, sum: { type: "amount", like: "1234", show: true } };
+  const template = market.sign({ link: "customer", requests, fields: declared });
   const allow = [new URL(site).hostname, "reads"];
   const proof = await proofOf("proveTemplate", template, {
     ...fleet,
     bind: LOAN,
     allow,
+    willReview: true,
     login: { vars: { id: LOGIN } },
   });
-  const { fields, sessions } = await verify(proof, { ...lender, template, bind: LOAN, allowV1Template: true });
+  const { fields, sessions } = await verify(proof, { ...lender, template, bind: LOAN });
   assert.deepEqual(fields, { name: "Ann", sum: "7" });
   assert.equal(sessions[0]!.session, sessions[1]!.session);
-  assert.deepEqual(connections(), [["GET /me"], ["GET /me", "GET /sums/customer-7", "HEAD /"]]);
+  assert.deepEqual(connections(), [["GET /me"], ["GET /me", "GET /sums/customer-70001", "HEAD /"]]);
 });
 
 test("a POST is sent once, with the marker behind it", async () => {

@@ -10,7 +10,7 @@ import { unzipSync } from "fflate";
 import type { Page } from "puppeteer-core";
 
 import { BRANDS, Browser, close, logIn, look, press, see } from "./browser.js";
-import { BANK, begin, decide, FLOW, LOAN, Market, request } from "./market.js";
+import { BANK, begin, decide, FLOW, LOAN, Market, proved, request } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 
 let demo: Demo;
@@ -52,9 +52,11 @@ for (const brand of BRANDS) {
             url: `https://api.harbor.test:${demo.port}/graphql`,
             headers: { Authorization: "Bearer {{token}}", "Content-Type": "application/json" },
             body: JSON.stringify({ query, variables: { customer: "{{customer}}" } }),
-            fields: { holder: { select: "/data/customer/name" } },
+            content_type: "application/json",
+            json: { data: { customer: { id: "{any}", name: "{holder}", accounts: "{any}" } } },
           },
         ],
+        fields: { holder: { type: "name", show: true } },
       });
       const { answer } = await request(browser, market.origin, await market.ask(template));
       const flow = await browser.tab(FLOW);
@@ -69,7 +71,7 @@ for (const brand of BRANDS) {
       await decide(flow, "Share");
       const { proof } = await answer();
       const options = { trust: demo.read("trust.json"), cacert: demo.read("ca.pem"), template, bind: LOAN };
-      const { fields } = await verify(proof!, { ...options, allowV1Template: true });
+      const { fields } = await verify(proof!, options);
       assert.deepEqual(fields, { holder: "Carla Núñez" });
 
       // The page has its answer before the tab closes, and the access ends after that.
@@ -97,9 +99,11 @@ for (const brand of BRANDS) {
       await see(earlier, "Ann Archer");
       await close(earlier);
       const { flow, answer } = await begin(browser, market.origin, await market.ask(demo.read("harbor-classic.json")));
-      // The class of her account in euros starts like the one that the template selects.
-      await see(flow, "By sharing, you agree");
-      await see(flow, "checking [3 hidden]");
+      await proved(flow);
+      // The class of her account in euros starts like the one that the template holds, and nothing of it is shown.
+      await press(flow, "Details");
+      assert.doesNotMatch(await see(flow, "This is all that the proof holds."), /checking \[|EUR|SAVINGS/);
+      await see(flow, /By sharing, you agree[^]*CHECKING, USD/);
       await look(flow, "review-with-consent");
       await decide(flow, "Don't share");
       assert.deepEqual(await answer(), { status: "not_shared" });
@@ -118,18 +122,16 @@ for (const brand of BRANDS) {
       const template = await fillTemplate(signed, { least: "9010" });
       const { answer } = await request(browser, market.origin, await market.ask(template));
       const flow = await browser.tab(FLOW);
-      await see(flow, /Only that the total is at least 9,010[^]*Least total\s+9010, set by Ledgerlight/);
+      await see(flow, /Only that it totals at least 9,010[^]*Least total\s+9010, set by Ledgerlight/);
       await look(flow, `${brand}-inputs`);
       await press(flow, "Agree and log in");
       await logIn(await browser.tab(BANK), "eve");
-      await see(flow, /At least 9,010\s+\(the total of 2\)/);
+      await see(flow, /Totals at least 9,010\.00, in 1 to 4 rows/);
       await decide(flow, "Share");
       const { proof } = await answer();
       const lender = { trust: demo.read("trust.json"), bind: LOAN, cacert: demo.read("ca.pem") };
-      await assert.rejects(verify(proof!, { ...lender, template }), { kind: "policy", reason: "v2_template" });
-      const allowed = await verify(proof!, { ...lender, template, allowV2Template: true });
-      assert.deepEqual([allowed.valid, allowed.at_least], [true, { balance: "9010" }]);
-      assert.match(allowed.cautions.join(), /balance rests on a sum/);
+      const verified = await verify(proof!, { ...lender, template });
+      assert.deepEqual([verified.valid, verified.at_least, verified.cautions], [true, { balance: "9010.00" }, []]);
       const other = await fillTemplate(signed, { least: "9011" });
       await assert.rejects(verify(proof!, { ...lender, template: other }), { kind: "policy", reason: "template" });
     });

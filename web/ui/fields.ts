@@ -34,13 +34,20 @@ export function provedValues({
     value === null || (Array.isArray(value) && value.length === 0)
       ? h("span", "bound", "None")
       : foreign([value].flat().join("\n"));
+  const bound = (words: string) => h("span", "bound", words.charAt(0).toUpperCase() + words.slice(1));
   const finding = (name: string) => findings.find((it) => it.name === name);
   // The library's own words, such as "each of 2" or "1 of 3, picked by the borrower".
   const scoped = (name: string, value: Child) => {
-    const { scope, is_whole } = finding(name) ?? {};
-    return scope && !is_whole ? h("span", {}, value, " ", h("span", "scope", `(${scope})`)) : value;
+    const first = finding(name);
+    // Each item of a shown list has a finding of its own, and here they stand together.
+    const scope = Array.isArray(fields[name]) ? first?.picked && "picked by the borrower" : first?.scope;
+    return scope && !first?.is_whole ? h("span", {}, value, " ", h("span", "scope", `(${scope})`)) : value;
   };
-  const bounded = new Set([...Object.keys(at_least), ...Object.keys(at_most)]);
+  // A template of version 3 has tests that no bound tells in full, such as a total's or a date's.
+  const claims = new Map(
+    findings.flatMap(({ name, kind, claim }) => (claim && kind !== "linked" ? [[name, claim] as const] : [])),
+  );
+  const bounded = new Set([...Object.keys(at_least), ...Object.keys(at_most)].filter((name) => !claims.has(name)));
   const constants = Object.entries(equals).filter(([name]) => finding(name)?.kind === "equals");
   return [
     ...Object.entries(holes).map(([name, value]): [Child, Child] => [
@@ -51,9 +58,13 @@ export function provedValues({
       name.startsWith("request-header:") ? ofRequest(name) : label(name),
       scoped(name, shown(value)),
     ]),
+    ...[...claims].map(([name, claim]): [Child, Child] => {
+      const words = claim.replace(/(?<=at (?:least|most) -?)\d+/g, grouped);
+      return [label(name), scoped(name, bound(words))];
+    }),
     ...[...bounded].map((name): [Child, Child] => {
       const words = boundsInWords(at_least[name], at_most[name]);
-      return [label(name), scoped(name, h("span", "bound", words.charAt(0).toUpperCase() + words.slice(1)))];
+      return [label(name), scoped(name, bound(words))];
     }),
   ];
 }

@@ -131,17 +131,19 @@ impl Failure {
         let cause = self.trouble(has_list, is_online);
         // Whatever else went wrong, this login may not be tried again.
         let is_spent = matches!(self.advice, Advice::LogInAgain | Advice::CheckOutcome);
+        // Which field's failure comes first after the fetching depends on the bounds, so its kind could tell of one. A
+        // mismatch can't, since it is found with the bounds left out.
+        let may_tell_of_bound = self.is_after_fetching && self.mismatch.is_none();
         Diagnosis {
             trouble: if is_spent && cause.remedies().contains(&Choice::Retry) {
                 Trouble::LoginSpent
             } else {
                 cause
             },
-            // Which field's failure comes first after the fetching depends on the bounds, so its kind could tell of one.
             // A refusal to test a secret could tell that a guess at it was right.
             report: cause
                 .report()
-                .filter(|_| template.is_some() && !self.is_after_fetching && self.kind != "credential"),
+                .filter(|_| template.is_some() && !may_tell_of_bound && self.kind != "credential"),
             mismatch: self.mismatch,
             field: self.field.or_else(|| only_tested_field(template?)),
             detail: self.message,

@@ -34,11 +34,14 @@ pub struct Template<'a> {
 
 #[derive(Serialize)]
 #[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
+#[serde(rename_all = "camelCase")]
 pub struct ShapeField {
     pub name: String,
     pub label: String,
     /// Whether a proof shows its text.
     pub show: bool,
+    /// Whether it has a value for each taken row of a list.
+    pub in_list: bool,
     /// All that a proof says of it, in English.
     pub sentence: String,
 }

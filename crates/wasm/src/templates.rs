@@ -53,6 +53,7 @@ pub fn read_template(text: &str) -> Result<String, Failure> {
         label: template.label(&it.name).to_owned(),
         name: it.name,
         show: it.show,
+        in_list: it.in_list,
         sentence: it.sentence,
     });
     let described = shapes::Template {

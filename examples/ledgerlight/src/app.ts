@@ -1,10 +1,10 @@
-// Ledgerlight's routes, and how it decides.
+// Ledgerlight's routes.
 
 import { readFileSync } from "node:fs";
 import type { RequestListener } from "node:http";
 
 import { getRequestListener } from "@hono/node-server";
-import { BlindnotaryError, FAILURES, verify } from "blindnotary";
+import { BlindnotaryError, FAILURES } from "blindnotary";
 import { Hono } from "hono";
 import { basicAuth } from "hono/basic-auth";
 import { bodyLimit } from "hono/body-limit";
@@ -13,14 +13,13 @@ import { secureHeaders } from "hono/secure-headers";
 
 import { healthOf } from "./health.js";
 import { linkRoutes, progressOf, told } from "./links.js";
-import { compareNames } from "./names.js";
 import { officerPage } from "./office.js";
 import { applyPage, installPage } from "./pages.js";
-import { customerOf, fieldsOf, openApplication, small } from "./requests.js";
+import { retakeProofs, takeProof } from "./proofs.js";
+import { customerOf, fieldsOf, mismatchOf, openApplication, small } from "./requests.js";
 import type { Site } from "./settings.js";
-import { type Application, BY_OFFICER, type Decision, OTHER_LOAN, Store, WAS_DECLINED } from "./store.js";
+import { BY_OFFICER, Store } from "./store.js";
 
-const OTHER_NAME = "The account is in another name";
 const FILES = [
   ["/apply.js", "../dist/apply.js", "text/javascript"],
   ["/borrower.js", "../dist/borrower.js", "text/javascript"],
@@ -29,26 +28,9 @@ const FILES = [
   ["/style.css", "../public/style.css", "text/css"],
 ] as const;
 
-/** The proof shows that the holder has the money. That the holder is the applicant is for us to judge. */
-function judge(store: Store, application: Application, holder: string): Pick<Decision, "outcome" | "reason"> {
-  const match = compareNames(application.applicant, holder);
-  if (match === "different" && !application.wasHandedOver) return { outcome: "declined", reason: OTHER_NAME };
-  const doubts = [
-    match === "different" && OTHER_NAME,
-    match === "similar" && "The names differ",
-    match !== "same" &&
-      application.wasHandedOver &&
-      "It came by a link, which the applicant may have sent to the holder",
-    store.hasOtherLoan(application.reference, holder) && OTHER_LOAN,
-    store.wasDeclined(application, holder) && WAS_DECLINED,
-  ];
-  const reason = doubts.filter(Boolean).join(". ");
-  return reason ? { outcome: "referred", reason } : { outcome: "approved", reason: "The names are the same" };
-}
-
 /** `now` gives milliseconds since 1970. */
 export function createApp(site: Site, now: () => number = Date.now): RequestListener {
-  const { settings, banks, installers, path, read, askFor } = site;
+  const { settings, banks, installers, path, askFor } = site;
   const store = new Store(path(settings.data), now);
   const app = new Hono();
   app.use(secureHeaders());
@@ -59,37 +41,10 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
   });
 
   app.post("/applications/:reference/proof", bodyLimit({ maxSize: 16 << 20 }), async (c) => {
-    const { reference, template } = store.find(c.req.param("reference")) ?? {};
-    if (!reference || !template) return c.text("There is no such application.", 404);
-    const proof = new Uint8Array(await c.req.arrayBuffer());
-    // The template and the reference are our own record's. trust.json is read anew, for its revocations.
-    const verified = await verify(proof, {
-      trust: read(settings.trust),
-      template,
-      bind: reference,
-      ...(settings.testAuthority && { cacert: read(settings.testAuthority) }),
-    }).catch((error: unknown) => {
-      if (error instanceof BlindnotaryError && error.party === "borrower") return error;
-      throw error;
-    });
-    if (verified instanceof BlindnotaryError) return c.text(`The proof was refused: ${verified.message}.`, 422);
-
-    // Nothing waits from here on, so two uploads at once can't both pass.
-    const application = store.find(reference)!;
-    const sessions = verified.sessions.map(({ session }) => session);
-    if (store.hasSeen(sessions)) return c.text("This proof has been used before.", 409);
-    if (store.endOf(application)) {
-      return c.text("This application has been decided.", 409);
-    }
-    const { holder } = verified.fields;
-    if (typeof holder !== "string") return c.text("The proof names no holder.", 422);
-    // The library's sentences say exactly what was proved, such as "1 of 2, picked by the borrower".
-    const findings = verified.findings.filter(({ name, kind }) => name !== "holder" && kind !== "linked");
-    const facts = [...findings.map(({ text }) => text), ...verified.cautions];
-    const decision = { ...judge(store, application, holder), holder, facts, server: verified.server, sessions };
-    store.keepProof(application, proof);
-    store.decide(application, decision);
-    return c.json({ outcome: decision.outcome });
+    const application = store.find(c.req.param("reference"));
+    if (!application) return c.text("There is no such application.", 404);
+    const taken = await takeProof(site, store, application, new Uint8Array(await c.req.arrayBuffer()));
+    return "refusal" in taken ? c.text(taken.refusal, taken.status) : c.json(taken);
   });
 
   app.post("/applications/:reference/report", small, async (c) => {
@@ -100,7 +55,7 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
     const bank = banks.find(({ hash }) => hash === report.template);
     if (!failure || bank?.template !== application.template)
       return c.text("That is no report on this application.", 400);
-    store.report(application, failure);
+    store.report(application, { failure, mismatch: mismatchOf(report.mismatch) });
     return c.json({});
   });
 
@@ -125,8 +80,17 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
     basicAuth({ username: "officer", password: settings.officerPassword }),
     csrf({ origin: settings.origin }),
   );
-  const health = () => banks.map((bank) => healthOf(bank, store.all(), now()));
+  const health = () => banks.map((bank) => healthOf(bank, store));
   app.get("/officer", (c) => c.html(officerPage(store, health())));
+  app.post("/officer/amended", async (c) => {
+    try {
+      const notice = await retakeProofs(site, store);
+      return c.html(officerPage(store, health(), notice));
+    } catch (error) {
+      if (!(error instanceof BlindnotaryError)) throw error;
+      return c.html(officerPage(store, health(), `The proofs couldn't be checked: ${error.message}.`), 500);
+    }
+  });
   app.post("/officer/:reference/:outcome", (c) => {
     const { reference, outcome } = c.req.param();
     const application = store.find(reference);

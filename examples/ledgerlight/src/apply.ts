@@ -6,7 +6,7 @@ import { type Asked, call, confirmWithBank, element, explain, pause, showCard, u
 import type { Progress } from "./replies.js";
 
 /** The cards that wait for the computer or for an officer. */
-const AWAITING = ["link", "code", "login", "referred"];
+const AWAITING = ["link", "code", "login", "referred", "changed"];
 
 const form = element<HTMLFormElement>("application");
 const button = form.querySelector("button")!;

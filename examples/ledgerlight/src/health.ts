@@ -3,26 +3,55 @@
 import type { FailureReport } from "blindnotary";
 
 import type { Bank } from "./settings.js";
-import type { Application } from "./store.js";
+import type { Outcome, Store } from "./store.js";
 
 const DAY_MS = 24 * 3600_000;
 
 export interface Health {
   title: string;
-  proofs: number;
+  file: string;
+  /**
+   * - `broken`: since the last valid proof, a borrower has reported that the page doesn't fit the template.
+   * - `changed`: proofs wait for an amendment.
+   * - `failing`: another failure has been reported since the last valid proof.
+   */
+  state: "broken" | "changed" | "failing" | "working" | "quiet";
+  /** What became of the valid proofs. */
+  outcomes: Map<Outcome, number>;
   failures: Map<FailureReport["failure"], number>;
-  /** Whether a failure has been reported since the last proof. */
-  isFailing: boolean;
+  /** Where the reported pages depart from the template. */
+  mismatches: Map<string, number>;
+  /** The new names in the proofs that wait, however old those are. */
+  newNames: Map<string, number>;
 }
 
 /** Of the last day. An application counts for one report at most, however often it was sent. */
-export function healthOf({ title, template }: Bank, applications: Application[], nowMs: number): Health {
-  const since = new Date(nowMs - DAY_MS).toISOString();
-  const own = applications.filter((application) => application.template === template);
+export function healthOf({ title, file, template }: Bank, store: Store): Health {
+  const since = new Date(store.now() - DAY_MS).toISOString();
+  const own = store.all().filter((application) => application.template === template);
   const proofs = own.flatMap(({ decision }) => (decision && decision.at > since ? [decision] : []));
   const reports = own.flatMap(({ report }) => (report && report.at > since ? [report] : []));
-  const failures: Health["failures"] = new Map();
-  for (const { failure } of reports) failures.set(failure, (failures.get(failure) ?? 0) + 1);
-  const isFailing = reports.some((report) => proofs.every((proof) => proof.at < report.at));
-  return { title, proofs: proofs.length, failures, isFailing };
+  const names = own.flatMap((it) => (store.awaitsAmendment(it) ? it.change!.names : []));
+  const latest = reports.filter((report) => proofs.every((proof) => proof.at < report.at));
+  const states = [
+    ["broken", latest.some(({ failure }) => failure === "page_changed")],
+    ["changed", names.length > 0],
+    ["failing", latest.length > 0],
+    ["working", proofs.length > 0],
+  ] as const;
+  return {
+    title,
+    file,
+    state: states.find(([, holds]) => holds)?.[0] ?? "quiet",
+    outcomes: counted(proofs.map(({ outcome }) => outcome)),
+    failures: counted(reports.map(({ failure }) => failure)),
+    mismatches: counted(reports.flatMap(({ mismatch }) => (mismatch ? `${mismatch.place} (${mismatch.kind})` : []))),
+    newNames: counted(names.map(({ place, name }) => `${place}=${name}`)),
+  };
+}
+
+function counted<Item>(items: Item[]): Map<Item, number> {
+  const counts = new Map<Item, number>();
+  for (const item of items) counts.set(item, (counts.get(item) ?? 0) + 1);
+  return counts;
 }

@@ -20,9 +20,10 @@ function beingHandedOver(store: Store, customer: string): Application | undefine
 
 /** All that an applicant's page is told. The account may be someone else's, so nothing of the proof is in it. */
 export function progressOf({ settings, banks }: Site, store: Store, customer: string): Progress {
-  const outcome = told(store.decisionOf(customer));
+  const waits = store.of(customer).some((it) => store.awaitsAmendment(it));
+  const outcome = waits ? "changed" : told(store.decisionOf(customer));
   const application = beingHandedOver(store, customer);
-  if (!application?.handover) return { outcome };
+  if (waits || !application?.handover) return { outcome };
   const handover = {
     step: stepOf(application.handover, store.now()),
     link: `${settings.origin}/continue/${application.handover.token}`,

@@ -23,11 +23,28 @@ const FAILURES: Record<FailureReport["failure"], string> = {
   service_unavailable: "Our notaries or relays failed",
 };
 
-function healthCard({ title, proofs, failures, isFailing }: Health): Html {
-  return html`<article class="card health ${isFailing ? "bad" : proofs > 0 && "good"}">
-    <b>${title}: ${isFailing ? "failing" : proofs > 0 ? "working" : "no news"}</b>
-    <p>Proofs: ${proofs}</p>
+const STATES: Record<Health["state"], { tone: string; words: string }> = {
+  broken: { tone: "bad", words: "the template has broken" },
+  changed: { tone: "bad", words: "the template needs an amendment" },
+  failing: { tone: "bad", words: "failing" },
+  working: { tone: "good", words: "working" },
+  quiet: { tone: "", words: "no news" },
+};
+
+function healthCard({ title, file, state, outcomes, failures, mismatches, newNames }: Health): Html {
+  const { tone, words } = STATES[state];
+  return html`<article class="card health ${tone}">
+    <b>${title}: ${words}</b>
+    ${[...outcomes].map(([outcome, count]) => html`<p>${OUTCOMES[outcome].title}: ${count}</p>`)}
     ${[...failures].map(([failure, count]) => html`<p>${FAILURES[failure]}: ${count}</p>`)}
+    ${[...mismatches].map(([place, count]) => html`<p>The page differs at <bdi>${place}</bdi>: ${count}</p>`)}
+    ${[...newNames].map(([name, count]) => html`<p>Waiting for <bdi>${name}</bdi>: ${count}</p>`)}
+    ${
+      newNames.size > 0 &&
+      html`<p>Borrowers supply these names, so look at a real page before you sign an amendment.</p>
+        <form method="post" action="/officer/amended"><button>Check the waiting proofs again</button></form>`
+    }
+    <small>${file}</small>
   </article>`;
 }
 
@@ -65,7 +82,7 @@ export function officerPage(store: Store, health: Health[], notice?: string): Ht
   const cards = store.all().map((application) => applicationCard(application, store));
   return page(
     "Applications",
-    html`${notice && html`<p class="card bad" role="alert"><b>${notice}</b></p>`}
+    html`${notice && html`<p class="card" role="alert"><b>${notice}</b></p>`}
       <h1>Banks, in the last day</h1>
       ${health.map(healthCard)}
       <h1>Applications</h1>

@@ -33,6 +33,10 @@ const CARDS = html`<p class="card" id="waiting" hidden>Carry on in the tab that 
   <p class="card" id="referred" hidden>
     <b>A loan officer will look at your application.</b> The decision will show on this page.
   </p>
+  <p class="card" id="changed" hidden>
+    <b>We have your details.</b> Your bank has changed its site, so we need to look at that first. The decision will
+    show on this page.
+  </p>
   <p class="card" id="reported" hidden>
     <b>Thank you for telling us.</b> We'll look into it. No details from your bank were shared.
   </p>

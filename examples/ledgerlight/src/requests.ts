@@ -2,6 +2,7 @@
 
 import { randomUUID } from "node:crypto";
 
+import type { FailureReport } from "blindnotary";
 import type { Context } from "hono";
 import { bodyLimit } from "hono/body-limit";
 import { getCookie, setCookie } from "hono/cookie";
@@ -26,6 +27,12 @@ export function fieldsOf(c: Context): Promise<Record<string, unknown>> {
     (fields) => ({ ...fields }),
     () => ({}),
   );
+}
+
+/** Only the two parts that an extension sends are kept. */
+export function mismatchOf(sent: unknown): FailureReport["mismatch"] {
+  const { place, kind }: Record<string, unknown> = { ...(sent as object) };
+  return typeof place === "string" && typeof kind === "string" ? { place, kind } : undefined;
 }
 
 /** Saves the form. A real marketplace takes the name from its own check of who the applicant is, never from a form. */

@@ -1,7 +1,7 @@
 // The settings file, and the files that it names. A mistake in them stops the site from starting.
 
-import { readFileSync } from "node:fs";
-import { dirname, resolve } from "node:path";
+import { existsSync, readdirSync, readFileSync } from "node:fs";
+import { basename, dirname, resolve } from "node:path";
 
 import { readAsk, readTemplate, signAsk, type SignedAsk } from "blindnotary";
 
@@ -18,7 +18,7 @@ interface Settings {
   trust: string;
   notaries: string[];
   relays: string[];
-  /** One signed template for each bank. Each shows a field named `holder`. */
+  /** One signed template for each bank. Each shows a field named `holder`. NAME.json has its amendments in NAME/. */
   templates: string[];
   /** For each browser, the https address of the extension in its store, or until it is listed there its zip file. */
   install: Record<keyof typeof BROWSERS, string>;
@@ -30,9 +30,13 @@ interface Settings {
 
 export interface Bank {
   title: string;
+  /** The template's file. */
+  file: string;
   /** The template's text. */
   template: string;
   hash: string;
+  /** The texts of its amendments as they are now. */
+  amendments: () => string[];
 }
 
 /** Where a browser gets the extension: the store's address, or the zip file's bytes. */
@@ -77,7 +81,19 @@ export async function loadSite(file: string): Promise<Site> {
     await readAsk(signed, { trust: [read(settings.trust)], templateKeys: [signature.key], origin });
   }
 
-  const banks = await Promise.all(settings.templates.map((name) => readBank(name, read(name), tryAsk)));
+  function amendmentsOf(file: string): string[] {
+    const folder = path(dirname(file), basename(file, ".json"));
+    const names = folder !== path(file) && existsSync(folder) ? readdirSync(folder) : [];
+    return names.filter((name) => /^[^.].*\.json$/.test(name)).map((name) => read(folder, name));
+  }
+
+  const banks = await Promise.all(
+    settings.templates.map(async (file) => ({
+      ...(await readBank(file, read(file), tryAsk)),
+      file,
+      amendments: () => amendmentsOf(file),
+    })),
+  );
   const installers = Object.entries(BROWSERS).map(([browser, label]): Installer => {
     const place = settings.install?.[browser as keyof typeof BROWSERS];
     if (!place) refuse(`the setting install.${browser} must be the extension's address in the store, or its zip file`);
@@ -87,10 +103,11 @@ export async function loadSite(file: string): Promise<Site> {
   return { settings, banks, installers, path, read, askFor };
 }
 
-async function readBank(name: string, template: string, tryAsk: (template: string) => Promise<void>): Promise<Bank> {
-  const { title, hash, requests, openQuestions } = await readTemplate(template);
-  const holder = requests.flatMap(({ fields }) => fields).find((field) => field.name === "holder");
-  if (!holder || holder.all || (holder.atLeast ?? holder.atMost ?? holder.equals ?? holder.equalsHole) !== undefined) {
+async function readBank(name: string, template: string, tryAsk: (template: string) => Promise<void>) {
+  const { title, hash, fields, openQuestions } = await readTemplate(template);
+  if (fields.length === 0) refuse(`${name} must be of version 3: run blindnotary template upgrade`);
+  const holder = fields.find((field) => field.name === "holder");
+  if (!holder?.show || holder.inList) {
     refuse(`${name} must show one text in a field named holder, or anyone's account would get the loan`);
   }
   if (openQuestions.length > 0) refuse(`no proof of ${name} would be valid, since ${openQuestions.join("; ")}`);

@@ -13,7 +13,7 @@ import {
 } from "node:fs";
 import { dirname, join } from "node:path";
 
-import type { FailureReport } from "blindnotary";
+import type { FailureReport, IgnoredName } from "blindnotary";
 
 import type { Handover } from "./handover.js";
 import { compareNames, mayBeOnePerson } from "./names.js";
@@ -48,7 +48,9 @@ export interface Application {
   template: string;
   opened: string;
   /** The last failure that the borrower chose to report. */
-  report?: { failure: FailureReport["failure"]; at: string };
+  report?: Omit<FailureReport, "template"> & { at: string };
+  /** The names that its kept proof has and the template lacks. The borrower supplied them. */
+  change?: { names: IgnoredName[] };
   /** The link for finishing on a computer. A customer has one at most. */
   handover?: Handover;
   /** Whether any link has let another browser log in for it. */
@@ -129,15 +131,31 @@ export class Store {
 
   /** Anyone can check it again later. */
   keepProof({ reference }: Application, proof: Uint8Array): void {
-    writeFileSync(join(this.folder, `${reference}.proof`), proof, { flush: true });
+    const file = join(this.folder, `${reference}.proof`);
+    // A crash must not tear an earlier proof that waits for an amendment.
+    writeFileSync(`${file}.new`, proof, { flush: true });
+    renameSync(`${file}.new`, file);
+  }
+
+  proofOf({ reference }: Application): Uint8Array {
+    return readFileSync(join(this.folder, `${reference}.proof`));
+  }
+
+  /** Notes the names for which its kept proof needs an amendment, or that it waits no longer. */
+  awaitAmendment(application: Application, names: IgnoredName[] | undefined): void {
+    this.#save({ ...application, change: names && { names } });
+  }
+
+  awaitsAmendment(application: Application): boolean {
+    return application.change !== undefined && !this.endOf(application);
   }
 
   decide(application: Application, decision: Decision): void {
     this.#save({ ...application, decision: { ...decision, at: application.decision?.at ?? this.#date() } });
   }
 
-  report(application: Application, failure: FailureReport["failure"]): void {
-    this.#save({ ...application, report: { failure, at: this.#date() } });
+  report(application: Application, report: Omit<FailureReport, "template">): void {
+    this.#save({ ...application, report: { ...report, at: this.#date() } });
   }
 
   /** Replaces the application's link, or ends it. */

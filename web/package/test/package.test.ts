@@ -26,10 +26,21 @@ const children: ChildProcess[] = [];
 const read = (name: string) => readFileSync(join(dir, name), "utf8");
 const BALANCE = "/accounts/0/balance";
 
-const NAME = { name: { select: "/name" } };
-
-function templateOf(url: string, fields: object): string {
-  return JSON.stringify({ version: 1, requests: [{ url, headers: { Cookie: "session={{session}}" }, fields }] });
+/** A template that shows the name. With `least`, it also proves that some account has that much. */
+function templateOf(url: string, least?: string): string {
+  const accounts = least ? [{ number: "{any}", type: "{any}", currency: "USD", balance: "{balance}" }] : "{any}";
+  const request = {
+    url,
+    headers: { Cookie: "session={{session}}" },
+    content_type: "application/json",
+    json: { name: "{name}", branch: "{any}", accounts, transactions: "{any}" },
+    lists: least && { "/accounts": { take: "one" } },
+  };
+  const fields = {
+    name: { type: "name", show: true },
+    balance: least && { type: "amount", like: "1234.56", at_least: least },
+  };
+  return JSON.stringify({ version: 3, requests: [request], fields });
 }
 
 let api: typeof Package;
@@ -328,7 +339,7 @@ test("a relay is dialled ahead of a login, once, and a spare that dies or isn't 
     while (!holds()) await sleep(10);
   };
   const page = { url: request.url.replace(/\?.*/, ""), headers: request.headers };
-  const template = templateOf(page.url, NAME);
+  const template = templateOf(page.url);
 
   /** Resolves with the connections that were made after the first activity. */
   const prove = async (meanwhile: () => Promise<unknown> | void) => {
@@ -348,6 +359,7 @@ test("a relay is dialled ahead of a login, once, and a spare that dies or isn't 
       relay: `ws://127.0.0.1:${(proxy.address() as AddressInfo).port}`,
       bind: "loan 7",
       allow: ["reads"],
+      willReview: true,
       onProgress: ({ step }) => (isPrepared ||= step === "prepared"),
       login,
       loggingIn,
@@ -371,7 +383,7 @@ test("a relay is dialled ahead of a login, once, and a spare that dies or isn't 
 
 test("a template is prepared while its login is awaited, proved and verified", async () => {
   const page = { url: request.url.replace(/\?.*/, ""), headers: request.headers };
-  const template = templateOf(page.url, { ...NAME, balance: { select: BALANCE, at_least: "5000" } });
+  const template = templateOf(page.url, "5000");
   const { requests } = await api.readTemplate(template);
   assert.deepEqual(requests[0]?.holes, [{ name: "session", place: "cookie", key: "session", mayLogIn: true }]);
 
@@ -382,14 +394,23 @@ test("a template is prepared while its login is awaited, proved and verified", a
   const onProgress = ({ step }: Package.Progress) =>
     step === "preparing" && logIn({ requests: [{ method: "GET", ...page }], sessionsLost: 1 });
   const { config, cacert, resolve } = borrower;
-  const fleet = { config, ...atOneNotary(), cacert, resolve, bind: "loan 7", allow: ["harbor.test", "reads"] };
+  const fleet = {
+    config,
+    ...atOneNotary(),
+    cacert,
+    resolve,
+    bind: "loan 7",
+    allow: ["harbor.test", "reads"],
+    willReview: true,
+  };
   const { proof, view } = await api.proveTemplate(template, { ...fleet, login, onProgress, onSessionsLost });
   assert.deepEqual([Math.max(...counts), counts.at(-1)], [2, 1]);
-  const byDefault = { trust: lender.trust, cacert, template, bind: "loan 7" };
-  await assert.rejects(api.verify(proof, byDefault), { kind: "policy", reason: "v1_template" });
-  const options = { ...byDefault, allowV1Template: true };
+  const options = { trust: lender.trust, cacert, template, bind: "loan 7" };
   const verified = await api.verify(proof, options);
-  assert.deepEqual([verified.valid, Object.values(verified.at_least), verified.fields], [true, ["5000"], view.fields]);
+  assert.deepEqual(
+    [verified.valid, Object.values(verified.at_least), verified.fields],
+    [true, ["5000.00"], view.fields],
+  );
   await assert.rejects(api.verify(proof, { ...options, bind: "loan 8" }), { kind: "policy", reason: "bind" });
   await assert.rejects(api.verify(proof, { ...options, template: template.replace("5000", "4000") }), {
     kind: "policy",
@@ -405,9 +426,9 @@ test("a template is prepared while its login is awaited, proved and verified", a
 });
 
 test("a signal makes the session ready and hands its count to the login, and the preview is what is proved", async () => {
-  const template = templateOf(request.url.replace(/\?.*/, ""), NAME);
+  const template = templateOf(request.url.replace(/\?.*/, ""));
   const unnamed = { config: borrower.config, cacert: borrower.cacert, resolve: borrower.resolve, bind: "loan 7" };
-  const fleet = { ...unnamed, ...atOneNotary(), allow: ["harbor.test", "reads"] };
+  const fleet = { ...unnamed, ...atOneNotary(), allow: ["harbor.test", "reads"], willReview: true };
   const vars = { session: bank.cookie.split("=")[1]! };
   await assert.rejects(api.proveTemplate(template, { ...unnamed, login: { vars } }), { kind: "credential" });
   const previews: Package.Verified[] = [];
@@ -463,7 +484,7 @@ test("no option of verify is switched off by a variable that was never set, unle
 test("an option of the wrong type is named, and its value is never quoted", async () => {
   const secret = 482913;
   const options = { ...borrower, reveal: [BALANCE] };
-  const template = templateOf(request.url, NAME);
+  const template = templateOf(request.url);
   const withHeaders = (headers: unknown) => api.prove({ ...request, headers } as never, options);
   const withLogin = (login: unknown) =>
     api.proveTemplate(template, { config: borrower.config, bind: "7", login } as never);
@@ -500,7 +521,7 @@ test("a time limit holds while a login is awaited, though nothing else refers to
     await api.init();
     const { config, cacert, resolve } = borrower;
     const options = () => ({ config, cacert, resolve, bind: "7", login: new Promise(() => {}), signal: AbortSignal.timeout(1000) });
-    const proving = api.proveTemplate(${JSON.stringify(templateOf(request.url, NAME))}, options());
+    const proving = api.proveTemplate(${JSON.stringify(templateOf(request.url))}, options());
     setInterval(gc, 50);
     setTimeout(() => process.exit(console.log("still waiting")), 30_000);
     process.exit(await proving.catch(({ name }) => console.log(name)));`);

@@ -9,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
 import { byName } from "../../test/browser.js";
-import { Market, REVIEW, startRelay } from "../../test/market.js";
+import { Market, NAME_PAGE, REVIEW, startRelay } from "../../test/market.js";
 import { listen, start, startDemo, stopAll, until } from "../../test/stage.js";
 import { throttled } from "../../test/throttle.js";
 import { chromium } from "./chromium.js";
@@ -54,7 +54,7 @@ const shaper = start(
   ...demo.notaries.map((it) => it.replace(/^ws:\/\/|\/$/g, "")),
 );
 const [relay, ...notaries] = (await shaper.next<string[]>()).map((address) => `ws://${address}`);
-const request = { url: `https://${site}/me`, headers: { Cookie: "id={{id}}" }, fields: { name: { select: "/name" } } };
+const request = { url: `https://${site}/me`, headers: { Cookie: "id={{id}}" }, ...NAME_PAGE };
 const holes = flags.declared ? { id: { length: COOKIE_BYTES } } : undefined;
 const template = market.sign({ login: `https://${site}/`, holes, requests: [request] });
 

@@ -5,7 +5,7 @@ import { after, afterEach, before, test } from "node:test";
 
 import { verify } from "blindnotary";
 
-import { LOAN, Market, REVIEW } from "../../test/market.js";
+import { LOAN, Market, NAME_PAGE, REVIEW } from "../../test/market.js";
 import { type Demo, startDemo, stopAll, until } from "../../test/stage.js";
 import type { Engine, View } from "./engine.js";
 import { fill, look, Phone, press, see, tryPress } from "./phone.js";
@@ -91,7 +91,7 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
     const request = { method: "POST", repeatable: true, url: `${origin}/me`, headers, body: "{}" };
     const template = market.sign({
       login: `${origin}/`,
-      requests: [{ ...request, fields: { name: { select: "/name" } } }],
+      requests: [{ ...request, ...NAME_PAGE }],
     });
     async function openBank(): Promise<[View, View]> {
       const page = await phone.launch(market.origin);
@@ -125,7 +125,7 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
     await ask(again, template);
     const proof = Uint8Array.from((await until("the proof", () => again.evaluate("window.answer"))) as number[]);
     const lender = { trust: demo.read("trust.json"), cacert: demo.read("ca.pem"), template, bind: LOAN };
-    assert.deepEqual((await verify(proof, { ...lender, allowV1Template: true })).fields, { name: "Ann" });
+    assert.deepEqual((await verify(proof, lender)).fields, { name: "Ann" });
     assert.equal(posts(), before);
   });
 }

@@ -157,6 +157,7 @@ components:
         label: { type: string }
         kind: { type: string, description: "What is established, such as `shown` or `at_least`." }
         text: { type: string, description: The whole finding in a sentence. }
+        claim: { type: string, description: "For a test under a template of version 3, that sentence without the label." }
         scope: { type: string, nullable: true, description: Which of several matches it is about. }
         matches: { type: integer }
         picked: { type: boolean, description: Whether the borrower picked the match. }

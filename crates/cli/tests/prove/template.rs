@@ -30,9 +30,9 @@ impl Stage {
         stage
     }
 
-    /// The demo's: a name and a balance, linked by the customer's id. With `top` among its keys.
+    /// A name and a balance, linked by the customer's id. With `top` among its keys.
     pub fn write_template(&self, top: Value) -> Template {
-        let text = include_str!("../../src/commands/demo/template.json");
+        let text = include_str!("template.json");
         let text = text.replace("api.harbor.test", &format!("api.harbor.test:{}", self.bank.addr().port()));
         let mut json: Value = serde_json::from_str(&text).unwrap();
         json.as_object_mut().unwrap().extend(top.as_object().unwrap().clone());

@@ -3,7 +3,7 @@
 use blindnotary_template::{Field, Template, Test};
 
 use super::{
-    Names,
+    Names, constants,
     values::{bounds_of, claim, declared},
 };
 use crate::{
@@ -113,13 +113,14 @@ impl Names {
         let how = format!(
             "The {} fetches the addresses below through a relay, while one of {}'s notaries takes part in the \
              encryption. Neither can read your login or the pages. The relay learns your bank's name. The proof shows \
-             each page's layout and the length of what is hidden, and so how many digits an amount has.",
+             each page's size, which on a small page can tell how many digits an amount has.",
             self.program(),
             self.market
         );
         let addresses = template.all_requests().map(|it| format!("{} {}", it.method(), it.url()));
         let mut blocks = vec![Block::spans(Vec::from_iter(title.chain(reference))), Block::text(how)];
         blocks.extend(addresses.map(|text| Block::Code { text }));
+        blocks.extend(constants::exactly(template));
         blocks
     }
 }
@@ -148,16 +149,15 @@ fn promises_of_shape(template: &Template) -> Vec<Row> {
         let value = match (field.show, claim(&field)) {
             (true, None) => Plain.of("As your bank shows it"),
             (true, Some(words)) => Foreign.of(format!("As your bank shows it, and that it {words}")),
+            (false, Some(words)) if field.kind == "amount" => {
+                Foreign.of(format!("Only that it {words}, not the amount"))
+            }
             (false, Some(words)) => Foreign.of(format!("Only that it {words}")),
             (false, None) => continue,
         };
         rows.push(Row::new(Foreign.of(template.label(&field.name)), value));
     }
-    let constants = template.shape().into_iter().flat_map(|shape| shape.constants());
-    let constants = Vec::from_iter(constants.map(|(_, value)| value));
-    if !constants.is_empty() {
-        rows.push(Row::new(Plain.of("That the page says"), Foreign.of(listed(&constants))));
-    }
+    rows.extend(constants::in_words(template));
     rows
 }
 

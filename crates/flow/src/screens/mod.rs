@@ -1,6 +1,7 @@
 //! All that a borrower reads. The machinery's words stay under "Details".
 
 mod consent;
+mod constants;
 pub mod review;
 mod troubles;
 pub mod values;

@@ -1,11 +1,11 @@
 //! What a proof shows, before the borrower shares it.
 
-use blindnotary_proof::{AlsoShown, ConsentItem, ConsentKind, Report, SessionReport};
+use blindnotary_proof::{AlsoShown, ConsentItem, ConsentKind, Report, SessionReport, has_code};
 use blindnotary_template::Template;
 use serde_json::{Value, json};
 
 use super::{
-    Names, capitalized,
+    Names, capitalized, constants,
     values::{declared, proved_values, shaped_values},
 };
 use crate::{
@@ -26,6 +26,8 @@ pub(crate) struct OpenField {
 #[derive(Clone, Default)]
 pub(crate) struct Disclosure {
     pub values: Vec<Row>,
+    /// The values that the template requires of the pages.
+    pub constants: Option<Row>,
     pub also_shown: Vec<AlsoShown>,
     pub needs_consent: Vec<ConsentItem>,
     pub open: Vec<OpenField>,
@@ -50,14 +52,21 @@ impl Disclosure {
         }
         let is_shaped = template.shape().is_some();
         let digest = hash(json!(report).to_string());
-        // With a shape, these items are the values themselves.
+        for item in report.needs_consent.iter_mut().filter(|item| item.kind == ConsentKind::Text) {
+            if is_shaped && has_code(&item.text) {
+                item.kind = ConsentKind::Code;
+            }
+        }
+        // With a shape, the review has these items in its own words.
+        let own_words = said_elsewhere(template);
         report.needs_consent.retain(|item| match item.kind {
             ConsentKind::Text => !is_shaped,
-            ConsentKind::Test => declared(template).all(|field| field.sentence != item.text),
+            ConsentKind::Test => !own_words.contains(&item.text),
             _ => true,
         });
         Self {
             values: if is_shaped { shaped_values(template, &report) } else { proved_values(&report) },
+            constants: constants::in_words(template),
             digest,
             also_shown: report.also_shown,
             needs_consent: report.needs_consent,
@@ -81,10 +90,19 @@ impl Disclosure {
     }
 }
 
+/// The texts of the tests that are rows or constants, or that only tie the pages to their requests.
+fn said_elsewhere(template: &Template) -> Vec<String> {
+    let fields =
+        declared(template).flat_map(|it| [format!("{} is what your request sent", it.name), it.sentence]);
+    let constants = constants::constants(template).into_iter();
+    fields.chain(constants.map(|(place, value)| format!("{value} at {place}"))).collect()
+}
+
 impl Names {
     pub fn review(&self, disclosure: &Disclosure, is_repeated: bool) -> Screen {
         let Self { market, bank, .. } = self;
-        let [codes, extras] = disclosure.codes_and_extras();
+        let [codes, mut extras] = disclosure.codes_and_extras();
+        extras.splice(..0, disclosure.constants.clone());
         let has_codes = !codes.is_empty();
         let mut blocks = Vec::new();
         if is_repeated {
@@ -116,7 +134,7 @@ impl Names {
             blocks.push(Block::notice(Tone::Warn, "Check these codes", parts));
         }
         blocks.push(Block::quiet(
-            "Your login stays hidden. “Details” has everything else that will be shared, such as the page's layout.",
+            "Your login stays hidden. “Details” has everything else that will be shared, such as the page's size.",
         ));
 
         let mut buttons =

@@ -1,4 +1,4 @@
-//! What a proof establishes, in words .
+//! What a proof establishes, in words.
 
 use blindnotary_page::amount::Bounds;
 use blindnotary_proof::{FindingKind, Report};
@@ -60,9 +60,11 @@ pub fn shaped_values(template: &Template, report: &Report) -> Vec<Row> {
     declared(template).flat_map(rows_of).collect()
 }
 
-/// The fields of a template's shape, if it has one.
+/// The fields of a template's shape, if it has one. Those that are shown come first.
 pub(super) fn declared(template: &Template) -> impl Iterator<Item = Declared> {
-    template.shape().into_iter().flat_map(Shape::fields)
+    let mut fields = Vec::from_iter(template.shape().into_iter().flat_map(Shape::fields));
+    fields.sort_by_key(|field| !field.show);
+    fields.into_iter()
 }
 
 /// What a proof says of a shape's field besides any text, such as "totals at least 5,000.00".

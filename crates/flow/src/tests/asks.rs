@@ -100,6 +100,22 @@ fn consent_shows_the_lenders_value_unless_that_is_beyond_the_signed_range() {
 }
 
 #[test]
+fn consent_has_the_words_that_a_row_must_have_and_keeps_its_tags_for_the_details() {
+    let row = "<tr class='checking usd'><td>Held by {name}, of {any}</td></tr>";
+    let request = json!({
+        "url": format!("{BANK}/me"), "content_type": "text/html",
+        "markup": [{ "inside": ["<main>"], "heading": "Deposits", "row": row }]
+    });
+    let fields = json!({ "name": { "type": "name", "show": true } });
+    let template =
+        json!({ "version": 3, "login": format!("{BANK}/"), "requests": [request], "fields": fields });
+    let sim = Sim::new(start(&template));
+    let said = json!(sim.screen().blocks).to_string();
+    assert!(said.contains(r#""Deposits\nchecking usd\nHeld by\n, of""#) && !said.contains('<'), "{said}");
+    assert!(json!(sim.screen().details).to_string().contains(row));
+}
+
+#[test]
 fn an_ask_expires_before_consent_during_it_or_during_the_login() {
     let template = template(json!({}));
     let mut late = Sim::with(start(&template), START_MS + 3_600_000, |_| {});

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::sim::*;
 use crate::{
-    Action, Block, Delivery, Event, FailureReport, Reported, ScreenKind, Sockets, Style, Trouble,
+    Action, Block, Delivery, Departure, Event, FailureReport, Reported, ScreenKind, Sockets, Style, Trouble,
     screens::sentence, trouble::Failure,
 };
 
@@ -158,6 +158,15 @@ fn a_failure_is_reported_only_if_the_borrower_chooses_by_template_and_kind() {
         assert!(sim.press(button).is_closed());
         assert_eq!(sim.deliveries(), told);
     }
+}
+
+#[test]
+fn a_mismatch_can_be_reported_though_it_was_found_after_the_fetching() {
+    let mismatch = Some(Departure { place: "/requests/0/json/rows".into(), kind: "same_row".into() });
+    let mut sim = Sim::proving();
+    sim.fail(Failure { mismatch: mismatch.clone(), ..after_fetching("changed") });
+    sim.says("with no text of your page").press("Tell Ledgerlight");
+    assert!(matches!(&sim.deliveries()[..], [Delivery::Report(report)] if report.mismatch == mismatch));
 }
 
 #[test]

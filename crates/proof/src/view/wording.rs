@@ -32,11 +32,11 @@ pub struct Finding {
     pub picked: bool,
     /// Whether its one match is all that there is, so that `scope` takes nothing from it.
     pub is_whole: bool,
+    /// For a test under a template of version 3, `text` without the label: `totals at least 9000.00, in 1 to 16 rows`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claim: Option<String>,
     #[serde(skip)]
     value: String,
-    /// Whether `value` has its own verb.
-    #[serde(skip)]
-    is_sentence: bool,
 }
 
 /// What a [`Finding`] establishes.
@@ -107,7 +107,7 @@ impl Finding {
             picked: scope.picked,
             is_whole: scope.is_whole,
             value,
-            is_sentence: false,
+            claim: None,
         }
     }
 
@@ -115,7 +115,7 @@ impl Finding {
     pub(crate) fn of_test(names: (&str, &str), kind: FindingKind, sentence: &str, scope: Scope) -> Self {
         let value = marked(sentence.strip_prefix(names.0).unwrap_or(sentence).trim_start());
         let text = format!("{} {value}", escape(names.1));
-        Self { text, value, is_sentence: true, ..Self::new(names, kind, "", scope) }
+        Self { text, claim: Some(value.clone()), value, ..Self::new(names, kind, "", scope) }
     }
 
     pub(crate) fn shown(selector: &Selector, text: &str) -> Self {
@@ -138,7 +138,7 @@ impl Finding {
 /// As a line for a terminal.
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [heading, sign, _] = if self.is_sentence { ["Tested", " ", ""] } else { self.kind.words() };
+        let [heading, sign, _] = if self.claim.is_some() { ["Tested", " ", ""] } else { self.kind.words() };
         write!(f, "{heading:<10}{}{sign}{}", quoted(&self.label), self.value)
     }
 }

@@ -55,7 +55,11 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let prove = |login: &Login, proof, code| {
         files::write_secret(&dir.join("token.txt"), login.token.as_bytes())?;
         let login = ["--var", "token=@token.txt", "--allow", "harbor.test", "--allow", "reads"];
-        tour.expect(code, &[&["prove"][..], &common, &login, &["--resolve", &resolve, "-o", proof]].concat())
+        tour.expect(
+            code,
+            &[&["prove", "--will-review"][..], &common, &login, &["--resolve", &resolve, "-o", proof]]
+                .concat(),
+        )
     };
     let ann = Login::of("ann");
     tour.say(&format!(

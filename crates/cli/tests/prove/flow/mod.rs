@@ -371,7 +371,7 @@ async fn a_shape_is_asked_recognised_reviewed_and_reported() {
     for words in ["As your bank shows it", "Only that it is at least 5,000.00", "USD"] {
         assert!(host.consent.contains(words), "{}", host.consent);
     }
-    assert_eq!(host.reach(Review).await.values(), ["Is at least 5,000.00", "Ann Archer"]);
+    assert_eq!(host.reach(Review).await.values(), ["Ann Archer", "Is at least 5,000.00"]);
     host.says("A name that your page has and the template doesn't know").share(&scene.stage).await;
     assert_eq!(scene.inspect()["ignored"][0]["name"], "offer");
 

@@ -1,0 +1,88 @@
+// How Ledgerlight decides an application by its proof.
+
+import { BlindnotaryError, verify } from "blindnotary";
+
+import { compareNames } from "./names.js";
+import type { Told } from "./replies.js";
+import type { Site } from "./settings.js";
+import { type Application, type Decision, OTHER_LOAN, type Store, WAS_DECLINED } from "./store.js";
+
+const OTHER_NAME = "The account is in another name";
+
+export type Taken = { outcome: Told } | { refusal: string; status: 409 | 422 };
+
+/** Verifies a proof, keeps it and decides. If the bank has changed its page, the decision waits for an amendment. */
+export async function takeProof(site: Site, store: Store, asked: Application, proof: Uint8Array): Promise<Taken> {
+  const verified = await check(site, asked, proof).catch((error: unknown) => {
+    if (error instanceof BlindnotaryError && error.party === "borrower") return error;
+    throw error;
+  });
+  if (verified instanceof BlindnotaryError) {
+    return { refusal: `The proof was refused: ${verified.message}.`, status: 422 };
+  }
+
+  // Nothing waits from here on, so two uploads at once can't both pass.
+  const application = store.find(asked.reference)!;
+  const sessions = verified.sessions.map(({ session }) => session);
+  if (store.hasSeen(sessions)) return { refusal: "This proof has been used before.", status: 409 };
+  if (store.endOf(application)) return { refusal: "This application has been decided.", status: 409 };
+  const { holder } = verified.fields;
+  if (typeof holder !== "string") return { refusal: "The proof names no holder.", status: 422 };
+  store.keepProof(application, proof);
+  if (!verified.valid) {
+    store.awaitAmendment(application, verified.ignored);
+    return { outcome: "changed" };
+  }
+  // The library's sentences say exactly what was proved.
+  const findings = verified.findings.filter(({ name, kind }) => name !== "holder" && kind !== "linked");
+  const facts = [...findings.map(({ text }) => text), ...verified.cautions];
+  const decision = { ...judge(store, application, holder), holder, facts, server: verified.server, sessions };
+  store.decide(application, decision);
+  return { outcome: decision.outcome };
+}
+
+/** Takes each proof that waits for an amendment again, and says how that went. */
+export async function retakeProofs(site: Site, store: Store): Promise<string> {
+  const counts = { decided: 0, waiting: 0, refused: 0 };
+  for (const application of store.all().filter((it) => store.awaitsAmendment(it))) {
+    const taken = await takeProof(site, store, application, store.proofOf(application));
+    counts["refusal" in taken ? "refused" : taken.outcome === "changed" ? "waiting" : "decided"]++;
+    // It may have grown too old. Its applicant can then start again, unless they have done so meanwhile.
+    const latest = store.find(application.reference)!;
+    if ("refusal" in taken && latest.change === application.change) store.awaitAmendment(latest, undefined);
+  }
+  return `Decided: ${counts.decided}. Still waiting: ${counts.waiting}. No longer accepted: ${counts.refused}.`;
+}
+
+/** Resolves with a report that isn't valid only if an amendment would make it so. */
+async function check({ settings, banks, read }: Site, { template, reference }: Application, proof: Uint8Array) {
+  // The template and the reference are our own record's. trust.json is read anew, for its revocations.
+  const options = {
+    trust: read(settings.trust),
+    template,
+    bind: reference,
+    amendments: banks.find((bank) => bank.template === template)?.amendments() ?? [],
+    ...(settings.testAuthority && { cacert: read(settings.testAuthority) }),
+  };
+  return verify(proof, options).catch((error: unknown) => {
+    if (!(error instanceof BlindnotaryError && error.reason === "changed")) throw error;
+    return verify(proof, { ...options, inspect: true });
+  });
+}
+
+/** The proof shows that the holder has the money. That the holder is the applicant is for us to judge. */
+function judge(store: Store, application: Application, holder: string): Pick<Decision, "outcome" | "reason"> {
+  const match = compareNames(application.applicant, holder);
+  if (match === "different" && !application.wasHandedOver) return { outcome: "declined", reason: OTHER_NAME };
+  const doubts = [
+    match === "different" && OTHER_NAME,
+    match === "similar" && "The names differ",
+    match !== "same" &&
+      application.wasHandedOver &&
+      "It came by a link, which the applicant may have sent to the holder",
+    store.hasOtherLoan(application.reference, holder) && OTHER_LOAN,
+    store.wasDeclined(application, holder) && WAS_DECLINED,
+  ];
+  const reason = doubts.filter(Boolean).join(". ");
+  return reason ? { outcome: "referred", reason } : { outcome: "approved", reason: "The names are the same" };
+}
