@@ -127,8 +127,9 @@ impl Failure {
     }
 
     pub fn diagnose(self, template: Option<&Template>, is_online: bool) -> Diagnosis {
-        let has_list = template.is_some_and(|it| it.fields().any(|field| field.sum || field.all));
-        let cause = self.trouble(has_list, is_online);
+        let may_go_on = template.is_some_and(|it| it.fields().any(|field| field.sum || field.all))
+            || self.mismatch.as_ref().is_some_and(|it| it.kind == "no_end");
+        let cause = self.trouble(may_go_on, is_online);
         // Whatever else went wrong, this login may not be tried again.
         let is_spent = matches!(self.advice, Advice::LogInAgain | Advice::CheckOutcome);
         // Which field's failure comes first after the fetching depends on the bounds, so its kind could tell of one. A
@@ -150,11 +151,11 @@ impl Failure {
         }
     }
 
-    fn trouble(&self, has_list: bool, is_online: bool) -> Trouble {
+    fn trouble(&self, may_go_on: bool, is_online: bool) -> Trouble {
         match (self.reason, self.kind) {
             // A page that isn't as expected around a list may be only the first of several.
             (Some("next_page"), _) => return Trouble::ListGoesOn,
-            (Some("neighbours" | "changed"), _) if has_list => return Trouble::ListMayGoOn,
+            (Some("neighbours" | "changed"), _) if may_go_on => return Trouble::ListMayGoOn,
             (_, "ask_expired" | "ticket_expired") => return Trouble::Expired,
             (_, "no_ask") => return Trouble::Reloaded,
             (_, "login_spent") => return Trouble::LoginSpent,

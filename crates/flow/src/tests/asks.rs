@@ -22,9 +22,8 @@ fn changed(change: impl FnOnce(&mut crate::Asked)) -> Start {
 
 /// A template with a bound on a total, whose input is then set to `least`.
 fn total_of_at_least(least: &str) -> Start {
-    let pay = json!({ "select": "$.rows[*].amount", "sum": true, "at_least": "{{least}}" });
     let inputs = json!({ "least": { "type": "integer", "range": [1000, 20000], "label": "Least pay" } });
-    let signed = sign(&with(template(json!({ "fields": { "pay": pay } })), json!({ "inputs": inputs })));
+    let signed = sign(&with(total("{{least}}"), json!({ "inputs": inputs })));
     let filled = with(serde_json::from_str(&signed).unwrap(), json!({ "values": { "least": least } }));
     start_at(filled.to_string(), START_MS)
 }
@@ -69,7 +68,9 @@ fn a_post_needs_to_be_repeatable() {
 #[test]
 fn a_template_needs_a_login_page() {
     is_refused(
-        start(&json!({ "version": 1, "requests": [me(json!({}))] })),
+        start(
+            &json!({ "version": 3, "requests": [me(json!({}))], "fields": { "name": { "type": "name" } } }),
+        ),
         "no https address under `login`",
     );
 }
@@ -85,8 +86,10 @@ fn a_template_cant_show_a_headers_or_a_cookies_hole() {
 
 #[test]
 fn no_template_can_show_the_response_or_a_new_cookie() {
-    for select in ["response", "header:Set-Cookie"] {
-        let all = template(json!({ "fields": { "all": { "select": select } } }));
+    for page in
+        [json!({ "select": "response" }), json!({ "json": "{any}", "head": { "Set-Cookie": "{name}" } })]
+    {
+        let all = template(page);
         is_refused(start_at(all.to_string(), START_MS), "template is invalid");
     }
 }
@@ -94,7 +97,7 @@ fn no_template_can_show_the_response_or_a_new_cookie() {
 #[test]
 fn consent_shows_the_lenders_value_unless_that_is_beyond_the_signed_range() {
     let mut sim = Sim::new(total_of_at_least("9010"));
-    sim.is_at(ScreenKind::Consent).says("Only that the total is at least 9,010, not the amount");
+    sim.is_at(ScreenKind::Consent).says("Only that it totals at least 9,010.00").says(", not the amount");
     sim.says("Least pay").says("9010, set by Ledgerlight").says("apply.example").says("bank.test");
     is_refused(total_of_at_least("20001"), "from 1000 to 20000");
 }

@@ -35,14 +35,10 @@ fn even_a_signed_template_cant_move_a_token() {
 
 #[test]
 fn a_value_from_the_banks_response_cant_be_carried_to_another_site() {
-    let fields = json!({
-        "name": { "select": "/name", "equals": "{{person}}" },
-        "secret": { "select": "/name", "equals": "{{secret}}" }
-    });
     let steal = json!({ "url": format!("{STRANGER}/steal/{{{{secret}}}}"), "headers": {} });
-    Sim::agreed(&linked([json!({ "fields": fields }), steal]))
-        .log_in(TOKEN)
-        .stays_put("would send {{secret}}");
+    let mut template = linked([json!({ "json": { "name": "{person}", "key": "{secret}" } }), steal]);
+    template["fields"]["secret"] = json!({ "type": "id" });
+    Sim::agreed(&template).log_in(TOKEN).stays_put("would send {{secret}}");
 }
 
 #[test]

@@ -40,24 +40,39 @@ pub fn with(mut base: Value, changes: Value) -> Value {
 
 /// A request for a name at `/me` with the cookie `id`, but for these changes.
 pub fn me(changes: Value) -> Value {
-    let fields = json!({ "name": { "select": "/name" } });
-    with(
-        json!({ "url": format!("{BANK}/me"), "headers": { "Cookie": "id={{id}}" }, "fields": fields }),
-        changes,
-    )
+    let request = json!({
+        "url": format!("{BANK}/me"), "headers": { "Cookie": "id={{id}}" }, "no_uploads": true,
+        "content_type": "application/json", "json": { "name": "{name}" }
+    });
+    with(request, changes)
 }
 
 pub fn template(request: Value) -> Value {
-    json!({ "version": 1, "login": format!("{BANK}/"), "requests": [me(request)] })
+    let fields = json!({ "name": { "type": "name", "show": true } });
+    json!({ "version": 3, "login": format!("{BANK}/"), "requests": [me(request)], "fields": fields })
+}
+
+/// A template for different payments that total at least `least`.
+pub fn total(least: &str) -> Value {
+    let page = json!({
+        "json": { "rows": [{ "id": "{tx}", "amount": "{pay}" }] },
+        "lists": { "/rows": { "take": "some", "most": 4, "distinct": "tx" } }
+    });
+    let pay = json!({ "type": "amount", "like": "1234.56", "label": "Pay", "sum_at_least": least });
+    with(template(page), json!({ "fields": { "pay": pay, "tx": { "type": "id" } } }))
 }
 
 /// A template of several requests, whose pages all name one person.
 pub fn linked<const N: usize>(requests: [Value; N]) -> Value {
-    let requests = requests.into_iter().enumerate().map(|(index, request)| {
-        let fields = json!({ format!("name{index}"): { "select": "/name", "equals": "{{person}}" } });
-        with(me(json!({ "fields": fields })), request)
+    let requests = requests.map(|request| {
+        let mut request = with(me(json!({ "json": { "name": "{person}" } })), request);
+        if request["url"].to_string().contains("{{person}}") {
+            request["refuses_others"] = true.into();
+        }
+        request
     });
-    with(template(json!({})), json!({ "link": "person", "requests": Vec::from_iter(requests) }))
+    let fields = json!({ "person": { "type": "id", "digits": 0 } });
+    with(template(json!({})), json!({ "link": "person", "requests": requests[..], "fields": fields }))
 }
 
 /// The changes for a form that is posted to this target.

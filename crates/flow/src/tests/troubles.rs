@@ -31,8 +31,7 @@ fn after_fetching(reason: &'static str) -> Failure {
 }
 
 fn proving_a_total() -> Sim {
-    let pay = json!({ "select": "$.rows[*].amount", "label": "Pay", "sum": true, "at_least": "1234567.5" });
-    let mut sim = Sim::agreed(&template(json!({ "fields": { "pay": pay } })));
+    let mut sim = Sim::agreed(&total("1234567.5"));
     sim.jar = format!("id={TOKEN}");
     sim.visit(script("/me")).is_at(ScreenKind::Proving);
     sim
@@ -127,10 +126,11 @@ fn a_login_that_may_not_be_tried_again_gets_no_such_button() {
 
 #[test]
 fn a_list_that_goes_on_isnt_called_too_little_money() {
-    for reason in ["next_page", "neighbours", "changed"] {
-        reads(proving_a_total().fail(after_fetching(reason)), BANKS, "Your list may go on to another page");
-    }
-    Sim::proving().fail(after_fetching("neighbours")).is_in(Trouble::Unreadable);
+    reads(proving_a_total().fail(after_fetching("next_page")), BANKS, "Your list may go on to another page");
+    let mismatch = Some(Departure { place: "/requests/0/lists/~1rows".into(), kind: "no_end".into() });
+    let endless = Failure { mismatch, ..after_fetching("changed") };
+    reads(proving_a_total().fail(endless), BANKS, "Your list may go on to another page");
+    Sim::proving().fail(after_fetching("changed")).is_in(Trouble::Unreadable);
     reads(
         proving_a_total().fail(after_fetching("several")),
         "About your account",
@@ -142,7 +142,7 @@ fn a_list_that_goes_on_isnt_called_too_little_money() {
         "About your account",
         "Your account doesn't meet Ledgerlight's condition",
     );
-    sim.says("The total of “Pay” has to be at least 1,234,567.5, and yours isn't.");
+    sim.says("The condition is that “Pay” totals at least 1,234,567.50");
     sim.press("Try another account").says("log out and log in again");
 }
 
