@@ -111,6 +111,10 @@ export function refusal({ kind, party, reason = "", message }: Failure): Child[]
     const advice = INSTEAD[reason] ?? "The proof is genuine, but isn't the one that you need. Ask for a new one.";
     return [notice("warn", title, why, advice)];
   }
+  // A stranger's template is never compiled, so nothing says whether its proof is genuine.
+  if (reason === "template" || reason === "server") {
+    return [notice("warn", `Not met: ${UNMET[reason]}`, why, "It was checked no further. Ask for a new proof.")];
+  }
   // An honest proof gets this too, if the bank's certificate is revoked later or the officer lacks its authority's list.
   if (kind === "handshake") return [notice("bad", "Not genuine", why, "Don't rely on anything in it.")];
   const cause =

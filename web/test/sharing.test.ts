@@ -66,7 +66,11 @@ test("a dependent request shares the session, after a lookup over an ordinary co
     { ...common, url: `${site}/me`, json: { id: "{customer}", name: "{name}" } },
     { ...common, url: `${site}/sums/{{customer}}`, refuses_others: true, json: { id: "{customer}", sum: "{sum}" } },
   ];
-  const declared = { ...NAME, customer: { type: "id" }, sum: { type: "amount", like: "1234", show: true } };
+  const declared = {
+    ...NAME,
+    customer: { type: "id", pattern: "customer-[0-9]{5}" },
+    sum: { type: "amount", like: "1234", show: true },
+  };
   const template = market.sign({ link: "customer", requests, fields: declared });
   const allow = [new URL(site).hostname, "reads"];
   const proof = await proofOf("proveTemplate", template, {

@@ -49,6 +49,7 @@ for (const brand of BRANDS) {
           {
             method: "POST",
             repeatable: true,
+            no_uploads: true,
             url: `https://api.harbor.test:${demo.port}/graphql`,
             headers: { Authorization: "Bearer {{token}}", "Content-Type": "application/json" },
             body: JSON.stringify({ query, variables: { customer: "{{customer}}" } }),
@@ -133,7 +134,7 @@ for (const brand of BRANDS) {
       const verified = await verify(proof!, { ...lender, template });
       assert.deepEqual([verified.valid, verified.at_least, verified.cautions], [true, { balance: "9010.00" }, []]);
       const other = await fillTemplate(signed, { least: "9011" });
-      await assert.rejects(verify(proof!, { ...lender, template: other }), { kind: "policy", reason: "template" });
+      await assert.rejects(verify(proof!, { ...lender, template: other }), { kind: "statement", reason: "template" });
     });
 
     test("of asks that come at once, the last is the one that the borrower sees", async () => {

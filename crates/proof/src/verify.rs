@@ -65,6 +65,12 @@ fn open_shaped(proof: &[u8], policy: &Policy, roots: &Roots) -> Result<Genuine> 
         Form::Template(expected) if expected.hash() == template.hash() => {
             template.sharing_readers_of(expected)
         }
+        Form::Template(expected) if expected.request(0).host() != template.request(0).host() => {
+            let [named, expected] = [&template, &**expected].map(|it| it.request(0).host());
+            let problem =
+                format!("the proof was made from another template, which names {named} and not {expected}");
+            return Err(Kind::Statement.error(problem).because("server"));
+        }
         Form::Template(_) => {
             return another("the proof was made from another template, or from this one with other values");
         }

@@ -58,6 +58,8 @@ pub(crate) struct Account {
     pub kind: &'static str,
     pub currency: &'static str,
     pub cents: i64,
+    /// What ends its number, if the customer has another of its kind and currency.
+    pub suffix: &'static str,
 }
 
 pub(crate) struct Transaction {
@@ -124,12 +126,12 @@ impl Login {
             ),
         };
         let mut accounts = vec![
-            Account { kind: "CHECKING", currency: "USD", cents: checking },
-            Account { kind: "SAVINGS", currency: "USD", cents: savings },
-            Account { kind: "CHECKING", currency: "EUR", cents: 4_000_000 },
+            Account { kind: "CHECKING", currency: "USD", cents: checking, suffix: "" },
+            Account { kind: "SAVINGS", currency: "USD", cents: savings, suffix: "" },
+            Account { kind: "CHECKING", currency: "EUR", cents: 4_000_000, suffix: "" },
         ];
         if matches!(regular, Some(("eve", ..))) {
-            accounts.push(Account { kind: "CHECKING", currency: "USD", cents: 1_500 });
+            accounts.push(Account { kind: "CHECKING", currency: "USD", cents: 1_500, suffix: "2" });
         }
         let encode = |bytes: &[u8]| BASE64_URL_SAFE_NO_PAD.encode(bytes);
         Self {

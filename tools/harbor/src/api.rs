@@ -98,7 +98,7 @@ fn person(login: &Login) -> Value {
 fn accounts(login: &Login) -> Value {
     let describe = |account: Account| {
         json!({
-            "number": format!("{}-{}{}", login.number, &account.kind[..1], account.currency),
+            "number": format!("{}-{}{}{}", login.number, &account.kind[..1], account.currency, account.suffix),
             "type": account.kind,
             "currency": account.currency,
             "balance": account.spelled(),

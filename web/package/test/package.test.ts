@@ -413,7 +413,8 @@ test("a template is prepared while its login is awaited, proved and verified", a
   );
   await assert.rejects(api.verify(proof, { ...options, bind: "loan 8" }), { kind: "policy", reason: "bind" });
   await assert.rejects(api.verify(proof, { ...options, template: template.replace("5000", "4000") }), {
-    kind: "policy",
+    kind: "statement",
+    reason: "template",
   });
 
   const lapsed = { vars: { session: "0".repeat(48) } };

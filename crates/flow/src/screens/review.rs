@@ -28,6 +28,8 @@ pub(crate) struct Disclosure {
     pub values: Vec<Row>,
     /// The values that the template requires of the pages.
     pub constants: Option<Row>,
+    /// All that the template requires, as it spells that.
+    pub exactly: Vec<Block>,
     pub also_shown: Vec<AlsoShown>,
     pub needs_consent: Vec<ConsentItem>,
     pub open: Vec<OpenField>,
@@ -67,6 +69,7 @@ impl Disclosure {
         Self {
             values: if is_shaped { shaped_values(template, &report) } else { proved_values(&report) },
             constants: constants::in_words(template),
+            exactly: constants::exactly(template).collect(),
             digest,
             also_shown: report.also_shown,
             needs_consent: report.needs_consent,
@@ -78,7 +81,13 @@ impl Disclosure {
     /// What the review has under "Details".
     pub fn details(&self) -> Vec<Block> {
         let whole = Block::Report { report: self.report.clone() };
-        vec![Block::text("This is all that the proof holds."), whole]
+        let mut blocks = vec![Block::text("This is all that the proof holds."), whole];
+        blocks.extend(
+            (!self.exactly.is_empty())
+                .then(|| Block::text("It also confirms that the pages have these parts.")),
+        );
+        blocks.extend(self.exactly.iter().cloned());
+        blocks
     }
 
     /// The items that need consent: those that could be a login, and the others.

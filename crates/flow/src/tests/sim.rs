@@ -71,7 +71,7 @@ pub fn linked<const N: usize>(requests: [Value; N]) -> Value {
         }
         request
     });
-    let fields = json!({ "person": { "type": "id", "digits": 0 } });
+    let fields = json!({ "person": { "type": "id", "pattern": "[A-Za-z]+" } });
     with(template(json!({})), json!({ "link": "person", "requests": requests[..], "fields": fields }))
 }
 

@@ -2,7 +2,7 @@
 //! Its rules and deadlines are tested in `crates/flow`, on a simulated clock.
 
 mod host;
-mod site;
+pub mod site;
 
 use blindnotary_flow::{
     Counts,
