@@ -22,4 +22,4 @@ for i in 0 1; do
     enroll "notary$i" --role notary --addr "localhost:700$i" --http "0.0.0.0:911$i"
 done
 enroll relay0 --role relay --addr ws://localhost:7080 --http 0.0.0.0:9120 --allow "$bank"
-blindnotary ticket --dir "$fleet" --tenant trial --valid-for 30d -o "$fleet/client.toml"
+blindnotary ticket --dir "$fleet" --tenant trial --valid-for 30d --offline -o "$fleet/client.toml"

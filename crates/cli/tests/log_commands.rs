@@ -184,7 +184,7 @@ async fn a_drain_that_is_never_answered_ends() {
     let operator = Credentials::from(fleet.root.enroll("operator", Role::Operator, None).unwrap());
     let listener = blindnotary_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let acceptor = Acceptor::new((*control::server_config(&fleet.notary)).clone());
+    let acceptor = Acceptor::new((*control::server_config(&fleet.notary.into())).clone());
     let operator = control::Operator::new(&operator);
     let frozen = async { acceptor.accept(listener.accept().await.unwrap().0).await.unwrap() };
     let (console, _frozen) = tokio::join!(operator.dial(&address, Role::Notary), frozen);

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use blindnotary_trust::{
-    Entry, KeyCertificate, KeyId, LossCause, LostEntry, PublicKey, Revocation, RootKey, Scope, SessionId,
+    Certificate, Entry, KeyCertificate, KeyId, LossCause, LostEntry, PublicKey, Revocation, RootKey, Scope,
+    SessionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +117,11 @@ pub(crate) trait History {
     /// Whether the next entry is beyond what `node` may sign.
     fn is_revoked(&self, node: PublicKey) -> bool;
 
+    /// Whether `node` is revoked, or any key that its lease rests on.
+    fn shuts_out(&self, node: &Certificate) -> bool {
+        node.chain().any(|key| self.is_revoked(key))
+    }
+
     /// Whether a revocation voids `lost`.
     fn voids(&self, lost: &LostEntry) -> bool;
 
@@ -189,12 +195,12 @@ pub(crate) fn judge<'a, H: History>(
             let (Some(key), None) = (history.key(key_id)?, history.find(Subject::Retirement(key_id))?) else {
                 return refuse(Refusal::KeyNotActive);
             };
-            if history.is_revoked(key.node().key()) {
+            if history.shuts_out(key.node()) {
                 return refuse(Refusal::Revoked);
             }
             if signature_holds { Ok(()) } else { key.verify_attestation(&session, &digest, &signature) }
         }
-        Entry::KeyRegistered(key) if history.is_revoked(key.node().key()) => return refuse(Refusal::Revoked),
+        Entry::KeyRegistered(key) if history.shuts_out(key.node()) => return refuse(Refusal::Revoked),
         Entry::KeyRegistered(key) => key.verify(root),
         Entry::KeyRetired { key_id } => match history.find(Subject::Registration(*key_id))? {
             Some(_) => Ok(()),

@@ -8,25 +8,21 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_trust::{Certificate, Identity, KeyId, Role};
+use blindnotary_trust::{Certificate, KeyId, Role};
 use rustls::ServerConfig;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::{TlsConnector, client, server};
 
 use crate::address::Endpoint;
 use crate::credentials::Credentials;
-use crate::frame::{read_frame, write_frame};
+use crate::frame::{MAX_JSON, read_json, write_json};
 use crate::tls::{self, Clients};
 use crate::web::{self, Carrier};
 
 /// The protocol's name and version.
 pub const ALPN: &[u8] = b"blindnotary-control/1";
-/// The longest command or answer, in bytes.
-const MAX_FRAME: usize = 4096;
 /// How long dialling may take.
 const DIAL_TIME: Duration = Duration::from_secs(3);
 /// How long an answer may take to leave.
@@ -130,8 +126,8 @@ impl Console {
     }
 
     async fn ask(mut self, command: Command) -> Result<ControlReply, ControlError> {
-        write(&mut self.stream, &command).await?;
-        match read(&mut self.stream).await? {
+        write_json(&mut self.stream, &command).await?;
+        match read_json(&mut self.stream).await? {
             ControlReply::Denied => Err(ControlError::Denied),
             ControlReply::Failed(why) => Err(ControlError::Failed(why)),
             answer => Ok(answer),
@@ -140,8 +136,8 @@ impl Console {
 }
 
 /// The settings with which a node hears operators.
-pub fn server_config(identity: &Identity) -> Arc<ServerConfig> {
-    let mut config = tls::server_config(identity, Clients::Nodes);
+pub fn server_config(credentials: &Credentials) -> Arc<ServerConfig> {
+    let mut config = credentials.server_config(Clients::Nodes);
     config.alpn_protocols = vec![ALPN.to_vec()];
     Arc::new(config)
 }
@@ -162,7 +158,7 @@ pub async fn read_call<E: Display, F: Future<Output = Result<bool, E>>>(
 ) -> Option<Call> {
     let caller = tls::peer(stream.get_ref().1)?;
     let mut stream = Box::new(stream);
-    let command = read(&mut stream).await.ok()?;
+    let command = read_json(&mut stream).await.ok()?;
     let call = Call { stream, command };
     let barred = match caller.role() {
         Role::Operator => is_revoked(caller.clone(), Instant::now() + STANDING_TIME).await,
@@ -171,7 +167,7 @@ pub async fn read_call<E: Display, F: Future<Output = Result<bool, E>>>(
     let refusal = match barred {
         Ok(barred) => barred.then_some(ControlReply::Denied),
         Err(why) => {
-            let why: String = why.to_string().chars().take(MAX_FRAME / 8).collect();
+            let why: String = why.to_string().chars().take(MAX_JSON / 8).collect();
             Some(ControlReply::Failed(format!(
                 "it can't tell whether you are revoked; signal it on its host ({why})"
             )))
@@ -189,21 +185,12 @@ pub async fn read_call<E: Display, F: Future<Output = Result<bool, E>>>(
 impl Call {
     /// Answers, if the operator is still there.
     pub async fn answer(mut self, answer: &ControlReply) {
-        let _ = timeout(ANSWER_TIME, write(&mut self.stream, answer)).await;
+        let _ = timeout(ANSWER_TIME, write_json(&mut self.stream, answer)).await;
     }
-}
-
-async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
-    let frame = read_frame(stream, MAX_FRAME).await?.ok_or(io::ErrorKind::UnexpectedEof)?;
-    Ok(serde_json::from_slice(&frame)?)
-}
-
-async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
-    write_frame(stream, &serde_json::to_vec(value)?).await
 }
 
 /// Lets a fuzzer reach the reading of a command and of an answer. Tells whether `bytes` start with each.
 #[cfg(feature = "fuzzing")]
 pub async fn decode(bytes: &[u8]) -> (bool, bool) {
-    (read::<Command>(&mut &*bytes).await.is_ok(), read::<ControlReply>(&mut &*bytes).await.is_ok())
+    (read_json::<Command>(&mut &*bytes).await.is_ok(), read_json::<ControlReply>(&mut &*bytes).await.is_ok())
 }

@@ -4,17 +4,30 @@ use std::path::Path;
 use std::sync::Arc;
 
 use blindnotary_trust::{Certificate, Identity, Role, RootKey};
+use rustls::ServerConfig;
+use tokio::sync::watch;
 
-use crate::tls::{self, Clients};
+use crate::tls::{Clients, Envelope};
 use crate::{Acceptor, Connector, FileError, disk};
 
 /// A shared handle on a node's private key and certificate.
 #[derive(Clone)]
-pub struct Credentials(Arc<Identity>);
+pub struct Credentials(Arc<Held>);
+
+struct Held {
+    first: Arc<Identity>,
+    latest: watch::Sender<Arc<Identity>>,
+    envelope: Arc<Envelope>,
+}
 
 impl From<Identity> for Credentials {
     fn from(identity: Identity) -> Self {
-        Self(Arc::new(identity))
+        let first = Arc::new(identity);
+        Self(Arc::new(Held {
+            envelope: Envelope::new(&first),
+            latest: watch::Sender::new(first.clone()),
+            first,
+        }))
     }
 }
 
@@ -45,32 +58,62 @@ impl Credentials {
 
     /// Writes the folder `dir`, unless it already holds a key.
     pub fn save(&self, dir: &Path) -> Result<(), FileError> {
-        disk::write_key(&dir.join(Self::KEY_FILE), self.0.secret())?;
+        disk::write_key(&dir.join(Self::KEY_FILE), self.identity().secret())?;
         Self::write_certificate(&dir.join(Self::CERTIFICATE_FILE), self.certificate())
     }
 
-    /// The identity.
+    /// The identity, under the certificate that it began with.
     pub fn identity(&self) -> &Identity {
-        &self.0
+        &self.0.first
     }
 
-    /// The certificate.
+    /// The identity under its latest lease, which differs from the first only in its dates.
+    pub fn latest(&self) -> Arc<Identity> {
+        self.0.latest.borrow().clone()
+    }
+
+    /// Returns at the next renewal.
+    pub async fn renewal(&self) {
+        let _ = self.0.latest.subscribe().changed().await;
+    }
+
+    /// Takes a new lease, which every handshake presents from now on.
+    pub fn renew(&self, lease: Certificate) -> Result<(), blindnotary_trust::Error> {
+        let renewed = self.identity().renewed(lease)?;
+        self.0.envelope.replace(&renewed);
+        self.0.latest.send_replace(Arc::new(renewed));
+        Ok(())
+    }
+
+    /// The gauge of how long its lease has to run at this log time, if it has a lease.
+    #[cfg(feature = "http")]
+    pub fn lease_gauge(&self, time_ms: Option<u64>) -> Option<crate::http::Gauge> {
+        let left = self.latest().certificate().lease()?.left(time_ms?);
+        Some(("lease_left_seconds", "How long the node's certificate has to run.", left.as_secs_f64()))
+    }
+
+    /// The certificate that it began with.
     pub fn certificate(&self) -> &Certificate {
-        self.0.certificate()
+        self.identity().certificate()
     }
 
     /// The fleet's root key.
     pub fn root(&self) -> RootKey {
-        self.0.root()
+        self.identity().root()
     }
 
     /// Dials, over mutual TLS, nodes that have `role`. Make it once and clone it.
     pub fn connector(&self, role: Role) -> Connector {
-        Connector::new(tls::mutual_client_config(&self.0, role))
+        Connector::new(self.0.envelope.clone().client_config(role))
     }
 
     /// Serves `clients`. Make it once and clone it.
     pub fn acceptor(&self, clients: Clients) -> Acceptor {
-        Acceptor::new(tls::server_config(&self.0, clients))
+        Acceptor::new(self.server_config(clients))
+    }
+
+    /// Settings for serving `clients`.
+    pub fn server_config(&self, clients: Clients) -> ServerConfig {
+        self.0.envelope.clone().server_config(clients)
     }
 }

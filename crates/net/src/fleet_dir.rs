@@ -29,6 +29,9 @@ pub struct FleetDir {
     /// The region of each address that was enrolled with one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub regions: BTreeMap<String, String>,
+    /// Each registrar's address, by its name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub registrars: BTreeMap<String, String>,
     #[serde(skip)]
     path: PathBuf,
 }
@@ -53,6 +56,7 @@ impl FleetDir {
             notaries: Vec::new(),
             relays: Vec::new(),
             regions: BTreeMap::new(),
+            registrars: BTreeMap::new(),
             path: dir.to_owned(),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// How much is allocated on the word of a length prefix alone.
@@ -33,4 +34,19 @@ pub async fn write_frame(stream: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -
     let len = u32::try_from(frame.len()).map_err(|_| io::ErrorKind::InvalidInput)?;
     stream.write_all(&[&len.to_be_bytes(), frame].concat()).await?;
     stream.flush().await
+}
+
+/// The longest frame of JSON, in bytes.
+pub(crate) const MAX_JSON: usize = 4096;
+
+pub(crate) async fn read_json<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    let frame = read_frame(stream, MAX_JSON).await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+    Ok(serde_json::from_slice(&frame)?)
+}
+
+pub(crate) async fn write_json(
+    stream: &mut (impl AsyncWrite + Unpin),
+    value: &impl Serialize,
+) -> io::Result<()> {
+    write_frame(stream, &serde_json::to_vec(value)?).await
 }

@@ -21,6 +21,8 @@ mod frame;
 #[cfg(feature = "http")]
 pub mod http;
 #[cfg(feature = "node")]
+pub mod lease;
+#[cfg(feature = "node")]
 mod lobby;
 #[cfg(feature = "node")]
 mod socket;

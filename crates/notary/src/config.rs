@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use blindnotary_net::web::WebSettings;
-use blindnotary_net::{Endpoint, FileError, check_region, check_replicas, disk};
+use blindnotary_net::{Endpoint, FileError, check_address, check_region, check_replicas, disk};
 use serde::{Deserialize, Serialize};
 
 const VERSION: u32 = 1;
@@ -24,9 +24,12 @@ pub struct NotaryConfig {
     version: u32,
     /// The folder with the notary's identity.
     pub credentials: PathBuf,
+    /// A registrar's `HOST:PORT`. With it, `credentials` is a workload's, and each process leases an identity of its own.
+    pub registrar: Option<String>,
     /// Where borrowers and operators connect.
     pub listen: SocketAddr,
-    /// The `HOST:PORT` or `wss://` URL that others are told to dial.
+    /// The `HOST:PORT` or `wss://` URL that others are told to dial. Settings that processes share leave it empty.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub advertise: String,
     /// Where the notary is. Borrowers whom it passes on go mostly to notaries of the same region.
     pub region: Option<String>,
@@ -74,6 +77,7 @@ impl NotaryConfig {
         Self {
             version: VERSION,
             credentials: credentials.into(),
+            registrar: None,
             listen,
             advertise: advertise.into(),
             region: None,
@@ -131,7 +135,11 @@ impl NotaryConfig {
 
     fn check(&self) -> Result<(), String> {
         check_replicas(&self.replicas)?;
-        Endpoint::parse(&self.advertise)?;
+        self.registrar.as_deref().map_or(Ok(()), check_address)?;
+        let has_address = self.registrar.is_none() || !self.advertise.is_empty();
+        if has_address {
+            Endpoint::parse(&self.advertise)?;
+        }
         self.region.as_deref().map_or(Ok(()), check_region)?;
         if self.memory_mib.is_some_and(|mib| mib.get() < MIN_MEMORY_MIB) {
             return Err(format!("memory_mib must be at least {MIN_MEMORY_MIB}"));

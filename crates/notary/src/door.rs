@@ -190,6 +190,9 @@ impl Door {
         };
         turn.map_err(|Full { reason, retry_after }| Denial(reason, retry_after))?;
         let id = SessionId::mint(self.now_ms().map_err(deny)?, self.certificate.node_id());
+        if self.services.keys.has_lapsed(id.time_ms()) {
+            return Err(deny(Reason::LogUnavailable));
+        }
         self.services.metrics.held.observe((waited + came.elapsed()).as_secs_f64());
         Ok(Admitted { id, tenant, booking, _running: running })
     }

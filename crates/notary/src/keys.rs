@@ -35,7 +35,7 @@ struct Active {
 
 pub(crate) struct Keys {
     log: LogClient,
-    credentials: Credentials,
+    pub credentials: Credentials,
     metrics: Arc<Metrics>,
     current: watch::Sender<Option<Arc<Active>>>,
     /// Locked for a whole rotation.
@@ -74,6 +74,20 @@ impl Keys {
     /// The name and age of the key that signs.
     pub fn current(&self) -> Option<(KeyId, Duration)> {
         self.current.borrow().as_ref().map(|active| (active.key.id(), active.since.elapsed()))
+    }
+
+    /// Whether there is a key whose certificate doesn't cover a session of this time.
+    pub fn has_lapsed(&self, time_ms: u64) -> bool {
+        self.current.borrow().as_ref().is_some_and(|active| !active.key.certificate().node().covers(time_ms))
+    }
+
+    /// Whether the key carries an earlier lease than the notary has now.
+    fn is_under_old_lease(&self) -> bool {
+        let latest = self.credentials.latest();
+        self.current
+            .borrow()
+            .as_ref()
+            .is_some_and(|active| active.key.certificate().node() != latest.certificate())
     }
 
     /// Returns once the key that signs is another than `known`.
@@ -128,7 +142,7 @@ impl Keys {
             history.spent = active.into_iter().map(|id| (id, None)).collect();
             history.inherited = true;
         }
-        history.pending.get_or_insert_with(|| SigningKey::generate(self.credentials.identity()));
+        history.pending.get_or_insert_with(|| SigningKey::generate(&self.credentials.latest()));
         let key = history.register(&self.log, APPEND_TIME).await?.expect("a key was pending");
         let id = key.id();
 
@@ -161,6 +175,7 @@ impl Keys {
                 }
                 tokio::select! {
                     () = sleep(left.min(RECOUNT)) => {}
+                    () = self.credentials.renewal() => break,
                     () = self.rejected.notified() => break,
                 }
             }
@@ -170,12 +185,15 @@ impl Keys {
     /// Compares the log's record with this process's own, and says whether the key must be replaced early.
     async fn is_replacement_due(&self) -> bool {
         let mut history = self.history.lock().await;
-        if history.pending.is_some() {
+        if history.pending.is_some() || self.is_under_old_lease() {
             return true;
         }
         let Ok(active) = self.log.active_keys(Instant::now() + RETRY).await else { return false };
-        let is_lost = history.current.as_ref().is_some_and(|(id, _)| !active.contains(id));
-        let Ok(count) = self.log.keys_registered(Instant::now() + RETRY).await else { return is_lost };
+        // The log lists no leased notary's keys. Such an identity is new, so its count tells of a loss.
+        let is_leased = self.credentials.certificate().lease().is_some();
+        let is_unlisted = !is_leased && history.current.as_ref().is_some_and(|(id, _)| !active.contains(id));
+        let Ok(count) = self.log.keys_registered(Instant::now() + RETRY).await else { return is_unlisted };
+        let is_lost = is_unlisted || (is_leased && count < history.counted.unwrap_or(1));
         // Whoever else holds the identity must register a key to sign, however briefly, and that shows here.
         let foreign = count.saturating_sub(history.counted.unwrap_or(count));
         if foreign > 0 {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindnotary_log::{EpochMemory, LogClient, LogError};
+use blindnotary_net::lease::Lessee;
 use blindnotary_net::web::Front;
 use blindnotary_net::{Credentials, FileError, ListenError, Lobby, http, listen};
 use blindnotary_trust::Role;
@@ -58,12 +59,23 @@ pub struct Notary {
     config: NotaryConfig,
     listener: TcpListener,
     http: Option<TcpListener>,
+    lessee: Option<Lessee>,
 }
 
 impl Notary {
     /// Reads the credentials and takes the ports, inside a Tokio runtime. The log needn't be up yet.
     pub fn bind(config: NotaryConfig) -> Result<Self, Error> {
         let credentials = Credentials::load(&config.credentials, Role::Notary)?;
+        Self::bind_as(config, credentials)
+    }
+
+    /// Like [`bind`](Self::bind), for a notary that has its identity from a registrar.
+    pub fn bind_leased(config: NotaryConfig, lessee: Lessee) -> Result<Self, Error> {
+        let notary = Self::bind_as(config, lessee.credentials().clone())?;
+        Ok(Self { lessee: Some(lessee), ..notary })
+    }
+
+    fn bind_as(config: NotaryConfig, credentials: Credentials) -> Result<Self, Error> {
         let listener = listen(config.listen)?;
         let http = config.http.map(listen).transpose()?;
 
@@ -90,7 +102,7 @@ impl Notary {
         let door = Door {
             certificate: credentials.certificate().clone(),
             lobby: Lobby::new(LOBBY.min(files / 4)),
-            transport: Transport::new(credentials.identity(), Front::new(&config.web)?),
+            transport: Transport::new(&credentials, Front::new(&config.web)?),
             readiness: Readiness {
                 log: log.clone(),
                 clock: Arc::new(Clock::new(log.clone())),
@@ -110,7 +122,7 @@ impl Notary {
             },
             services: Arc::new(Services { log, keys, compute, room, metrics, draining }),
         };
-        Ok(Self { door, config, listener, http })
+        Ok(Self { door, config, listener, http, lessee: None })
     }
 
     /// A reading of how many sessions it has admitted, which can be taken while it runs.
@@ -121,7 +133,7 @@ impl Notary {
 
     /// Serves until `stop` returns or an operator drains the node, and then until its sessions have ended.
     pub async fn run(self, stop: impl Future<Output = ()>) -> Result<(), Error> {
-        let Self { door, config, listener, http } = self;
+        let Self { door, config, listener, http, lessee } = self;
         let Controls { keys, draining, drained, pending } = door.controls.clone();
         let running = door.running.clone();
         let reporter = Reporter {
@@ -135,6 +147,10 @@ impl Notary {
         tasks.spawn(reporter.keep());
         tasks.spawn(door.services.room.clone().keep());
         tasks.spawn(door.readiness.clock.clone().keep(door.certificate.name().into()));
+        if let Some(lessee) = lessee {
+            let log = door.services.log.clone();
+            tasks.spawn(lessee.keep(move || log.now_ms()));
+        }
         if let Some(listener) = http {
             tasks.spawn(http::serve(listener, routes(&door)));
         }
@@ -174,7 +190,7 @@ fn routes(door: &Door) -> axum::Router {
         let (usage, sessions, waiting, load) = (room.usage(), room.sessions(), room.waiting(), room.load());
         drop(room);
         let key_age = readiness.keys.current().map_or(0.0, |(_, age)| age.as_secs_f64());
-        vec![
+        let mut gauges = vec![
             ("ready", "Whether sessions can start.", u8::from(readiness.ready().is_ok()).into()),
             ("sessions", "Sessions open.", sessions as f64),
             ("lobby", "Connections without a session.", lobby.count() as f64),
@@ -186,7 +202,9 @@ fn routes(door: &Door) -> axum::Router {
             ("memory_use", "The part of the room in memory that is taken.", usage.memory),
             ("sessions_use", "The part of the limit on sessions that is taken.", usage.sessions),
             ("key_age_seconds", "The age of the signing key.", key_age),
-        ]
+        ];
+        gauges.extend(readiness.keys.credentials.lease_gauge(readiness.log.now_ms()));
+        gauges
     });
     let readiness = door.readiness.clone();
     let page = status::page(door.services.log.clone(), door.certificate.cluster().name.clone(), || {

@@ -74,7 +74,7 @@ impl Places {
         match on_refusal {
             OnRefusal::Nothing => None,
             OnRefusal::Issue(holder) => {
-                Some(Box::new(Place::issue(self.credentials.identity(), tenant, &holder, since_ms)))
+                Some(Box::new(Place::issue(&self.credentials.latest(), tenant, &holder, since_ms)))
             }
             OnRefusal::Restore(holder) => {
                 self.used.lock().remove(&(since_ms, holder));

@@ -25,7 +25,7 @@ impl Readiness {
     pub fn check(&self) -> Result<(), Reason> {
         if self.draining.is_cancelled() {
             Err(Reason::Draining)
-        } else if self.log.is_reachable() && self.keys.current().is_some() && self.clock.now_ms().is_some() {
+        } else if self.log.is_reachable() && self.keys.current().is_some() && self.is_certified() {
             Ok(())
         } else {
             Err(Reason::LogUnavailable)
@@ -36,9 +36,17 @@ impl Readiness {
     pub fn ready(&self) -> Result<(), &'static str> {
         self.check().map_err(|why| match why {
             Reason::LogUnavailable if self.doubts_time() => "clock",
+            Reason::LogUnavailable if self.log.now_ms().is_some_and(|now| self.keys.has_lapsed(now)) => {
+                "lease"
+            }
             why => why.label(),
         })?;
         if self.room.lock().is_link_sick() { Err("slow_link") } else { Ok(()) }
+    }
+
+    /// Whether the time is known, and lies within any lease.
+    fn is_certified(&self) -> bool {
+        self.clock.now_ms().is_some_and(|now_ms| !self.keys.has_lapsed(now_ms))
     }
 
     pub fn doubts_time(&self) -> bool {

@@ -67,7 +67,7 @@ pub struct Report {
 
 impl Report {
     /// Reads a report's detail, unless it is from a release with another format.
-    pub(crate) fn parse(detail: &[u8]) -> Option<Self> {
+    pub fn parse(detail: &[u8]) -> Option<Self> {
         serde_json::from_slice(detail).ok().filter(|report: &Self| report.version == VERSION)
     }
 }

@@ -21,9 +21,12 @@ pub struct RelayConfig {
     pub(crate) source: Option<PathBuf>,
     /// The folder with the relay's identity.
     pub credentials: PathBuf,
+    /// A registrar's `HOST:PORT`. With it, `credentials` is a workload's, and each process leases an identity of its own.
+    pub registrar: Option<String>,
     /// Where browsers and operators connect.
     pub listen: SocketAddr,
-    /// The `wss://` URL that others are told to dial.
+    /// The `wss://` URL that others are told to dial. Settings that processes share leave it empty.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub advertise: String,
     /// The log's replicas, as `HOST:PORT`.
     pub replicas: Vec<String>,
@@ -51,6 +54,7 @@ impl RelayConfig {
             version: VERSION,
             source: None,
             credentials: ".".into(),
+            registrar: None,
             listen,
             advertise,
             replicas,
@@ -87,7 +91,9 @@ impl RelayConfig {
     /// Names the first mistake.
     pub fn check(&self) -> Result<(), String> {
         check_replicas(&self.replicas)?;
-        if Endpoint::parse(&self.advertise)?.scheme == Scheme::Tcp {
+        self.registrar.as_deref().map_or(Ok(()), check_address)?;
+        let has_address = self.registrar.is_none() || !self.advertise.is_empty();
+        if has_address && Endpoint::parse(&self.advertise)?.scheme == Scheme::Tcp {
             return Err(format!("a relay's address is a URL, such as wss://{}", self.advertise));
         }
         self.allow

@@ -26,7 +26,7 @@ mod tunnel;
 
 pub use config::RelayConfig;
 pub use limits::Limits;
-pub use node::{Error, run};
+pub use node::{Error, run, run_leased};
 pub use port::Relay;
 #[cfg(feature = "fuzzing")]
 pub use port::read_browser;

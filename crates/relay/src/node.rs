@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use blindnotary_log::{EpochMemory, Load, LogClient, REPORT_INTERVAL};
 use blindnotary_net::control::{self, Command, ControlReply};
+use blindnotary_net::lease::Lessee;
 use blindnotary_net::web::Front;
 use blindnotary_net::{Credentials, Endpoint, FileError, ListenError, http, listen};
 use blindnotary_trust::{Certificate, Role};
@@ -41,21 +42,43 @@ pub enum Error {
 /// Serves until `stop` returns or an operator drains the relay, and then until its tunnels have ended.
 pub async fn run(config: RelayConfig, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let credentials = Credentials::load(&config.credentials, Role::Relay)?;
+    run_as(config, credentials, None, stop).await
+}
+
+/// Like [`run`], for a relay that has its identity from a registrar.
+pub async fn run_leased(
+    config: RelayConfig,
+    lessee: Lessee,
+    stop: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    run_as(config, lessee.credentials().clone(), Some(lessee), stop).await
+}
+
+async fn run_as(
+    config: RelayConfig,
+    credentials: Credentials,
+    lessee: Option<Lessee>,
+    stop: impl Future<Output = ()>,
+) -> Result<(), Error> {
     let epochs = EpochMemory::open(credentials.root(), EpochMemory::places_of_node(&config.credentials));
     let log = LogClient::connect_with(&config.replicas, &credentials, epochs);
     let tickets = Tickets::Logged(credentials.root(), log.clone());
     let (commands, mut calls) = mpsc::channel(WAITING_OPERATORS);
     let relay = Relay {
         front: Front::new(&config.web)?,
-        operators: Some((control::server_config(credentials.identity()).into(), commands)),
+        operators: Some((control::server_config(&credentials).into(), commands)),
         ..Relay::with(Tunnels::new(tickets, servers(&config), limits(&config)))
     };
     let tunnels = relay.tunnels.clone();
     let running = relay.running.clone();
     let mut tasks = JoinSet::new();
     tasks.spawn(relay.serve(listen(config.listen)?));
+    if let Some(lessee) = lessee {
+        let log = log.clone();
+        tasks.spawn(lessee.keep(move || log.now_ms()));
+    }
     if let Some(addr) = config.http {
-        tasks.spawn(http::serve(listen(addr)?, routes(&tunnels)));
+        tasks.spawn(http::serve(listen(addr)?, routes(&tunnels, credentials.clone(), log.clone())));
     }
     tracing::info!(name = credentials.certificate().name(), listen = %config.listen, "starting");
 
@@ -125,18 +148,20 @@ fn limits(config: &RelayConfig) -> Limits {
     }
 }
 
-fn routes(tunnels: &Arc<Tunnels>) -> axum::Router {
+fn routes(tunnels: &Arc<Tunnels>, credentials: Credentials, log: LogClient) -> axum::Router {
     let mut registry = tunnels.metrics.registry();
     let read = tunnels.clone();
     http::register_gauges(&mut registry, move || {
-        vec![
+        let mut gauges = vec![
             ("ready", "Whether browsers are admitted.", u8::from(read.readiness().is_ok()).into()),
             (
                 "max_connections",
                 "The most connections that have shown a ticket.",
                 read.limits.connections as f64,
             ),
-        ]
+        ];
+        gauges.extend(credentials.lease_gauge(log.now_ms()));
+        gauges
     });
     let probed = tunnels.clone();
     http::probes(Arc::new(registry), move || probed.readiness())

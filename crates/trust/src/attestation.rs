@@ -33,8 +33,9 @@ pub struct Attested {
     pub key_id: KeyId,
     /// The name of the notary that signed.
     pub notary: String,
-    /// That notary's identity key, which tells notaries apart.
-    pub notary_key: PublicKey,
+    /// Who answers for the session: the notary's registrar if it has one, and else the notary. Notaries count as
+    /// different only if this differs, since whoever has a registrar's key can be any number of them.
+    pub party: PublicKey,
 }
 
 impl Attestation {
@@ -71,7 +72,7 @@ impl Attestation {
             log_index,
             key_id: self.key.id(),
             notary: self.key.node().name().to_owned(),
-            notary_key: self.key.node().key(),
+            party: self.key.node().lease().map_or(self.key.node().key(), |lease| lease.registrar),
         })
     }
 }

@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine as _};
 use serde::{Deserialize, Serialize};
 
 use crate::fixed::fixed_bytes;
-use crate::{Error, PublicKey, Role, Roster, SecretKey, Signature, canonical};
+use crate::{Error, Lease, PublicKey, Role, Roster, SecretKey, Signature, canonical};
 
 /// The public key that a whole fleet chains to.
 pub type RootKey = PublicKey;
@@ -27,7 +27,7 @@ impl FromStr for Role {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let role = Self::ALL.into_iter().find(|role| role.as_str() == text);
-        role.ok_or(Error::Invalid("a role is notary, replica, relay, operator or ticket-issuer"))
+        role.ok_or(Error::Invalid("a role is notary, replica, relay, registrar, operator or ticket-issuer"))
     }
 }
 
@@ -49,47 +49,62 @@ impl Cluster {
     }
 }
 
-/// The root's statement that a key holds a role in a fleet.
+/// The root's statement that a key holds a role in a fleet, or a registrar's under a [`Lease`].
 ///
 /// Its text form (`Display`, `FromStr`) is unpadded base64url of a version byte and the canonical encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {
-    subject: Subject,
-    signature: Signature,
+    pub(crate) subject: Subject,
+    pub(crate) signature: Signature,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Subject {
-    cluster: Cluster,
-    name: String,
-    role: Role,
-    tenure: Tenure,
-    key: PublicKey,
+pub(crate) struct Subject {
+    pub cluster: Cluster,
+    pub name: String,
+    pub role: Role,
+    pub tenure: Tenure,
+    pub key: PublicKey,
 }
 
 /// The terms on which a key holds its role. The first two are encoded as the optional seat of releases up to 0.4.0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-enum Tenure {
+pub(crate) enum Tenure {
     Unseated,
     FoundingSeat(u8),
     Seat(Roster, u8),
+    /// It may ask this registrar for leases in this role.
+    Workload {
+        registrar: PublicKey,
+        role: Role,
+    },
+    Leased(Box<Lease>),
 }
 
 impl Subject {
-    /// What the root signs.
-    fn message(&self) -> Vec<u8> {
+    pub fn sign(self, issuer: &SecretKey) -> Certificate {
+        Certificate { signature: issuer.sign(&self.message()), subject: self }
+    }
+
+    /// What its issuer signs.
+    pub fn message(&self) -> Vec<u8> {
         canonical::labelled("node certificate v1", self)
     }
 }
 
 impl Certificate {
-    /// Checks that `root` issued this certificate, for any role.
+    /// Checks that `root` issued this certificate, itself or through a registrar, for any role. A lease's dates
+    /// are checked by [`covers`](Self::covers).
     pub fn verify_issuer(&self, root: &RootKey) -> Result<(), Error> {
         if self.subject.cluster.root != *root {
             return Err(Error::ForeignRoot);
         }
-        root.verify("node certificate", &self.subject.message(), &self.signature)
+        let issuer = match self.lease() {
+            Some(lease) => lease.verify(root, &self.subject).map(|()| &lease.registrar)?,
+            None => root,
+        };
+        issuer.verify("node certificate", &self.subject.message(), &self.signature)
     }
 
     /// Checks that `root` issued this certificate, for `role`.
@@ -129,6 +144,22 @@ impl Certificate {
             Tenure::Seat(roster, _) => roster,
             _ => Roster::FOUNDING,
         }
+    }
+
+    /// Its terms, if a registrar signed it.
+    pub fn lease(&self) -> Option<&Lease> {
+        if let Tenure::Leased(lease) = &self.subject.tenure { Some(lease) } else { None }
+    }
+
+    /// Whether it holds at this time. One that the root signed always does.
+    pub fn covers(&self, time_ms: u64) -> bool {
+        self.lease().is_none_or(|lease| lease.covers(time_ms))
+    }
+
+    /// The keys whose revocation reaches it: its own, and a lease's workload credential and registrar.
+    pub fn chain(&self) -> impl Iterator<Item = PublicKey> {
+        let above = self.lease().into_iter().flat_map(|lease| [lease.workload, lease.registrar]);
+        [self.key()].into_iter().chain(above)
     }
 
     /// The node's identity key.
@@ -219,6 +250,9 @@ impl Root {
         key: PublicKey,
     ) -> Result<Certificate, Error> {
         check_name("node", name)?;
+        if role == Role::Workload {
+            return Err(Error::Invalid("a workload credential needs a registrar"));
+        }
         if (role == Role::Replica) != seat.is_some() {
             return Err(Error::Invalid("a replica needs a seat, and no other role has one"));
         }
@@ -232,7 +266,7 @@ impl Root {
         };
         let cluster = Cluster { replicas, ..self.cluster.clone() };
         let subject = Subject { cluster, name: name.to_owned(), role, tenure, key };
-        Ok(Certificate { signature: self.secret.sign(&subject.message()), subject })
+        Ok(subject.sign(&self.secret))
     }
 
     /// Makes a key and certifies it.
@@ -264,6 +298,16 @@ impl Identity {
             return Err(Error::Invalid("the certificate is for another private key"));
         }
         Ok(Self { secret, certificate })
+    }
+
+    /// The same node under another lease, which may differ from its present one only in its dates.
+    pub fn renewed(&self, next: Certificate) -> Result<Self, Error> {
+        let own = &self.certificate;
+        next.verify(&self.root(), own.role())?;
+        if next.name() != own.name() || !next.chain().eq(own.chain()) {
+            return Err(Error::Invalid("the lease is for another node"));
+        }
+        Ok(Self { secret: self.secret.duplicate(), certificate: next })
     }
 
     /// The certificate.

@@ -48,6 +48,9 @@ pub enum Error {
     /// A notary signed for a session id that it did not mint.
     #[error("the session was admitted by another notary than the one that signed")]
     ForeignSession,
+    /// A leased notary signed for a session outside its lease's dates.
+    #[error("the session lies outside the dates of its notary's certificate")]
+    OutsideLease,
     /// The root has withdrawn a signer's authority.
     #[error("{name} is {scope}")]
     Revoked {

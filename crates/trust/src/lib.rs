@@ -4,7 +4,8 @@
 //! Root ── Certificate ─┬─ notary ── KeyCertificate ── signs an attestation Entry
 //!                      ├─ replica ── Cosignature on a Checkpoint ── Receipt for an Entry
 //!                      ├─ ticket issuer ── Ticket, Ask
-//!                      └─ operator, relay
+//!                      ├─ registrar ── Lease, which certifies a notary or a relay for a while
+//!                      └─ operator, relay, workload
 //! ```
 //!
 //! Everything chains to one [`RootKey`]. Decoding a value proves nothing about it: call its `verify`.
@@ -24,6 +25,7 @@ mod fixed;
 mod gone;
 mod jwt;
 mod key;
+mod lease;
 mod loss;
 mod origin;
 mod place;
@@ -51,6 +53,7 @@ pub use epoch::{Epoch, EpochId, EpochStart, FolderNonce, Pledge, PledgedEpoch, R
 pub use error::Error;
 pub use gone::{GoneSeats, GoneWord, StartNonce};
 pub use key::{PublicKey, SecretKey, Signature};
+pub use lease::{LEASE_BACKDATING, Lease, MAX_LEASE, registrar_in};
 pub use loss::{Loss, LossCause, LostEntry, LostSignature, Recovered};
 pub use origin::Origin;
 pub use place::{PLACE_LIFETIME_MS, Place, PlaceClaim};

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attestation, Digest, Endorsement, Entry, Error, KeyCertificate, Revocation, Root, RootKey, SessionId,
-    Signature, canonical,
+    Attestation, Digest, Endorsement, Entry, Error, KeyCertificate, PublicKey, Revocation, Root, RootKey,
+    SessionId, Signature, canonical,
 };
 
 const LABEL: &str = "recovered entry v1";
@@ -92,8 +92,13 @@ impl LostEntry {
     /// which alone proves nothing, as the first.
     pub fn is_voided_by(&self, revocation: &Revocation) -> bool {
         let index = self.signed.as_ref().map_or(0, |signed| signed.former_index.unwrap_or(u64::MAX));
-        revocation.voids(revocation.key, self.session, index)
-            && self.session.node() == revocation.key.node_id()
+        revocation.voids(revocation.key, self.session, index) && self.rests_on(revocation.key)
+    }
+
+    /// Whether `key` is its notary's or, of an attestation, in that notary's [chain](crate::Certificate::chain).
+    pub fn rests_on(&self, key: PublicKey) -> bool {
+        let mut chain = self.signed.iter().flat_map(|signed| signed.key.node().chain());
+        self.session.node() == key.node_id() || chain.any(|above| above == key)
     }
 }
 

@@ -61,7 +61,8 @@ impl PlaceClaim {
             place.issuer.key().verify("place", &message, &place.signature)?;
             place.issuer.verify(root, Role::Notary)
         };
-        (now_ms.abs_diff(place.since_ms) < PLACE_LIFETIME_MS && check().is_ok()).then_some(place)
+        let is_fresh = now_ms.abs_diff(place.since_ms) < PLACE_LIFETIME_MS;
+        (is_fresh && place.issuer.covers(place.since_ms) && check().is_ok()).then_some(place)
     }
 }
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// The job for which the root certified a key.
+/// The job for which a key is certified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Role {
@@ -18,11 +18,23 @@ pub enum Role {
     TicketIssuer,
     /// Carries browsers' connections to servers.
     Relay,
+    /// Gives [leases](crate::Lease) to notaries and relays.
+    Registrar,
+    /// Asks one registrar for leases.
+    Workload,
 }
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 5] = [Self::Notary, Self::Replica, Self::Operator, Self::TicketIssuer, Self::Relay];
+    pub const ALL: [Self; 7] = [
+        Self::Notary,
+        Self::Replica,
+        Self::Operator,
+        Self::TicketIssuer,
+        Self::Relay,
+        Self::Registrar,
+        Self::Workload,
+    ];
 
     /// The role's name on command lines and in files.
     pub fn as_str(self) -> &'static str {
@@ -32,6 +44,8 @@ impl Role {
             Self::Operator => "operator",
             Self::TicketIssuer => "ticket-issuer",
             Self::Relay => "relay",
+            Self::Registrar => "registrar",
+            Self::Workload => "workload",
         }
     }
 }

@@ -28,7 +28,7 @@ impl KeyCertificate {
         self.node.key().verify("signing key", &key_message(&self.node, &self.key), &self.signature)
     }
 
-    /// Checks this key's signature on an attestation, and that its notary minted the session id.
+    /// Checks this key's signature on an attestation, and that its notary minted the session id while it was certified.
     /// The key's own chain is checked by [`verify`](Self::verify).
     pub fn verify_attestation(
         &self,
@@ -38,6 +38,9 @@ impl KeyCertificate {
     ) -> Result<(), Error> {
         if session.node() != self.node.node_id() {
             return Err(Error::ForeignSession);
+        }
+        if !self.node.covers(session.time_ms()) {
+            return Err(Error::OutsideLease);
         }
         self.key.verify("attestation", &attestation_message(session, digest, *key_digest), signature)
     }

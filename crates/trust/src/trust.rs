@@ -236,12 +236,12 @@ impl Trust {
 
     /// Checks that `member` isn't revoked in any way.
     pub fn check_standing(&self, member: &Certificate) -> Result<(), Error> {
-        self.unless_revoked(|revocation| revocation.key == member.key())
+        self.unless_revoked(|revocation| member.chain().any(|key| key == revocation.key))
     }
 
     /// Checks that `member`'s signature on `session`, logged at `index`, still counts.
     pub fn check_signer(&self, member: &Certificate, session: SessionId, index: u64) -> Result<(), Error> {
-        self.unless_revoked(|revocation| revocation.voids(member.key(), session, index))
+        self.unless_revoked(|revocation| member.chain().any(|key| revocation.voids(key, session, index)))
     }
 
     fn unless_revoked(&self, applies: impl Fn(&&Revocation) -> bool) -> Result<(), Error> {

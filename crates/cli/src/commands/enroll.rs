@@ -18,7 +18,7 @@ use crate::{failure::Failure, output::Output};
 pub struct Args {
     #[command(flatten)]
     location: Location,
-    /// notary, replica, relay, operator or ticket-issuer
+    /// notary, replica, relay, registrar, operator or ticket-issuer
     #[arg(long)]
     role: Role,
     /// A name that no earlier member has had
@@ -28,8 +28,11 @@ pub struct Args {
     #[arg(long, required_if_eq("role", "replica"))]
     seat: Option<u8>,
     /// What others dial to reach the node: HOST:PORT, or for browsers wss://HOST [default for a replica: its seat's address]
-    #[arg(long, value_parser = endpoint, required_if_eq_any([("role", "notary"), ("role", "relay")]))]
+    #[arg(long, value_parser = endpoint, required_if_eq("role", "registrar"))]
     addr: Option<String>,
+    /// Write one credential and configuration for any number of notaries or relays, which this registrar certifies as they start
+    #[arg(long, value_name = "NAME", requires = "listen")]
+    registrar: Option<String>,
     /// Where the node is, such as eu-west. Borrowers prefer notaries and relays of the nearest region
     #[arg(long, value_name = "NAME", value_parser = region)]
     region: Option<String>,
@@ -74,8 +77,22 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     if args.bandwidth_mbit.is_some() && args.role != Role::Notary {
         return Err(Failure::usage("only a notary has --bandwidth-mbit"));
     }
-    let place =
-        |addr| Placement { addr, region: args.region, listen: args.listen, http: args.http, data_dir, web };
+    let is_leasable = matches!(args.role, Role::Notary | Role::Relay);
+    if args.role == Role::Workload || (args.registrar.is_some() && !is_leasable) {
+        return Err(Failure::usage("a workload is enrolled with --registrar, and --role notary or relay"));
+    }
+    if is_leasable && args.addr.is_none() && args.registrar.is_none() {
+        return Err(Failure::usage(format!("a {} needs --addr, or --registrar", args.role)));
+    }
+    let place = |addr| Placement {
+        addr,
+        region: args.region,
+        listen: args.listen,
+        http: args.http,
+        data_dir,
+        web,
+        registrar: args.registrar,
+    };
     let is_wss = args.addr.as_ref().is_some_and(|addr| addr.starts_with("wss://"));
     if is_wss && !serves_tls {
         return Err(Failure::usage(
@@ -83,11 +100,12 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         ));
     }
     let member = match (args.role, args.seat, args.addr) {
-        (Role::Notary, None, Some(addr)) if args.data_dir.is_none() => {
-            Member::Notary(place(addr), args.bandwidth_mbit.or_else(|| ask_for_bandwidth(output)))
-        }
-        (Role::Relay, None, Some(addr)) if args.data_dir.is_none() => {
-            Member::Relay(place(addr), args.servers)
+        (Role::Notary, None, addr) if args.data_dir.is_none() => Member::Notary(
+            place(addr.unwrap_or_default()),
+            args.bandwidth_mbit.or_else(|| ask_for_bandwidth(output)),
+        ),
+        (Role::Relay, None, addr) if args.data_dir.is_none() => {
+            Member::Relay(place(addr.unwrap_or_default()), args.servers)
         }
         (Role::Replica, Some(seat), addr) => {
             let seats = &authority.fleet.replicas;
@@ -96,6 +114,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             };
             Member::Replica { seat, placement: place(addr.unwrap_or_else(|| present.clone())) }
         }
+        (Role::Registrar, None, Some(addr)) if args.data_dir.is_none() => Member::Registrar(place(addr)),
         (Role::Operator, None, None) if !placed => Member::Operator,
         (Role::TicketIssuer, None, None) if !placed => Member::TicketIssuer,
         _ => {

@@ -18,6 +18,7 @@ mod probe;
 mod cluster;
 mod enroll;
 mod init;
+mod registrar;
 mod restore;
 mod revoke;
 mod ticket;
@@ -72,6 +73,7 @@ commands! {
     Cluster => cluster,
     Init => init,
     Enroll => enroll,
+    Registrar => registrar,
     Ticket => ticket,
     Revoke => revoke,
     Restore => restore,

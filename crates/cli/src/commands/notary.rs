@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 
 use blindnotary_notary::{Error, Notary, NotaryConfig};
+use blindnotary_trust::Role;
 
 use crate::failure::{Failure, Party};
+use crate::joining::OwnArgs;
 use crate::output::Output;
 use crate::{heap, service};
 
@@ -16,11 +18,14 @@ pub struct Args {
     /// The node's settings, as `enroll` wrote them
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    #[command(flatten)]
+    own: OwnArgs,
 }
 
 pub fn run(args: Args, _: &Output) -> Result<(), Failure> {
     service::harden()?;
-    let config = NotaryConfig::load(&args.config).map_err(|error| Failure::local("config", error))?;
+    let mut config = NotaryConfig::load(&args.config).map_err(|error| Failure::local("config", error))?;
+    args.own.place(&mut config.advertise, config.listen)?;
     let _logs = service::init_logs()?;
     // These threads only move bytes and check signatures. Sessions compute on others.
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -29,8 +34,15 @@ pub fn run(args: Args, _: &Output) -> Result<(), Failure> {
         .enable_all()
         .build()
         .map_err(|error| failure(Error::Threads(error)))?;
-    let result = runtime.block_on(service::drain_on_signal(async |stop| {
-        let notary = Notary::bind(config).map_err(failure)?;
+    let result = runtime.block_on(service::drain_on_signal(async |mut stop| {
+        let lessee = tokio::select! {
+            lessee = args.own.join(&config.credentials, config.registrar.as_deref(), Role::Notary) => lessee?,
+            () = &mut stop => return Ok(()),
+        };
+        let notary = match lessee {
+            Some(lessee) => Notary::bind_leased(config, lessee).map_err(failure)?,
+            None => Notary::bind(config).map_err(failure)?,
+        };
         heap::follow(notary.admitted()).map_err(|error| failure(Error::Threads(error)))?;
         notary.run(stop).await.map_err(failure)
     }));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blindnotary_log::{LogClient, LogError, Reader, Seat, Status};
 use blindnotary_net::FleetDir;
-use blindnotary_trust::{Certificate, Entry, PublicKey, Revocation, Role, Scope, Trust};
+use blindnotary_trust::{Certificate, Entry, PublicKey, Revocation, Role, Scope, Trust, registrar_in};
 use clap::ArgGroup;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use serde_json::json;
@@ -78,7 +78,9 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         trust.revocations().iter().map(|it| format!("{} is {}.\n", it.name, it.scope)).collect();
     // A replica's address stays, since its place in the list is its seat.
     let named = fleet.certificates(|member| args.name.as_deref() == Some(member.name()));
-    let address = if named.iter().any(|member| matches!(member.role(), Role::Notary | Role::Relay)) {
+    let is_listed =
+        |it: &Certificate| matches!(it.role(), Role::Notary | Role::Relay) && it.lease().is_none();
+    let address = if named.iter().any(is_listed) {
         " Take its address out of fleet.toml, unless another node now has it."
     } else {
         ""
@@ -294,7 +296,9 @@ async fn check_names(
     revocations: &[Revocation],
     barred: &HashSet<PublicKey>,
 ) -> Result<(), Failure> {
-    let revoked: BTreeSet<_> = revocations.iter().map(|revocation| &revocation.name).collect();
+    // A leased name is rightly given again, to the process that starts in a revoked one's place.
+    let names = revocations.iter().map(|revocation| &revocation.name);
+    let revoked: BTreeSet<_> = names.filter(|name| registrar_in(name).is_none()).collect();
     recover_running(fleet, log).await?;
     let check = async |name: &String| {
         let members = recover_members(fleet, log, name).await?;

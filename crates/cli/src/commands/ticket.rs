@@ -1,14 +1,21 @@
 //! `blindnotary ticket`
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use blindnotary_net::{Credentials, FleetDir};
+use blindnotary_log::LogClient;
+use blindnotary_net::{Credentials, Endpoint, FleetDir, check_region};
+use blindnotary_notary::Report;
 use blindnotary_trust::Role;
 use serde_json::json;
+use tokio::time::Instant;
 
 use crate::deploy::authority::{TRUST_FILE, read_trust};
-use crate::{deploy, failure::Failure, files, output::Output};
+use crate::{deploy, failure::Failure, files, operator::log_failure, output::Output};
+
+/// How long the log may take to say who is in service. It outlasts an election and a round of reports.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Sign a ticket that admits a tenant's borrowers, and print it or write a client.toml that holds it
 #[derive(clap::Args)]
@@ -28,10 +35,13 @@ pub struct Args {
     /// Write a borrower's client.toml here instead of printing the ticket
     #[arg(short, long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// List every enrolled notary and relay, without asking the log which are in service
+    #[arg(long, requires = "output")]
+    offline: bool,
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
-    let fleet = FleetDir::load(&args.dir)?;
+    let mut fleet = FleetDir::load(&args.dir)?;
     let issuer =
         args.issuer.map_or_else(|| fleet.issuer(), |dir| Credentials::load(&dir, Role::TicketIssuer))?;
     if issuer.root() != fleet.root {
@@ -50,9 +60,38 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let Some(path) = args.output else {
         return output.result(&json!({ "ticket": ticket }), &ticket);
     };
+    if !args.offline
+        && let Err(failure) = crate::block_on(list_those_in_service(&mut fleet))
+    {
+        if fleet.notaries.is_empty() && !fleet.registrars.is_empty() {
+            return Err(failure);
+        }
+        output.note(format_args!("Listing every enrolled node, in service or not: {}.", failure.message));
+    }
     if fleet.notaries.is_empty() {
-        return Err(Failure::usage("a client.toml needs a notary to start from; enroll one first"));
+        return Err(Failure::usage(
+            "a client.toml needs a notary to start from; enroll one first, or start one",
+        ));
     }
     files::write_secret(&path, deploy::client_config(&fleet, &fleet.notaries, ticket).as_bytes())?;
     output.result(&json!({ "config": path.to_string_lossy() }), format_args!("Wrote {}.", path.display()))
+}
+
+/// Puts the nodes that take borrowers now in place of the enrolled ones. If a role has none, its enrolled ones stay.
+async fn list_those_in_service(fleet: &mut FleetDir) -> Result<(), Failure> {
+    let log = LogClient::anonymous(&fleet.replicas, crate::memory::fleets_epochs(fleet));
+    let mut live = log.notaries(Instant::now() + PATIENCE).await.map_err(log_failure)?;
+    live.retain(|node| node.load.accepting && Endpoint::parse(&node.load.address).is_ok());
+    for (role, listed) in [(Role::Notary, &mut fleet.notaries), (Role::Relay, &mut fleet.relays)] {
+        let of_role = live.iter().filter(|node| node.role == role);
+        let addresses: BTreeSet<_> = of_role.map(|node| node.load.address.clone()).collect();
+        if !addresses.is_empty() {
+            *listed = addresses.into_iter().collect();
+        }
+    }
+    for node in live {
+        let region = Report::parse(&node.load.detail).and_then(|report| report.region);
+        fleet.regions.extend(region.filter(|it| check_region(it).is_ok()).map(|it| (node.load.address, it)));
+    }
+    Ok(())
 }

@@ -16,11 +16,12 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use blindnotary_log::ReplicaConfig;
+use blindnotary_net::lease::RegistrarConfig;
 use blindnotary_net::web::WebSettings;
 use blindnotary_net::{Credentials, Endpoint, FileError, FleetDir, disk};
 use blindnotary_notary::NotaryConfig;
 use blindnotary_relay::RelayConfig;
-use blindnotary_trust::{Certificate, Role, Root, Scope, SecretKey, Trust};
+use blindnotary_trust::{Certificate, Identity, Role, Root, Scope, SecretKey, Trust};
 
 use super::AllowArgs;
 use crate::{failure::Failure, files};
@@ -65,7 +66,7 @@ impl Location {
 
 /// How a node is to run.
 pub struct Placement {
-    /// What others dial.
+    /// What others dial. It is empty if each process of a workload has its own.
     pub addr: String,
     pub region: Option<String>,
     /// By default, `addr`'s port on every interface.
@@ -74,6 +75,8 @@ pub struct Placement {
     /// Absolute, or relative to the node's folder.
     pub data_dir: PathBuf,
     pub web: WebSettings,
+    /// The name of the registrar that is to certify its processes, if it is a workload.
+    pub registrar: Option<String>,
 }
 
 /// What is being enrolled.
@@ -85,6 +88,7 @@ pub enum Member {
         seat: u8,
         placement: Placement,
     },
+    Registrar(Placement),
     Operator,
     TicketIssuer,
 }
@@ -154,7 +158,13 @@ impl Authority {
     /// Makes a member's credentials, and a node's configuration, in `DIR/nodes/NAME`, which it returns.
     pub fn enroll(&mut self, name: &str, member: Member) -> Result<PathBuf, Failure> {
         let mut fleet = self.fleet.clone();
+        let registrar = match &member {
+            Member::Notary(at, _) | Member::Relay(at, _) => at.registrar.as_deref(),
+            _ => None,
+        };
+        let (registrar, registrar_addr) = registrar.map(|name| self.registrar(name)).transpose()?.unzip();
         if let Member::Notary(at, _) | Member::Relay(at, _) | Member::Replica { placement: at, .. } = &member
+            && !at.addr.is_empty()
         {
             fleet.regions.remove(&at.addr);
             fleet.regions.extend(at.region.clone().map(|region| (at.addr.clone(), region)));
@@ -162,13 +172,20 @@ impl Authority {
         let (role, seat, config) = match member {
             Member::Operator => (Role::Operator, None, None),
             Member::TicketIssuer => (Role::TicketIssuer, None, None),
+            Member::Registrar(at) => {
+                fleet.registrars.insert(name.to_owned(), address(&at.addr).map_err(Failure::usage)?);
+                let mut config = RegistrarConfig::new(at.listen());
+                config.http = at.http;
+                (Role::Registrar, None, Some(config.to_toml()))
+            }
             Member::Notary(at, bandwidth_mbit) => {
                 let mut config = NotaryConfig::new(".", at.listen(), &at.addr, fleet.replicas.clone());
                 config.region = at.region;
                 config.bandwidth_mbit = bandwidth_mbit;
                 config.http = at.http;
                 config.web = at.web;
-                if !fleet.notaries.contains(&at.addr) {
+                config.registrar = registrar_addr;
+                if !at.addr.is_empty() && !fleet.notaries.contains(&at.addr) {
                     fleet.notaries.push(at.addr);
                 }
                 (Role::Notary, None, Some(config.to_toml()))
@@ -177,8 +194,9 @@ impl Authority {
                 let mut config = RelayConfig::new(at.listen(), at.addr.clone(), fleet.replicas.clone());
                 config.http = at.http;
                 config.web = at.web;
+                config.registrar = registrar_addr;
                 servers.apply(&mut config)?;
-                if !fleet.relays.contains(&at.addr) {
+                if !at.addr.is_empty() && !fleet.relays.contains(&at.addr) {
                     fleet.relays.push(at.addr);
                 }
                 (Role::Relay, None, Some(config.to_toml()))
@@ -206,7 +224,12 @@ impl Authority {
             return Err(name_taken(name));
         }
         let out = node_dir(fleet.path(), name);
-        self.issue(name, role, seat, &out)?;
+        match registrar {
+            Some(registrar) => {
+                self.keep(self.root.enroll_workload(name, role, &registrar).map_err(Failure::usage)?, &out)?
+            }
+            None => self.issue(name, role, seat, &out)?,
+        }
         fleet.save()?;
         self.fleet = fleet;
         if let Some(config) = config {
@@ -231,9 +254,25 @@ impl Authority {
         Ok(write_trust(&self.fleet, trust)?)
     }
 
-    /// The record comes first, so that a crash never leaves a certificate that can't be revoked.
+    /// The certificate and the address of the registrar called `name`.
+    fn registrar(&self, name: &str) -> Result<(Certificate, String), Failure> {
+        let unknown =
+            || Failure::local("unknown_node", format!("no registrar called {name} was enrolled here"));
+        let addr = self.fleet.registrars.get(name).ok_or_else(unknown)?;
+        let certificate = Credentials::read_certificate(&record(&self.fleet, name))?;
+        read_trust(&self.fleet)?
+            .check_standing(&certificate)
+            .map_err(|error| Failure::local("revoked", error))?;
+        Ok((certificate, addr.clone()))
+    }
+
     fn issue(&self, name: &str, role: Role, seat: Option<u8>, out: &Path) -> Result<(), Failure> {
-        let identity = self.root.enroll(name, role, seat).map_err(Failure::usage)?;
+        self.keep(self.root.enroll(name, role, seat).map_err(Failure::usage)?, out)
+    }
+
+    /// The record comes first, so that a crash never leaves a certificate that can't be revoked.
+    fn keep(&self, identity: Identity, out: &Path) -> Result<(), Failure> {
+        let name = identity.certificate().name();
         let record = record(&self.fleet, name);
         if record.exists() {
             return Err(name_taken(name));

@@ -13,6 +13,7 @@ mod curl;
 mod examples;
 mod failover;
 mod flow;
+mod leases;
 mod liar;
 mod library;
 mod logins;

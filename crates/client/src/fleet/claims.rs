@@ -8,6 +8,7 @@ use std::{
     },
 };
 
+use blindnotary_trust::registrar_in;
 use parking_lot::{Mutex, MutexGuard};
 
 /// For each of a session's requests, the names of the notaries that are serving it, or have served it. Clones
@@ -55,6 +56,7 @@ impl Claims {
 
     /// There is none if another fetch of any of the requests has this notary. One task makes all of a proof's claims.
     pub fn claim(self, name: &str) -> Option<Claim> {
+        let name = party(name);
         if !self.holds().all(|holds| self.is_free(name, &holds)) {
             return None;
         }
@@ -66,6 +68,7 @@ impl Claims {
 
     /// Ends a hold on this notary, also one that was kept, since its session is being replaced.
     pub fn release(&self, name: &str) {
+        let name = party(name);
         for mut holds in self.holds() {
             if let Some(at) = holds.iter().position(|(held, _)| held == name) {
                 holds.remove(at);
@@ -88,6 +91,11 @@ impl Claims {
     fn holds(&self) -> impl Iterator<Item = MutexGuard<'_, Holds>> {
         self.holds.iter().map(|names| names.lock())
     }
+}
+
+/// A verifier counts all of one registrar's notaries as one.
+fn party(notary: &str) -> &str {
+    registrar_in(notary).unwrap_or(notary)
 }
 
 impl Claim {

@@ -84,7 +84,8 @@ impl Asking {
         }
         let Some(claim) = roster.siblings.clone().unwrap_or_default().claim(&peer.name) else {
             roster.chooser.failed(&peer.address, now);
-            let message = "the template asks for more different notaries than the fleet has in service";
+            let message = "the template asks for more different notaries than the fleet has in service \
+                           (all of one registrar's count as one)";
             roster.note_failure(Error::new(Kind::TooFewNotaries, Party::Notary, message).transient());
             return Some(Answer::None);
         };

@@ -149,7 +149,7 @@ impl Tracker {
     }
 
     pub fn is_revoked(&self, node: &Certificate) -> bool {
-        self.revoked.lock().contains(node.key())
+        node.chain().any(|key| self.revoked.lock().contains(key))
     }
 
     /// Whether the replica at the end of `route` is revoked.

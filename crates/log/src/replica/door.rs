@@ -1,6 +1,11 @@
 //! Accepts connections, and bounds their number without ever locking a newcomer out.
 
-use std::{collections::HashMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    io,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use blindnotary_net::{Acceptor, Credentials, Lobby, Origin, open_file_limit, tls::Clients};
 use blindnotary_trust::{Certificate, NodeId, Role};
@@ -16,6 +21,7 @@ use super::requests::Desk;
 use crate::{
     epochs::Greeting,
     error::ReplicaError,
+    judge::ID_LIFETIME,
     platform::{Listener, Socket},
     rpc,
 };
@@ -34,6 +40,8 @@ const FEWEST_FILES: usize = 1024;
 const MOST_SOCKETS: usize = 1 << 16;
 /// Room for connections that have been turned out, and are about to close.
 const LEAVING: usize = 32;
+/// How often an open connection's lease is held against log time.
+const LEASE_CHECK: Duration = Duration::from_secs(60);
 
 struct Door {
     acceptor: Acceptor,
@@ -42,7 +50,7 @@ struct Door {
     unfinished: Lobby,
     /// Every connection that has finished its handshake.
     finished: Lobby,
-    callers: Mutex<HashMap<Option<NodeId>, Lobby>>,
+    callers: Mutex<HashMap<Option<NodeId>, Weak<Lobby>>>,
 }
 
 pub(super) fn check_file_limit() -> Result<(), ReplicaError> {
@@ -86,6 +94,10 @@ fn crowded() -> io::Error {
     io::Error::other("its place went to a newer connection")
 }
 
+fn lapsed() -> io::Error {
+    io::Error::other("its lease has run out")
+}
+
 impl Door {
     async fn serve(self: Arc<Self>, socket: Socket, origin: Origin) -> io::Result<()> {
         let (place, lost) = self.unfinished.enter(origin);
@@ -93,6 +105,9 @@ impl Door {
             accepted = timeout(rpc::HANDSHAKE_TIME, self.acceptor.secure(socket)) => accepted??,
             () = lost => return Err(crowded()),
         };
+        if self.time_left(caller.as_ref()) == Some(Duration::ZERO) {
+            return Err(lapsed());
+        }
         rpc::greet(&mut stream, &self.greeting).await?;
         drop(place);
         let (limit, calls) = match caller.as_ref().map(Certificate::role) {
@@ -101,7 +116,7 @@ impl Door {
             None => (MAX_REQUEST, ANONYMOUS_CALLS),
         };
         let node = caller.as_ref().map(Certificate::node_id);
-        let lobby = self.callers.lock().entry(node).or_insert_with(|| Lobby::new(PER_CALLER)).clone();
+        let lobby = self.lobby_of(node);
         let caller = caller.map(Arc::new);
         let used = Notify::new();
         let served = rpc::serve(stream, limit, calls, |request| {
@@ -111,6 +126,38 @@ impl Door {
         tokio::select! {
             ended = served => ended,
             () = stay([&lobby, &self.finished], origin, &used) => Err(crowded()),
+            () = self.lapse(caller.as_deref()) => Err(lapsed()),
+        }
+    }
+
+    /// One caller's connections. Callers that have none left are forgotten before the table grows.
+    fn lobby_of(&self, node: Option<NodeId>) -> Arc<Lobby> {
+        let mut callers = self.callers.lock();
+        if let Some(lobby) = callers.get(&node).and_then(Weak::upgrade) {
+            return lobby;
+        }
+        if callers.len() == callers.capacity() {
+            callers.retain(|_, lobby| lobby.strong_count() > 0);
+        }
+        let lobby = Arc::new(Lobby::new(PER_CALLER));
+        callers.insert(node, Arc::downgrade(&lobby));
+        lobby
+    }
+
+    /// How long a leased caller is still heard: until the last session that its lease covers can't be logged.
+    fn time_left(&self, caller: Option<&Certificate>) -> Option<Duration> {
+        let lease = caller?.lease()?;
+        Some(lease.left(self.desk.time_ms().saturating_sub(ID_LIFETIME.as_millis() as u64)))
+    }
+
+    /// Returns when the caller's time is up. One that has renewed its lease then dials again, and shows the new one.
+    async fn lapse(&self, caller: Option<&Certificate>) {
+        loop {
+            match self.time_left(caller) {
+                None => std::future::pending().await,
+                Some(Duration::ZERO) => return,
+                Some(left) => sleep(left.min(LEASE_CHECK)).await,
+            }
         }
     }
 }

@@ -81,10 +81,15 @@ impl Desk {
         })
     }
 
+    /// Log time, as this replica knows it.
+    pub fn time_ms(&self) -> u64 {
+        self.core.status().time_ms
+    }
+
     /// The caller, if it has a certificate in good standing.
     fn member<'a>(&self, caller: Option<&'a Certificate>) -> Result<&'a Certificate, Refusal> {
         match caller {
-            Some(caller) if self.core.ledger.is_revoked(caller.key()) => Err(Refusal::Revoked),
+            Some(caller) if self.core.ledger.shuts_out(caller) => Err(Refusal::Revoked),
             caller => caller.ok_or(Refusal::NotYours),
         }
     }
@@ -328,7 +333,8 @@ impl Desk {
         let member = self.member(caller);
         let allowed = match &entry {
             Entry::Commitment { session, .. } | Entry::Attestation { session, .. } => owns(member?, session),
-            Entry::KeyRegistered(key) => key.node() == member?,
+            // The connection may be older than the key's lease.
+            Entry::KeyRegistered(key) => key.node().chain().eq(member?.chain()),
             &Entry::KeyRetired { key_id } => {
                 let caller = member?;
                 let find = move |ledger: &Ledger| ledger.key(key_id);
@@ -349,7 +355,11 @@ impl Desk {
             return Err(Refusal::NotYours.into());
         }
         check_form(&entry, &core.credentials.root())?;
-        if matches!(entry, Entry::Attestation { signature, .. } if signature.key_digest.is_some()) {
+        // Leases came with the same level as key digests.
+        let is_leased = matches!(&entry, Entry::KeyRegistered(key) if key.node().lease().is_some());
+        if is_leased
+            || matches!(entry, Entry::Attestation { signature, .. } if signature.key_digest.is_some())
+        {
             self.check_key_digests()?;
         }
         let commits = matches!(entry, Entry::Commitment { .. });

@@ -18,6 +18,8 @@ struct Holder {
 type Holders = BTreeMap<PublicKey, Holder>;
 
 /// The keys that are registered and not retired, by the identity key of their notary. No verdict rests on this.
+///
+/// Leased notaries are left out. One that is killed never returns to retire its key, which ends with its lease.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(from = "Holders", into = "Holders")]
 pub(super) struct ActiveKeys {
@@ -42,7 +44,7 @@ impl ActiveKeys {
     /// Takes account of the entry at `index`.
     pub fn apply(&mut self, index: u64, entry: &Entry) {
         match entry {
-            Entry::KeyRegistered(key) => {
+            Entry::KeyRegistered(key) if key.node().lease().is_none() => {
                 let (id, node) = (key.id(), key.node());
                 let holder = self.holders.entry(node.key()).or_default();
                 node.name().clone_into(&mut holder.name);

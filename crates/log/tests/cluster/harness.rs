@@ -2,8 +2,7 @@
 
 use std::{
     fs,
-    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
-    ops::Range,
+    net::SocketAddr,
     path::PathBuf,
     sync::{
         Arc,
@@ -18,8 +17,8 @@ use blindnotary_log::{
 };
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Attestation, Entry, GoneWord, Role, Root, SecretKey, SessionId, SigningKey};
-use parking_lot::Mutex;
 use tempfile::TempDir;
+pub use testbed::free_address;
 use testbed::{Call, Route, copy_folder, link::Direction};
 use tokio::{
     sync::{Semaphore, SemaphorePermit, oneshot},
@@ -45,25 +44,6 @@ pub async fn until<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> 
         }
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         sleep(Duration::from_millis(25)).await;
-    }
-}
-
-/// An address that nobody takes while its replica is down. It lies below the range that the kernel hands out, in a
-/// block whose first UDP port this process holds. Other test runs and `blindnotary cluster up` keep out of such a block.
-pub fn free_address() -> SocketAddr {
-    const BLOCK: u16 = 32;
-    /// The ports that are left in the latest block, and the hold on each block.
-    static BLOCKS: Mutex<(Range<u16>, Vec<UdpSocket>)> = Mutex::new((0..0, Vec::new()));
-    let local = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-    let (ports, holds) = &mut *BLOCKS.lock();
-    loop {
-        if let Some(free) = ports.map(local).find(|address| TcpListener::bind(address).is_ok()) {
-            return free;
-        }
-        let hold = |first| Some((first, UdpSocket::bind(local(first)).ok()?));
-        let (first, hold) = (10_240..32_768).step_by(BLOCK.into()).find_map(hold).expect("a block is free");
-        holds.push(hold);
-        *ports = first..first + BLOCK;
     }
 }
 

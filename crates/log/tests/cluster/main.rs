@@ -8,6 +8,7 @@ mod forgotten;
 mod grey;
 mod harness;
 mod histories;
+mod leases;
 mod limits;
 mod losses;
 mod monitor;

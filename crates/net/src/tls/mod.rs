@@ -20,6 +20,8 @@ use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, CommonState, ConfigBuilder};
 
 #[cfg(feature = "node")]
+pub(crate) use self::node::Envelope;
+#[cfg(feature = "node")]
 pub use self::node::{Clients, mutual_client_config, server_config};
 use self::verifier::Verifier;
 

@@ -7,10 +7,9 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_net::tls::{self, Clients};
+use blindnotary_net::tls::Clients;
 use blindnotary_net::web::{Carrier, Front, HTTP_ALPN, WebSocket};
-use blindnotary_net::{Place, control};
-use blindnotary_trust::Identity;
+use blindnotary_net::{Credentials, Place, control};
 use blindnotary_wire::{Connection, Frame, Greeting, LinkError, Message, Side};
 use rustls::ServerConfig;
 use tokio::net::TcpStream;
@@ -79,10 +78,10 @@ pub(crate) struct Transport {
 }
 
 impl Transport {
-    pub fn new(identity: &Identity, front: Front) -> Self {
-        let mut borrowers = tls::server_config(identity, Clients::Anonymous);
+    pub fn new(credentials: &Credentials, front: Front) -> Self {
+        let mut borrowers = credentials.server_config(Clients::Anonymous);
         borrowers.send_half_rtt_data = true;
-        Self { borrowers: Arc::new(borrowers), nodes: control::server_config(identity), front }
+        Self { borrowers: Arc::new(borrowers), nodes: control::server_config(credentials), front }
     }
 
     /// Runs the handshakes. A borrower's `greeting` leaves with the notary's first TLS flight.

@@ -18,7 +18,7 @@ pub(super) fn check_notaries(template: &Template, proof: &Verified) -> Result<()
     let mut root_of_copy = HashMap::new();
     for view in proof.views() {
         let witness = proof.witness(view);
-        let is_own = *copy_of_notary.entry(witness.attested.notary_key).or_insert(view.copy) == view.copy;
+        let is_own = *copy_of_notary.entry(witness.attested.party).or_insert(view.copy) == view.copy;
         let problem = format_args!(
             "the template needs {} sets of the pages, and no notary may serve two",
             template.fetches()

@@ -80,7 +80,7 @@ pub(crate) fn check_sessions(template: &Template, proof: &Verified, rules: Hands
             continue;
         }
         let witnesses = Vec::from_iter(views.iter().map(|view| proof.witness(view)));
-        let notaries = witnesses.iter().map(|it| it.attested.notary_key).collect::<HashSet<_>>().len();
+        let notaries = witnesses.iter().map(|it| it.attested.party).collect::<HashSet<_>>().len();
         let fleets = witnesses.iter().map(|it| it.root.to_string()).collect::<HashSet<_>>().len();
         for (what, found, needed) in
             [("notaries", notaries, template.notaries()), ("fleets", fleets, template.fleets())]

@@ -275,6 +275,7 @@ fn place(name: &str, addr: String, ports: &mut Ports) -> Result<Placement, Failu
         listen: addr.parse().ok(),
         addr,
         region: None,
+        registrar: None,
         http: Some(take(ports)?),
         data_dir,
         web: Default::default(),

@@ -15,6 +15,8 @@ use crate::{
 
 /// How many attestations one call gives at most.
 const LISTED: usize = 4096;
+/// How many notaries' counts of keys are remembered. At this many, all are forgotten, since most have left.
+const COUNTED: usize = 1 << 15;
 
 /// Attestations with their indexes, and the session at which to go on.
 pub(crate) type Listing = (Vec<(u64, Entry)>, Option<SessionId>);
@@ -70,7 +72,11 @@ impl Ledger {
             Some((count, segments)) if segments == archived => count,
             _ => self.archive.key_values(archived, &term).map(|row| Ok(row?.1)).sum::<io::Result<_>>()?,
         };
-        self.counted.lock().insert(node, (older, archived));
+        let mut counted = self.counted.lock();
+        if counted.len() == COUNTED {
+            counted.clear();
+        }
+        counted.insert(node, (older, archived));
         Ok(older + recent)
     }
 

@@ -170,7 +170,9 @@ impl Tip {
 
     /// Whether a revocation voids `lost`.
     pub fn voids(&self, lost: &LostEntry) -> bool {
-        self.revoked.get(&lost.session.node()).into_iter().flatten().any(|it| lost.is_voided_by(it))
+        let chain = lost.signed.iter().flat_map(|signed| signed.key.node().chain());
+        let nodes = chain.map(|key| key.node_id()).chain([lost.session.node()]);
+        nodes.filter_map(|node| self.revoked.get(&node)).flatten().any(|it| lost.is_voided_by(it))
     }
 }
 

@@ -105,7 +105,7 @@ impl<'a> Intake<'a> {
             .any(|it| lost.is_voided_by(it) || replicas().any(|key| it.voids(key, lost.session, index)));
         // The lost history held these revocations too, so it took nothing from their members, even retired ones.
         let is_forged = earlier.iter().any(|it| {
-            let is_signer = it.key.node_id() == lost.session.node() || replicas().any(|key| key == it.key);
+            let is_signer = lost.rests_on(it.key) || replicas().any(|key| key == it.key);
             is_signer && it.bars(it.key, index)
         });
         (is_void || is_forged).then_some(Outcome::Revoked)

@@ -1,0 +1,291 @@
+//! Notaries and relays that start from one shared folder, with certificates from a registrar.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use blindnotary_client::Config;
+use serde_json::json;
+use testbed::free_address;
+
+use crate::rig::{BINARY, NOTARY, PATIENCE, Ran, Stage, blindnotary, until};
+
+/// A process that ends with its test.
+struct Pod {
+    child: Child,
+    addr: SocketAddr,
+    http: SocketAddr,
+}
+
+impl Drop for Pod {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+impl Pod {
+    fn get(&self, path: &str) -> String {
+        String::from_utf8(testbed::http_get(self.http, path, PATIENCE).unwrap_or_default()).unwrap()
+    }
+
+    async fn until_it_says(&self, word: &str) {
+        until(word, async || self.get("/readyz").ends_with(&format!("\r\n\r\n{word}\n"))).await;
+    }
+
+    fn terminate(&self) {
+        let pid = rustix::process::Pid::from_child(&self.child);
+        rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+    }
+
+    async fn exits_well(mut self) -> bool {
+        until("its exit", async || self.child.try_wait().unwrap().is_some()).await;
+        self.child.wait().unwrap().success()
+    }
+}
+
+impl Stage {
+    fn line(&self, line: &str) -> Ran {
+        blindnotary(self.cluster.dir(), &format!("{line} --json"))
+    }
+
+    fn add_setting(&self, member: &str, line: &str) {
+        let file = format!("nodes/{member}/node.toml");
+        self.write(&file, &format!("{line}\n{}", fs::read_to_string(self.cluster.path(&file)).unwrap()));
+    }
+
+    /// Enrolls the registrar `east`, at the address that it returns, and the workloads `notary` and `relay`.
+    fn enroll_pool(&self) -> SocketAddr {
+        let addr = free_address();
+        self.line(&format!("enroll --dir . --role registrar --name east --addr {addr} --listen 127.0.0.1:1"))
+            .ok();
+        let server = format!("{}:{}", self.bank.host(), self.bank.addr().port());
+        for (role, flags) in
+            [("notary", String::new()), ("relay", format!(" --allow {server} --resolve {server}:127.0.0.1"))]
+        {
+            let shared = "--registrar east --listen 127.0.0.1:1";
+            self.line(&format!("enroll --dir . --role {role} --name {role} {shared}{flags}")).ok();
+        }
+        self.add_setting("notary", "threads = 1");
+        addr
+    }
+
+    /// Pods each have a host of their own. Here they share one, so each gets the settings with its own ports.
+    fn spawn(&self, role: &str, member: &str, addr: SocketAddr, own: &[(&str, &str)]) -> Pod {
+        let http = free_address();
+        let shared = fs::read_to_string(self.cluster.path(&format!("nodes/{member}/node.toml"))).unwrap();
+        let config = format!("nodes/{member}/{}.toml", http.port());
+        self.write(&config, &shared.replace("\"127.0.0.1:1\"", &format!("'{addr}'\nhttp = '{http}'")));
+        let mut command = Command::new(BINARY);
+        command.current_dir(self.cluster.dir()).args([role, "--config", &config]).envs(own.iter().copied());
+        command.env("BLINDNOTARY_TETHERED", "1").stdin(Stdio::piped());
+        command.stderr(File::create(self.cluster.path(&format!("{config}.log"))).unwrap());
+        Pod { child: command.spawn().unwrap(), addr, http }
+    }
+
+    fn registrar(&self, addr: SocketAddr) -> Pod {
+        self.spawn("registrar", "east", addr, &[])
+    }
+
+    fn pod_at(&self, role: &str, name: &str, addr: SocketAddr) -> Pod {
+        let advertise = if role == "relay" { format!("ws://{addr}") } else { addr.to_string() };
+        self.spawn(role, role, addr, &[("BLINDNOTARY_NAME", name), ("BLINDNOTARY_ADVERTISE", &advertise)])
+    }
+
+    fn pods(&self, numbers: std::ops::Range<usize>) -> Vec<Pod> {
+        numbers.map(|number| self.pod_at("notary", &format!("pod-{number}"), free_address())).collect()
+    }
+
+    /// Writes a borrower's list to `file`, as a marketplace would now.
+    fn fresh_list(&self, file: &str) -> Config {
+        self.line(&format!("ticket --dir . --tenant acme --valid-for 1h -o {file}")).ok();
+        Config::from_toml(&fs::read_to_string(self.cluster.path(file)).unwrap()).unwrap()
+    }
+
+    /// Waits until `client.toml` can be written with exactly these notaries.
+    async fn until_listed(&self, addresses: impl IntoIterator<Item = SocketAddr>) {
+        let expected = BTreeSet::from_iter(addresses.into_iter().map(|addr| addr.to_string()));
+        until("the list", async || self.fresh_list("client.toml").notaries.iter().eq(&expected)).await;
+    }
+
+    /// Proves the bank's page from a fresh list, and returns the notary that a lender finds in the proof.
+    fn prove_from_a_fresh_list(&self, borrower: usize) -> String {
+        self.fresh_list(&format!("{borrower}.toml"));
+        let (host, port, url) = (self.bank.host(), self.bank.addr().port(), self.bank.url("/api/accounts"));
+        self.line(&format!(
+            "prove {url} --config {borrower}.toml -o {borrower}.proof --reveal body --cacert ca.pem \
+             --resolve {host}:{port}:127.0.0.1 -b {}",
+            self.login.cookie
+        ))
+        .ok();
+        let verify =
+            format!("verify {borrower}.proof --trust first.json --server {host} --inspect --cacert ca.pem");
+        self.line(&verify).ok()["notary"].as_str().unwrap().to_owned()
+    }
+}
+
+#[test]
+fn a_fleet_grows_from_3_to_20_and_back_under_load_without_the_root_key_or_a_failure() {
+    let stage = Stage::new(1, &[]);
+    stage.write("first.json", &stage.trust.to_json());
+    let _registrar = stage.registrar(stage.enroll_pool());
+    fs::remove_file(stage.cluster.path("root.key")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listed = |pods: &[Pod]| runtime.block_on(stage.until_listed(pods.iter().map(|pod| pod.addr)));
+    let mut pods = stage.pods(0..3);
+    stage.line(&format!("drain --dir . {NOTARY}")).ok();
+    listed(&pods);
+
+    struct Stop<'a>(&'a AtomicBool);
+    impl Drop for Stop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, Relaxed);
+        }
+    }
+    let (served_by, stopped) = (&Mutex::new(Vec::new()), &AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let (stage, _stop) = (&stage, Stop(stopped));
+        for borrower in 0..4 {
+            scope.spawn(move || {
+                let _stop = Stop(stopped);
+                while !stopped.load(Relaxed) {
+                    let notary = stage.prove_from_a_fresh_list(borrower);
+                    served_by.lock().unwrap().push(notary);
+                }
+            });
+        }
+        let until_served_by = |count: usize| {
+            let from = served_by.lock().unwrap().len();
+            runtime.block_on(until("proofs", async || {
+                assert!(!stopped.load(Relaxed), "a borrower has failed");
+                BTreeSet::from_iter(&served_by.lock().unwrap()[from..]).len() >= count
+            }));
+        };
+        until_served_by(2);
+        pods.extend(stage.pods(3..20));
+        listed(&pods);
+        until_served_by(6);
+        let leaving = pods.split_off(3);
+        leaving.iter().for_each(Pod::terminate);
+        assert!(leaving.into_iter().all(|pod| runtime.block_on(pod.exits_well())));
+        listed(&pods);
+        until_served_by(3);
+    });
+
+    let served_by = served_by.lock().unwrap();
+    assert!(served_by.iter().all(|notary| notary.ends_with("@east")));
+    let entries = stage.entries();
+    let count = |kind: &str| entries.iter().filter(|entry| entry["kind"] == kind).count();
+    assert!(count("attestation") >= served_by.len());
+    eprintln!("{} proofs, {} requests at the bank", served_by.len(), stage.bank.exchanges().len());
+    let status = stage.line("status --dir .").ok();
+    assert_eq!(status["dead"], json!([]));
+    assert!(
+        status["notaries"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|it| it["twin"].is_null() && it["foreign_keys"] == 0)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_waits_for_its_registrar_renews_and_stops_only_when_its_lease_runs_out() {
+    let stage = Stage::new(1, &[]);
+    let addr = stage.enroll_pool();
+    let [pod, impatient] = stage.pods(0..2).try_into().ok().unwrap();
+    let log = stage.cluster.path(&format!("nodes/notary/{}.toml.log", impatient.http.port()));
+    until("a try", async || fs::read_to_string(&log).unwrap().contains("no lease yet")).await;
+    impatient.terminate();
+    assert!(impatient.exits_well().await);
+
+    let lasting = fs::read_to_string(stage.cluster.path("nodes/east/node.toml")).unwrap();
+    stage.add_setting("east", "lease_s = 10");
+    let registrar = stage.registrar(addr);
+    until("a renewal", async || {
+        stage.entries().iter().filter(|entry| entry["notary"] == "pod-0@east").count() >= 2
+    })
+    .await;
+    drop(registrar);
+    pod.until_it_says("lease").await;
+    assert!(pod.get("/metrics").contains("blindnotary_notary_lease_left_seconds 0"));
+
+    stage.write("nodes/east/node.toml", &lasting);
+    let registrar = stage.registrar(addr);
+    pod.until_it_says("ready").await;
+    drop(registrar);
+    stage.assert_proves("/api/accounts", &["--notary", &pod.addr.to_string()]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_pod_is_replaced_under_its_name_and_a_revoked_registrar_ends_them_all() {
+    let stage = Stage::new(1, &[]);
+    let _registrar = stage.registrar(stage.enroll_pool());
+    let (first, relay) = (stage.pods(0..1).remove(0), stage.pod_at("relay", "way", free_address()));
+    let addr = first.addr;
+    first.until_it_says("ready").await;
+    until("the relay", async || stage.fresh_list("client.toml").relays == [format!("ws://{}", relay.addr)])
+        .await;
+    stage.line("revoke --dir . --name pod-0@east --retired").ok();
+    assert!(!first.exits_well().await);
+
+    let second = stage.pod_at("notary", "pod-0", addr);
+    second.until_it_says("ready").await;
+    stage.assert_proves("/api/accounts", &["--notary", &addr.to_string()]);
+    stage.line("revoke --dir . --name east --retired").ok();
+    assert!(!second.exits_well().await && !relay.exits_well().await);
+    stage.verify(&[]).ok();
+    stage.line("revoke --dir . --name east --compromised-since always").ok();
+    stage.verify(&[]).refused(1, "east is compromised");
+    stage
+        .line("enroll --dir . --role notary --name more --registrar east --listen 127.0.0.1:1")
+        .refused(1, "east is");
+    stage.assert_proves("/api/accounts", &["--notary", &stage.notary(0).to_string()]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_template_that_asks_for_two_notaries_takes_one_of_a_registrars() {
+    let stage = Stage::new(1, &[]);
+    let _registrar = stage.registrar(stage.enroll_pool());
+    let pods = stage.pods(0..12);
+    stage.until_listed(pods.iter().map(|pod| pod.addr).chain([stage.notary(0)])).await;
+    stage.write_template(json!({ "notaries": 2 }));
+    let token = stage.token_flag();
+    stage.prove_template(&["--var", &token]).ok();
+    let report = stage.verify_template(&[]).ok().to_string();
+    assert!(report.contains(NOTARY) && report.contains("@east"));
+
+    let [one, other] = [0, 1].map(|pod| pods[pod].addr.to_string());
+    let error =
+        stage.prove_template(&["--var", &token, "--notary", &one, "--notary", &other]).failed(1, "notary");
+    assert_eq!(error["kind"], "too_few_notaries");
+}
+
+#[test]
+fn each_mistake_in_starting_a_pod_is_named() {
+    let stage = Stage::new(1, &[]);
+    let addr = stage.enroll_pool();
+    let _registrar = stage.registrar(addr);
+    let enroll = |flags: &str| stage.line(&format!("enroll --dir . {flags} --listen 127.0.0.1:1"));
+    enroll("--role notary --name n").refused(2, "--addr, or --registrar");
+    enroll("--role notary --name n --registrar issuer").refused(1, "no registrar called issuer");
+    enroll("--role operator --name n --registrar east").refused(2, "notary or relay");
+    enroll(&format!("--role registrar --name west --addr {addr}")).ok();
+    enroll("--role notary --name western --registrar west").ok();
+
+    let start =
+        |member: &str, flags: &str| stage.line(&format!("notary --config nodes/{member}/node.toml {flags}"));
+    let own = "--name pod --advertise 127.0.0.1:1";
+    start("notary", "--name pod").refused(2, "give --advertise");
+    start("notary", "--advertise 127.0.0.1:1").refused(2, "give --name");
+    start("notary", "--name pod@west --advertise 127.0.0.1:1").refused(1, "a node name");
+    start("western", own).refused(1, "for another registrar");
+    start(NOTARY, own).refused(2, "--name needs");
+    fs::copy(stage.cluster.path("nodes/notary/node.toml"), stage.cluster.path("nodes/relay/node.toml"))
+        .unwrap();
+    start("relay", own).refused(1, "is not for a notary");
+    stage.add_setting("west", "lease_s = 604801");
+    stage.line("registrar --config nodes/west/node.toml").refused(1, "lease_s must be");
+}
