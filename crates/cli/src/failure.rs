@@ -104,7 +104,8 @@ impl From<blindnotary_client::Error> for Failure {
         let mut failure = failure.advising(error.advice());
         if let Some(mismatch) = error.mismatch().map(|it| serde_json::json!(it)) {
             failure.message += &format!(
-                ". If you like, send the template's author this, which has no text of yours: {mismatch}"
+                ". If you like, send the template's author this, which has no text of yours: {}",
+                blindnotary_proof::escape(&mismatch.to_string())
             );
             failure = failure.with("mismatch", mismatch);
         }

@@ -91,7 +91,9 @@ impl From<Error> for Failure {
             reason: error.reason(),
             field: error.field().map(str::to_owned),
             mismatch: error.mismatch().map(Into::into),
-            message: error.to_string(),
+            message: error
+                .mismatch()
+                .map_or_else(|| error.to_string(), |it| format!("{error}. {}", it.tells)),
             is_after_fetching: error.kept().is_some(),
         }
     }

@@ -72,7 +72,7 @@ pub struct Error {
     pub mismatch: Option<Box<Mismatch>>,
 }
 
-/// Where and how a page departs from its template. It has no text of the page, and no outcome of a test.
+/// Where and how a page departs from its template. It has no text of the page, and no outcome of a field's test.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Mismatch {
     /// The hash of the template without its lender's values, in hexadecimal.
@@ -81,6 +81,8 @@ pub struct Mismatch {
     pub place: String,
     /// The kind of failure, such as `missing` or `type`.
     pub kind: String,
+    /// All that an author could learn from it, in English. Show it to the borrower before they agree. It isn't escaped.
+    pub tells: String,
 }
 
 /// A value, or the check that failed.

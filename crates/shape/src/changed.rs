@@ -2,27 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use jiff::civil::Date;
-
 use crate::language::{Body, Field, Form, Kind, Node, Shape, Word};
 use crate::{MAX_NAME, MAX_NEW_NAMES, NewName, ShapeError};
 
 impl Shape {
-    /// The shape without its bounds on amounts and dates. How pages depart from it says nothing of those.
-    pub fn without_bounds(&self) -> Self {
-        let mut shape = self.clone();
-        for field in &mut shape.fields {
-            match &mut field.kind {
-                Kind::Amount { each, total, .. } => {
-                    [*each, *total] = [i128::MIN..=i128::MAX, i128::MIN..=i128::MAX]
-                }
-                Kind::Date { within, .. } => *within = Date::ZERO..=Date::MAX,
-                _ => {}
-            }
-        }
-        shape
-    }
-
     /// The shape in which these keys are free, rows with these words are skipped, and these languages and
     /// classes are allowed. A name can't free anything that the shape holds.
     pub fn ignoring(&self, names: &BTreeSet<NewName>) -> Result<Self, ShapeError> {

@@ -1,6 +1,7 @@
 //! A valid shape. Fields, lists and tests belong to no format of page, so that others can join JSON.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use jiff::civil::Date;
 
@@ -17,6 +18,10 @@ pub struct Shape {
     /// In the order of their names, and then a copy of the link for each further home that it has.
     pub(crate) fields: Vec<Field>,
     pub(crate) lists: Vec<List>,
+    /// What it was parsed from.
+    pub(crate) text: Arc<serde_json::Value>,
+    /// Whether the interpreter compares values of JSON and headers with their constants.
+    pub(crate) has_tests: bool,
 }
 
 impl Shape {
@@ -255,6 +260,8 @@ pub struct Field {
     pub is_link: bool,
     /// Whether the borrower chooses the rows that give it.
     pub is_picked: bool,
+    /// Whether the interpreter applies its bounds or words to each value.
+    pub has_tests: bool,
     /// How the first place that has it spells it.
     pub escapes: Escapes,
 }

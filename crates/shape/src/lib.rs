@@ -44,6 +44,7 @@ mod head;
 mod interpret;
 pub mod json;
 mod language;
+mod layout;
 mod like;
 pub mod markup;
 mod parse;
@@ -57,6 +58,7 @@ pub use self::escapes::Escapes;
 pub use self::head::{Header, public_headers};
 pub use self::interpret::{Fields, Found, Peek, Value};
 pub use self::language::Shape;
+pub use self::layout::Confirmed;
 
 /// The most bytes of a shape's own text.
 pub const MAX_SHAPE: usize = 1 << 16;

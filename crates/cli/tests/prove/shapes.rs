@@ -67,7 +67,7 @@ fn a_borrower_is_told_that_they_fall_short_only_at_the_lists_end() {
     for (query, pages, may_go_on) in [("", 6, false), ("&beyond=404", 6, false), ("", 3, true)] {
         let template = stage.income(&format!("page={{{{page}}}}{query}"), json!(pages), "25000.01");
         let ran = stage.prove_shape(&template);
-        let message = ran.refused(1, "the total fails")["message"].to_string();
+        let message = ran.refused(1, "pay totals at least 25000.01")["message"].to_string();
         assert_eq!(message.contains("may go on"), may_go_on, "{message}");
         assert!(ran.json(1)["mismatch"].is_null());
     }
@@ -136,8 +136,12 @@ fn a_changed_page_is_proved_with_consent_and_amended_and_a_broken_one_is_reporte
     let renamed =
         template(json!({"id": "{any}", "full_name": "{holder}", "email": "{any}", "visit": "{any}"}));
     let hash = hex::encode(Template::parse(&renamed.to_string()).unwrap().signed_hash());
-    let expected = json!({"template": hash, "place": "/requests/0/json/full_name", "kind": "missing"});
-    assert_eq!(stage.prove_shape(&renamed).json(1)["mismatch"], expected);
+    let report = stage.prove_shape(&renamed).json(1)["mismatch"].take();
+    assert_eq!(
+        ["template", "place", "kind"].map(|it| &report[it]),
+        [&*hash, "/requests/0/json/full_name", "missing"]
+    );
+    assert!(report["tells"].as_str().unwrap().contains("email: …"));
 }
 
 /// A running service refuses the changed proof until the amendment is put beside its template.

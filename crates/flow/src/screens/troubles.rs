@@ -22,7 +22,7 @@ impl Names {
             let tell = format!("Tell {}", self.market);
             let place = mismatch
                 .as_ref()
-                .map_or("", |_| ", and where the check expected something else, with no text of your page");
+                .map_or("", |_| ", and where the check expected something else, with no text of your page. “Details” says what that can confirm");
             blocks.push(Block::quiet(format!(
                 "“{tell}” ends this check, and sends only which bank's check failed and the kind of failure: {}{place}.",
                 json!(kind).as_str().unwrap_or_default().replace('_', " ")

@@ -67,6 +67,8 @@ pub enum ConsentKind {
     Test,
     /// Nobody asked for it, but the proof's format can't hide it.
     Extra,
+    /// It is how a page is laid out or a value is written, which the proof confirms.
+    Layout,
 }
 
 /// What the borrower has said before seeing the proof.
@@ -166,7 +168,9 @@ impl ConsentItem {
     }
 
     fn shortened(self) -> Self {
-        let Some((end, _)) = self.text.char_indices().nth(MOST_CHARACTERS) else { return self };
+        // A template could put its guess in the part that is cut.
+        let end = self.text.char_indices().nth(MOST_CHARACTERS).filter(|_| self.kind != ConsentKind::Layout);
+        let Some((end, _)) = end else { return self };
         let (start, rest) = self.text.split_at(end);
         let text =
             format!("{start}… and {} more bytes, with the digest {}", rest.len(), digest(rest.as_bytes()));

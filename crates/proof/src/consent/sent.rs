@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use blindnotary_template::{Filling, Place, Secret, Template, Values};
+use blindnotary_template::{Filling, Located, Place, Secret, Template, Values};
 use percent_encoding::percent_decode;
 use zeroize::Zeroizing;
 
@@ -49,6 +49,8 @@ struct Sent {
     is_piece: bool,
     /// Whether it is a template's link, which a page may well have in an attribute that a selector tests.
     may_be_tested: bool,
+    /// Whether a page gave it, to fill a hole.
+    is_of_page: bool,
 }
 
 /// Which values of a place are secrets.
@@ -115,15 +117,43 @@ impl SentValues {
             .any(|(other, place)| other == name && matches!(place, Place::Cookie(_) | Place::Header(_)));
         let start = self.0.len();
         let hole = template.hole(name);
+        let is_given = template.requests().iter().any(|request| request.may_give(name));
         if is_login || hole.is_declared_secret() {
             self.add(HOLE, name, value, Secrecy::Always);
             self.add(HOLE, name, after_scheme(value), Secrecy::Always);
         } else if !hole.shown && hole.secret != Some(Secret::Public) {
             self.add(HOLE, name, value, Secrecy::IfLong);
-        } else if template.requests().iter().all(|request| !request.may_give(name)) {
+        } else if !is_given {
             self.add_codes(HOLE, name, &String::from_utf8_lossy(value));
         }
-        self.0[start..].iter_mut().for_each(|sent| sent.may_be_tested = is_link && !is_login);
+        for sent in &mut self.0[start..] {
+            sent.may_be_tested = is_link && !is_login;
+            sent.is_of_page = is_given && !is_login;
+        }
+    }
+
+    /// Adds the values of a record of requests that was `sent`, and the cookies that its responses' `heads` set.
+    pub fn add_session<'d>(
+        &mut self,
+        template: &Template,
+        (located, sent): (&Located, &[u8]),
+        heads: impl Iterator<Item = &'d [u8]>,
+    ) {
+        located.fillings.iter().flatten().for_each(|filling| self.add_filling(template, filling, sent));
+        heads.for_each(|head| self.add_head(head));
+    }
+
+    /// Overwrites each secret that `text` has as it was sent, with ones if it is a number and else with `a`s.
+    pub fn blank(&self, text: &mut [u8], is_head: bool) {
+        let is_blanked = |it: &&Sent| it.is_secret && !it.is_of_page && (!is_head || it.counts_in_head());
+        let secrets =
+            BTreeSet::from_iter(self.0.iter().filter(is_blanked).map(|it| (it.value.len(), &it.value[..])));
+        for (len, secret) in secrets.into_iter().rev() {
+            let filler = if secret.iter().all(u8::is_ascii_digit) { b'1' } else { b'a' };
+            for start in Vec::from_iter(memchr::memmem::find_iter(text, secret)) {
+                text[start..start + len].fill(filler);
+            }
+        }
     }
 
     /// Adds one value of the record that was `sent`.
@@ -213,7 +243,15 @@ impl SentValues {
         };
         if !is_trivial {
             let (name, value) = (name.to_owned(), value.to_vec().into());
-            self.0.push(Sent { what, name, value, is_secret, is_piece: false, may_be_tested: false });
+            self.0.push(Sent {
+                what,
+                name,
+                value,
+                is_secret,
+                is_piece: false,
+                may_be_tested: false,
+                is_of_page: false,
+            });
         }
     }
 

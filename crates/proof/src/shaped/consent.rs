@@ -1,10 +1,17 @@
 //! What a proof of format 5 tells its lender, judged for the borrower: no secret is shown or tested, and each test and
 //! each shown text needs consent.
 
-use blindnotary_template::Template;
+use blindnotary_template::{
+    Template,
+    shape::{Confirmed, Fields, NewName},
+};
 
 use super::{findings::text_of, plan::Plan};
-use crate::{ConsentItem, ConsentKind, Contents, consent::Given, error::Result};
+use crate::{
+    ConsentItem, ConsentKind, Contents,
+    consent::{Given, SentValues},
+    error::Result,
+};
 
 /// Judges all that the proof would disclose, and notes in `contents` what needs consent.
 pub(super) fn check(
@@ -12,8 +19,53 @@ pub(super) fn check(
     (template, plan): (&Template, &Plan),
     given: Given,
 ) -> Result<()> {
+    let holes = contents.findings.iter().flat_map(|findings| findings.all_holes());
+    let heads = plan.claim.sessions.iter().flat_map(|session| &session.heads);
+    let told = Told {
+        fields: &plan.fields,
+        ignored: &plan.claim.ignored,
+        holes: holes.map(|(name, value)| (name.to_string(), value.clone())).collect(),
+        headers: heads.flat_map(|head| &head.headers).map(|header| header.value.clone()).collect(),
+    };
+    let items = items(template, told, &plan.secrets, given.no_secrets)?;
+    contents.ask(items.into_iter().collect(), &plan.secrets, given)
+}
+
+/// The values that a proof shows or tests.
+pub(super) struct Told<'a> {
+    /// Every field of each fetch, shown or not.
+    pub fields: &'a [Fields],
+    pub ignored: &'a [NewName],
+    /// The shown holes' names and values.
+    pub holes: Vec<(String, String)>,
+    /// The values of the public headers.
+    pub headers: Vec<String>,
+}
+
+/// All that a proof of `template` confirms besides its fields' tests.
+pub(super) fn layout(template: &Template) -> impl Iterator<Item = ConsentItem> {
+    template.shape().into_iter().flat_map(|shape| shape.layout()).map(|confirmed| {
+        let (about, text) = match confirmed {
+            Confirmed::Page(index, text) => {
+                ("how your page is laid out".into(), format!("page {} {text}", index + 1))
+            }
+            Confirmed::Field(name, text) => {
+                (format!("how {} is written", template.label(&name)), format!("{name} {text}"))
+            }
+        };
+        ConsentItem::new(ConsentKind::Layout, about, text)
+    })
+}
+
+/// What needs consent. It fails if a secret would be shown or tested.
+pub(super) fn items(
+    template: &Template,
+    told: Told,
+    secrets: &SentValues,
+    no_secrets: &[String],
+) -> Result<Vec<ConsentItem>> {
     let shape = template.shape().expect("a plan's template has a shape");
-    let mut items = Vec::new();
+    let mut items = Vec::from_iter(layout(template));
     let mut shown = Vec::new();
     let mut tested = Vec::new();
     for (place, value) in shape.constants() {
@@ -24,7 +76,7 @@ pub(super) fn check(
 
     for field in shape.fields() {
         let label = template.label(&field.name);
-        let values = plan.fields.iter().flat_map(|fields| fields.get(&field.name)).flatten();
+        let values = told.fields.iter().flat_map(|fields| fields.get(&field.name)).flatten();
         if field.show {
             let about = format!("the text of {label}");
             items.extend(values.clone().map(|it| ConsentItem::new(ConsentKind::Text, &about, text_of(it))));
@@ -41,11 +93,11 @@ pub(super) fn check(
         let says_more = field.is_tested() || !field.show;
         items.extend(says_more.then(|| ConsentItem::new(ConsentKind::Test, about, &field.sentence)));
     }
-    for (name, value) in contents.findings.iter().flat_map(|findings| findings.all_holes()) {
+    for (name, value) in &told.holes {
         items.push(ConsentItem::new(ConsentKind::Hole, format!("your request's value for {name}"), value));
         shown.push(value.clone());
     }
-    for new in &plan.claim.ignored {
+    for new in told.ignored {
         let about = "a name that your page has and the template doesn't know, without its value";
         items.push(ConsentItem::new(ConsentKind::Extra, about, &new.name));
         shown.push(new.name.clone());
@@ -53,8 +105,6 @@ pub(super) fn check(
     // Each text may be one piece of a login.
     shown.push(shown.join(" "));
 
-    let heads = plan.claim.sessions.iter().flat_map(|session| &session.heads);
-    let in_heads = heads.flat_map(|head| &head.headers).map(|header| header.value.clone()).collect();
-    items.extend(plan.secrets.find_among([shown, in_heads, tested], given.no_secrets)?);
-    contents.ask(items.into_iter().collect(), &plan.secrets, given)
+    items.extend(secrets.find_among([shown, told.headers, tested], no_secrets)?);
+    Ok(items)
 }

@@ -246,6 +246,11 @@ impl Stream<'_> {
 }
 
 impl Layout {
+    /// The head of each response in `data`.
+    pub fn heads<'d>(&self, data: &'d [u8]) -> impl Iterator<Item = &'d [u8]> {
+        self.responses.iter().map(|response| &data[response.head.clone()])
+    }
+
     /// Checks [`Layout::last_end`] in a stream of which nothing is hidden.
     pub fn check_last_end(&self, stream: &[u8]) -> Result<()> {
         let holds = self.last_end.iter().all(|(shape, run)| shape.admits(&stream[run.clone()]));

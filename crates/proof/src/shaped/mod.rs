@@ -14,6 +14,7 @@
 mod caches;
 pub(crate) mod claim;
 mod consent;
+mod explain;
 mod findings;
 pub(crate) mod framing;
 mod pages;

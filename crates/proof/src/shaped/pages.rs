@@ -14,12 +14,13 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use zeroize::Zeroizing;
 
 use super::{
+    explain::tests_a_secret,
     framing::{Head, Layout, Stream, status_of},
-    sharing,
-    unmet::{self, refusal},
+    sharing, unmet,
 };
 use crate::{
     Recording,
+    consent::SentValues,
     error::{Kind, Result},
 };
 
@@ -33,6 +34,10 @@ type Text = Zeroizing<Vec<u8>>;
 pub struct Pages<'t> {
     pub(super) template: &'t Template,
     pub(super) shape: &'t Shape,
+    /// What the requests sent, and the cookies that the pages set.
+    pub(super) secrets: SentValues,
+    /// The name and value of each hole that a proof shows.
+    pub(super) shown_holes: Vec<(String, String)>,
     /// By their requests' indexes.
     pub(super) pages: BTreeMap<usize, Page<Text>>,
     /// The requests for pages that their servers have said not to exist.
@@ -56,6 +61,8 @@ impl<'t> Pages<'t> {
         Some(Self {
             template,
             shape: template.shape()?,
+            secrets: SentValues::default(),
+            shown_holes: Vec::new(),
             pages: BTreeMap::new(),
             ended: BTreeSet::new(),
             stopped: BTreeSet::new(),
@@ -102,6 +109,11 @@ impl<'t> Pages<'t> {
             };
             self.pages.insert(index, page);
         }
+        self.secrets.add_session(self.template, (&located, sent), layout.heads(data));
+        let shown = located.fillings.iter().flatten().filter(|it| it.hole.is_some_and(|hole| hole.shown));
+        self.shown_holes.extend(
+            shown.map(|it| (it.name.to_string(), String::from_utf8_lossy(&sent[it.range.clone()]).into())),
+        );
         Ok((located, layout))
     }
 
@@ -117,7 +129,7 @@ impl<'t> Pages<'t> {
                 self.pages.range(..=index).map(|(_, it)| it.head.len() + it.body.len() + it.cursor.len());
             let peek =
                 if so_far.sum::<usize>() > MAX_TEXT { Err(Unmet::TooLong) } else { self.glance(*index) };
-            let peek = peek.map_err(|unmet| refusal(self.template, &unmet))?;
+            let peek = peek.map_err(|unmet| self.unreadable(*index, unmet))?;
             for (name, found) in
                 request.given_holes().filter_map(|it| Some((it, peek.fields.get(it)?.first()?)))
             {
@@ -213,24 +225,8 @@ impl<'t> Pages<'t> {
     }
 
     /// Finds the rows to pick. It ignores the names in `ignored`, and any others that it must.
-    ///
-    /// An error's report comes from the shape without its bounds, so that it can't tell whether one was met.
     pub(crate) fn meet(&self, ignored: BTreeSet<NewName>) -> Result<Met> {
-        self.solve_or_explain(ignored.clone()).map_err(|mut error| {
-            error.mismatch = None;
-            let unbounded = Pages { shape: &self.shape.without_bounds(), ..self.clone() };
-            unbounded.solve_or_explain(ignored).err().filter(|it| it.mismatch.is_some()).unwrap_or(error)
-        })
-    }
-
-    fn solve_or_explain(&self, ignored: BTreeSet<NewName>) -> Result<Met> {
-        self.solve(ignored).map_err(|unmet| {
-            let unmet = self.shape.cause(&self.in_order(), unmet);
-            match self.open_lists(&unmet).next() {
-                Some(_) => unmet::on_these_pages(self.template, &unmet),
-                None => refusal(self.template, &unmet),
-            }
-        })
+        self.solve(ignored).map_err(|_| self.failure().unwrap_or_else(tests_a_secret))
     }
 
     /// The pages of each declared request, as far as none is missing.
@@ -253,7 +249,7 @@ impl<'t> Pages<'t> {
     }
 
     /// The declared requests with several pages whose lists may go on, and might then mend `unmet`.
-    fn open_lists(&self, unmet: &Unmet) -> impl Iterator<Item = usize> {
+    pub(super) fn open_lists(&self, unmet: &Unmet) -> impl Iterator<Item = usize> {
         let origins =
             if unmet.more_pages_may_help() { unmet::origins(self.shape, unmet) } else { Vec::new() };
         origins.into_iter().filter(|&origin| self.may_go_on(origin))

@@ -41,7 +41,12 @@ pub(crate) fn draft(
     choices.check_picks(template)?;
     let plan = Plan::new(template, recordings, groups)?;
     let mut reading = plan.claim.read(template)?;
-    consent::check(&mut reading.contents, (template, &plan), choices.given())?;
+    consent::check(&mut reading.contents, (template, &plan), choices.given()).map_err(|error| {
+        // A right guess at a secret must fail as a wrong one does.
+        let is_of_secret = error.kind == Kind::Credential && error.reason.is_none();
+        let again = is_of_secret.then(|| sessions(template, recordings, groups, &mut SentValues::default()));
+        again.and_then(|it| it.ok()?.1.iter().find_map(Pages::failure)).unwrap_or(error)
+    })?;
     preview(&reading.contents);
     let unsigned = Unsigned::of_shaped(&plan.claim);
     unsigned.check_room(reading.proof_len())?;
@@ -101,8 +106,7 @@ pub(crate) fn sessions<'t>(
         let (located, mut layout) = pages[fetch].add(group, &texts.request, (texts.data(), texts.closed))?;
         layout.responses.iter_mut().for_each(|response| response.admit_reports(texts.data()));
         let fillings = located.fillings.concat();
-        fillings.iter().for_each(|it| secrets.add_filling(template, it, &texts.request));
-        layout.responses.iter().for_each(|it| secrets.add_head(&texts.data()[it.head.clone()]));
+        secrets.add_session(template, (&located, &texts.request), layout.heads(texts.data()));
         let hidden = fillings.into_iter().filter(|filling| filling.hole.is_none_or(|hole| !hole.shown));
         let in_request = Vec::from_iter(hidden.map(|filling| filling.range));
         let evidence = recording.evidence(&texts, &in_request, &layout.hidden(texts.data_len))?;

@@ -10,8 +10,10 @@ use serde::Serialize;
 
 use super::{
     Pages,
+    consent::{self, Told},
     findings::text_of,
     framing::{Head, Stream, status_of},
+    pages::Met,
     sharing, unmet,
 };
 use crate::{
@@ -59,6 +61,7 @@ impl Pages<'_> {
         let mut values = blindnotary_template::Values::default();
         self.set_cursor(index, &mut values);
         let cursor = request.cursor().and_then(|name| values.get(name)).unwrap_or_default();
+        layout.heads(data).for_each(|head| self.secrets.add_head(head));
         let response = &layout.responses[0];
         let page = Page {
             head: data[response.head.clone()].to_vec(),
@@ -73,7 +76,7 @@ impl Pages<'_> {
     pub fn trial(&self, stopped: Option<Error>) -> Trial {
         let near = stopped.as_ref().map_or_else(|| self.near_unmet(), |_| self.near_unread());
         let met = stopped.map_or_else(|| self.meet(BTreeSet::new()), Err);
-        match met.and_then(|met| self.check_ages().map(|()| met)) {
+        match met.and_then(|met| self.check_secrets(&met).and_then(|()| self.check_ages()).map(|()| met)) {
             Ok(met) => {
                 let fields =
                     met.fields.into_iter().map(|(name, found)| (name, found.iter().map(text_of).collect()));
@@ -85,11 +88,23 @@ impl Pages<'_> {
         }
     }
 
+    /// Fails if a proof would show or test a secret.
+    fn check_secrets(&self, met: &Met) -> Result<()> {
+        let heads = self.pages.values().flat_map(|page| Head::of(&page.head));
+        let told = Told {
+            fields: std::slice::from_ref(&met.fields),
+            ignored: &Vec::from_iter(met.ignored.iter().cloned()),
+            holes: self.shown_holes.clone(),
+            headers: heads.flat_map(|head| head.headers).map(|header| header.value).collect(),
+        };
+        consent::items(self.template, told, &self.secrets, &[]).map(drop)
+    }
+
     /// The text around what is wrong with all pages together.
     fn near_unmet(&self) -> Option<String> {
         let pages = self.in_order();
-        let unmet = self.shape.cause(&pages, self.solve(BTreeSet::new()).err()?);
-        quote(&pages.concat(), &unmet)
+        let unmet = self.solve(BTreeSet::new()).err()?;
+        quote(&pages.concat(), &self.shape.departure(&pages).unwrap_or_else(|| self.cause(unmet)))
     }
 
     /// The text around what is wrong with the first page that doesn't fit by itself.

@@ -5,27 +5,61 @@ use blindnotary_template::{
     shape::{Declared, Fault, Shape, Unmet},
 };
 
+use super::consent;
 use crate::error::{Error, Kind, Mismatch, Result};
 
-/// The error for pages that fail `template`. A test that fails is about the borrower, so it has no report.
-pub(super) fn refusal(template: &Template, unmet: &Unmet) -> Error {
-    let error = Kind::Selector.error(format_args!("the page doesn't meet the template {unmet}"));
-    let error = match unmet {
-        Unmet::TooLong => Kind::TooLarge.error(unmet).reporting(report(template, "", unmet.kind())),
-        Unmet::At { fault: fault @ (Fault::Test | Fault::Total | Fault::NoRow), .. } => {
-            Kind::Selector.error(fault).because("unmet")
-        }
-        Unmet::At { fault: Fault::Varies, .. } => error.because("link"),
-        Unmet::At { place, .. } => error.because("changed").reporting(report(template, place, unmet.kind())),
-        _ => Kind::Selector.error(unmet).because("changed").reporting(report(template, "", unmet.kind())),
+/// The error for pages that lack the layout of `template`, with a report for its author.
+pub(super) fn departed(template: &Template, unmet: &Unmet) -> Error {
+    let (error, place) = match unmet {
+        Unmet::TooLong => (Kind::TooLarge.error(unmet), ""),
+        Unmet::At { place, .. } => (mismatch(unmet).because("changed"), place.as_str()),
+        _ => (Kind::Selector.error(unmet).because("changed"), ""),
     };
-    let field = template.shape().and_then(|shape| field_of(shape, unmet));
-    field.into_iter().fold(error, |error, field| error.of_field(&field.name))
+    reporting(error, template, place, unmet.kind())
+}
+
+/// The error for pages that have the layout of `template`, and still fail it. That is about the borrower, so it has
+/// no report.
+pub(super) fn shortfall(template: &Template, unmet: &Unmet) -> Error {
+    let (Some(shape), Unmet::At { place, fault, .. }) = (template.shape(), unmet) else {
+        return Kind::Selector.error(unmet).because("changed");
+    };
+    match fault {
+        Fault::Varies => {
+            let error = mismatch(unmet).because("link");
+            field_of(shape, unmet).into_iter().fold(error, |error, field| error.of_field(&field.name))
+        }
+        Fault::TooManyRows | Fault::SameRow | Fault::NoEnd | Fault::Cursor | Fault::TooManyNames => {
+            mismatch(unmet).because("changed")
+        }
+        _ => failed_condition(template, shape, place).because("unmet"),
+    }
+}
+
+fn mismatch(unmet: &Unmet) -> Error {
+    Kind::Selector.error(format_args!("the page doesn't meet the template {unmet}"))
+}
+
+/// Names the condition at `place`, as the borrower is asked to agree to it.
+fn failed_condition(template: &Template, shape: &Shape, place: &str) -> Error {
+    let error = |text: String| Kind::Selector.error(format_args!("your page doesn't show that {text}"));
+    let names = shape.tested_around(place);
+    let has_field = |text: &str| names.iter().any(|name| text.contains(&format!("{{{name}}}")));
+    if let Some((_, value)) = shape.constants().iter().find(|(at, value)| at == place && !has_field(value)) {
+        return error(format!("{} is {value}", place.rsplit('/').next().unwrap_or_default()));
+    }
+    let fields = shape.fields().filter(|field| names.contains(&field.name));
+    let sentences = fields.map(|it| it.sentence.replacen(&it.name, template.label(&it.name), 1));
+    match &names[..] {
+        [] => error("its list has a row that fits".to_owned()),
+        [name] => error(sentences.collect()).of_field(name),
+        _ => error(Vec::from_iter(sentences).join(", and that ")),
+    }
 }
 
 /// The error for pages that fail `template`, where pages that it doesn't read might have met it.
 pub(super) fn on_these_pages(template: &Template, unmet: &Unmet) -> Error {
-    let cause = refusal(template, unmet);
+    let cause = shortfall(template, unmet);
     let problem =
         format!("{cause} on these pages. The list may go on, and the template reads no further page");
     let mut error = Kind::Selector.error(problem).because("next_page");
@@ -46,7 +80,7 @@ pub(super) fn of_response(template: &Template, request: &Request, error: Error) 
         (Kind::Response, reason) => ("", reason.unwrap_or("not_http")),
         _ => return error,
     };
-    error.reporting(report(template, &format!("/requests/{}{step}", request.origin()), kind))
+    reporting(error, template, &format!("/requests/{}{step}", request.origin()), kind)
 }
 
 /// The declared requests whose pages `unmet` is about.
@@ -66,6 +100,18 @@ fn step_under<'a>(unmet: &'a Unmet, prefix: &str) -> Option<&'a str> {
     place.strip_prefix(prefix)?.split('/').next()
 }
 
-fn report(template: &Template, place: &str, kind: &str) -> Mismatch {
-    Mismatch { template: hex::encode(template.signed_hash()), place: place.to_owned(), kind: kind.to_owned() }
+/// Adds a report to `error`, unless a test picks the row that fills a hole. Which page is fetched then depends on
+/// that test, and so could any report.
+fn reporting(error: Error, template: &Template, place: &str, kind: &str) -> Error {
+    let mut fields = template.shape().into_iter().flat_map(Shape::fields);
+    if fields.any(|field| field.is_picked && template.holes().iter().any(|hole| hole.name == field.name)) {
+        return error;
+    }
+    let layout = Vec::from_iter(consent::layout(template).map(|item| item.text)).join(". Also, ");
+    error.reporting(Mismatch {
+        template: hex::encode(template.signed_hash()),
+        place: place.to_owned(),
+        kind: kind.to_owned(),
+        tells: format!("A report tells which part of this is untrue, and may confirm the others: {layout}"),
+    })
 }

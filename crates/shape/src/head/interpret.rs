@@ -110,6 +110,7 @@ impl Rule {
             Expects::Type(parts) if media_type(value) == *parts => {}
             _ if Escapes::None.decode(trimmed).is_none() => return Err(Fault::Differs),
             Expects::OneOf(words) if words.iter().any(|word| word.fits(trimmed)) => {}
+            Expects::OneOf(_) if self.is_needed && !shape.has_tests => {}
             _ if self.name == LANGUAGE => {
                 matched.new_names.insert(NewName { place: self.place.clone(), name: trimmed.to_owned() });
             }

@@ -1,5 +1,6 @@
 //! The plain interpreter, which defines what a shape means. It shares no parser with the compiled readers.
 
+mod departure;
 mod picks;
 mod rows;
 mod value;

@@ -60,6 +60,11 @@ impl Shape {
         else {
             return unmet;
         };
+        self.furthest_fault(place, &matched).unwrap_or(unmet)
+    }
+
+    /// The fault of the row that got furthest, if no row of the list at `place` reaches its tests.
+    pub(super) fn furthest_fault(&self, place: &str, matched: &[Matched]) -> Option<Unmet> {
         let mut unread: Vec<(usize, &Matched)> = matched.iter().enumerate().collect();
         let mut faults = Vec::new();
         while let Some((page, matched)) = unread.pop() {
@@ -71,12 +76,12 @@ impl Shape {
                     Err(cause @ Unmet::At { fault, spot: Some(spot), .. }) if *fault != Fault::Test => {
                         faults.push((Reverse(spot.offset.saturating_sub(row.offset)), page, cause));
                     }
-                    _ => return unmet,
+                    _ => return None,
                 }
             }
         }
         let furthest = faults.into_iter().min_by_key(|(distance, page, _)| (*distance, *page));
-        furthest.map_or(unmet, |(_, page, cause)| cause.clone().moved(|spot| spot.page = page))
+        furthest.map(|(_, page, cause)| cause.clone().moved(|spot| spot.page = page))
     }
 
     pub(super) fn choose(&self, pages: &[Matched], with_new_names: bool) -> Vec<Pick> {

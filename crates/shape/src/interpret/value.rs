@@ -58,6 +58,7 @@ impl Field {
             return Err(Fault::TooWide);
         }
         let passes = match (&self.kind, &value) {
+            _ if !self.has_tests => true,
             (Kind::Word { take, .. }, Value::Text(text)) => take.is_empty() || is_one_of(take, text),
             (Kind::Date { within, .. }, Value::Date(date)) => within.contains(date),
             (Kind::Amount { each, .. }, Value::Amount(units)) => each.contains(units),

@@ -127,6 +127,8 @@ impl<'a> Walk<'a> {
         match form {
             Form::Text(expected) if text().is_some_and(|text| forms(expected).contains(&text)) => {}
             Form::Bare(expected) if json.raw == expected => {}
+            Form::Text(_) | Form::Bare(_) if !self.shape.has_tests => {}
+            Form::Items(items) if items.is_empty() && !self.shape.has_tests => {}
             Form::Field(index) | Form::Skip(index)
                 if is_bare && !self.shape.fields[*index].may_be(json.raw) =>
             {

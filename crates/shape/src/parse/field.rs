@@ -54,6 +54,7 @@ pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
         longest_in_markup,
         pattern,
         is_link: false,
+        has_tests: true,
         is_picked: false,
         escapes: Escapes::None,
     })

@@ -30,7 +30,10 @@ impl Shape {
             return Err(ShapeError::new("/fields", format!("expected at most {MAX_FIELDS} fields")));
         }
         let fields = declared.iter().map(|(name, it)| field::parse(name, it)).collect::<Result<_, _>>()?;
-        let mut shape = Self { requests: Vec::new(), fields, lists: Vec::new() };
+        let text = serde_json::from_str::<serde_json::Value>(text)
+            .map_err(|error| ShapeError::new("", error))?
+            .into();
+        let mut shape = Self { requests: Vec::new(), fields, lists: Vec::new(), text, has_tests: true };
 
         let link = object.optional("link", |source| list::id(source, &shape.fields))?;
         link.into_iter().for_each(|link| shape.fields[link].is_link = true);
@@ -190,6 +193,7 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         longest_in_markup: longest,
         pattern: None,
         is_link: false,
+        has_tests: true,
         is_picked: false,
         escapes: Escapes::Json,
     };

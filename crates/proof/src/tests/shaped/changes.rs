@@ -53,20 +53,16 @@ fn a_new_key_cannot_go_unnamed() {
 fn a_mismatch_is_reported_by_its_place_and_kind_and_a_failed_test_is_not() {
     let mut loan = Loan::new(&funds());
     let template = hex::encode(loan.template.signed_hash());
-    let report = |place: &str, kind: &str| {
-        Some(Box::new(Mismatch {
-            template: template.clone(),
-            place: place.to_owned(),
-            kind: kind.to_owned(),
-        }))
+    let report = |place: &str, kind: &str| Some([&template, place, kind].map(str::to_owned));
+    let parts = |it: Box<Mismatch>| [it.template, it.place, it.kind];
+    let mut mismatch = |from: &str, to: &str| {
+        loan.only(&page(&FUNDED.replace(from, to))).proof().unwrap_err().mismatch.map(parts)
     };
-    let mut mismatch =
-        |from: &str, to: &str| loan.only(&page(&FUNDED.replace(from, to))).proof().unwrap_err().mismatch;
     assert_eq!(mismatch("balance", "saldo"), report("/requests/0/json/balance", "missing"));
     assert_eq!(mismatch("8200.50", "\"8.200,50\""), report("/requests/0/json/balance", "type"));
     assert_eq!(mismatch("8200", "12"), None);
     let moved = loan.only(&page(FUNDED).replace("200 OK", "404 Not Found")).proof().unwrap_err();
-    assert_eq!(moved.mismatch, report("/requests/0/status", "status"));
+    assert_eq!(moved.mismatch.map(parts), report("/requests/0/status", "status"));
 }
 
 #[test]
@@ -76,16 +72,87 @@ fn a_report_is_the_same_whether_or_not_a_bound_is_met() {
     template["requests"].as_array_mut().unwrap().push(later);
     template["link"] = "owner".into();
     template["fields"]["owner"]["pattern"] = "c-[0-9]+".into();
-    let outcome = |balance: &str, plan: &str| {
+    let outcome = |balance: &str, key: &str| {
         let mut loan = Loan::new(&template);
         loan.fetch(&[0], &page(&FUNDED.replace("8200", balance)));
         // The second page is fetched in either case.
         loan.sessions[0].1.recording.learn(&loan.template, &[0], &mut loan.values).unwrap();
-        loan.fetch(&[1], &page(&json!({"of": "c-17", "plan": plan}).to_string())).proof()
+        loan.fetch(&[1], &page(&json!({"of": "c-17", key: "basic"}).to_string())).proof()
     };
-    let [rich, poor] = ["8200", "12"].map(|balance| outcome(balance, "gold").unwrap_err().mismatch);
+    let [rich, poor] = ["8200", "12"].map(|balance| outcome(balance, "tier").unwrap_err().mismatch);
     assert_eq!(rich, poor);
     assert_eq!(rich.unwrap().place, "/requests/1/json/plan");
-    assert!(outcome("8200", "basic").is_ok());
-    assert_eq!(reason(outcome("12", "basic")), "unmet");
+    assert!(outcome("8200", "plan").is_ok());
+    assert_eq!(reason(outcome("12", "plan")), "unmet");
+}
+
+#[test]
+fn a_report_is_the_same_whatever_the_constants_words_and_rows_before_it() {
+    let skeleton = json!({"plan": "basic", "rows": [{"kind": "{kind}"}], "z": "{planted}"});
+    let mut request = request("/", skeleton);
+    request["head"] = json!({"X-Tier": "low"});
+    request["lists"] = json!({"/rows": {"take": "all", "most": 1, "end": {"fewer_than": 2}}});
+    let fields = json!({"kind": {"type": "word", "take": ["BET"]}, "planted": {"type": "name"}});
+    let mut loan = Loan::new(&json!({"version": 3, "requests": [request], "fields": fields}));
+    let mut outcome = |(tier, plan, kind, count): (&str, &str, &str, usize), planted: Value| {
+        let body = json!({"plan": plan, "rows": vec![json!({"kind": kind}); count], "z": planted});
+        loan.only(&page_with(&format!("X-Tier: {tier}\r\n"), &body.to_string())).proof()
+    };
+    assert!(outcome(("low", "basic", "BET", 1), json!("Ann")).is_ok());
+    let report = outcome(("low", "basic", "BET", 1), json!(0)).unwrap_err().mismatch.unwrap();
+    assert!(report.place.ends_with("/z") && report.tells.contains("plan"), "{report:?}");
+    for other in [
+        ("top", "basic", "BET", 1),
+        ("low", "gold", "BET", 1),
+        ("low", "basic", "PAY", 1),
+        ("low", "basic", "BET", 2),
+    ] {
+        assert_eq!(outcome(other, json!(0)).unwrap_err().mismatch.unwrap(), report);
+        assert_eq!(outcome(other, json!("Ann")).unwrap_err().mismatch, None);
+    }
+}
+
+#[test]
+fn there_is_no_report_if_a_bound_picks_the_next_request() {
+    let mut list = request("/", json!({"me": "{owner}", "rows": [{"no": "{number}", "sum": "{funds}"}]}));
+    list["lists"] = json!({"/rows": {"take": "one"}});
+    let mut account = request("/accounts/{{number}}", json!({"me": "{owner}"}));
+    account["no_uploads"] = true.into();
+    let mut loan = Loan::new(&json!({"version": 3, "link": "owner", "requests": [list, account], "fields": {
+        "owner": {"type": "id", "pattern": "[0-9]+"}, "number": {"type": "id"},
+        "funds": {"type": "amount", "like": "1234", "at_least": "5"}}}));
+    loan.fetch(&[0], &page(r#"{"me":17,"rows":[{"no":1,"sum":4},{"no":2,"sum":6}]}"#));
+    loan.sessions[0].1.recording.learn(&loan.template, &[0], &mut loan.values).unwrap();
+    loan.fetch(&[1], &page(r#"{"me":17}"#)).assert_valid();
+    loan.sessions.pop();
+    let error = loan.fetch(&[1], &page("{}")).proof().unwrap_err();
+    assert_eq!((error.reason, error.mismatch), (Some("changed"), None));
+}
+
+#[test]
+fn a_shortfall_names_its_condition_even_beside_a_row_of_another_currency() {
+    let fields = json!({"funds": {"type": "amount", "like": "1234", "at_least": "5000", "label": "Balance"}});
+    let mut of_json = request("/", json!([{"unit": "USD", "sum": "{funds}"}]));
+    of_json["lists"] = json!({"": {"take": "one"}});
+    let of_html = json!({"url": "https://harbor.test/", "content_type": "text/html",
+        "markup": [{"row": "<tr><td>{funds}</td><td>USD</td></tr>"}]});
+    let html = b"<tr><td>10</td><td>USD</td></tr><tr><td>90000</td><td>EUR</td></tr></html>";
+    for (request, response, words) in [
+        (
+            &of_json,
+            page(r#"[{"sum":10,"unit":"USD"},{"sum":90000,"unit":"EUR"}]"#),
+            "Balance is at least 5000",
+        ),
+        (&of_json, page(r#"[{"sum":90000,"unit":"EUR"}]"#), r#"unit is "USD""#),
+        (
+            &of_html,
+            String::from_utf8(ok("Content-Type: text/html\r\n", html)).unwrap(),
+            "Balance is at least 5000",
+        ),
+    ] {
+        let mut loan = Loan::new(&json!({"version": 3, "requests": [request], "fields": fields}));
+        let error = loan.only(&response).proof().unwrap_err();
+        assert!(error.to_string().contains(words), "{error}");
+        assert_eq!((error.reason, error.mismatch), (Some("unmet"), None));
+    }
 }

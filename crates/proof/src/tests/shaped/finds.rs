@@ -16,17 +16,16 @@ impl Loan {
     /// Checks that both responses give valid proofs that state the same, and show nothing that nobody asked for.
     #[track_caller]
     fn assert_alike(&mut self, responses: [String; 2]) {
-        let [one, other] = responses.map(|response| {
-            let (proof, preview) = self.only(&response).capture().disclose(&reviewed()).unwrap();
-            assert!(self.verify(&proof).unwrap().is_valid());
-            assert!(
-                preview
-                    .needs_consent()
-                    .iter()
-                    .all(|it| matches!(it.kind, ConsentKind::Text | ConsentKind::Test))
-            );
-            self.stated()
-        });
+        let [one, other] =
+            responses.map(|response| {
+                let (proof, preview) = self.only(&response).capture().disclose(&reviewed()).unwrap();
+                assert!(self.verify(&proof).unwrap().is_valid());
+                assert!(preview.needs_consent().iter().all(|it| matches!(
+                    it.kind,
+                    ConsentKind::Text | ConsentKind::Test | ConsentKind::Layout
+                )));
+                self.stated()
+            });
         assert!(one == other, "the proofs tell the pages apart");
     }
 
