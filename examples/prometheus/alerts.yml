@@ -28,7 +28,7 @@ groups:
         annotations:
           summary: >-
             The replica keeps entries that the log may have lost, in lost/ or forked/ in its data folder. Log them again with
-            `blindnotary log recover`, and then move that away.
+            `blindnotary log recover`, and then move that away. If it has only their checkpoint, its /readyz says what to do.
       - alert: LostEntryConflicts
         expr: blindnotary_log_recovery_conflicts_total > 0
         labels: { severity: page }

@@ -306,3 +306,25 @@ async fn a_restored_log_has_a_new_origin_and_new_addresses_and_the_first_days_tr
     }
     assert!(get(&stage, &format!("{prefix}/tile/0/000.p/1")).contains("immutable"));
 }
+
+#[tokio::test]
+async fn a_notary_that_ran_on_stops_a_log_whose_disks_all_went_back_and_status_names_the_remedy() {
+    let mut stage = backed_up().await;
+    let since = blindnotary_notary::status::spell_time(WallClock::default().now_ms() - 60_000);
+    prove(&stage, "page.proof").await;
+    REPLICAS.iter().for_each(|replica| stage.cluster.kill(replica).unwrap());
+    roll_back(&stage, "backup", 0..3);
+    REPLICAS.iter().for_each(|replica| stage.cluster.restart(replica).unwrap());
+    for replica in REPLICAS {
+        until("it has noticed", async || stage.get(replica, "/readyz").contains("were rolled back")).await;
+    }
+    run(&stage, "status --dir .").refused(75, "Restore the log from the copy that has the most entries");
+
+    REPLICAS.iter().for_each(|replica| stage.cluster.kill(replica).unwrap());
+    let copy = stage.cluster.path("stopped");
+    copy_folder(&stage.cluster.node(REPLICAS[0]).data_dir, &copy).unwrap();
+    adopt_everywhere(&stage.cluster, &copy, &[]);
+    start_log(&mut stage).await;
+    assert_eq!(counts(&recover(&stage, &format!("page.proof --since {since}")).ok()), [1, 1]);
+    assert_eq!(log(&stage, "check page.proof").ok()["sessions"][0]["recovered"], true);
+}

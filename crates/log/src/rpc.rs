@@ -274,6 +274,13 @@ impl Remote {
         Ok(reply)
     }
 
+    /// Sends `request` ahead of every later call, and waits for no reply.
+    pub async fn send(&self, request: &Request) -> io::Result<()> {
+        let connection = self.connect().await?;
+        let frame = encode(connection.next.fetch_add(1, Relaxed), request);
+        connection.requests.send(frame).await.map_err(|_| closed())
+    }
+
     /// What the replica that gave the latest reply had said first.
     pub fn greeting(&self) -> Option<Arc<Greeting>> {
         self.greeting.lock().clone()

@@ -117,7 +117,8 @@ impl LogClient {
     ) -> Result<LoggedCommitment, LogError> {
         self.ask(Request::Append(Entry::Commitment { session, digest }), deadline, |reply| match reply {
             Reply::Receipt(receipt) if self.is_current(&receipt) => {
-                self.0.verifier.lock().commitment(session, digest, &receipt).ok()
+                let logged = self.0.verifier.lock().commitment(session, digest, &receipt).ok();
+                logged.inspect(|_| self.0.tracker.confirmed.note(&receipt))
             }
             _ => None,
         })
@@ -285,7 +286,11 @@ impl LogClient {
     }
 
     fn covers(&self, receipt: &Receipt, entry: &Entry) -> bool {
-        self.is_current(receipt) && self.0.verifier.lock().verify(receipt, entry).is_ok()
+        let is_valid = self.is_current(receipt) && self.0.verifier.lock().verify(receipt, entry).is_ok();
+        if is_valid {
+            self.0.tracker.confirmed.note(receipt);
+        }
+        is_valid
     }
 
     /// A stolen key could greet in the latest epoch, and fetch its receipts from hosts of an earlier one.

@@ -1,8 +1,9 @@
-//! One way to the leader, and the revocations that have come by it.
+//! One way to the leader, the revocations that have come by it, and the checkpoint that is to go by it.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{borrow::Cow, io, sync::Arc, time::Duration};
 
-use blindnotary_trust::{Revocation, Signature, canonical};
+use blindnotary_trust::{Receipt, Revocation, Signature, canonical};
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 
 use crate::{
@@ -10,7 +11,7 @@ use crate::{
         level,
         message::{Reply, Request},
         poll::{Cursor, Poll},
-        status::Status,
+        status::{Signed, State, Status},
     },
     rpc::{Remote, unexpected},
 };
@@ -23,6 +24,34 @@ pub(super) struct Route {
     /// Whether the replica passes requests on.
     pub detour: bool,
     heard: Arc<Mutex<Heard>>,
+    confirmed: Confirmed,
+    showing: Mutex<Showing>,
+}
+
+/// The checkpoint of a client's latest receipt. It outlasts a rollback of the replicas' disks, and proves it to them.
+#[derive(Clone, Default)]
+pub(super) struct Confirmed(Arc<Mutex<Option<Signed>>>);
+
+impl Confirmed {
+    /// Notes a receipt that has been verified.
+    pub fn note(&self, Receipt { checkpoint, cosignatures, .. }: &Receipt) {
+        let mut latest = self.0.lock();
+        let is_older = |last: &Signed| {
+            last.cosignatures.origin != cosignatures.origin || last.checkpoint.size < checkpoint.size
+        };
+        if latest.as_ref().is_none_or(is_older) {
+            *latest = Some(Signed { checkpoint: *checkpoint, cosignatures: cosignatures.clone() });
+        }
+    }
+}
+
+/// Whether the replica at the end of a route has been shown the [`Confirmed`] checkpoint. A log can lose entries only
+/// between two leaders, so once in each term is enough.
+#[derive(Clone, Copy, Default)]
+struct Showing {
+    /// That replica's term, if it can read the request and has ever led. Retries go to a former leader too.
+    term: Option<u64>,
+    shown_in: Option<u64>,
 }
 
 /// What one address has told this client, on either route.
@@ -41,17 +70,50 @@ struct Heard {
 
 impl Route {
     /// The direct way to `remote`, and the detour through it.
-    pub fn both(remote: Arc<Remote>) -> [Arc<Self>; 2] {
+    pub fn both(remote: Arc<Remote>, confirmed: &Confirmed) -> [Arc<Self>; 2] {
         let heard = Arc::<Mutex<Heard>>::default();
-        [false, true].map(|detour| Arc::new(Self { remote: remote.clone(), detour, heard: heard.clone() }))
+        [false, true].map(|detour| {
+            Arc::new(Self {
+                remote: remote.clone(),
+                detour,
+                heard: heard.clone(),
+                confirmed: confirmed.clone(),
+                showing: Mutex::default(),
+            })
+        })
     }
 
     pub async fn call(&self, request: &Request, patience: Duration) -> io::Result<Reply> {
+        self.show_confirmed().await?;
+        self.remote.call(&self.routed(request), patience).await.inspect_err(|_| self.forget_shown())
+    }
+
+    fn routed<'a>(&self, request: &'a Request) -> Cow<'a, Request> {
         if self.detour {
-            self.remote.call(&Request::Forward(canonical::encode(request)), patience).await
+            Cow::Owned(Request::Forward(canonical::encode(request)))
         } else {
-            self.remote.call(request, patience).await
+            Cow::Borrowed(request)
         }
+    }
+
+    /// Sends a new leader the checkpoint, which then leaves in one write with the next request.
+    async fn show_confirmed(&self) -> io::Result<()> {
+        let Showing { term, shown_in } = *self.showing.lock();
+        let is_downgraded = || self.heard.lock().level < level::CONFIRMED && !self.detour;
+        if term.is_none() || term == shown_in || is_downgraded() {
+            return Ok(());
+        }
+        let confirmed = self.confirmed.0.lock().clone();
+        if let Some(signed) = confirmed {
+            self.remote.send(&self.routed(&Request::Confirmed(signed.into()))).await?;
+        }
+        self.showing.lock().shown_in = term;
+        Ok(())
+    }
+
+    /// The checkpoint may have been lost with a call that failed.
+    fn forget_shown(&self) {
+        self.showing.lock().shown_in = None;
     }
 
     /// A status, which may lack the revocations that were in force in an earlier one. If the caller `seeks` the leader,
@@ -64,8 +126,17 @@ impl Route {
         let reply = if self.detour || matches!(request, Request::Poll(Poll { seeks: Some(_), .. })) {
             self.call(&request, PATIENCE).await
         } else {
-            self.remote.probe(&request, PATIENCE).await
+            self.show_confirmed().and_then(|()| self.remote.probe(&request, PATIENCE)).await
         };
+        match &reply {
+            Ok(Reply::Status(status) | Reply::ShortStatus(status)) => {
+                let leads = status.taking_over || status.state == State::Leader;
+                let term = &mut self.showing.lock().term;
+                *term =
+                    ((leads || term.is_some()) && status.level >= level::CONFIRMED).then_some(status.term);
+            }
+            _ => self.forget_shown(),
+        }
         let mut heard = self.heard.lock();
         let (known, mut status) = match reply.inspect_err(|error| heard.note_failure(error))? {
             Reply::Status(status) => {

@@ -32,7 +32,7 @@ use tokio::{
 
 use super::{
     jittered,
-    route::{PATIENCE, Route},
+    route::{Confirmed, PATIENCE, Route},
 };
 use crate::{
     consensus::peers::FAR_MS,
@@ -97,6 +97,7 @@ struct Sighting {
 
 pub(super) struct Tracker {
     pub epochs: EpochMemory,
+    pub confirmed: Confirmed,
     revoked: Mutex<Revoked>,
     /// The seats that have answered since the start.
     heard: watch::Sender<BTreeSet<u8>>,
@@ -124,6 +125,7 @@ impl Tracker {
         let revoked = Mutex::new(Revoked::new(epochs.root()));
         Self {
             epochs,
+            confirmed: Confirmed::default(),
             revoked,
             heard,
             leader,
@@ -228,7 +230,7 @@ impl Tracker {
     }
 
     async fn poll(self: Arc<Self>, address: String, remote: Arc<Remote>) {
-        let [direct, detour] = Route::both(remote);
+        let [direct, detour] = Route::both(remote, &self.confirmed);
         tokio::join!(self.poll_directly(&address, direct), self.poll_through(&address, detour));
     }
 
@@ -494,7 +496,7 @@ mod tests {
     async fn a_reply_that_waited_out_a_pause_sets_no_time_back() {
         let root = Fleet::new().root.key();
         let remote = Remote::new(rpc::anonymous(root), Vec::new()).into();
-        let [route, _] = Route::both(remote);
+        let [route, _] = Route::both(remote, &Confirmed::default());
         let tracker = Tracker::new(root);
         let hear = async |time_ms, pause_ms| {
             let status = Status { state: State::Leader, time_ms, ..following(String::new()) };
@@ -516,8 +518,8 @@ mod tests {
     fn the_latest_replica_to_take_over_gets_requests_while_the_search_goes_on() {
         let root = Fleet::new().root.key();
         let connector = rpc::anonymous(root);
-        let [[first, _], [second, _]] =
-            [(); 2].map(|()| Route::both(Remote::new(connector.clone(), Vec::new()).into()));
+        let [[first, _], [second, _]] = [(); 2]
+            .map(|()| Route::both(Remote::new(connector.clone(), Vec::new()).into(), &Confirmed::default()));
         let tracker = Tracker::new(root);
         let hear = |route, term, state, taking_over| {
             let status = Status { term, state, taking_over, ..following(String::new()) };

@@ -11,5 +11,7 @@ pub(crate) const LOSSES: u8 = 5;
 pub(crate) const KEY_DIGESTS: u8 = 5;
 /// From this level on, a replica answers a [`Poll`](super::poll::Poll).
 pub(crate) const POLLS: u8 = 5;
+/// From this level on, a replica judges a checkpoint that a caller has had a receipt under.
+pub(crate) const CONFIRMED: u8 = 5;
 /// This release's level.
 pub(crate) const CURRENT: u8 = 5;

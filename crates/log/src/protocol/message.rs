@@ -90,6 +90,8 @@ pub(crate) enum Request {
     /// Asks whether the log takes attestations that have a key digest.
     KeyDigests,
     Poll(Poll),
+    /// The checkpoint of the caller's latest receipt. If the log has lost it, the replica stops confirming.
+    Confirmed(Box<Signed>),
 }
 
 impl Request {
@@ -100,6 +102,7 @@ impl Request {
             Self::Lost(_) => level::LOSSES,
             Self::KeyDigests => level::KEY_DIGESTS,
             Self::Poll(_) => level::POLLS,
+            Self::Confirmed(_) => level::CONFIRMED,
             _ => level::OLDEST,
         }
     }

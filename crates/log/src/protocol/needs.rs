@@ -3,6 +3,11 @@
 use blindnotary_trust::StartNonce;
 use serde::{Deserialize, Serialize};
 
+/// What the operator is told of a log that lacks entries which a quorum has signed for.
+pub(crate) const ROLLED_BACK: &str = "the log has stopped, because it lacks entries that it had confirmed: the disks \
+    that held them were rolled back. Restore the log from the copy that has the most entries, and then take back the \
+    rest with `blindnotary log recover --since TIME`, giving the time that the disks went back to";
+
 /// What one replica waits for, and what it keeps for the operator to look at.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Needs {
@@ -24,11 +29,16 @@ pub struct Needs {
     pub hears_quorum: bool,
     /// The folders, inside its data folder, with entries that the log may have lost.
     pub kept: Vec<String>,
+    /// Whether it has stopped confirming, because the log lacks entries that a quorum has signed for.
+    pub is_rolled_back: bool,
 }
 
 impl Needs {
-    /// Says which seats it waits for and what the operator can do, if it waits.
+    /// Says what it waits for and what the operator can do, if it waits.
     pub fn waiting_advice(&self) -> Option<String> {
+        if self.is_rolled_back {
+            return Some(ROLLED_BACK.into());
+        }
         if self.missing.is_empty() {
             let (own, rival) = (self.seat, self.rival?);
             return Some(format!(

@@ -22,6 +22,7 @@ use super::{
     lag::Lag,
     leadership::Fitness,
     metrics::Metrics,
+    rollback::Rollback,
     word::Waiting,
 };
 use crate::{
@@ -115,6 +116,7 @@ pub(super) struct Core {
     pub caught_up: OnceLock<u64>,
     pub progress: watch::Receiver<Progress>,
     pub checkpoints: Checkpoints,
+    pub rollback: Rollback,
     pub lag: Mutex<Lag<Option<LogId>>>,
     pub fitness: Mutex<Fitness>,
     /// Set while it finds out whether the log can spare it for a rebuild. It then shows itself as lagging.
@@ -159,6 +161,7 @@ impl Core {
             caught_up: OnceLock::new(),
             progress: folder.machine.progress(),
             checkpoints: Checkpoints::default(),
+            rollback: Rollback::default(),
             lag: Mutex::default(),
             fitness: Mutex::default(),
             halted: watch::Sender::default(),
@@ -292,7 +295,11 @@ impl Core {
 
     /// Its status, with the revocations left out.
     pub fn status(&self) -> Status {
-        let health = self.health();
+        let mut health = self.health();
+        // Raft goes on, so that the others can judge too. But to a client this is no leader.
+        if self.rollback.is_noticed() {
+            health.state = State::Stalled;
+        }
         let Progress { head, at, .. } = self.progress.borrow().clone();
         let clock_ms = self.agreed_time(self.clocks());
         Status {

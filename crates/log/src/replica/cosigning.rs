@@ -69,6 +69,9 @@ impl Signer {
     /// Asks every other replica to sign `head`. Returns as soon as a quorum has, or `false` once all have answered.
     async fn canvass(&self, head: Checkpoint) -> bool {
         let core = &self.core;
+        if !core.rollback.is_ruled_out().await {
+            return false;
+        }
         let Some(origin) = origin::of_tree(core, head.size).await else { return false };
         let ask = |peer: Arc<Peer>| async move { peer.call(PeerRequest::Cosign(head), PATIENCE).await };
         let mut replies: FuturesUnordered<_> = core.peers.others().into_iter().map(ask).collect();
@@ -87,6 +90,9 @@ impl Signer {
     /// Signs `checkpoint` once this replica has itself applied that many entries, if its own tree agrees.
     pub async fn cosign(&self, checkpoint: Checkpoint) -> Result<Cosignature, String> {
         let core = &self.core;
+        if core.rollback.is_noticed() {
+            return Err("the log lacks entries that it had confirmed".into());
+        }
         let mut progress = core.progress.clone();
         let reached = progress.wait_for(|progress| progress.head.checkpoint.size >= checkpoint.size);
         let head =

@@ -75,8 +75,8 @@ fn gauges(core: &Core, board: &Mutex<Board>, folder: &std::path::Path) -> Vec<Ga
         ("set_aside", "1 while damaged or forked contents lie in the data folder", set_aside.into()),
         (
             "keeps_lost_entries",
-            "1 while the data folder keeps entries that the log may have lost",
-            (!lost::kept(folder).is_empty()).into(),
+            "1 while the data folder keeps entries that the log may have lost, or a checkpoint of them",
+            (core.rollback.is_noticed() || !lost::kept(folder).is_empty()).into(),
         ),
     ]
 }

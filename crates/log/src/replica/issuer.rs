@@ -58,6 +58,9 @@ impl Issuer {
         if !self.core.raft()?.is_leader() && !self.core.is_taking_over() {
             return Err(Obstacle::NotLeader);
         }
+        if entry.is_some() && self.core.rollback.is_noticed() {
+            return Err(Obstacle::NoQuorum);
+        }
         let (outcome, committed) = oneshot::channel();
         self.queue.try_send(Submission { entry, outcome }).map_err(|_| Obstacle::Busy)?;
         committed.await.map_err(|_| Obstacle::NoQuorum)

@@ -118,7 +118,8 @@ impl Symptoms {
         let hung = core.is_disk_stuck();
         // A leader that commits nothing either is cut off, and its successor is for the others to elect.
         let commits = core.progress.borrow().at.is_some_and(|at| at.elapsed() < applying);
-        let awaited = commits && core.is_elected() && core.ledger.size() > signed;
+        let awaited =
+            commits && core.is_elected() && core.ledger.size() > signed && !core.rollback.is_noticed();
         let unsigned = self.signing.observe(awaited.then_some(signed)) > core.tempo.stretch(LEADER_FRESH);
         let timeless = core.is_elected() && core.batch_time().is_none();
         let fault = (stuck || hung).then_some(Handover::Ledger);

@@ -23,6 +23,7 @@ mod recovery;
 mod repair;
 mod requests;
 mod restore;
+mod rollback;
 mod salvage;
 mod scrub;
 mod seats;
@@ -208,8 +209,14 @@ impl Replica {
             salvage.clone(),
         );
         let polls = Arc::new(polls::Polls::new(core.clone()));
-        let desk =
-            Desk::new(core.clone(), issuer, board.clone(), peer_desk, polls.clone(), config.data_dir.clone());
+        let desk = Desk::new(
+            core.clone(),
+            issuer.clone(),
+            board.clone(),
+            peer_desk,
+            polls.clone(),
+            config.data_dir.clone(),
+        );
         let address = config.replicas[usize::from(core.id.seat())].clone();
 
         let greeting = restore::greeting(&core, folder.record);
@@ -217,6 +224,7 @@ impl Replica {
         let mut tasks = JoinSet::new();
         tasks.spawn(door::accept(listener, core.credentials.clone(), greeting.clone(), Arc::new(desk)));
         tasks.spawn(polls.run());
+        tasks.spawn(rollback::watch(core.clone(), issuer, config.data_dir.clone(), folder.lacked));
         tasks.spawn(gossip::run(core.clone(), claims.clone()));
         tasks.spawn(agreement::compare(core.clone(), claims));
         tasks.spawn(scrub::run(core.clone(), config.data_dir.clone(), folder.raft_log.clone()));

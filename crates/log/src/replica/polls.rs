@@ -45,7 +45,9 @@ impl Polls {
         let core = &self.core;
         loop {
             sleep(LOOK).await;
-            let lead = if core.is_taking_over() {
+            let lead = if core.rollback.is_noticed() {
+                None
+            } else if core.is_taking_over() {
                 core.inspect(|raft| Lead::TakingOver { term: raft.current_term })
             } else {
                 (core.is_elected() && core.state() == State::Leader).then_some(Lead::Commits)

@@ -17,7 +17,7 @@ use super::{
     losses,
     peer_requests::PeerDesk,
     polls::Polls,
-    word,
+    rollback, word,
 };
 use crate::{
     consensus::lineage::Lineage,
@@ -186,6 +186,11 @@ impl Desk {
                 let folder = self.folder.clone();
                 let kept = core.read(move |_| Ok(lost::kept(&folder))).await?;
                 Ok(Reply::Needs(Needs { kept, ..word::needs(core) }))
+            }
+            Request::Confirmed(signed) => {
+                self.member(caller)?;
+                Box::pin(rollback::hear(core, &self.issuer, &self.folder, *signed)).await;
+                Ok(Reply::Reminded)
             }
             Request::Gone(word) => Ok(Reply::Taken(word::hear(core, *word))),
             // A new leader's snapshot may be all that tells a follower that its own tree differs.

@@ -110,5 +110,6 @@ pub(super) fn needs(core: &Core) -> Needs {
         rival: waiting.rival.filter(|_| !core.is_fresh()).map(|leader| leader.node_id.seat()),
         hears_quorum: witnesses::hears_quorum(core),
         kept: Vec::new(),
+        is_rolled_back: core.rollback.is_noticed(),
     }
 }

@@ -29,6 +29,7 @@ use super::{
     files::{damage, damaged, remove, sync_links},
     jobs::Jobs,
     label::{LABEL, Label},
+    lacked,
     ledger::{Ledger, usual_height},
     machine::{Applied, Machine},
     mark::Mark,
@@ -44,6 +45,7 @@ use crate::{
     config::ReplicaConfig,
     consensus::{lineage::Lineage, starts::Starts},
     error::ReplicaError,
+    protocol::status::Signed,
     raft::types::{LeaderId, LogId, Member, RaftEntry, RaftId},
 };
 
@@ -117,6 +119,8 @@ pub(crate) struct Folder {
     /// Whether its replica has heard that a restore by release 0.4.0 has ended its history.
     pub is_superseded: bool,
     pub seen: Option<Seen>,
+    /// A checkpoint that the log was found to lack.
+    pub lacked: Option<Signed>,
     pub starts: Starts,
     /// Whether damaged contents lie aside in it.
     pub has_set_aside: bool,
@@ -225,6 +229,7 @@ impl Folder {
             lineage,
             record: None,
             seen,
+            lacked: lacked::read(path),
             starts: starts::read(path),
             has_set_aside,
             raft_log,

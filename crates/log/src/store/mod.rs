@@ -14,6 +14,7 @@ pub(crate) mod folder;
 pub(crate) mod holdings;
 pub(crate) mod jobs;
 mod label;
+pub(crate) mod lacked;
 pub(crate) mod leaves;
 pub(crate) mod ledger;
 pub(crate) mod lost;

@@ -20,19 +20,19 @@ use crate::{
 const HOUR_MS: i64 = 3_600_000;
 
 /// Stops every replica, and copies its disk to `NAME-SEAT`.
-fn snapshot(cluster: &mut Cluster, name: &str) {
+pub fn snapshot(cluster: &mut Cluster, name: &str) {
     (0..cluster.nodes.len()).for_each(|seat| cluster.crash(seat));
     for (seat, node) in cluster.nodes.iter().enumerate() {
         copy_folder(&node.config.data_dir, &cluster.path(&format!("{name}-{seat}"))).unwrap();
     }
 }
 
-fn revert(cluster: &Cluster, name: &str, seat: usize) {
+pub fn revert(cluster: &Cluster, name: &str, seat: usize) {
     roll_back_disk(&cluster.path(&format!("{name}-{seat}")), &cluster.nodes[seat].config.data_dir).unwrap();
 }
 
 /// A log of three that runs, with the snapshots `first`.
-async fn snapshotted_log() -> Cluster {
+pub async fn snapshotted_log() -> Cluster {
     let (mut cluster, _) = backed_up_log(3).await;
     cluster.await_leader().await;
     power_cut(&mut cluster, |cluster| snapshot(cluster, "first"));

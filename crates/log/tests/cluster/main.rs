@@ -15,6 +15,7 @@ mod monitor;
 mod origins;
 mod peers;
 mod recovery;
+mod remembered;
 mod repair;
 mod restore;
 mod rollbacks;

@@ -1,0 +1,165 @@
+//! Entries that every disk has forgotten, and that a notary which ran on remembers.
+
+use blindnotary_log::Signed;
+use blindnotary_net::Credentials;
+use blindnotary_trust::{Checkpoint, Cosignatures, Entry, Identity, Origin, Role, Root, Scope, SecretKey};
+
+use crate::{
+    forgotten::{revert, snapshot, snapshotted_log},
+    harness::{CLIENTS, Cluster, Notary, ask_raw, deadline, until},
+    restore::{power_cut, restore},
+};
+
+/// The number of the request that shows a checkpoint.
+const CONFIRMED: u8 = 30;
+
+fn roll_all_back(cluster: &mut Cluster) {
+    power_cut(cluster, |cluster| (0..3).for_each(|seat| revert(cluster, "first", seat)));
+}
+
+async fn await_alarms(cluster: &Cluster) {
+    for seat in 0..cluster.nodes.len() {
+        let is_raised = async || cluster.reader(seat).needs().await.ok().filter(|needs| needs.is_rolled_back);
+        until("it has noticed", is_raised).await;
+        let file = cluster.nodes[seat].config.data_dir.join("lacked");
+        until("it has kept the checkpoint", async || file.exists().then_some(())).await;
+        let (code, text) = cluster.get(seat, "/readyz");
+        assert!(code == 503 && String::from_utf8(text).unwrap().contains("Restore the log"));
+        assert_eq!(cluster.metric(seat, "keeps_lost_entries"), 1.0);
+    }
+}
+
+/// Returns once the replica has judged `signed`, and says whether it has stopped.
+async fn is_stopped_by(cluster: &Cluster, seat: usize, caller: &Credentials, signed: &Signed) -> bool {
+    let reader = cluster.reader(seat);
+    ask_raw(reader.address(), caller, (CONFIRMED, signed)).await.unwrap();
+    reader.needs().await.unwrap().is_rolled_back
+}
+
+fn made_up(signers: [&Identity; 2], origin: Origin) -> Signed {
+    let checkpoint = Checkpoint { size: 1000, root: [7; 32] };
+    let signers = signers.map(|signer| checkpoint.sign(signer, origin));
+    Signed { checkpoint, cosignatures: Cosignatures::new(origin, signers.into()) }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_log_that_has_lost_a_receipt_gives_no_other_until_it_is_restored() {
+    let mut cluster = snapshotted_log().await;
+    let notary = cluster.notary().await;
+    notary.issue(2).await;
+    roll_all_back(&mut cluster);
+    await_alarms(&cluster).await;
+
+    // No process is left that saw the receipt, and only one folder has kept its checkpoint.
+    let notary = notary.restarted(&cluster);
+    power_cut(&mut cluster, |cluster| {
+        for node in &cluster.nodes[1..] {
+            std::fs::remove_file(node.config.data_dir.join("lacked")).unwrap();
+        }
+    });
+    await_alarms(&cluster).await;
+    notary.expect_halt().await;
+
+    cluster.back_up(0);
+    restore(&mut cluster, 0, 0..3).await;
+    cluster.verify(&cluster.notary().await.in_touch().await.issue(1).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_append_that_waits_out_the_rollback_gets_no_second_commitment() {
+    let mut cluster = snapshotted_log().await;
+    let notary = cluster.notary().await;
+    let session = notary.issue(1).await[0].session;
+    roll_all_back(&mut cluster);
+    tokio::select! {
+        second = notary.log.commit(session, [2; 32], deadline()) => panic!("{:?}", second.map(drop)),
+        () = await_alarms(&cluster) => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_notary_that_returns_after_the_tree_has_outgrown_its_receipt_stops_the_log() {
+    let mut cluster = snapshotted_log().await;
+    let away = cluster.notary().await;
+    away.issue(1).await;
+    (0..3).for_each(|seat| cluster.cut(CLIENTS, seat));
+    roll_all_back(&mut cluster);
+    cluster.addresses = cluster.nodes.iter().map(|node| node.config.listen.to_string()).collect();
+    cluster.notary().await.issue(3).await;
+    cluster.heal();
+    await_alarms(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rollback_to_before_the_word_that_a_seat_is_gone_is_noticed() {
+    let mut cluster = snapshotted_log().await;
+    cluster.await_leader().await;
+    (0..3).for_each(|seat| cluster.crash(seat));
+    (0..2).for_each(|seat| cluster.boot(seat));
+    cluster.declare_gone(&[2]).await;
+    let _has_a_receipt = cluster.notary().await;
+    roll_all_back(&mut cluster);
+    await_alarms(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_receipt_that_the_operator_has_given_up_stops_nothing() {
+    let mut cluster = snapshotted_log().await;
+    let notary = cluster.notary().await;
+    cluster.verify(&notary.issue(1).await).await;
+    power_cut(&mut cluster, |cluster| snapshot(cluster, "backup"));
+    let goes_on = async |cluster: &Cluster, notary: &Notary| {
+        cluster.await_leader().await;
+        cluster.verify(&notary.in_touch().await.issue(3).await).await;
+    };
+    goes_on(&cluster, &notary).await;
+
+    (0..3).for_each(|seat| cluster.crash(seat));
+    for seat in 0..2 {
+        revert(&cluster, "backup", seat);
+        cluster.boot(seat);
+    }
+    cluster.declare_gone(&[2]).await;
+    goes_on(&cluster, &notary).await;
+    restore(&mut cluster, 0, 0..3).await;
+    goes_on(&cluster, &notary).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deposed_leader_that_lacks_a_checkpoint_catches_up_and_raises_no_alarm() {
+    let cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    let deposed = cluster.await_leader().await;
+    cluster.isolate(deposed);
+    let receipt = notary.issue(2).await.remove(1).receipt;
+    let signed = Signed { checkpoint: receipt.checkpoint, cosignatures: receipt.cosignatures };
+    let heal = async {
+        notary.issue(20).await;
+        cluster.heal();
+    };
+    assert!(!tokio::join!(is_stopped_by(&cluster, deposed, &notary.credentials, &signed), heal).0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_quorum_of_this_epochs_keys_in_good_standing_stops_the_log() {
+    let cluster = Cluster::start(3).await;
+    let Notary { credentials, log, .. } = cluster.notary().await;
+    let [first, second] = [0, 1].map(|seat| cluster.nodes[seat].credentials.identity());
+    let retired = cluster.root.enroll("retired", Role::Replica, Some(1)).unwrap();
+    let revocation = cluster.root.revoke(retired.certificate(), Scope::Retired);
+    log.append(&Entry::Revocation(revocation.into()), deadline()).await.unwrap();
+    let other_root = Root::new(SecretKey::generate(), "test", 3).unwrap();
+    let strangers = [0, 1].map(|seat| other_root.enroll("stranger", Role::Replica, Some(seat)).unwrap());
+    let genuine = made_up([first, second], Origin::Founded);
+    let altered = Signed { checkpoint: Checkpoint { size: 999, ..genuine.checkpoint }, ..genuine.clone() };
+    let later = made_up([first, second], Origin::Resumed { epoch: 1, id: [0; 8] });
+    let by_others =
+        [[first, first], [first, &retired], [credentials.identity(), first], strangers.each_ref()];
+    for signed in by_others.map(|signers| made_up(signers, Origin::Founded)).iter().chain([&altered, &later])
+    {
+        for seat in 0..3 {
+            assert!(!is_stopped_by(&cluster, seat, &credentials, signed).await, "{signed:?}");
+        }
+    }
+    assert!(is_stopped_by(&cluster, 0, &credentials, &genuine).await);
+}
