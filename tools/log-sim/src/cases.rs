@@ -66,6 +66,8 @@ pub enum Case {
     Clones,
     /// The syncs of most replicas, or of all, begin to take seconds.
     SlowDisks,
+    /// Every replica starts while its syncs take seconds.
+    SlowStart,
 }
 
 use Case::*;
@@ -75,7 +77,7 @@ impl Case {
         event(format_args!("case: {self:?}"));
         let sites = match self {
             Rollbacks if chance(12) => &[0, 0, 0, 1, 1, 2, 2][..],
-            Restores | Rollbacks | Forward | Damage | Clones | SlowDisks if chance(60) => {
+            Restores | Rollbacks | Forward | Damage | Clones | SlowDisks | SlowStart if chance(60) => {
                 &[0, 0, 1, 1, 2][..]
             }
             LateSnapshotReply | OverwrittenRoster | EmptyWitness | TwoOldDisks => &[0, 0, 1, 1, 2][..],
@@ -105,6 +107,7 @@ impl Case {
             Damage => damage::play(&mut run).await,
             Clones => clones::play(&mut run).await,
             SlowDisks => slow_disks(&mut run).await,
+            SlowStart => slow_start(&mut run).await,
             DeposedLeader => deposed_leader(&run, &seats).await,
             LateSnapshotReply => late_snapshot_reply(&run, &seats).await,
             CutSnapshot => cut_snapshot(&seats).await,
@@ -382,6 +385,22 @@ async fn slow_disks(run: &mut Run) -> Option<()> {
     let is_steady = fleet.term_after(seats[0], 0).await? == term;
     slow.iter().for_each(|seat| change(seat, |machine| machine.sync_ms = 2));
     is_steady.then_some(())
+}
+
+async fn slow_start(run: &mut Run) -> Option<()> {
+    let fleet = run.fleet.clone();
+    let sync_ms = pick(&[1600, 2000, 2200]);
+    let set_syncs =
+        |sync_ms| fleet.seats.iter().for_each(|seat| change(seat, |machine| machine.sync_ms = sync_ms));
+    join_all(fleet.seats.iter().map(|seat| seat.stop(Ending::PowerCut))).await;
+    set_syncs(sync_ms);
+    let begun_ms = now_ms();
+    fleet.seats.iter().for_each(Seat::start);
+    run.resume_ms = 30 * sync_ms;
+    run.await_issuance("slow disks resume the log").await;
+    event(format_args!("receipts after {} syncs of {sync_ms} ms", (now_ms() - begun_ms) / sync_ms));
+    set_syncs(2);
+    Some(())
 }
 
 async fn malformed(run: &Run, leader: &Seat) -> Option<()> {

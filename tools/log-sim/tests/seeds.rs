@@ -148,7 +148,7 @@ fn one_election_follows_a_loss_though_every_sync_is_slow() {
 #[test]
 #[should_panic(expected = "the log pauses for under 2 s")]
 fn known_issue_a_frozen_leader_costs_over_two_seconds_if_every_sync_is_slow() {
-    for seed in (0..10).map(|seed| seed.to_string()) {
+    for seed in (0..100).map(|seed| seed.to_string()) {
         let line = simulate(&["pause", "freeze", "--distance", "0", "--sync", "250", "--seed", &seed]);
         assert!(figure(&line, "leads") < 2000, "the log pauses for under 2 s: {line}");
     }
@@ -165,9 +165,9 @@ fn the_log_resumes_after_a_loss_though_every_sync_takes_most_of_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "Resumes is broken")]
-fn known_issue_the_log_does_not_start_while_every_sync_takes_two_seconds() {
+fn the_log_starts_while_every_sync_takes_two_seconds() {
     simulate(&["pause", "kill", "--distance", "0", "--sync", "2000"]);
+    play("slow-start");
 }
 
 #[test]

@@ -198,7 +198,10 @@ async fn take_vote(core: &Core, vote: Vote) -> bool {
     if own.vote.leader_id >= vote.leader_id {
         return true;
     }
-    let vote = Vote::new(vote.leader_id.term, RaftId::NOBODY);
+    // A vote for nobody would outrank a candidate that is still waiting for slow disks. This grants it nothing: its own
+    // request must pass the gate and Raft's rules all the same.
+    let candidate = Some(vote.leader_id.node_id).filter(|id| *id != core.id);
+    let vote = Vote::new(vote.leader_id.term, candidate.unwrap_or(RaftId::NOBODY));
     let request = VoteRequest { vote, last_log_id: own.last, leadership_transfer_from: Some(own.vote) };
     raft.vote(request).await.is_ok_and(|response| response.vote.leader_id >= vote.leader_id)
 }

@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use blindnotary_trust::GoneWord;
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use super::{core::Core, restore};
 use crate::{
@@ -25,6 +25,8 @@ use crate::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a witness that answers greetings may take.
+const SLOWEST_TESTIMONY: Duration = Duration::from_secs(25);
 
 /// What one round of questions has shown.
 pub(super) enum Heard {
@@ -147,8 +149,18 @@ fn is_from_before(core: &Core, seat: u8) -> bool {
 
 /// A witness's answer, and the term at which the log last resumed as far as it knows.
 async fn hear(core: &Core, peer: Arc<Peer>, start: u64) -> Option<((Testimony, Standing), Option<Claim>)> {
-    let reply = timeout(PATIENCE, peer.call(PeerRequest::Testify { start }, PATIENCE)).await;
-    let Ok(Ok(PeerReply::Testified(testimony, standing, _, starts))) = reply else { return None };
+    // It syncs this start's claim before it answers. One that is only slow must not be reported as missing.
+    let falls_silent = async {
+        sleep(PATIENCE).await;
+        while core.peers.is_alive(peer.id) {
+            sleep(PATIENCE / 10).await;
+        }
+    };
+    let reply = tokio::select! {
+        reply = peer.call(PeerRequest::Testify { start }, SLOWEST_TESTIMONY) => reply,
+        () = falls_silent => return None,
+    };
+    let Ok(PeerReply::Testified(testimony, standing, _, starts)) = reply else { return None };
     core.peers.register.lock().learn(&starts);
     Some(((testimony, standing), starts.resumption()))
 }
