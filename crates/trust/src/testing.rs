@@ -48,9 +48,13 @@ impl Fleet {
         }
     }
 
-    /// A copy of the root's private key.
-    pub fn root_secret(&self) -> SecretKey {
-        SecretKey::from_pem(&self.root.secret.to_pem()).expect("a key reads its own form")
+    /// A new notary, to which `registrar` gives an hour's lease at `now_ms`.
+    pub fn leased_notary(&self, registrar: &Identity, now_ms: u64) -> Identity {
+        let workload =
+            self.root.enroll_workload("pods", Role::Notary, registrar.certificate()).expect("a registrar");
+        let (key, hour) = (SecretKey::generate(), std::time::Duration::from_secs(3600));
+        let lease = registrar.grant_lease(workload.certificate(), "pod", key.public(), now_ms, hour);
+        lease.and_then(|lease| Identity::new(key, lease)).expect("its own credential")
     }
 
     /// What a lender would pin.

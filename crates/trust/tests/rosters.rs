@@ -140,3 +140,11 @@ fn other_roles_are_certified_alike_under_every_roster() {
     let again = roster(&fleet, 1, 5).0.certify(notary.name(), Role::Notary, None, notary.key());
     assert_eq!(again.as_ref(), Ok(notary));
 }
+
+#[test]
+fn a_stored_attestation_of_a_leased_notary_and_a_later_roster_verifies() {
+    let trust = Trust::from_json(include_str!("fixtures/trust.json")).unwrap();
+    let stored: Attestation = canonical::decode(include_bytes!("fixtures/leased.attestation")).unwrap();
+    assert_eq!(stored.verify(&trust).unwrap().notary, "pod@east");
+    assert_eq!((stored.receipt.cosignatures.roster().number, stored.receipt.cosignatures.len()), (1, 3));
+}

@@ -30,6 +30,7 @@ use std::{
 };
 
 use blindnotary_net::{Endpoint, Listed};
+use blindnotary_trust::registrar_in;
 use blindnotary_wire::{Greeting, Load, Peer, Priority, Reason, Refusal};
 
 pub use self::{
@@ -119,6 +120,8 @@ pub struct Chooser {
     banned: Vec<String>,
     /// The notary of the session that a spare is wanted for.
     covered: Option<String>,
+    /// Registrars whose notaries can't serve, since one of them serves another fetch of the same request.
+    taken: Vec<String>,
     /// The notary of each hello that was neither admitted nor refused.
     failed_hellos: Vec<String>,
     /// How many dials have failed at addresses that were only hearsay.
@@ -148,6 +151,8 @@ struct Node {
     region: Option<String>,
     /// The name in the certificate that answered there. Several addresses may lead to one notary.
     name: Option<String>,
+    /// The name that another notary gave for it, which only orders the addresses.
+    said_name: Option<String>,
     /// Whether the notary there said itself that it admits nobody.
     closed: bool,
     /// Whether it has refused since it last greeted. No hearsay then makes it look lighter.
@@ -225,8 +230,20 @@ impl Chooser {
     }
 
     fn empty(memory: Memory, seed: u64, fixed: bool) -> Self {
-        let (nodes, used, banned, failed_hellos, wait) = Default::default();
-        Self { nodes, memory, seed, fixed, used, banned, covered: None, failed_hellos, false_leads: 0, wait }
+        let (nodes, used, banned, taken, failed_hellos, wait) = Default::default();
+        Self {
+            nodes,
+            memory,
+            seed,
+            fixed,
+            used,
+            banned,
+            covered: None,
+            taken,
+            failed_hellos,
+            false_leads: 0,
+            wait,
+        }
     }
 
     /// Whether the borrower's own list has this address.
@@ -278,6 +295,14 @@ impl Chooser {
             node.not_before = now + FIRST_PAUSE * (1 << node.failures.min(MAX_FAILURES));
             node.failures += 1;
         });
+    }
+
+    /// The notary of this name counts as one that serves another fetch. If a registrar certified it, most of the list may be
+    /// its like, so notaries that are said to be others come first.
+    pub fn mark_taken(&mut self, address: &str, name: &str, now: Duration) {
+        self.failed(address, now);
+        let registrar = registrar_in(name).map(str::to_owned);
+        self.taken.extend(registrar.filter(|it| !self.taken.contains(it)));
     }
 
     /// The address failed a session, or was too slow for one. It goes to the back, for the next proofs too.
@@ -406,6 +431,7 @@ impl Chooser {
             self.update(&peer.addr, |node| {
                 node.load = Some(if node.has_refused { peer.load.max(Load::FULL) } else { peer.load });
                 node.region = node.region.take().or_else(|| peer.region.clone());
+                node.said_name = Some(peer.name.clone());
             });
         }
     }
@@ -434,7 +460,7 @@ impl Chooser {
                 let median = region.and_then(|region| loads[region].get(loads[region].len() / 2).copied());
                 let is_full = |load: &Load| *load >= Load::FULL;
                 let load = node.load.or(median.filter(is_full)).unwrap_or(LIGHT);
-                let is_passed_over = self.is_passed_over(node);
+                let is_passed_over = self.is_passed_over(node) || self.may_be_taken(node);
                 let failures = node.failures + u32::from(is_passed_over && purpose == Purpose::Session);
                 let class = (purpose == Purpose::Session && self.is_used(node), failures);
                 let predicted = unloaded + self.queue(load, nearest);
@@ -521,6 +547,11 @@ impl Chooser {
         let Some((last, must_change)) = &self.wait.last_refuser else { return false };
         let wants_opinion = self.wait.refusals >= SECOND_OPINION;
         (*must_change && *last == node.address) || (wants_opinion && (node.has_refused || !node.listed))
+    }
+
+    fn may_be_taken(&self, node: &Node) -> bool {
+        let name = node.name.as_ref().or(node.said_name.as_ref());
+        self.taken.iter().any(|taken| name.is_none_or(|name| registrar_in(name) == Some(taken)))
     }
 
     fn is_banned(&self, node: &Node) -> bool {

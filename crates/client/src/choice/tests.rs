@@ -503,3 +503,25 @@ fn a_notary_that_names_dead_addresses_holds_no_borrower_for_long() {
         assert!(borrower.now < MS * if has_other { 3000 } else { 30_000 }, "{:?}", borrower.now);
     }
 }
+
+#[test]
+fn greetings_lead_past_a_registrars_many_notaries_to_the_one_other() {
+    let mut nodes = fleet(161, &[80]);
+    nodes[1..].iter_mut().for_each(|node| node.reply.name += "@east");
+    let peers = Vec::from_iter(nodes.iter().map(|node| peer(node, 0)));
+    for (index, node) in nodes.iter_mut().enumerate() {
+        node.reply.others = peers.iter().cycle().skip(index + 1).take(8).cloned().collect();
+    }
+    let rounds = |seed| {
+        let mut borrower = Borrower::cold(&nodes, false, seed);
+        let mut search = Search::new(Session, PATIENCE);
+        (1..).find(|_| {
+            let node = borrower.run(&mut search, &nodes).unwrap();
+            borrower.chooser.mark_taken(&node.address, &node.reply.name, borrower.now);
+            node.reply.name == "n0-0"
+        })
+    };
+    let total: u32 = (0..40).filter_map(rounds).sum();
+    // A greeting names eight. Without those names it would take half of the list.
+    assert!(total / 40 <= 160 / 8, "{total}");
+}

@@ -83,7 +83,7 @@ impl Asking {
             return Some(Answer::Refused(roster.note_refusal(peer, refusal, *at)));
         }
         let Some(claim) = roster.siblings.clone().unwrap_or_default().claim(&peer.name) else {
-            roster.chooser.failed(&peer.address, now);
+            roster.chooser.mark_taken(&peer.address, &peer.name, now);
             let message = "the template asks for more different notaries than the fleet has in service \
                            (all of one registrar's count as one)";
             roster.note_failure(Error::new(Kind::TooFewNotaries, Party::Notary, message).transient());

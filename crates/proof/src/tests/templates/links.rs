@@ -309,6 +309,24 @@ pub(super) fn change_notary(loan: &mut Loan) -> &mut Loan {
 }
 
 #[test]
+fn two_notaries_must_not_have_one_registrar() {
+    let mut loan = twice("notaries");
+    let [east, west] =
+        ["east", "west"].map(|name| loan.world.fleet.root.enroll(name, Role::Registrar, None).unwrap());
+    let mut through = |registrars: [_; 2]| {
+        for registrar in registrars {
+            let fleet = &mut loan.world.fleet;
+            fleet.notary = fleet.leased_notary(registrar, loan.world.now_ms);
+            fleet.signing_key = SigningKey::generate(&fleet.notary);
+            loan.fetch(copy(1, "ann", "Ann", 9000));
+        }
+        loan.lie()
+    };
+    assert!(through([&east, &west]).is_ok());
+    refused(through([&east, &east]), Kind::Policy, "2 different notaries");
+}
+
+#[test]
 fn two_notaries_must_each_have_fetched_the_same() {
     let mut loan = twice("notaries");
     let honest = || copy(1, "ann", "Ann", 9000);
