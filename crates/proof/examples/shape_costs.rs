@@ -1,16 +1,18 @@
-//! Times the making and the verifying of a proof of income in format 5, and prints a table.
+//! Times the making and the verifying of proofs in format 5, and prints a table.
 
 #[path = "../tests/fixture/mod.rs"]
 mod fixture;
 mod timing;
 
+use std::time::Instant;
+
 use anstream::println;
-use blindnotary_proof::{Policy, Template, Values, verify};
-use fixture::{World, reviewed};
+use blindnotary_proof::{Binding, Policy, Template, TemplateCapture, Values, verify};
+use fixture::{World, ok, reviewed};
 use serde_json::json;
 use timing::timed;
 
-const TEMPLATE: &str = r#"{"version": 3, "holes": {"token": "random"},
+const INCOME: &str = r#"{"version": 3, "holes": {"token": "random"},
     "requests": [{
         "url": "https://harbor.test/tx", "headers": {"Authorization": "Bearer {{token}}"},
         "content_type": "application/json",
@@ -23,30 +25,63 @@ const TEMPLATE: &str = r#"{"version": 3, "holes": {"token": "random"},
         "kind": {"type": "word", "take": ["SALARY", "PAYROLL*"]},
         "pay": {"type": "amount", "like": "1234.56", "sum_at_least": "9000"}}}"#;
 
+const FUNDS: &str = r#"{"version": 3, "holes": {"token": "random"},
+    "requests": [{
+        "url": "https://harbor.test/home", "headers": {"Authorization": "Bearer {{token}}"},
+        "content_type": "text/html",
+        "markup": [{"row": "<span class='who'>{holder}</span>"},
+            {"heading": "Checking and savings", "columns": ["Account", "Balance"], "take": "one",
+             "row": "<tr class='account'><td>{any tags}</td><td class='balance'>{funds}</td></tr>"}]}],
+    "fields": {
+        "holder": {"type": "name", "show": true},
+        "funds": {"type": "amount", "like": "$1,234.56", "at_least": "5000"}}}"#;
+
+fn statement(rows: u32) -> Vec<u8> {
+    let row = |number: u32| {
+        let (code, amount) = if number % 10 == 9 { ("SALARY", 2500.25) } else { ("CARD", -42.17) };
+        json!({"id": format!("t{number:07}"), "on": "2026-11-05", "code": code, "amount": amount, "memo": "Pier Street Grocery 0417"})
+    };
+    let rows = Vec::from_iter((0..rows).map(row));
+    let page = json!({"name": "Ann Lee", "customer": "c-0047511080", "currency": "USD", "rows": rows});
+    ok("Content-Type: application/json\r\n", page.to_string().as_bytes())
+}
+
+fn home() -> Vec<u8> {
+    let offer = "<div class='card'><a href='/offers/17'>Rates &amp; offers</a><p>See what is new.</p></div>\n";
+    let page = format!(
+        "<html><body><span class=who>Ann Lee</span>{}<h2>Checking and savings</h2><table><tr><th>Account</th>\
+         <th>Balance</th></tr><tr class=account><td>Main</td><td class=balance>$8,200.50</td></tr></table></body></html>",
+        offer.repeat(199_500 / offer.len())
+    );
+    ok("Content-Type: text/html\r\n", page.as_bytes())
+}
+
 fn main() {
     let world = World::new();
-    let (template, compiling) =
-        timed(|| Template::parse(TEMPLATE).inspect(|it| it.check_rules().unwrap()).unwrap());
-    let policy = Policy::template(world.trust.clone(), template.clone(), "loan-7");
-    let policy = Policy { roots: world.roots.clone(), ..policy };
     let mut values = Values::default();
     values.set("token", &"x".repeat(1940));
-    println!("The request has {} bytes.", template.fill(0, &values).unwrap().len());
-    println!("Compiling the template takes {compiling:.0} ms, once on each side.\n");
-    println!("| Page, KB | Proof, KB | Making, ms | Verifying, ms |\n|--:|--:|--:|--:|");
-    for rows in [40, 328, 2000] {
-        let row = |number: u32| {
-            let (code, amount) = if number % 10 == 9 { ("SALARY", 2500.25) } else { ("CARD", -42.17) };
-            json!({"id": format!("t{number:07}"), "on": "2026-11-05", "code": code, "amount": amount, "memo": "Pier Street Grocery 0417"})
-        };
-        let rows = Vec::from_iter((0..rows).map(row));
-        let pages = [json!({"name": "Ann Lee", "customer": "c-0047511080", "currency": "USD", "rows": rows})
-            .to_string()];
-        let capture = world.follow(template.clone(), values.clone(), &pages);
-        let (proof, making) = timed(|| capture.disclose(&reviewed()).unwrap().0);
+    println!("| Page | Proof, KB | Compiling, ms | Making, first time, ms | Making, ms | Verifying, ms |");
+    println!("|---|--:|--:|--:|--:|--:|");
+    let statements = [328, 40, 2000].map(|rows| ("JSON", INCOME, statement(rows)));
+    for (format, text, response) in statements.into_iter().chain([("HTML", FUNDS, home())]) {
+        let (template, compiling) =
+            timed(|| Template::parse(text).inspect(|it| it.check_rules().unwrap()).unwrap());
+        let policy = Policy::template(world.trust.clone(), template.clone(), "loan-7");
+        let policy = Policy { roots: world.roots.clone(), ..policy };
+        let mut recording = world.exchange(template.fill(0, &values).unwrap(), response.clone()).recording;
+        recording.binding = Binding::for_template("loan-7", &template);
+        recording.statement.binding = recording.binding.digest();
+        let capture =
+            TemplateCapture { captures: vec![world.attest(recording)], groups: template.separate_groups(), template };
+
+        let make = || capture.disclose(&reviewed()).unwrap().0;
+        let start = Instant::now();
+        make();
+        let first = start.elapsed().as_millis();
+        let (proof, making) = timed(make);
         let (verified, verifying) = timed(|| verify(&proof, &policy, world.now_ms).unwrap());
         assert_eq!(verified.field("holder").unwrap(), ["Ann Lee"]);
-        let [page_kb, proof_kb] = [pages[0].len(), proof.len()].map(|len| len.div_ceil(1000));
-        println!("| {page_kb} | {proof_kb} | {making:.0} | {verifying:.0} |");
+        let [page, proof] = [response.len(), proof.len()].map(|len| len.div_ceil(1000));
+        println!("| {page} KB of {format} | {proof} | {compiling:.0} | {first} | {making:.0} | {verifying:.0} |");
     }
 }
