@@ -238,14 +238,16 @@ fn a_restored_logs_proof_and_capture_verify_under_the_first_days_trust_file() {
 }
 
 #[test]
-fn a_template_of_version_3_its_capture_and_its_amendment_give_a_valid_proof() {
+fn a_template_of_version_3_and_its_amendment_pass_a_stored_proof_and_one_from_its_capture() {
     let dir = copy("v5");
     succeed(&dir, "disclose template.capture --will-review -o new.proof");
-    let lender = "verify new.proof --trust trust.json --cacert ca.pem --template template.json --max-age any";
-    let flags = format!("{lender} --amendment amendment.json --json --bind");
-    let report = rig::Ran::new(&dir, &Vec::from_iter(flags.split(' ').chain(["loan 7"])), "").ok();
-    assert_eq!((&report["valid"], &report["at_least"]), (&json!(true), &json!({"pay": "15000.00"})));
-    assert_eq!(report["ignored"], json!([{"place": "/requests/0/json", "name": "next"}]));
+    let lender = "--trust trust.json --cacert ca.pem --template template.json --max-age any";
+    for proof in ["page.proof", "new.proof"] {
+        let flags = format!("verify {proof} {lender} --amendment amendment.json --json --bind");
+        let report = rig::Ran::new(&dir, &Vec::from_iter(flags.split(' ').chain(["loan 7"])), "").ok();
+        assert_eq!((&report["valid"], &report["at_least"]), (&json!(true), &json!({"pay": "15000.00"})));
+        assert_eq!(report["ignored"], json!([{"place": "/requests/0/json", "name": "next"}]));
+    }
 }
 
 #[test]

@@ -113,7 +113,7 @@ pub struct Disclosure {
 /// Something that a proof shows only if the borrower agrees. Its texts aren't escaped.
 #[derive(uniffi::Record)]
 pub struct ConsentItem {
-    /// `sent`, `code`, `text`, `hole`, `test` or `extra`.
+    /// `sent`, `code`, `text`, `hole`, `test`, `extra` or `layout`.
     pub kind: String,
     /// What it is, in words for the borrower.
     pub about: String,

@@ -47,7 +47,8 @@ fn statement(rows: u32) -> Vec<u8> {
 }
 
 fn home() -> Vec<u8> {
-    let offer = "<div class='card'><a href='/offers/17'>Rates &amp; offers</a><p>See what is new.</p></div>\n";
+    let offer =
+        "<div class='card'><a href='/offers/17'>Rates &amp; offers</a><p>See what is new.</p></div>\n";
     let page = format!(
         "<html><body><span class=who>Ann Lee</span>{}<h2>Checking and savings</h2><table><tr><th>Account</th>\
          <th>Balance</th></tr><tr class=account><td>Main</td><td class=balance>$8,200.50</td></tr></table></body></html>",
@@ -71,8 +72,11 @@ fn main() {
         let mut recording = world.exchange(template.fill(0, &values).unwrap(), response.clone()).recording;
         recording.binding = Binding::for_template("loan-7", &template);
         recording.statement.binding = recording.binding.digest();
-        let capture =
-            TemplateCapture { captures: vec![world.attest(recording)], groups: template.separate_groups(), template };
+        let capture = TemplateCapture {
+            captures: vec![world.attest(recording)],
+            groups: template.separate_groups(),
+            template,
+        };
 
         let make = || capture.disclose(&reviewed()).unwrap().0;
         let start = Instant::now();
@@ -82,6 +86,8 @@ fn main() {
         let (verified, verifying) = timed(|| verify(&proof, &policy, world.now_ms).unwrap());
         assert_eq!(verified.field("holder").unwrap(), ["Ann Lee"]);
         let [page, proof] = [response.len(), proof.len()].map(|len| len.div_ceil(1000));
-        println!("| {page} KB of {format} | {proof} | {compiling:.0} | {first} | {making:.0} | {verifying:.0} |");
+        println!(
+            "| {page} KB of {format} | {proof} | {compiling:.0} | {first} | {making:.0} | {verifying:.0} |"
+        );
     }
 }

@@ -180,7 +180,8 @@ fn write_the_stored_sample_of_format_5() {
         serde_json::from_value(stage.verify_template(&["--inspect"]).ok()["ignored"].take()).unwrap();
     stage.write("amendment.json", &Amendment::sign(&signed, names, &author).to_json());
     let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/v5");
-    for name in ["amendment.json", "ca.pem", "template.capture", "template.json", "trust.json"] {
+    for name in ["amendment.json", "ca.pem", "page.proof", "template.capture", "template.json", "trust.json"]
+    {
         std::fs::copy(stage.cluster.path(name), folder.join(name)).unwrap();
     }
 }

@@ -58,6 +58,7 @@ mod reader;
 mod rules;
 mod slot;
 mod sparse;
+mod stored;
 mod symbols;
 #[cfg(test)]
 mod tests;

@@ -140,7 +140,7 @@ impl Reader {
         Self::checked(graph, done)
     }
 
-    fn checked(graph: Graph, done: u32) -> Result<Self, ReadingError> {
+    pub(super) fn checked(graph: Graph, done: u32) -> Result<Self, ReadingError> {
         ReadingError::limit("states", graph.states() - 1, MAX_STATES)?;
         // The argument that slots hold whole values rests on this.
         let only_field = |state: usize| {

@@ -1,8 +1,9 @@
-//! The rules of [`super::caches`] for a head whose names are hidden too.
+//! What the stored readers are built from.
 
 use std::{
     collections::{BTreeSet, HashMap},
-    sync::OnceLock,
+    fs::File,
+    io::Write,
 };
 
 use blindnotary_zk::relation::{
@@ -10,30 +11,26 @@ use blindnotary_zk::relation::{
     reading::{Label, Reader},
 };
 
-use super::{
+use flate2::{Compression, write::GzEncoder};
+
+use crate::http::{
     caches::{COUNTERS, ORDERS, VERDICTS, is_report},
-    reports::{ALL_FORWARDED, NO_HIT, OWN_SYNTAX},
+    reports::{ALL_FORWARDED, NO_HIT, OWN_SYNTAX, by_own_syntax},
 };
 
-/// Accepts the lines of a head and its trailers, unless a cache's report among them leaves open that the page was
-/// held. A folded report counts as such a one. `is_storable` is what [`super::allows_storing`] says of the head.
-pub fn reader_of_misses(is_storable: bool) -> &'static Reader {
-    static READERS: [OnceLock<Reader>; 2] = [const { OnceLock::new() }; 2];
-    READERS[usize::from(is_storable)].get_or_init(|| {
-        let lines = Lines::new(is_storable);
-        let reader = Reader::explore(
-            kind,
-            (At::Name(0), Verdict::Missing),
-            |&state, byte, is_picked| {
-                if is_picked { None } else { Some((lines.step(state, byte)?, Label::None)) }
-            },
-            |&(at, verdict)| {
-                (matches!(at, At::Name(0) | At::AfterReport) && verdict != Verdict::Owed)
-                    .then_some(Label::None)
-            },
-        );
-        reader.expect("it has few states")
-    })
+fn build(is_storable: bool) -> Reader {
+    let lines = Lines::new(is_storable);
+    let reader = Reader::explore(
+        kind,
+        (At::Name(0), Verdict::Missing),
+        |&state, byte, is_picked| {
+            if is_picked { None } else { Some((lines.step(state, byte)?, Label::None)) }
+        },
+        |&(at, verdict)| {
+            (matches!(at, At::Name(0) | At::AfterReport) && verdict != Verdict::Owed).then_some(Label::None)
+        },
+    );
+    reader.expect("it has few states")
 }
 
 /// A byte that every name and every report treats like `byte`.
@@ -150,7 +147,7 @@ impl Lines {
 /// How a header with this name in lower case is read. `other` is the shape of one that is no report.
 fn judge(name: &str, is_storable: bool, other: &Shape) -> (Value, Verdict) {
     let is_verdict = is_report(name, &VERDICTS);
-    let report = match super::reports::by_own_syntax(name) {
+    let report = match by_own_syntax(name) {
         None if is_report(name, &COUNTERS) || (is_verdict && is_storable) => Some(&*ALL_FORWARDED),
         None if is_report(name, &[""]) => Some(&*NO_HIT),
         own => own,
@@ -184,21 +181,34 @@ fn index_in<T: PartialEq>(known: &mut Vec<T>, item: T) -> usize {
     })
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+#[test]
+fn the_stored_readers_are_those_of_the_rules() {
+    for is_storable in [false, true] {
+        assert_eq!(*super::reader_of_misses(is_storable), build(is_storable));
+    }
+}
 
-    #[test]
-    fn no_report_tells_the_bytes_of_one_kind_apart() {
-        for Value { automaton, .. } in Lines::new(true).values {
-            let mut states = vec![0];
-            let mut seen = BTreeSet::from([0]);
-            while let Some(state) = states.pop() {
-                for byte in 0..=u8::MAX {
-                    let next = automaton.step(state, byte);
-                    assert_eq!(next, automaton.step(state, kind(byte)), "{byte}");
-                    states.extend(next.filter(|&next| seen.insert(next)));
-                }
+#[test]
+#[ignore = "rewrites the stored readers, which may change only until a release has written format 5"]
+fn write_the_stored_readers() {
+    for (name, is_storable) in [("unstorable", false), ("storable", true)] {
+        let path = format!("{}/src/http/hidden_reports/{name}.gz", env!("CARGO_MANIFEST_DIR"));
+        let mut file = GzEncoder::new(File::create(path).unwrap(), Compression::best());
+        file.write_all(&build(is_storable).table()).unwrap();
+        file.finish().unwrap();
+    }
+}
+
+#[test]
+fn no_report_tells_the_bytes_of_one_kind_apart() {
+    for Value { automaton, .. } in Lines::new(true).values {
+        let mut states = vec![0];
+        let mut seen = BTreeSet::from([0]);
+        while let Some(state) = states.pop() {
+            for byte in 0..=u8::MAX {
+                let next = automaton.step(state, byte);
+                assert_eq!(next, automaton.step(state, kind(byte)), "{byte}");
+                states.extend(next.filter(|&next| seen.insert(next)));
             }
         }
     }
