@@ -3,6 +3,7 @@
 import type { Block, Button, FlowScreen, Span } from "blindnotary/host";
 
 import { arm, busy, byId, type Child, fill, h, notice } from "../ui/dom.js";
+import { fileLink } from "../ui/file.js";
 import { report } from "../ui/report.js";
 import { foreign } from "../ui/text.js";
 
@@ -85,6 +86,8 @@ function block(it: Block): HTMLElement {
       return h("p", {}, h("label", {}, h("input", { type: "checkbox", required: true }), ` ${it.label}`));
     case "code":
       return h("code", {}, foreign(it.text));
+    case "file":
+      return h("p", {}, fileLink(it.label, it));
     case "report":
       if (it.report.genuine) performance.mark("proved");
       return report(it.report);

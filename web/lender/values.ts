@@ -30,7 +30,8 @@ export function withoutLabels(view: Verified): Verified {
   const labels = fields.map(
     ([name, { select, amount }]) => [name, amount ? `${select}, if 1234.56 is spelled ${amount}` : select] as const,
   );
-  return { ...view, labels: Object.fromEntries(labels) };
+  const documents = view.documents?.map((it) => ({ ...it, label: `/requests/${it.request_index}` }));
+  return { ...view, documents, labels: Object.fromEntries(labels) };
 }
 
 /** Where a shape has a field: its JSON pointer, or the row of markup around it. */

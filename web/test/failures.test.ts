@@ -8,7 +8,7 @@ import { type AskOptions, readTemplate, verify } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
 import { BRANDS, Browser, close, logIn, look, press, reloads, see, textOf, textsOf } from "./browser.js";
-import { BANK, begin, decide, FLOW, LOAN, Market, NAME_PAGE, proved, REVIEW, useBrowser } from "./market.js";
+import { BANK, begin, FLOW, LOAN, Market, NAME_PAGE, proved, REVIEW, useBrowser } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 
 const JSON_TYPE = { "Content-Type": "application/json" };
@@ -69,6 +69,36 @@ for (const brand of BRANDS) {
       const expected = { trust: demo.read("trust.json"), template, bind: LOAN, cacert: demo.read("ca.pem") };
       const { fields } = await verify((await answer()).proof!, { ...expected, inspect: true });
       assert.deepEqual(fields, { name: code, note });
+    });
+
+    test("a PDF is reviewed as one document, of which the borrower gets the lender's very bytes", async () => {
+      const pdf = Buffer.from("%PDF-1.4\n%\xe2\xe3\n<< /ID [<3da0d377d4b10814f0c8fa9dae8ad9e3>] >>\n%%EOF\n", "latin1");
+      market.answer = ({ url }, response) => {
+        if (url === "/statement") response.setHeader("Content-Type", "application/pdf").end(pdf);
+        else response.writeHead(200, { "Content-Type": "text/html", "Set-Cookie": cookie }).end("Welcome");
+      };
+      const [login, cookie] = [`https://${market.site}/`, `id=${crypto.randomUUID()}`];
+      const file = { content_type: "application/pdf", document: "Statement" };
+      const requests = [{ url: `${login}statement`, headers: { Cookie: "id={{id}}" }, ...file }];
+      const template = market.sign({ login, requests, fields: {} });
+      const { flow, answer } = await apply(undefined, {}, template);
+      await proved(flow);
+      await look(flow, `${brand}-document`);
+      await press(flow, "Details");
+      assert.doesNotMatch(await see(flow, "The whole document (PDF, 1 KB)"), /%PDF|3da0d377|codes/);
+      await flow.evaluate(`{
+        URL.createObjectURL = (blob) => ((window.saved = blob), "#");
+        HTMLAnchorElement.prototype.click = () => {};
+      }`);
+      await press(flow, "Read a copy of");
+      assert.equal(
+        await flow.evaluate("saved.arrayBuffer().then((it) => new Uint8Array(it).toBase64())"),
+        pdf.toString("base64"),
+      );
+      await press(flow, "Share");
+      const expected = { trust: demo.read("trust.json"), template, bind: LOAN, cacert: demo.read("ca.pem") };
+      const { valid, body } = await verify((await answer()).proof!, expected);
+      assert.deepEqual([valid, Buffer.from(body!)], [true, pdf]);
     });
 
     test("the balance is too low, and another account will do", async () => {

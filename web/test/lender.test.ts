@@ -340,23 +340,23 @@ for (const brand of BRANDS) {
     });
 
     /** A proof that an earlier release made, with its template. */
-    async function openStored(folder: string, proof: string, template: string): Promise<Page> {
+    async function openStored(folder: string, proof: string, template: string, bind: string): Promise<Page> {
       const [fleet, own] = [`Old=${join(folder, "trust.json")}`, join(folder, template)];
       const page = await browser.openApart(makePage("stored", fleet, join(folder, "ca.pem"), "--template", own));
       await choose(page, "#proof", join(folder, proof));
       await choose(page, "#template", own);
-      await type(page, "#bind", "loan 7");
+      await type(page, "#bind", bind);
       return page;
     }
 
     test("a stored proof of version 1 is met only if the officer accepts it as that", async () => {
-      const page = await openStored(STORED_V1, "page.proof", "template.json");
+      const page = await openStored(STORED_V1, "page.proof", "template.json", "l");
       await acceptAsStored(page, OPEN);
       assert.match(await verdict(page, "Met"), /At least 5,000\s+\(the total of/);
     });
 
     test("a stored total of version 2 is met only if the officer takes the risk, and then with a caution", async () => {
-      const page = await openStored(STORED_V2, "list.proof", "list.json");
+      const page = await openStored(STORED_V2, "list.proof", "list.json", "loan 7");
       const text = await verdict(page, "Not met: a true page can get this wrong");
       assert.match(text, /genuine, but not valid[^]*rests on a sum/);
       assert.doesNotMatch(text, /--\w/);

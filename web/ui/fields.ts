@@ -3,6 +3,7 @@
 import type { AlsoShown, Verified } from "blindnotary";
 
 import { type Child, h } from "./dom.js";
+import { fileLink } from "./file.js";
 import { foreign } from "./text.js";
 
 /** "at least 5,000", "between 1 and 2", or nothing if there is no bound. */
@@ -26,6 +27,7 @@ export function provedValues({
   holes,
   equals,
   findings,
+  documents = [],
 }: Verified): [Child, Child][] {
   const label = (name: string) => foreign(Object.hasOwn(labels, name) ? labels[name]! : name);
   const ofRequest = (name: string) =>
@@ -57,6 +59,10 @@ export function provedValues({
     ...[...Object.entries(fields), ...constants].map(([name, value]): [Child, Child] => [
       name.startsWith("request-header:") ? ofRequest(name) : label(name),
       scoped(name, shown(value)),
+    ]),
+    ...documents.map((it): [Child, Child] => [
+      foreign(it.label),
+      h("span", {}, bound(`The whole document (${it.summary})`), " ", fileLink("Read a copy", it)),
     ]),
     ...[...claims].map(([name, claim]): [Child, Child] => {
       const words = claim.replace(/(?<=at (?:least|most) -?)\d+/g, grouped);

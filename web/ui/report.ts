@@ -61,7 +61,7 @@ function exchange(session: SessionView, open: boolean): HTMLElement {
     "details",
     { open, className: "exchange" },
     h("summary", {}, "The page at ", h("code", {}, foreign(session.server), pieces(target(session)))),
-    text("The page", response.body),
+    response.body.length > 0 && text("The page", response.body),
     text("The response's headers", head(response)),
     text("The request", sent),
     facts,

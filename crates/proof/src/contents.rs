@@ -15,7 +15,8 @@ use crate::{
     evidence::Transcript,
     findings::Findings,
     selector::Part,
-    shaped::Established,
+    shaped::{Established, documents::summary},
+    view::quoted,
 };
 
 /// All that a proof shows. It dereferences to the [`View`] of its first page, and `Display` lays all
@@ -53,18 +54,20 @@ impl Contents {
         texts.ok_or_else(|| Kind::Selector.error(format!("the proof has no shown field called {name}")))
     }
 
-    /// The page whose body the proof is about: that of the template's one request with a `body` field, or else of the
+    /// The page whose body the proof is about: that of the template's one document or `body` field, or else of the
     /// only request.
     pub fn page_of_body(&self) -> Result<&View> {
         let requests = self.template().map_or(&[][..], Template::requests);
         let has_body = |view: &&View| {
             (requests.len() <= 1 && view.fetch.request == 0)
+                || self.documents().any(|(_, page, _)| page.fetch.request == view.fetch.request)
                 || requests[view.origin].fields().iter().any(|it| it.selector.part == Part::Body)
         };
         let mut pages = self.views.iter().filter(has_body);
         let page = pages.next().filter(|first| pages.all(|it| it.fetch.request == first.fetch.request));
         page.ok_or_else(|| {
-            Kind::Usage.error("the template must have a `body` field in exactly one of its requests")
+            Kind::Usage
+                .error("the template must have a document or a `body` field in exactly one of its requests")
         })
     }
 
@@ -109,6 +112,7 @@ impl Contents {
             findings.fill(&mut report);
             self.established.iter().for_each(|it| it.fill(&findings.template, &mut report));
             report.sessions = self.views.iter().map(View::session_report).collect();
+            self.fill_documents(&mut report);
         }
         Ok(report)
     }
@@ -127,6 +131,9 @@ impl fmt::Display for Contents {
         let Some(findings) = &self.findings else { return self.views[0].fmt(f) };
         self.views.iter().try_for_each(|view| writeln!(f, "{view}\n"))?;
         findings.fmt(f)?;
+        for (document, _, bytes) in self.documents() {
+            write!(f, "\nDocument  {}: {}", quoted(&document.label), summary(document, bytes))?;
+        }
         self.established.iter().try_for_each(|it| it.write(&findings.template, f))
     }
 }

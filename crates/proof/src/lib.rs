@@ -86,7 +86,7 @@ pub use policy::{
 };
 pub use redirect::Redirected;
 pub use selector::Selector;
-pub use shaped::{IgnoredName, Pages, Trial};
+pub use shaped::{DocumentReport, IgnoredName, Pages, Trial};
 pub use shell::shell_word;
 pub use verified::Verified;
 pub use verify::{attestations, named_server, verify};

@@ -81,6 +81,7 @@ impl Shape {
                 Body::Json(node) => constants.extend(node.constants()),
                 Body::Markup(markup) => constants.extend(markup.constants.clone()),
                 Body::Csv(csv) => constants.extend(csv.constants.clone()),
+                Body::Document(_) => {}
             }
         }
         constants
@@ -92,6 +93,7 @@ impl Shape {
             Body::Json(_) => true,
             Body::Markup(markup) => markup.last_tag.is_some(),
             Body::Csv(csv) => csv.last_line.is_some(),
+            Body::Document(_) => false,
         }
     }
 
@@ -101,7 +103,7 @@ impl Shape {
         match &self.requests[request].body {
             Body::Json(_) => true,
             Body::Markup(markup) => markup.last_tag.as_deref() == Some("html"),
-            Body::Csv(_) => false,
+            Body::Csv(_) | Body::Document(_) => false,
         }
     }
 

@@ -83,6 +83,8 @@ pub enum Body {
     Json(Node),
     Markup(Markup),
     Csv(Csv),
+    /// A file that is shown whole, and so isn't read.
+    Document(crate::Document),
 }
 
 impl Body {

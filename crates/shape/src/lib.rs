@@ -38,6 +38,7 @@
 mod changed;
 mod compile;
 mod describe;
+mod document;
 mod error;
 mod escapes;
 mod head;
@@ -53,6 +54,7 @@ pub use blindnotary_zk::relation::reading::{MAX_TEXT, Pick};
 
 pub use self::compile::{Claim, ClaimError, Compiled, Shown};
 pub use self::describe::{Declared, decimal};
+pub use self::document::Document;
 pub use self::error::{Fault, NewName, ShapeError, Spot, Unmet};
 pub use self::escapes::Escapes;
 pub use self::head::{Header, public_headers};

@@ -94,6 +94,12 @@ export function Screen({
             <Foreign text={it.text} />
           </Text>
         );
+      case "file":
+        return (
+          <Text key={key} style={styles.quiet}>
+            To read it first, open it at your bank.
+          </Text>
+        );
       case "report":
         return <Disclosed key={key} report={it.report} />;
     }

@@ -129,6 +129,17 @@ components:
               items:
                 type: object
                 properties: { place: { type: string }, name: { type: string } }
+            documents:
+              type: array
+              description: The files that the template shows whole.
+              items:
+                type: object
+                properties:
+                  label: { type: string }
+                  request_index: { type: integer }
+                  extension: { type: string }
+                  summary: { type: string }
+                  base64: { type: string }
             needs_consent: { type: array, items: { type: object }, description: Empty for a lender. }
             cautions:
               type: array

@@ -157,6 +157,11 @@ fn promises_of_shape(template: &Template) -> Vec<Row> {
         };
         rows.push(Row::new(Foreign.of(template.label(&field.name)), value));
     }
+    let documents = (0..template.requests().len()).filter_map(|index| template.shape()?.document(index));
+    rows.extend(
+        documents
+            .map(|it| Row::new(Foreign.of(&it.label), Plain.of("The whole document, with nothing hidden"))),
+    );
     rows.extend(constants::in_words(template));
     rows
 }

@@ -1,6 +1,8 @@
 //! What a proof shows, before the borrower shares it.
 
-use blindnotary_proof::{AlsoShown, ConsentItem, ConsentKind, Report, SessionReport, has_code};
+use blindnotary_proof::{
+    AlsoShown, ConsentItem, ConsentKind, DocumentReport, Report, SessionReport, has_code,
+};
 use blindnotary_template::Template;
 use serde_json::{Value, json};
 
@@ -30,6 +32,7 @@ pub(crate) struct Disclosure {
     pub constants: Option<Row>,
     /// All that the template requires, as it spells that.
     pub exactly: Vec<Block>,
+    pub documents: Vec<DocumentReport>,
     pub also_shown: Vec<AlsoShown>,
     pub needs_consent: Vec<ConsentItem>,
     pub open: Vec<OpenField>,
@@ -62,6 +65,7 @@ impl Disclosure {
         // With a shape, the review has these items in its own words.
         let own_words = said_elsewhere(template);
         report.needs_consent.retain(|item| match item.kind {
+            ConsentKind::Document => false,
             ConsentKind::Text => !is_shaped,
             ConsentKind::Test => !own_words.contains(&item.text),
             _ => true,
@@ -71,6 +75,7 @@ impl Disclosure {
             constants: constants::in_words(template),
             exactly: constants::exactly(template).collect(),
             digest,
+            documents: report.documents,
             also_shown: report.also_shown,
             needs_consent: report.needs_consent,
             open,
@@ -121,6 +126,11 @@ impl Names {
         let confirmed = Plain.of(" has confirmed these details. Nothing has been shared yet.");
         blocks.push(Block::spans([Strong.of(bank), confirmed]));
         blocks.push(Block::rows(RowsKind::Values, disclosure.values.clone()));
+        blocks.extend(disclosure.documents.iter().map(|it| Block::File {
+            label: format!("Read a copy of “{}”", it.label),
+            extension: it.extension.clone(),
+            base64: it.base64.clone(),
+        }));
         if !disclosure.also_shown.is_empty() {
             let texts = Vec::from_iter(disclosure.also_shown.iter().map(ToString::to_string)).join(", ");
             blocks.push(Block::spans([

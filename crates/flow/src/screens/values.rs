@@ -57,7 +57,11 @@ pub fn shaped_values(template: &Template, report: &Report) -> Vec<Row> {
         let test = claim(&field).map(|words| vec![Bound.of(capitalized(&words))]);
         [text, test].into_iter().flatten().map(move |value| Row { name: vec![label.clone()], value })
     };
-    declared(template).flat_map(rows_of).collect()
+    let documents = report
+        .documents
+        .iter()
+        .map(|it| Row::new(Foreign.of(&it.label), Bound.of(format!("The whole document ({})", it.summary))));
+    declared(template).flat_map(rows_of).chain(documents).collect()
 }
 
 /// The fields of a template's shape, if it has one. Those that are shown come first.

@@ -59,6 +59,8 @@ pub enum ConsentKind {
     Sent,
     /// It looks random, so it may be a login or only a reference.
     Code,
+    /// It is a whole file.
+    Document,
     /// It is a field's text, and no name, date or number.
     Text,
     /// It is the value of a hole that the template shows.
@@ -158,7 +160,7 @@ impl Contents {
     }
 }
 
-fn digest(bytes: &[u8]) -> String {
+pub(crate) fn digest(bytes: &[u8]) -> String {
     hex::encode(&blindnotary_statement::hash("blindnotary consent v1", &[bytes])[..8])
 }
 

@@ -3,13 +3,13 @@
 
 use blindnotary_template::{
     Template,
-    shape::{Confirmed, Fields, NewName},
+    shape::{Confirmed, Document, Fields, NewName},
 };
 
-use super::{findings::text_of, plan::Plan};
+use super::{documents::summary, findings::text_of, plan::Plan};
 use crate::{
     ConsentItem, ConsentKind, Contents,
-    consent::{Given, SentValues},
+    consent::{Given, SentValues, digest},
     error::Result,
 };
 
@@ -25,6 +25,7 @@ pub(super) fn check(
         fields: &plan.fields,
         ignored: &plan.claim.ignored,
         holes: holes.map(|(name, value)| (name.to_string(), value.clone())).collect(),
+        documents: contents.documents().map(|(document, _, bytes)| (document, bytes)).collect(),
         headers: heads.flat_map(|head| &head.headers).map(|header| header.value.clone()).collect(),
     };
     let items = items(template, told, &plan.secrets, given.no_secrets)?;
@@ -40,6 +41,7 @@ pub(super) struct Told<'a> {
     pub holes: Vec<(String, String)>,
     /// The values of the public headers.
     pub headers: Vec<String>,
+    pub documents: Vec<(&'a Document, &'a [u8])>,
 }
 
 /// All that a proof of `template` confirms besides its fields' tests.
@@ -96,6 +98,11 @@ pub(super) fn items(
     for (name, value) in &told.holes {
         items.push(ConsentItem::new(ConsentKind::Hole, format!("your request's value for {name}"), value));
         shown.push(value.clone());
+    }
+    for (document, bytes) in told.documents {
+        let text = format!("{}, with the digest {}", summary(document, bytes), digest(bytes));
+        items.push(ConsentItem::new(ConsentKind::Document, format!("all of {}", document.label), text));
+        shown.push(String::from_utf8_lossy(bytes).into_owned());
     }
     for new in told.ignored {
         let about = "a name that your page has and the template doesn't know, without its value";

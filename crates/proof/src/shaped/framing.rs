@@ -70,6 +70,8 @@ pub(crate) struct Asked<'t> {
     pub shows_end: bool,
     /// Whether no memo can follow what that reader takes for the end.
     pub shows_very_end: bool,
+    /// Whether its body is disclosed.
+    pub is_document: bool,
 }
 
 /// All that a server sent in one session.
@@ -85,7 +87,7 @@ pub(crate) struct Stream<'a> {
 #[derive(Default)]
 pub(crate) struct Layout {
     pub responses: Vec<Response>,
-    /// The framing itself, in order.
+    /// The framing itself and any documents, in order.
     disclosed: Vec<Range<usize>>,
     /// Chunks' extensions and trailers. They are hidden, and must be proved to have no line break.
     pub free_lines: Vec<Range<usize>>,
@@ -98,6 +100,8 @@ pub(crate) struct Response {
     pub head: Range<usize>,
     /// The body's pieces, without the chunks' framing.
     pub body: Vec<Range<usize>>,
+    /// The body, if it is disclosed. It then has no pieces for a reader.
+    pub document: Option<Range<usize>>,
     /// The lines after the last chunk, without the empty one.
     pub trailers: Range<usize>,
 }
@@ -200,7 +204,8 @@ impl Stream<'_> {
     /// first byte's in the stream.
     pub fn walk(&self, asked: &[Asked], head_at: impl Fn(usize, usize) -> Result<Head>) -> Result<Layout> {
         let mut walker = Walker { data: self.data, at: 0, layout: Layout::default() };
-        for (position, Asked { request, shows_end, shows_very_end }) in asked.iter().enumerate() {
+        for (position, Asked { request, shows_end, shows_very_end, is_document }) in asked.iter().enumerate()
+        {
             let stated = head_at(position, walker.at)?;
             let head = walker.take(stated.len.into())?;
             let framing = stated.framing(request)?;
@@ -210,7 +215,17 @@ impl Stream<'_> {
             if !is_last && (!is_end_sure || framing == Framing::Close || stated.announces_close()) {
                 return Err(unshared("nothing shows where a page ends and the next begins"));
             }
+            let mut document = None;
             let (body, trailers) = match framing {
+                Framing::Length(length) if *is_document => {
+                    document = Some(walker.take(length)?);
+                    walker.layout.disclosed.extend(document.clone().filter(|run| !run.is_empty()));
+                    (Vec::new(), 0..0)
+                }
+                _ if *is_document => {
+                    let problem = "only a Content-Length can show that a document is whole";
+                    return Err(Kind::Response.error(problem).because("end"));
+                }
                 Framing::Length(length) => (vec![walker.take(length)?], 0..0),
                 Framing::Chunked if *shows_end => walker.chunks()?,
                 // A server may send the last chunk for an application that has crashed.
@@ -239,7 +254,7 @@ impl Stream<'_> {
                 let may_lack_answer = is_end_sure || *shows_end || self.is_closed || stated.announces_close();
                 walker.end(self.has_marker, may_lack_answer)?;
             }
-            walker.layout.responses.push(Response { stated, head, body, trailers });
+            walker.layout.responses.push(Response { stated, head, body, document, trailers });
         }
         Ok(walker.layout)
     }

@@ -14,6 +14,7 @@
 mod caches;
 pub(crate) mod claim;
 mod consent;
+pub(crate) mod documents;
 mod explain;
 mod findings;
 pub(crate) mod framing;
@@ -25,6 +26,7 @@ mod sharing;
 mod trial;
 mod unmet;
 
+pub use documents::DocumentReport;
 pub(crate) use findings::Established;
 pub use findings::IgnoredName;
 pub use pages::Pages;

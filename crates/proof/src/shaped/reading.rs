@@ -211,6 +211,13 @@ impl<'a> Reader<'a> {
                 &response.stated,
                 page.body.len(),
             );
+            if let Some(run) = response.document.clone() {
+                let document = &stream.data[run];
+                let mut copies = self.views.iter().filter(|it| it.fetch.request == group[position]);
+                let agree = copies.all(|copy| copy.body() == Some(document));
+                Kind::Selector.unless(agree, "two fetches of the document differ")?;
+                view.show_document(document);
+            }
             view.fetch = Fetch { request: group[position], session: index, position };
             view.copy = fetch;
             self.views.push(view);

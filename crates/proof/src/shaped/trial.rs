@@ -95,6 +95,7 @@ impl Pages<'_> {
             fields: std::slice::from_ref(&met.fields),
             ignored: &Vec::from_iter(met.ignored.iter().cloned()),
             holes: self.shown_holes.clone(),
+            documents: Vec::new(),
             headers: heads.flat_map(|head| head.headers).map(|header| header.value).collect(),
         };
         consent::items(self.template, told, &self.secrets, &[]).map(drop)

@@ -41,4 +41,8 @@ impl View {
         };
         Self::of(evidence, sent, (request.status(), response), body)
     }
+
+    pub(crate) fn show_document(&mut self, bytes: &[u8]) {
+        self.body.text = Redacted { bytes: bytes.to_vec(), hidden: Vec::new() };
+    }
 }

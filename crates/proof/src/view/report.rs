@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::{AlsoShown, Finding, TlsReport, View};
-use crate::{ConsentItem, IgnoredName, Selector, Threshold, error::Result, selector::Part};
+use crate::{ConsentItem, DocumentReport, IgnoredName, Selector, Threshold, error::Result, selector::Part};
 
 /// A stretch of text, or a gap: `{"text": "…"}` or `{"hidden": 12}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -58,6 +58,9 @@ pub struct Report {
     /// The names that the pages may have besides the template's. In a valid proof, amendments cover them all.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignored: Vec<IgnoredName>,
+    /// The files that a template of version 3 shows whole. Their responses have no `body` here.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub documents: Vec<DocumentReport>,
     /// With a template, every fetch of every request, in the template's order. Several may name one session.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sessions: Vec<SessionReport>,
@@ -215,6 +218,7 @@ impl View {
             chosen: BTreeMap::new(),
             template: None,
             ignored: Vec::new(),
+            documents: Vec::new(),
             sessions: Vec::new(),
             trust: None,
             cautions: Vec::new(),

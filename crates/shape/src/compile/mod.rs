@@ -18,7 +18,7 @@ use self::machine::Machine;
 use crate::language::{Body, Field, Shape};
 use crate::markup::compile::Target;
 use crate::markup::{self, csv};
-use crate::{Escapes, ShapeError};
+use crate::{Document, Escapes, ShapeError};
 
 /// A shape with its readers, from which prover and verifier derive the same [`Claim`].
 #[derive(Clone)]
@@ -57,6 +57,7 @@ impl Compiled {
             bodies.push(match &request.body {
                 Body::Markup(units) => markup::compile::reader(target, units)?,
                 Body::Csv(file) => csv::compile::reader(target, file)?,
+                Body::Document(_) => Document::reader()?,
                 Body::Json(node) => json::Automaton::of(shape, &mut layout, index, node)?.reader()?,
             });
             // A stranger's template could otherwise have the largest reader built for each request.

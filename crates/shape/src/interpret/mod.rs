@@ -132,6 +132,7 @@ impl Shape {
         let mut matched = match &request.body {
             Body::Markup(units) => markup::read::read(self, units, page.body, picks)?,
             Body::Csv(file) => csv::read::read(self, file, page.body, picks)?,
+            Body::Document(_) => Matched::default(),
             Body::Json(node) => {
                 let text = page.body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(page.body);
                 walk::json(self, node, text, page.body.len() - text.len())?

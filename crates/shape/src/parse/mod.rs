@@ -11,7 +11,7 @@ use crate::json::Json;
 use crate::language::{Body, Cursor, End, Field, Home, Kind, Request, Shape, Take};
 use crate::markup::csv::Csv;
 use crate::markup::{self, Dialect};
-use crate::{Escapes, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError};
+use crate::{Document, Escapes, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError};
 
 impl Shape {
     /// Parses the pages' part of a template: its `fields` and `link`, and what each request says of its
@@ -75,6 +75,8 @@ impl Shape {
         let body = if let Some(units) = object.members.remove("markup") {
             let dialect = Dialect::of(&content_type.unwrap_or_default());
             Body::Markup(markup::parse::parse(self, &units, &mut object, dialect, &mut paging)?)
+        } else if let Some(label) = object.members.remove("document") {
+            Body::Document(Document::parse(&label, &content_type.unwrap_or_default(), most_pages)?)
         } else if let Some(csv) = object.members.remove("csv") {
             Body::Csv(Csv::parse(self, &csv)?)
         } else {

@@ -126,7 +126,12 @@ impl Loan {
         let recording = capture.recordings()[0];
         let texts = recording.decrypt()?;
         let stream = Stream { data: texts.data(), is_closed: texts.closed, has_marker: true };
-        let asked = Asked { request: self.template.request(0), shows_end: false, shows_very_end: false };
+        let asked = Asked {
+            request: self.template.request(0),
+            shows_end: false,
+            shows_very_end: false,
+            is_document: false,
+        };
         let layout = stream.walk(&[asked], |_, _| Head::of(stream.data))?;
         let mut claim = other.claim.clone();
         claim.sessions[0].evidence =

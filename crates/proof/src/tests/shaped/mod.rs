@@ -3,6 +3,7 @@
 mod caches;
 mod changes;
 mod consent;
+mod documents;
 mod finds;
 mod framing;
 mod lies;

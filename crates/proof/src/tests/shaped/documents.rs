@@ -1,0 +1,82 @@
+//! Files that a proof shows whole.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+
+use super::*;
+use crate::{ConsentKind, shaped::claim::VersionedEvidence};
+
+const PDF: &str = "%PDF-1.4\n%âãÏÓ\ntrailer << /ID [<3da0d377d4b10814f0c8fa9dae8ad9e3>] >>\n%%EOF\n";
+
+fn template() -> Value {
+    let request = json!({"url": "https://harbor.test/statement", "headers": {"Authorization": "Bearer {{token}}"},
+        "content_type": "application/pdf", "document": "Statement"});
+    json!({"version": 3, "requests": [request], "fields": {}})
+}
+
+fn file(body: &str) -> String {
+    String::from_utf8(ok("Content-Type: application/pdf\r\nX-Note: private\r\n", body.as_bytes())).unwrap()
+}
+
+#[test]
+fn a_document_is_one_item_of_consent_and_reaches_the_lender_exactly() {
+    let mut loan = Loan::new(&template());
+    assert_eq!(reason(loan.only(&file(PDF)).disclose(&Choices::default())), "consent");
+    let (proof, contents) = loan.disclose(&reviewed()).unwrap();
+    assert_eq!(Vec::from_iter(contents.needs_consent().iter().map(|it| it.kind)), [ConsentKind::Document]);
+    let verified = loan.verify(&proof).unwrap();
+    assert!(verified.is_valid() && !contains(&proof, "private"));
+    assert_eq!(verified.body(), Some(PDF.as_bytes()));
+    let report = verified.report().unwrap();
+    assert_eq!(report.documents[0].base64, BASE64_STANDARD.encode(PDF));
+    assert_eq!((&*report.documents[0].summary, report.first.response.body.len()), ("PDF, 1 KB", 0));
+}
+
+#[test]
+fn a_document_must_be_whole_of_its_type_and_without_the_login() {
+    let mut loan = Loan::new(&template());
+    assert_eq!(loan.only(&file(&PDF.replace("trailer", TOKEN))).proof().unwrap_err().kind, Kind::Credential);
+    assert_eq!(reason(loan.only(&page(PDF)).proof()), "changed");
+    assert!(loan.lie(|_| {}).is_err_and(|error| error.to_string().contains(UNPROVED)));
+    let chunks = framing::chunked("", "").replace("application/json", "application/pdf");
+    assert_eq!(reason(loan.only(&chunks).proof()), "end");
+    assert!(loan.only(file(PDF).strip_suffix("EOF\n").unwrap()).proof().is_err());
+    loan.has_marker = true;
+    loan.only(&(file(PDF) + "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")).assert_valid();
+    loan.closes = true;
+    loan.only(&file(PDF)).assert_valid();
+}
+
+#[test]
+fn no_byte_of_a_document_can_be_hidden() {
+    let mut loan = Loan::new(&template());
+    let (response, sent) = (file(PDF), loan.template.fill_group(&[0], &loan.values, false).unwrap());
+    let token = memchr::memmem::find(&sent, TOKEN.as_bytes()).unwrap();
+    let head = response.len() - PDF.len();
+    loan.only(&response);
+    let hiding = |more: usize| {
+        let recording = &loan.sessions[0].1.recording;
+        let [in_request, in_response] = [token..token + TOKEN.len(), 0..head + more].map(|run| [run]);
+        let evidence = recording.evidence(&recording.decrypt().unwrap(), &in_request, &in_response).unwrap();
+        loan.lie(|plan| plan.claim.sessions[0].evidence = VersionedEvidence::V1(evidence))
+    };
+    assert!(hiding(0).unwrap().is_valid());
+    assert!(hiding(4).is_err_and(|error| error.kind == Kind::Format));
+}
+
+#[test]
+fn two_fetches_must_give_one_document() {
+    let mut twice = template();
+    twice["notaries"] = 2.into();
+    let mut loan = Loan::new(&twice);
+    assert!(loan.only(&file(PDF)).fetch(&[0], &file(PDF)).proof().is_ok());
+    loan.only(&file(PDF)).fetch(&[0], &file(&PDF.replace("1.4", "1.5")));
+    assert!(
+        loan.lie(|_| {}).is_err_and(|error| error.to_string().contains("two fetches of the document differ"))
+    );
+}
+
+#[test]
+fn a_page_is_no_document() {
+    let page = template().to_string().replace("application/pdf", "text/html");
+    assert!(Template::parse(&page).is_err_and(|mistakes| mistakes.to_string().contains("application/pdf")));
+}
