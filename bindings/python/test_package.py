@@ -154,13 +154,14 @@ class Package(unittest.TestCase):
                 template, values, "loan 6", allow=ALLOW, agree=["another text"]
             )
         self.assertEqual(caught.exception.reason(), "consent")
-        reviewed = PROVER.prove_template(
-            template, values, "loan 6", **REVIEWED
-        )
-        [item] = reviewed.needs_consent
+        reviewed = PROVER.prove_template(template, values, "loan 6", **REVIEWED)
+        [item] = [it for it in reviewed.needs_consent if it.kind != "layout"]
         self.assertEqual(item.kind, "text")
+        layout = [it.text for it in reviewed.needs_consent if it.kind == "layout"]
+        with self.assertRaisesRegex(Failure, "consent"):
+            PROVER.prove_template(template, values, "loan 6", allow=ALLOW, agree=layout)
         agreed = PROVER.prove_template(
-            template, values, "loan 6", allow=ALLOW, agree=[item.text]
+            template, values, "loan 6", allow=ALLOW, agree=[item.text, *layout]
         )
         self.assertIn(item.text.encode(), agreed.file)
 
@@ -232,9 +233,7 @@ class Package(unittest.TestCase):
             self.assertEqual(budget.sessions_lost(), lost)
         values = {"token": read("ann")}
         with self.assertRaises(Failure) as caught:
-            PROVER.prove_template(
-                TEMPLATE, values, "loan 8", budget=budget, **REVIEWED
-            )
+            PROVER.prove_template(TEMPLATE, values, "loan 8", budget=budget, **REVIEWED)
         self.assertEqual(caught.exception.kind(), "login_spent")
         PROVER.prove_template(TEMPLATE, values, "loan 8", budget=Budget(), **REVIEWED)
 

@@ -116,7 +116,7 @@ for (const brand of BRANDS) {
     test("of two accounts, the one that meets the condition is proved, and nothing tells of the other", async () => {
       const { flow, answer } = await apply("eve");
       await proved(flow);
-      assert.deepEqual(await textsOf(flow, ".values dd"), ["Eve Evans", "Is at least 5,000.00"]);
+      assert.deepEqual(await textsOf(flow, ".values dd"), ["Eve Evans", "Is at least 5,000.00 (in one row)"]);
       await press(flow, "Share");
       const lender = { trust: demo.read("trust.json"), bind: LOAN, cacert: demo.read("ca.pem") };
       const verified = await verify((await answer()).proof!, { ...lender, template: demo.read("harbor-app.json") });

@@ -110,7 +110,7 @@ for (const brand of BRANDS) {
         assert.doesNotMatch(await see(flow, "Share this with Ledgerlight?"), JARGON);
         await isInFront(flow);
         await proved(flow);
-        assert.deepEqual(await textsOf(flow, ".values dd"), [holder, "Is at least 5,000.00"]);
+        assert.deepEqual(await textsOf(flow, ".values dd"), [holder, "Is at least 5,000.00 (in one row)"]);
         await look(flow, `${brand}-review`);
         await use(flow, "Details");
         await look(flow, `${brand}-review-details`);

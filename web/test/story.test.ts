@@ -127,7 +127,7 @@ for (const brand of BRANDS) {
       await look(flow, `${brand}-inputs`);
       await press(flow, "Agree and log in");
       await logIn(await browser.tab(BANK), "eve");
-      await see(flow, /Totals at least 9,010\.00, in 1 to 4 rows/);
+      await see(flow, /Totals at least 9,010\.00\s+\(in 1 to 4 rows/);
       await decide(flow, "Share");
       const { proof } = await answer();
       const lender = { trust: demo.read("trust.json"), bind: LOAN, cacert: demo.read("ca.pem") };

@@ -74,11 +74,18 @@ pub fn has_fields(template: &Template, index: usize, headers: &[(String, String)
     let request = template.request(index);
     if let Some(shape) = template.shape() {
         let head = head_of(request.status(), headers, body.len());
-        return matches!(
-            shape.peek(index, &shape::Page { head: head.as_bytes(), body, cursor: b"" }),
-            Ok(_)
-                | Err(Unmet::NewNames(_) | Unmet::At { fault: Fault::Test | Fault::Total | Fault::NoRow, .. })
-        );
+        // Units leave the rest of a page free, so only a row tells the bank's HTML from its login form.
+        let needs_row = request.page_type().is_some_and(|it| it.to_ascii_lowercase().contains("html"));
+        return match shape
+            .without_bounds()
+            .peek(index, &shape::Page { head: head.as_bytes(), body, cursor: b"" })
+        {
+            Ok(peek) => !needs_row || !peek.fields.is_empty(),
+            Err(Unmet::At { fault: Fault::NoRow, .. }) => !needs_row,
+            Err(unmet) => {
+                matches!(unmet, Unmet::NewNames(_) | Unmet::At { fault: Fault::Test | Fault::Total, .. })
+            }
+        };
     }
     let content_type = headers.iter().find(|(name, _)| name.eq_ignore_ascii_case("content-type"));
     let page = Page::new(content_type.map_or("", |(_, value)| value));

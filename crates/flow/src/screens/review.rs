@@ -30,8 +30,8 @@ pub(crate) struct Disclosure {
     pub values: Vec<Row>,
     /// The values that the template requires of the pages.
     pub constants: Option<Row>,
-    /// All that the template requires, as it spells that.
-    pub exactly: Vec<Block>,
+    /// All that the template requires of the pages, as it spells that.
+    pub layout: Vec<Block>,
     pub documents: Vec<DocumentReport>,
     pub also_shown: Vec<AlsoShown>,
     pub needs_consent: Vec<ConsentItem>,
@@ -62,6 +62,8 @@ impl Disclosure {
                 item.kind = ConsentKind::Code;
             }
         }
+        let layout = report.needs_consent.extract_if(.., |item| item.kind == ConsentKind::Layout);
+        let layout = layout.map(|item| Block::Code { text: item.text }).collect();
         // With a shape, the review has these items in its own words.
         let own_words = said_elsewhere(template);
         report.needs_consent.retain(|item| match item.kind {
@@ -73,7 +75,7 @@ impl Disclosure {
         Self {
             values: if is_shaped { shaped_values(template, &report) } else { proved_values(&report) },
             constants: constants::in_words(template),
-            exactly: constants::exactly(template).collect(),
+            layout,
             digest,
             documents: report.documents,
             also_shown: report.also_shown,
@@ -88,10 +90,10 @@ impl Disclosure {
         let whole = Block::Report { report: self.report.clone() };
         let mut blocks = vec![Block::text("This is all that the proof holds."), whole];
         blocks.extend(
-            (!self.exactly.is_empty())
-                .then(|| Block::text("It also confirms that the pages have these parts.")),
+            (!self.layout.is_empty())
+                .then(|| Block::text("It also confirms that the pages are laid out like this.")),
         );
-        blocks.extend(self.exactly.iter().cloned());
+        blocks.extend(self.layout.iter().cloned());
         blocks
     }
 
@@ -153,7 +155,7 @@ impl Names {
             blocks.push(Block::notice(Tone::Warn, "Check these codes", parts));
         }
         blocks.push(Block::quiet(
-            "Your login stays hidden. “Details” has everything else that will be shared, such as the page's size.",
+            "Your login stays hidden. “Details” has everything else that will be shared, such as the page's size and layout.",
         ));
 
         let mut buttons =

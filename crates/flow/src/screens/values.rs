@@ -54,7 +54,12 @@ pub fn shaped_values(template: &Template, report: &Report) -> Vec<Row> {
             [Plain.of(" "), Scope.of("(from some of the rows)")].into_iter().filter(|_| field.is_picked);
         let text =
             report.fields.get(&field.name).map(|value| [shown(value)].into_iter().chain(scope).collect());
-        let test = claim(&field).map(|words| vec![Bound.of(capitalized(&words))]);
+        let test = claim(&field).map(|words| match words.rsplit_once(", in ") {
+            Some((test, rows)) if field.in_list || field.is_picked => {
+                vec![Bound.of(capitalized(test)), Plain.of(" "), Scope.of(format!("(in {rows})"))]
+            }
+            _ => vec![Bound.of(capitalized(&words))],
+        });
         [text, test].into_iter().flatten().map(move |value| Row { name: vec![label.clone()], value })
     };
     let documents = report

@@ -138,3 +138,25 @@ fn a_page_of_the_templates_shape_is_a_login_whether_or_not_it_passes_the_tests()
         sim.log_in(TOKEN).is_at(screen);
     }
 }
+
+#[test]
+fn a_login_form_isnt_taken_for_a_page_with_no_rows() {
+    for mut unit in [json!({}), json!({ "take": "one" }), json!({ "take": "some", "most": 1 })] {
+        unit["row"] = "<tr><td>Checking</td><td>{funds}</td></tr>".into();
+        let mut request = me(json!({ "content_type": "text/html", "markup": [unit] }));
+        request.as_object_mut().unwrap().remove("json");
+        let fields = json!({ "funds": { "type": "amount", "like": "1234.56", "at_least": "5000" } });
+        let template = with(template(json!({})), json!({ "requests": [request], "fields": fields }));
+        for (cells, screen) in [
+            ("<td>Checking</td><td>9000.25</td>", Proving),
+            ("<td>Checking</td><td>10.25</td>", Proving),
+            ("<td>Checking</td><td class='new'>9000.25</td>", Proving),
+            ("<td>Password</td><td><input></td>", LoggingIn),
+        ] {
+            let mut sim = Sim::agreed(&template);
+            sim.direct = response(200, &format!("<html><table><tr>{cells}</tr></table></html>"));
+            sim.direct.as_mut().unwrap().headers[0].1 = "text/html".into();
+            assert_eq!(sim.log_in(TOKEN).screen().kind, screen, "{unit} {cells}");
+        }
+    }
+}

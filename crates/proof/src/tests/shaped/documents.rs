@@ -22,7 +22,10 @@ fn a_document_is_one_item_of_consent_and_reaches_the_lender_exactly() {
     let mut loan = Loan::new(&template());
     assert_eq!(reason(loan.only(&file(PDF)).disclose(&Choices::default())), "consent");
     let (proof, contents) = loan.disclose(&reviewed()).unwrap();
-    assert_eq!(Vec::from_iter(contents.needs_consent().iter().map(|it| it.kind)), [ConsentKind::Document]);
+    assert_eq!(
+        Vec::from_iter(contents.needs_consent().iter().map(|it| it.kind)),
+        [ConsentKind::Document, ConsentKind::Layout]
+    );
     let verified = loan.verify(&proof).unwrap();
     assert!(verified.is_valid() && !contains(&proof, "private"));
     assert_eq!(verified.body(), Some(PDF.as_bytes()));
