@@ -65,7 +65,7 @@ impl Clock {
 }
 
 fn reading(notary: &NotaryLoad) -> Option<(u64, Instant)> {
-    let clock_ms = Report::parse(&notary.load.detail)?.clock_ms?;
+    let clock_ms = Report::parse(&notary.load.detail)?.clock_ms;
     Some((clock_ms.saturating_add(notary.age_ms.into()), Instant::now()))
 }
 

@@ -24,20 +24,18 @@ const RATE_WINDOW: Duration = Duration::from_secs(10);
 pub struct Report {
     version: u32,
     /// The release that it runs.
-    pub release: Option<String>,
-    /// The version of the protocol that it speaks with borrowers. Release 0.2.0 doesn't say.
-    pub protocol: Option<u8>,
+    pub release: String,
+    /// The version of the protocol that it speaks with borrowers.
+    pub protocol: u8,
     /// Where it is, if its operator has said.
     pub region: Option<String>,
-    /// What its own clock reads, in milliseconds since the Unix epoch. Release 0.3.0 doesn't say.
-    pub clock_ms: Option<u64>,
+    /// What its own clock reads, in milliseconds since the Unix epoch.
+    pub clock_ms: u64,
     /// Whether it is finishing its sessions and taking no more.
     pub draining: bool,
     /// Whether its own link seems too slow to be of use.
-    #[serde(default)]
     pub slow_link: bool,
     /// Whether it refuses sessions because no second clock bears log time out.
-    #[serde(default)]
     pub doubts_time: bool,
     /// How much of its room is taken.
     pub usage: Usage,
@@ -132,10 +130,10 @@ impl Reporter {
         let key = self.readiness.keys.current();
         Report {
             version: VERSION,
-            release: Some(blindnotary_net::VERSION.to_owned()),
-            protocol: Some(self.others.pool.protocol),
+            release: blindnotary_net::VERSION.to_owned(),
+            protocol: self.others.pool.protocol,
             region: self.others.pool.region.clone(),
-            clock_ms: Some(self.readiness.clock.own_ms()),
+            clock_ms: self.readiness.clock.own_ms(),
             draining: self.readiness.draining.is_cancelled(),
             slow_link,
             doubts_time: self.readiness.doubts_time(),

@@ -45,11 +45,7 @@ pub struct History {
     /// The faults that the tester made itself. Others show only in their effects.
     pub faults: Vec<Fault>,
     /// Whether those include every loss of the quorum, so that the replicas' silence excuses no stall.
-    #[serde(default)]
     pub halts_declared: bool,
-    /// Whether failures come with their advice. Release 0.2.0's tester didn't record it.
-    #[serde(default)]
-    pub advice_recorded: bool,
     /// The random of every ClientHello that the bank got.
     pub client_randoms: Vec<String>,
     /// Every request that the bank got.
@@ -66,10 +62,8 @@ pub struct Job {
     /// How the borrower behaves.
     pub kind: Kind,
     /// What its bank speaks.
-    #[serde(default)]
     pub tls: Tls,
     /// Whether it proves a template, and not a request of its own.
-    #[serde(default)]
     pub template: bool,
     /// What the bank holds for this customer.
     pub balance: String,
@@ -78,14 +72,9 @@ pub struct Job {
     /// When it ended.
     pub ended: Ms,
     /// The longest that a connection kept its bank waiting, for the request or the hang-up.
-    #[serde(default)]
     pub bank_kept: Ms,
     /// Whether a session had done its handshake, and was waiting for the login.
-    #[serde(default)]
     pub was_ready: bool,
-    /// Whether each step of the client's named its session. None did up to release 0.3.0.
-    #[serde(default)]
-    pub by_session: bool,
     /// Its connections to notaries, in the order of their first messages.
     pub calls: Vec<Call>,
     /// How it ended.
@@ -129,16 +118,6 @@ impl Kind {
     /// Whether its request must never be sent twice.
     pub fn is_post(self) -> bool {
         matches!(self, Self::Post | Self::OpenPost)
-    }
-}
-
-impl Job {
-    /// Whether the client's progress can be matched to its calls. In an older record it can't for a template that ran
-    /// several sessions.
-    pub fn is_followed(&self) -> bool {
-        self.by_session
-            || self.kind != Kind::Pair
-            || self.calls.iter().filter(|call| call.served()).count() == 1
     }
 }
 
@@ -195,7 +174,6 @@ pub struct Call {
     /// The name in the notary's certificate.
     pub notary: String,
     /// Whether that notary is in another region than the borrower.
-    #[serde(default)]
     pub far: bool,
     /// The hello or the lookup.
     pub asked: Ms,
@@ -206,7 +184,6 @@ pub struct Call {
     /// The admission, and the id that it gave.
     pub admitted: Option<(Ms, SessionId)>,
     /// Whether it was admitted, but the client never made it the session that it runs.
-    #[serde(default)]
     pub spare: bool,
     /// The notary's public share of the key exchange.
     pub notary_share: Option<String>,
@@ -357,7 +334,6 @@ pub struct BankRequest {
     /// Its method.
     pub method: String,
     /// A hash of the body that the bank sent back.
-    #[serde(default)]
     pub page: String,
 }
 
@@ -427,13 +403,7 @@ impl Record {
         self.calls().filter_map(|(_, call)| Some((call.admitted?.1, call)))
     }
 
-    /// Those whose commitment, release and proof of honesty the tap can tell apart.
-    pub fn followed_sessions(&self) -> impl Iterator<Item = (SessionId, &Call)> {
-        let followed = self.calls().filter(|(job, _)| job.is_followed());
-        followed.filter_map(|(_, call)| Some((call.admitted?.1, call)))
-    }
-
-    /// Whether the load was mixed, and from a release whose sessions can be ready early and shared by two requests.
+    /// Whether the load was mixed, so that some sessions were ready early and some shared by two requests.
     pub fn has_ready_load(&self) -> bool {
         self.history.jobs.iter().any(|job| job.kind == Kind::Ready)
     }

@@ -61,12 +61,6 @@ fn each_checker_passes_a_real_record_and_fails_a_doctored_one() {
         assert!(check::timing(&record).holds(), "{}", check::timing(&record));
     }
 
-    // Release 0.2.0 recorded no advice.
-    let mut old = record.clone();
-    advise(proved(&mut old), None);
-    old.history.advice_recorded = false;
-    assert!(check::overload(&old).holds(), "{}", check::overload(&old));
-
     // Somebody else's crowd need not get the tester's borrowers refused.
     declare(&mut steady, Effect::Overload);
     assert!(check::overload(&steady).holds(), "{}", check::overload(&steady));
@@ -339,7 +333,7 @@ fn finished(record: &mut Record) -> &mut Call {
 
 /// A session that never got its share.
 fn withheld(record: &mut Record) -> &mut Call {
-    let jobs = record.history.jobs.iter_mut().filter(|job| job.is_followed());
+    let jobs = record.history.jobs.iter_mut();
     let mut calls = jobs.flat_map(|job| &mut job.calls);
     calls.find(|call| call.admitted.is_some() && call.committed.is_none()).unwrap()
 }

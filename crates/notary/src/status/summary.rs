@@ -176,7 +176,7 @@ fn notary_row(notary: &LiveNotary) -> Row {
             seconds(report.wait_p99_ms),
             or_dash(report.key_id.map(|id| format!("{id:.8}"))),
             or_dash(report.key_age_s.map(age)),
-            or_dash(report.release.as_ref()),
+            report.release.clone(),
             or_dash(report.region.as_ref()),
         ]);
     }

@@ -40,7 +40,7 @@ pub fn once(record: &Record) -> Verdict {
     verdict.needs(shares, "public shares of notaries");
     distinct(&mut verdict, "the offer", record.calls().filter_map(|(_, call)| call.offer.as_ref()));
     // An X25519 share looks like any other bytes.
-    for (job, call) in record.calls().filter(|(job, _)| job.tls != Tls::X25519 && job.is_followed()) {
+    for (job, call) in record.calls().filter(|(job, _)| job.tls != Tls::X25519) {
         let seen = call.notary_share.is_some() || !call.requested;
         verdict.require(seen, format_args!("the tester missed the notary's public share in job {}", job.id));
     }

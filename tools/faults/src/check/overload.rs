@@ -87,11 +87,10 @@ fn advice(record: &Record, job: &Job, verdict: &mut Verdict) {
     let took_effect =
         job.kind.is_post() && record.history.requests.iter().any(|request| request.job == job.id);
     let fits = match advice.as_deref() {
-        None => !record.history.advice_recorded,
         Some("check_outcome") => job.kind.is_post(),
         Some("retry") => !took_effect && retry_after_ms.is_some(),
         Some("log_in_again") => !took_effect,
-        Some(_) => false,
+        _ => false,
     };
     let advice = advice.as_deref().unwrap_or("nothing");
     verdict.require(fits, format_args!("job {}, a {:?}, was advised {advice}: {message}", job.id, job.kind));

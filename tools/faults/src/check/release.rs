@@ -10,7 +10,7 @@ pub fn release(record: &Record) -> Verdict {
     for (seat, dump) in record.logs() {
         let commitments = by_session(dump, Line::COMMITMENT);
         let attestations = by_session(dump, Line::ATTESTATION);
-        for (session, call) in record.followed_sessions() {
+        for (session, call) in record.sessions() {
             let logged = commitments.contains_key(&session);
             let released = call.released.is_some() || call.decrypted;
             verdict.require(
@@ -29,7 +29,7 @@ pub fn release(record: &Record) -> Verdict {
     }
 
     let mut held_up = 0;
-    for (session, call) in record.followed_sessions() {
+    for (session, call) in record.sessions() {
         let in_order = call.committed.is_some_and(|committed| call.released.is_none_or(|at| committed <= at));
         verdict.require(
             in_order || (call.released.is_none() && !call.decrypted),
@@ -45,7 +45,7 @@ pub fn release(record: &Record) -> Verdict {
     }
 
     // Or a session whose steps the tester had missed would pass every check of order.
-    for (session, call) in record.followed_sessions() {
+    for (session, call) in record.sessions() {
         verdict.require(
             call.attested.is_none() || call.released.is_some(),
             format_args!("the tester missed the release in {session}"),

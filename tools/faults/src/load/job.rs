@@ -64,7 +64,6 @@ pub(super) fn send(shared: &Arc<Shared>, kind: Kind, trap: Option<Trap>) -> Join
         ended: began,
         bank_kept: 0,
         was_ready: false,
-        by_session: true,
         calls: Vec::new(),
         outcome: Outcome::Hung,
     };

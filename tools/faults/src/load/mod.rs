@@ -82,7 +82,6 @@ impl Load {
             version: record::VERSION,
             seed: workload.seed,
             replicas: fleet.replicas.len(),
-            advice_recorded: true,
             ..History::default()
         };
         let shared = Arc::new(Shared {
