@@ -3,7 +3,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use blindnotary_log::{LogClient, LogError, Refusal, State};
+use blindnotary_log::{LogClient, LogError, Refusal, State, Survey};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Entry, KeyId, SessionId, SigningKey};
 use futures::future::join_all;
@@ -397,7 +397,22 @@ async fn slow_start(run: &mut Run) -> Option<()> {
     let begun_ms = now_ms();
     fleet.seats.iter().for_each(Seat::start);
     run.resume_ms = 30 * sync_ms;
-    run.await_issuance("slow disks resume the log").await;
+    let watch = async {
+        run.until("all run", || fleet.seats.iter().all(|seat| seat.state.lock().is_some())).await;
+        loop {
+            wait_ms(1000).await;
+            if let missing @ [_, ..] =
+                Survey::take(&fleet.addresses, fleet.root.key(), Duration::from_secs(1)).await.missing()
+            {
+                broken(Promise::Resumes, format_args!("seats {missing:?} run, and are called missing"));
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = run.await_issuance("slow disks resume the log") => {}
+        () = watch => {}
+    }
     event(format_args!("receipts after {} syncs of {sync_ms} ms", (now_ms() - begun_ms) / sync_ms));
     set_syncs(2);
     Some(())

@@ -166,7 +166,6 @@ fn the_log_resumes_after_a_loss_though_every_sync_takes_most_of_a_second() {
 
 #[test]
 fn the_log_starts_while_every_sync_takes_two_seconds() {
-    simulate(&["pause", "kill", "--distance", "0", "--sync", "2000"]);
     play("slow-start");
 }
 

@@ -56,6 +56,7 @@ async fn ask_all(core: &Core) -> Option<Heard> {
         return None;
     }
     let silent = silent_seats(core);
+    core.waiting.lock().note_silence(&silent);
     let word_term = core.waiting.lock().word_for(&silent).map(|word| word.gone.term);
     if !silent.is_empty() && word_term.is_none() {
         return Some(Heard::Missing(silent));

@@ -22,6 +22,8 @@ pub(super) struct Waiting {
     nonce: StartNonce,
     /// The seats without whose answer the last round of questions failed.
     pub missing: Vec<u8>,
+    /// Whether any seat answered no greetings when that round began.
+    were_silent: bool,
     /// A leader that it won't follow, because that lacks entries which this replica knows to be confirmed.
     pub rival: Option<LeaderId>,
     /// The term that the clocks gave when it first asked for testimonies.
@@ -37,6 +39,7 @@ impl Waiting {
         Self {
             nonce: StartNonce::from_bytes(rand::random()),
             missing: Vec::new(),
+            were_silent: false,
             rival: None,
             term: None,
             others_term: None,
@@ -49,6 +52,14 @@ impl Waiting {
     pub fn term(&mut self, by_clock: u64) -> u64 {
         let shared = self.others_term.filter(|term| by_clock.saturating_sub(*term) <= TOGETHER);
         *self.term.get_or_insert(shared.unwrap_or(by_clock))
+    }
+
+    /// Notes which seats are silent as a round begins. With slow disks the round takes seconds, and meanwhile the operator
+    /// must not be asked to give up seats that have come back.
+    pub fn note_silence(&mut self, silent: &[u8]) {
+        if std::mem::replace(&mut self.were_silent, !silent.is_empty()) && silent.is_empty() {
+            self.missing.clear();
+        }
     }
 
     /// The word, if it gives up all of `seats`.
