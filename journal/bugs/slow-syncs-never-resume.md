@@ -16,7 +16,7 @@ election that lasted over 3 s could be undone by its own voters.
 | The wait alone | Not run | 3 |
 | Both | 3 | 0, and 0 of 40 |
 
-With both, the first receipts came after 6 to 18 syncs' time.
+With both, the first receipts came after 6 to 19 syncs' time.
 
 **Wrong guess.** That the wait was all. Alone it made things worse: the time-outs had been cutting most repeated rounds short, which hid the second cause. Longer rounds
 also kept naming a seat that had come back, in 7 of 24 seeds, so that list is now cleared when a round begins.

@@ -328,3 +328,22 @@ async fn a_notary_that_ran_on_stops_a_log_whose_disks_all_went_back_and_status_n
     assert_eq!(counts(&recover(&stage, &format!("page.proof --since {since}")).ok()), [1, 1]);
     assert_eq!(log(&stage, "check page.proof").ok()["sessions"][0]["recovered"], true);
 }
+
+#[tokio::test]
+async fn one_backup_of_a_running_log_restores_it_and_a_later_one_gives_back_the_rest() {
+    let mut stage = Stage::new(1, &[]);
+    prove(&stage, "early.proof").await;
+    let early = log(&stage, "backup early").ok();
+    assert_eq!(early["copied"], early["entries"]);
+    copy_folder(&stage.cluster.path("early"), &stage.cluster.path("late")).unwrap();
+    prove(&stage, "late.proof").await;
+    let late = log(&stage, "backup late").ok();
+    assert_eq!(late["copied"], late["entries"].as_u64().unwrap() - early["entries"].as_u64().unwrap());
+
+    restore(&mut stage, "early").await;
+    assert_eq!(log(&stage, "check early.proof").ok()["sessions"][0]["recovered"], false);
+    log(&stage, "backup late").refused(1, "back up to a new folder");
+    assert_eq!(counts(&recover(&stage, "late").ok()), [1, 1]);
+    start_notary(&mut stage).await;
+    prove(&stage, "new.proof").await;
+}

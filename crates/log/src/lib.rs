@@ -53,6 +53,7 @@ pub use protocol::{
 pub use replica::{Replica, clock::WallClock};
 pub use store::{
     adopt::{Description, adopt, describe},
+    backup::{Backup, BackupError, back_up},
     folder::create,
     ledger::losses::LostInterval,
     lost::read_lost,

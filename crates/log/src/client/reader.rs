@@ -11,6 +11,7 @@ use crate::{
     error::LogError,
     judge::Refusal,
     protocol::{
+        backup::RestorePoint,
         level,
         message::{Reply, Request},
         needs::Needs,
@@ -190,6 +191,17 @@ impl Reader {
     pub async fn heads(&self) -> Result<(Checkpoint, Option<Signed>), LogError> {
         match self.ask(Request::Heads).await? {
             Reply::Heads(own, signed) => Ok((own, signed)),
+            _ => Err(self.failed(unexpected())),
+        }
+    }
+
+    /// What a backup needs besides the entries. It is not verified, and release 0.4.0 has none.
+    pub(crate) async fn restore_point(&self) -> Result<RestorePoint, LogError> {
+        if self.status().await?.level < Request::RestorePoint.level() {
+            return Err(Refusal::Outdated.into());
+        }
+        match self.ask(Request::RestorePoint).await? {
+            Reply::RestorePoint(point) => Ok(*point),
             _ => Err(self.failed(unexpected())),
         }
     }

@@ -7,6 +7,8 @@
 pub(crate) const OLDEST: u8 = 4;
 /// From this level on, a replica reads the entries that note a loss or recover what was lost.
 pub(crate) const LOSSES: u8 = 5;
+/// From this level on, a replica gives a [`RestorePoint`](super::backup::RestorePoint).
+pub(crate) const BACKUPS: u8 = 5;
 /// From this level on, a replica reads an attestation that has a key digest.
 pub(crate) const KEY_DIGESTS: u8 = 5;
 /// From this level on, a replica answers a [`Poll`](super::poll::Poll).

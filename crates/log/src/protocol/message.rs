@@ -8,6 +8,7 @@ use blindnotary_trust::{
 use serde::{Deserialize, Serialize};
 
 use super::{
+    backup::RestorePoint,
     bookmark::Bookmark,
     level,
     load::{self, Load, NotaryLoad, Pool, Sampled, Sender},
@@ -92,6 +93,8 @@ pub(crate) enum Request {
     Poll(Poll),
     /// The checkpoint of the caller's latest receipt. If the log has lost it, the replica stops confirming.
     Confirmed(Box<Signed>),
+    /// What a backup needs besides the entries.
+    RestorePoint,
 }
 
 impl Request {
@@ -100,6 +103,7 @@ impl Request {
         match self {
             Self::Needs | Self::Gone(_) | Self::Epochs(_) => 5,
             Self::Lost(_) => level::LOSSES,
+            Self::RestorePoint => level::BACKUPS,
             Self::KeyDigests => level::KEY_DIGESTS,
             Self::Poll(_) => level::POLLS,
             Self::Confirmed(_) => level::CONFIRMED,
@@ -137,6 +141,7 @@ pub(crate) enum Reply {
     /// The first frame on a connection, which answers no request.
     Greeting(Arc<Greeting>),
     Lost(LostReply),
+    RestorePoint(Box<RestorePoint>),
 }
 
 /// Why a replica can't serve a request at the moment.

@@ -1,6 +1,7 @@
 //! A running replica: its life from start to stop, and the tasks that make it up.
 
 mod agreement;
+mod backup;
 mod board;
 mod checkpoints;
 pub(crate) mod clock;

@@ -10,6 +10,7 @@ use tokio::{
 };
 
 use super::{
+    backup,
     board::Board,
     core::{Core, PATIENCE},
     cosigning, gossip,
@@ -225,6 +226,9 @@ impl Desk {
             }
             Request::Root(size) if size > core.ledger.size() => Ok(Reply::Root(None)),
             Request::Root(size) => Ok(Reply::Root(Some(core.root_at(size).await?))),
+            Request::RestorePoint => {
+                Ok(Reply::RestorePoint(Box::pin(backup::restore_point(core)).await?.into()))
+            }
             Request::AwaitReceipt(entry) => self.await_receipt(caller, entry).await,
             _ if !self.serves(&request) => Err(Obstacle::NotLeader.into()),
             Request::Append(entry) => {

@@ -26,6 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     archive::Stretch,
+    backup::NO_SEAT,
     files::{damage, damaged, remove, sync_links},
     jobs::Jobs,
     label::{LABEL, Label},
@@ -146,6 +147,11 @@ impl Folder {
         let Some(label) = Label::read(path, root)? else {
             return Self::prepare(path, root, RaftId::fresh(seat), None, alone, jobs);
         };
+        if label.id.seat() == NO_SEAT && seat != NO_SEAT {
+            return Err(io::Error::other(
+                "it is a backup. If the log runs, start with an empty folder; to restore the log, begin with --describe",
+            ));
+        }
         if label.id.seat() != seat {
             return Err(io::Error::other(format!(
                 "it belongs to seat {}, not {seat}; if it was copied here to restore the log, run once with --adopt",

@@ -1,5 +1,6 @@
 //! `blindnotary log`
 
+mod backup;
 mod check;
 mod gone;
 mod operate;
@@ -60,6 +61,8 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         state: Option<PathBuf>,
     },
+    /// Copy the running log to a folder from which it can be restored. A later run copies only what is new
+    Backup(backup::Args),
     /// Print each replica's signed-note verifier key, with which a monitor checks /checkpoint
     Keys {
         /// The fleet's client.toml
@@ -125,6 +128,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             let state = state.map_or_else(|| usual_audit_state(epochs.root()), Ok)?;
             audit(&epochs, &seats, &state, output).await
         }),
+        Command::Backup(args) => crate::block_on(backup::run(args, output)),
         Command::Keys { config, replica } => crate::block_on(async {
             let (epochs, Located { seats, .. }) = locate_now(&config, replica).await?;
             keys(&epochs, &seats, output).await

@@ -5,6 +5,7 @@
 
 use std::io;
 
+use blindnotary_trust::{Entry, Revocation};
 use serde::Serialize;
 
 use super::{Head, Ledger, tip::Tip};
@@ -100,6 +101,28 @@ impl Ledger {
             self.jobs.report(&error);
         }
         Ok(false)
+    }
+
+    /// The revocations among the first `size` entries, which must be here. A head lists them, and its hash doesn't cover that list.
+    pub fn staged_revocations(&self, size: u64) -> io::Result<Vec<Revocation>> {
+        let staged = self.staged.lock();
+        let Head { checkpoint: own, revocations, .. } = self.head();
+        let mut revocations = revocations.to_vec();
+        for number in own.size >> self.height..size.div_ceil(1 << self.height) {
+            let start = number << self.height;
+            let end = (size - start).min(1 << self.height);
+            let mut sealed = Leaves::default();
+            let leaves = match number < staged.number {
+                true => self.archive.read_leaves(number, 0..end, &mut sealed).map(|()| &sealed)?,
+                false => &staged.leaves,
+            };
+            for position in own.size.saturating_sub(start)..end {
+                if let Entry::Revocation(revocation) = leaves.entry(position)? {
+                    revocations.push(*revocation);
+                }
+            }
+        }
+        Ok(revocations)
     }
 
     /// Makes `head` the head, durably, if the entries here give its hash.
