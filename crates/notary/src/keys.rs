@@ -218,7 +218,7 @@ impl Keys {
             history.retire(&self.log, LAST_APPEND_TIME).await
         };
         if let Err(error) = retire.await {
-            tracing::warn!(%error, "the signing key is erased, and will be retired at the next start");
+            tracing::warn!(%error, "the signing key is erased, and ends at the next start or with its lease");
         }
     }
 }

@@ -11,7 +11,7 @@ use blindnotary_client::Config;
 use serde_json::json;
 use testbed::free_address;
 
-use crate::rig::{BINARY, NOTARY, PATIENCE, Ran, Stage, blindnotary, until};
+use crate::rig::{BINARY, NOTARY, PATIENCE, Ran, Stage, adopt_everywhere, blindnotary, until};
 
 /// A process that ends with its test.
 struct Pod {
@@ -179,7 +179,6 @@ fn a_fleet_grows_from_3_to_20_and_back_under_load_without_the_root_key_or_a_fail
     let entries = stage.entries();
     let count = |kind: &str| entries.iter().filter(|entry| entry["kind"] == kind).count();
     assert!(count("attestation") >= served_by.len());
-    eprintln!("{} proofs, {} requests at the bank", served_by.len(), stage.bank.exchanges().len());
     let status = stage.line("status --dir .").ok();
     assert_eq!(status["dead"], json!([]));
     assert!(
@@ -261,6 +260,25 @@ async fn a_template_that_asks_for_two_notaries_takes_one_of_a_registrars() {
     let error =
         stage.prove_template(&["--var", &token, "--notary", &one, "--notary", &other]).failed(1, "notary");
     assert_eq!(error["kind"], "too_few_notaries");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leased_notary_replaces_a_key_that_a_restore_has_lost() {
+    let mut stage = Stage::new(1, &[]);
+    let _registrar = stage.registrar(stage.enroll_pool());
+    let replicas = ["replica-0", "replica-1", "replica-2"];
+    let backup = stage.cluster.path("backup");
+    let holder = stage.proved().await.capture.attestation.receipt.cosignatures[0].replica.name().to_owned();
+    stage.cluster.kill(&holder).unwrap();
+    testbed::copy_folder(&stage.cluster.node(&holder).data_dir, &backup).unwrap();
+    let pod = stage.pods(0..1).remove(0);
+    pod.until_it_says("ready").await;
+
+    replicas.iter().filter(|name| **name != holder).for_each(|name| stage.cluster.kill(name).unwrap());
+    adopt_everywhere(&stage.cluster, &backup, &[]);
+    replicas.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    until("a new key", async || stage.entries().iter().any(|entry| entry["notary"] == "pod-0@east")).await;
+    stage.assert_proves("/api/accounts", &["--notary", &pod.addr.to_string()]);
 }
 
 #[test]

@@ -82,6 +82,24 @@ async fn the_log_hears_a_lapsed_node_again_only_once_it_has_renewed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_renewed_notary_loses_no_session_when_its_first_lease_ends_its_connections() {
+    let cluster = Cluster::start(3).await;
+    cluster.notary().await;
+    let pool = Pool::new(&cluster);
+    let credentials = pool.credentials(-(ID_LIFETIME.as_millis() as i64) + 2000);
+    let end_ms = WallClock::default().now_ms() + 3000;
+    let log = LogClient::connect(&cluster.addresses, &credentials);
+    log.ready(a_while()).await.ok();
+    credentials.renew(pool.lease(credentials.certificate().key(), 60 * MINUTE as i64)).unwrap();
+    let notary = register(log, credentials).await.unwrap();
+    let mut issued = notary.issue(1).await;
+    while issued[issued.len() - 1].session.time_ms() < end_ms {
+        issued.extend(notary.issue(1).await);
+    }
+    cluster.verify(&issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_replicas_wrong_clock_ends_no_lease() {
     let cluster = Cluster::start(3).await;
     cluster.notary().await;

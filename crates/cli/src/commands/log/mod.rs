@@ -251,7 +251,9 @@ fn describe(index: u64, entry: &Entry) -> Value {
             }
             line
         }
-        Entry::KeyRegistered(key) => json!({ "key_id": key.id(), "notary": key.node().name() }),
+        Entry::KeyRegistered(key) => {
+            json!({ "key_id": key.id(), "notary": key.node().name(), "identity": key.node().key() })
+        }
         Entry::KeyRetired { key_id } => json!({ "key_id": key_id }),
         Entry::Revocation(revocation) => json!(revocation),
         Entry::TimeReset { from_ms, to_ms } => json!({ "from_ms": from_ms, "to_ms": to_ms }),
