@@ -185,3 +185,28 @@ fn write_the_stored_sample_of_format_5() {
         std::fs::copy(stage.cluster.path(name), folder.join(name)).unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pages_still_share_sessions_if_a_late_login_is_far_longer_than_expected() {
+    let stage = Stage::new(1, &[]);
+    let mut template = stage.income("page={{page}}", json!(6), "25000");
+    template["requests"][0]["headers"]["Cookie"] = "context={{context}}".into();
+    let template = Template::parse(&template.to_string()).unwrap();
+    let prepared = std::sync::Arc::new(tokio::sync::Notify::new());
+    let notice = prepared.clone();
+    let client = stage.client().on_progress(move |step| {
+        if step.step() == "prepared" {
+            notice.notify_one();
+        }
+    });
+    let login = async {
+        prepared.notified().await;
+        let mut values = stage.values();
+        values.set("context", &"Zq81kd0Pw7".repeat(500));
+        Ok(values.into())
+    };
+    let mut options = crate::template::options();
+    options.choices.will_review = true;
+    let proved = client.prove_template(&template, login, &options).await.unwrap();
+    assert_eq!(proved.capture.groups, [vec![0, 1, 2], vec![3, 4]]);
+}

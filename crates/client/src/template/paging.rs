@@ -15,13 +15,14 @@ use crate::{
 };
 
 /// Takes in that the `answer` to request `index` is no page that can be used, and says whether its list ends there.
-/// Banks answer a number beyond the last page in many ways, and only some statuses are sure to mean that.
+/// Banks answer a number beyond the last page in many ways, even with 500, and only some statuses are sure to mean that.
 pub fn ends_before(
     pages: &mut Pages<'_>,
     (index, request): (usize, &Request),
     answer: &ResponseSummary,
 ) -> bool {
-    if request.page() == 0 || request.cursor().is_some() || answer.is_busy() {
+    let is_transient = answer.asks_to_wait() || answer.status > 500;
+    if request.page() == 0 || request.cursor().is_some() || is_transient {
         return false;
     }
     match answer.status {

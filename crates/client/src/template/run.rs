@@ -181,11 +181,20 @@ impl<'a> Run<'a> {
         if self.is_needless(share) {
             return Vec::new();
         }
-        self.may_share = false;
         let went_along = |index: usize| {
             let origin = self.template.request(index).origin();
             origin != index && share.group.contains(&origin)
         };
+        // Requests that only outgrew their record may still share others.
+        let values = self.values_for(share);
+        let fits =
+            |group: &[usize]| values.iter().all(|it| self.template.fill_group(group, it, true).is_ok());
+        self.may_share &= !fits(&share.group);
+        let mut fewer = share.group.clone();
+        while !fits(&fewer) && fewer.pop_if(|last| went_along(*last)).is_some() {}
+        if fewer != share.group && fits(&fewer) {
+            return vec![fewer];
+        }
         share.group.iter().filter(|&&index| !went_along(index)).map(|&index| vec![index]).collect()
     }
 
@@ -221,7 +230,9 @@ impl<'a> Run<'a> {
         let Self { template, .. } = *self;
         let mut values = self.values_for(share).unwrap_or_else(|| self.values[share.fetch].clone());
         let pages = || share.group.iter().map(|&index| template.request(index)).zip(&fetched.answers);
-        for (&index, (request, answer)) in share.group.iter().zip(pages()) {
+        let kept = self.within_lists(share, &fetched, &values);
+        for (&index, (request, answer)) in share.group.iter().zip(pages()).filter(|(it, _)| kept.contains(it))
+        {
             if let Some(error) =
                 answer.refusal().filter(|_| answer.is_busy() && answer.status != request.status())
             {
@@ -231,7 +242,6 @@ impl<'a> Run<'a> {
                 return Err(if was_looked_up && answer.status == 429 { error.noting(remark) } else { error });
             }
         }
-        let kept = self.within_lists(share, &fetched, &values);
         if kept != share.group {
             return Ok(Vec::from_iter((!kept.is_empty()).then_some(kept)));
         }
