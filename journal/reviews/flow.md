@@ -6,13 +6,15 @@ Model-reviewed while writing a second host for it, by a model that didn't write 
 
 **An arrival during a pause was ignored.** If an app can't store its parcel, it sends `failed`, which began a pause while the delivery was still under way. Its `delivered` was then dropped, so the borrower was told that the proof hadn't arrived, and it went twice. See [the bug](../bugs/proof-delivered-twice.md).
 
+**A `repeatable` POST left the device without a press,** to try a login or explain a refusal. The device now makes only GETs. A form that the bank's page posts counts as the login, if it is the template's request. The price is that a template of only POSTs can't tell a lapsed login from a blocked relay.
+
+**An expired parcel stayed on the disk** until a good ask came. Any flow now deletes it, at its start and while it runs, and so does the app's start.
+
+**`LOGIN_PATHS` was a list of words,** which also decided when counts were cleared. A template now declares `login_posts`. We rejected taking any POST for a login: analytics and a rolling cookie would then clear a count.
+
 ## Left to the host, or open
 
 - A refused ask causes no `wipe`, and nothing runs between flows, so a killed app's login would stay until the next good ask. The React Native package deletes its cookies at the app's start.
-- A parcel is deleted only by a later flow. "A day at most" bounds its delivery, and not its time on the disk.
-- `ask_directly` and the rehearsal may send a `repeatable` POST from the device without a press. "Never twice" holds for restarts after a sleep or a change of network only.
-- If such a rehearsal is accepted in the background, it isn't tried again on return. The borrower has to say that they have logged in.
-- `LOGIN_PATHS` is a list of words, and its comment says that a wrong guess costs only time. It also feeds `is_afresh`: at a bank whose script posts the login to another path, a device's cookie keeps its count for the day. That errs towards refusing.
 - `is_by_stranger` needs `Sec-Fetch-Site`, which an app never sees. The package withholds the initiator after a visit to another site, and reports a redirected script's request as 302.
 
 ## Found sound

@@ -22,24 +22,6 @@ const MAX_BODY: usize = blindnotary_client::MAX_REQUEST;
 const MAX_REPORT: usize = 256 << 10;
 /// How long ago the bank's page may have made a request that isn't a GET.
 const JUST_MS: u64 = 60_000;
-/// Parts of the paths to which banks' scripts post a password or a code, without hyphens. A wrong guess here costs only
-/// time, while taking every POST for a login would spend a proof's few early handshakes on analytics.
-const LOGIN_PATHS: [&str; 14] = [
-    "login",
-    "logon",
-    "signin",
-    "signon",
-    "auth",
-    "session",
-    "token",
-    "passw",
-    "credential",
-    "challenge",
-    "verif",
-    "otp",
-    "2fa",
-    "mfa",
-];
 
 /// A request that the bank's own page made.
 #[derive(Clone)]
@@ -155,9 +137,9 @@ impl Bank {
         }
         let Ok(address) = Url::parse(&request.url) else { return false };
         let by_script = request.kind == RequestKind::Script;
-        let path = address.path().to_ascii_lowercase().replace('-', "");
+        // Taking every script's POST for a login would spend a proof's few early handshakes on analytics.
         let submits =
-            request.method == "POST" && (!by_script || LOGIN_PATHS.iter().any(|it| path.contains(it)));
+            request.method == "POST" && (!by_script || accepted.template.is_login_post(&request.url));
         self.submissions += u64::from(submits);
 
         let server = (address.host_str(), address.port_or_known_default());

@@ -48,6 +48,7 @@ pub struct Request {
     pub(crate) origin: usize,
     pub(crate) page: usize,
     pub(crate) cursor: Option<String>,
+    pub(crate) has_stable_cursor: bool,
     pub(crate) given_holes: Vec<String>,
 }
 

@@ -10,6 +10,8 @@ use crate::{hole::Place, observe::Observed};
 #[derive(Clone, Default)]
 pub struct Values {
     holes: BTreeMap<String, Zeroizing<String>>,
+    /// By name and page.
+    cursors: BTreeMap<(String, usize), Zeroizing<String>>,
     /// By host and name. A browser sends a name twice if two paths or domains each have such a cookie.
     cookies: BTreeMap<(String, String), Zeroizing<Vec<String>>>,
     /// The cookies and headers that holes were filled from, with their values.
@@ -54,6 +56,17 @@ impl Values {
     /// A hole's value.
     pub fn get(&self, name: &str) -> Option<&str> {
         self.holes.get(name).map(|value| value.as_str())
+    }
+
+    /// Sets a cursor's value for one page of its list, since several may share a record. It is the hole's value too.
+    pub fn set_for_page(&mut self, name: &str, page: usize, value: &str) {
+        self.set(name, value);
+        self.cursors.insert((name.to_owned(), page), value.to_owned().into());
+    }
+
+    /// A hole's value in the request for this page.
+    pub fn for_page(&self, name: &str, page: usize) -> Option<&str> {
+        self.cursors.get(&(name.to_owned(), page)).map(|value| value.as_str()).or(self.get(name))
     }
 
     /// Offers a cookie to the requests for `host`. It goes along only where `optional_cookies` lists it.

@@ -94,6 +94,7 @@ struct Writer<'a> {
     values: &'a Values,
     cookies: std::vec::IntoIter<(&'a str, &'a str)>,
     body_len: usize,
+    page: usize,
 }
 
 impl Pass for Writer<'_> {
@@ -106,7 +107,7 @@ impl Pass for Writer<'_> {
     }
 
     fn hole(&mut self, name: &str) -> Result<()> {
-        self.text(self.values.get(name).unwrap_or_default())
+        self.text(self.values.for_page(name, self.page).unwrap_or_default())
     }
 
     fn optional_cookie(&mut self, lead: &str) -> Result<bool> {
@@ -142,14 +143,15 @@ impl Request {
 pub(crate) fn write(requests: &[&Request], values: &Values, has_marker: bool) -> Result<Zeroizing<Vec<u8>>> {
     // Growing the buffer would leave copies of the login behind.
     let bytes = Vec::with_capacity(MAX_PLAINTEXT).into();
-    let mut writer = Writer { bytes, values, cookies: Vec::new().into_iter(), body_len: 0 };
+    let mut writer = Writer { bytes, values, cookies: Vec::new().into_iter(), body_len: 0, page: 0 };
     for (position, request) in requests.iter().enumerate() {
         writer.cookies = Vec::from_iter(request.optional_cookies(values)).into_iter();
+        writer.page = request.page;
         let empty = Pattern::default();
         let body = request.body.as_ref().map_or(&empty, |body| &body.pattern);
         let lengths = body.0.iter().map(|part| match part {
             Part::Text(text) => text.len(),
-            Part::Hole(name, _) => values.get(name).map_or(0, str::len),
+            Part::Hole(name, _) => values.for_page(name, request.page).map_or(0, str::len),
         });
         writer.body_len = lengths.sum();
         lay_out(request, has_marker || position + 1 < requests.len(), &mut writer)?;
@@ -286,9 +288,11 @@ impl Template {
     ) -> Result<Zeroizing<Vec<u8>>> {
         self.check_group(group)?;
         let requests = self.requests_of(group);
-        for (name, _) in requests.iter().flat_map(|request| request.holes()) {
+        for (name, page) in requests.iter().flat_map(|it| it.holes().map(|(name, _)| (name, it.page))) {
             let hole = self.hole(name);
-            let value = values.get(name).ok_or_else(|| Kind::Usage.error(format!("{hole} has no value")))?;
+            let value = values
+                .for_page(name, page)
+                .ok_or_else(|| Kind::Usage.error(format!("{hole} has no value")))?;
             hole.check(value.as_bytes()).map_err(|error| Kind::Usage.error(error))?;
         }
         write(&requests, values, has_marker)

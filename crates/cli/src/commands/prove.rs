@@ -328,7 +328,9 @@ fn observer(spinner: ProgressBar, silent: bool, reached: Arc<Reached>) -> impl F
         let text = escape(&progress.to_string());
         match progress {
             // These stay on the screen, and reach a log file too.
-            Progress::Retrying { .. } | Progress::Redirected { .. } if !silent => {
+            Progress::Retrying { .. } | Progress::Redirected { .. } | Progress::LeavingOut { .. }
+                if !silent =>
+            {
                 spinner.suspend(|| Output::new(false).note(text));
             }
             _ => spinner.set_message(text),

@@ -22,6 +22,7 @@ mod puppet;
 mod ready;
 mod real_curl;
 mod recovery;
+mod requests;
 #[path = "../rig/mod.rs"]
 mod rig;
 mod shapes;

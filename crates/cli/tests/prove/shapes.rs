@@ -86,6 +86,8 @@ fn a_whole_statement_is_read_by_its_cursors() {
     template["fields"]["kind"]["skip"] = json!(["CARD"]);
     template["fields"]["pay"]["sum_at_most"] = "15000".into();
     assert_eq!(stage.sessions_and_pages(&template), (3, 3));
+    template["requests"][0]["pages"]["stable"] = true.into();
+    assert_eq!(stage.sessions_and_pages(&template), (2, 3));
 }
 
 #[test]

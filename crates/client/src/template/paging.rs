@@ -4,6 +4,7 @@
 //! any others the borrower first *looks ahead* over ordinary connections, and has only those that exist attested.
 
 use blindnotary_proof::{Pages, Template, Values, template::Request};
+use zeroize::Zeroizing;
 
 use super::{
     lookup,
@@ -32,32 +33,57 @@ pub fn ends_before(
     true
 }
 
+/// Whether the page after that of request `index` may follow it in a session.
+pub fn has_company(template: &Template, index: usize) -> bool {
+    let request = template.request(index);
+    let next = template.pages_of(request.origin()).nth(request.page() + 1);
+    request.repeatable()
+        && may_be_followed(template, index)
+        && next.is_some_and(|it| template.may_precede(index, it))
+}
+
+/// The cursor that `pages` give request `index`, as that would send it.
+pub fn cursor_for(template: &Template, pages: &Pages<'_>, index: usize) -> Option<Zeroizing<String>> {
+    let mut values = Values::default();
+    pages.set_cursor(index, &mut values);
+    Some(values.get(template.request(index).cursor()?)?.to_owned().into())
+}
+
+/// Gives request `index` the cursor that `pages` have for it. Without one, the request isn't ready.
+pub fn set_cursor(template: &Template, pages: &Pages<'_>, index: usize, values: &mut Values) {
+    let request = template.request(index);
+    match (request.cursor(), cursor_for(template, pages, index)) {
+        (Some(name), Some(cursor)) => values.set_for_page(name, request.page(), &cursor),
+        (Some(name), None) => values.remove(name),
+        (None, _) => {}
+    }
+}
+
 /// The groups of requests that one fetch needs next. There are none once its `pages` are complete.
 pub async fn next_groups<P: Platform>(
     context: &Context<P>,
     template: &Template,
-    (pages, values): (&mut Pages<'_>, &Values),
-    may_share: bool,
+    (pages, values): (&mut Pages<'_>, &mut Values),
+    may_share: &mut bool,
 ) -> Result<Vec<Vec<usize>>, Error> {
-    let needed = look_ahead(context, template, pages, values.clone()).await?;
     let Some(next) = pages.wanted() else { return Ok(Vec::new()) };
-    if needed.len() < 2 {
+    let request = template.request(next);
+    if *may_share && has_company(template, next) {
+        *may_share = context.habits(target_of(context, &request.host().parse()?, request)).await.pipelines();
+    }
+    let pipelines = *may_share && has_company(template, next);
+    if request.cursor().is_some() && !pipelines {
         return Ok(vec![vec![next]]);
     }
-    let request = template.request(next);
-    let pipelines =
-        may_share && context.habits(target_of(context, &request.host().parse()?, request)).await.pipelines();
+    let needed = look_ahead(context, template, (pages, request.origin()), values).await?;
+    if needed.is_empty() {
+        return Ok(Vec::from_iter(pages.wanted().map(|next| vec![next])));
+    }
     let mut groups: Vec<Vec<usize>> = Vec::new();
     for index in needed {
         let may_join = |group: &&mut Vec<usize>| {
             let record = template.fill_group(&[group, &[index][..]].concat(), values, true);
-            let is_same_list =
-                |earlier| template.request(earlier).origin() == template.request(index).origin();
-            pipelines
-                && record.is_ok_and(|record| record.len() <= MAX_REQUEST)
-                && group.iter().all(|&it| {
-                    is_same_list(it) && may_be_followed(template, it) && template.may_precede(it, index)
-                })
+            pipelines && record.is_ok_and(|record| record.len() <= MAX_REQUEST)
         };
         match groups.last_mut().filter(may_join) {
             Some(group) => group.push(index),
@@ -67,26 +93,33 @@ pub async fn next_groups<P: Platform>(
     Ok(groups)
 }
 
-/// The requests for the further pages, as far as ordinary connections can tell. `attested` learns where lists end.
+/// The requests for the further pages of the list `origin`, as far as ordinary connections can tell. `attested` learns
+/// where it ends, and `values` get its cursors. Those are followed only as far as one session goes.
 async fn look_ahead<P: Platform>(
     context: &Context<P>,
     template: &Template,
-    attested: &mut Pages<'_>,
-    mut values: Values,
+    (attested, origin): (&mut Pages<'_>, usize),
+    values: &mut Values,
 ) -> Result<Vec<usize>, Error> {
     let (mut pages, mut needed) = (attested.clone(), Vec::new());
-    while let Some(index) = pages.wanted() {
+    while let Some(index) = pages.next_of(origin) {
         let request = template.request(index);
-        if !request.repeatable() || request.holes().any(|(name, _)| template.hole(name).fresh) {
+        let is_spent = |name| template.hole(name).fresh && Some(name) != request.cursor();
+        set_cursor(template, &pages, index, values);
+        let is_full = || template.fill_group(&[&needed[..], &[index]].concat(), values, true).is_err();
+        if !request.repeatable()
+            || request.holes().any(|(name, _)| is_spent(name))
+            || (request.cursor().is_some() && is_full())
+        {
             break;
         }
-        let sent = template.fill(index, &values)?;
+        let sent = template.fill(index, values)?;
         let connection = lookup::connect(context, request).await;
         let Some((answer, response)) = lookup::fetch(context, connection, request, &sent).await else {
             break;
         };
         let mut more = pages.clone();
-        match more.add_unattested(index, &sent, &response).and_then(|()| more.learn(&[index], &mut values)) {
+        match more.add_unattested(index, &sent, &response).and_then(|()| more.learn(&[index], values)) {
             Ok(()) => {
                 pages = more;
                 needed.push(index);
@@ -97,7 +130,9 @@ async fn look_ahead<P: Platform>(
             Err(error) => return Err(explain(request, answer, error)),
         }
     }
-    // A page without rows isn't worth a session.
-    needed.extract_if(.., |index| pages.is_empty(*index)).for_each(|index| attested.end(index));
+    // A numbered page without rows isn't worth a session.
+    needed
+        .extract_if(.., |index| template.request(*index).cursor().is_none() && pages.is_empty(*index))
+        .for_each(|index| attested.end(index));
     Ok(needed)
 }

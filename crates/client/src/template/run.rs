@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindnotary_proof::{Binding, Pages, Template, Values, WINDOW_MS};
+use blindnotary_proof::{Binding, Kind, Pages, Template, Values, WINDOW_MS};
 
 use super::{Share, TemplateOptions, lookup::Foreseen, paging, requests::explain, secrets};
 use crate::{
@@ -71,7 +71,9 @@ impl<'a> Run<'a> {
                 values.set(name, self.foreseen.values.get(name)?);
             }
         }
-        self.pages.get(*fetch).inspect(|pages| pages.set_cursor(group[0], &mut values));
+        self.pages
+            .get(*fetch)
+            .inspect(|pages| paging::set_cursor(self.template, pages, group[0], &mut values));
         group.iter().all(|&index| self.template.is_ready(index, &values)).then_some(values)
     }
 
@@ -88,9 +90,13 @@ impl<'a> Run<'a> {
         for (fetch, pages) in self.pages.iter_mut().enumerate() {
             // A list may have shrunk since the look ahead.
             self.fetched.retain(|(share, _)| share.fetch != fetch || pages.reaches(share.group[0]));
-            let mut groups =
-                paging::next_groups(context, self.template, (pages, &self.values[fetch]), self.may_share)
-                    .await?;
+            let mut groups = paging::next_groups(
+                context,
+                self.template,
+                (pages, &mut self.values[fetch]),
+                &mut self.may_share,
+            )
+            .await?;
             if groups.is_empty() {
                 let alike =
                     self.fetched.extract_if(.., |(it, _)| it.fetch == fetch && !pages.may_share(&it.group));
@@ -106,9 +112,13 @@ impl<'a> Run<'a> {
     pub fn likely_after(&self, share: &Share) -> Option<Share> {
         let request = self.template.request(share.group[0]);
         let next = self.template.pages_of(request.origin()).nth(request.page() + 1)?;
+        let is_shared = self.may_share && paging::has_company(self.template, share.group[0]);
+        let is_new = !self.pages[share.fetch].reaches(share.group[0]);
         let is_likely = request.cursor().is_some()
             && request.page() > 0
-            && !self.pages[share.fetch].reaches(share.group[0]);
+            && is_new
+            && !is_shared
+            && share.group.len() == 1;
         is_likely.then(|| Share { group: vec![next], fetch: share.fetch, shunned: None })
     }
 
@@ -180,6 +190,12 @@ impl<'a> Run<'a> {
     pub fn apart(&mut self, share: &Share) -> Vec<Vec<usize>> {
         if self.is_needless(share) {
             return Vec::new();
+        }
+        let first = self.template.request(share.group[0]);
+        if first.cursor().is_some() && first.page() > 0 {
+            // The other cursors must come from attested pages now.
+            self.may_share = false;
+            return vec![vec![share.group[0]]];
         }
         let went_along = |index: usize| {
             let origin = self.template.request(index).origin();
@@ -253,7 +269,14 @@ impl<'a> Run<'a> {
                 && pages().rev().skip(1).any(|(request, _)| request.has_body());
             let may_part = share.group.len() > 1;
             let is_unframed = error.reason == Some("pipelining");
-            if may_part && (may_be_cut || is_unframed || self.foreseen.sources.iter().any(is_guess)) {
+            let has_foreseen_cursor =
+                pages().any(|(request, _)| request.cursor().is_some() && request.page() > 0);
+            if may_part
+                && (has_foreseen_cursor
+                    || may_be_cut
+                    || is_unframed
+                    || self.foreseen.sources.iter().any(is_guess))
+            {
                 return Ok(self.apart(share));
             }
             let culprit = pages().find(|(request, answer)| {
@@ -285,6 +308,15 @@ impl<'a> Run<'a> {
         let mut pages = kept.clone();
         pages.add_session(&share.group, recording)?;
         pages.learn(&share.group, values)?;
+        for &index in &share.group[1..] {
+            let request = self.template.request(index);
+            let sent = request
+                .cursor()
+                .filter(|_| request.page() > 0)
+                .and_then(|it| values.for_page(it, request.page()));
+            let given = paging::cursor_for(self.template, &pages, index);
+            Kind::Response.unless(sent == given.as_deref().map(String::as_str), "a cursor has changed")?;
+        }
         *kept = pages;
         Ok(())
     }

@@ -201,8 +201,6 @@ fn only_the_banks_own_submission_starts_the_handshakes() {
     for (visit, handshakes) in [
         (page("/anything").posting("pin=1"), 1),
         (frame, 1),
-        (script("/api/Sign-In").posting("pin=1"), 1),
-        (script("https://id.bank.test/otp").posting("pin=1"), 1),
         (script("/analytics").posting("page=login"), 0),
         (script("/login"), 0),
         (page("/login").posting("pin=1").by(Some(STRANGER)), 0),

@@ -98,3 +98,21 @@ fn a_bank_that_asks_for_a_pause_gets_nothing_until_it_is_over() {
     assert_eq!(sim.wait(1).logins().len(), 2);
     sim.finish("Ann").is_at(Review);
 }
+
+#[test]
+fn a_scripts_post_is_a_login_only_where_the_template_says_so() {
+    let template = shaped(json!({ "login_posts": ["https://id.bank.test/anmelden"] }), json!({}));
+    for (url, handshakes) in [
+        ("https://id.bank.test/anmelden?step=1", 1),
+        ("https://id.bank.test/anmelden/77/tan", 1),
+        ("https://id.bank.test/anmeldenummer", 0),
+        ("https://bank.test/anmelden", 0),
+        ("https://id.bank.test/login", 0),
+    ] {
+        assert_eq!(
+            Sim::agreed(&template).visit(script(url).posting("pin=1")).handshakes(),
+            handshakes,
+            "{url}"
+        );
+    }
+}

@@ -26,6 +26,8 @@ struct Paging<'j> {
     first: usize,
     step: usize,
     cursor: Option<&'j str>,
+    /// The author's word that a cursor can be sent twice, and that its page then gives the same next one.
+    is_stable: bool,
     /// The most bytes of the cursor, if that isn't left to the shape.
     longest: Option<&'j Json>,
     /// The `url` and the `body` of the later pages, where they aren't the first page's.
@@ -80,8 +82,16 @@ pub(super) fn read<'i>(
 }
 
 fn paging<'j>(request: &Object<'j>, mistakes: &mut Mistakes) -> Paging<'j> {
-    const KEYS: &[&str] = &["most", "first", "step", "cursor", "longest", "url", "body"];
-    let plain = Paging { most: 1, first: 1, step: 1, cursor: None, longest: None, later: Vec::new() };
+    const KEYS: &[&str] = &["most", "first", "step", "cursor", "stable", "longest", "url", "body"];
+    let plain = Paging {
+        most: 1,
+        first: 1,
+        step: 1,
+        cursor: None,
+        is_stable: false,
+        longest: None,
+        later: Vec::new(),
+    };
     let described = request.get("pages").filter(|json| matches!(json, Json::Object(_)));
     let Some(object) =
         described.and_then(|json| Object::with_keys(json, request.at("pages"), KEYS, mistakes))
@@ -95,6 +105,7 @@ fn paging<'j>(request: &Object<'j>, mistakes: &mut Mistakes) -> Paging<'j> {
         first: object.number("first", 0..=1, mistakes).unwrap_or(plain.first),
         step: object.number("step", 1..=100_000, mistakes).unwrap_or(plain.step),
         cursor: object.text("cursor", mistakes),
+        is_stable: object.flag("stable", mistakes).unwrap_or(false),
         longest: object.get("longest"),
         later: later.cloned().collect(),
     }
@@ -116,7 +127,13 @@ fn requests(object: &Object, origin: usize, paging: &Paging, mistakes: &mut Mist
         }
         let request = request::read(&Json::Object(members), object.at.clone(), false, mistakes);
         let cursor = paging.cursor.map(str::to_owned);
-        requests.extend(request.map(|request| Request { origin, page, cursor, ..request }));
+        requests.extend(request.map(|request| Request {
+            origin,
+            page,
+            cursor,
+            has_stable_cursor: paging.is_stable,
+            ..request
+        }));
         if mistakes.0.len() > mistakes_before {
             return requests;
         }

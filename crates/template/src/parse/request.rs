@@ -114,6 +114,7 @@ pub(super) fn read(json: &Json, at: String, selects: bool, mistakes: &mut Mistak
         origin: 0,
         page: 0,
         cursor: None,
+        has_stable_cursor: false,
         given_holes,
     };
     if mistakes.0.len() == mistakes_before {

@@ -21,6 +21,7 @@ pub struct Visit {
     /// The method and the target, as in `GET /me`.
     pub line: String,
     pub headers: Vec<(String, String)>,
+    pub body: String,
     /// Whether it came from the prover, and not from the host or the bank's own page.
     pub is_provers: bool,
 }
@@ -97,7 +98,12 @@ impl Site {
     /// The answer to a request from the borrower's own device.
     pub fn answer_directly(&self, request: &SeenRequest) -> Answer {
         let line = format!("{} {}", request.method, request.url.strip_prefix(&self.url("")).unwrap());
-        self.answer(Visit { line, headers: request.headers.clone(), is_provers: false })
+        self.answer(Visit {
+            line,
+            headers: request.headers.clone(),
+            body: request.body.clone().unwrap_or_default(),
+            is_provers: false,
+        })
     }
 
     fn answer(&self, visit: Visit) -> Answer {
@@ -114,8 +120,10 @@ impl Site {
             let is_last = visit.header("connection") == Some("close");
             let Some((status, body)) = self.answer(visit) else { return Ok(()) };
             let (kind, length) = (content_type(&body), body.len());
-            let head =
-                format!("HTTP/1.1 {status} OK\r\nContent-Type: {kind}\r\nContent-Length: {length}\r\n\r\n");
+            let wait = if status == 429 { "Retry-After: 60\r\n" } else { "" };
+            let head = format!(
+                "HTTP/1.1 {status} OK\r\n{wait}Content-Type: {kind}\r\nContent-Length: {length}\r\n\r\n"
+            );
             stream.write_all((head + &body).as_bytes())?;
             if is_last {
                 stream.conn.send_close_notify();
@@ -139,7 +147,8 @@ fn read_request(stream: &mut impl Read) -> io::Result<Visit> {
     let headers =
         request.headers.iter().map(|it| (it.name.to_owned(), String::from_utf8_lossy(it.value).into()));
     let line = format!("{} {}", request.method.unwrap(), request.path.unwrap());
-    let visit = Visit { line, headers: headers.collect(), is_provers: true };
-    stream.read_exact(&mut vec![0; visit.header("content-length").map_or(0, |it| it.parse().unwrap())])?;
+    let mut visit = Visit { line, headers: headers.collect(), body: String::new(), is_provers: true };
+    let length = visit.header("content-length").map_or(0, |it| it.parse().unwrap());
+    stream.take(length).read_to_string(&mut visit.body)?;
     Ok(visit)
 }

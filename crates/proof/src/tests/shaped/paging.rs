@@ -159,4 +159,18 @@ fn a_whole_list_follows_its_cursors_to_the_end() {
     loan.sessions.pop();
     loan.values.set("next", "z%2Bz%3D");
     refused(loan.fetch(&[1], &debts(9, "null")).lie(|_| {}), Kind::Disclosure, UNPROVED);
+
+    // In one session, each page must still give the cursor that the next request has sent.
+    template["fields"]["pay"]["sum_at_most"] = "1200".into();
+    let shared = |template: &serde_json::Value, last: &str| {
+        let mut loan = Loan::new(template);
+        loan.values.set_for_page("next", 1, "b");
+        loan.values.set_for_page("next", 2, last);
+        loan.fetch(&[0], &debts(1, "\"b\"")).fetch(&[1, 2], &(debts(2, "\"c\"") + &debts(3, "null")));
+        loan
+    };
+    assert_eq!(reason(shared(&template, "c").proof()), "pipelining");
+    template["requests"][0]["pages"]["stable"] = true.into();
+    shared(&template, "c").assert_valid();
+    refused(shared(&template, "z").lie(|_| {}), Kind::Disclosure, UNPROVED);
 }

@@ -1,0 +1,338 @@
+//! A template's requests as browsers send them, at a bank that insists on each detail.
+
+use std::collections::HashSet;
+
+use serde_json::{Value, json};
+
+use crate::{
+    flow::site::{Site, Visit},
+    rig::{Ran, Stage},
+};
+
+const LOGIN: &str = "9f86d081884c7d659a2feaa0c55ad015";
+const JSON: &str = "Content-Type: application/json";
+
+struct Scene {
+    stage: Stage,
+    site: Site,
+}
+
+fn with(mut base: Value, changes: Value) -> Value {
+    base.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+    base
+}
+
+fn page() -> Value {
+    json!({"id": "48210937", "name": "Ann Lee"})
+}
+
+impl Scene {
+    fn new() -> Self {
+        let stage = Stage::new(1, &[]);
+        Self { site: Site::start(&stage), stage }
+    }
+
+    fn serve_if(&self, accepts: impl Fn(&Visit) -> bool + Send + 'static) {
+        self.site.serve(move |visit| {
+            Some(if accepts(visit) { (200, page().to_string()) } else { (401, "{}".into()) })
+        });
+    }
+
+    fn request(&self, target: &str, changes: Value) -> Value {
+        let usual = json!({"url": self.site.url(target), "headers": {"Cookie": "S={{login}}"}, "no_uploads": true,
+            "content_type": "application/json", "json": {"id": "{owner}", "name": "{holder}"}});
+        with(usual, changes)
+    }
+
+    fn write(&self, requests: Value, fields: Value, top: Value) {
+        let usual =
+            json!({"owner": {"type": "id", "pattern": "[0-9]{8}"}, "holder": {"type": "name", "show": true}});
+        let template =
+            json!({"version": 3, "link": "owner", "requests": requests, "fields": with(usual, fields)});
+        self.stage.write("template.json", &with(template, top).to_string());
+    }
+
+    fn write_one(&self, target: &str, changes: Value) {
+        self.write(json!([self.request(target, changes)]), json!({}), json!({}));
+    }
+
+    fn run(&self, command: &[&str], flags: &[&str]) -> Ran {
+        let resolve = format!("*:{}:127.0.0.1", self.site.port);
+        self.stage.run(&[command, &["--cacert", "ca.pem", "--resolve", &resolve], flags].concat())
+    }
+
+    /// Proves with a pasted request for `url`, and verifies any proof.
+    fn prove_at(&self, url: &str, flags: &[&str]) -> Ran {
+        let own = [
+            "prove",
+            url,
+            "--template",
+            "template.json",
+            "--bind",
+            "loan 7",
+            "-o",
+            "page.proof",
+            "--will-review",
+        ];
+        let ran = self.run(&own, &[&["--allow", "reads", "-b", &format!("S={LOGIN}")], flags].concat());
+        if ran.code == 0 {
+            assert_eq!(self.stage.verify_template(&[]).ok()["fields"]["holder"], "Ann Lee");
+            assert!(!self.stage.proof_holds(LOGIN));
+        }
+        ran
+    }
+
+    fn prove(&self, target: &str, flags: &[&str]) -> Ran {
+        self.prove_at(&self.site.url(target), flags)
+    }
+
+    /// The request that `template new` makes of a pasted one.
+    fn drafted(&self, target: &str, flags: &[&str]) -> Value {
+        _ = std::fs::remove_file(self.stage.cluster.path("new.json"));
+        self.run(&["template", "new", &self.site.url(target), "-o", "new.json"], flags).ok();
+        let text = std::fs::read(self.stage.cluster.path("new.json")).unwrap();
+        serde_json::from_slice::<Value>(&text).unwrap()["requests"][0].take()
+    }
+}
+
+#[test]
+fn a_cookie_may_have_accents_and_with_its_authors_word_spaces_commas_and_json() {
+    let scene = Scene::new();
+    let request = json!([scene.request("/me", json!({"headers": {"Cookie": "CTX={{ctx}}; S={{login}}"}}))]);
+    let wide = json!({"holes": {"ctx": {"alphabet": "A-Za-z0-9 ,=&{}:\"…"}}});
+    for (value, is_usual) in
+        [("Zoé", true), ("user=Zoé Ek&branch=042,7731", false), (r#"{"branch":"042"}"#, false)]
+    {
+        let cookie = format!("CTX={value}");
+        let header = format!("{cookie}; S={LOGIN}");
+        scene.serve_if(move |visit| visit.header("cookie") == Some(&header));
+        scene.write(request.clone(), json!({}), json!({}));
+        if !is_usual {
+            scene.prove("/me", &["-b", &cookie]).refused(2, "holes.ctx.alphabet");
+            scene.write(request.clone(), json!({}), wide.clone());
+        }
+        scene.prove("/me", &["-b", &cookie]).ok();
+    }
+}
+
+#[test]
+fn a_bot_checks_cookie_and_the_borrowers_user_agent_go_with_linked_requests() {
+    let scene = Scene::new();
+    let (agent, check) =
+        ("Mozilla/5.0 (X11; Linux) AppleWebKit/537.36 (KHTML, like Gecko)", "_abck=A7~0~YAAQ/x+9w==~-1~-1");
+    scene.serve_if(move |it| {
+        it.header("user-agent") == Some(agent) && it.header("cookie").unwrap().ends_with(check)
+    });
+    let prove = |entry: Value| {
+        let changes = json!({"headers": {"Cookie": "S={{login}}", "User-Agent": "{{agent}}"}, "optional_cookies": [entry]});
+        scene.write(
+            json!(["/me", "/more"].map(|it| scene.request(it, changes.clone()))),
+            json!({}),
+            json!({}),
+        );
+        scene.prove("/me", &["-b", check, "-A", agent])
+    };
+    prove(json!("_ab*")).refused(1, r#"["_abck"] were left out"#);
+    prove(json!({"name": "_ab*", "alphabet": "A-Za-z0-9~/+=-"})).ok();
+    prove(json!({"name": "_ab*", "alphabet": "A-Za-z0-9~/+=;-"})).refused(1, "could leave its cookie");
+
+    scene.serve_if(|_| true);
+    let ran = prove(json!("_ab*"));
+    assert!(ran.code == 0 && ran.stderr.contains("Leaving out the cookie"), "{}", ran.stderr);
+}
+
+#[test]
+fn a_login_may_stand_after_a_semicolon_in_the_path() {
+    let scene = Scene::new();
+    let target = format!("/overview;jsessionid={LOGIN}.node1");
+    let line = format!("GET {target}");
+    scene.serve_if(move |visit| visit.line == line);
+    let drafted = scene.drafted(&target, &["--hole", "jsessionid", "--constant", "path"]);
+    assert_eq!(drafted["url"], scene.site.url("/overview;jsessionid={{jsessionid}}"));
+    scene.write_one("", json!({"url": drafted["url"], "headers": {}}));
+    scene.prove(&target, &[]).ok();
+    for leaving in ["a;mode=demo", "a/../b", "a%2f", "a?b"] {
+        scene.prove(&target, &["--var", &format!("jsessionid={leaving}")]).refused(2, "alphabet");
+    }
+}
+
+#[test]
+fn a_login_may_stand_in_json_inside_a_string() {
+    let scene = Scene::new();
+    let body = |session: &str| {
+        json!({"request": json!({"header": {"sessionId": session}, "index": 1}).to_string()}).to_string()
+    };
+    scene.serve_if(move |visit| visit.body == body(LOGIN));
+    let pasted = ["-H", JSON, "--data-raw", &body(LOGIN)];
+    let drafted = scene.drafted(
+        "/broker",
+        &[&pasted[..], &["--hole", "sessionId", "--constant", "path,index", "--omit", "headers"]].concat(),
+    );
+    assert_eq!(drafted["body"], body("{{sessionId}}"));
+    let post = |body: String| json!({"method": "POST", "headers": {"Content-Type": "application/json"}, "body": body});
+    scene.write_one("/broker", post(body("{{sessionId}}")));
+    scene.prove("/broker", &pasted).ok();
+    for (own, words) in [
+        (body("x{{id}}"), "whole JSON string"),
+        (body("{{id}}").replace("sessionId", "query"), "choose what is asked"),
+        (body("x").replace("sessionId", "{{id}}"), "no key"),
+    ] {
+        scene.write_one("/broker", post(own));
+        scene.prove("/broker", &pasted).refused(1, words);
+    }
+}
+
+#[test]
+fn a_bank_that_allows_one_call_a_minute_is_asked_no_further() {
+    let scene = Scene::new();
+    let serve_each_once = || {
+        let mut called = HashSet::new();
+        scene.site.serve(move |visit| {
+            let page = if visit.line == "GET /me" { page() } else { json!({"owner": "48210937"}) };
+            Some(if called.insert(visit.line.clone()) { (200, page.to_string()) } else { (429, "{}".into()) })
+        });
+    };
+    serve_each_once();
+    scene.write_one("/me", json!({}));
+    let pasted = [&scene.site.url("/me"), "-b", &format!("S={LOGIN}")];
+    let trial = scene.run(&["template", "try", "template.json"], &pasted);
+    let alone = scene.run(&["prove", "--fail", "--reveal", "body", "-o", "page.proof"], &pasted);
+    for ran in [trial, alone, scene.prove("/me", &[])] {
+        assert_eq!(ran.refused(1, "429")["retry_after_ms"], 60_000);
+    }
+    assert_eq!(scene.site.provers_requests().len(), 4);
+
+    let second = scene.request("/c/{{owner}}", json!({"json": {"owner": "{owner}"}, "refuses_others": true}));
+    let prove = |repeatable: bool| {
+        serve_each_once();
+        scene.write(
+            json!([scene.request("/me", json!({"repeatable": repeatable})), second]),
+            json!({}),
+            json!({}),
+        );
+        scene.prove("/me", &[])
+    };
+    prove(true).refused(1, "\"repeatable\": false");
+    prove(false).ok();
+}
+
+#[test]
+fn a_post_with_keys_of_its_own_needs_the_pasted_one_and_approval() {
+    let scene = Scene::new();
+    let own = r#"{"op":"list","filter":{"days":90},"csrf":"{{csrf}}"}"#;
+    scene.serve_if(|visit| visit.body == own.replace("{{csrf}}", LOGIN));
+    let headers = json!({"Cookie": "S={{login}}", "Content-Type": "application/json"});
+    scene.write_one(
+        "/rpc",
+        json!({"method": "POST", "headers": headers, "body": own, "own_keys": ["filter.days"]}),
+    );
+    let prove = |target: &str, op: &str, allow: &str| {
+        let body = own.replace("90", "30").replace("list", op).replace("{{csrf}}", LOGIN);
+        scene.prove(
+            target,
+            &["-H", JSON, "--data-raw", &body, "--allow", allow, "--var", &format!("csrf={LOGIN}")],
+        )
+    };
+    prove("/rpc", "list", "reads").refused(1, "--allow bodies");
+    prove("/rpc", "count", "bodies").refused(1, "haven't made that request");
+    prove("/other", "list", "bodies").refused(1, "haven't made that request");
+    assert!(scene.site.provers_requests().is_empty());
+    prove("/rpc", "list", "bodies").ok();
+}
+
+#[test]
+fn a_lender_names_the_employers_host_and_the_login_goes_to_no_other() {
+    let scene = Scene::new();
+    scene.serve_if(|visit| visit.header("host").unwrap().starts_with("api."));
+    let at = |label: &str| scene.site.url("/me").replace("://", &format!("://{label}."));
+    let write = |employer: &str| {
+        let top = json!({"inputs": {"employer": {"type": "subdomain"}}, "values": {"employer": employer}});
+        scene.write(json!([scene.request("", json!({"url": at("{{employer}}")}))]), json!({}), top);
+    };
+    write("www");
+    scene.prove_at(&at("api"), &[]).refused(2, "no request to the URL's host");
+    let typed = [
+        "--var",
+        &format!("login={LOGIN}"),
+        "--allow",
+        "reads",
+        "--allow",
+        "api.harbor.test",
+        "--allow",
+        "harbor.test",
+    ];
+    scene
+        .run(&["prove", "--template", "template.json", "--bind", "loan 7", "-o", "page.proof"], &typed)
+        .refused(1, "belongs there");
+    for leaving in ["a.b", "a/", "a:1", "a@", "", "-a"] {
+        write(leaving);
+        scene.prove_at(&at("api"), &[]).refused(1, "values.employer");
+    }
+    assert!(scene.site.provers_requests().is_empty());
+
+    write("api");
+    scene.prove_at(&at("api"), &[]).ok();
+    write("www");
+    assert_eq!(scene.stage.verify_template(&[]).json(1)["valid"], false);
+}
+
+#[test]
+fn the_pages_that_are_fetched_dont_depend_on_the_tests() {
+    let scene = Scene::new();
+    let request = |target: &str, changes: Value| {
+        let skeleton = json!({"id": "{owner}", "name": "{holder}", "funds": "{funds}", "rows": [{"id": "{tx}", "pay": "{pay}"}],
+            "next": if changes["pages"].is_object() { "{next}" } else { "{any}" }});
+        let lists = json!({"/rows": {"take": "some", "most": 4, "distinct": "tx"}});
+        json!([scene.request(target, with(json!({"json": skeleton, "lists": lists}), changes))])
+    };
+    let numbered = request("/tx?p={{page}}", json!({"pages": 5}));
+    let by_cursor = request(
+        "/tx",
+        json!({"method": "POST", "repeatable": true, "body": "p=1", "own_keys": ["p"],
+        "headers": {"Cookie": "S={{login}}", "Content-Type": "application/x-www-form-urlencoded"},
+        "pages": {"most": 5, "cursor": "next", "body": "p={{next}}"}}),
+    );
+    for (request, asked) in [(numbered, 5), (by_cursor, 3)] {
+        for (funds, pay, code) in [("1", "1", 0), ("1", "300", 0), ("1", "301", 1), ("51", "1", 1)] {
+            let (sender, numbers) = std::sync::mpsc::channel();
+            scene.site.serve(move |visit| {
+                let number: u32 = (visit.line.clone() + &visit.body).rsplit('=').next()?.parse().ok()?;
+                sender.send(number).ok()?;
+                let next = (number < 3).then(|| (number + 1).to_string());
+                let list = json!({"funds": 50.25, "next": next, "rows": [{"id": format!("t{number}"), "pay": 100.25}]});
+                Some((200, if number <= 3 { with(page(), list) } else { json!({"error": "no more"}) }.to_string()))
+            });
+            let fields = json!({"tx": {"type": "id"}, "funds": {"type": "amount", "like": "1234.56", "at_least": funds},
+                "pay": {"type": "amount", "like": "1234.56", "sum_at_least": pay}});
+            scene.write(request.clone(), fields, json!({}));
+            scene.prove("/tx", &["-d", "p=1", "--allow", "bodies", "--secrets", "random"]).json(code);
+            assert_eq!(HashSet::<u32>::from_iter(numbers.try_iter()), (1..=asked).collect(), "{funds} {pay}");
+        }
+    }
+}
+
+#[test]
+fn a_cursor_that_isnt_as_stable_as_declared_costs_only_a_session() {
+    let scene = Scene::new();
+    let skeleton = json!({"id": "{owner}", "name": "{holder}", "next": "{next}", "rows": [{"id": "{tx}", "pay": "{pay}"}]});
+    let pages = json!({"most": 6, "cursor": "next", "stable": true, "url": scene.site.url("/tx?c={{next}}")});
+    let lists = json!({"/rows": {"take": "all", "most": 4, "distinct": "tx", "end": {"cursor": true}}});
+    let fields =
+        json!({"tx": {"type": "id"}, "pay": {"type": "amount", "like": "1234.56", "sum_at_least": "401"}});
+    scene.write(
+        json!([scene.request("/tx?c=0-1", json!({"json": skeleton, "pages": pages, "lists": lists}))]),
+        fields,
+        json!({}),
+    );
+    for (step, sessions) in [(0, 2), (1, 4)] {
+        let mut salt = 0;
+        scene.site.serve(move |visit| {
+            salt += step;
+            let number: u32 = visit.line.rsplit('-').next()?.parse().ok()?;
+            let next = (number < 4).then(|| format!("{salt}-{}", number + 1));
+            let list = json!({"next": next, "rows": [{"id": format!("t{number}"), "pay": 100.25}]});
+            Some((200, with(page(), list).to_string()))
+        });
+        assert_eq!(scene.prove("/tx", &[]).ok()["sessions"].as_array().unwrap().len(), sessions);
+    }
+}
