@@ -220,7 +220,9 @@ impl<'t> Pages<'t> {
         if group.len() == 1 {
             return true;
         }
-        let shape = self.check().ok().and_then(|ignored| self.shape.ignoring(&ignored).ok());
+        // The answer decides on further sessions, so no test may bear on it.
+        let names = Pages { shape: &self.shape.without_bounds(), ..self.clone() }.solve(BTreeSet::new());
+        let shape = names.ok().and_then(|met| self.shape.ignoring(&met.ignored).ok());
         sharing::check(self.template, shape.as_ref().unwrap_or(self.shape), group).is_ok()
     }
 
