@@ -1,0 +1,85 @@
+"""Follows examples/helm/README.md as it is written, and makes a proof with the pods that it asks for."""
+
+import re
+import subprocess
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+import control_plane
+from pods import Pods
+from processes import Processes, free_ports
+
+EXAMPLES = Path("examples").resolve()
+
+
+def check(processes: Processes) -> None:
+    work = processes.work
+    (work / "examples").symlink_to(EXAMPLES)
+    guide = (EXAMPLES / "helm/README.md").read_text().replace("/media/vault", str(work))
+    *founding, starting = re.findall(r"```sh\n(.*?)```", guide, re.DOTALL)
+
+    def run(script: str) -> None:
+        subprocess.run(["bash", "-euc", script], cwd=work, check=True)
+
+    def start_pods(selector: str, count: int) -> Pods:
+        processes.until(
+            f"{count} pods",
+            lambda: len(control_plane.objects("pods", selector)) == count,
+        )
+        pods = Pods(processes, selector)
+        for name in pods.all:
+            pods.start(name)
+        return pods
+
+    control_plane.start(processes)
+    run("".join(founding))
+    founders = start_pods("job-name", 5)
+    processes.until(
+        "an empty log",
+        lambda: all(processes.running[name].poll() == 0 for name in founders.all),
+    )
+    run(starting)
+    run(
+        "helm get manifest acme -n notary | kubectl replace -n notary --dry-run=server --validate=strict -f - >/dev/null"
+    )
+    # Five replicas and two registrars, and the autoscaler asks for three notaries and two relays.
+    pods = start_pods("!job-name", 12)
+    processes.until("every pod's probe", lambda: all(map(pods.is_ready, pods.all)))
+
+    fleet = work / "fleet/fleet.toml"
+    fleet.write_text(pods.resolve(fleet.read_text()))
+    (port,) = free_ports(control_plane.HOST, 1)
+    processes.start(
+        "bank", ["harbor", "--listen", f"{control_plane.HOST}:{port}", "--dir", "bank"]
+    )
+    processes.until("the bank", (work / "bank/ca.pem").exists)
+
+    def lists_every_pod() -> bool:
+        run(
+            "blindnotary ticket --dir fleet --tenant acme -o client.toml >/dev/null || touch client.toml"
+        )
+        return (
+            len(
+                re.findall(r"/acme-(notary|relay)-", (work / "client.toml").read_text())
+            )
+            == 5
+        )
+
+    processes.until("a borrower's list", lists_every_pod)
+    run(f"""
+        site=https://harbor.test:{port} bank="--resolve harbor.test:{port}:{control_plane.HOST} --cacert bank/ca.pem"
+        curl -fsS $bank -c cookies.txt -d user=ann $site/login
+        blindnotary prove $site/api/accounts $bank -b cookies.txt --reveal body --config client.toml --bind 1 -o proof
+        blindnotary verify proof --url $site/api/accounts --cacert bank/ca.pem --trust fleet/trust.json --bind 1
+    """)
+    notary = processes.running["acme-notary-2"]
+    notary.terminate()
+    processes.until("a clean drain", lambda: notary.poll() == 0)
+
+
+with (
+    tempfile.TemporaryDirectory() as folder,
+    closing(Processes(Path(folder))) as started,
+):
+    check(started)
