@@ -21,7 +21,11 @@ before(async () => {
   market = await Market.start(demo);
   extension = market.makeExtension("own");
   const [login, headers] = [`https://${market.site}/`, { "X-Auth": "{{pin}}" }];
-  template = market.sign({ login, requests: [{ url: `${login}me`, headers, ...NAME_PAGE }] });
+  template = market.sign({
+    login,
+    login_posts: [`${login}login`],
+    requests: [{ url: `${login}me`, headers, ...NAME_PAGE }],
+  });
 });
 
 after(stopAll);

@@ -105,7 +105,7 @@ before(async () => {
   await start("blindnotary", "cluster", "up", "--json", "--dir", demo.file("second"), ...small).next();
   market.answer = (_, response) => void response.setHeader("Content-Type", "application/json").end('{"name":"Ann"}');
   const [login, headers] = [`https://${market.site}/`, { Cookie: "id={{id}}" }];
-  draft = { login, requests: [{ url: `${login}me`, headers, ...NAME_PAGE }] };
+  draft = { login, login_posts: [`${login}login`], requests: [{ url: `${login}me`, headers, ...NAME_PAGE }] };
   const { webSocket } = environment;
   environment.webSocket = (url) => {
     assert.equal(new URL(url).hostname, "127.0.0.1");
