@@ -105,6 +105,7 @@ pub fn facts_of(error: &Error) -> FailureFacts<'_> {
         reason: error.reason(),
         field: error.field(),
         mismatch: error.mismatch().map(Into::into),
+        tells: error.mismatch().map(|it| it.tells.as_str()),
         mistakes: None,
         sessions_lost: None,
     }

@@ -191,6 +191,9 @@ pub struct FailureFacts<'a> {
     /// Where a page departs from its template's shape. Pass it on only if the borrower agrees.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mismatch: Option<Departure>,
+    /// What `mismatch` could confirm, in English. Show it to the borrower before they agree.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tells: Option<&'a str>,
     /// Each mistake of an invalid template, and where it is.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mistakes: Option<Vec<Mistake<'a>>>,

@@ -146,6 +146,7 @@ export class BlindnotaryError extends Error implements FailureFacts {
   declare readonly reason?: string;
   declare readonly field?: string;
   declare readonly mismatch?: FailureFacts["mismatch"];
+  declare readonly tells?: string;
   declare readonly mistakes?: FailureFacts["mistakes"];
   declare readonly sessionsLost?: number;
 

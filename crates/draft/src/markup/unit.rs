@@ -235,7 +235,7 @@ impl<'t> Unit<'t, '_> {
     ) -> Result<String> {
         let of = |row: &Row| row.classes(offset);
         let own = &self.alike.twins[0];
-        let mut classes = Vec::new();
+        let (mut classes, mut forbids) = (Vec::new(), false);
         let mut is_open = interview.setting(&self.name("new_classes")) == Some("any");
         for class in BTreeSet::from_iter(self.peers().iter().flat_map(of)) {
             let has = |row: &&Row| of(row).contains(&class);
@@ -258,11 +258,14 @@ impl<'t> Unit<'t, '_> {
                 classes.push(format!("{class}?"));
             } else if has(&own) {
                 classes.push(class.clone());
+            } else {
+                forbids = true;
             }
         }
         // Four or more needed classes must have the page's order.
         classes.sort_by_cached_key(|class| of(own).iter().position(|it| it == class).unwrap_or(usize::MAX));
-        classes.extend(is_open.then(|| ANY.to_owned()));
+        // `{any}` would let in a class that the author holds to be absent.
+        classes.extend((is_open && !forbids).then(|| ANY.to_owned()));
         let classes = classes.join(" ");
         let quote = if classes.contains('\'') { '"' } else { '\'' };
         Ok(if classes.is_empty() { classes } else { format!(" class={quote}{classes}{quote}") })

@@ -215,3 +215,23 @@ fn the_author_chooses_whether_a_label_or_an_id_finds_a_name() {
     draft(HTML, &pages, "name holder=Ann; free holder.inside").judge(&[&renamed], &[&greeted]);
     draft(HTML, &pages, "name holder=Ann; hold holder.inside").judge(&[&greeted], &[&renamed]);
 }
+
+#[test]
+fn a_class_that_is_held_absent_stays_out_even_if_new_ones_are_free() {
+    let of = |class: &str, sum: &str| {
+        format!(
+            "<table><tr class='{class}'><td>{sum}</td></tr><tr class=pending><td>$9,000</td></tr></table>"
+        )
+    };
+    let said = format!("{FUNDS}; hold funds.class.pending; set funds.new_classes=any");
+    draft(HTML, &[&of("", "$6,000.50"), &of("", "$1.25")], &said)
+        .judge(&[&of("", "$5,000")], &[&of("", "$1")]);
+}
+
+#[test]
+#[should_panic(expected = "Differs")]
+fn known_issue_a_badge_beside_a_held_text_is_refused() {
+    let of = |name: &str| page(name, &[("Checking", "", "$6,000.50")]);
+    draft(HTML, &[&of("Ann"), &of("Bobby")], &format!("{FUNDS}; hold funds.text1; free rest"))
+        .judge(&[&of("Cy").replace("</a><td>", "</a><i>Joint</i><td>")], &[]);
+}

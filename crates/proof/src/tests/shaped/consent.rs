@@ -123,3 +123,16 @@ fn a_trial_refuses_a_field_that_holds_the_login() {
     assert!(problems(TOKEN).contains("show the value of the hole token"));
     assert_eq!(problems("Ann Archer"), "");
 }
+
+#[test]
+#[should_panic(expected = "Credential")]
+fn known_issue_an_error_confirms_a_guess_at_an_escaped_secret() {
+    let body =
+        format!(r#"{{"a":"{}"}}"#, String::from_iter(TOKEN.bytes().map(|byte| format!("\\u{byte:04x}"))));
+    let [right, wrong] = ["Z*", "Y*"].map(|guess| {
+        let template = json!({"version": 3, "requests": [request("/", json!({"a": "{it}"}))],
+            "fields": {"it": {"type": "word", "take": [guess]}}});
+        Loan::new(&template).only(&page(&body)).proof().unwrap_err().kind
+    });
+    assert_eq!(right, wrong);
+}
