@@ -77,7 +77,7 @@ pub fn has_fields(template: &Template, index: usize, headers: &[(String, String)
         // Units leave the rest of a page free, so only a row tells the bank's HTML from its login form.
         let needs_row = request.page_type().is_some_and(|it| it.to_ascii_lowercase().contains("html"));
         return match shape
-            .without_bounds()
+            .without_tests()
             .peek(index, &shape::Page { head: head.as_bytes(), body, cursor: b"" })
         {
             Ok(peek) => !needs_row || !peek.fields.is_empty(),

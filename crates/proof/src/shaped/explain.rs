@@ -36,7 +36,7 @@ impl Pages<'_> {
     /// The error for the page of request `index`, which even by itself and with no test applied gives `unmet`.
     pub(super) fn unreadable(&self, index: usize, unmet: Unmet) -> Error {
         let (origin, pages) = (self.template.request(index).origin(), self.blanked());
-        let (shape, page) = (self.shape.without_bounds(), borrowed(&pages.pages[&index]));
+        let (shape, page) = (self.shape.without_tests(), borrowed(&pages.pages[&index]));
         match shape.peek(origin, &page) {
             _ if unmet == Unmet::TooLong => unmet::departed(self.template, &unmet),
             Ok(_) => tests_a_secret(),

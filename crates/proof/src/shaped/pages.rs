@@ -145,7 +145,7 @@ impl<'t> Pages<'t> {
     fn glance(&self, index: usize) -> std::result::Result<Peek, Unmet> {
         let page = borrowed(self.pages.get(&index).ok_or(Unmet::Pages)?);
         let peek = |shape: &Shape| shape.peek(self.template.request(index).origin(), &page);
-        peek(self.shape).or_else(|_| peek(&self.shape.without_bounds()))
+        peek(self.shape).or_else(|_| peek(&self.shape.without_tests()))
     }
 
     /// Sets the cursor for request `index` to what the page before has given, or else takes it away.
@@ -221,7 +221,7 @@ impl<'t> Pages<'t> {
             return true;
         }
         // The answer decides on further sessions, so no test may bear on it.
-        let names = Pages { shape: &self.shape.without_bounds(), ..self.clone() }.solve(BTreeSet::new());
+        let names = Pages { shape: &self.shape.without_tests(), ..self.clone() }.solve(BTreeSet::new());
         let shape = names.ok().and_then(|met| self.shape.ignoring(&met.ignored).ok());
         sharing::check(self.template, shape.as_ref().unwrap_or(self.shape), group).is_ok()
     }

@@ -5,7 +5,7 @@ use crate::{Page, Pages, Shape, Unmet};
 
 impl Shape {
     /// The shape that any amount, date and word passes, and that holds no value of JSON and no header's.
-    pub fn without_bounds(&self) -> Self {
+    pub fn without_tests(&self) -> Self {
         let mut shape = Self { has_tests: false, ..self.clone() };
         shape.fields.iter_mut().for_each(|field| field.has_tests = false);
         shape
@@ -13,13 +13,13 @@ impl Shape {
 
     /// Where the pages lack the shape's layout, if they do. No test and no number of rows has a bearing on it.
     pub fn departure(&self, pages: &Pages) -> Option<Unmet> {
-        let shape = self.without_bounds();
+        let shape = self.without_tests();
         shape.match_pages(pages, None).map_or_else(Some, |matched| shape.unfit_row(&matched))
     }
 
     /// [`Shape::departure`] for one page of the request with this index.
     pub fn departure_of(&self, request: usize, page: &Page<&[u8]>) -> Option<Unmet> {
-        let shape = self.without_bounds();
+        let shape = self.without_tests();
         shape.match_page(&shape.requests[request], page, None).map_or_else(Some, |it| shape.unfit_row(&[it]))
     }
 
