@@ -4,6 +4,7 @@ pip install 'pyjwt[crypto]>=2.16'
 python mint_ticket.py ISSUER_FOLDER TENANT
 """
 
+import secrets
 import sys
 import time
 from pathlib import Path
@@ -14,7 +15,11 @@ import jwt
 def mint_ticket(issuer: Path, tenant: str, lifetime_s: int = 900) -> str:
     """Signs a ticket with the credentials that `init` or `enroll` made."""
     return jwt.encode(
-        {"tenant": tenant, "exp": int(time.time()) + lifetime_s},
+        {
+            "tenant": tenant,
+            "exp": int(time.time()) + lifetime_s,
+            "jti": secrets.token_hex(8),
+        },
         jwt.Key.load((issuer / "identity.key").read_bytes(), "EdDSA"),
         algorithm="EdDSA",
         headers={"kid": (issuer / "identity.cert").read_text(encoding="ascii").strip()},

@@ -45,6 +45,7 @@ struct Applicant {
     hello: Hello,
     offer: Offer,
     owner: Owner,
+    ticket: Option<Arc<str>>,
     /// When it came, in log time.
     came_ms: u64,
 }
@@ -145,18 +146,23 @@ impl Door {
         }
         let offer = Offer::parse(&hello.offer).map_err(|_| Reason::Malformed)?;
         let owner = Owner { tenant: ticket.tenant.into(), origin };
-        Ok(Applicant { link: link.clone(), hello, offer, owner, came_ms })
+        Ok(Applicant { link: link.clone(), hello, offer, owner, ticket: ticket.id.map(Into::into), came_ms })
     }
 
     /// Gives a hello its session when its turn comes, or refuses it with its place.
     async fn attend(&self, applicant: Applicant) {
-        let Applicant { link, hello, offer, owner, came_ms } = applicant;
+        let Applicant { link, hello, offer, owner, ticket, came_ms } = applicant;
         let is_revoked = |issuer: &Certificate| self.services.log.is_revoked(issuer);
         let standing = self.places.redeem(&hello, &owner.tenant, came_ms, is_revoked);
         let waited = Duration::from_millis(came_ms.saturating_sub(standing.since_ms));
         self.services.metrics.places.inc_by(standing.has_place().into());
-        let request =
-            Request { owner: owner.clone(), cost: offer.plan().cost(), priority: hello.priority, waited };
+        let request = Request {
+            owner: owner.clone(),
+            ticket,
+            cost: offer.plan().cost(),
+            priority: hello.priority,
+            waited,
+        };
         let denial = match self.admit(&link, request).await {
             Ok(admitted) => return Session::new(self.services.clone(), link, admitted).run(offer).await,
             Err(Some(denial)) => denial,

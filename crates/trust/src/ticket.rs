@@ -1,7 +1,7 @@
 //! Admission tickets.
 
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::certificate::check_name;
 use crate::jwt::{self, LAST_S, Purpose};
@@ -19,6 +19,8 @@ const EARLY_LEEWAY_S: f64 = 60.0;
 pub struct Ticket {
     /// Whose share of the fleet the session uses.
     pub tenant: String,
+    /// Its `jti`, if it has one. That tells its holder's hellos from those of the tenant's other borrowers.
+    pub id: Option<String>,
     /// When the ticket stops working, in seconds since the Unix epoch.
     pub expires_s: u64,
     /// Who signed it. The caller checks this against the revocations it knows.
@@ -31,6 +33,7 @@ struct Claims {
     exp: f64,
     nbf: Option<f64>,
     aud: Option<Audience>,
+    jti: Option<Value>,
 }
 
 #[derive(Deserialize)]
@@ -56,7 +59,10 @@ impl Ticket {
         if expires_s as f64 >= LAST_S {
             return Err(Error::TicketUnit);
         }
-        jwt::sign(Purpose::Ticket, issuer, &json!({ "tenant": tenant, "exp": expires_s }))
+        let mut id = [0; 8];
+        crate::key::fill_random(&mut id);
+        let id = format!("{:016x}", u64::from_be_bytes(id));
+        jwt::sign(Purpose::Ticket, issuer, &json!({ "tenant": tenant, "exp": expires_s, "jti": id }))
     }
 
     /// Checks that an issuer certified by `root` signed `token`, and that it is valid at `now_ms`.
@@ -81,16 +87,27 @@ impl Ticket {
         if claims.nbf.is_some_and(|nbf| now_s + EARLY_LEEWAY_S < nbf) {
             return Err(Error::TicketEarly);
         }
-        Ok(Self { tenant: claims.tenant, expires_s: claims.exp as u64, issuer })
+        let id = claims.jti.as_ref().map(Value::to_string);
+        Ok(Self { tenant: claims.tenant, id, expires_s: claims.exp as u64, issuer })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use serde_json::Value;
-
     use super::*;
     use crate::testing::Fleet;
+
+    #[test]
+    fn each_minted_ticket_has_an_id_of_its_own_and_others_need_none() {
+        let fleet = Fleet::new();
+        let id =
+            |token: Result<String, Error>| Ticket::verify(&token.unwrap(), &fleet.root.key(), 0).unwrap().id;
+        let [first, second] = [(); 2].map(|()| id(Ticket::mint(&fleet.issuer, "acme", 900)).unwrap());
+        assert_ne!(first, second);
+        let signed = |claims| id(jwt::sign(Purpose::Ticket, &fleet.issuer, &claims));
+        assert_eq!(signed(json!({ "tenant": "acme", "exp": 900 })), None);
+        assert!(signed(json!({ "tenant": "acme", "exp": 900, "jti": 7 })).is_some());
+    }
 
     #[test]
     fn times_are_seconds_and_an_audience_names_the_fleet() {

@@ -25,6 +25,8 @@ use crate::notary::{Notary, Path, Stretch};
 use crate::report::Visit;
 use crate::world::{self, Agenda, Fleet};
 
+/// The round trips that tower S-boxes add.
+const TOWER_ROUND_TRIPS: u32 = 10;
 /// The bytes a second that a borrower can receive.
 const USUAL_RATE: f64 = 12.5e6;
 /// The same on a slow link, and what that adds to each round trip.
@@ -294,8 +296,11 @@ impl Borrower {
         }
         let place = self.place.as_ref().filter(|(_, used_at)| !priority.is_low && !used_at.contains(&id));
         let waited = place.map_or(Duration::ZERO, |(since, _)| now - *since);
-        let request = Request { owner, cost: self.plan.cost(), priority, waited };
-        let path = path(self.visit, id, fleet);
+        let request = Request { owner, ticket: None, cost: self.plan.cost(), priority, waited };
+        let mut path = path(self.visit, id, fleet);
+        if Plan::new(self.plan.mode(), self.plan.request_capacity()).is_ok_and(|tables| tables != self.plan) {
+            path.own_time += TOWER_ROUND_TRIPS * path.round_trip;
+        }
         self.connection(contact.link).slot = Some(fleet.notaries[id].ask(request, contact, path, agenda));
         machine::Event::Tick
     }
@@ -318,7 +323,11 @@ impl Borrower {
 
 fn path(visit: Visit, notary: usize, fleet: &Fleet) -> Path {
     let (rate, delay) = if visit.is_slow { SLOW_LINK } else { (USUAL_RATE, Duration::ZERO) };
-    Path { round_trip: fleet.round_trip(visit.region, notary) + delay, rate }
+    Path {
+        round_trip: fleet.round_trip(visit.region, notary) + delay,
+        rate,
+        own_time: fleet.scenario.own_time,
+    }
 }
 
 fn greeting(id: usize, fleet: &mut Fleet, agenda: &mut Agenda) -> Reply {

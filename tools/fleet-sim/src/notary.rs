@@ -23,8 +23,6 @@ pub(crate) const STEPS: u32 = 22;
 pub(crate) const SET_UP_STEPS: u32 = 5;
 /// How long the steps after those may take.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(25);
-/// The borrower's own arithmetic, and its round trips to the bank.
-const BORROWER_TIME: Duration = Duration::from_millis(220);
 /// The part of a session's processor time that the kernel takes for its bytes.
 const KERNEL_WORK: f64 = 0.5;
 /// How many times over the way to another region counts in a step, since TCP takes round trips to reach its speed.
@@ -59,6 +57,8 @@ pub(crate) struct Path {
     pub round_trip: Duration,
     /// The bytes a second that the borrower can receive.
     pub rate: f64,
+    /// What the borrower adds to the steps.
+    pub own_time: Duration,
 }
 
 /// A session, or a hello that waits.
@@ -281,7 +281,7 @@ impl Notary {
             (Stretch::Whole, STEPS) => {
                 let round_trips = 1 + if is_prepared { STEPS - SET_UP_STEPS } else { 0 };
                 agenda
-                    .after(BORROWER_TIME + path.round_trip * round_trips, self.event(slot, Event::Committed));
+                    .after(path.own_time + path.round_trip * round_trips, self.event(slot, Event::Committed));
             }
             _ => _ = self.runnable.insert((started, slot)),
         }

@@ -56,6 +56,12 @@ pub struct Scenario {
     /// Their banks speak TLS 1.3, and not 1.2
     #[arg(long, help_heading = "Borrowers")]
     pub tls13: bool,
+    /// Long requests get tower S-boxes, as the client's do from cold: fewer bytes, and ten more round trips
+    #[arg(long, conflicts_with = "prepared", help_heading = "Borrowers")]
+    pub towers: bool,
+    /// A borrower's own arithmetic, and its round trips to the bank
+    #[arg(long, value_parser = parse_duration, default_value = "220ms", help_heading = "Borrowers")]
+    pub own_time: Duration,
     /// The bytes of a request. Each borrower draws one of these
     #[arg(
         long,
@@ -112,7 +118,8 @@ impl Scenario {
 
     pub(crate) fn plan(&self, request: usize) -> Plan {
         let suite = if self.tls13 { Suite::Tls13Aes128 } else { Suite::Tls12Aes128 };
-        Plan::new(Mode { suite, ..Mode::default() }, request).expect("the scenario has been checked")
+        let plan = if self.towers { Plan::cold } else { Plan::new };
+        plan(Mode { suite, ..Mode::default() }, request).expect("the scenario has been checked")
     }
 
     pub(crate) fn check(&self) -> Result<()> {

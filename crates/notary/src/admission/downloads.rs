@@ -1,29 +1,29 @@
-//! The downloads under way. They are limited to what the link has lately delivered in the time that a bank waits, so a
-//! link whose rate is unstated, or overstated, doesn't collapse.
+//! The downloads under way: how fast each is, and which of them compete for the notary's link.
 
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
 use std::time::Duration;
 
 use blindnotary_net::Origin;
-use blindnotary_wire::ACK_STEP;
+use blindnotary_wire::{ACK_STEP, HEARTBEAT};
 
 use super::Slot;
 use super::health::Health;
 use super::shares::Shares;
+use super::window::{Crowd, Window};
 
-/// The seconds in which the link must be able to deliver all downloads. A handshake is aborted at 25.
-const WINDOW: f64 = 16.0;
-/// The least that it shrinks to. Where a link's buffer is small, many downloads at once stall, and their borrowers leave.
-const LEAST_WINDOW: f64 = 3.0;
-/// The part of the window that is lost with each of those, and the seconds that each whole download gives back.
-const NARROWING: f64 = 0.25;
-const WIDENING: f64 = 0.05;
-/// The most bytes that one download counts for. So while each gets 6 Mbit/s, there is room for more.
-const MOST_COUNTED: u64 = 12_000_000;
-/// The bytes a second, 40 Mbit/s, that a link is trusted with before it has shown more.
-const TRUSTED_RATE: f64 = 5e6;
-/// The bytes a second, 16 Mbit/s, at which downloads start however slow the others are. One fast one then clears them.
+/// The bytes that may have arrived and not be acknowledged yet, as when a lost packet is being sent again.
+const LATE: u64 = 3 * ACK_STEP;
+/// How many downloads may be new on a link that has shown nothing, and the time over which one ceases to be new.
+const FIRST_DOWNLOADS: f64 = 6.0;
+const NEW_FOR: Duration = Duration::from_secs(4);
+/// The bytes a second, 8 Mbit/s, at which a download earns room for a new one.
+const FAIR_PACE: f64 = 1e6;
+/// One download starts this long after the last, however slow the others are. If it is fast, it clears them.
+const LONGEST_GAP: Duration = Duration::from_secs(8);
+/// On a full link, downloads start at no more than this many times its rate, so that they don't all end together.
+const PACING: f64 = 3.0;
+/// The bytes a second, 16 Mbit/s, that a full link is taken to have at least.
 const LEAST_RATE: f64 = 2e6;
 /// The time over which the link's rate is measured.
 const SAMPLE: Duration = Duration::from_secs(1);
@@ -50,26 +50,39 @@ impl Progress {
     }
 }
 
+#[derive(Default)]
 struct Download {
-    origin: Origin,
     began: Duration,
-    /// Its bytes, or zero once it is known to be slow by itself.
-    counted: u64,
+    has_sent: bool,
     delivered: u64,
+    /// When its borrower last acknowledged any bytes, and their rate. That is zero before the first.
+    heard: Duration,
+    pace: f64,
+    /// The lesser of that pace and its mean, which acknowledgements that come in a bunch don't raise.
+    kept_up: f64,
+    /// The most that its mean can be, once it has had time to get going.
+    at_most: Option<f64>,
+    /// The pace under which it is slow by itself, since another has had twice that beside it. A full link slows all alike.
+    outrun_below: f64,
     backed_up_since: Option<Duration>,
     has_witnessed: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Downloads {
+    /// Whether the link's rate is stated.
+    is_stated: bool,
     running: BTreeMap<Slot, Download>,
     /// How many each address has.
     pub origins: Shares<Origin>,
-    counted: u64,
-    /// The seconds that are missing from the [`WINDOW`].
-    narrowed: f64,
-    /// When one more may start in any case.
-    next_due: Duration,
+    window: Window,
+    /// When the window last looked at them, and whether one more has shown its pace since.
+    observed_at: Duration,
+    has_grown: bool,
+    /// When the last one began, and its bytes.
+    last_start: (Duration, u64),
+    /// The most sessions that have lately waited for a thread.
+    runnable: f64,
     /// The bytes a second that the link has lately delivered.
     rate: f64,
     sampled_bytes: u64,
@@ -79,45 +92,60 @@ pub(super) struct Downloads {
 }
 
 impl Downloads {
-    pub fn advance(&mut self, now: Duration) {
-        self.now = now;
+    pub fn new(is_stated: bool) -> Self {
+        Self { is_stated, ..Self::default() }
+    }
+
+    pub fn advance(&mut self, now: Duration, runnable: usize) {
+        let elapsed = now - replace(&mut self.now, now);
+        self.runnable = (runnable as f64).max(self.runnable * (-elapsed.as_secs_f64() / FADE).exp());
+        if take(&mut self.has_grown) || now >= self.observed_at + HEARTBEAT {
+            let crowd = self.survey();
+            self.window.observe(now, now - replace(&mut self.observed_at, now), crowd);
+        }
         if now < self.sampled_since + SAMPLE {
             return;
         }
         let seconds = (now - replace(&mut self.sampled_since, now)).as_secs_f64();
         let rate = take(&mut self.sampled_bytes) as f64 / seconds;
         self.rate = rate.max(self.rate * (-seconds / FADE).exp());
+        // A link that delivers nothing is idle or cut, and not full.
+        if rate == 0.0 {
+            self.window = Window::default();
+        }
         if self.health.observe(now, rate) {
             self.running.values_mut().for_each(|download| download.has_witnessed = false);
         }
     }
 
-    /// The bytes of all downloads, but for those that are slow by themselves.
-    pub fn bytes(&self) -> u64 {
-        self.counted
+    /// The seconds that so many bytes take on a link that has been found full, or else zero.
+    pub fn seconds(&self, bytes: u64) -> f64 {
+        self.window.limit(self.rate).map_or(0.0, |_| bytes as f64 / self.rate.max(LEAST_RATE))
     }
 
-    /// The part of the window that is taken, on a link whose rate may be `stated`.
-    pub fn fullness(&self, stated: Option<u64>) -> f64 {
-        self.counted as f64
-            / (WINDOW - self.narrowed)
-            / self.rate.max(stated.map_or(TRUSTED_RATE, |rate| rate as f64))
-    }
-
-    pub fn has_room(&self, stated: Option<u64>) -> bool {
-        self.fullness(stated) < 1.0 || self.now >= self.next_due
-    }
-
-    /// A download is being given up. If the window is over half full, that may be why.
-    pub fn narrow(&mut self, stated: Option<u64>) {
-        if self.fullness(stated) > 0.5 {
-            self.narrowed = (self.narrowed + NARROWING * (WINDOW - self.narrowed)).min(WINDOW - LEAST_WINDOW);
+    /// Whether one more may start. One that `may_pass` can be one more than the window.
+    pub fn has_room(&self, may_pass: bool) -> bool {
+        let (began, bytes) = self.last_start;
+        let gap = self.now - began;
+        let competing = || self.competing().count() as f64;
+        match self.window.limit(self.rate) {
+            _ if gap >= LONGEST_GAP => true,
+            Some(limit) if may_pass => competing() <= limit,
+            Some(limit) => competing() < limit && PACING * gap.as_secs_f64() >= self.seconds(bytes),
+            None => self.is_stated || self.may_grow(),
         }
     }
 
-    /// A download has arrived whole.
-    pub fn widen(&mut self) {
-        self.narrowed = (self.narrowed - WIDENING).max(0.0);
+    /// TCP's slow start, for a link of unknown rate: once bytes are on their way, new downloads must be earned. Slow
+    /// ones earn far less, because the link that slows them may be full, and takes long to drain.
+    fn may_grow(&self) -> bool {
+        let all = || self.running.values();
+        let earned = all().map(|it| (it.pace / FAIR_PACE).powi(2).clamp(0.125, 4.0));
+        let new = all().map(|it| match it.pace > 0.0 {
+            true => 1.0 - (self.now - it.began).div_duration_f64(NEW_FOR).min(1.0),
+            false => 1.0,
+        });
+        all().all(|it| !it.has_sent) || new.sum::<f64>() < FIRST_DOWNLOADS + earned.sum::<f64>()
     }
 
     pub fn is_sick(&self) -> bool {
@@ -130,23 +158,23 @@ impl Downloads {
         self.sampled_bytes += new_bytes;
         self.rate = self.rate.max(self.sampled_bytes as f64 / SAMPLE.as_secs_f64());
         if !progress.transferring {
-            return self.end(slot, progress.delivered);
+            return self.end(slot, origin);
         }
         let download = self.running.entry(slot).or_insert_with(|| {
-            let counted = total.min(MOST_COUNTED);
-            self.counted += counted;
             self.origins.add(origin, 1);
-            self.next_due = now + Duration::from_secs_f64(total as f64 / LEAST_RATE);
-            Download {
-                origin,
-                began: now,
-                counted,
-                delivered: 0,
-                backed_up_since: None,
-                has_witnessed: false,
-            }
+            self.last_start = (now, total);
+            Download { began: now, heard: now, ..Download::default() }
         });
-        download.delivered = progress.delivered;
+        download.has_sent = progress.produced > 0;
+        let rate = |bytes: u64, since: Duration| bytes as f64 / (now - since).max(HEARTBEAT).as_secs_f64();
+        if new_bytes > 0 {
+            self.has_grown |= download.pace == 0.0;
+            download.pace = rate(new_bytes, replace(&mut download.heard, now));
+            download.delivered += new_bytes;
+            download.kept_up = download.pace.min(rate(download.delivered, download.began));
+        }
+        let has_got_going = now >= download.began + 2 * HEARTBEAT;
+        download.at_most = has_got_going.then(|| rate(download.delivered + LATE, download.began));
         download.backed_up_since = progress.is_backed_up().then(|| download.backed_up_since.unwrap_or(now));
         let has_waited_long = download.backed_up_since.is_some_and(|since| now - since >= LONG_WAIT);
         if has_waited_long && !replace(&mut download.has_witnessed, true) {
@@ -154,16 +182,31 @@ impl Downloads {
         }
     }
 
-    /// Ends a download that got so many bytes. A full link slows all alike, so any that began no later and got under
-    /// half as much are slow by themselves.
-    pub fn end(&mut self, slot: Slot, delivered: u64) {
-        let Some(ended) = self.running.remove(&slot) else { return };
-        self.counted -= ended.counted;
-        self.origins.remove(&ended.origin, 1);
-        for other in self.running.values_mut() {
-            if other.began <= ended.began && other.delivered + ACK_STEP < delivered / 2 {
-                self.counted -= take(&mut other.counted);
+    pub fn end(&mut self, slot: Slot, origin: Origin) {
+        if self.running.remove(&slot).is_some() {
+            self.origins.remove(&origin, 1);
+        }
+    }
+
+    fn competing(&self) -> impl Iterator<Item = &Download> {
+        self.running.values().filter(|download| download.pace >= download.outrun_below)
+    }
+
+    /// Sets aside the downloads that another outruns, and sums up the rest.
+    fn survey(&mut self) -> Crowd {
+        let just_heard = self.running.values().filter(|it| self.now <= it.heard + HEARTBEAT * 5 / 4);
+        let best_pace = just_heard.map(|it| it.kept_up).fold(0.0, f64::max);
+        for download in self.running.values_mut() {
+            if download.at_most.is_some_and(|pace| pace < best_pace / 2.0) {
+                download.outrun_below = best_pace / 2.0;
             }
         }
+        let paces = || self.competing().map(|download| download.pace).filter(|&pace| pace > 0.0);
+        let size = paces().count() as f64;
+        let pace = size / paces().map(f64::recip).sum::<f64>().max(f64::MIN_POSITIVE);
+        let on_link = 1.0 - self.runnable / size.max(1.0);
+        // The budget fills a stated link on purpose, which can halve the pace.
+        let excused = 1.0 - if self.is_stated { on_link / 2.0 } else { on_link };
+        Crowd { size, pace, best_pace, excused, fills_window: !self.has_room(false) }
     }
 }

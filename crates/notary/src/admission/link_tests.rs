@@ -30,6 +30,8 @@ struct World {
     is_stated: bool,
     /// The most acknowledgements that come at once, as they do when a lost packet has been sent again.
     bunch: u64,
+    /// By what factor a borrower's own rate may differ from its kind's. It also sways by a third, anew each second.
+    spread: Option<f64>,
 }
 
 const CALM: World = World {
@@ -40,6 +42,7 @@ const CALM: World = World {
     jitter: 0.0,
     is_stated: false,
     bunch: 1,
+    spread: None,
 };
 
 /// What became of the sessions that arrived or ended in one second.
@@ -57,9 +60,17 @@ struct Second {
 
 struct Session {
     own_rate: f64,
+    /// The factors on that rate: the lasting one, and this second's.
+    luck: [f64; 2],
     delivered: f64,
     came: u32,
     began: u32,
+}
+
+impl Session {
+    fn rate(&self) -> f64 {
+        self.own_rate * self.luck[0] * self.luck[1]
+    }
 }
 
 /// The link is shared equally among the sessions that may send and can use it.
@@ -73,7 +84,8 @@ fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
     let cost = cost(2048);
     let mut luck = 0.0;
     for tick in 0..seconds as u32 * 100 {
-        let World { link_mbit, arrivals, poor, usual, jitter, bunch, .. } = world(tick as usize / 100);
+        let World { link_mbit, arrivals, poor, usual, jitter, bunch, spread, .. } =
+            world(tick as usize / 100);
         if tick % 100 == 0 {
             luck = rng.random_range(-1.0..1.0);
         }
@@ -88,17 +100,21 @@ fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
             match order {
                 Order::Start => {
                     let (own_rate, came) = hellos[&slot];
-                    sessions.insert(slot, Session { own_rate, delivered: 0.0, came, began: tick });
+                    let luck = [spread.map_or(1.0, |spread| spread.powf(rng.random_range(-1.0..1.0))), 1.0];
+                    sessions.insert(slot, Session { own_rate, luck, delivered: 0.0, came, began: tick });
                 }
                 Order::Refuse(_) => second.refused += 1.0,
                 Order::Evict => second.shed += 1,
             }
         }
         let mut running: Vec<_> = sessions.values_mut().collect();
-        running.sort_by(|a, b| a.own_rate.total_cmp(&b.own_rate));
+        for session in running.iter_mut().filter(|it| spread.is_some() && (tick - it.began) % 100 == 0) {
+            session.luck[1] = rng.random_range(0.67..1.33);
+        }
+        running.sort_by(|a, b| a.rate().total_cmp(&b.rate()));
         let mut left = link_mbit * 125e3 * (1.0 + jitter * luck);
         for (others, session) in (1..=running.len()).rev().zip(running) {
-            let rate = session.own_rate.min(left / others as f64);
+            let rate = session.rate().min(left / others as f64);
             left -= rate;
             session.delivered += rate * TICK.as_secs_f64();
         }
@@ -143,8 +159,7 @@ fn goodput(seconds: &[Second]) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "waited too long")]
-fn known_issue_a_flood_on_an_unstated_link_waits_over_five_seconds() {
+fn a_flood_on_an_unstated_link_waits_under_five_seconds() {
     for link_mbit in [100.0, 250.0, 1000.0, 2000.0] {
         let history = simulate(120, |_| World { link_mbit, arrivals: 95.0, ..CALM });
         let steady = &history[40..];
@@ -155,8 +170,7 @@ fn known_issue_a_flood_on_an_unstated_link_waits_over_five_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "waited too long")]
-fn known_issue_waits_on_an_unstated_link_stay_long_after_a_burst() {
+fn waits_on_an_unstated_link_are_usual_again_soon_after_a_burst() {
     let arrivals = |second| if (20..35).contains(&second) { 30.0 } else { 2.5 };
     let history = simulate(70, |second| World { arrivals: arrivals(second), ..CALM });
     assert!(longest_wait(&history[42..]) < 2.0, "waited too long: {} s", longest_wait(&history[42..]));
@@ -172,8 +186,7 @@ fn a_link_that_degrades_and_recovers_is_followed() {
 }
 
 #[test]
-#[should_panic(expected = "waited too long")]
-fn known_issue_waits_on_a_link_that_degrades_exceed_five_seconds() {
+fn waits_on_a_link_that_degrades_stay_under_five_seconds() {
     let link_mbit = |second| if (20..70).contains(&second) { 200.0 } else { 1000.0 };
     let history = simulate(100, |second| World { link_mbit: link_mbit(second), arrivals: 12.0, ..CALM });
     assert!(goodput(&history[45..70]) > 180.0);
@@ -241,14 +254,12 @@ fn borrowers_on_weak_links_close_an_idle_notary_to_nobody_if_they_are_few_or_its
 }
 
 #[test]
-#[should_panic(expected = "an idle link refused")]
-fn known_issue_fifty_borrowers_on_weak_links_pass_for_a_full_link() {
+fn hundreds_of_borrowers_on_weak_links_close_an_unstated_link_to_nobody() {
     assert_weak_links_keep_nobody_out(&[(1.0, false), (4.0, false)]);
 }
 
 #[test]
-#[should_panic(expected = "an idle link refused")]
-fn known_issue_weak_links_that_acknowledge_in_bunches_can_pass_for_a_full_link() {
+fn weak_links_that_acknowledge_in_bunches_are_not_taken_for_a_full_link() {
     for weak_arrivals in [1.0, 4.0] {
         let arrivals = weak_arrivals + 0.33;
         let poor = weak_arrivals / arrivals;
@@ -259,8 +270,7 @@ fn known_issue_weak_links_that_acknowledge_in_bunches_can_pass_for_a_full_link()
 }
 
 #[test]
-#[should_panic(expected = "refused nobody")]
-fn known_issue_a_noisy_link_that_slows_under_load_is_seen_to_be_full_late() {
+fn a_noisy_link_that_slows_under_load_is_soon_seen_to_be_full() {
     for (before, after, arrivals) in
         [(1000.0, 50.0, 6.0), (300.0, 60.0, 4.0), (60.0, 60.0, 4.0), (1000.0, 200.0, 12.0)]
     {
@@ -290,8 +300,7 @@ fn acknowledgements_that_come_in_bunches_do_not_hide_a_link_that_has_slowed() {
 }
 
 #[test]
-#[should_panic(expected = "too few proofs")]
-fn known_issue_a_link_that_slows_to_20_mbit_loses_most_of_its_goodput() {
+fn a_link_that_slows_to_20_mbit_keeps_its_goodput() {
     for (before, after, arrivals) in [(1000.0, 50.0, 6.0), (300.0, 60.0, 4.0), (1000.0, 20.0, 6.0)] {
         let link_mbit = |second| if second < 20 { before } else { after };
         let world = World { arrivals, jitter: 0.1, bunch: 4, ..CALM };
@@ -329,8 +338,7 @@ fn a_flood_does_not_stall_a_narrow_link_that_is_unsteady() {
 }
 
 #[test]
-#[should_panic(expected = "admitted more than it can serve in time")]
-fn known_issue_a_floods_first_sessions_overfill_a_link_of_100_mbit() {
+fn a_floods_first_sessions_do_not_overfill_a_link_of_100_mbit() {
     assert_first_sessions_are_in_time(100.0);
 }
 
@@ -365,8 +373,7 @@ fn two_slow_borrowers_are_no_sick_link() {
 }
 
 #[test]
-#[should_panic(expected = "waited too long")]
-fn known_issue_waits_on_an_unsteady_link_exceed_three_sessions_and_four_seconds() {
+fn an_unsteady_link_is_kept_full_and_its_waits_short() {
     for (link_mbit, usual) in [(250.0, HOME), (250.0, HOME / 4.0), (1000.0, HOME), (1000.0, HOME / 4.0)] {
         let history = simulate(300, |_| World { link_mbit, usual, arrivals: 60.0, jitter: 0.15, ..CALM });
         let steady = &history[40..];
@@ -416,4 +423,24 @@ fn sessions_are_usual_again_soon_after_a_burst_on_a_stated_link() {
     let history = simulate(70, |second| World { arrivals: arrivals(second), is_stated: true, ..CALM });
     assert!(longest_session(&history[42..]) < 2.0, "{}", longest_session(&history[42..]));
     assert!(history[42..].iter().all(|second| second.refused == 0.0));
+}
+#[test]
+fn borrowers_of_all_speeds_are_seldom_taken_for_a_full_link() {
+    // A dozen slow downloads can all be slower than the last few by chance, and the link then drains once.
+    for (arrivals, usual, tolerated) in
+        [(1.0, HOME / 8.0, 0.1), (3.0, HOME / 2.0, 0.03), (10.0, HOME / 2.0, 0.03), (10.0, HOME, 0.03)]
+    {
+        let world = World { link_mbit: 10_000.0, arrivals, usual, spread: Some(4.0), ..CALM };
+        let refused: f64 = simulate(300, |_| world).iter().map(|second| second.refused).sum();
+        assert!(refused <= tolerated * 300.0 * arrivals, "{refused} of {arrivals} a second at {usual}");
+    }
+}
+
+#[test]
+fn borrowers_of_all_speeds_keep_a_full_link_full() {
+    for link_mbit in [100.0, 500.0] {
+        let history = simulate(150, |_| World { link_mbit, arrivals: 20.0, spread: Some(4.0), ..CALM });
+        let (goodput, wait) = (goodput(&history[30..]), longest_wait(&history[30..]));
+        assert!(goodput > 0.9 * link_mbit && wait < 15.0, "{goodput} of {link_mbit}, and {wait} s");
+    }
 }

@@ -11,6 +11,7 @@
 //! | `budget` | The work that the threads and the link have been given |
 //! | `seats` | Connections and memory |
 //! | `downloads`, `health` | What the link really delivers |
+//! | `window` | How many downloads a link that is found full may carry |
 //!
 //! [`Admission`] reads no clock and does no I/O, so a simulation can drive it as a node does:
 //!
@@ -37,6 +38,7 @@ mod shares;
 #[cfg(test)]
 mod tests;
 mod usage;
+mod window;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -73,7 +75,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// The hint for a hello of low priority. A longer one would still bind its borrower when the login had ended.
 const RETRY_LOW: Duration = Duration::from_millis(100);
 /// The part of running sessions' work that counts as load, besides the backlog. They pile up on a slow node, whatever the cause.
-const UNFINISHED_WEIGHT: f64 = 0.4;
+const UNFINISHED_WEIGHT: f64 = 0.5;
 /// The load of a notary whose link is sick: anyone else is the better choice.
 const LAST_RESORT: Load = Load(10_000);
 /// The memory that a session keeps once its request is tagged.
@@ -93,6 +95,8 @@ pub struct Owner {
 pub struct Request {
     /// Who sent it.
     pub owner: Owner,
+    /// Its ticket's id, if that has one.
+    pub ticket: Option<Arc<str>>,
     /// What its session's plan costs.
     pub cost: Cost,
     /// Whether it asks only for spare room.
@@ -126,12 +130,13 @@ pub enum Order {
 
 /// A notary's queue, and the room that it hands out.
 pub struct Admission {
-    bandwidth: Option<u64>,
     queue: Queue,
     budget: Budget,
     seats: Seats,
     downloads: Downloads,
     hellos: u64,
+    /// Whether the last session to start had low priority.
+    was_last_low: bool,
     /// When the last of those who didn't fit in the queue was told to come back.
     crowded_until: Duration,
     orders: Vec<(Slot, Order)>,
@@ -142,12 +147,12 @@ impl Admission {
     /// An idle notary, at time zero.
     pub fn new(capacity: Capacity) -> Self {
         Self {
-            bandwidth: capacity.bandwidth,
             queue: Queue::default(),
             budget: Budget::new(capacity),
             seats: Seats::new(capacity),
-            downloads: Downloads::default(),
+            downloads: Downloads::new(capacity.bandwidth.is_some()),
             hellos: 0,
+            was_last_low: false,
             crowded_until: Duration::ZERO,
             orders: Vec::new(),
             now: Duration::ZERO,
@@ -158,18 +163,18 @@ impl Admission {
     pub fn advance(&mut self, now: Duration, runnable: usize) {
         self.budget.advance(now.saturating_sub(self.now), runnable);
         self.now = self.now.max(now);
-        self.downloads.advance(self.now);
+        self.downloads.advance(self.now, runnable);
         self.queue.advance(self.now);
     }
 
     /// Takes a hello. An [`Order`] for its slot answers it, now or within 8 s.
     pub fn ask(&mut self, request: Request) -> Slot {
-        let Request { owner, cost, priority, waited } = request;
+        let Request { owner, ticket, cost, priority, waited } = request;
         self.hellos += 1;
         let slot = self.hellos;
         let rank = (self.now.as_millis() as i64 - waited.as_millis() as i64, slot);
         let is_low = priority.is_low;
-        let may_ask = !is_low || (self.queue.is_empty() && self.has_room(SPARE));
+        let may_ask = !is_low || self.has_spare_room(&owner.tenant);
         if !may_ask || !self.make_room(&owner, cost, is_low, |seats| seats.seat_use() < seats.limit(&owner)) {
             let is_over_share = may_ask && self.seats.is_over_share(&owner, !is_low);
             let reason = if is_over_share { Reason::OverShare } else { Reason::Busy };
@@ -182,6 +187,7 @@ impl Admission {
             rank,
             Waiter {
                 owner: owner.clone(),
+                ticket,
                 bytes: cost.traffic as u64,
                 came: self.now,
                 is_new: waited.is_zero(),
@@ -200,15 +206,17 @@ impl Admission {
 
     /// Starts the hellos whose turn has come, and refuses those for which the queue is too long.
     pub fn serve(&mut self) {
-        while self.has_room(BURST.as_secs_f64())
-            && self.queue.heads(&self.downloads.origins).into_iter().any(|rank| self.start(rank, false))
-        {
-        }
-        while self.budget.backlog(self.queue.bytes()) > (BURST + BOUND).as_secs_f64()
+        let heads = |it: &Self| {
+            it.queue.heads(&it.downloads.origins, |tenant| it.has_room(tenant, BURST.as_secs_f64()))
+        };
+        while heads(self).into_iter().any(|rank| self.start(rank, false)) {}
+        while self.is_queue_too_long()
             && let Some(((since_ms, slot), bytes_ahead)) = self.queue.turn_away()
         {
             let waited = Duration::from_millis((self.now.as_millis() as i64 - since_ms) as u64);
-            let forecast = Duration::from_secs_f64(self.budget.seconds(bytes_ahead));
+            let forecast = Duration::from_secs_f64(
+                self.budget.seconds(bytes_ahead).max(self.downloads.seconds(bytes_ahead)),
+            );
             // The forecast may be too long, and mustn't use up the borrower's patience.
             let hint = (RETRY_SLACK + forecast.min(PATIENCE.saturating_sub(waited) / 2)).min(RETRY.1);
             self.crowded_until = self.crowded_until.max(self.now + hint);
@@ -229,12 +237,13 @@ impl Admission {
         let full = f64::from(Load::FULL.0) / 1e3;
         let backlog = self.budget.backlog(self.queue.bytes());
         // Running sessions may only be on slow links, so they never make the notary look full.
-        let unfinished = (UNFINISHED_WEIGHT * self.downloads.bytes() as f64) as u64;
-        let wait = self.budget.backlog(self.queue.bytes() + unfinished).min(backlog + full / 2.0);
+        let unfinished = (UNFINISHED_WEIGHT * self.seats.unfinished.total() as f64) as u64;
+        let pile = self.budget.backlog(self.queue.bytes() + unfinished) - backlog;
+        let wait = backlog + full / 2.0 * pile / (1.0 + pile);
         let crowd = self.crowded_until.saturating_sub(self.now).as_secs_f64();
         let held = self.seats.memory_use(0).max(self.seats.seat_use()) / OPEN;
         // These delay nobody until they run out.
-        let is_out = held >= 1.0 || self.downloads.fullness(self.bandwidth) >= 1.0;
+        let is_out = held >= 1.0 || !self.downloads.has_room(false);
         let seconds = crowd + if is_out { wait + full } else { wait };
         let load = Load(((1e3 * seconds) as u16).min(Load::CLOSED.0 - 1));
         if self.is_link_sick() { load.max(LAST_RESORT) } else { load }
@@ -242,7 +251,7 @@ impl Admission {
 
     /// The use of each kind of room.
     pub fn usage(&self) -> Usage {
-        let window = OPEN * self.downloads.fullness(self.bandwidth).min(1.0);
+        let window = if self.downloads.has_room(false) { 0.0 } else { OPEN };
         Usage {
             processor: backlog_use(self.budget.processor_backlog(self.queue.bytes())),
             bandwidth: backlog_use(self.budget.link_backlog(self.queue.bytes())).max(window),
@@ -304,8 +313,7 @@ impl Admission {
     /// The session has done its heavy work in `spent` and now holds next to nothing.
     pub fn shrink(&mut self, slot: Slot, spent: Duration) {
         self.seats.change(slot, |seat| {
-            self.downloads.end(slot, seat.cost.traffic as u64);
-            self.downloads.widen();
+            self.downloads.end(slot, seat.owner.origin);
             self.budget.learn(seat.cost.traffic as u64, seat.charged, spent);
             seat.progress = None;
             seat.memory = WAITING_MEMORY;
@@ -317,18 +325,31 @@ impl Admission {
         let Some(seat) = self.seats.vacate(slot) else { return };
         self.queue.remove(seat.rank);
         if let Some(progress) = seat.progress {
-            // A spare is usually dropped, whatever the link does.
-            if progress.transferring && !seat.priority.is_low {
-                self.downloads.narrow(self.bandwidth);
-            }
-            self.downloads.end(slot, progress.delivered);
+            self.downloads.end(slot, seat.owner.origin);
             self.budget.refund((seat.cost.traffic as u64).saturating_sub(progress.produced));
         }
     }
 
-    /// Whether the threads and the link have under so many `seconds` of work.
-    fn has_room(&self, seconds: f64) -> bool {
-        self.budget.backlog(0) < seconds && self.downloads.has_room(self.bandwidth)
+    /// Whether the threads and the link have under so many `seconds` of work. A small tenant may be one past the link's
+    /// window, so it needn't wait for another's download to end.
+    fn has_room(&self, tenant: &Arc<str>, seconds: f64) -> bool {
+        self.budget.backlog(0) < seconds && self.downloads.has_room(self.seats.unfinished.is_small(tenant))
+    }
+
+    /// Whether a hello of low priority may start. At a full node a small tenant's still may, but those who wait get at
+    /// least every other turn.
+    fn has_spare_room(&self, tenant: &Arc<str>) -> bool {
+        match self.seats.unfinished.is_small(tenant) && !self.was_last_low {
+            true => self.has_room(tenant, BURST.as_secs_f64() + SPARE),
+            false => self.queue.is_empty() && self.has_room(tenant, SPARE),
+        }
+    }
+
+    /// A rate that is only measured may not last, so it promises less than the budgets do.
+    fn is_queue_too_long(&self) -> bool {
+        let bytes = self.queue.bytes();
+        self.budget.backlog(bytes) > (BURST + BOUND).as_secs_f64()
+            || self.downloads.seconds(bytes) > BURST.as_secs_f64()
     }
 
     /// Admits a hello that waits, unless there is no memory for it.
@@ -349,6 +370,7 @@ impl Admission {
         self.queue.start(rank, self.now + Duration::from_secs_f64(self.budget.backlog(0)));
         self.progress(slot, Progress { transferring: true, ..Progress::default() });
         self.orders.push((slot, Order::Start));
+        self.was_last_low = is_low;
         true
     }
 

@@ -13,14 +13,36 @@ use super::{Owner, Slot};
 /// A hello's place in line: the millisecond at which its borrower first came to any notary, and then its number here.
 pub(super) type Rank = (i64, Slot);
 
+#[derive(Clone)]
 pub(super) struct Waiter {
     pub owner: Owner,
+    pub ticket: Option<Arc<str>>,
     /// The bytes that its session will be sent.
     pub bytes: u64,
     /// When its hello came here.
     pub came: Duration,
     /// Whether it came without a place.
     pub is_new: bool,
+}
+
+/// What a flood within a tenant can be told by.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Source {
+    Address(Origin),
+    /// A tenant, and the id of one of its tickets.
+    Ticket(Arc<str>, Arc<str>),
+}
+
+impl Waiter {
+    fn sources(&self) -> impl Iterator<Item = Source> + use<> {
+        let ticket = self.ticket.clone().map(|id| Source::Ticket(self.owner.tenant.clone(), id));
+        ticket.into_iter().chain([Source::Address(self.owner.origin)])
+    }
+
+    /// How many other hellos its address and its ticket have `waiting`.
+    fn others(&self, waiting: &Shares<Source>) -> u64 {
+        self.sources().map(|source| waiting.held(&source) - 1).sum()
+    }
 }
 
 /// One tenant's hellos.
@@ -49,17 +71,20 @@ impl Line {
 pub(super) struct Queue {
     /// The tenants that have someone waiting, in the order of their turns.
     lines: VecDeque<Line>,
-    origins: Shares<Origin>,
-    /// The sessions whose work has yet to drain from the budgets, by when it will have, and how many each address has.
-    charges: BTreeMap<(Duration, Slot), Origin>,
-    charged: Shares<Origin>,
+    /// The tenant that had the last turn. A new line forms ahead of its line.
+    served_last: Arc<str>,
+    /// How many hellos each source has waiting.
+    sources: Shares<Source>,
+    /// The sessions whose work has yet to drain from the budgets, by when it will have, and how many each source has.
+    charges: BTreeMap<(Duration, Slot), Waiter>,
+    charged: Shares<Source>,
     bytes: u64,
 }
 
 impl Queue {
     pub fn advance(&mut self, now: Duration) {
         while let Some(charge) = self.charges.first_entry().filter(|charge| charge.key().0 <= now) {
-            self.charged.remove(&charge.remove(), 1);
+            charge.remove().sources().for_each(|source| self.charged.remove(&source, 1));
         }
     }
 
@@ -77,13 +102,15 @@ impl Queue {
     }
 
     pub fn push(&mut self, rank: Rank, waiter: Waiter) {
-        self.origins.add(waiter.owner.origin, 1);
+        waiter.sources().for_each(|source| self.sources.add(source, 1));
         self.bytes += waiter.bytes;
         let tenant = waiter.owner.tenant.clone();
         match self.lines.iter_mut().find(|line| line.tenant == tenant) {
             Some(line) => drop(line.waiting.insert(rank, waiter)),
             None => {
-                self.lines.push_back(Line { tenant, waiting: [(rank, waiter)].into(), ..Line::default() })
+                let has_had_turn = self.lines.back().is_some_and(|line| line.tenant == self.served_last);
+                let line = Line { tenant, waiting: [(rank, waiter)].into(), ..Line::default() };
+                self.lines.insert(self.lines.len() - usize::from(has_had_turn), line);
             }
         }
     }
@@ -91,17 +118,27 @@ impl Queue {
     pub fn remove(&mut self, rank: Rank) {
         let Some(waiter) = self.lines.iter_mut().find_map(|line| line.waiting.remove(&rank)) else { return };
         self.lines.retain(|line| !line.waiting.is_empty());
-        self.origins.remove(&waiter.owner.origin, 1);
+        waiter.sources().for_each(|source| self.sources.remove(&source, 1));
         self.bytes -= waiter.bytes;
     }
 
-    /// Each tenant's next hello, in turn. It is the oldest from the addresses that have the fewest sessions `running`,
-    /// so one address's flood doesn't hold up the rest of its tenant. A quick session counts until its work has drained.
-    pub fn heads(&self, running: &Shares<Origin>) -> Vec<Rank> {
-        let sessions = |origin: &Origin| running.held(origin).max(self.charged.held(origin));
-        let heads = self.lines.iter().filter_map(|line| {
-            line.waiting.iter().map(|(rank, waiter)| (sessions(&waiter.owner.origin), *rank)).min()
-        });
+    /// The next hello of each tenant that `has_room`, in turn. It is the oldest from the sources that have the fewest
+    /// sessions, so a flood by one address or ticket doesn't hold up the rest of its tenant. A session counts until its
+    /// work has drained, and against its address for as long as it is `running`.
+    pub fn heads(&self, running: &Shares<Origin>, has_room: impl Fn(&Arc<str>) -> bool) -> Vec<Rank> {
+        let sessions = |it: &Waiter| {
+            it.sources()
+                .map(|source| match source {
+                    Source::Address(origin) => running.held(&origin).max(self.charged.held(&source)),
+                    Source::Ticket(..) => self.charged.held(&source),
+                })
+                .sum::<u64>()
+        };
+        let heads = self
+            .lines
+            .iter()
+            .filter(|line| has_room(&line.tenant))
+            .filter_map(|line| line.waiting.iter().map(|(rank, waiter)| (sessions(waiter), *rank)).min());
         heads.map(|(_, rank)| rank).collect()
     }
 
@@ -109,24 +146,25 @@ impl Queue {
     pub fn start(&mut self, rank: Rank, drained: Duration) {
         let position = self.lines.iter().position(|line| line.waiting.contains_key(&rank));
         let Some(mut line) = position.and_then(|position| self.lines.remove(position)) else { return };
-        let Waiter { bytes, owner: Owner { origin, .. }, .. } = line.waiting[&rank];
-        self.charges.insert((drained, rank.1), origin);
-        self.charged.add(origin, 1);
+        let waiter = line.waiting[&rank].clone();
+        let bytes = waiter.bytes;
+        waiter.sources().for_each(|source| self.charged.add(source, 1));
+        self.charges.insert((drained, rank.1), waiter);
         line.served += bytes;
         line.passed += bytes;
+        self.served_last = line.tenant.clone();
         self.lines.push_back(line);
         self.lines.iter_mut().for_each(|line| line.all_served += bytes);
         self.remove(rank);
     }
 
-    /// Takes out the youngest hello of the address with the most, in the longest line. Returns its rank, and the bytes
+    /// Takes out the youngest hello of the sources with the most, in the longest line. Returns its rank, and the bytes
     /// of the sessions that will start before there is room for it. A tenant keeps its last hello, or it could miss
     /// every turn where the queue holds only one.
     pub fn turn_away(&mut self) -> Option<(Rank, u64)> {
         let length = |line: &&mut Line| (line.waiting.len(), line.waiting.keys().next_back().copied());
         let line = self.lines.iter_mut().filter(|line| line.waiting.len() > 1).max_by_key(length)?;
-        let (_, rank) =
-            line.waiting.iter().map(|(rank, it)| (self.origins.held(&it.owner.origin), *rank)).max()?;
+        let (_, rank) = line.waiting.iter().map(|(rank, it)| (it.others(&self.sources), *rank)).max()?;
         let (since_ms, _) = rank;
         if let Waiter { is_new: true, bytes, .. } = line.waiting[&rank] {
             // One who was pushed out of the line is older than those who were turned away before.

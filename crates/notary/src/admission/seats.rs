@@ -39,20 +39,30 @@ pub(super) struct Seat {
     pub resting_since: Option<Duration>,
 }
 
+impl Seat {
+    /// Its session's bytes, from its start until its request is tagged, unless it waits for a login.
+    fn unfinished(&self) -> u64 {
+        let is_at_work = self.progress.is_some() && self.idle_since.or(self.resting_since).is_none();
+        if is_at_work { self.cost.traffic as u64 } else { 0 }
+    }
+}
+
 pub(super) struct Seats {
     capacity: Capacity,
     taken: HashMap<Slot, Seat>,
     memory: u64,
     /// The weight of the idle sessions.
     idle: u64,
+    /// The bytes of each tenant's sessions that are at work.
+    pub unfinished: Shares<Arc<str>>,
     tenants: Shares<Arc<str>>,
     origins: Shares<Origin>,
 }
 
 impl Seats {
     pub fn new(capacity: Capacity) -> Self {
-        let (taken, memory, idle, tenants, origins) = Default::default();
-        Self { capacity, taken, memory, idle, tenants, origins }
+        let (taken, memory, idle, unfinished, tenants, origins) = Default::default();
+        Self { capacity, taken, memory, idle, unfinished, tenants, origins }
     }
 
     pub fn len(&self) -> usize {
@@ -134,6 +144,7 @@ impl Seats {
     pub fn occupy(&mut self, slot: Slot, seat: Seat) {
         let weight = self.weight(seat.memory);
         self.memory += seat.memory;
+        self.unfinished.add(seat.owner.tenant.clone(), seat.unfinished());
         self.idle += seat.idle_since.map_or(0, |_| weight);
         self.tenants.add(seat.owner.tenant.clone(), weight);
         self.origins.add(seat.owner.origin, weight);
@@ -144,6 +155,7 @@ impl Seats {
         let seat = self.taken.remove(&slot)?;
         let weight = self.weight(seat.memory);
         self.memory -= seat.memory;
+        self.unfinished.remove(&seat.owner.tenant, seat.unfinished());
         self.idle -= seat.idle_since.map_or(0, |_| weight);
         self.tenants.remove(&seat.owner.tenant, weight);
         self.origins.remove(&seat.owner.origin, weight);

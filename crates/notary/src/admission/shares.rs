@@ -34,6 +34,16 @@ impl<K: Eq + Hash> Shares<K> {
         self.held.get(key).copied().unwrap_or(0)
     }
 
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
+    /// Whether another holds over twice as much as `key`.
+    pub fn is_small(&self, key: &K) -> bool {
+        let own = self.held(key);
+        self.held.values().any(|&other| other > 2 * own)
+    }
+
     /// Whether nobody but `key` holds anything.
     pub fn is_only(&self, key: &K) -> bool {
         self.held(key) == self.total

@@ -22,7 +22,7 @@ pub fn owner(tenant: &str, address: u32) -> Owner {
 }
 
 pub fn request(owner: Owner, waited_s: u64) -> Request {
-    Request { owner, cost: cost(2048), priority: USUAL, waited: Duration::from_secs(waited_s) }
+    Request { owner, ticket: None, cost: cost(2048), priority: USUAL, waited: Duration::from_secs(waited_s) }
 }
 
 impl Admission {
@@ -33,7 +33,7 @@ impl Admission {
         cost: Cost,
         priority: Priority,
     ) -> Result<Slot, Option<Reason>> {
-        let slot = self.ask(Request { owner, cost, priority, waited: Duration::ZERO });
+        let slot = self.ask(Request { owner, ticket: None, cost, priority, waited: Duration::ZERO });
         match self.orders.pop_if(|(other, _)| *other == slot) {
             Some((_, Order::Refuse(full))) => Err(Some(full.reason)),
             Some(_) => Ok(slot),
@@ -140,8 +140,7 @@ fn a_new_notary_refuses_nobody_while_its_threads_have_under_a_second_of_work() {
 }
 
 #[test]
-#[should_panic(expected = "kept waiting")]
-fn known_issue_a_new_notary_on_an_unstated_link_keeps_its_first_crowd_waiting() {
+fn a_new_notary_on_an_unstated_link_starts_its_first_crowd_at_once() {
     assert_a_new_notary_starts_a_second_of_work_at_once(false);
 }
 
@@ -341,8 +340,7 @@ fn a_hello_of_low_priority_leaves_room_for_others_and_never_waits() {
 }
 
 #[test]
-#[should_panic(expected = "no room is kept for it")]
-fn known_issue_a_small_tenant_cannot_prepare_ahead_at_a_full_notary() {
+fn a_small_tenant_can_prepare_ahead_at_a_full_notary() {
     busy().admit(owner("b", 2), cost(2048), LOW).expect("no room is kept for it");
 }
 
@@ -402,7 +400,27 @@ fn saved_places_at_one_address_keep_none_of_its_tenant_out() {
     assert_eq!(newcomers_beside_saved_places(6_250_000, |_| request(owner("a", 1), 0), "a"), [true; 10]);
 }
 
-/// A notary can't tell them from a crowd that has really waited.
+#[test]
+fn saved_places_of_one_ticket_at_many_addresses_keep_none_of_its_tenant_out() {
+    let flood = |n| Request { ticket: Some("flood".into()), ..request(owner("a", n), 0) };
+    assert_eq!(newcomers_beside_saved_places(6_250_000, flood, "a"), [true; 10]);
+}
+
+#[test]
+fn borrowers_are_served_oldest_first_whether_they_share_a_ticket_or_not() {
+    for tickets in [[Some("x"); 3], [Some("x"), Some("y"), None]] {
+        let mut ledger = busy();
+        let [new, old, middle] = [(0, 0), (1, 9), (2, 5)].map(|(n, waited_s)| {
+            ledger.ask(Request {
+                ticket: tickets[n].map(Into::into),
+                ..request(owner("a", 1 + n as u32), waited_s)
+            })
+        });
+        assert_eq!(starts(&mut ledger), [old, middle, new]);
+    }
+}
+
+/// Without a ticket's id, a notary can't tell them from a crowd that has really waited.
 #[test]
 #[should_panic(expected = "the tenant's other borrowers are kept out")]
 fn known_issue_saved_places_at_many_addresses_keep_their_own_tenant_out() {
@@ -432,7 +450,7 @@ fn a_flood_of_sessions_that_end_before_their_backlog_has_drained_leaves_turns_to
         }
         (1..=ledger.hellos).for_each(|slot| ledger.leave(slot));
         ledger.advance(Duration::from_secs(70), 0);
-        assert_eq!((ledger.seats.len(), ledger.queue.bytes(), ledger.downloads.bytes()), (0, 0, 0));
+        assert_eq!((ledger.seats.len(), ledger.queue.bytes(), ledger.seats.unfinished.total()), (0, 0, 0));
     }
 }
 
@@ -449,8 +467,7 @@ fn the_retry_hint_is_short_again_soon_after_any_crowd() {
 }
 
 #[test]
-#[should_panic(expected = "the load hides them")]
-fn known_issue_unfinished_sessions_that_are_not_downloading_add_nothing_to_the_load() {
+fn unfinished_sessions_add_to_the_load_though_they_are_not_downloading() {
     let mut ledger = Admission::new(ROOMY);
     let mut slots = Vec::new();
     let mut loads = vec![ledger.load()];

@@ -77,15 +77,13 @@ fn full_links_whose_rate_is_unstated_fail_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "too few proofs")]
-fn known_issue_a_burst_on_unstated_links_delays_their_proofs() {
+fn unstated_links_stay_full_in_a_burst() {
     let report = run(&format!("{FULL_LINKS} --duration 70s"));
     assert!(report.goodput(20..35) > 0.9 * 44.4, "too few proofs\n{report}");
 }
 
 #[test]
-#[should_panic(expected = "small tenants waited")]
-fn known_issue_a_burst_on_unstated_links_slows_small_tenants_too() {
+fn a_burst_on_unstated_links_spares_small_tenants() {
     let report = run(&format!("{FULL_LINKS} --duration 70s"));
     let small = report.of(|visit| (1..4).contains(&visit.tenant));
     assert!(small.failed == 0.0 && small.p50 < 2.2 && small.p99 < 15.0, "small tenants waited\n{report}");
@@ -123,10 +121,14 @@ fn known_issue_near_capacity_a_lost_notary_costs_over_five_seconds() {
 #[test]
 #[should_panic(expected = "waited over 10 s")]
 fn known_issue_near_capacity_a_lost_region_costs_over_ten_seconds() {
-    let report = run(&format!("{THREE_REGIONS} --rate 52 --lose b --silent-for 8s --duration 60s"));
-    let all = report.of(|_| true);
-    assert_eq!(all.failed, 0.0, "{report}");
-    assert!(all.longest <= 10.0, "a borrower waited over 10 s\n{report}");
+    // The longest wait is 9 to 11 s, so one seed alone says little.
+    for seed in 1..=8 {
+        let report =
+            run(&format!("{THREE_REGIONS} --rate 52 --lose b --silent-for 8s --duration 60s --seed {seed}"));
+        let all = report.of(|_| true);
+        assert_eq!(all.failed, 0.0, "{report}");
+        assert!(all.longest <= 10.0, "a borrower waited over 10 s\n{report}");
+    }
 }
 
 #[test]
