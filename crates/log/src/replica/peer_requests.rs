@@ -24,6 +24,7 @@ use crate::{
     store::leaves::Leaves,
 };
 
+pub(super) const HAS_LEADER: &str = "the log has a leader";
 const CLOSED: &str = "it is recovering, and this term began too early";
 
 pub(super) struct PeerDesk {
@@ -145,7 +146,7 @@ impl PeerDesk {
     /// that has left, and none leaves afterwards for a term that has already begun.
     async fn bear_witness(&self, seat: u8, start: u64) -> Result<Testimony, String> {
         if self.core.is_fresh() {
-            return Err("the log has a leader".into());
+            return Err(HAS_LEADER.into());
         }
         {
             let mut witnessed = self.witnessed.lock();

@@ -7,13 +7,13 @@
 //! log resumes at a term that the clocks give. No term is then used twice, and no such disk passes for the longest log.
 //! With wrong clocks it may, and it then [contests](crate::consensus::starts) its terms, so that nothing is erased.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use blindnotary_trust::GoneWord;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use super::{core::Core, restore};
+use super::{core::Core, peer_requests::HAS_LEADER, restore};
 use crate::{
     consensus::{
         counters,
@@ -22,6 +22,7 @@ use crate::{
     },
     protocol::peer::{PeerReply, PeerRequest, Standing, Testimony},
     raft::types::{LogId, RaftId, Vote},
+    rpc::unexpected,
 };
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -68,6 +69,7 @@ async fn ask_all(core: &Core) -> Option<Heard> {
         if core.raft().is_err() { register.claim(least) } else { register.holding()? }.token
     };
     let asked = join_all(others.into_iter().map(|peer| hear(core, peer, start))).await;
+    let has_leader = asked.iter().any(|reply| reply.as_ref().is_err_and(|why| why.to_string() == HAS_LEADER));
     let own = (core.testimony().await?, core.standing());
     let (mut witnesses, resumed_at): (Vec<_>, Vec<_>) = asked.into_iter().flatten().unzip();
     witnesses.push(own);
@@ -96,7 +98,10 @@ async fn ask_all(core: &Core) -> Option<Heard> {
         return None;
     }
     if !missing.is_empty() {
-        let Some(word) = core.waiting.lock().word_for(&missing) else { return Some(Heard::Missing(missing)) };
+        let Some(word) = core.waiting.lock().word_for(&missing) else {
+            // A witness that has just seen a commit declines, and is not missing.
+            return (!has_leader).then_some(Heard::Missing(missing));
+        };
         give_up(core, &word, &missing);
     }
     // The claims carry each replica's term and the word's, so those that recover together mostly agree on one.
@@ -149,7 +154,11 @@ fn is_from_before(core: &Core, seat: u8) -> bool {
 }
 
 /// A witness's answer, and the term at which the log last resumed as far as it knows.
-async fn hear(core: &Core, peer: Arc<Peer>, start: u64) -> Option<((Testimony, Standing), Option<Claim>)> {
+async fn hear(
+    core: &Core,
+    peer: Arc<Peer>,
+    start: u64,
+) -> io::Result<((Testimony, Standing), Option<Claim>)> {
     // It syncs this start's claim before it answers. One that is only slow must not be reported as missing.
     let falls_silent = async {
         sleep(PATIENCE).await;
@@ -158,10 +167,10 @@ async fn hear(core: &Core, peer: Arc<Peer>, start: u64) -> Option<((Testimony, S
         }
     };
     let reply = tokio::select! {
-        reply = peer.call(PeerRequest::Testify { start }, SLOWEST_TESTIMONY) => reply,
-        () = falls_silent => return None,
+        reply = peer.call(PeerRequest::Testify { start }, SLOWEST_TESTIMONY) => reply?,
+        () = falls_silent => return Err(io::ErrorKind::TimedOut.into()),
     };
-    let Ok(PeerReply::Testified(testimony, standing, _, starts)) = reply else { return None };
+    let PeerReply::Testified(testimony, standing, _, starts) = reply else { return Err(unexpected()) };
     core.peers.register.lock().learn(&starts);
-    Some(((testimony, standing), starts.resumption()))
+    Ok(((testimony, standing), starts.resumption()))
 }

@@ -3,7 +3,7 @@
 use std::fs;
 
 use blindnotary_log::{Backup, BackupError, Replica, back_up, describe};
-use blindnotary_trust::{Entry, Scope};
+use blindnotary_trust::{Entry, Scope, SessionId};
 use testbed::copy_folder;
 
 use crate::{
