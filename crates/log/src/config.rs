@@ -6,10 +6,10 @@ use std::{
 };
 
 use blindnotary_net::{Credentials, disk};
-use blindnotary_trust::{Role, RootKey};
+use blindnotary_trust::{RootKey, Roster};
 use serde::{Deserialize, Serialize};
 
-use crate::{epochs::EpochMemory, error::ReplicaError};
+use crate::{epochs::EpochMemory, error::ReplicaError, keyring::Keyring};
 
 const VERSION: u32 = 1;
 
@@ -62,13 +62,21 @@ impl ReplicaConfig {
 
     /// Loads the credentials, checks that the file fits them, and returns them with their seat.
     pub(crate) fn identify(&self) -> Result<(Credentials, u8), ReplicaError> {
+        self.load_keys().map(|(keyring, seat)| (keyring.newest, seat))
+    }
+
+    /// Like [`identify`](Self::identify), with the keys of earlier rosters too.
+    pub(crate) fn load_keys(&self) -> Result<(Keyring, u8), ReplicaError> {
         let invalid = |why: String| Err(ReplicaError::Config(why));
-        let credentials = Credentials::load(&self.credentials, Role::Replica)?;
-        let certificate = credentials.certificate();
+        let keyring = Keyring::load(&self.credentials)?;
+        let certificate = keyring.newest.certificate();
         let Some(seat) = certificate.seat() else { return invalid("the certificate names no seat".into()) };
         let listed = self.replicas.len();
         let seats = certificate.cluster().replicas;
-        if listed != usize::from(seats) {
+        // The file may be from before a change of seats. The log itself says where the added ones are.
+        if listed <= usize::from(seat)
+            || listed != usize::from(seats) && certificate.roster() == Roster::FOUNDING
+        {
             return invalid(format!("`replicas` lists {listed} addresses, but the log has {seats} seats"));
         }
         for (seat, address) in self.replicas.iter().enumerate() {
@@ -78,6 +86,6 @@ impl ReplicaConfig {
                 return invalid(format!("`replicas` has {address:?} twice"));
             }
         }
-        Ok((credentials, seat))
+        Ok((keyring, seat))
     }
 }

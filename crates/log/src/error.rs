@@ -46,6 +46,9 @@ pub enum ReplicaError {
     /// The log holds a revocation of this replica's key.
     #[error("the root has revoked this replica; enroll a new key for its seat")]
     Revoked,
+    /// The log has passed to a roster without this replica's seat.
+    #[error("the log no longer has this seat, and the replica's key is retired; remove the node")]
+    Unseated,
     /// Another process serves its seat from a copy of the same data folder.
     #[error(
         "another process serves this seat with the same data folder or a copy of it; run a replica on one host only"

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use blindnotary_trust::{
-    Certificate, Entry, KeyCertificate, KeyId, LossCause, LostEntry, PublicKey, Revocation, RootKey, Scope,
-    SessionId,
+    Certificate, Entry, KeyCertificate, KeyId, LossCause, LostEntry, PublicKey, Revocation, RootKey, Roster,
+    Scope, SessionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +74,7 @@ pub(crate) enum Subject {
     TimeReset(u64, u64),
     Loss(LossCause),
     /// By the number of the roster.
-    Reseat(u32),
+    Reseat(Roster),
 }
 
 impl Subject {
@@ -87,7 +87,7 @@ impl Subject {
             Entry::Revocation(revocation) => Self::Revocation(revocation.key, revocation.scope),
             Entry::TimeReset { from_ms, to_ms } => Self::TimeReset(*from_ms, *to_ms),
             Entry::Loss(loss) => Self::Loss(loss.cause),
-            Entry::Reseat(reseat) => Self::Reseat(reseat.roster.number),
+            Entry::Reseat(reseat) => Self::Reseat(reseat.roster),
             Entry::Recovered(recovered) => Self::of(&recovered.lost.original()),
         }
     }
@@ -207,7 +207,7 @@ pub(crate) fn judge<'a, H: History>(
             None => return refuse(Refusal::KeyNotActive),
         },
         Entry::Revocation(revocation) => revocation.verify(root),
-        Entry::Reseat(_) => return refuse(Refusal::NotYours),
+        Entry::Reseat(reseat) => reseat.verify(root),
         Entry::Loss(loss) if loss.from_ms <= loss.to_ms && loss.to_ms <= time_ms => Ok(()),
         Entry::Loss(_) => return refuse(Refusal::OutsideWindow),
         Entry::Recovered(recovered) => {

@@ -23,6 +23,7 @@ mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod judge;
+mod keyring;
 #[cfg(test)]
 mod model;
 pub mod platform;
@@ -45,6 +46,7 @@ pub use config::ReplicaConfig;
 pub use epochs::{EpochMemory, read_epoch, write_epoch};
 pub use error::{LogError, ReplicaError};
 pub use judge::{ID_LEAD, ID_LIFETIME, Refusal};
+pub use keyring::roster_key_file;
 pub use protocol::{
     load::{Load, MAX_DETAIL_LEN, NotaryLoad, Pool, REPORT_INTERVAL, Sampled},
     needs::Needs,

@@ -27,7 +27,10 @@ use tokio::{
 };
 
 use crate::{
-    epochs::{EpochMemory, Greeting, Known},
+    epochs::{
+        EpochMemory, Greeting, Known,
+        rosters::{Rank, rank},
+    },
     platform,
     protocol::{
         message::{Reply, Request},
@@ -187,6 +190,8 @@ struct Connection {
     next: AtomicU64,
     /// The epochs that the replica has been told of on this connection.
     told: Mutex<Known>,
+    /// The same for the rosters.
+    shown: Mutex<Rank>,
     task: AbortHandle,
 }
 
@@ -253,6 +258,7 @@ impl Remote {
 
     pub async fn call(&self, request: &Request, patience: Duration) -> io::Result<Reply> {
         let connection = self.connect().await?;
+        self.epochs.iter().for_each(|epochs| connection.show_roster(epochs));
         let begun = Instant::now();
         let reply = timeout(patience, connection.call(request)).await.unwrap_or_else(|_| {
             // After a partition, a new connection works sooner than TCP's next retransmission.
@@ -334,9 +340,16 @@ impl Remote {
         let (connector, accepts, epochs) =
             (self.connector.clone(), self.accepts.clone(), self.epochs.clone());
         let outcome = async move {
-            let (stream, certificate) =
+            let (mut stream, certificate) =
                 connector.secure(platform::dial(&address.ok_or_else(closed)?).await?).await?;
             if !accepts(&certificate) {
+                // A host that went back to before a change of seats has its retired key again, and may hear of that from nobody else.
+                if let Some(proof) = epochs.as_ref().and_then(|epochs| epochs.rosters().proof())
+                    && certificate.roster() < proof.cosignatures.roster()
+                {
+                    write_frame(&mut stream, &encode(0, &Request::Roster(proof))).await?;
+                    read_frame(&mut stream, MAX_FRAME).await?;
+                }
                 return Err(io::Error::other(format!(
                     "{} is revoked or in another seat",
                     certificate.name()
@@ -404,6 +417,7 @@ impl Connection {
             calls,
             next: AtomicU64::new(0),
             told: Mutex::default(),
+            shown: Mutex::default(),
             task: task.abort_handle(),
         }
     }
@@ -435,6 +449,16 @@ impl Connection {
             told.clone()
         };
         timeout(patience.min(HANDSHAKE_TIME), Box::pin(self.call(&Request::Epochs(known.into())))).await.ok();
+    }
+
+    /// Shows the replica each roster's proof once, ahead of the next request. Nobody waits for the reply.
+    fn show_roster(&self, epochs: &EpochMemory) {
+        let Some(proof) = epochs.rosters().proof() else { return };
+        let (latest, mut shown) = (rank(&proof.cosignatures), self.shown.lock());
+        let frame = || encode(self.next.fetch_add(1, Relaxed), &Request::Roster(proof));
+        if *shown < latest && self.requests.try_send(frame()).is_ok() {
+            *shown = latest;
+        }
     }
 
     fn close(&self) {

@@ -15,7 +15,7 @@ use crate::{
     fleet::{Ending, Fleet, Seat},
     notary::Work,
     promises::{Promise, broken},
-    restores, rollbacks,
+    reseats, restores, rollbacks,
     scenario::{Run, lay_out},
     world::{self, MachineId, add_machine, chance, draw, event, now_ms, pick, wait_ms, world},
 };
@@ -68,6 +68,10 @@ pub enum Case {
     SlowDisks,
     /// Every replica starts while its syncs take seconds.
     SlowStart,
+    /// The log goes from three seats to five or seven and back, and no append waits long.
+    Reseats,
+    /// Any disks are rolled back in an outage, during a change of seats or after it.
+    ReseatRollbacks,
 }
 
 use Case::*;
@@ -86,11 +90,14 @@ impl Case {
         let distance_percent = match self {
             FarStraggler => 100,
             LateSnapshotReply => 25,
-            Rollbacks | Forward => pick(&[0, 0, 10, 100]),
+            Rollbacks | Forward | Reseats | ReseatRollbacks => pick(&[0, 0, 10, 100]),
             _ => 0,
         };
         lay_out(distance_percent, pick(&[0, 3, 20]));
-        let fleet = Fleet::found(&folder, sites, pick(&[0, 2, 10]));
+        let mut fleet = Fleet::found(&folder, sites, pick(&[0, 2, 10]));
+        if matches!(self, Reseats | ReseatRollbacks) {
+            fleet.add_spare_machines();
+        }
         let work = Work { gap_ms: 150, varied: false };
         let mut run = Run::start(fleet, &[0, 1], work);
         run.await_service().await;
@@ -104,6 +111,8 @@ impl Case {
             Restores => restores::play(&mut run).await,
             Rollbacks => rollbacks::play(&mut run).await,
             Forward => rollbacks::go_forward(&mut run).await,
+            Reseats => reseats::under_load(&mut run).await,
+            ReseatRollbacks => reseats::roll_back(&mut run).await,
             Damage => damage::play(&mut run).await,
             Clones => clones::play(&mut run).await,
             SlowDisks => slow_disks(&mut run).await,

@@ -149,13 +149,13 @@ async fn restart(seat: &Seat, ending: Ending, down_ms: u64, meanwhile: impl FnOn
 
 impl Faults {
     pub fn new(fleet: Arc<Fleet>, notaries: Vec<MachineId>) -> Self {
-        Self { unlucky: draw(0..fleet.seats.len()), fleet, notaries, forgetful: Default::default() }
+        Self { unlucky: draw(0..fleet.seats.fewest), fleet, notaries, forgetful: Default::default() }
     }
 
     /// Whether every disk holds all that its replica has acknowledged, as far as the log needs it to.
     pub fn no_disk_is_old(&self) -> bool {
         let mut forgetful = self.forgetful.lock();
-        forgetful.retain(|seat| !self.fleet.seats[usize::from(*seat)].serves());
+        forgetful.retain(|seat| self.fleet.seats.get(usize::from(*seat)).is_some_and(|seat| !seat.serves()));
         forgetful.is_empty()
     }
 
@@ -163,7 +163,7 @@ impl Faults {
     async fn forget(&self, seat: &Seat, ending: Ending, down_ms: u64, lose: impl FnOnce()) {
         let meanwhile = || {
             let others = || self.forgetful.lock().iter().filter(|other| **other != seat.number).count();
-            if self.no_disk_is_old() || others() < self.fleet.seats.len() / 2 {
+            if self.no_disk_is_old() || others() < self.fleet.seats.fewest / 2 {
                 self.forgetful.lock().insert(seat.number);
                 lose();
             }
@@ -236,7 +236,7 @@ impl Faults {
     }
 
     async fn outage(&self) {
-        let seats = &self.fleet.seats;
+        let seats = &self.fleet.seats[..];
         let Ok(_in_hand) = seats.iter().map(|seat| seat.in_hand.try_lock()).collect::<Result<Vec<_>, _>>()
         else {
             return;
@@ -256,6 +256,7 @@ impl Faults {
     }
 
     async fn restore(&self) -> Option<()> {
+        let _root_key = self.fleet.root_key.try_lock().ok()?;
         let seats = self.fleet.shuffled(false);
         let _in_hand: Vec<_> =
             seats.iter().map(|seat| seat.in_hand.try_lock().ok()).collect::<Option<_>>()?;

@@ -13,7 +13,7 @@ use std::{
 
 use blindnotary_log::{Reader, Replica, ReplicaConfig, ReplicaError, State, Status, WallClock};
 use blindnotary_net::Credentials;
-use blindnotary_trust::{Epoch, Role, Root, SecretKey};
+use blindnotary_trust::{Certificate, Epoch, EpochId, Identity, Role, Root, SecretKey};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use testbed::{copy_folder, roll_back_disk};
@@ -22,12 +22,20 @@ use tokio::{sync::Notify, time::timeout};
 use crate::{
     disk::Disk,
     promises::{Promise, broken},
+    rosters::{SITES, Seats},
     world::{self, MachineId, add_machine, chance, draw, event, now_ms, wait_ms, world},
 };
 
 pub struct Fleet {
     pub root: Root,
-    pub seats: Vec<Seat>,
+    pub seating: Mutex<Arc<Root>>,
+    /// Held by whoever signs a restore, or adds or removes a seat.
+    pub root_key: tokio::sync::Mutex<()>,
+    /// Every replica's certificate.
+    pub certified: Mutex<Vec<Certificate>>,
+    /// The last epoch that the root has signed.
+    pub epoch: Mutex<Option<EpochId>>,
+    pub seats: Seats,
     /// The addresses in every notary's configuration.
     pub addresses: Vec<String>,
     folder: PathBuf,
@@ -51,6 +59,10 @@ pub struct Seat {
     backups: Mutex<Vec<PathBuf>>,
     /// Whether another machine may run its data folder, for which it may exit.
     has_twin: Arc<AtomicBool>,
+    /// Whether the latest roster lacks it, for which it may exit.
+    pub is_leaving: Arc<AtomicBool>,
+    /// Whether its machine is out of use, and so doesn't start.
+    pub is_unused: AtomicBool,
 }
 
 /// How a process ends.
@@ -73,13 +85,54 @@ impl Fleet {
         let root =
             Root::new(SecretKey::generate(), "simulated", count).expect("the number of seats is valid");
         let addresses: Vec<_> = (0..count).map(|seat| address(seat, 7000).to_string()).collect();
-        let mut fleet = Self { root, seats: Vec::new(), addresses, folder: folder.into(), epochs: 0.into() };
+        let seating = Arc::new(root.for_roster(root.roster(), count).expect("it is the founding one")).into();
+        let (root_key, certified, epoch) = Default::default();
+        let seats = Seats { all: Vec::new(), in_use: sites.len().into(), fewest: sites.len() };
+        let mut fleet = Self {
+            root,
+            seating,
+            root_key,
+            certified,
+            epoch,
+            seats,
+            addresses,
+            folder: folder.into(),
+            epochs: 0.into(),
+        };
         for (number, &site) in (0..).zip(sites) {
             let config = fleet.enroll(number, 7000);
             blindnotary_log::create(&config).expect("the folder is new");
-            fleet.seats.push(Seat::new(number, format!("replica {number}"), config, site, sync_ms));
+            fleet.seats.all.push(Seat::new(number, format!("replica {number}"), config, site, sync_ms));
         }
         fleet
+    }
+
+    /// Adds the machines that a change of seats may take into use.
+    pub fn add_spare_machines(&mut self) {
+        let sync_ms = world(|world| world.machines[self.seats[0].machine].sync_ms);
+        for (number, site) in (0..).zip(SITES).skip(self.seats.len()) {
+            let folder = self.folder.join("unused");
+            let config = ReplicaConfig::new(folder.clone(), folder, address(number, 7000), Vec::new());
+            self.seats.all.push(Seat::new(number, format!("replica {number}"), config, site, sync_ms));
+        }
+        self.seats.fewest = 3;
+    }
+
+    /// Gives a machine that is out of use a key of the latest roster, and an empty disk.
+    pub fn add(&self, seat: &Seat) {
+        self.replace(seat, false);
+        seat.backups.lock().clear();
+        *seat.has_own_folder.lock() = None;
+        seat.is_unused.store(false, Relaxed);
+    }
+
+    /// A new key for `seat` in the latest roster.
+    pub fn certify(&self, seat: u8) -> Identity {
+        let root = self.seating();
+        let name = format!("replica-{seat}-{}-{}", root.roster().number, now_ms());
+        let identity = root.enroll(&name, Role::Replica, Some(seat)).expect("the name is valid");
+        self.certified.lock().push(identity.certificate().clone());
+        identity
     }
 
     /// A further machine for the seat, with a new key, an empty disk and an address of its own.
@@ -107,11 +160,11 @@ impl Fleet {
     }
 
     fn enroll(&self, seat: u8, port: u16) -> ReplicaConfig {
-        let name = format!("replica-{seat}-{}", now_ms());
-        let folder = self.folder.join(&name);
-        let identity = self.root.enroll(&name, Role::Replica, Some(seat)).expect("the name is valid");
+        let identity = self.certify(seat);
+        let folder = self.folder.join(identity.certificate().name());
         Credentials::from(identity).save(&folder).expect("the folder is new");
-        let mut addresses = self.addresses.clone();
+        let count = self.seating().seats().max(self.seats.in_use.load(Relaxed) as u8);
+        let mut addresses = Vec::from_iter((0..count).map(|seat| address(seat, 7000).to_string()));
         addresses[usize::from(seat)] = address(seat, port).to_string();
         ReplicaConfig::new(folder.clone(), folder.join("data"), address(seat, port), addresses)
     }
@@ -140,9 +193,12 @@ impl Fleet {
         }
         let restore = copies[0].to_restore(world(|world| world.true_time_ms()) + ahead_ms);
         let folders = copies.iter().map(|copy| copy.folder).collect();
-        self.root
+        let epoch = self
+            .seating()
             .sign_restore(self.epochs.fetch_add(1, Relaxed) + 1, restore, folders)
-            .expect("the number is not 0")
+            .expect("the number is not 0");
+        *self.epoch.lock() = Some(epoch.id());
+        epoch
     }
 
     pub fn leader(&self) -> Option<&Seat> {
@@ -199,6 +255,8 @@ impl Seat {
             terminate,
             backups,
             has_twin,
+            is_leaving: Arc::default(),
+            is_unused: false.into(),
         };
         seat.insert_disk();
         *seat.has_own_folder.lock() = None;
@@ -217,6 +275,15 @@ impl Seat {
         self.config.lock().data_dir.clone()
     }
 
+    pub fn credentials(&self) -> PathBuf {
+        self.config.lock().credentials.clone()
+    }
+
+    /// Whether a change of seats has ended it for good.
+    pub fn has_left(&self) -> bool {
+        self.is_unused.load(Relaxed) || self.is_leaving.load(Relaxed) && self.key_files().is_empty()
+    }
+
     pub fn serves(&self) -> bool {
         self.state.lock().is_some_and(State::serves)
     }
@@ -226,6 +293,9 @@ impl Seat {
     }
 
     pub fn start(&self) {
+        if self.is_unused.load(Relaxed) {
+            return;
+        }
         event(format_args!("replica {} starts", self.number));
         let Self { number, machine, .. } = *self;
         let config = self.config.lock().clone();
@@ -234,12 +304,16 @@ impl Seat {
         let clock = WallClock::new(move || {
             world(|world| world.true_time_ms().saturating_add_signed(world.machines[machine].skew_ms))
         });
-        let has_twin = self.has_twin.clone();
+        let (has_twin, is_leaving) = (self.has_twin.clone(), self.is_leaving.clone());
         world::start(machine, async move {
             let ended = async { Replica::open(&config, clock).await?.run(terminate.notified()).await }.await;
             let disk = world(|world| world.machines[machine].disk.clone());
             let yields = matches!(ended, Err(ReplicaError::Twin)) && has_twin.load(Relaxed);
-            if let (Err(error), false) = (ended, yields || disk.borrow().has_stopped()) {
+            // Once it has erased its key, it can't start again.
+            let has_left =
+                matches!(ended, Err(ReplicaError::Unseated | ReplicaError::Revoked | ReplicaError::File(_)))
+                    && is_leaving.load(Relaxed);
+            if let (Err(error), false) = (ended, yields || has_left || disk.borrow().has_stopped()) {
                 broken(Promise::Sound, format_args!("replica {number} exited: {error}"));
             }
             disk.borrow_mut().stop();

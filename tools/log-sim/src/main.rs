@@ -6,6 +6,7 @@
 //! | `faults`, `fleet`, `notary`, `operator` | what happens to the replicas, and what is asked of them |
 //! | `cases` | staged runs, each for one rule that random faults seldom reach |
 //! | `rollbacks` | rolls back any disks, and checks the recovery rule itself |
+//! | `rosters`, `reseats` | change the number of seats, and check that rule across a change |
 //! | `regions`, `pause` | measure receipts across regions, and how long they stop when the leader is lost |
 //! | `promises`, `late_status` | what must hold, and a check of the observer that records it |
 //! | `world`, `network`, `disk`, `system_calls` | the simulated machines |
@@ -29,8 +30,10 @@ mod operator;
 mod pause;
 mod promises;
 mod regions;
+mod reseats;
 mod restores;
 mod rollbacks;
+mod rosters;
 mod scenario;
 mod system_calls;
 mod world;
@@ -125,6 +128,9 @@ struct Choice {
     /// Play this staged case
     #[arg(long)]
     case: Option<Case>,
+    /// Change the number of seats among the faults of every run
+    #[arg(long)]
+    reseats: bool,
 }
 
 /// Where this run's files are.
@@ -147,7 +153,7 @@ fn main() -> Result<()> {
         Command::Replay { seed, log, choice } => {
             simulate(seed, [2, 5, 10][seed as usize % 3], log, async move |folder| match choice.case {
                 Some(case) => case.play(folder).await,
-                None => scenario::random(folder, choice.only).await,
+                None => scenario::random(folder, choice.only, choice.reseats).await,
             })
         }
         Command::Pause { loss, lasts, distance, sync, seed, log } => {

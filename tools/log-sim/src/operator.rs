@@ -33,8 +33,9 @@ impl Fleet {
         let survey = Survey::take(&addresses, self.root.key(), PATIENCE).await;
         (survey.needs().count() == asked.len()).then_some(())?;
         let is_sound = |seat: &u8| {
-            let seat = &self.seats[usize::from(*seat)];
+            let seat = &self.seats.all[usize::from(*seat)];
             *seat.has_own_folder.lock() == Some(true)
+                && !seat.has_left()
                 && !world(|world| world.machines[seat.machine].is_harmed)
         };
         // A word for such a seat would hide that the log doesn't come back by itself.
@@ -44,7 +45,7 @@ impl Fleet {
         event(format_args!("the operator declares seats {:?} gone", gone.seats));
         // Their last batches may hold entries that the log lacks, for which they raise an alarm.
         for &seat in &gone.seats {
-            change(&self.seats[usize::from(seat)], |machine| machine.is_harmed = true);
+            change(&self.seats.all[usize::from(seat)], |machine| machine.is_harmed = true);
         }
         survey.deliver(&self.root.declare_gone(gone)).await.ok().map(drop)
     }
@@ -56,7 +57,7 @@ pub async fn attend(fleet: Arc<Fleet>) {
     loop {
         wait_ms(draw(500..1500)).await;
         if !fleet.seats.iter().any(Seat::serves) {
-            fleet.try_word(&Vec::from_iter(&fleet.seats), None).await;
+            fleet.try_word(&Vec::from_iter(fleet.seats.iter().filter(|seat| !seat.has_left())), None).await;
         }
     }
 }

@@ -169,7 +169,7 @@ impl History {
 
 /// Keeps asking one seat what it does and which trees it holds, past all cuts.
 pub async fn observe(fleet: Arc<Fleet>, seat: usize, history: Arc<Mutex<History>>) {
-    let seat = &fleet.seats[seat];
+    let seat = &fleet.seats.all[seat];
     let mut reader = fleet.reader(seat);
     loop {
         wait_ms(150).await;

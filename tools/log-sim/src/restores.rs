@@ -119,6 +119,9 @@ pub async fn from_the_furthest(fleet: &Fleet, seats: &[&Seat]) {
         }
     }
     let (.., copy) = folders.into_iter().max().expect("a log has seats");
+    // A restore completes any change of seats that has been prepared.
+    fleet.drop_left_seats();
+    let seats = Vec::from_iter(seats.iter().copied().filter(|seat| !seat.has_left()));
     let stragglers = draw(0..=seats.len() / 2);
     let epoch = fleet.sign_restore(&copy, &seats[stragglers..], 0).await;
     for (place, seat) in seats.iter().enumerate() {

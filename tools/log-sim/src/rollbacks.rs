@@ -225,7 +225,7 @@ async fn outage(run: &mut Run) {
 ///
 /// A deposed leader may hold an entry at its index by chance, since its notary sent it again. So only the disks with the
 /// latest term are read. They hold whatever a disk of an earlier term helped to confirm.
-fn held_by<'a>(receipts: &Receipts, disks: impl Iterator<Item = &'a Holdings> + Clone) -> Receipts {
+pub fn held_by<'a>(receipts: &Receipts, disks: impl Iterator<Item = &'a Holdings> + Clone) -> Receipts {
     let term = disks.clone().map(|disk| disk.term).max();
     let is_held = |index: u64, entry: &Entry| {
         disks.clone().any(|disk| Some(disk.term) == term && disk.entries.get(index as usize) == Some(entry))
@@ -262,7 +262,7 @@ async fn check_kept(run: &Run, seat: &Seat, mut held: Receipts) {
     }
 }
 
-async fn read_copy(fleet: &Fleet, seat: &Seat, folder: &Path) -> Holdings {
+pub async fn read_copy(fleet: &Fleet, seat: &Seat, folder: &Path) -> Holdings {
     let copy = seat.data_dir().with_extension("read");
     copy_folder(folder, &copy).expect("the folder can be copied");
     let read = holdings(&copy, fleet.root.key(), seat.number).await;

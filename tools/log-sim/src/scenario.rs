@@ -47,8 +47,8 @@ impl Run {
     pub fn start(fleet: Fleet, sites: &[usize], work: Work) -> Self {
         let fleet = Arc::new(fleet);
         let history = Arc::<Mutex<History>>::default();
-        for (number, seat) in fleet.seats.iter().enumerate() {
-            seat.start();
+        fleet.seats.iter().for_each(|seat| seat.start());
+        for number in 0..fleet.seats.all.len() {
             tokio::spawn(observe(fleet.clone(), number, history.clone()));
         }
         tokio::spawn(operator::attend(fleet.clone()));
@@ -145,13 +145,18 @@ impl Run {
 }
 
 /// Draws a fleet and its faults. Each run has only some kinds of fault, so that rare mixtures get their turn.
-/// With `only`, there is that one fault and no other. Without, some runs are a staged [`Case`].
-pub async fn random(folder: PathBuf, only: Option<Fault>) -> String {
-    if only.is_none() && chance(8) {
+/// With `only`, there is that one fault and no other. Without, some runs are a staged [`Case`]. In some others,
+/// or in all with `reseats`, the number of seats keeps changing while the faults last.
+pub async fn random(folder: PathBuf, only: Option<Fault>, reseats: bool) -> String {
+    let may_be_staged = only.is_none() && !reseats;
+    if may_be_staged && chance(8) {
         return pick(Case::value_variants()).play(folder).await;
     }
-    if only.is_none() && chance(20) {
+    if may_be_staged && chance(20) {
         return Case::Rollbacks.play(folder).await;
+    }
+    if may_be_staged && chance(8) {
+        return Case::ReseatRollbacks.play(folder).await;
     }
     let sites = pick(&[&[0, 1, 2][..], &[0, 0, 1, 1, 2], &[0, 0, 1, 1, 2]]);
     let distance_percent = pick(&[0, 0, 10, 100]);
@@ -161,7 +166,12 @@ pub async fn random(folder: PathBuf, only: Option<Fault>) -> String {
     let sync_ms = pick(&[0, 2, 10, 30]);
     event(format_args!("sites {sites:?}, {distance_percent}% of the distance, {sync_ms} ms a sync"));
     let work = Work { gap_ms: pick(&[150, 400, 1000]), varied: true };
-    let mut run = Run::start(Fleet::found(&folder, sites, sync_ms), &[draw(0..3), draw(0..3)], work);
+    let mut fleet = Fleet::found(&folder, sites, sync_ms);
+    let reseats = only.is_none() && (reseats || chance(20));
+    if reseats {
+        fleet.add_spare_machines();
+    }
+    let mut run = Run::start(fleet, &[draw(0..3), draw(0..3)], work);
 
     let mut kinds: Vec<_> = Fault::value_variants().iter().copied().filter(|_| chance(40)).collect();
     kinds.push(pick(Fault::value_variants()));
@@ -176,6 +186,15 @@ pub async fn random(folder: PathBuf, only: Option<Fault>) -> String {
     let gap_ms = pick(&[1000, 2500, 6000]);
     let end_ms = now_ms() + draw(4000..16_000);
     let mut under_way = JoinSet::new();
+    if reseats {
+        let fleet = run.fleet.clone();
+        under_way.spawn(async move {
+            while now_ms() < end_ms {
+                wait_ms(draw(0..2000)).await;
+                fleet.change_seats(pick(&[3, 3, 5, 7])).await;
+            }
+        });
+    }
     if let Some(fault) = only {
         under_way.spawn(faults.clone().inflict(fault));
     }
@@ -188,7 +207,7 @@ pub async fn random(folder: PathBuf, only: Option<Fault>) -> String {
 
     // Five replicas must find their way back without one of them, whichever state the others are in. They may need the
     // operator's word for that, unless three of them have caught up since their starts.
-    if begun && sites.len() == 5 && faults.no_disk_is_old() && chance(50) {
+    if begun && run.fleet.seats.len() == 5 && faults.no_disk_is_old() && chance(50) {
         let seat = &run.fleet.seats[draw(0..5)];
         seat.stop(Ending::PowerCut).await;
         let needs_word = run.fleet.seats.iter().filter(|seat| seat.has_caught_up()).count() < 3;

@@ -12,7 +12,7 @@ fn simulate(arguments: &[&str]) -> String {
 
 #[test]
 fn no_seed_breaks_a_promise() {
-    assert_eq!(simulate(&["run", "--seeds", "300", "--jobs", "4"]), "300 passed, 0 failed\n");
+    assert_eq!(simulate(&["run", "--seeds", "330", "--jobs", "4"]), "330 passed, 0 failed\n");
 }
 
 #[test]
@@ -97,6 +97,12 @@ fn no_entry_is_lost_while_one_of_its_holders_disks_is_intact() {
     play("two-old-disks");
     play("rollbacks");
     play("forward");
+}
+
+#[test]
+fn the_seats_change_with_no_long_pause_and_no_rollback_across_that_loses_an_entry() {
+    play("reseats");
+    play("reseat-rollbacks");
 }
 
 #[test]

@@ -225,6 +225,33 @@ impl Cluster {
         })
     }
 
+    /// Enrolls the replica `name` in `seat`, at a new address, and starts it.
+    pub fn add_replica(&mut self, name: &str, seat: u8) -> io::Result<()> {
+        let (addr, http) = (crate::free_address(), crate::free_address());
+        let flags = format!(
+            "enroll --dir . --role replica --name {name} --seat {seat} --addr {addr} --listen {addr} --http {http}"
+        );
+        let enrolled = self.command().args(flags.split(' ')).output()?;
+        if !enrolled.status.success() {
+            return Err(io::Error::other(String::from_utf8_lossy(&enrolled.stderr)));
+        }
+        let folder = self.path("nodes").join(name);
+        let [binary, config] =
+            [&self.binary, &folder.join("node.toml")].map(|path| path.display().to_string());
+        let node = Node {
+            name: name.into(),
+            role: "replica".into(),
+            addr,
+            http,
+            pid: 0,
+            data_dir: folder.join("data"),
+            log: folder.with_extension("log"),
+            argv: vec![binary, "replica".into(), "--config".into(), config],
+        };
+        self.nodes.push(Slot { node, state: State::Down });
+        self.restart(name)
+    }
+
     /// Starts every node again, and waits until all are ready.
     pub fn restart_all(&mut self) -> io::Result<()> {
         let names: Vec<_> = self.nodes().map(|node| node.name.clone()).collect();

@@ -109,10 +109,20 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         }
         (Role::Replica, Some(seat), addr) => {
             let seats = &authority.fleet.replicas;
-            let Some(present) = seats.get(usize::from(seat)) else {
-                return Err(Failure::usage(format!("this log's seats are 0 to {}", seats.len() - 1)));
-            };
-            Member::Replica { seat, placement: place(addr.unwrap_or_else(|| present.clone())) }
+            if seat >= authority.root().seats() {
+                let last = authority.root().seats() - 1;
+                return Err(Failure::usage(format!(
+                    "this log's seats are 0 to {last}; `log seats` adds more"
+                )));
+            }
+            if usize::from(seat) > seats.len() {
+                return Err(Failure::usage(format!("enroll seat {} first", seats.len())));
+            }
+            let addr = addr.or_else(|| seats.get(usize::from(seat)).cloned());
+            Member::Replica {
+                seat,
+                placement: place(addr.ok_or_else(|| Failure::usage("a new seat needs --addr"))?),
+            }
         }
         (Role::Registrar, None, Some(addr)) if args.data_dir.is_none() => Member::Registrar(place(addr)),
         (Role::Operator, None, None) if !placed => Member::Operator,

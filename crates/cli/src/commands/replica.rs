@@ -90,7 +90,7 @@ fn failure(error: ReplicaError) -> Failure {
         ReplicaError::Listen(..) => "listen",
         ReplicaError::Folder(..) | ReplicaError::Damaged(..) | ReplicaError::Storage(_) => "storage",
         ReplicaError::Epoch(_) => "epoch",
-        ReplicaError::Revoked => "revoked",
+        ReplicaError::Revoked | ReplicaError::Unseated => "revoked",
         ReplicaError::Twin => "twin",
     };
     Failure::local(kind, error)

@@ -54,7 +54,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         crate::block_on(check_stopped(&fleet.replicas, &seen))?;
     }
     let number = next_number(seen.highest_number(), &copy, args.abandon)?;
-    let quorum = authority.root().cluster().quorum();
+    let quorum = usize::from(authority.root().seats()) / 2 + 1;
     if folders.len() < quorum {
         return Err(Failure::usage(format!(
             "an epoch needs at least {quorum} folders, and those files describe {}; run `replica --describe` on every seat",

@@ -7,6 +7,7 @@
 //! operator/  issuer/      credentials
 //! certificates/NAME.cert  every certificate issued; a second key of that name is NAME+ID.cert
 //! epochs/NUMBER.toml      every restore of the log that was signed
+//! rosters/NUMBER/         the keys and the record of each change of seats
 //! nodes/NAME/             credentials and node.toml, to be moved to the node's host
 //! ```
 
@@ -136,18 +137,19 @@ impl Authority {
             let reason = "the root key is not here; name it with --root-key";
             return Err(FileError::at(&key_path)(reason).into());
         }
-        let seats = fleet.replicas.len().try_into().unwrap_or(0);
-        let root = Root::new(disk::read_key(&key_path)?, &fleet.name, seats)
+        let first = Credentials::read_certificate(&record(&fleet, FleetDir::OPERATOR))?;
+        let root = Root::new(disk::read_key(&key_path)?, &fleet.name, first.cluster().replicas)
             .map_err(FileError::at(&location.dir.join(FleetDir::FILE)))?;
         if root.key() != fleet.root {
             return Err(FileError::at(&key_path)("this is the root key of another fleet").into());
         }
         // Certificates that disagreed about the number of seats would split the log's quorum.
-        let first = Credentials::read_certificate(&record(&fleet, FleetDir::OPERATOR))?;
-        if first.cluster() != root.cluster() {
-            let reason = "the fleet's name and its number of replicas can't change after init";
+        let (roster, seats) = super::rosters::latest(&fleet);
+        let Some(root) = root.for_roster(roster, seats).ok().filter(|root| root.cluster() == first.cluster())
+        else {
+            let reason = "the fleet's name can't change after init, and only `log seats` changes its number of replicas";
             return Err(FileError::at(&location.dir.join(FleetDir::FILE))(reason).into());
-        }
+        };
         Ok(Self { fleet, root, _lock })
     }
 
@@ -211,8 +213,9 @@ impl Authority {
                 {
                     return Err(Failure::usage(format!("another seat is already at {}", at.addr)));
                 }
-                if let Some(addr) = fleet.replicas.get_mut(usize::from(seat)) {
-                    addr.clone_from(&at.addr);
+                match fleet.replicas.get_mut(usize::from(seat)) {
+                    Some(addr) => addr.clone_from(&at.addr),
+                    None => fleet.replicas.push(at.addr.clone()),
                 }
                 let mut config =
                     ReplicaConfig::new(".".into(), at.data_dir.clone(), at.listen(), fleet.replicas.clone());

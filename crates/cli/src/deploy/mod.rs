@@ -2,6 +2,7 @@
 
 pub mod authority;
 pub mod local;
+pub mod rosters;
 
 use std::fs::File;
 use std::net::IpAddr;

@@ -4,6 +4,7 @@ pub(crate) mod gone;
 mod lost;
 pub(crate) mod reader;
 mod route;
+mod seats;
 mod tracker;
 
 use std::{sync::Arc, time::Duration};
@@ -293,9 +294,12 @@ impl LogClient {
         is_valid
     }
 
-    /// A stolen key could greet in the latest epoch, and fetch its receipts from hosts of an earlier one.
+    /// A stolen key could greet in the latest epoch, and fetch its receipts from hosts of an earlier one. And hosts
+    /// whose disks have all gone back would sign with the keys of a roster that has ended.
     fn is_current(&self, receipt: &Receipt) -> bool {
-        receipt.cosignatures.origin.epoch() >= self.0.tracker.epochs.latest_number()
+        let (epochs, signers) = (&self.0.tracker.epochs, &receipt.cosignatures);
+        epochs.rosters().note(&receipt.checkpoint, signers);
+        signers.origin.epoch() >= epochs.latest_number() && signers.roster().number >= epochs.seats().roster
     }
 
     /// While a far leader works on a session's append, asks a near follower for the same receipt. That spares the
@@ -357,7 +361,10 @@ impl LogClient {
                 pause = LONGEST_RETRY.min(2 * pause);
             }
         };
-        timeout_at(deadline, attempts).await.unwrap_or_else(|_| {
+        let outcome = timeout_at(deadline, attempts).await;
+        // Nobody relies on a roster's first receipt before a restart would remember that roster.
+        timeout_at(deadline, tracker.epochs.rosters().save()).await.ok();
+        outcome.unwrap_or_else(|_| {
             let why = trouble.unwrap_or_else(|| "the leader didn't answer in time".into());
             Err(if self.is_reachable() { LogError::Unavailable(why) } else { self.lost() })
         })

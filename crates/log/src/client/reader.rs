@@ -99,7 +99,8 @@ impl Reader {
         let epochs = fleet.into();
         let open = async |address: &String| {
             let reader = Self::new(address, &epochs);
-            let (head, _) = reader.heads().await?;
+            let (head, signed) = reader.heads().await?;
+            signed.inspect(|signed| epochs.rosters().note(&signed.checkpoint, &signed.cosignatures));
             Ok::<_, LogError>((reader.status().await?, reader.certificate().await?, reader, head.size))
         };
         let mut answers: FuturesUnordered<_> = addresses.iter().map(open).collect();
@@ -107,8 +108,14 @@ impl Reader {
         let (mut heard, mut failures) = (Vec::new(), String::new());
         let is_quorum = |heard: &[(Status, Certificate, Self, u64)], only_current: bool| {
             let counted = heard.iter().filter(|(status, ..)| !only_current || status.state.is_current());
-            let seats: BTreeSet<_> = counted.map(|(_, replica, ..)| replica.seat()).collect();
-            heard.first().is_some_and(|(_, replica, ..)| seats.len() >= replica.cluster().quorum())
+            // A replica may show the key of a roster that has yet to begin.
+            let founded = heard.iter().map(|(status, replica, ..)| match replica.roster().number {
+                0 => replica.cluster().replicas,
+                _ => status.members.len() as u8,
+            });
+            let count = Some(epochs.seats().count).filter(|count| *count > 0).or(founded.max()).unwrap_or(0);
+            let seats: BTreeSet<_> = counted.filter_map(|(_, replica, ..)| replica.seat()).collect();
+            seats.range(..count).count() > usize::from(count) / 2
         };
         while let Some(answer) = answers.next().await {
             match answer {
@@ -175,6 +182,14 @@ impl Reader {
         }
         match self.ask(Request::Needs).await? {
             Reply::Needs(needs) => Ok(needs),
+            _ => Err(self.failed(unexpected())),
+        }
+    }
+
+    /// Whether the replica knows that its roster has begun, and no key of an earlier one is left in its folder.
+    pub async fn has_erased(&self) -> Result<bool, LogError> {
+        match self.ask(Request::HasErased).await? {
+            Reply::Count(count) => Ok(count == 1),
             _ => Err(self.failed(unexpected())),
         }
     }

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     counters,
     lineage::{Lineage, Outsider},
+    reach::{OwnReach, Reach},
     starts::{Register, Starts},
 };
 use crate::{
@@ -27,7 +28,10 @@ use crate::{
         peer::{Health, Hello, PeerReply, PeerRequest, RaftRequest},
         status::Seat,
     },
-    raft::types::{Members, RaftId, Vote},
+    raft::{
+        plan::{self, Plan},
+        types::{Members, RaftId, Vote},
+    },
     replica::clock::WallClock,
     rpc::{Remote, unexpected},
     store::{folder::Folder, ledger::Ledger},
@@ -47,6 +51,7 @@ pub(crate) struct Peers {
     /// Whether it has heard that a restore by release 0.4.0 has ended its history.
     is_superseded: bool,
     pub register: Arc<Mutex<Register>>,
+    pub reach: Arc<OwnReach>,
     connector: Connector,
     /// The configuration file's address for each seat.
     configured: Vec<String>,
@@ -80,8 +85,9 @@ struct Heard {
 pub(crate) struct Peer {
     pub id: RaftId,
     remote: Remote,
-    /// This replica's own, as are the next two.
+    /// This replica's own, as are the next three.
     lineage: Lineage,
+    reach: Arc<OwnReach>,
     register: Arc<Mutex<Register>>,
     clock: WallClock,
     /// When it last said that it has another.
@@ -109,7 +115,10 @@ impl Peer {
             _ if self.lineage == Lineage::Founded => return Request::Peer(request),
             _ => Starts::default(),
         };
-        Request::Introduced(self.lineage.clone(), starts, request)
+        match request.bears_on_quorum().then(|| self.reach.now()).filter(|reach| *reach != Reach::default()) {
+            Some(reach) => Request::Reseated(reach, self.lineage.clone(), starts, request),
+            None => Request::Introduced(self.lineage.clone(), starts, request),
+        }
     }
 
     /// Asks for its [`Hello`], which also measures the way to it.
@@ -168,6 +177,10 @@ impl Peer {
                     self.register.lock().learn(&starts);
                     Err(io::Error::other("it knows of a start that this replica had missed"))
                 }
+                PeerReply::Roster(proof) => {
+                    self.reach.epochs.rosters().note(&proof.checkpoint, &proof.cosignatures);
+                    Err(io::Error::other("it knows of a change of seats that this replica had missed"))
+                }
                 PeerReply::Stranger => {
                     self.remote.move_on();
                     Err(io::Error::other("another data folder answers at its address"))
@@ -195,6 +208,7 @@ impl Peers {
             own: folder.id,
             lineage: folder.lineage.clone(),
             epoch: folder.epoch().cloned(),
+            reach: Arc::new(OwnReach::new(epochs.clone())),
             epochs,
             is_superseded: folder.is_superseded,
             register: Arc::new(Mutex::new(Register::new(folder.id, folder.starts.clone(), last_term))),
@@ -233,6 +247,7 @@ impl Peers {
             remote,
             lineage: self.lineage.clone(),
             register: self.register.clone(),
+            reach: self.reach.clone(),
             clock: self.clock.clone(),
             outsider: Mutex::default(),
         }
@@ -251,12 +266,14 @@ impl Peers {
         self.peer(id, remote)
     }
 
-    /// Every member outside this replica's seat; with no membership yet, every other seat.
+    /// Every member outside this replica's seat, and any seat that its members have missed. With no members yet, every
+    /// other seat.
     pub fn others(&self) -> Vec<Arc<Peer>> {
         let mut ids: Vec<_> = self.known.lock().members.nodes().map(|(id, _)| *id).collect();
-        if ids.is_empty() {
-            ids.extend((0..self.configured.len() as u8).map(RaftId::founder));
-        }
+        let seats =
+            self.epochs.seats().count.max(if ids.is_empty() { self.configured.len() as u8 } else { 0 });
+        let unknown = Vec::from_iter((0..seats).filter(|seat| ids.iter().all(|id| id.seat() != *seat)));
+        ids.extend(unknown.into_iter().map(RaftId::founder));
         ids.into_iter().filter(|id| id.seat() != self.own.seat()).map(|id| self.shared(id)).collect()
     }
 
@@ -286,8 +303,11 @@ impl Peers {
     }
 
     pub fn learn_members(&self, members: &Members) {
+        // A roster that went on after all its disks had forgotten its successor has the later terms.
+        let begun = self.epochs.seats().roster;
+        let rank = |members: &Members| (Plan::of(members).seats.roster.min(begun), *members.log_id());
         let known = &mut *self.known.lock();
-        if members.log_id() > known.members.log_id() {
+        if rank(members) > rank(&known.members) {
             known.links.retain(|id, _| members.get_node(id) == known.members.get_node(id));
             known.heard.retain(|id, heard| members.get_node(id).is_some() || heard.at.elapsed() < ALIVE);
             known.members = members.clone();
@@ -408,7 +428,7 @@ impl Peers {
     /// Every seat, given this replica's `own` health.
     pub fn seats(&self, own: &Health) -> Vec<Seat> {
         let members = self.members();
-        let seat = |(seat, configured): (usize, &String)| {
+        let seat = |seat: usize| {
             let holder = members.voter_ids().find(|id| usize::from(id.seat()) == seat);
             // The membership's address may be from before a restore or a move.
             let address = holder.filter(|id| *id != self.own).and_then(|id| {
@@ -417,8 +437,12 @@ impl Peers {
             });
             let health =
                 holder.and_then(|id| if id == self.own { Some(own.clone()) } else { self.health(id) });
-            Seat::new(address.unwrap_or_else(|| configured.clone()), health.as_ref())
+            Seat::new(
+                address.or_else(|| self.configured.get(seat).cloned()).unwrap_or_default(),
+                health.as_ref(),
+            )
         };
-        self.configured.iter().enumerate().map(seat).collect()
+        let count = Some(plan::seat_count(&members).into()).filter(|count| *count > 0);
+        (0..count.unwrap_or(self.configured.len())).map(seat).collect()
     }
 }

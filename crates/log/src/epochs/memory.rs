@@ -11,8 +11,9 @@ use tokio::sync::{Mutex, watch};
 use super::{
     files,
     known::{Ended, Known},
+    rosters::{RosterMemory, rank},
 };
-use crate::platform::blocking;
+use crate::{platform::blocking, raft::plan::Seats};
 
 /// The epochs of one fleet's log that a program has seen. It follows no replica of an earlier one. Clones share it.
 ///
@@ -28,6 +29,7 @@ struct Inner {
     highest: parking_lot::Mutex<u32>,
     /// What each place has been given. Held until what was learned is on the disk.
     written: Arc<Mutex<Known>>,
+    rosters: RosterMemory,
 }
 
 impl From<RootKey> for EpochMemory {
@@ -51,7 +53,8 @@ impl EpochMemory {
         // A rival counts only beside an epoch that has begun.
         records.sort_by_key(|record| !record.has_begun());
         let (known, highest, written) = Default::default();
-        let memory = Self(Arc::new(Inner { root, places, known, highest, written }));
+        let rosters = RosterMemory::open(root, places.clone());
+        let memory = Self(Arc::new(Inner { root, places, known, highest, written, rosters }));
         memory.take(&records);
         // Otherwise a place is new or has gone back, and must be able to stand in for the others later.
         let known = memory.known();
@@ -94,6 +97,19 @@ impl EpochMemory {
     /// Writes down a record that was signed or adopted, so that its number counts as used. It ends no epoch.
     pub fn keep_signed(&self, epoch: &Epoch) {
         self.keep(&PledgedEpoch::new(epoch.clone(), Vec::new()));
+    }
+
+    /// The latest roster that is known to have begun. A restore names its own, and ends those of earlier epochs.
+    pub(crate) fn seats(&self) -> Seats {
+        let known = self.0.known.borrow();
+        let restored = known.latest.as_ref().map(|it| Seats::new(it.epoch.roster.number, it.epoch.seats));
+        let proof = self.0.rosters.proof().filter(|proof| rank(&proof.cosignatures).0 >= known.number());
+        let signed = proof.and_then(|proof| Some(Seats::of(&proof.cosignatures.first()?.replica)));
+        restored.max(signed).unwrap_or_default()
+    }
+
+    pub(crate) fn rosters(&self) -> &RosterMemory {
+        &self.0.rosters
     }
 
     pub(crate) fn known(&self) -> Known {

@@ -6,6 +6,7 @@
 pub(crate) mod files;
 mod known;
 mod memory;
+pub(crate) mod rosters;
 #[cfg(test)]
 mod tests;
 

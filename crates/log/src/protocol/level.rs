@@ -15,5 +15,7 @@ pub(crate) const KEY_DIGESTS: u8 = 5;
 pub(crate) const POLLS: u8 = 5;
 /// From this level on, a replica judges a checkpoint that a caller has had a receipt under.
 pub(crate) const CONFIRMED: u8 = 5;
+/// From this level on, a replica can take part in a change of seats.
+pub(crate) const ROSTERS: u8 = 5;
 /// This release's level.
 pub(crate) const CURRENT: u8 = 5;

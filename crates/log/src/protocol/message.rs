@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use blindnotary_trust::{
-    Certificate, Checkpoint, Digest, Entry, GoneWord, KeyCertificate, KeyId, Receipt, SessionId, Signature,
+    Certificate, Checkpoint, Digest, Entry, GoneWord, KeyCertificate, KeyId, Receipt, Reseat, SessionId,
+    Signature,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +20,7 @@ use super::{
     status::{self, Signed, Status},
 };
 use crate::{
-    consensus::{lineage::Lineage, starts::Starts},
+    consensus::{lineage::Lineage, reach::Reach, starts::Starts},
     epochs::{Greeting, Known},
     judge::Refusal,
     store::ledger::queries::Listing,
@@ -95,6 +96,14 @@ pub(crate) enum Request {
     Confirmed(Box<Signed>),
     /// What a backup needs besides the entries.
     RestorePoint,
+    /// [`Self::Introduced`] in a log whose seats have changed, for a request that bears on a quorum.
+    Reseated(Reach, Lineage, Starts, PeerRequest),
+    /// Shows a replica that the roster which signed this has begun.
+    Roster(Arc<Signed>),
+    /// Has the leader change the log's seats. It is repeated until that is done.
+    Reseat(Box<Reseat>),
+    /// Whether the replica's disk is rid of the keys of former rosters: 1 or 0.
+    HasErased,
 }
 
 impl Request {
@@ -107,6 +116,7 @@ impl Request {
             Self::KeyDigests => level::KEY_DIGESTS,
             Self::Poll(_) => level::POLLS,
             Self::Confirmed(_) => level::CONFIRMED,
+            Self::Reseated(..) | Self::Roster(_) | Self::Reseat(_) | Self::HasErased => level::ROSTERS,
             _ => level::OLDEST,
         }
     }

@@ -42,6 +42,8 @@ pub(crate) enum PeerRequest {
     Leaves(u64),
     /// Asks for [`PeerReply::Testified`] on behalf of one start of the sender.
     Testify { start: u64 },
+    /// [`Self::Cosign`] with the key of this roster, once the replica knows the change to it to be committed.
+    CosignIn(u32, Checkpoint),
 }
 
 impl PeerRequest {
@@ -112,6 +114,8 @@ pub(crate) enum PeerReply {
     Behind(Starts),
     /// What release 0.4.0 answers a replica of the same lineage, once it has heard of another that it takes to be later.
     Superseded(Lineage),
+    /// The request was not acted on, since its sender has missed the roster that signed this.
+    Roster(Signed),
 }
 
 impl PeerReply {

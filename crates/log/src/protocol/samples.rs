@@ -37,7 +37,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
     let members = BTreeMap::from([
         (a, Member::default()),
         (b, Member::default()),
-        (c, Member { address: Some("c:7".into()) }),
+        (c, Member { address: Some("c:7".into()), ..Member::default() }),
     ]);
     let membership = Membership::new(vec![BTreeSet::from([a, b]), BTreeSet::from([a, c])], members).unwrap();
     let members = Members::new(Some(id(9)), membership.clone());

@@ -6,6 +6,7 @@ use blindnotary_trust::{Entry, KeyCertificate, KeyId};
 use openraft::alias;
 use serde::{Deserialize, Serialize};
 
+use super::plan::Plan;
 use crate::{judge::Refusal, signatures::Checks};
 
 openraft::declare_raft_types!(
@@ -70,9 +71,40 @@ impl fmt::Display for RaftId {
 
 /// What the membership says about a replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "MemberForm", into = "MemberForm")]
 pub(crate) struct Member {
     /// The address that it gave when it joined. Founders are found through the configuration file alone.
     pub address: Option<String>,
+    /// The log's plan. Every member has it, so that it outlasts any of them.
+    pub plan: Plan,
+}
+
+/// The first two are the optional address that releases up to 0.4.0 know.
+#[derive(Serialize, Deserialize)]
+enum MemberForm {
+    Founder,
+    Joined(String),
+    Planned(Option<String>, Plan),
+}
+
+impl From<Member> for MemberForm {
+    fn from(Member { address, plan }: Member) -> Self {
+        if plan == Plan::default() {
+            address.map_or(Self::Founder, Self::Joined)
+        } else {
+            Self::Planned(address, plan)
+        }
+    }
+}
+
+impl From<MemberForm> for Member {
+    fn from(form: MemberForm) -> Self {
+        match form {
+            MemberForm::Founder => Self::default(),
+            MemberForm::Joined(address) => Self { address: Some(address), ..Self::default() },
+            MemberForm::Planned(address, plan) => Self { address, plan },
+        }
+    }
 }
 
 /// One Raft entry: the median of the replicas' clocks, and any number of entries to judge.

@@ -33,6 +33,10 @@ pub(super) struct Checkpoints {
     disputed: AtomicU64,
 }
 
+fn covers(signed: &Signed, roster: u32, size: u64) -> bool {
+    signed.cosignatures.roster().number >= roster && signed.checkpoint.size >= size
+}
+
 impl Checkpoints {
     pub fn latest(&self) -> Option<Signed> {
         self.latest.borrow().as_deref().cloned()
@@ -42,10 +46,17 @@ impl Checkpoints {
         self.latest.borrow().as_ref().map(|signed| signed.checkpoint.size)
     }
 
+    /// Whether this roster, or a later one, has signed at least `size` entries.
+    pub fn cover(&self, roster: u32, size: u64) -> bool {
+        self.latest.borrow().as_ref().is_some_and(|signed| covers(signed, roster, size))
+    }
+
     /// Takes a checkpoint that a quorum has signed and that fits this replica's tree, if it is newer than the last.
     pub fn publish(&self, signed: Signed) {
         self.latest.send_if_modified(|last| {
-            let newer = last.as_ref().is_none_or(|last| last.checkpoint.size < signed.checkpoint.size);
+            let includes =
+                |one, other: &Signed| covers(one, other.cosignatures.roster().number, other.checkpoint.size);
+            let newer = last.as_ref().is_none_or(|last| includes(&signed, last) && !includes(last, &signed));
             if newer {
                 *last = Some(Arc::new(signed));
             }
@@ -57,16 +68,15 @@ impl Checkpoints {
     /// whose signature shows that this replica has the entries.
     pub fn add(&self, tree: Tree, cosignature: Cosignature, own: u8, revocations: &[Revocation]) {
         let Some(seat) = cosignature.replica.seat() else { return };
-        let (origin, checkpoint) = tree;
+        let ((origin, checkpoint), roster) = (tree, cosignature.replica.roster());
         let mut waiting = self.waiting.lock();
         let of_seat = waiting.entry(seat).or_default();
         of_seat.push_front((tree, cosignature));
         of_seat.truncate(KEPT);
         let signature = |seat: &u8| {
-            waiting
-                .get(seat)?
-                .iter()
-                .find_map(|(signed, cosignature)| (*signed == tree).then_some(cosignature))
+            waiting.get(seat)?.iter().find_map(|(signed, cosignature)| {
+                (*signed == tree && cosignature.replica.roster() == roster).then_some(cosignature)
+            })
         };
         let usable = |cosignature: &&Cosignature| {
             !bars(revocations, cosignature.replica.key(), checkpoint.size.saturating_sub(1))

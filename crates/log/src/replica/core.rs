@@ -35,13 +35,17 @@ use crate::{
     },
     epochs::EpochMemory,
     error::ReplicaError,
+    keyring::Keyring,
     protocol::{
         level,
         message::Obstacle,
         peer::{Health, Standing, Testimony},
         status::{Seat, State, Status},
     },
-    raft::types::{LogId, RaftId, Types, Vote},
+    raft::{
+        plan::{self, Plan},
+        types::{LogId, Members, RaftId, Types, Vote},
+    },
     store::{
         files::damage,
         folder::{Flaw, Folder},
@@ -70,6 +74,8 @@ pub(super) enum Halt {
     Exit(ReplicaError),
     /// What its data folder holds must not be used.
     Flawed(Flaw, String),
+    /// Its log went on from before a change of seats. It sets that aside, and keeps its Raft id.
+    Rewind,
     /// Another process has claimed its Raft id, or it has heard of an epoch. It recovers anew, if it can.
     Superseded,
     /// It starts again with this lineage, and under a new Raft id if it `renames`.
@@ -94,7 +100,9 @@ pub(super) struct Core {
     pub former_id: OnceLock<RaftId>,
     /// The record of the epoch that its folder is in, which is fixed while it runs. Epoch 0 has none.
     pub epoch: Option<Epoch>,
+    /// The newest key on its `keyring`.
     pub credentials: Credentials,
+    pub keyring: Arc<Keyring>,
     pub clock: WallClock,
     pub ledger: Arc<Ledger>,
     pub peers: Arc<Peers>,
@@ -128,7 +136,7 @@ pub(super) struct Core {
 
 impl Core {
     pub fn new(
-        credentials: Credentials,
+        keyring: Keyring,
         addresses: Vec<String>,
         (folder, epochs): (&Folder, EpochMemory),
         found: Testimony,
@@ -136,6 +144,7 @@ impl Core {
         clock: WallClock,
         metrics: Arc<Metrics>,
     ) -> Self {
+        let credentials = keyring.newest.clone();
         let connector = credentials.connector(Role::Replica);
         let peers = Peers::new(folder, epochs, connector, addresses, clock.clone());
         peers.learn_members(&found.members);
@@ -145,6 +154,7 @@ impl Core {
             former_id: OnceLock::new(),
             epoch: folder.epoch().cloned(),
             credentials,
+            keyring: Arc::new(keyring),
             clock,
             ledger: folder.ledger.clone(),
             peers: Arc::new(peers),
@@ -212,8 +222,23 @@ impl Core {
             .unwrap_or_default()
     }
 
+    /// The members by its own log, committed or not.
+    pub fn members(&self) -> Arc<Members> {
+        self.inspect(|raft| raft.membership_config.clone())
+            .unwrap_or_else(|| self.found.members.clone().into())
+    }
+
+    /// The number of the roster that signs what it has applied.
+    pub fn signing_roster(&self) -> u32 {
+        Plan::of(&self.progress.borrow().members).seats.roster
+    }
+
+    /// A majority of the seats. Raft counts its votes by itself.
     pub fn quorum(&self) -> usize {
-        self.credentials.certificate().cluster().quorum()
+        let counts =
+            [plan::seat_count(&self.progress.borrow().members), plan::seat_count(&self.found.members)];
+        let seats = counts.into_iter().find(|count| *count > 0);
+        usize::from(seats.unwrap_or(self.credentials.certificate().cluster().replicas)) / 2 + 1
     }
 
     /// The round trip to a quorum, if it is long enough to be worth overlapping.
@@ -253,6 +278,8 @@ impl Core {
         };
         let halting = self.fitness.lock().unsigned
             || at.is_some_and(|at| at.elapsed() > self.tempo.stretch(LEADER_FRESH));
+        let can_sign =
+            self.keyring.key(self.signing_roster().max(self.peers.epochs.seats().roster)).is_some();
         let state = self.inspect(|raft| match raft.state {
             _ if !fresh => State::Stalled,
             _ if self.is_leaving.load(SeqCst) => State::Lagging,
@@ -264,6 +291,7 @@ impl Core {
             _ if !raft.membership_config.get_joint_config().iter().all(|set| set.contains(&self.id)) => {
                 State::Learner
             }
+            _ if !can_sign => State::Learner,
             _ if lagging => State::Lagging,
             _ => State::Follower,
         });

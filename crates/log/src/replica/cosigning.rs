@@ -6,6 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_net::Credentials;
 use blindnotary_trust::{Checkpoint, Cosignature, Receipt};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
@@ -25,6 +26,7 @@ use crate::{
         peer::{PeerReply, PeerRequest},
         status::Signed,
     },
+    raft::plan::Plan,
 };
 
 /// Rounds under way at once when the quorum is far. Nearby, one at a time saves signatures and costs little.
@@ -55,9 +57,10 @@ impl Signer {
             let head = progress.borrow_and_update().head.checkpoint;
             let room = rounds.is_empty()
                 || head.size > asked && rounds.len() < FAR_ROUNDS && core.far_quorum().is_some();
-            if room && core.checkpoints.size() < Some(head.size) && core.is_elected() {
+            let roster = core.signing_roster();
+            if room && !core.checkpoints.cover(roster, head.size) && core.is_elected() {
                 asked = head.size;
-                rounds.push(self.canvass(head));
+                rounds.push(self.canvass(roster, head));
             }
             tokio::select! {
                 Some(signed) = rounds.next() => if !signed { sleep(Duration::from_millis(20)).await },
@@ -67,16 +70,19 @@ impl Signer {
     }
 
     /// Asks every other replica to sign `head`. Returns as soon as a quorum has, or `false` once all have answered.
-    async fn canvass(&self, head: Checkpoint) -> bool {
+    async fn canvass(&self, roster: u32, head: Checkpoint) -> bool {
         let core = &self.core;
         if !core.rollback.is_ruled_out().await {
             return false;
         }
         let Some(origin) = origin::of_tree(core, head.size).await else { return false };
-        let ask = |peer: Arc<Peer>| async move { peer.call(PeerRequest::Cosign(head), PATIENCE).await };
+        let Ok(key) = self.key(roster) else { return false };
+        let request =
+            || if roster == 0 { PeerRequest::Cosign(head) } else { PeerRequest::CosignIn(roster, head) };
+        let ask = |peer: Arc<Peer>| async move { peer.call(request(), PATIENCE).await };
         let mut replies: FuturesUnordered<_> = core.peers.others().into_iter().map(ask).collect();
-        self.sign((origin, head), core.far_quorum().is_some());
-        while core.checkpoints.size() < Some(head.size) {
+        self.sign(&key, (origin, head), core.far_quorum().is_some());
+        while !core.checkpoints.cover(roster, head.size) {
             match replies.next().await {
                 Some(Ok(PeerReply::Cosigned(cosignature))) => self.take((origin, head), cosignature),
                 Some(Err(error)) if error.to_string() == DIFFERS => core.checkpoints.dispute(head.size),
@@ -87,14 +93,23 @@ impl Signer {
         true
     }
 
-    /// Signs `checkpoint` once this replica has itself applied that many entries, if its own tree agrees.
-    pub async fn cosign(&self, checkpoint: Checkpoint) -> Result<Cosignature, String> {
+    /// Its key in `roster`, unless a later one has begun.
+    fn key(&self, roster: u32) -> Result<Credentials, &'static str> {
+        let key = self.core.keyring.key(roster).filter(|_| roster >= self.core.peers.epochs.seats().roster);
+        key.ok_or("it doesn't sign for that roster")
+    }
+
+    /// Signs `checkpoint` for `roster` once this replica has itself applied that many entries, if its own tree agrees.
+    pub async fn cosign(&self, roster: u32, checkpoint: Checkpoint) -> Result<Cosignature, String> {
         let core = &self.core;
         if core.rollback.is_noticed() {
             return Err("the log lacks entries that it had confirmed".into());
         }
         let mut progress = core.progress.clone();
-        let reached = progress.wait_for(|progress| progress.head.checkpoint.size >= checkpoint.size);
+        let reached = progress.wait_for(|progress| {
+            progress.head.checkpoint.size >= checkpoint.size
+                && Plan::of(&progress.members).seats.roster >= roster
+        });
         let head =
             timeout(Duration::from_secs(1), reached).await.ok().and_then(|at| Some(at.ok()?.head.checkpoint));
         let head = head.ok_or("it doesn't know that much to be committed")?;
@@ -111,7 +126,11 @@ impl Signer {
         let origin =
             origin::of_tree(core, checkpoint.size).await.ok_or("that tree lacks the note of a loss")?;
         let leader = core.leader().and_then(|id| core.peers.health(id));
-        Ok(self.sign((origin, checkpoint), leader.is_some_and(|leader| leader.quorum_ms >= Some(FAR_MS))))
+        Ok(self.sign(
+            &self.key(roster)?,
+            (origin, checkpoint),
+            leader.is_some_and(|leader| leader.quorum_ms >= Some(FAR_MS)),
+        ))
     }
 
     /// Takes a signature that another replica has shared, if it is under the origin that this one last used.
@@ -125,7 +144,7 @@ impl Signer {
         let Cosignature { replica, signature } = &cosignature;
         let text = checkpoint.text(self.core.credentials.certificate().cluster(), origin);
         // Clients check the certificates. This check keeps one faulty replica from spoiling every receipt.
-        if self.core.checkpoints.size() < Some(checkpoint.size)
+        if !self.core.checkpoints.cover(replica.roster().number, checkpoint.size)
             && replica.seat() != Some(self.core.id.seat())
             && replica.key().verify("checkpoint", text.as_bytes(), signature).is_ok()
         {
@@ -133,9 +152,10 @@ impl Signer {
         }
     }
 
-    fn sign(&self, tree @ (origin, checkpoint): Tree, share: bool) -> Cosignature {
-        let cosignature = checkpoint.sign(self.core.credentials.identity(), origin);
-        if share {
+    fn sign(&self, key: &Credentials, tree @ (origin, checkpoint): Tree, share: bool) -> Cosignature {
+        let cosignature = checkpoint.sign(key.identity(), origin);
+        // A follower takes a shared signature for that of the key on the connection.
+        if share && key.certificate() == self.core.credentials.certificate() {
             // A signature that is dropped here only leaves the receipt to the leader.
             self.outbox.try_send(PeerRequest::Signed(checkpoint, cosignature.signature)).ok();
         }

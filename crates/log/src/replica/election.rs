@@ -74,6 +74,9 @@ pub(super) async fn run(core: Arc<Core>, log: RaftLog) {
 
 /// Whether its log holds all that it may have acknowledged before its start.
 async fn may_stand(core: &Core) -> bool {
+    if core.peers.reach.now().falls_short() {
+        return false;
+    }
     core.caught_up.get().is_some()
         || core.testimony().await.is_some_and(|own| core.gate.lock().reaches_floor(&own.last))
 }

@@ -7,11 +7,11 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::{
     agreement::{self, Claims},
-    core::{Core, Halt},
+    core::Core,
+    rosters,
 };
 use crate::{
     consensus::peers::{ALIVE, Peer},
-    error::ReplicaError,
     judge::Refusal,
     platform,
     protocol::{
@@ -77,7 +77,7 @@ async fn greet(core: &Core, peer: &Peer) -> Option<Hello> {
         let mut revoked = Revoked::new(core.credentials.root());
         revoked.learn(&status.revocations, status.size);
         if revoked.contains(core.credentials.certificate().key()) {
-            core.halt(Halt::Exit(ReplicaError::Revoked));
+            rosters::leave(core, status.members.len()).await;
         }
     }
     None

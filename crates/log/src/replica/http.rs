@@ -7,7 +7,7 @@ use blindnotary_net::http::{Gauge, probes, register_gauges};
 use blindnotary_trust::Role;
 use parking_lot::Mutex;
 
-use super::{board::Board, core::Core, gossip, restore, tiles, word};
+use super::{board::Board, core::Core, gossip, restore, rosters, tiles, word};
 use crate::{
     protocol::status::State,
     store::{folder::Flaw, lost},
@@ -23,6 +23,7 @@ pub(super) fn routes(core: Arc<Core>, board: Arc<Mutex<Board>>, folder: PathBuf)
 }
 
 fn readiness(core: &Core) -> Result<(), String> {
+    rosters::missing_key(core).map_or(Ok(()), Err)?;
     if let Some(advice) = word::needs(core).waiting_advice().filter(|_| restore::missed(core).is_none()) {
         return Err(format!("recovering: {advice}"));
     }

@@ -16,7 +16,10 @@ use super::{
 };
 use crate::{
     protocol::{peer::Health, status::State},
-    raft::types::{RaftId, Vote},
+    raft::{
+        plan,
+        types::{RaftId, Vote},
+    },
 };
 
 /// The pause between two looks at the symptoms. Distance costs a walk over all notaries, and is looked at less often.
@@ -120,6 +123,8 @@ impl Symptoms {
         let commits = core.progress.borrow().at.is_some_and(|at| at.elapsed() < applying);
         let awaited =
             commits && core.is_elected() && core.ledger.size() > signed && !core.rollback.is_noticed();
+        // A roster that has too few seats running to sign needs a leader that stays, and admits them.
+        let awaited = awaited && !plan::is_changing(&core.members());
         let unsigned = self.signing.observe(awaited.then_some(signed)) > core.tempo.stretch(LEADER_FRESH);
         let timeless = core.is_elected() && core.batch_time().is_none();
         let fault = (stuck || hung).then_some(Handover::Ledger);
@@ -220,6 +225,11 @@ fn nearer(core: &Core, board: &Board) -> Option<(RaftId, u32)> {
 
 /// If this replica leads, passes that to the live voter that is soundest, and then furthest along.
 pub(super) async fn hand_over(core: &Core) {
+    hand_over_among(core, |_| true).await;
+}
+
+/// Like [`hand_over`], to a voter that `may_lead`.
+pub(super) async fn hand_over_among(core: &Core, may_lead: impl Fn(RaftId) -> bool) {
     let Some(matched) = core.inspect(|raft| raft.replication.clone()).flatten() else { return };
     // One that lacks the others' clocks doesn't know who lives either, and can only go by its replication.
     let knows_too_few = core.batch_time().is_none();
@@ -230,7 +240,7 @@ pub(super) async fn hand_over(core: &Core) {
             health.map_or((true, true, true), |it| (it.state.serves(), could_lead(&it), it.fit));
         (core.peers.is_alive(*id), serves, able, fit, matched.get(id).copied())
     };
-    if let Some(successor) = live.max_by_key(rank) {
+    if let Some(successor) = live.filter(|id| may_lead(*id)).max_by_key(rank) {
         transfer(core, successor).await;
     }
 }

@@ -1,6 +1,6 @@
 //! The leader notes in the log that entries may be lost, and takes back those that the root has approved.
 
-use blindnotary_trust::{Certificate, Entry, Loss, LossCause, Recovered, Role};
+use blindnotary_trust::{Certificate, Entry, Loss, LossCause, MAX_REPLICAS, Recovered, Role};
 use tokio::time::timeout;
 
 use super::{
@@ -47,7 +47,7 @@ pub(super) fn causes(core: &Core) -> impl Iterator<Item = LossCause> {
     let restore = core.epoch.as_ref().filter(|epoch| epoch.restore().is_some());
     let given_up =
         |seat| Some(LossCause::SeatGone { seat, term: core.peers.register.lock().given_up_at(seat)? });
-    let gone = Vec::from_iter((0..core.credentials.certificate().cluster().replicas).filter_map(given_up));
+    let gone = Vec::from_iter((0..MAX_REPLICAS).filter_map(given_up));
     restore.map(|epoch| LossCause::Restore { epoch: epoch.number }).into_iter().chain(gone)
 }
 

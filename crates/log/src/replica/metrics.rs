@@ -2,6 +2,7 @@
 
 use std::{fmt::Debug, sync::atomic::AtomicU64};
 
+use blindnotary_trust::MAX_REPLICAS;
 use prometheus_client::{
     metrics::{
         counter::Counter,
@@ -105,7 +106,9 @@ impl Default for Metrics {
 impl Metrics {
     /// Shows which of `seats` a recovery waits for.
     pub fn wait_for(&self, missing: &[u8], seats: u8) {
-        for seat in 0..seats {
+        // A seat that the log is to give up may still be waited for.
+        (seats..MAX_REPLICAS).for_each(|seat| _ = self.waiting_for.remove(&[("seat", seat)]));
+        for seat in (0..seats).chain(missing.iter().copied()) {
             self.waiting_for.get_or_create(&[("seat", seat)]).set(missing.contains(&seat).into());
         }
     }

@@ -25,6 +25,7 @@ mod repair;
 mod requests;
 mod restore;
 mod rollback;
+mod rosters;
 mod salvage;
 mod scrub;
 mod seats;
@@ -87,20 +88,20 @@ impl Replica {
         clock: WallClock,
         metrics: Arc<Metrics>,
     ) -> Result<Self, ReplicaError> {
-        let (credentials, seat) = config.identify()?;
+        let (keyring, seat) = config.load_keys()?;
         door::check_file_limit()?;
         let path = config.data_dir.clone();
-        let cluster = credentials.certificate().cluster().clone();
+        let (root, can_repair) = (keyring.newest.root(), keyring.can_repair());
         let open = async {
-            let open = move || match folder::can_repair(&cluster) {
-                true => Folder::open_or_repair(&path, cluster.root, seat),
-                false => Ok((Folder::open(&path, cluster.root, seat, true)?, None)),
+            let open = move || match can_repair {
+                true => Folder::open_or_repair(&path, root, seat),
+                false => Ok((Folder::open(&path, root, seat, true)?, None)),
             };
             let (mut folder, flaw) = blocking(open).await?;
             flaw.inspect(|flaw| metrics.repairs.count(flaw));
             let found = recovery::read_disk(&mut folder).await?;
             let (stamp, is_empty) = (Stamp::of(config, seat, &folder.lineage), found.last.is_none());
-            let (own, root) = (config.clone(), credentials.root());
+            let own = config.clone();
             let check = move || Ok((stamp.check(is_empty)?, own.epoch_memory(root)));
             let (provenance, epochs) = blocking(check).await?;
             epochs.learn(folder.record.as_slice()).await;
@@ -112,7 +113,7 @@ impl Replica {
             listener: platform::listen(config.listen)?,
             http: config.http.map(blindnotary_net::listen).transpose()?,
             core: Arc::new(Core::new(
-                credentials,
+                keyring,
                 config.replicas.clone(),
                 (&folder, epochs),
                 found,
@@ -152,7 +153,17 @@ impl Replica {
                     let relabel = blocking(move || folder::relabel(&own, root, lineage, renames));
                     relabel.await.map_err(|error| folder::refusal(path, error))?;
                 }
-                Some(Halt::Relabel { .. } | Halt::Superseded) | None => {}
+                Some(Halt::Rewind) if !stopped => {
+                    const WHY: &str =
+                        "its log went on from before a change of seats; give it to `blindnotary log recover`";
+                    tracing::error!(kept = %path.join(Flaw::Forked.name()).display(), "{WHY}");
+                    folder::await_closed(path).await;
+                    let own = path.clone();
+                    blocking(move || folder::rewind(&own, root, WHY))
+                        .await
+                        .map_err(|error| folder::refusal(path, error))?;
+                }
+                Some(Halt::Relabel { .. } | Halt::Rewind | Halt::Superseded) | None => {}
             }
             if stopped {
                 return Ok(());
@@ -243,6 +254,7 @@ impl Replica {
         tasks.spawn(signer.gather());
         tasks.spawn(cosigning::share(core.clone(), to_share));
         tasks.spawn(seating.keep(address));
+        tasks.spawn(rosters::follow(core.clone()));
         tasks.spawn(leadership::run(core.clone(), board.clone()));
         tasks.spawn(space::watch(core.clone(), config.data_dir.clone()));
         tasks.spawn(twin::watch(core.clone()));

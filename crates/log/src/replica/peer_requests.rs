@@ -10,11 +10,11 @@ use openraft::{
 use parking_lot::Mutex;
 
 use super::{
-    core::Core, cosigning::Signer, gossip, issuer::Issuer, salvage::Salvage, seats::Seating, twin::Keeper,
-    word,
+    core::Core, cosigning::Signer, gossip, issuer::Issuer, rosters, salvage::Salvage, seats::Seating,
+    twin::Keeper, word,
 };
 use crate::{
-    consensus::{counters, lineage::Lineage, starts::Starts},
+    consensus::{counters, lineage::Lineage, reach::Reach, starts::Starts},
     judge::Refusal,
     protocol::{
         message::{MAX_READ, Obstacle},
@@ -30,7 +30,7 @@ const CLOSED: &str = "it is recovering, and this term began too early";
 pub(super) struct PeerDesk {
     core: Arc<Core>,
     issuer: Issuer,
-    seating: Arc<Seating>,
+    pub seating: Arc<Seating>,
     signer: Signer,
     keeper: Arc<Keeper>,
     salvage: Arc<Salvage>,
@@ -56,6 +56,7 @@ impl PeerDesk {
         caller: &Certificate,
         lineage: Lineage,
         starts: Option<Starts>,
+        reach: Reach,
         request: PeerRequest,
     ) -> Result<PeerReply, String> {
         let seat = caller.seat().ok_or("the caller is no replica")?;
@@ -72,6 +73,20 @@ impl PeerDesk {
         }
         if request.bears_on_quorum() {
             let starts = starts.ok_or_else(|| text(Refusal::Outdated))?;
+            let (rosters, own) = (self.core.peers.epochs.rosters(), self.core.peers.reach.now());
+            let falls_short = match request {
+                PeerRequest::Barrier if own.covered < own.known.max(reach.known) => {
+                    return Err("its log is from before a change of seats".into());
+                }
+                PeerRequest::Barrier => false,
+                PeerRequest::Testify { .. } => reach.known < own.known,
+                _ => reach.covered < own.known,
+            };
+            if let Some(proof) = rosters.proof().filter(|_| falls_short) {
+                return Ok(PeerReply::Roster(Arc::unwrap_or_clone(proof)));
+            }
+            // Whoever helps to give the new seats their votes has the proof outside its Raft log too.
+            rosters.save().await;
             self.core.peers.register.lock().learn(&starts);
             if let PeerRequest::Testify { start } = request {
                 let claim = starts.0.values().find(|claim| claim.token == start);
@@ -99,14 +114,21 @@ impl PeerDesk {
                 .await
                 .map(PeerReply::Staged)
                 .map_err(text),
-            PeerRequest::Cosign(_) if self.core.caught_up.get().is_none() => Err(text(Obstacle::Recovering)),
+            PeerRequest::Cosign(_) | PeerRequest::CosignIn(..) if self.core.caught_up.get().is_none() => {
+                Err(text(Obstacle::Recovering))
+            }
             // It may be a late request from a leader that was declared gone, for a tree that the log has lost.
-            PeerRequest::Cosign(_)
+            PeerRequest::Cosign(_) | PeerRequest::CosignIn(..)
                 if self.is_given_up(seat) && self.core.leader().map(RaftId::seat) != Some(seat) =>
             {
                 Err("it follows another leader".into())
             }
-            PeerRequest::Cosign(checkpoint) => self.signer.cosign(checkpoint).await.map(PeerReply::Cosigned),
+            PeerRequest::Cosign(checkpoint) => {
+                self.signer.cosign(0, checkpoint).await.map(PeerReply::Cosigned)
+            }
+            PeerRequest::CosignIn(roster, checkpoint) => {
+                self.signer.cosign(roster, checkpoint).await.map(PeerReply::Cosigned)
+            }
             PeerRequest::Signed(checkpoint, signature) => {
                 self.signer.receive(checkpoint, Cosignature { replica: caller.clone(), signature });
                 Ok(PeerReply::Done)
@@ -133,7 +155,7 @@ impl PeerDesk {
                 Ok(PeerReply::Testified(testimony, standing, Vec::new(), starts))
             }
             PeerRequest::Join { id, address } => {
-                self.seating.seat(id, address).await.map(|()| PeerReply::Done)
+                self.seating.seat(caller, id, address).await.map(|()| PeerReply::Done)
             }
         }
     }
@@ -175,6 +197,7 @@ impl PeerDesk {
         | RaftRequest::Install(leader, _) = &message
         {
             admit(*leader)?;
+            rosters::keep_vote(&self.core, &message)?;
             self.salvage.guard(&message).await?;
         }
         match message {

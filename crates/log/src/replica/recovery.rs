@@ -77,6 +77,7 @@ pub(super) async fn recover(core: Arc<Core>, log: RaftLog, machine: Machine) {
     let mut complained = begun;
     loop {
         let gate = core.gate.lock().clone();
+        let roster = core.peers.epochs.seats().roster;
         let (mut finding, mut missing) = (None, Vec::new());
         // While it waits for a seat, no replica that it hears has a leader.
         let waits = !core.waiting.lock().missing.is_empty();
@@ -124,7 +125,10 @@ pub(super) async fn recover(core: Arc<Core>, log: RaftLog, machine: Machine) {
                 Finding::Leader(committed, pass) => {
                     core.gate.lock().open(pass, leader_of(committed), Some(committed))
                 }
-                Finding::Witnesses(_, last) => core.gate.lock().set_floor(last),
+                Finding::Witnesses(_, last) => {
+                    core.gate.lock().set_floor(last);
+                    core.peers.reach.note_testimonies(roster);
+                }
             }
             found_at = Some(Instant::now());
         }
@@ -187,6 +191,7 @@ async fn start_raft(core: &Core, mut log: RaftLog, machine: Machine, finding: &F
         // The witnesses have shut out whichever leader the disk names.
         end_lease(&raft, core.found.vote).await;
     }
+    core.peers.reach.raft.set(raft.metrics()).ok();
     core.raft.set(raft).ok();
     Ok(())
 }

@@ -27,7 +27,6 @@ use crate::{
     store::{
         archive::Stretch,
         files::{damage, damaged},
-        folder,
         raft_log::RaftLog,
     },
 };
@@ -96,7 +95,7 @@ async fn attend(core: &Core, path: &Path, raft_log: &RaftLog, unexplained: &mut 
         if let Some((why, outcome)) =
             open.iter().max_by_key(|(_, outcome)| **outcome == Outcome::NeedsRebuild)
         {
-            if !folder::can_repair(core.credentials.certificate().cluster()) {
+            if !core.keyring.can_repair() {
                 return Err(damaged(why));
             }
             if !was_due {

@@ -18,10 +18,10 @@ use super::{
     losses,
     peer_requests::PeerDesk,
     polls::Polls,
-    rollback, word,
+    rollback, rosters, word,
 };
 use crate::{
-    consensus::lineage::Lineage,
+    consensus::{lineage::Lineage, reach::Reach},
     judge::{History, Refusal, Subject},
     protocol::{
         bookmark::Bookmark,
@@ -105,9 +105,14 @@ impl Desk {
 
     async fn route(&self, caller: Option<&Certificate>, request: Request) -> Result<Reply, No> {
         let unpack = |bytes: &[u8]| canonical::decode::<Request>(bytes).map_err(|_| Refusal::Outdated);
-        let (lineage, starts, request) = match request {
-            Request::Introduced(lineage, starts, request) => (lineage, Some(starts), Request::Peer(request)),
-            request => (Lineage::Founded, None, request),
+        let (reach, lineage, starts, request) = match request {
+            Request::Reseated(reach, lineage, starts, request) => {
+                (reach, lineage, Some(starts), Request::Peer(request))
+            }
+            Request::Introduced(lineage, starts, request) => {
+                (Reach::default(), lineage, Some(starts), Request::Peer(request))
+            }
+            request => (Reach::default(), Lineage::Founded, None, request),
         };
         match request {
             _ if self.core.halted.borrow().is_some() => Err(Obstacle::Stopping.into()),
@@ -125,8 +130,12 @@ impl Desk {
             Request::Peer(request) => {
                 let replica = self.in_role(caller, &[Role::Replica])?;
                 replica.seat().inspect(|&seat| self.core.peers.note_call(seat));
-                let reply = Box::pin(self.peers.answer(replica, lineage, starts, request)).await;
+                let reply = Box::pin(self.peers.answer(replica, lineage, starts, reach, request)).await;
                 Ok(Reply::Peer(Box::new(reply.unwrap_or_else(PeerReply::Declined))))
+            }
+            Request::Roster(proof) => {
+                self.core.peers.epochs.rosters().note(&proof.checkpoint, &proof.cosignatures);
+                Ok(Reply::Reminded)
             }
             Request::Epochs(known) => {
                 self.core.peers.epochs.learn(&Vec::from_iter(known.records())).await;
@@ -174,6 +183,8 @@ impl Desk {
         match request {
             Request::Peer(_)
             | Request::Introduced(..)
+            | Request::Reseated(..)
+            | Request::Roster(_)
             | Request::Epochs(_)
             | Request::Forward(_)
             | Request::Forwarded(..) => Err(Refusal::NotYours.into()),
@@ -193,6 +204,7 @@ impl Desk {
                 Box::pin(rollback::hear(core, &self.issuer, &self.folder, *signed)).await;
                 Ok(Reply::Reminded)
             }
+            Request::HasErased => Ok(Reply::Count(Box::pin(rosters::has_erased(core)).await.into())),
             Request::Gone(word) => Ok(Reply::Taken(word::hear(core, *word))),
             // A new leader's snapshot may be all that tells a follower that its own tree differs.
             Request::Root(size)
@@ -245,6 +257,10 @@ impl Desk {
             Request::Lost(request) => Ok(Reply::Lost(
                 Box::pin(losses::answer(core, &self.issuer, self.member(caller), request)).await?,
             )),
+            Request::Reseat(record) => {
+                self.in_role(caller, &[Role::Operator])?;
+                Ok(Reply::Taken(Box::pin(self.peers.seating.reseat(&self.issuer, *record)).await))
+            }
             Request::LookupLatest => {
                 let session = core.read(Ledger::latest_attested).await?;
                 Box::pin(self.look_up(session, true)).await

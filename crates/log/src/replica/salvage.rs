@@ -64,8 +64,14 @@ impl Salvage {
         };
         let (leader, differs) = match message {
             RaftRequest::Append(request) => {
-                let mut ids = request.entries.iter().map(|entry| entry.log_id).chain(request.prev_log_id);
-                (request.vote, ids.any(overrules))
+                let ids = || {
+                    request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id))
+                };
+                let overrules_members = match ids().find(|id| replaces(*id)) {
+                    Some(id) => Some(id.index) <= committed_members(core).await,
+                    None => false,
+                };
+                (request.vote, overrules_members || ids().any(overrules))
             }
             RaftRequest::Install(leader, saved) => {
                 let differs = saved.applied.is_some_and(overrules)
@@ -238,6 +244,16 @@ fn committed(core: &Core) -> Seen {
     let shown = Seen { epoch: core.epoch_number(), size, root, applied: progress.applied };
     let is_held = |seen: &Seen| seen.epoch == shown.epoch && seen.applied <= core.found.last;
     core.seen.filter(|seen| is_held(seen) && seen.size > size).unwrap_or(shown)
+}
+
+/// The index of the last change of members that Raft takes for committed. After a start that may be beyond what the ledger
+/// shows, since a change is logged only once the one before it is committed.
+async fn committed_members(core: &Core) -> Option<u64> {
+    core.raft()
+        .ok()?
+        .with_raft_state(|state| state.membership_state.committed().log_id().index())
+        .await
+        .ok()?
 }
 
 /// Whether the ledger of `replica` begins with `tree`. `None` if it doesn't say.

@@ -1,17 +1,25 @@
 //! Changes of the membership. A replica with a new Raft id asks for its seat; the leader adds it as a learner, and
-//! swaps it for the seat's last holder once it has caught up. The number of voters never changes.
+//! swaps it for the seat's last holder once it has caught up. `rosters` changes the number of seats.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use blindnotary_trust::{Certificate, Reseat};
 use futures::future::join_all;
 use openraft::{ChangeMembers, LogIdOptionExt};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::core::{Core, PATIENCE};
+use super::{
+    core::{Core, PATIENCE},
+    issuer::Issuer,
+    rosters,
+};
 use crate::{
     consensus::peers::{ALIVE, Peer},
     protocol::{load::MAX_ADDRESS_LEN, peer::PeerRequest, status::State},
-    raft::types::{Member, Members, RaftId},
+    raft::{
+        plan::{self, Plan, Seats},
+        types::{Member, Members, RaftId},
+    },
 };
 
 const PAUSE: Duration = Duration::from_millis(200);
@@ -114,10 +122,20 @@ impl Seating {
         let voters = match &members.get_joint_config()[..] {
             [_, next] => next,
             [voters] if overwritten => voters,
-            _ => return None,
+            _ => return rosters::advance(&self.core, Seats::default()).await,
         };
+        if !voters.contains(&self.core.id) {
+            // It hands over, since the log would otherwise be left without a leader.
+            return rosters::advance(&self.core, Seats::default()).await;
+        }
         let change = ChangeMembers::ReplaceAllVoters(voters.clone());
         self.core.raft().ok()?.change_membership(change, false).await.ok().map(drop)
+    }
+
+    /// [Begins](rosters::begin) a change of the number of seats, while no seat changes its holder.
+    pub async fn reseat(&self, issuer: &Issuer, record: Reseat) -> Result<(), String> {
+        let _changing = self.reseating.lock().await;
+        rosters::begin(&self.core, issuer, record).await
     }
 
     /// Checks a request for a seat. A log without a leader needs the address, whichever lineage the seat has.
@@ -133,7 +151,7 @@ impl Seating {
     }
 
     /// Takes `id` one step towards its seat, once it has been [located](Self::locate).
-    pub async fn seat(&self, id: RaftId, address: String) -> Result<(), String> {
+    pub async fn seat(&self, caller: &Certificate, id: RaftId, address: String) -> Result<(), String> {
         if self.core.state() != State::Leader {
             return Err("not the leader".into());
         }
@@ -147,6 +165,10 @@ impl Seating {
                 (Members::clone(&raft.membership_config), raft.last_applied.next_index(), matched)
             })
             .unwrap_or_default();
+        let (plan, has_vote) = (Plan::of(&members), id.seat() < plan::seat_count(&members));
+        if !has_vote && id.seat() >= plan.seats.count && caller.roster().number <= plan.seats.roster {
+            return Err("the log no longer has that seat".into());
+        }
         let close_enough = lead.close_enough(applied, Instant::now());
         let is_close = matched.is_some_and(|it| it.index >= close_enough);
         let holders = members.nodes().map(|(id, _)| *id);
@@ -156,7 +178,7 @@ impl Seating {
         }
         let voters: BTreeSet<_> = members.voter_ids().collect();
         let abandoned: BTreeSet<_> = rivals.into_iter().filter(|rival| !voters.contains(rival)).collect();
-        let member = Member { address: Some(address.clone()) };
+        let member = Member { address: Some(address.clone()), plan };
         let change = match members.get_node(&id) {
             _ if !abandoned.is_empty() => ChangeMembers::RemoveNodes(abandoned),
             None => ChangeMembers::AddNodes([(id, member)].into()),
@@ -172,7 +194,7 @@ impl Seating {
             {
                 ChangeMembers::SetNodes([(id, member)].into())
             }
-            Some(_) if voters.contains(&id) || !is_close => return Ok(()),
+            Some(_) if voters.contains(&id) || !is_close || !has_vote => return Ok(()),
             // Both holders of the other seat would stay voters, and that seat would have two votes.
             Some(_) if members.get_joint_config().len() > 1 => {
                 return Err("another seat's swap is under way".into());

@@ -107,7 +107,7 @@ async fn is_served(core: &Core, witness: RaftId) -> Option<bool> {
     let Ok(Reply::Status(status)) = core.peers.shared(witness).ask(Request::Status, PATIENCE).await else {
         return None;
     };
-    let state = status.members.get(usize::from(core.id.seat()))?.state;
+    let state = status.members.get(usize::from(core.id.seat())).and_then(|seat| seat.state);
     let holds_seat =
         core.peers.members().voter_ids().any(|id| id == core.id || core.former_id.get() == Some(&id));
     Some(holds_seat && state.is_some_and(State::is_current))

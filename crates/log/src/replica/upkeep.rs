@@ -4,9 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::{sleep, timeout};
 
-use super::core::{Core, Halt};
+use super::{
+    core::{Core, Halt},
+    rosters,
+};
 use crate::{
-    error::ReplicaError,
     judge::History,
     protocol::status::{State, Status},
 };
@@ -28,7 +30,7 @@ pub(super) async fn watch_health(core: Arc<Core>) {
             return core.halt(Halt::storage(fatal));
         }
         if core.ledger.is_revoked(core.credentials.certificate().key()) {
-            return core.halt(Halt::Exit(ReplicaError::Revoked));
+            return rosters::leave(&core, core.seats().len()).await;
         }
         let Status { state, term, size, members, .. } = core.status();
         if std::mem::replace(&mut last, state) != state {
@@ -53,7 +55,7 @@ mod tests {
     use blindnotary_trust::{Role, Root, SecretKey};
 
     use super::*;
-    use crate::{Replica, ReplicaConfig};
+    use crate::{Replica, ReplicaConfig, ReplicaError};
 
     #[tokio::test]
     async fn a_panic_in_raft_ends_the_replica() {

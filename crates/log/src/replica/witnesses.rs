@@ -6,6 +6,9 @@
 //! If all their holders have been rolled back, entries are lost unnoticed, and a disk that has them may yet return. So the
 //! log resumes at a term that the clocks give. No term is then used twice, and no such disk passes for the longest log.
 //! With wrong clocks it may, and it then [contests](crate::consensus::starts) its terms, so that nothing is erased.
+//!
+//! Disks that go back to before a change of seats name too few voters. So the seats of any later roster that is known must
+//! answer too, and a log from before that roster isn't the longest, whatever its term.
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
@@ -13,7 +16,11 @@ use blindnotary_trust::GoneWord;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use super::{core::Core, peer_requests::HAS_LEADER, restore};
+use super::{
+    core::{Core, Halt},
+    peer_requests::HAS_LEADER,
+    restore,
+};
 use crate::{
     consensus::{
         counters,
@@ -21,7 +28,10 @@ use crate::{
         starts::{Claim, GivenUp},
     },
     protocol::peer::{PeerReply, PeerRequest, Standing, Testimony},
-    raft::types::{LogId, RaftId, Vote},
+    raft::{
+        plan::{self, Plan},
+        types::{LogId, RaftId, Vote},
+    },
     rpc::unexpected,
 };
 
@@ -42,8 +52,10 @@ pub(super) async fn ask(core: &Core) -> Heard {
 }
 
 async fn ask_all(core: &Core) -> Option<Heard> {
-    // An empty disk has a new id, which is no voter: it can only wait for a leader.
-    let own_term = core.found.last?.leader_id.term;
+    let begun = core.peers.epochs.seats();
+    // An empty disk has a new id, which is no voter: it can only wait for a leader. One that was rewound has kept its id.
+    let is_rewound = || begun.roster > 0 && core.peers.members().voter_ids().any(|id| id == core.id);
+    let own_term = core.found.last.map(|last| last.leader_id.term).or_else(|| is_rewound().then_some(0))?;
     // An adopted folder waits for its epoch to begin, and no word helps it.
     core.peers.lineage.has_begun().then_some(())?;
     // Only a leader can show that this folder's history is still the log.
@@ -79,17 +91,36 @@ async fn ask_all(core: &Core) -> Option<Heard> {
     let vote = testimonies().map(|testimony| testimony.vote).max_by_key(|vote| vote.leader_id)?;
     // A learner can't stand, and no commit has ever counted on it. If it alone kept a leader's last entries, nobody
     // could be elected with a log that long.
-    let longest = testimonies().filter(|it| it.is_voter()).max_by_key(|testimony| testimony.last)?;
+    let voters = || testimonies().filter(|it| it.is_voter());
+    // A log that says that a roster has begun holds all that the earlier ones confirmed.
+    let reached = voters().map(|it| Plan::of(&it.members).begun).max()?.min(begun.roster);
+    let is_earlier = |testimony: &Testimony| Plan::of(&testimony.members).seats.roster < reached;
+    let longest = voters().filter(|it| !is_earlier(it)).max_by_key(|testimony| testimony.last)?;
+    if testimonies().any(|it| it.id == core.id && is_earlier(it) && it.last > longest.last) {
+        // Raft would have it vote for no log that has the change.
+        core.halt(Halt::Rewind);
+        return None;
+    }
     let is_new = |testimony: &Testimony| testimony.last.is_none_or(|last| last.index == 0);
     let answers = |id: RaftId| {
         // `--create` on a fresh volume gives a founder's id to what is still an empty folder.
         let counts = |(testimony, standing): &(Testimony, Standing)| {
-            testimony.id == id && *standing != Standing::SetAside && (!is_new(testimony) || is_new(longest))
+            let is_rewound = begun.roster > 0 && testimony.last.is_none();
+            testimony.id == id
+                && *standing != Standing::SetAside
+                && (!is_new(testimony) || is_new(longest) || is_rewound)
         };
         witnesses.iter().any(counts) || is_from_before(core, id.seat())
     };
-    let missing: BTreeSet<_> =
+    let mut missing: BTreeSet<_> =
         longest.members.voter_ids().filter(|&id| !answers(id)).map(RaftId::seat).collect();
+    // The log doesn't say under which id such a seat voted, so any folder with a log answers for it.
+    let has_log =
+        |seat: u8| testimonies().any(|it| it.id.seat() == seat && it.last.is_some() && answers(it.id));
+    missing.extend(
+        plan::added_seats(&longest.members, begun)
+            .filter(|&seat| !has_log(seat) && !is_from_before(core, seat)),
+    );
     let missing = Vec::from_iter(missing);
     // A disk that missed the last outage must hear of it, and keep its last batches, before this one takes its place.
     let last_outage = core.peers.register.lock().known().resumption();
@@ -127,14 +158,12 @@ fn give_up(core: &Core, word: &GoneWord, seats: &[u8]) {
 
 /// Whether enough voters answer to elect a leader. A folder may have a vote and yet be no answer for its seat.
 pub(super) fn hears_quorum(core: &Core) -> bool {
-    let alive = core
-        .peers
-        .members()
-        .voter_ids()
-        .filter(|&id| core.peers.is_alive(id))
-        .map(RaftId::seat)
-        .collect::<BTreeSet<_>>();
-    alive.len() >= core.quorum()
+    let members = core.peers.members();
+    let alive: BTreeSet<_> =
+        members.voter_ids().filter(|&id| core.peers.is_alive(id)).map(RaftId::seat).collect();
+    let has_majority =
+        |voters: &BTreeSet<RaftId>| alive.range(..voters.len() as u8).count() > voters.len() / 2;
+    !alive.is_empty() && members.get_joint_config().iter().all(has_majority)
 }
 
 /// The seats in which no voter answers greetings.
@@ -142,7 +171,15 @@ fn silent_seats(core: &Core) -> Vec<u8> {
     let members = core.peers.members();
     let is_heard = |seat: u8| members.voter_ids().any(|id| id.seat() == seat && core.peers.is_alive(id));
     let seats: BTreeSet<_> = members.voter_ids().map(RaftId::seat).collect();
-    seats.into_iter().filter(|&seat| !is_heard(seat) && !is_from_before(core, seat)).collect()
+    let live = core.peers.live_seats();
+    let added = plan::added_seats(&members, core.peers.epochs.seats());
+    let added = added.filter(|seat| *seat != core.id.seat() && !live.contains(seat));
+    seats
+        .into_iter()
+        .filter(|&seat| !is_heard(seat))
+        .chain(added)
+        .filter(|&seat| !is_from_before(core, seat))
+        .collect()
 }
 
 /// Whether the seat answers with a folder of an earlier history. That is a disk that has gone back to before this one.

@@ -1,9 +1,15 @@
 //! Restoring a log from one copy of a data folder.
 
-use std::{collections::BTreeMap, io, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    path::Path,
+};
 
 use blindnotary_net::disk;
-use blindnotary_trust::{Checkpoint, Epoch, FolderNonce, PledgedEpoch, Restore, RootKey, canonical};
+use blindnotary_trust::{
+    Certificate, Checkpoint, Epoch, FolderNonce, PledgedEpoch, Restore, RootKey, canonical,
+};
 use openraft::{EntryPayload, LogIdOptionExt, StorageHelper, storage::RaftLogStorage};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -24,7 +30,10 @@ use crate::{
     config::ReplicaConfig,
     consensus::lineage::Lineage,
     error::ReplicaError,
-    raft::types::{LogId, Members, Membership, RaftEntry},
+    raft::{
+        plan::{self, Plan, Seats},
+        types::{LogId, Member, Members, Membership, RaftEntry, RaftId},
+    },
 };
 
 /// How far a copy of a data folder goes. A restore from it gives up whatever the log confirmed later.
@@ -61,7 +70,7 @@ impl Description {
 /// Checks every file of a data folder, and says how far it goes. The folder stays in its history.
 pub async fn describe(config: &ReplicaConfig) -> Result<Description, ReplicaError> {
     let (credentials, _) = config.identify()?;
-    let copy = Checked::open(config, credentials.root()).await;
+    let copy = Checked::open(config, credentials.certificate()).await;
     copy.map(|copy| copy.description).map_err(|error| folder::refusal(&config.data_dir, error))
 }
 
@@ -75,8 +84,15 @@ pub async fn adopt(config: &ReplicaConfig, epoch: &Epoch) -> Result<Description,
     epoch
         .verify(&root)
         .map_err(|_| ReplicaError::Epoch("this fleet's root didn't sign that epoch".into()))?;
+    let own = credentials.certificate().roster();
+    if own != epoch.roster {
+        return Err(ReplicaError::Epoch(format!(
+            "that epoch is for the keys of {}, and this host's newest is of another: {own}",
+            epoch.roster
+        )));
+    }
     let refusal = |error| folder::refusal(&config.data_dir, error);
-    let copy = Checked::open(config, root).await.map_err(refusal)?;
+    let copy = Checked::open(config, credentials.certificate()).await.map_err(refusal)?;
     let description = copy.description;
     copy.check_fits(epoch).map_err(ReplicaError::Epoch)?;
     copy.claim(config, seat, epoch).await.map_err(refusal)?;
@@ -94,7 +110,8 @@ struct Checked {
 }
 
 impl Checked {
-    async fn open(config: &ReplicaConfig, root: RootKey) -> io::Result<Self> {
+    async fn open(config: &ReplicaConfig, replica: &Certificate) -> io::Result<Self> {
+        let root = replica.cluster().root;
         let path: &Path = &config.data_dir;
         let jobs = folder::lock(path)?;
         let label = Label::read(path, root)?.ok_or_else(|| io::Error::other("it holds no log"))?;
@@ -111,7 +128,18 @@ impl Checked {
         let last = folder.raft_log.last().max(applied);
         let stored = StorageHelper::new(&mut folder.raft_log, &mut folder.machine).get_membership().await;
         let members = Members::clone(stored.map_err(io::Error::other)?.effective());
-        let closing = last.and_then(|end| end_swap(&members, end));
+        let closing = reseat(&members, Seats::of(replica)).or_else(|| end_swap(&members));
+        let roster = Plan::of(&members).seats.roster;
+        let members = closing.clone().map_or(members, |closed| Members::new(None, closed));
+        let closing = last.zip(closing).map(|(end, membership)| RaftEntry {
+            log_id: LogId::new(end.leader_id, end.index + 1),
+            payload: EntryPayload::Membership(membership),
+        });
+        if roster > replica.roster().number {
+            return Err(io::Error::other(format!(
+                "its log is in roster {roster}, and this host's key is of an earlier one"
+            )));
+        }
         folder.apply_rest().await?;
         let head = folder.ledger.head();
 
@@ -180,16 +208,26 @@ impl Checked {
     }
 }
 
-/// The entry after `end` that completes a seat's swap, if the copy stops in the middle of one. Every seat makes the same.
+/// The membership of `seats`, if the copy is of another roster or stops in the middle of a change. Every seat makes the same.
+fn reseat(members: &Members, seats: Seats) -> Option<Membership> {
+    (seats.roster > 0 && (Plan::of(members).seats != seats || plan::is_changing(members))).then_some(())?;
+    let (voters, plan) = (members.get_joint_config().last()?, Plan { seats, begun: seats.roster });
+    let holder = |seat: u8| {
+        let known =
+            voters.iter().copied().chain(members.nodes().map(|(id, _)| *id)).find(|id| id.seat() == seat);
+        let address = known.and_then(|id| members.get_node(&id)?.address.clone());
+        (known.unwrap_or(RaftId::founder(seat)), Member { address, plan })
+    };
+    let holders = BTreeMap::from_iter((0..seats.count).map(holder));
+    Membership::new(vec![BTreeSet::from_iter(holders.keys().copied())], holders).ok()
+}
+
+/// The membership that completes a seat's swap, if the copy stops in the middle of one. Every seat makes the same.
 ///
 /// That seat has two Raft ids, and only one gets a holder. The other's set of voters would be a member short.
-fn end_swap(members: &Members, end: LogId) -> Option<RaftEntry> {
+fn end_swap(members: &Members) -> Option<Membership> {
     let [_, voters] = &members.get_joint_config()[..] else { return None };
     let members =
         members.nodes().filter(|(id, _)| voters.contains(id)).map(|(id, member)| (*id, member.clone()));
-    let membership = Membership::new(vec![voters.clone()], BTreeMap::from_iter(members)).ok()?;
-    Some(RaftEntry {
-        log_id: LogId::new(end.leader_id, end.index + 1),
-        payload: EntryPayload::Membership(membership),
-    })
+    Membership::new(vec![voters.clone()], BTreeMap::from_iter(members)).ok()
 }

@@ -20,7 +20,7 @@
 use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc, time::Duration};
 
 use blindnotary_net::disk::{self, Existing};
-use blindnotary_trust::{Cluster, Epoch, PledgedEpoch, RootKey};
+use blindnotary_trust::{Epoch, PledgedEpoch, RootKey, Roster};
 use openraft::{EntryPayload, LogIdOptionExt, Membership, RaftLogReader, storage::RaftStateMachine};
 use tokio::time::{sleep, timeout};
 
@@ -104,11 +104,6 @@ impl Flaw {
     pub(super) fn forget(path: &Path) -> io::Result<()> {
         Self::ALL.iter().try_for_each(|flaw| remove(&path.join(flaw.note())))
     }
-}
-
-/// Whether a log can give one replica its contents anew, which takes a quorum of the others.
-pub(crate) fn can_repair(cluster: &Cluster) -> bool {
-    usize::from(cluster.replicas) > cluster.quorum()
 }
 
 /// An open data folder.
@@ -322,6 +317,15 @@ pub(crate) fn relabel(
     if renames { stamp.renew() } else { Ok(()) }
 }
 
+/// Sets a closed folder's contents aside as forked, and leaves it empty under the same Raft id. It is then a disk that has
+/// gone back to before its first batch. A crash in between leaves an empty folder like any other.
+pub(crate) fn rewind(path: &Path, root: RootKey, why: &str) -> io::Result<()> {
+    let Label { id, lineage, record, .. } = Label::expect(path, root)?;
+    set_aside(path, Flaw::Forked, why)?;
+    let _folder = Folder::prepare(path, root, RaftId::fresh(id.seat()), None, false, lock(path)?)?;
+    Label::write(path, root, id, lineage, record)
+}
+
 /// Makes the folder if it isn't there. Fails with `ResourceBusy` while it is open.
 pub(crate) fn lock(path: &Path) -> io::Result<Arc<Jobs>> {
     disk::create_folder(path)?;
@@ -400,6 +404,11 @@ pub(crate) fn refusal(path: &Path, error: io::Error) -> ReplicaError {
 /// No replica does it by itself, so emptied disks can't start a second history under the same keys.
 pub fn create(config: &ReplicaConfig) -> Result<(), ReplicaError> {
     let (credentials, seat) = config.identify()?;
+    if credentials.certificate().roster() != Roster::FOUNDING {
+        return Err(ReplicaError::Config(
+            "this log has been founded already; start the replica without --create".into(),
+        ));
+    }
     let cluster = credentials.certificate().cluster();
     let path = &config.data_dir;
     let found = || {

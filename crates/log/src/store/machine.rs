@@ -73,6 +73,7 @@ pub(crate) struct Progress {
     pub applied: Option<LogId>,
     /// The last entry that carried a time, if one has been applied since the start.
     pub last_batch: Option<LogId>,
+    pub members: Arc<Members>,
     pub head: Head,
     /// When it last applied something, if it has since the start.
     pub at: Option<Instant>,
@@ -107,7 +108,13 @@ impl Machine {
     pub(super) fn new(ledger: Arc<Ledger>, Applied { last: applied, members }: Applied) -> Self {
         let head = ledger.head();
         let saved = applied.map(|_| Saved { applied, members: members.clone(), head: head.clone() });
-        let progress = watch::Sender::new(Progress { applied, last_batch: None, head, at: None });
+        let progress = watch::Sender::new(Progress {
+            applied,
+            last_batch: None,
+            members: members.clone().into(),
+            head,
+            at: None,
+        });
         let disk = Arc::new(Disk { ledger, saved: Mutex::new(saved), saving: Mutex::default() });
         Self { disk, members, progress }
     }
@@ -120,7 +127,9 @@ impl Machine {
         let head = self.disk.ledger.head();
         let at = Some(Instant::now());
         self.progress.send_modify(|last| {
-            *last = Progress { applied, last_batch: last_batch.or(last.last_batch), head, at }
+            let is_same = last.members.log_id() == self.members.log_id();
+            let members = if is_same { last.members.clone() } else { self.members.clone().into() };
+            *last = Progress { applied, last_batch: last_batch.or(last.last_batch), members, head, at }
         });
     }
 }

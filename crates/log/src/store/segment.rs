@@ -60,6 +60,7 @@ pub(super) const NAME: usize = 9;
 pub(super) const TIME_RESET: u8 = 3;
 /// The kind of the term that has a loss's index and its end. Its value is the loss's start.
 pub(super) const LOSS_TIMES: u8 = 7;
+const RESEAT: u8 = 8;
 
 fn numbers_term(kind: u8, numbers: [u64; 2]) -> KeyTerm {
     key_term(kind, numbers.map(u64::to_be_bytes).as_flattened())
@@ -82,7 +83,7 @@ impl From<Subject> for Term {
             }
             Subject::TimeReset(from, to) => Self::Key(numbers_term(TIME_RESET, [from, to])),
             Subject::Loss(cause) => Self::Key(key_term(6, &canonical::encode(&cause))),
-            Subject::Reseat(number) => Self::Key(key_term(7, &number.to_be_bytes())),
+            Subject::Reseat(roster) => Self::Key(key_term(RESEAT, &canonical::encode(&roster))),
         }
     }
 }

@@ -5,6 +5,7 @@ mod check;
 mod gone;
 mod operate;
 mod recover;
+mod seats;
 
 use std::{
     io::IsTerminal,
@@ -107,6 +108,8 @@ enum Command {
         #[arg(long)]
         seat: u8,
     },
+    /// Change the number of the log's seats. It says what to do on the hosts; run it again until it exits with 0
+    Seats(seats::Args),
     /// Let a log that waits for a seat go on without it. Entries that only that seat's disk holds are lost
     DeclareGone(gone::Args),
     /// Log lost entries again, marked as recovered, from proofs or from folders that were set aside. Needs the root key
@@ -150,6 +153,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             let (epochs, replicas) = locate_unrevoked(&config).await?;
             operate::safe_to_stop(&LogClient::anonymous(&replicas, epochs), seat, output).await
         }),
+        Command::Seats(args) => seats::run(args, output),
         Command::DeclareGone(args) => gone::run(args, output),
         Command::Recover(args) => recover::run(args, output),
         Command::ResetTime { fleet } => {

@@ -68,7 +68,7 @@ pub fn prepare(dir: &Path, plan: &ClusterShape) -> Result<Prepared, Failure> {
             let dir = dir.display();
             let seats = fleet.replicas.len();
             return Err(Failure::usage(format!(
-                "the log in {dir} has {seats} replicas, and that can't change"
+                "the log in {dir} has {seats} replicas, and --replicas can't change that"
             )));
         }
         let known = fleet.replicas.iter().chain(&fleet.notaries).chain(&fleet.relays);

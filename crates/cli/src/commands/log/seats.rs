@@ -1,0 +1,163 @@
+//! `blindnotary log seats`
+
+use std::time::Duration;
+
+use blindnotary_log::{LogClient, Reader};
+use blindnotary_net::FleetDir;
+use blindnotary_trust::{Epoch, MAX_REPLICAS, Reseat, Roster};
+use futures::future::join_all;
+use serde_json::json;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    commands::revoke::{deadline, invalid, publish},
+    deploy::{
+        self,
+        authority::{Authority, Location, TRUST_FILE, read_trust, recover_record, write_published},
+        rosters::{self, SignedChange},
+    },
+    failure::{Failure, Party},
+    memory::fleets_epochs,
+    operator::log_failure,
+    output::Output,
+};
+
+/// How long each replica has to answer.
+const PATIENCE: Duration = Duration::from_secs(3);
+const AGAIN: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many seats the log is to have. It gains or loses those with the highest numbers
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(MAX_REPLICAS)))]
+    count: u8,
+    #[command(flatten)]
+    location: Location,
+    /// Only make the keys and sign the change, on a machine that can't reach the log. Later runs need no root key
+    #[arg(long)]
+    offline: bool,
+    /// How long to wait for the replicas, before it says what is missing and exits with 75
+    #[arg(long, value_name = "SECONDS", default_value_t = 10, conflicts_with = "offline")]
+    wait: u32,
+}
+
+pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
+    if !args.offline {
+        let (fleet, _lock) = (FleetDir::load(&args.location.dir)?, args.location.lock()?);
+        crate::block_on(learn_holders(&fleet))?;
+    }
+    let Some(change) = sign(&args)? else {
+        let text = format!("The log has {} seats already.", args.count);
+        return output.result(&json!({ "roster": 0, "seats": args.count, "complete": true }), text);
+    };
+    let (fleet, record) = (FleetDir::load(&args.location.dir)?, &change.record);
+    let mut result =
+        json!({ "roster": record.roster.number, "seats": record.seats, "complete": !args.offline });
+    if args.offline {
+        return output.result(&result, format_args!("The change is signed. {}", steps(&fleet, record)));
+    }
+    let unerased = crate::block_on(async {
+        let log = deploy::operator_log(&fleet)?;
+        commit(&fleet, &log, record, Duration::from_secs(args.wait.into())).await?;
+        let _lock = args.location.lock()?;
+        retire(FleetDir::load(&args.location.dir)?, &log, &change).await
+    })?;
+    result["unerased"] = json!(unerased);
+    let mut text = format!(
+        "The log has {} seats, in {}. The keys of earlier rosters are retired.\n\
+         Give monitors the output of `log keys`. Lenders' {TRUST_FILE} still works, and only the new one refuses those keys.",
+        record.seats, record.roster
+    );
+    if !unerased.is_empty() {
+        text += &format!(
+            "\nSeats {unerased:?} may still have a retired key. On each, delete every .key file but roster-{}.key.",
+            record.roster.number
+        );
+    }
+    if let Some(left) = fleet.replicas.get(record.seats.into()..).filter(|left| !left.is_empty()) {
+        text += &format!("\nRemove the replicas at {}, with their keys.", left.join(", "));
+    }
+    output.result(&result, text)
+}
+
+/// Keeps the certificates of the replicas that answer, since the folder may be from before the last change. Asking also
+/// tells the folder the log's epoch.
+async fn learn_holders(fleet: &FleetDir) -> Result<(), Failure> {
+    let epochs = fleets_epochs(fleet);
+    let ask = async |address: &String| {
+        timeout(PATIENCE, Reader::new(address, &epochs).certificate()).await.ok()?.ok()
+    };
+    let holders = join_all(Reader::follow_moves(&fleet.replicas, &epochs).await.seats.iter().map(ask)).await;
+    Ok(holders.iter().flatten().try_for_each(|holder| recover_record(fleet, holder))?)
+}
+
+/// The change to the latest roster, or to a new one if that has another size. The founding roster needs none.
+fn sign(Args { count, location, .. }: &Args) -> Result<Option<SignedChange>, Failure> {
+    let fleet = FleetDir::load(&location.dir)?;
+    let (roster, seats) = rosters::latest(&fleet);
+    if seats == *count {
+        let signed = SignedChange::read(&fleet, roster)?.filter(|_| !location.root_key().exists());
+        if signed.is_some() || roster == Roster::FOUNDING {
+            return Ok(signed);
+        }
+    }
+    let authority = Authority::open(location)?;
+    let latest = authority.root();
+    let roster = match latest.seats() == *count {
+        true => latest.roster(),
+        false => Roster::draw(latest.roster().number + 1),
+    };
+    let root = latest.for_roster(roster, *count).map_err(Failure::usage)?;
+    SignedChange::sign(&authority.fleet, &root, fleets_epochs(&fleet).latest().as_ref().map(Epoch::id))
+        .map(Some)
+}
+
+/// What the operator must do before the log can take `record`.
+fn steps(fleet: &FleetDir, record: &Reseat) -> String {
+    let added: String = (0..record.seats)
+        .skip(fleet.replicas.len())
+        .map(|seat| {
+            format!("\n- Enroll a replica with --seat {seat} and --addr, and start it without --create.")
+        })
+        .collect();
+    format!(
+        "Do whichever of these steps is left, and run this again:{added}\n\
+         - Move the files in each folder of {} beside that seat's present key, and restart those replicas one at a time.",
+        rosters::folder(fleet, record.roster).display()
+    )
+}
+
+async fn commit(fleet: &FleetDir, log: &LogClient, record: &Reseat, wait: Duration) -> Result<(), Failure> {
+    let begun = Instant::now();
+    while let Some(why) = log.reseat(record, deadline()).await.map_err(log_failure)? {
+        if begun.elapsed() >= wait || fleet.replicas.len() < record.seats.into() {
+            let why =
+                format!("the log doesn't have {} seats yet: {why}. {}", record.seats, steps(fleet, record));
+            return Err(Failure::new("not_ready", Party::Log, why).retry_after(PATIENCE));
+        }
+        sleep(AGAIN).await;
+    }
+    Ok(())
+}
+
+/// Brings the folder up to date, and retires the earlier keys. Returns the seats that don't say that they have erased theirs.
+async fn retire(mut fleet: FleetDir, log: &LogClient, change: &SignedChange) -> Result<Vec<usize>, Failure> {
+    let status = log.status(deadline()).await.map_err(log_failure)?;
+    fleet.replicas.extend(status.members.iter().skip(fleet.replicas.len()).map(|seat| seat.address.clone()));
+    fleet.replicas.truncate(change.record.seats.into());
+    fleet.save()?;
+
+    let mut trust = read_trust(&fleet)?;
+    trust.add_revocations(change.retirements.clone()).map_err(invalid)?;
+    log.latest_session(deadline()).await.map_err(log_failure)?.inspect(|latest| trust.note_session(*latest));
+    trust.note_roster(change.record.roster, status.time_ms.max(crate::now().as_millis() as u64));
+    write_published(&fleet, &trust)?;
+    publish(&fleet).await?;
+    change.erase_copies(&fleet)?;
+
+    let has_erased = async |address| {
+        timeout(PATIENCE, Reader::new(address, fleet.root).has_erased()).await == Ok(Ok(true))
+    };
+    let erased = join_all(status.members.iter().map(|seat| has_erased(&seat.address))).await;
+    Ok((0..erased.len()).filter(|seat| !erased[*seat]).collect())
+}

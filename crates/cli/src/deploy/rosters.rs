@@ -1,0 +1,109 @@
+//! What the root makes for a change of the log's seats.
+//!
+//! ```text
+//! rosters/N/seat-S/       the key of a seat that stays, to be moved to its host
+//! rosters/N/change.json   the change, signed
+//! ```
+
+use std::{fs, io, path::PathBuf};
+
+use blindnotary_log::roster_key_file;
+use blindnotary_net::{Credentials, FileError, FleetDir, disk};
+use blindnotary_trust::{Certificate, EpochId, Reseat, Revocation, Role, Root, Roster, Scope};
+use serde::{Deserialize, Serialize};
+
+use super::authority::{node_dir, recover_record};
+use crate::{failure::Failure, files};
+
+/// All that a change needs from the root key.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedChange {
+    pub record: Reseat,
+    /// For the keys of earlier rosters. They mustn't be published until the change is complete.
+    pub retirements: Vec<Revocation>,
+}
+
+/// The latest roster that has a certificate in the folder, and its number of seats. The log may have yet to pass to it.
+pub fn latest(fleet: &FleetDir) -> (Roster, u8) {
+    let later = fleet.certificates(|member| member.roster() != Roster::FOUNDING);
+    let latest = later.iter().map(|replica| (replica.roster(), replica.cluster().replicas)).max();
+    latest.unwrap_or((Roster::FOUNDING, fleet.replicas.len().try_into().unwrap_or(0)))
+}
+
+/// The folder with all that was made for `roster`.
+pub fn folder(fleet: &FleetDir, roster: Roster) -> PathBuf {
+    fleet.path().join("rosters").join(roster.number.to_string())
+}
+
+fn key_file(fleet: &FleetDir, roster: Roster, seat: u8) -> PathBuf {
+    roster_key_file(&folder(fleet, roster).join(format!("seat-{seat}")), roster.number)
+}
+
+impl SignedChange {
+    fn path(fleet: &FleetDir, roster: Roster) -> PathBuf {
+        folder(fleet, roster).join("change.json")
+    }
+
+    /// The change to `roster`, if it has been signed.
+    pub fn read(fleet: &FleetDir, roster: Roster) -> Result<Option<Self>, Failure> {
+        let path = Some(Self::path(fleet, roster)).filter(|path| path.exists());
+        path.map(|path| files::parse(&path, "file", |text| serde_json::from_str(text))).transpose()
+    }
+
+    /// Gives each seat that stays a key in the roster of `root`, unless it has one, and signs the change to that roster.
+    pub fn sign(fleet: &FleetDir, root: &Root, parent: Option<EpochId>) -> Result<Self, Failure> {
+        let (own, former): (Vec<_>, Vec<_>) = fleet
+            .certificates(|member| member.seat().is_some())
+            .into_iter()
+            .partition(|it| it.roster() == root.roster());
+        for seat in (0..root.seats()).take(fleet.replicas.len()) {
+            give_key(fleet, root, seat, &own)?;
+        }
+        let change = Self {
+            record: root.sign_reseat(parent).map_err(Failure::usage)?,
+            retirements: former.iter().map(|replica| root.revoke(replica, Scope::Retired)).collect(),
+        };
+        disk::write_text(&Self::path(fleet, root.roster()), &format!("{:#}\n", serde_json::json!(change)))?;
+        Ok(change)
+    }
+
+    /// Deletes the folder's copies of the retired keys, and of the new ones, which their hosts have shown by now.
+    pub fn erase_copies(&self, fleet: &FleetDir) -> Result<(), FileError> {
+        let rosters =
+            fleet.certificates(|member| member.seat().is_some() && member.roster() <= self.record.roster);
+        for replica in rosters {
+            erase(key_file(fleet, replica.roster(), replica.seat().unwrap_or(0)))?;
+            if replica.roster() != self.record.roster {
+                erase(node_dir(fleet.path(), replica.name()).join(Credentials::KEY_FILE))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The key is written first and its certificate last. A crash before the record between them leaves a key that nobody can
+/// use, and one after it leaves a certificate that the next run copies.
+fn give_key(fleet: &FleetDir, root: &Root, seat: u8, certified: &[Certificate]) -> Result<(), Failure> {
+    let (name, path) =
+        (format!("seat-{seat}-roster-{}", root.roster().number), key_file(fleet, root.roster(), seat));
+    let certificate = match certified.iter().find(|replica| replica.name() == name) {
+        Some(certificate) if path.exists() => certificate.clone(),
+        _ if certified.iter().any(|replica| replica.seat() == Some(seat)) => return Ok(()),
+        _ => {
+            let identity = root.enroll(&name, Role::Replica, Some(seat)).map_err(Failure::usage)?;
+            erase(path.clone())?;
+            disk::write_key(&path, identity.secret())?;
+            recover_record(fleet, identity.certificate())?;
+            identity.certificate().clone()
+        }
+    };
+    Ok(Credentials::write_certificate(&path.with_extension("cert"), &certificate)?)
+}
+
+fn erase(path: PathBuf) -> Result<(), FileError> {
+    match fs::remove_file(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome.map_err(FileError::at(&path)),
+    }
+}

@@ -1,0 +1,228 @@
+//! `log seats`, with real processes.
+
+mod rig;
+
+use std::{fs, path::PathBuf, sync::Arc};
+
+use blindnotary_log::LogClient;
+use blindnotary_net::Credentials;
+use blindnotary_trust::{Entry, Role, SessionId};
+use rig::{PATIENCE, Ran, Stage, adopt_everywhere, until};
+use serde_json::json;
+use tokio::{sync::watch, time::Instant};
+
+const FIRST: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
+const ADDED: [&str; 2] = ["replica-3", "replica-4"];
+
+fn seats(stage: &Stage, flags: &str) -> Ran {
+    stage.run(&Vec::from_iter("log seats --dir .".split(' ').chain(flags.split(' '))))
+}
+
+fn host(stage: &Stage, name: &str) -> PathBuf {
+    stage.cluster.node(name).config().parent().unwrap().into()
+}
+
+fn key_files(stage: &Stage, name: &str) -> Vec<String> {
+    let names =
+        fs::read_dir(host(stage, name)).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
+    names.filter(|name| name.ends_with(".key")).collect()
+}
+
+fn hand_out_key(stage: &Stage, roster: u32, seat: usize) {
+    for file in fs::read_dir(stage.cluster.path(&format!("rosters/{roster}/seat-{seat}"))).unwrap().flatten()
+    {
+        fs::copy(file.path(), host(stage, FIRST[seat]).join(file.file_name())).unwrap();
+    }
+}
+
+/// Restarts the first three replicas in turn, each with its key in `roster`.
+async fn install_keys(stage: &mut Stage, roster: u32) {
+    for (seat, name) in FIRST.into_iter().enumerate() {
+        hand_out_key(stage, roster, seat);
+        stage.cluster.terminate(name).unwrap();
+        stage.cluster.wait_for_exit(name).unwrap();
+        stage.cluster.restart(name).unwrap();
+        until("it serves", async || stage.cluster.node(name).is_ready()).await;
+    }
+}
+
+/// Runs the command, which stops after one step each time, until it is done.
+async fn complete(stage: &Stage, count: u8) {
+    until("the seats have changed", async || {
+        let ran = seats(stage, &format!("{count} --wait 0"));
+        ran.code != 75 && ran.ok()["unerased"] == json!([])
+    })
+    .await;
+}
+
+async fn prepare_five(stage: &mut Stage) {
+    seats(stage, "5").refused(75, "Enroll a replica with --seat 3");
+    (3..).zip(ADDED).for_each(|(seat, name)| stage.cluster.add_replica(name, seat).unwrap());
+    seats(stage, "5 --wait 0").refused(75, "hasn't been started with its key for roster 1");
+    install_keys(stage, 1).await;
+}
+
+/// Proves a page through one notary, and saves that as `file`. It is verified with the first day's root key alone.
+async fn prove(stage: &mut Stage, notary: usize, file: &str) {
+    until("the notary serves", async || stage.cluster.node(&format!("notary-{notary}")).is_ready()).await;
+    stage.config.notaries = vec![stage.notary(notary).to_string()];
+    fs::write(stage.cluster.path(file), stage.proved().await.proof).unwrap();
+}
+
+async fn check(stage: &Stage, file: &str) {
+    let ask = || stage.run(&["log", "check", file, "--config", "client.toml"]);
+    until("the log answers", async || Some(ask()).filter(|ran| ran.code != 75).map(|ran| ran.ok()).is_some())
+        .await;
+}
+
+/// Appends without a break, and notes each session with its index and the size of its receipt's quorum.
+async fn load(
+    log: LogClient,
+    notary: Credentials,
+    receipts: Arc<watch::Sender<Vec<(SessionId, u64, usize)>>>,
+) {
+    log.ready(Instant::now() + PATIENCE).await.unwrap();
+    loop {
+        let session = SessionId::mint(log.now_ms().unwrap(), notary.certificate().node_id());
+        let entry = Entry::Commitment { session, digest: [1; 32] };
+        let receipt = log.append(&entry, Instant::now() + PATIENCE).await.unwrap();
+        receipts.send_modify(|all| all.push((session, receipt.index, receipt.cosignatures.len())));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_seats_become_five_and_three_again_under_load_and_every_notary_follows() {
+    let mut stage = Stage::new(2, &[]);
+    assert_eq!(seats(&stage, "3").ok()["roster"], 0);
+    stage.run(&["enroll", "--dir", ".", "--role", "notary", "--name", "load", "--addr", "127.0.0.1:1"]).ok();
+    let notary = Credentials::load(&stage.cluster.path("nodes/load"), Role::Notary).unwrap();
+    let receipts = Arc::new(watch::Sender::default());
+    let loading =
+        tokio::spawn(load(LogClient::connect(&stage.config.replicas, &notary), notary, receipts.clone()));
+    let quorum_is = async |size| {
+        until("it is signed", async || {
+            receipts.borrow().last().is_some_and(|last: &(_, _, _)| last.2 == size)
+        })
+        .await
+    };
+    prove(&mut stage, 0, "0.proof").await;
+    quorum_is(2).await;
+    stage.cluster.kill("notary-1").unwrap();
+
+    prepare_five(&mut stage).await;
+    complete(&stage, 5).await;
+    quorum_is(3).await;
+    FIRST.iter().for_each(|name| assert_eq!(key_files(&stage, name), ["roster-1.key"]));
+    // Two of the first three may now be lost, though the notaries list no others.
+    until("all serve", async || ADDED.iter().all(|name| stage.cluster.node(name).is_ready())).await;
+    FIRST[..2].iter().for_each(|name| stage.cluster.kill(name).unwrap());
+    stage.cluster.restart("notary-1").unwrap();
+    prove(&mut stage, 1, "1.proof").await;
+    prove(&mut stage, 0, "2.proof").await;
+    FIRST[..2].iter().for_each(|name| stage.cluster.restart(name).unwrap());
+
+    // The way back needs the root key once, and no network then.
+    assert_eq!(seats(&stage, "3 --offline").ok()["roster"], 2);
+    fs::remove_file(stage.cluster.path("root.key")).unwrap();
+    install_keys(&mut stage, 2).await;
+    complete(&stage, 3).await;
+    for name in ADDED {
+        stage.cluster.wait_for_exit(name).unwrap();
+        assert!(stage.log_of(name).contains("no longer has this seat") && key_files(&stage, name).is_empty());
+    }
+    prove(&mut stage, 1, "3.proof").await;
+    quorum_is(2).await;
+
+    assert!(!loading.is_finished());
+    loading.abort();
+    let receipts = receipts.borrow().clone();
+    let dump = stage.run(&["log", "dump", "--config", "client.toml"]).lines();
+    assert!(receipts.iter().all(|(session, index, _)| dump[*index as usize]["session"] == json!(session)));
+    assert_eq!(
+        Vec::from_iter(dump.iter().filter(|it| it["kind"] == "reseat").map(|it| &it["seats"])),
+        [5, 3]
+    );
+    stage.run(&["log", "audit", "--config", "client.toml"]).ok();
+    assert_eq!(stage.run(&["log", "keys", "--config", "client.toml"]).ok()["prefix"], "", "it is one tree");
+    stage.write("first.json", &stage.trust.to_json());
+    for file in ["0.proof", "1.proof", "2.proof", "3.proof"] {
+        check(&stage, file).await;
+        for trust in ["first.json", "trust.json"] {
+            stage
+                .run(&[
+                    "verify",
+                    file,
+                    "--trust",
+                    trust,
+                    "--cacert",
+                    "ca.pem",
+                    "--inspect",
+                    "--server",
+                    stage.bank.host(),
+                ])
+                .ok();
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_entry_outlasts_the_first_three_hosts_going_back_to_before_the_change() {
+    let mut stage = Stage::new(1, &[]);
+    let folders = FIRST.map(|name| [host(&stage, name), stage.cluster.node(name).data_dir.clone()]).concat();
+    stage.cluster.pause_together(&FIRST).unwrap();
+    folders.iter().for_each(|folder| testbed::copy_folder(folder, &folder.with_extension("old")).unwrap());
+    FIRST.iter().for_each(|name| stage.cluster.resume(name).unwrap());
+    prepare_five(&mut stage).await;
+    complete(&stage, 5).await;
+    // An added seat must then hold the proof's entries.
+    stage.cluster.kill(FIRST[0]).unwrap();
+    prove(&mut stage, 0, "later.proof").await;
+
+    ["notary-0"].iter().chain(&FIRST[1..]).chain(&ADDED).for_each(|name| stage.cluster.kill(name).unwrap());
+    for folder in &folders {
+        testbed::copy_folder(folder, &folder.with_extension("new")).unwrap();
+        testbed::roll_back_disk(&folder.with_extension("old"), folder).unwrap();
+    }
+    // Nothing tells these three of the change, so they go on by themselves, in a later term.
+    FIRST.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    until("they serve", async || FIRST.iter().all(|name| stage.cluster.node(name).is_ready())).await;
+    stage.cluster.restart("notary-0").unwrap();
+    for name in FIRST {
+        until("the notary has told it", async || stage.get(name, "/readyz").contains("no key for roster 1"))
+            .await;
+    }
+    for name in FIRST {
+        for file in ["roster-1.key", "roster-1.cert"] {
+            fs::copy(host(&stage, name).with_extension("new").join(file), host(&stage, name).join(file))
+                .unwrap();
+        }
+        stage.cluster.restart(name).unwrap();
+    }
+    until("they wait", async || stage.get(FIRST[0], "/readyz").contains("waits for seats 3 and 4")).await;
+    ADDED.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    check(&stage, "later.proof").await;
+    prove(&mut stage, 0, "last.proof").await;
+}
+
+#[tokio::test]
+async fn a_copy_from_before_a_change_restores_the_log_into_the_new_seats() {
+    let mut stage = Stage::new(1, &[]);
+    stage.cluster.kill(FIRST[2]).unwrap();
+    prove(&mut stage, 0, "first.proof").await;
+    let copy = stage.cluster.path("copy");
+    ["notary-0"].iter().chain(&FIRST[..2]).for_each(|name| stage.cluster.kill(name).unwrap());
+    testbed::copy_folder(&stage.cluster.node(FIRST[0]).data_dir, &copy).unwrap();
+
+    seats(&stage, "5 --offline").ok();
+    (0..3).for_each(|seat| hand_out_key(&stage, 1, seat));
+    for (seat, name) in (3..).zip(ADDED) {
+        stage.cluster.add_replica(name, seat).unwrap();
+        stage.cluster.kill(name).unwrap();
+    }
+    adopt_everywhere(&stage.cluster, &copy, &[]);
+    stage.cluster.restart_all().unwrap();
+    complete(&stage, 5).await;
+    assert_eq!(stage.run(&["log", "keys", "--config", "client.toml"]).ok()["quorum"], 3);
+    check(&stage, "first.proof").await;
+    prove(&mut stage, 0, "last.proof").await;
+}

@@ -1,0 +1,105 @@
+//! A replica's keys. It has one for each roster, and so two while the log's seats change.
+//!
+//! ```text
+//! identity.key, identity.cert    the key with which it was enrolled
+//! roster-N.key, roster-N.cert    its key in the later roster N
+//! ```
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use blindnotary_net::{Credentials, FileError, disk};
+use blindnotary_trust::{Identity, Role};
+use parking_lot::Mutex;
+
+use crate::raft::plan::Seats;
+
+const PREFIX: &str = "roster-";
+
+/// The file, in a replica's folder of credentials, with its key in the roster of this number. Its certificate is beside
+/// it, with the extension `cert`.
+pub fn roster_key_file(credentials: &Path, roster: u32) -> PathBuf {
+    credentials.join(format!("{PREFIX}{roster}.key"))
+}
+
+pub(crate) struct Keyring {
+    /// The key of the latest roster, which the replica shows on its connections.
+    pub newest: Credentials,
+    /// Each key that is still on the disk, with its file.
+    keys: Mutex<Vec<(Credentials, PathBuf)>>,
+}
+
+fn roster_of(key: &Credentials) -> u32 {
+    Seats::of(key.certificate()).roster
+}
+
+impl Keyring {
+    /// Reads every key in `folder`. All must be for one seat of one fleet.
+    pub fn load(folder: &Path) -> Result<Self, FileError> {
+        let mut keys = Vec::new();
+        for file in fs::read_dir(folder).into_iter().flatten().flatten() {
+            if file
+                .file_name()
+                .to_str()
+                .is_some_and(|name| name.starts_with(PREFIX) && name.ends_with(".key"))
+            {
+                let path = file.path().with_extension("cert");
+                let identity =
+                    Identity::new(disk::read_key(&file.path())?, Credentials::read_certificate(&path)?);
+                keys.push((Credentials::from(identity.map_err(FileError::at(&path))?), file.path()));
+            }
+        }
+        let enrolled = folder.join(Credentials::KEY_FILE);
+        if keys.is_empty() || enrolled.exists() {
+            keys.push((Credentials::load(folder, Role::Replica)?, enrolled));
+        }
+        keys.sort_by_key(|(key, _)| roster_of(key));
+        for ((one, path), (other, beside)) in keys.iter().zip(&keys[1..]) {
+            let place = |key: &Credentials| (key.root(), key.certificate().seat());
+            if place(one) != place(other) || roster_of(one) == roster_of(other) {
+                let why = format!("it and {} must be keys of one seat, in two rosters", beside.display());
+                return Err(FileError::at(path)(why));
+            }
+        }
+        Ok(Self { newest: keys[keys.len() - 1].0.clone(), keys: keys.into() })
+    }
+
+    /// Its key in the roster of this number.
+    pub fn key(&self, roster: u32) -> Option<Credentials> {
+        self.keys.lock().iter().map(|(key, _)| key).find(|key| roster_of(key) == roster).cloned()
+    }
+
+    /// Whether it has the key of a roster before this one.
+    pub fn has_key_before(&self, roster: u32) -> bool {
+        self.keys.lock().iter().any(|(key, _)| roster_of(key) < roster)
+    }
+
+    /// Whether each of its rosters can give one replica its contents anew, which takes a quorum of the others.
+    pub fn can_repair(&self) -> bool {
+        let keys = self.keys.lock();
+        keys.iter()
+            .map(|(key, _)| key.certificate().cluster())
+            .all(|it| usize::from(it.replicas) > it.quorum())
+    }
+
+    /// Deletes the keys of the rosters before this one. After a crash the next start deletes any that are left.
+    pub fn erase_before(&self, roster: u32) -> Result<(), FileError> {
+        let keys = self.keys.lock().clone();
+        for (_, path) in keys.iter().filter(|(key, _)| roster_of(key) < roster) {
+            // On a read-only file system, even a file that the operator has deleted can't be removed.
+            let erase = || -> io::Result<()> {
+                if path.try_exists()? {
+                    fs::remove_file(path.canonicalize()?)?;
+                    fs::remove_file(path).ok();
+                    disk::sync_folder(disk::parent(path))?;
+                }
+                Ok(())
+            };
+            erase().map_err(FileError::at(path))?;
+            self.keys.lock().retain(|(_, kept)| kept != path);
+        }
+        Ok(())
+    }
+}
