@@ -89,7 +89,8 @@ fn check_ready(core: &Core, members: &Members, record: &Reseat) -> Result<(), St
 /// Commits the next step towards `goal`, or towards any later roster that the log is bound to, as the leader.
 pub(super) async fn advance(core: &Core, goal: Seats) -> Option<()> {
     let (members, begun) = (core.members(), core.peers.epochs.seats());
-    // A roster that has begun can be missing only from a log whose every copy has gone back. Its change is made again.
+    // A roster that has begun, and that the log lacks, is passed to again, but only if its seats have testified.
+    (core.peers.reach.now().covered >= begun.roster).then_some(())?;
     let goal = goal.max(begun).max(Plan::of(&members).seats);
     (goal != Plan::of(&members).seats || plan::is_changing(&members)).then_some(())?;
     if core.keyring.key(goal.roster).is_none() {
