@@ -27,7 +27,7 @@ any entry depends on an added seat.
 - *The new key on the host could be the sign that a change may have happened.* A power cut before the added hosts existed would then wait for seats that never ran.
 - *Prefer the log with the later roster.* An uncommitted first step on a deposed leader would beat a longer log. Only the second step, which shows that the first was committed, may rank logs.
 - *An old roster that went on unaware can just set its folders aside.* Three empty folders of five leave no quorum, so that needed a restore. They now keep their Raft ids.
-- *A leader that hears of a roster can simply make the change again.* The simulation lost entries so, in 1 of the first 120 seeds of `reseat-rollbacks`: a leader of the rolled-back seats did it in the 100 ms before it stopped.
+- *A leader that hears of a roster can simply make the change again.* The simulation lost entries so, within 30 seeds of `reseat-rollbacks`: a leader of the rolled-back seats did it in the 100 ms before it stopped.
   Now it needs the testimonies of that roster's seats.
 - *openraft stops sending to a seat that it removes.* It sends the removal first. That seat then can't be elected, though it may be the last holder of an entry. It now refuses that batch.
 - The record's index term reused the number of the losses' terms. A restarted replica then refused every session and forked, in 24 of 24 seeds.
