@@ -21,8 +21,10 @@ pub(super) fn greeting(core: &Core, record: Option<PledgedEpoch>) -> Greeting {
     let own = record.map(|record| match record.has_begun() {
         true => record,
         false => {
-            let pledge = record.epoch.pledge(core.credentials.identity());
-            PledgedEpoch::new(record.epoch, vec![pledge])
+            // It may have got the key of a still later roster since it adopted the copy.
+            let key = core.keyring.key(record.epoch.roster.number);
+            let pledges = Vec::from_iter(key.map(|key| record.epoch.pledge(key.identity())));
+            PledgedEpoch::new(record.epoch, pledges)
         }
     });
     Greeting { own, known: core.peers.epochs.known() }

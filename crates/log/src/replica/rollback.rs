@@ -140,6 +140,7 @@ async fn election(core: &Core) {
 /// Keys that have left the log count for nothing here, or whoever found enough old ones could halt it.
 fn is_genuine(core: &Core, Signed { checkpoint, cosignatures }: &Signed) -> bool {
     !cosignatures.iter().any(|signer| core.ledger.is_revoked(signer.replica.key()))
+        && cosignatures.roster().number >= core.signing_roster()
         && checkpoint.verify(&core.credentials.root(), cosignatures).is_ok()
 }
 
