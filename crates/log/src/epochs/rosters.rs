@@ -11,7 +11,8 @@ use std::{
 
 use blindnotary_net::disk::{self, Existing};
 use blindnotary_trust::{Checkpoint, Cosignatures, RootKey, canonical};
-use tokio::sync::{Mutex, watch};
+use parking_lot::RwLock;
+use tokio::sync::Mutex;
 
 use super::files::FOLDER;
 use crate::{platform::blocking, protocol::status::Signed};
@@ -29,7 +30,7 @@ pub(crate) fn rank(signers: &Cosignatures) -> Rank {
 pub(crate) struct RosterMemory {
     root: RootKey,
     places: Vec<PathBuf>,
-    latest: watch::Sender<Option<Arc<Signed>>>,
+    latest: RwLock<Option<Arc<Signed>>>,
     /// The proof that each place has been given. Held until a later one is on the disk.
     written: Arc<Mutex<Rank>>,
 }
@@ -49,20 +50,25 @@ impl RosterMemory {
     }
 
     pub fn proof(&self) -> Option<Arc<Signed>> {
-        self.latest.borrow().clone()
+        self.latest.read().clone()
     }
 
     /// Takes a checkpoint for the proof, if it is genuine and of a later roster than the last.
     pub fn note(&self, checkpoint: &Checkpoint, signers: &Cosignatures) {
-        self.latest.send_if_modified(|latest| {
-            let is_news = signers.roster().number > 0
-                && latest.as_ref().is_none_or(|latest| rank(&latest.cosignatures) < rank(signers))
-                && checkpoint.verify(&self.root, signers).is_ok();
-            if is_news {
-                *latest = Some(Arc::new(Signed { checkpoint: *checkpoint, cosignatures: signers.clone() }));
+        let is_news = |latest: &Option<Arc<Signed>>| {
+            latest.as_ref().is_none_or(|latest| rank(&latest.cosignatures) < rank(signers))
+        };
+        // Anyone may send one, so no lock is held while it is verified.
+        if signers.roster().number > 0
+            && is_news(&self.proof())
+            && checkpoint.verify(&self.root, signers).is_ok()
+        {
+            let proof = Arc::new(Signed { checkpoint: *checkpoint, cosignatures: signers.clone() });
+            let mut latest = self.latest.write();
+            if is_news(&latest) {
+                *latest = Some(proof);
             }
-            is_news
-        });
+        }
     }
 
     /// Returns once the proof is in each place that can be written, and at once if it is there already.
