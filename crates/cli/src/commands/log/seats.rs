@@ -117,12 +117,12 @@ fn steps(fleet: &FleetDir, record: &Reseat) -> String {
     let added: String = (0..record.seats)
         .skip(fleet.replicas.len())
         .map(|seat| {
-            format!("\n- Enroll a replica with --seat {seat} and --addr, and start it without --create.")
+            format!(" Enroll a replica with --seat {seat} and --addr, and start it without --create.")
         })
         .collect();
     format!(
-        "Do whichever of these steps is left, and run this again:{added}\n\
-         - Move the files in each folder of {} beside that seat's present key, and restart those replicas one at a time.",
+        "Do whichever of these steps is left, and run this again.{added} \
+         Move the files in each folder of {} beside that seat's present key, and restart those replicas one at a time.",
         rosters::folder(fleet, record.roster).display()
     )
 }
