@@ -117,23 +117,23 @@ class Package(unittest.TestCase):
         self.assertEqual(self.refusal(proof, other)[0], "policy")
 
     def test_a_stored_total_is_valid_only_if_that_is_allowed(self) -> None:
-        for version, folder, template, file in [
-            (1, "v3-totals", "template.json", "page.proof"),
-            (2, "v4-neighbours", "list.json", "list.proof"),
+        for version, folder, template, file, bind in [
+            (1, "v3-totals", "template.json", "page.proof", "l"),
+            (2, "v4-neighbours", "list.json", "list.proof", "loan 7"),
         ]:
             proof = Path(folder, file).read_bytes()
             expected = Expected(
                 trust=[read(f"{folder}/trust.json")],
                 cacert=read(f"{folder}/ca.pem"),
                 template=read(f"{folder}/{template}"),
-                bind="loan 7",
+                bind=bind,
             )
             reason = f"v{version}_template"
             self.assertEqual(self.refusal(proof, expected), ("policy", reason))
             setattr(expected, f"allow_{reason}", True)
             verdict = verify(proof, expected)
             self.assertTrue(verdict.valid)
-            self.assertIn(f"version {version}", verdict.cautions[0])
+            self.assertIn(f"version {version}", " ".join(verdict.cautions))
 
     def test_a_login_is_shown_only_if_it_is_named(self) -> None:
         template = showing("name", "name", holes={"token": {"shown": True}})

@@ -65,6 +65,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## Revocation lists, authorities and the lender's page
 
+- [The lender's page misread proofs of format 5](lenders-page-misread-version-3.md)
 - [A template that the borrower wrote was "Met"](borrowers-own-template-met.md)
 - [A cached TLS 1.2 session could give the borrower its keys](cached-tls12-session.md)
 - [`--crl` was ignored for a self-signed bank](crl-ignored-for-self-signed.md)
@@ -212,6 +213,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## The packages and the extension
 
+- [A mismatch that was found after the fetching couldn't be reported](late-mismatch-could-not-be-reported.md)
+- [A login form passed for a page with no rows](login-form-passed-for-a-page-with-no-rows.md)
 - [A proof that had arrived was delivered again](proof-delivered-twice.md)
 - [The extension failed in Firefox with first-party isolation, or at a quarantined bank](firefox-isolation-hides-cookies.md)
 - [`--body-out` wrote another response's body](body-of-the-wrong-page.md)

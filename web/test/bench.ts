@@ -24,7 +24,7 @@ const { values: flags } = parseArgs({
     lead: { type: "string", default: "1.5" },
     /** Runs only the cases whose names have this. */
     only: { type: "string", default: "" },
-    /** Bytes in the account page of the third case. */
+    /** Bytes in the account page of the last two cases. */
     page: { type: "string", default: "32768" },
   },
 });
@@ -51,10 +51,17 @@ const large = {
   lists: { "/accounts": { take: "one" } },
 };
 const fields = { holder: { type: "name", show: true }, balance: { type: "amount", like: "1234.56", at_least: "5000" } };
+const inHtml = {
+  url: new URL(`/account?size=${flags.page}`, demo.bank).href,
+  headers: large.headers,
+  content_type: "text/html",
+  markup: [{ row: "<h1 id='name'>{holder}</h1>" }, { row: "<b id='balance'>{balance}</b>" }],
+};
 const cases = {
   "single-page site, two requests": demo.read("harbor-app.json"),
   "plain HTML, one request": demo.read("harbor-classic.json"),
   [`${flags.page} bytes of JSON`]: market.sign({ login: demo.bank, requests: [large], fields }),
+  [`${flags.page} bytes of HTML`]: market.sign({ login: demo.bank, requests: [inHtml], fields }),
 };
 
 const results = new Map<string, number[]>();
