@@ -110,3 +110,19 @@ async fn a_backup_outlasts_a_rollback_and_is_never_mixed_up_with_a_replicas_fold
     let refusal = Replica::open(&cluster.nodes[0].config, Default::default()).await.err().unwrap();
     assert!(refusal.to_string().contains("it is a backup"), "{refusal}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_that_takes_many_reads_holds_every_entry() {
+    let mut cluster = Cluster::enroll(1).await;
+    let (config, node) = (&cluster.nodes[0].config, cluster.nodes[0].credentials.certificate().node_id());
+    let commitment = |time_ms| Entry::Commitment { session: SessionId::mint(time_ms, node), digest: [1; 32] };
+    blindnotary_log::create(config).unwrap();
+    blindnotary_log::fill(config, 1 << 16, 1 << 16, |range| range.map(commitment).collect()).await.unwrap();
+    cluster.boot(0);
+    cluster.notary().await.issue(1).await;
+    let backup = take(&cluster, 0).await.unwrap();
+    assert_eq!(backup.copied, (1 << 16) + 3);
+    assert_eq!(backup.checkpoint, cluster.reader(0).heads().await.unwrap().0);
+    cluster.roll_back(0);
+    assert_eq!(describe(&cluster.nodes[0].config).await.unwrap().checkpoint, backup.checkpoint);
+}
