@@ -109,7 +109,10 @@ async fn retiring_a_replica_after_a_restore_voids_no_proof() {
     restart(&mut stage, "", "old");
     let proved = stage.proved().await;
     fs::write(stage.cluster.path("page.proof"), &proved.proof).unwrap();
+    // A notary that ran on would stop the log.
+    stage.cluster.kill(NOTARY).unwrap();
     restart(&mut stage, "old", "");
+    stage.cluster.restart(NOTARY).unwrap();
 
     let signer = proved.capture.attestation.receipt.cosignatures[0].replica.name();
     until("it is revoked", async || revoke(&stage, &format!("--name {signer} --retired")).code == 0).await;
