@@ -318,6 +318,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [With slow disks, candidates kept unseating each other](slow-syncs-elect-no-leader.md)
 - [With syncs of 450 ms or more, no new leader lasted](slow-syncs-halt-the-log.md)
 - [With syncs of 2 s, a log that had stopped might never resume](slow-syncs-never-resume.md)
+- [A 0.4.0 leader stored batches that upgraded replicas couldn't read (partly open)](old-leader-cuts-a-key-digest.md)
 - [`safe-to-stop` allowed the stop that halted the log](stale-safe-to-stop.md)
 - [`status` named a seat's old address after a restore](stale-seat-address.md)
 - [A leader whose port was closed led for ever](unreachable-leader.md)

@@ -102,7 +102,7 @@ impl LogClient {
 
     /// Appends `entry`, and returns its verified receipt. If it is logged already, the receipt is for that index.
     pub async fn append(&self, entry: &Entry, deadline: Instant) -> Result<Receipt, LogError> {
-        self.ask(Request::Append(entry.clone()), deadline, |reply| match reply {
+        self.ask(Request::append(entry.clone()), deadline, |reply| match reply {
             Reply::Receipt(receipt) if self.covers(&receipt, entry) => Some(receipt),
             _ => None,
         })
@@ -305,9 +305,7 @@ impl LogClient {
     /// While a far leader works on a session's append, asks a near follower for the same receipt. That spares the
     /// signatures their way through the leader. If the follower fails, the leader's answer still comes.
     async fn receipt_from_nearby(&self, leader: &Route, request: &Request) -> Option<Reply> {
-        let Request::Append(entry @ (Entry::Commitment { .. } | Entry::Attestation { .. })) = request else {
-            return None;
-        };
+        let entry = request.session_entry()?;
         self.0.tracker.nearer_than(leader)?.call(&Request::AwaitReceipt(entry.clone()), PATIENCE).await.ok()
     }
 

@@ -243,7 +243,7 @@ impl Desk {
             }
             Request::AwaitReceipt(entry) => self.await_receipt(caller, entry).await,
             _ if !self.serves(&request) => Err(Obstacle::NotLeader.into()),
-            Request::Append(entry) => {
+            Request::Append(entry) | Request::AppendWithKeyDigest(entry) => {
                 let begun = Instant::now();
                 let reply = self.append(caller, entry).await;
                 match &reply {
@@ -339,8 +339,7 @@ impl Desk {
     /// A new leader's ledger may be behind. A session's entry is judged only at its place in the log, so it needn't
     /// wait for that, which would cost a round trip to a quorum.
     fn serves(&self, request: &Request) -> bool {
-        let of_session =
-            matches!(request, Request::Append(Entry::Commitment { .. } | Entry::Attestation { .. }));
+        let of_session = request.session_entry().is_some();
         // In this order, since the one ends as the other begins.
         of_session && self.core.is_taking_over() || self.core.state() == State::Leader
     }
