@@ -41,7 +41,8 @@ async fn a_proof_is_checked_against_the_live_log() {
     // An audit remembers the last one without being asked to.
     assert!(log(&stage, &["audit"]).ok()["resumed_at"].as_u64() > Some(index));
 
-    // Every disk goes back, so the second proof still verifies, and is in no log.
+    // Every disk goes back, so the second proof still verifies, and is in no log. No notary runs on to notice.
+    stage.cluster.kill(NOTARY).unwrap();
     restart(&mut stage, &|data| testbed::copy_folder(&data.with_extension("old"), data).unwrap());
     until("the log serves", async || log(&stage, &["audit", "--state", "new"]).code == 0).await;
     assert_eq!(log(&stage, &["audit"]).refused(1, "shrunk")["kind"], "log_invalid");

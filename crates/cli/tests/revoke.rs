@@ -435,7 +435,10 @@ async fn retired_keys_that_a_restore_brings_back_lose_their_dates() {
     assert!(forge(&stage, &replaced).verify(&trust(&stage)).is_err());
     stage.verify(&[]).ok();
 
+    // A notary that ran on would stop the log.
+    stage.cluster.kill(NOTARY).unwrap();
     restart(&mut stage, "old", "");
+    stage.cluster.restart(NOTARY).unwrap();
     until("it is held back", async || revoke(&stage, "--publish").stdout.contains("not_safe")).await;
     assert!(forge(&stage, &replaced).verify(&trust(&stage)).is_ok());
 }

@@ -170,12 +170,14 @@ async fn an_audit_after_a_restore_says_that_history_has_changed_and_blames_no_en
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_audit_that_is_cut_off_in_another_history_keeps_none_of_it() {
     let mut cluster = Cluster::start(1).await;
-    let notary = cluster.notary().await;
+    let notary = cluster.notary().await.restarted(&cluster);
+    let (state, addresses, root) = (cluster.path("audit"), cluster.addresses.clone(), cluster.root.key());
     let commit = async |count| {
-        let commits = (0..count).map(|_| notary.log.commit(notary.session(0), [0; 32], deadline()));
+        // A client that remembered the other history would stop the log.
+        let log = blindnotary_log::LogClient::connect(&addresses, &notary.credentials);
+        let commits = (0..count).map(|_| log.commit(notary.session(0), [0; 32], deadline()));
         assert!(join_all(commits).await.iter().all(Result::is_ok));
     };
-    let (state, addresses, root) = (cluster.path("audit"), cluster.addresses.clone(), cluster.root.key());
     let first = cluster.nodes[0].config.data_dir.clone();
     commit(10).await;
     audit_from(&state, &addresses, root, |_, _| ()).await.unwrap();
