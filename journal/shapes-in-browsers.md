@@ -14,6 +14,8 @@ No shape could show a body, so ending older templates would have ended proofs of
 
 A document is a PDF, PNG or JPEG. HTML was left out, since it can hold a token that was never sent, which the exact search misses. The review offers a copy to save, so that nothing of the bank's runs in the extension's origin. The phone package can't save files, and names only the kind and size. The limit is format 5's 4 MiB, where it was 16.
 
+**It is slower than version 1 was.** From the bank's page opening to the proof, in Chromium at a load of 230, one run each: 300 KB took 7.9 s against 4.1, and 3 MB took 37 s against 7.9. Format 4 discloses the server's key if nothing in a response is hidden. Format 5 always hides the head, so it proves the AES of every block.
+
 ## The review
 
 Consent lists each constant by its place, and all of the shape's text. Drawn as it came, that put markup and JSON pointers above the Share button. The review now has one row with the constants' words, and the exact text under "Details". An item that the flow doesn't recognise is still drawn in full. A shown text that looks like a token keeps its check box.
