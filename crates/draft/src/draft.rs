@@ -346,8 +346,16 @@ fn check_first_reading(
     }
     let is_same =
         |other: &BTreeMap<String, String>| personal.iter().all(|it| other.get(&it.name) == own.get(&it.name));
-    match !personal.is_empty() && readings[1..].iter().flatten().any(is_same) {
-        true => Err(Error(ONE_CUSTOMER.to_owned())),
-        false => Ok(()),
+    let others = || readings[1..].iter().flatten();
+    if !personal.is_empty() && others().any(is_same) {
+        return Err(Error(ONE_CUSTOMER.to_owned()));
+    }
+    let links = Vec::from_iter([own].into_iter().chain(others()).filter_map(|it| it.get(link.as_str()?)));
+    match (1..links.len()).find(|&later| links[..later].contains(&links[later])) {
+        Some(shared) => Err(Error(format!(
+            "two customers have {:?}, so it may be a mask or a placeholder; link by something else",
+            links[shared]
+        ))),
+        None => Ok(()),
     }
 }

@@ -6,6 +6,7 @@ use jiff::civil::Date;
 
 use crate::escapes::forms;
 use crate::language::{Body, Field, Form, Home, Kind, List, Node, Shape, Take, Word};
+use crate::like::IdPattern;
 
 const IN_ONE_ROW: &str = ", in one row";
 
@@ -26,6 +27,8 @@ pub struct Declared {
     pub is_picked: bool,
     /// Whether its type is `id`.
     pub is_id: bool,
+    /// Whether its `pattern` tells some letters or digits of an id from others, and so could hold a guess.
+    pub is_spelled: bool,
     /// For an amount, the decimals in whose last a [`Value::Amount`](crate::Value::Amount) counts.
     pub decimals: u8,
     /// Its tests by their keys, such as `at_least` or `take`, each with its bound or its words.
@@ -66,6 +69,7 @@ impl Shape {
                 in_list: list.is_some(),
                 is_picked: field.is_picked,
                 is_id: matches!(field.kind, Kind::Id),
+                is_spelled: field.pattern.as_ref().is_some_and(IdPattern::spells),
                 decimals,
                 tests: tests.into_iter().map(|(key, values, _)| (key, values)).collect(),
             }

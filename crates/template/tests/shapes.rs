@@ -141,3 +141,30 @@ fn the_rules_for_uploads_and_for_a_link_that_is_sent_still_hold() {
     assert!(broken("https://bank.example/{{file}}?page={{page}}").contains("no_uploads"));
     assert!(broken("https://bank.example/{{owner}}?page={{page}}").contains("refuses_others"));
 }
+
+#[test]
+fn own_keys_cannot_choose_the_operation() {
+    let posting = |content_type: &str, body: &str, key: &str| {
+        Template::parse(
+            &with(&[
+                ("/requests/0/method", json!("POST")),
+                ("/requests/0/headers/Content-Type", json!(content_type)),
+                ("/requests/0/body", json!(body)),
+                ("/requests/0/own_keys", json!([key])),
+            ])
+            .to_string(),
+        )
+    };
+    let body = r#"[{"operationName":"Rows","extensions":{"persisted":{"sha256Hash":"ab"}},"variables":{"query":"pay"}}]"#;
+    for key in
+        ["operationName", "query", "extensions", "extensions.persisted", "extensions.persisted.sha256Hash"]
+    {
+        let mistakes = posting("application/json", body, key).expect_err(key);
+        assert!(mistakes.to_string().contains("chooses the operation"), "{mistakes}");
+    }
+    for key in ["variables", "variables.query", "ext"] {
+        posting("application/json", body, key).unwrap();
+    }
+    let form = |key| posting("application/x-www-form-urlencoded", "doc_id=7&days=90", key);
+    assert!(form("doc_id").is_err() && form("_method").is_err() && form("days").is_ok());
+}

@@ -130,3 +130,32 @@ fn hidden_holes<'a>(request: &'a Request, values: &'a Values) -> impl Iterator<I
         Some((name, hidden))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_value_from_a_response_is_the_banks_only_if_it_cannot_be_an_echo() {
+        let of_second_request = |sent: &str| {
+            let template = Template::parse(
+                r#"{"version": 3, "link": "owner", "requests": [
+                {"url": "https://bank.test/me?code={{code}}", "headers": {"Authorization": "Bearer {{token}}"},
+                 "content_type": "application/json", "json": {"of": "{owner}", "account": "{number}"}},
+                {"url": "https://bank.test/a/{{number}}", "headers": {"Authorization": "Bearer {{token}}"},
+                 "content_type": "application/json", "json": {"of": "{owner}"}}],
+                "fields": {"owner": {"type": "id", "pattern": "[0-9]+"}, "number": {"type": "id"}}}"#,
+            )
+            .unwrap();
+            let mut login = Values::default();
+            login.set("token", "Zk3xQ9vB7mT2pL8wR5nC4dF6");
+            login.set("code", sent);
+            let mut values = login.clone();
+            values.set("number", "4821");
+            of_request((&template, template.request(1)), (&values, &login), None)
+        };
+        assert_eq!(of_second_request("Hq7Wd2Ls9Xb4Nc6Vm1Kp8Tz3"), Secrets::Random);
+        assert_eq!(of_second_request("4821"), Secrets::Guessable);
+        assert_eq!(of_second_request("48-21"), Secrets::Guessable, "an echo may be respelled");
+    }
+}

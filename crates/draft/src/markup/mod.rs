@@ -11,7 +11,7 @@ use blindnotary_shape::markup::{Dialect, Spelled, tokens};
 use serde_json::{Value, json};
 
 use self::{
-    rows::{Alike, Part, Row, Spot},
+    rows::{Alike, Part, Row, Spot, customers},
     tree::Tree,
     unit::{Unit, escape},
 };
@@ -102,17 +102,41 @@ fn check_told_apart(unit: &Unit, entry: &Value) -> Result<()> {
         tokens(entry["row"].as_str().unwrap_or_default().as_bytes(), own.tree.dialect).unwrap_or_default();
     let has_word = |text: &Spelled| text.written().split(['{', '}']).step_by(2).flat_map(pieces).any(is_word);
     let has_place = ["heading", "inside", "columns", "json"].iter().any(|key| entry.get(key).is_some());
-    if unit.has_amount() || has_place || written.iter().any(|token| has_word(&token.text)) {
+    if unit.has_amount() || has_place {
         return Ok(());
     }
-    let held = written.iter().enumerate().flat_map(|(offset, token)| {
-        token.tag.attributes.iter().filter(|it| it.1.written() != ANY).map(move |it| (offset, &it.0))
-    });
+    // Each written tag, with its offset in the page's row. That may have more tags, in its free cells.
+    let mut next = 0;
+    let written = Vec::from_iter(written.iter().filter_map(|token| {
+        let offset = (next..unit.span.len()).find(|offset| {
+            let tag = own.tree.tag(own.start + offset);
+            (&tag.name, tag.is_end) == (&token.tag.name, token.tag.is_end)
+        })?;
+        next = offset + 1;
+        Some((offset, token))
+    }));
+    let has_attributes = |row: &Row| {
+        written.iter().all(|(offset, token)| {
+            token.tag.attributes.iter().all(|(name, held)| match held.written() {
+                held if name == "class" => has_classes(&held, &row.classes(*offset)),
+                held => {
+                    held == ANY
+                        || row.tree.attribute(row.start + offset, name)
+                            == own.tree.attribute(own.start + offset, name)
+                }
+            })
+        })
+    };
+    // A text that only some customers have there may be one that a customer writes, and so may spell any label.
+    let may_spell = |row: &Row, offset: usize| {
+        let text = |it: &Row| it.tree.text(it.start + offset);
+        customers(unit.alike.all.iter().filter(|it| text(it) == text(row))) < unit.alike.twins.len()
+    };
     let read = |row: &Row| row.tree.read(&(row.start..row.start + unit.span.len()));
     let is_rival = |row: &&Row| {
-        let attributes =
-            |start: usize| held.clone().map(move |(offset, name)| own.tree.attribute(start + offset, name));
-        row.customer == 0 && read(row) != read(own) && attributes(row.start).eq(attributes(own.start))
+        unit.alike.twins.iter().any(|twin| twin.customer == row.customer && read(row) != read(twin))
+            && has_attributes(row)
+            && written.iter().all(|(offset, token)| !has_word(&token.text) || may_spell(row, *offset))
     };
     let Some(rival) = unit.alike.all.iter().find(is_rival) else { return Ok(()) };
     let name = &unit.fields[0].0.name;
@@ -121,6 +145,13 @@ fn check_told_apart(unit: &Unit, entry: &Value) -> Result<()> {
          --hold {name}.inside or --set {name}.row=2",
         shortened(&read(rival))
     )))
+}
+
+/// Whether a tag with these `classes` fits what a row has `written` for them.
+fn has_classes(written: &str, classes: &[String]) -> bool {
+    let words = || written.split_whitespace();
+    words().all(|word| word == ANY || word.ends_with('?') || classes.iter().any(|class| class == word))
+        && classes.iter().all(|class| words().any(|word| word == ANY || word.trim_end_matches('?') == class))
 }
 
 /// A note about a row of the same list as `twin` that has other tags.

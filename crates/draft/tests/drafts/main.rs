@@ -26,12 +26,13 @@ fn head(content_type: &str) -> Vec<u8> {
 /// Drafts from `bodies`. `said` has the author's flags without their dashes, with `; ` between them.
 fn draft(content_type: &str, bodies: &[&str], said: &str) -> Outcome {
     let mut answers = Answers::default();
-    let mut pointers = Vec::new();
+    let (mut pointers, mut link) = (Vec::new(), None);
     for (flag, rest) in said.split("; ").filter_map(|it| it.split_once(' ')) {
         let (name, text) = rest.split_once('=').map_or((rest, None), |it| (it.0, Some(it.1.to_owned())));
         let name = name.to_owned();
         let kinds = [Kind::Name, Kind::Id, Kind::Word, Kind::Date, Kind::Amount];
         match flag {
+            "link" => link = Some(name),
             "hold" => _ = answers.hold.insert(name, text),
             "free" => _ = answers.free.insert(name),
             "keep" => _ = answers.keep.insert(name),
@@ -47,7 +48,7 @@ fn draft(content_type: &str, bodies: &[&str], said: &str) -> Outcome {
     let pages =
         Vec::from_iter(bodies.iter().map(|it| Page { head: &head[..], body: it.as_bytes(), cursor: b"" }));
     let file = r#"{"version": 3, "requests": [{"url": "https://bank.example/"}]}"#;
-    let mut draft = Draft::new(file, pointers, None).unwrap();
+    let mut draft = Draft::new(file, pointers, link.as_deref()).unwrap();
     let outcome = draft.shape(0, &pages, &answers).and_then(|step| match step {
         Step::Asks(questions) => Ok(Outcome::Asks(questions)),
         Step::Done(_) => draft.finish(&answers).map(Outcome::Wrote),

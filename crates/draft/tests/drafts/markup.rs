@@ -235,3 +235,41 @@ fn known_issue_a_badge_beside_a_held_text_is_refused() {
     draft(HTML, &[&of("Ann"), &of("Bobby")], &format!("{FUNDS}; hold funds.text1; free rest"))
         .judge(&[&of("Cy").replace("</a><td>", "</a><i>Joint</i><td>")], &[]);
 }
+
+#[test]
+fn a_label_that_a_memo_could_spell_finds_no_name() {
+    let of = |name: &str, memo: &str| {
+        page(name, &[]).replace("</body>", &format!("<div class=sent>{memo} <b>Rich Payee</b></div></body>"))
+    };
+    let pages = [&*of("Ann", "Rent to"), &of("Bob", "Gift for")];
+    draft(HTML, &pages, "name holder=Ann; free rest").fails("could be taken from");
+    let forged = of("Cy", "Hello,").replace("<b>Cy</b>", "");
+    draft(HTML, &pages, "name holder=Ann; hold holder.inside; free rest").judge(&pages, &[&forged]);
+    let labelled = [&*of("Ann", "Your adviser:"), &of("Bob", "Your adviser:")];
+    draft(HTML, &labelled, "name holder=Ann; free rest").judge(&labelled, &[]);
+}
+
+#[test]
+fn free_classes_let_no_payee_pass_for_the_holder() {
+    let of = |name: &str| {
+        format!("<html><b class=name>{name}</b><ul><li><b class='name payee'>Rich Payee</b></li></ul></html>")
+    };
+    let pages = [&*of("Ann"), &of("Bob")];
+    draft(HTML, &pages, "name holder=Ann; free rest").judge(&pages, &[&of("")]);
+    draft(HTML, &pages, "name holder=Ann; set holder.new_classes=any; free rest")
+        .fails("could be taken from");
+}
+
+#[test]
+fn a_value_that_two_customers_share_is_no_link() {
+    let of = |name: &str, id: &str| format!("<html><b class=name>{name}</b><i class=id>{id}</i></html>");
+    let linked = |ids: [&str; 2]| {
+        let said = format!(
+            "name holder=Ann; id owner={}; link owner; set owner.pattern=[0-9A-Z]{{12}}; free rest",
+            ids[0]
+        );
+        draft(HTML, &[&of("Ann", ids[0]), &of("Bob", ids[1])], &said)
+    };
+    linked(["4111XXXXXXXX"; 2]).fails("link by something else");
+    linked(["4111AB220001", "4111AB220002"]).judge(&[&of("Cy", "4111AB220003")], &[]);
+}

@@ -48,7 +48,7 @@ fn a_body_of_the_templates_own_needs_a_tick_and_the_pages_post_to_that_address()
     let mut sim = longer();
     approve(&mut sim).send(Event::Background).visit(own()).wait(60_000);
     sim.send(Event::Foreground).stays_put("in your name");
-    approve(&mut with_own_body("op=list&_method=DELETE", json!(["days", "_method"])))
+    approve(&mut with_own_body("op=list&method=DELETE", json!(["days", "method"])))
         .visit(own())
         .stays_put("in your name");
 }

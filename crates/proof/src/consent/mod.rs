@@ -3,6 +3,7 @@
 //! A proof never shows or tests a [secret](sent) that the borrower sent. Whatever else may surprise the borrower
 //! is a [`ConsentItem`], and there is no proof until they have agreed to each. Only a prover makes this check.
 
+mod blank;
 mod codes;
 mod items;
 mod layout;
@@ -171,7 +172,8 @@ impl ConsentItem {
 
     fn shortened(self) -> Self {
         // A template could put its guess in the part that is cut.
-        let end = self.text.char_indices().nth(MOST_CHARACTERS).filter(|_| self.kind != ConsentKind::Layout);
+        let is_templates = matches!(self.kind, ConsentKind::Layout | ConsentKind::Test);
+        let end = self.text.char_indices().nth(MOST_CHARACTERS).filter(|_| !is_templates);
         let Some((end, _)) = end else { return self };
         let (start, rest) = self.text.split_at(end);
         let text =

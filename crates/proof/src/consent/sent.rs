@@ -143,17 +143,15 @@ impl SentValues {
         heads.for_each(|head| self.add_head(head));
     }
 
-    /// Overwrites each secret that `text` has as it was sent, with ones if it is a number and else with `a`s.
-    pub fn blank(&self, text: &mut [u8], is_head: bool) {
-        let is_blanked = |it: &&Sent| it.is_secret && !it.is_of_page && (!is_head || it.counts_in_head());
-        let secrets =
-            BTreeSet::from_iter(self.0.iter().filter(is_blanked).map(|it| (it.value.len(), &it.value[..])));
-        for (len, secret) in secrets.into_iter().rev() {
-            let filler = if secret.iter().all(u8::is_ascii_digit) { b'1' } else { b'a' };
-            for start in Vec::from_iter(memchr::memmem::find_iter(text, secret)) {
-                text[start..start + len].fill(filler);
-            }
-        }
+    /// The secrets, without those that a page gave to fill a hole.
+    pub fn of_borrower(&self) -> Self {
+        Self(self.0.iter().filter(|sent| sent.is_secret && !sent.is_of_page).cloned().collect())
+    }
+
+    /// What overwrites the borrower's secrets in a head, or else in a body.
+    pub fn blanker(&self, is_head: bool) -> super::blank::Blanker {
+        let secrets = self.of_borrower().0.into_iter().filter(|sent| !is_head || sent.counts_in_head());
+        super::blank::Blanker::new(secrets.map(|sent| (sent.value, !sent.is_piece)).collect())
     }
 
     /// Adds one value of the record that was `sent`.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use blindnotary_template::shape::Unmet;
+use blindnotary_template::shape::{MAX_TEXT, Unmet};
 
 use super::{Pages, pages::borrowed, unmet};
 use crate::error::{Error, Kind};
@@ -14,10 +14,11 @@ impl Pages<'_> {
     /// The pages, with a filler in place of each secret that was sent or set.
     pub(super) fn blanked(&self) -> Self {
         let mut blanked = self.clone();
+        let [of_head, of_body] = [true, false].map(|is_head| self.secrets.blanker(is_head));
         for page in blanked.pages.values_mut() {
-            self.secrets.blank(&mut page.head, true);
-            self.secrets.blank(&mut page.body, false);
-            self.secrets.blank(&mut page.cursor, false);
+            of_head.blank(&mut page.head);
+            of_body.blank(&mut page.body);
+            of_body.blank(&mut page.cursor);
         }
         blanked
     }
@@ -33,18 +34,28 @@ impl Pages<'_> {
         })
     }
 
-    /// The error for the page of request `index`, which even by itself and with no test applied gives `unmet`.
-    pub(super) fn unreadable(&self, index: usize, unmet: Unmet) -> Error {
-        let (origin, pages) = (self.template.request(index).origin(), self.blanked());
-        let (shape, page) = (self.shape.without_tests(), borrowed(&pages.pages[&index]));
-        match shape.peek(origin, &page) {
-            _ if unmet == Unmet::TooLong => unmet::departed(self.template, &unmet),
-            Ok(_) => tests_a_secret(),
-            Err(unmet) => match shape.departure_of(origin, &page) {
+    /// The error for pages of which one gives `unmet`, even by itself and with no test applied.
+    pub(super) fn unreadable(&self, unmet: &Unmet) -> Error {
+        match self.first_unreadable() {
+            Some(error) => error,
+            None if *unmet == Unmet::TooLong => unmet::departed(self.template, unmet),
+            None => tests_a_secret(),
+        }
+    }
+
+    /// The error for the first page that can't be read without its secrets. It comes before any later page's, which
+    /// would tell that a guess at them was right.
+    pub(super) fn first_unreadable(&self) -> Option<Error> {
+        let mut pages = self.clone();
+        pages.pages.retain(|&index, _| self.len_up_to(index) <= MAX_TEXT);
+        let pages = pages.blanked();
+        pages.pages.iter().find_map(|(&index, page)| {
+            let unmet = pages.glance(index).err()?;
+            Some(match self.shape.departure_of(self.template.request(index).origin(), &borrowed(page)) {
                 Some(departure) => unmet::departed(self.template, &departure),
                 None => unmet::shortfall(self.template, &unmet),
-            },
-        }
+            })
+        })
     }
 
     /// What is behind `unmet`.

@@ -38,6 +38,8 @@ pub struct Pages<'t> {
     pub(super) secrets: SentValues,
     /// The name and value of each hole that a proof shows.
     pub(super) shown_holes: Vec<(String, String)>,
+    /// The link, if a request has sent it.
+    owner: Option<String>,
     /// By their requests' indexes.
     pub(super) pages: BTreeMap<usize, Page<Text>>,
     /// The requests for pages that their servers have said not to exist.
@@ -63,6 +65,7 @@ impl<'t> Pages<'t> {
             shape: template.shape()?,
             secrets: SentValues::default(),
             shown_holes: Vec::new(),
+            owner: None,
             pages: BTreeMap::new(),
             ended: BTreeSet::new(),
             stopped: BTreeSet::new(),
@@ -98,7 +101,10 @@ impl<'t> Pages<'t> {
             Head::of(&data[at..])
         });
         let layout = layout.and_then(|layout| layout.check_last_end(data).map(|()| layout));
-        let layout = layout.map_err(|error| unmet::of_response(self.template, current.get(), error))?;
+        let layout = layout.map_err(|error| {
+            let earlier = (error.reason != Some("pipelining")).then(|| self.first_unreadable());
+            earlier.flatten().unwrap_or_else(|| unmet::of_response(self.template, current.get(), error))
+        })?;
         for ((&index, response), fillings) in group.iter().zip(&layout.responses).zip(&located.fillings) {
             let is_cursor = |name: &str| self.template.request(index).cursor() == Some(name);
             let cursor = fillings.iter().find(|it| it.hole.is_some_and(|hole| is_cursor(&hole.name)));
@@ -114,6 +120,10 @@ impl<'t> Pages<'t> {
         self.shown_holes.extend(
             shown.map(|it| (it.name.to_string(), String::from_utf8_lossy(&sent[it.range.clone()]).into())),
         );
+        let mut holes = located.fillings.iter().flatten().filter(|it| it.hole.is_some());
+        if let Some(link) = holes.find(|it| self.template.link() == Some(&it.name)) {
+            self.owner = Some(String::from_utf8_lossy(&sent[link.range.clone()]).into());
+        }
         Ok((located, layout))
     }
 
@@ -123,17 +133,23 @@ impl<'t> Pages<'t> {
     /// # Panics
     /// If one of those pages wasn't added.
     pub fn learn(&self, group: &[usize], values: &mut Values) -> Result<()> {
-        for index in group {
-            let request = self.template.request(*index);
-            let so_far =
-                self.pages.range(..=index).map(|(_, it)| it.head.len() + it.body.len() + it.cursor.len());
+        for &index in group {
+            let request = self.template.request(index);
             let peek =
-                if so_far.sum::<usize>() > MAX_TEXT { Err(Unmet::TooLong) } else { self.glance(*index) };
-            let peek = peek.map_err(|unmet| self.unreadable(*index, unmet))?;
-            for (name, found) in
-                request.given_holes().filter_map(|it| Some((it, peek.fields.get(it)?.first()?)))
-            {
-                if request.page() == 0 || self.template.link() == Some(name) {
+                if self.len_up_to(index) > MAX_TEXT { Err(Unmet::TooLong) } else { self.glance(index) };
+            let peek = peek.map_err(|unmet| self.unreadable(&unmet))?;
+            let is_link = |name: &str| self.template.link() == Some(name);
+            for name in request.given_holes().filter(|name| request.page() == 0 || is_link(name)) {
+                // A joint list has several owners, so no page of it contradicts the one that was chosen.
+                let is_joint = is_link(name) && self.shape.fields().any(|it| it.name == name && it.in_list);
+                if is_joint && values.get(name).is_some() {
+                    continue;
+                }
+                let mut givers = group.iter().filter(|&&it| {
+                    it == index || is_joint && self.template.request(it).origin() == request.origin()
+                });
+                let first = |peek: &Peek| peek.fields.get(name)?.first().cloned();
+                if let Some(found) = givers.find_map(|&it| first(&self.peek(it)?)).or_else(|| first(&peek)) {
                     set_hole(self.template, values, name, &found.spelling)?;
                 }
             }
@@ -141,11 +157,25 @@ impl<'t> Pages<'t> {
         Ok(())
     }
 
-    /// Reads the page of request `index`, whether or not it meets its bounds.
-    fn glance(&self, index: usize) -> std::result::Result<Peek, Unmet> {
+    /// The bytes of the page of request `index`, and of those before it.
+    pub(super) fn len_up_to(&self, index: usize) -> usize {
+        self.pages.range(..=index).map(|(_, it)| it.head.len() + it.body.len() + it.cursor.len()).sum()
+    }
+
+    /// Reads the page of request `index` with no test applied, unless only a constant tells which script is meant.
+    pub(super) fn glance(&self, index: usize) -> std::result::Result<Peek, Unmet> {
         let page = borrowed(self.pages.get(&index).ok_or(Unmet::Pages)?);
-        let peek = |shape: &Shape| shape.peek(self.template.request(index).origin(), &page);
-        peek(self.shape).or_else(|_| peek(&self.shape.without_tests()))
+        let request = self.template.request(index);
+        let peek = |shape: &Shape| shape.peek(request.origin(), &page);
+        match peek(&self.shape.without_tests()) {
+            Ok(plain)
+                if request.cursor().is_some()
+                    && let Ok(Peek { cursor, .. }) = peek(self.shape) =>
+            {
+                Ok(Peek { cursor, ..plain })
+            }
+            plain => plain.or_else(|unmet| peek(self.shape).map_err(|_| unmet)),
+        }
     }
 
     /// Sets the cursor for request `index` to what the page before has given, or else takes it away.
@@ -221,8 +251,8 @@ impl<'t> Pages<'t> {
             return true;
         }
         // The answer decides on further sessions, so no test may bear on it.
-        let names = Pages { shape: &self.shape.without_tests(), ..self.clone() }.solve(BTreeSet::new());
-        let shape = names.ok().and_then(|met| self.shape.ignoring(&met.ignored).ok());
+        let names = self.pages.keys().flat_map(|&index| self.glance(index)).flat_map(|peek| peek.new_names);
+        let shape = self.shape.ignoring(&names.collect()).ok();
         sharing::check(self.template, shape.as_ref().unwrap_or(self.shape), group).is_ok()
     }
 
@@ -242,7 +272,7 @@ impl<'t> Pages<'t> {
         let pages = self.in_order();
         loop {
             let shape = self.shape.ignoring(&ignored).map_err(|_| Unmet::NewNames(ignored.clone()))?;
-            match shape.pick(&pages) {
+            match shape.pick_for(&pages, self.owner.as_deref()) {
                 Ok(picks) => return Ok(Met { fields: shape.read(&pages, &picks)?, picks, ignored }),
                 Err(Unmet::NewNames(names)) if !names.is_subset(&ignored) => ignored.extend(names),
                 Err(unmet) => return Err(unmet),

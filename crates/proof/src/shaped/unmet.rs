@@ -32,6 +32,12 @@ pub(super) fn shortfall(template: &Template, unmet: &Unmet) -> Error {
         Fault::TooManyRows | Fault::SameRow | Fault::NoEnd | Fault::Cursor | Fault::TooManyNames => {
             mismatch(unmet).because("changed")
         }
+        // A row that a word could have left out needs no layout until that word is tested.
+        Fault::Missing | Fault::Type | Fault::TooWide
+            if shape.fields().any(|it| it.tests.contains_key("skip")) =>
+        {
+            mismatch(unmet).because("changed")
+        }
         _ => failed_condition(template, shape, place).because("unmet"),
     }
 }

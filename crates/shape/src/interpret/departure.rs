@@ -37,9 +37,11 @@ impl Shape {
             }
             let mut needed =
                 rows.iter().filter(|(_, row)| row.list == index && !matches!(row.skipped, Some(Ok(_))));
-            needed.find_map(|(page, row)| {
+            let unfit = needed.find_map(|(page, row)| {
                 Some(row.taken.as_ref().err()?.clone().moved(|spot| spot.page = *page))
-            })
+            });
+            let skips_by_word = self.fields_of(index).any(|(_, field)| !field.kind.skip().is_empty());
+            unfit.or_else(|| self.furthest_fault(&list.place, matched).filter(|_| skips_by_word))
         })
     }
 }

@@ -73,6 +73,8 @@ pub struct Peek {
     pub rows: usize,
     /// The cursor of the next page, without its escapes, unless the page says that it is the last.
     pub cursor: Option<String>,
+    /// The new names outside its lists.
+    pub new_names: BTreeSet<NewName>,
 }
 
 impl Shape {
@@ -86,7 +88,7 @@ impl Shape {
     /// Reads one page of the request with this index, and judges nothing that depends on other pages.
     pub fn peek(&self, request: usize, page: &Page<&[u8]>) -> Result<Peek, Unmet> {
         let matched = [self.match_page(&self.requests[request], page, None)?];
-        let taken = Taken::of(self, &matched, &self.choose(&matched, true))?;
+        let taken = Taken::of(self, &matched, &self.choose(&matched, true, None))?;
         let fields = self.fields.iter().map(|field| field.name.clone()).zip(taken.values);
         let [matched] = matched;
         let is_last = matched.flags.iter().any(|&(list, flag)| self.lists[list].is_last(flag));
@@ -94,6 +96,7 @@ impl Shape {
             fields: fields.filter(|(_, values)| !values.is_empty()).collect(),
             rows: matched.rows.iter().filter(|row| row.offset < page.body.len()).count(),
             cursor: matched.cursor.filter(|_| !is_last),
+            new_names: matched.new_names,
         })
     }
 

@@ -1,11 +1,14 @@
 //! Chooses the rows that an honest borrower takes.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use super::{Found, Matched, Row, Value};
 use crate::language::{Shape, Take};
 use crate::{Fault, Pages, Pick, Unmet};
+
+/// The most owners of joint lists that are tried, since each costs a pass over all rows.
+const MAX_OWNERS: usize = 256;
 
 /// A page or a row, with all choices made but those in lists that take `some`.
 #[derive(Default)]
@@ -44,9 +47,14 @@ impl Shape {
     /// Finds picks with which [`Shape::read`] succeeds. A list that takes `some` gets as few as will do, or
     /// as many as fit if it shows a field. The error is [`Unmet::NewNames`] only if all else holds.
     pub fn pick(&self, pages: &Pages) -> Result<Vec<Pick>, Unmet> {
+        self.pick_for(pages, None)
+    }
+
+    /// Like [`Shape::pick`], but rows that have the link are taken only if it is this `owner`.
+    pub fn pick_for(&self, pages: &Pages, owner: Option<&str>) -> Result<Vec<Pick>, Unmet> {
         let matched = self.match_pages(pages, None)?;
         let attempt = |with_new_names: bool| {
-            let picks = self.choose(&matched, with_new_names);
+            let picks = self.choose(&matched, with_new_names, owner);
             self.read(pages, &picks).map(|_| picks)
         };
         attempt(false).or_else(|_| attempt(true))
@@ -84,25 +92,42 @@ impl Shape {
         furthest.map(|(_, page, cause)| cause.clone().moved(|spot| spot.page = page))
     }
 
-    pub(super) fn choose(&self, pages: &[Matched], with_new_names: bool) -> Vec<Pick> {
+    pub(super) fn choose(&self, pages: &[Matched], with_new_names: bool, owner: Option<&str>) -> Vec<Pick> {
         let mut all = Choice::default();
         for (page, matched) in pages.iter().enumerate() {
             all.absorb(Chooser { shape: self, page, with_new_names }.settle(matched));
         }
-        // If a page names the customer, a joint list's other rows are of no use.
-        let owner =
-            |choice: &Choice| self.links().find_map(|link| Some(choice.value(Some(link))?.value.clone()));
-        if let Some(own) = owner(&all) {
-            all.open.retain(|(_, row)| owner(row).is_none_or(|it| it == own));
-        }
-        let mut picks = self.select(None, &[&all]).picks;
+        // A joint list has rows of several owners, and all lists must take the same one's.
+        let owners = match self.owner_of(&all).or(owner) {
+            Some(owner) => BTreeSet::from([owner]),
+            None => self.owners_in(&all),
+        };
+        let selections = owners.into_iter().take(MAX_OWNERS).map(|owner| self.select(None, &[&all], owner));
+        let best = selections.min_by_key(|it| it.misses);
+        let mut picks = best.unwrap_or_else(|| self.select(None, &[&all], "")).picks;
         picks.extend(all.picks);
         picks.sort_unstable();
         picks
     }
 
-    /// Selects among the open rows of `around`, which are taken rows of the list `outer`, or else pages.
-    fn select(&self, outer: Option<usize>, around: &[&Choice]) -> Selection {
+    /// The link of a page or a row, if it has one outside its open rows.
+    fn owner_of<'a>(&self, choice: &Choice<'a>) -> Option<&'a str> {
+        self.links().find_map(|link| match &choice.value(Some(link))?.value {
+            Value::Text(id) => Some(id.as_str()),
+            _ => None,
+        })
+    }
+
+    /// The links of the open rows of `choice`, at any depth.
+    fn owners_in<'a>(&self, choice: &Choice<'a>) -> BTreeSet<&'a str> {
+        let of_row =
+            |(_, row): &(usize, Choice<'a>)| self.owners_in(row).into_iter().chain(self.owner_of(row));
+        choice.open.iter().flat_map(of_row).collect()
+    }
+
+    /// Selects among the open rows of `around`, which are taken rows of the list `outer`, or else pages. It leaves out
+    /// those with another link than `owner`.
+    fn select(&self, outer: Option<usize>, around: &[&Choice], owner: &str) -> Selection {
         let takes_some = |list: &usize| self.lists[*list].take == Take::Some;
         let outer_of = |list: usize| {
             std::iter::successors(self.lists[list].parent, |&it| self.lists[it].parent).find(takes_some)
@@ -110,7 +135,12 @@ impl Shape {
         let mut all = Selection::default();
         for list in (0..self.lists.len()).filter(takes_some).filter(|&list| outer_of(list) == outer) {
             let rows = around.iter().flat_map(|choice| &choice.open).filter(|(of, _)| *of == list);
-            let one = self.select_linked(list, rows.map(|(_, row)| row).collect());
+            let (own, others): (Vec<_>, Vec<_>) =
+                rows.map(|(_, row)| row).partition(|row| self.owner_of(row).is_none_or(|it| it == owner));
+            // With only a stranger's rows, the error should be about the link.
+            let is_strangers = own.is_empty() && !others.is_empty();
+            let one = self.select_rows(list, if is_strangers { others[..1].to_vec() } else { own }, owner);
+            all.misses += usize::from(is_strangers);
             all.picks.extend(one.picks);
             all.misses += one.misses;
             all.total += one.total;
@@ -118,23 +148,8 @@ impl Shape {
         all
     }
 
-    /// Selects among the rows of one customer or account, if the link is in the rows.
-    fn select_linked(&self, index: usize, rows: Vec<&Choice>) -> Selection {
-        let link = self.fields_of(index).find(|(_, field)| field.is_link).map(|(link, _)| link);
-        let mut groups: BTreeMap<&str, Vec<&Choice>> = BTreeMap::new();
-        for row in rows {
-            let owner = match row.value(link) {
-                Some(Found { value: Value::Text(id), .. }) => id,
-                _ => "",
-            };
-            groups.entry(owner).or_default().push(row);
-        }
-        let selections = groups.into_values().map(|rows| self.select_rows(index, rows));
-        selections.min_by_key(|it| it.misses).unwrap_or_else(|| self.select_rows(index, Vec::new()))
-    }
-
     /// The largest amounts reach a bound if any do.
-    fn select_rows(&self, index: usize, mut rows: Vec<&Choice>) -> Selection {
+    fn select_rows(&self, index: usize, mut rows: Vec<&Choice>, owner: &str) -> Selection {
         let list = &self.lists[index];
         let sum = self.fields_of(index).find_map(|(index, field)| Some((index, field.kind.least_total()?)));
         let (amount, goal) = sum.unzip();
@@ -142,7 +157,7 @@ impl Shape {
         let taking = |rows: &[&Choice]| {
             let total: i128 =
                 rows.iter().filter_map(|row| row.value(amount)).map(|it| sign * it.units()).sum();
-            let mut selection = self.select(Some(index), rows);
+            let mut selection = self.select(Some(index), rows, owner);
             selection.picks.extend(rows.iter().flat_map(|row| &row.picks));
             selection.misses += usize::from(rows.len() < list.least) + usize::from(total < least_total);
             selection.total += total;

@@ -43,7 +43,7 @@ impl Field {
                     (|| take.iter().chain(skip), Word { text: bare.into(), is_prefix: false });
                 word.may_be_bare()
                     && words().any(Word::may_be_bare)
-                    && words().all(|it| !it.is_prefix || !it.fits(bare))
+                    && (!self.has_tests || words().all(|it| !it.is_prefix || !it.fits(bare)))
             }
             Kind::Date { like, .. } => is_number && like.is_plain(),
             Kind::Amount { like, .. } => is_number && like.is_plain(),
@@ -72,6 +72,9 @@ impl Field {
         let (Kind::Word { take, skip }, Some(text)) = (&self.kind, escapes.decode(spelling)) else {
             return Err(Fault::Type);
         };
+        if !self.has_tests {
+            return Ok(None);
+        }
         if is_one_of(take, &text) {
             return Err(Fault::Differs);
         }

@@ -1,6 +1,7 @@
 //! The form of an id, which its author declares as a simple regular expression.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 /// The most characters that a pattern may count, since each costs a reader some states.
 const MAX_COUNTED: usize = 64;
@@ -46,6 +47,25 @@ impl IdPattern {
             ends = ends.iter().flat_map(from).collect();
         }
         ends.contains(&text.len())
+    }
+
+    /// Whether it says more of an id than its label, such as `cus_`, its marks, its length and its kind of characters.
+    pub fn spells(&self) -> bool {
+        const KINDS: [RangeInclusive<char>; 5] = ['0'..='9', 'a'..='f', 'a'..='z', 'A'..='F', 'A'..='Z'];
+        let letters =
+            |run: &Run| BTreeSet::from_iter(run.chars.iter().copied().filter(char::is_ascii_alphanumeric));
+        let literal = self
+            .runs
+            .iter()
+            .take_while(|run| run.chars.len() == 1 && !run.chars.iter().any(char::is_ascii_digit));
+        let label = Vec::from_iter(literal).iter().rposition(|run| letters(run).is_empty()).unwrap_or(0);
+        let sets = BTreeSet::from_iter(self.runs[label..].iter().map(letters).filter(|set| !set.is_empty()));
+        let is_of_whole_kinds = |set: &BTreeSet<char>| {
+            set.iter().all(|c| {
+                KINDS.into_iter().any(|mut kind| kind.contains(c) && kind.all(|it| set.contains(&it)))
+            })
+        };
+        sets.len() != 1 || !sets.iter().all(is_of_whole_kinds)
     }
 
     pub fn allows(&self, c: char) -> bool {

@@ -52,6 +52,23 @@ fn is_steering(name: &str) -> bool {
     STEERING_NAMES.iter().any(|steering| steering.eq_ignore_ascii_case(name))
 }
 
+/// Whether the member of a body that `keys` lead to, which are joined by dots, has a value that chooses the operation.
+pub(super) fn chooses_operation(body: Option<&Json>, keys: &str) -> bool {
+    fn has_steering(json: &Json, path: &str, own: &str) -> bool {
+        match json {
+            Json::Array(items) => items.iter().any(|item| has_steering(item, path, own)),
+            Json::Object(members) => members.iter().filter(|it| it.0 != "variables").any(|(key, value)| {
+                is_steering(key) && path.starts_with(own)
+                    || has_steering(value, &format!("{path}{key}."), own)
+            }),
+            _ => false,
+        }
+    }
+    let is_data = keys.split('.').any(|key| key == "variables");
+    !is_data && keys.rsplit('.').next().is_some_and(is_steering)
+        || body.is_some_and(|json| has_steering(json, "", &format!("{keys}.")))
+}
+
 fn steers(name: &str) -> String {
     format!("a hole in {name} would let the borrower choose what is asked, as in a GraphQL query's text")
 }

@@ -162,6 +162,14 @@ fn own_keys(request: &Object, posted: Option<&Body>, mistakes: &mut Mistakes) ->
     let has_keys = posted.is_some_and(|body| body.is_form || body.json.is_some());
     let problem = "only a POST of JSON or of a form can have keys of its own";
     mistakes.unless(keys.is_empty() || has_keys, &request.at("own_keys"), problem);
+    for (at, key) in &keys {
+        let chooses = places::chooses_operation(posted.and_then(|body| body.json.as_ref()), key);
+        mistakes.unless(
+            !chooses,
+            at,
+            "this chooses the operation, which must be the one that the bank's page posts",
+        );
+    }
     keys.into_iter().map(|(_, key)| key.to_owned()).collect()
 }
 

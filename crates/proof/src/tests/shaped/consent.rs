@@ -1,5 +1,7 @@
 //! No secret is shown or tested, and the borrower agrees to each test and each shown text.
 
+use base64::{Engine, prelude::BASE64_STANDARD};
+
 use super::*;
 use crate::ConsentKind;
 
@@ -125,14 +127,95 @@ fn a_trial_refuses_a_field_that_holds_the_login() {
 }
 
 #[test]
-#[should_panic(expected = "Credential")]
-fn known_issue_an_error_confirms_a_guess_at_an_escaped_secret() {
-    let body =
-        format!(r#"{{"a":"{}"}}"#, String::from_iter(TOKEN.bytes().map(|byte| format!("\\u{byte:04x}"))));
-    let [right, wrong] = ["Z*", "Y*"].map(|guess| {
-        let template = json!({"version": 3, "requests": [request("/", json!({"a": "{it}"}))],
-            "fields": {"it": {"type": "word", "take": [guess]}}});
-        Loan::new(&template).only(&page(&body)).proof().unwrap_err().kind
+fn no_error_confirms_a_guess_at_a_secret_that_the_page_respells() {
+    let each = |spell: fn(u8) -> String| String::from_iter(TOKEN.bytes().map(spell));
+    for (spelling, start) in [
+        (each(|byte| format!("\\u{byte:04x}")), "Z*"),
+        (TOKEN.replacen('x', "\\u0078", 1), "Z*"),
+        (TOKEN.replacen('x', "x ", 1), "Z*"),
+        (TOKEN.to_lowercase(), "z*"),
+        (each(|byte| format!("%{byte:02X}")), "%5A*"),
+        (hex::encode(TOKEN), "5a*"),
+        (BASE64_STANDARD.encode(TOKEN), "Wm*"),
+    ] {
+        let outcome = |guess: &str, a: &str| {
+            let request = request("/", json!({"a": "{it}", "b": "{any}"}));
+            let fields = json!({"it": {"type": "word", "take": [guess]}});
+            let mut loan = Loan::new(&json!({"version": 3, "requests": [request], "fields": fields}));
+            let proof = loan.only(&page(&format!(r#"{{"a":"{a}","b":"\"{spelling}\""}}"#))).proof();
+            proof.map(drop).map_err(|error| (error.kind, error.reason, error.mismatch))
+        };
+        let unmet = Err((Kind::Selector, Some("unmet"), None));
+        assert_eq!(outcome(start, &spelling), unmet, "{spelling}");
+        assert_eq!(outcome("Y*", &spelling), unmet, "{spelling}");
+        assert_eq!(outcome("Y*", "No"), unmet);
+        assert_eq!(outcome("Y*", "Yes"), Ok(()));
+    }
+}
+
+/// The error of a borrower whose first page has the login, of which a row guesses the start, and whose `second` fails.
+fn error_of_two_pages(guess: &str, second: &str) -> (Kind, Option<String>) {
+    let mut first = request("/", Value::Null);
+    first.as_object_mut().unwrap().remove("json");
+    first["content_type"] = "text/html".into();
+    first["markup"] = json!([{"row": format!("<p>{guess}{{any}}</p>")}, {"row": "<b>{owner}</b>"}]);
+    let mut loan = Loan::new(&json!({"version": 3, "link": "owner",
+        "requests": [first, request("/more", json!({"of": "{owner}"}))],
+        "fields": {"owner": {"type": "id", "pattern": "[0-9]+"}}}));
+    let html = ok("Content-Type: text/html\r\n", format!("<p>{TOKEN}</p><b>17</b></html>").as_bytes());
+    loan.fetch(&[0], str::from_utf8(&html).unwrap()).fetch(&[1], second);
+    let mut pages = crate::Pages::new(&loan.template).unwrap();
+    let learned = loan.sessions.iter().try_for_each(|(group, capture)| {
+        pages.add_session(group, &capture.recording)?;
+        pages.learn(group, &mut loan.values.clone())
     });
-    assert_eq!(right, wrong);
+    let error = learned.unwrap_err();
+    (error.kind, error.mismatch.map(|report| report.place))
+}
+
+#[test]
+fn a_guess_at_a_secret_does_not_decide_which_page_is_reported() {
+    for second in [page("{}"), page("{}").replace("200 OK", "404 Not Found")] {
+        assert_eq!(error_of_two_pages("Z", &second), error_of_two_pages("Y", &second));
+        assert!(error_of_two_pages("", &second).1.unwrap().starts_with("/requests/1"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "Credential")]
+fn known_issue_an_error_confirms_a_guess_that_a_blanked_secret_fits_too() {
+    assert_eq!(error_of_two_pages("a", &page("{}")).0, error_of_two_pages("", &page("{}")).0);
+}
+
+#[test]
+fn a_pattern_may_say_what_kind_of_id_a_secret_is_but_may_not_spell_it() {
+    let outcome = |pattern: &str, id: &str| {
+        let fields = json!({"it": {"type": "id", "pattern": pattern}});
+        let template =
+            json!({"version": 3, "requests": [request("/", json!({"a": "{it}"}))], "fields": fields});
+        let response = page_with(&format!("Set-Cookie: user={id}\r\n"), &json!({"a": id}).to_string());
+        Loan::new(&template).only(&response).proof()
+    };
+    for guess in ["Zk3x[!-~]+", "[N-Z][!-~]+", "[A-Z][!-~]+", "[A-Z2-9a-z]+", TOKEN] {
+        assert!(outcome(guess, TOKEN).is_err(), "{guess}");
+    }
+    let uuid = "3f2a9c1e-77b0-4d5e-9a10-c4e8b2d6f031";
+    for (form, id) in [
+        ("[0-9a-f-]{36}", uuid),
+        ("[0-9a-f]{8}-[0-9a-f-]{27}", uuid),
+        ("cus_[A-Za-z0-9]{14}", "cus_N4s8Ke2Lq0Zx7B"),
+        ("[0-9]{16}", "9131955227004418"),
+    ] {
+        assert!(outcome(form, id).is_ok(), "{form}");
+    }
+}
+
+#[test]
+fn no_word_of_a_long_test_is_cut_from_the_consent() {
+    let words = Vec::from_iter((0..8).map(|it| format!("{it}{}", "x".repeat(99))).chain(["CASINO".into()]));
+    let fields = json!({"it": {"type": "word", "take": words}});
+    let mut loan =
+        Loan::new(&json!({"version": 3, "requests": [request("/", json!({"a": "{it}"}))], "fields": fields}));
+    let (_, contents) = loan.only(&page(r#"{"a":"CASINO"}"#)).disclose(&reviewed()).unwrap();
+    assert!(contents.needs_consent().iter().any(|item| item.text.contains("CASINO")));
 }

@@ -174,3 +174,158 @@ fn a_whole_list_follows_its_cursors_to_the_end() {
     shared(&template, "c").assert_valid();
     refused(shared(&template, "z").lie(|_| {}), Kind::Disclosure, UNPROVED);
 }
+
+#[test]
+fn no_word_decides_whether_the_next_page_is_wanted_or_what_is_reported() {
+    let skeleton =
+        json!({"customer": "{owner}", "next": "{next}", "rows": [{"kind": "{kind}", "z": "{planted}"}]});
+    let mut request = request("/tx", skeleton);
+    request["pages"] = json!({"most": 2, "cursor": "next", "url": "https://harbor.test/tx?after={{next}}"});
+    request["lists"] = json!({"/rows": {"take": "all", "most": 3, "end": {"cursor": true}}});
+    let mut loan = Loan::new(&json!({"version": 3, "link": "owner", "requests": [request], "fields": {
+        "owner": {"type": "id", "pattern": "[0-9]+"}, "planted": {"type": "name"},
+        "kind": {"type": "word", "take": ["BET", "2", "41*"], "skip": ["PAY"]}}}));
+    let mut outcome = |row: Value| {
+        loan.only(&page(&json!({"customer": 17, "next": "b", "rows": [row]}).to_string()));
+        (loan.pages().wanted(), loan.proof().unwrap_err().mismatch)
+    };
+    for rows in [
+        ["PAY", "BET", "NEW"].map(|kind| json!({"kind": kind})),
+        [2, 4100, 4200].map(|kind| json!({"kind": kind, "z": "Ann"})),
+    ] {
+        let [first, others @ ..] = rows.map(&mut outcome);
+        assert_eq!(first.0, Some(1));
+        assert_eq!(others, [first.clone(), first]);
+    }
+}
+
+#[test]
+fn no_total_decides_whether_pages_that_a_new_key_made_alike_go_apart() {
+    let mut template = income();
+    template["requests"][0]["url"] = "https://harbor.test/tx".into();
+    template["requests"][0]["pages"] = 1.into();
+    template["requests"].as_array_mut().unwrap().push(request("/me", json!({"customer": "{owner}"})));
+    for (me, may_share) in [(r#"{"customer":"c-17"}"#, true), (r#"{"customer":"c-17","rows":[]}"#, false)] {
+        for rows in [&[(1, 9000)][..], &[(1, 10)], &[]] {
+            let mut loan = Loan::new(&template);
+            loan.fetch(&[0, 1], &(page(&statement("c-17", rows)) + &page(me)));
+            assert_eq!(loan.pages().may_share(&[0, 1]), may_share, "{me} {rows:?}");
+        }
+    }
+}
+
+/// Requests for these paths, whose pages have the link in each row. The fields of the nth end in its number.
+fn linked_by_rows(paths: &[&str]) -> Value {
+    let mut template = json!({"version": 3, "link": "owner", "requests": [],
+        "fields": {"owner": {"type": "id", "pattern": "[0-9]+"}}});
+    for (index, path) in paths.iter().enumerate() {
+        let name = format!("sum{index}");
+        let mut request = request(path, json!([{"of": "{owner}", "sum": format!("{{{name}}}")}]));
+        request["lists"] = json!({"": {"take": "some", "most": 1}});
+        request["no_uploads"] = true.into();
+        template["requests"].as_array_mut().unwrap().push(request);
+        template["fields"][name] = json!({"type": "amount", "like": "1234", "at_least": "50"});
+    }
+    template
+}
+
+fn rows_of(owners: &[u32]) -> String {
+    Value::from_iter(owners.iter().map(|owner| json!({"of": owner, "sum": 70}))).to_string()
+}
+
+#[test]
+fn joint_lists_give_the_rows_of_the_one_owner_whom_they_all_have() {
+    let fetched = |owners: [&[u32]; 3]| {
+        let mut loan = Loan::new(&linked_by_rows(&["/a", "/b", "/c"]));
+        for (index, owners) in owners.into_iter().enumerate() {
+            loan.fetch(&[index], &page(&rows_of(owners)));
+        }
+        loan
+    };
+    let first_rows = |plan: &mut Plan| plan.picks[0] = (0..3).map(|page| Pick { page, offset: 1 }).collect();
+    assert!(fetched([&[17]; 3]).lie(first_rows).unwrap().is_valid());
+    for stranger in 0..3 {
+        let loan = fetched([0, 1, 2].map(|index| if index == stranger { &[18][..] } else { &[17] }));
+        refused(loan.lie(first_rows), Kind::Disclosure, UNPROVED);
+        assert_eq!(reason(loan.proof()), "link");
+    }
+    fetched([&[16, 17], &[17, 18], &[15, 17]]).assert_valid();
+}
+
+#[test]
+fn a_link_in_rows_fills_its_hole_whatever_the_rows_tests_say() {
+    let mut template = linked_by_rows(&["/a?page={{page}}", "/of/{{owner}}"]);
+    template["requests"][0]["pages"] = 2.into();
+    template["requests"][1]["refuses_others"] = true.into();
+    let short = |owner| rows_of(&[owner]).replace("70", "1");
+    for bodies in [
+        [short(17), short(17)],
+        [rows_of(&[17]), short(18)],
+        [short(18), rows_of(&[17])],
+        [rows_of(&[17]), rows_of(&[18])],
+    ] {
+        let mut loan = Loan::new(&template);
+        loan.fetch(&[0, 2], &bodies.each_ref().map(|it| page(it)).concat());
+        let mut values = loan.values.clone();
+        loan.pages().learn(&[0, 2], &mut values).unwrap();
+        assert_eq!(values.get("owner"), Some("17"), "{bodies:?}");
+    }
+}
+
+#[test]
+fn answers_to_stable_cursors_that_are_swapped_or_repeated_hide_no_page() {
+    let mut template = income();
+    let request = &mut template["requests"][0];
+    request["url"] = "https://harbor.test/debts".into();
+    request["pages"] = json!({"most": 3, "cursor": "next", "stable": true, "url": "https://harbor.test/debts?after={{next}}"});
+    request["json"]["next"] = "{next}".into();
+    request["lists"]["/rows"] = json!({"take": "all", "most": 3, "end": {"cursor": true}});
+    template["fields"]["pay"] = json!({"type": "amount", "like": "1234", "sum_at_most": "1000"});
+    let answer = |cursor: &str| {
+        let (id, next) =
+            [(1, json!("1")), (2, json!("2")), (3, Value::Null)][cursor.parse::<usize>().unwrap()].clone();
+        page(&json!({"customer": "c-17", "next": next, "rows": [{"id": id, "amount": 1}]}).to_string())
+    };
+    for sent in [["1", "2"], ["2", "1"], ["1", "1"], ["2", "2"]] {
+        for answered in BTreeSet::from([[0, 1], [1, 0], [0, 0], [1, 1]].map(|it| it.map(|at| sent[at]))) {
+            let mut loan = Loan::new(&template);
+            (1..).zip(sent).for_each(|(page, cursor)| loan.values.set_for_page("next", page, cursor));
+            loan.fetch(&[0], &answer("0")).fetch(&[1, 2], &answered.map(answer).concat());
+            assert_eq!(
+                loan.lie(|_| {}).is_ok(),
+                [sent, answered] == [["1", "2"]; 2],
+                "{sent:?} {answered:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn no_word_decides_the_paging_by_which_unit_gets_a_row() {
+    let request = json!({"url": "https://harbor.test/?page={{page}}", "pages": 2, "content_type": "text/html",
+        "markup": [{"row": "<p><b>{kind}</b></p>"}, {"row": "<b>Total</b>"},
+            {"row": "<i>{owner}</i>", "take": "some", "most": 1}]});
+    let mut loan = Loan::new(&json!({"version": 3, "link": "owner", "requests": [request], "fields": {
+        "owner": {"type": "id", "pattern": "[0-9]+"}, "kind": {"type": "word", "take": ["BET"]}}}));
+    for kind in ["BET", "PAY"] {
+        let body = format!("<p><b>Total</b></p><p><b>{kind}</b></p><i>17</i></html>");
+        loan.only(str::from_utf8(&ok("Content-Type: text/html\r\n", body.as_bytes())).unwrap());
+        assert_eq!(loan.pages().wanted(), Some(1));
+        assert_eq!(loan.proof().err().map(|error| error.mismatch), (kind == "PAY").then_some(None));
+    }
+}
+
+#[test]
+fn a_cursor_comes_from_the_script_that_has_the_constants() {
+    let request = json!({"url": "https://harbor.test/", "content_type": "text/html", "no_uploads": true,
+        "pages": {"most": 2, "cursor": "next", "url": "https://harbor.test/?after={{next}}"},
+        "markup": [{"row": "<script>{json}</script>", "json": {"list": "pay", "of": "{owner}", "next": "{next}"}}]});
+    let mut loan = Loan::new(&json!({"version": 3, "link": "owner", "requests": [request],
+        "fields": {"owner": {"type": "id", "pattern": "[0-9]+"}}}));
+    let script = |list| format!("<script>{}</script>", json!({"list": list, "of": 17, "next": list}));
+    let body = script("news") + &script("pay") + "</html>";
+    loan.only(str::from_utf8(&ok("Content-Type: text/html\r\n", body.as_bytes())).unwrap());
+    let mut values = Values::default();
+    loan.pages().set_cursor(1, &mut values);
+    assert_eq!(values.get("next"), Some("pay"));
+}

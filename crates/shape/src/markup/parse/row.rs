@@ -71,7 +71,22 @@ fn parts(
     if (0..parts.len()).any(|index| parts[index].has_free_tags() && !ends_free_tags(index + 1)) {
         return Err("after {any tags} comes a tag that isn't inline, such as </td>");
     }
+    if has_free_tags_in_inline(&parts, dialect) {
+        return Err("{any tags} could close the inline element that it stands in, and open another");
+    }
     Ok(parts)
+}
+
+fn has_free_tags_in_inline(parts: &[Part], dialect: Dialect) -> bool {
+    let mut open: Vec<&str> = Vec::new();
+    parts.iter().any(|part| {
+        if part.is_end {
+            open.truncate(open.iter().rposition(|name| *name == part.name).unwrap_or(open.len()));
+        } else if !dialect.is_void(&part.name) {
+            open.push(&part.name);
+        }
+        part.has_free_tags() && open.last().is_some_and(|name| INLINE.contains(name))
+    })
 }
 
 fn attributes(tag: &Tag, place: &mut Place) -> Result<Vec<(String, Held)>, &'static str> {

@@ -105,7 +105,7 @@ impl<'a> Walk<'a> {
             let missing = Unmet::at(&format!("{}/{}", unit.place, KEYS[progress.keys]), Fault::Missing);
             match (unit.list, progress.rows) {
                 (None, 0) => return Err(progress.nearest.take().map_or(missing, |nearest| nearest.1)),
-                (None, 2..) => return Err(Unmet::Picks),
+                (None, 2..) if self.shape.has_tests => return Err(Unmet::Picks),
                 (Some(_), _) if unit.takes_all && KEYS[progress.keys] != "row" => return Err(missing),
                 // This row can't be picked, and only says why there is none.
                 (Some(list), 0) if !unit.takes_all => {
@@ -187,6 +187,12 @@ impl<'a> Walk<'a> {
     /// The row that an honest borrower takes here for sure. Otherwise it is offered to lists that take some.
     fn chosen(&mut self, units: &[(usize, &'a Unit)], tokens: &[Token]) -> Option<(usize, Fit<'a>)> {
         let offset = tokens[0].offset;
+        if !self.shape.has_tests
+            && let Some(single) = self.note_singles(units, tokens)
+            && units.iter().any(|(_, unit)| unit.takes_all)
+        {
+            return Some(single);
+        }
         for &(index, unit) in units {
             if unit.list.is_some() || self.progress[index].rows > 0 {
                 continue;
@@ -218,6 +224,22 @@ impl<'a> Walk<'a> {
             }
         }
         None
+    }
+
+    /// Reads this row for each unit of one row that it fits, and returns the last such unit. Without tests nothing says
+    /// whose row it is, so none may use it up.
+    fn note_singles(&mut self, units: &[(usize, &'a Unit)], tokens: &[Token]) -> Option<(usize, Fit<'a>)> {
+        let mut last = None;
+        for &(index, unit) in units.iter().filter(|(_, unit)| unit.list.is_none()) {
+            let Ok(mut fit) = self.take(unit, tokens) else { continue };
+            let matched = Matched { picks: Vec::new(), ..std::mem::take(&mut fit.matched) };
+            if self.progress[index].rows == 0 {
+                self.progress[index].rows = 1;
+                self.matched.absorb(matched);
+            }
+            last = Some((index, fit));
+        }
+        last
     }
 
     /// The shortest row to skip that fits. The error says why the unit's own row doesn't fit either.

@@ -97,3 +97,16 @@ fn a_unit_that_could_mislead_is_refused() {
     let csv = json!({"columns": ["A"], "row": ["{debt}"], "skip": [["{any}"]], "take": "all", "most": 2, "end": {"fewer_than": 9}});
     refused(&shape_of(json!({"csv": csv})), "could skip any row");
 }
+
+#[test]
+fn free_tags_cannot_join_the_start_of_one_element_to_the_end_of_another() {
+    let row = |row: &str| shape_of(json!({"markup": [{"row": row}]}));
+    // Either would fit `<a class=deposit>Closed</a><a class=loan><p>$9,000</p></a>`.
+    refused(&row("<a class=deposit>{any tags}<p>{funds}</p></a>"), "could close");
+    refused(&row("<li><a class=deposit><br>{any tags}<p>{funds}</p></a></li>"), "could close");
+    for honest in
+        ["<a><div>{any tags}</div><p>{funds}</p></a>", "<li><a>Open</a><br>{any tags}<p>{funds}</p></li>"]
+    {
+        Shape::parse(&row(honest)).unwrap();
+    }
+}
