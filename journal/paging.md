@@ -34,7 +34,7 @@ We had expected 4 to halve the wait. It saves an eighth, since both sessions sha
 
 A server may answer out of order, so sharing must make no difference to the report. Fields outside lists are alike on every page, a list across numbered pages can only take `some`, and pages with shown rows don't share. Sums and distinctness ignore order.
 
-By cursor, the proof shows that each page gives the cursor that the next request sent, and the first page shares with none of them. So the cursors sent are the first page's and those that the answers give. In any order, such pages are the true chain and perhaps some loops, and a list that ends has no loop. This argument hasn't been reviewed.
+By cursor, the proof shows that each page gives the cursor that the next request sent, and the first page shares with none of them. So the cursors sent are the first page's and those that the answers give. In any order, such pages are the true chain and perhaps some loops, and a list that ends has no loop. [A model's review](reviews/templates-and-requests.md) agreed.
 
 ## What else changed
 

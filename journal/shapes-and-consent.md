@@ -16,6 +16,6 @@ Leaving out only the bounds wasn't enough. The report is now found with no word,
 
 ## Secrets
 
-One coarse error for any page that has a secret would be simplest, but most HTML has its CSRF token, and those borrowers would never learn that they fall short. Instead a failure is explained on a copy of the pages with the secrets overwritten. That finds only the spelling that was sent.
+One coarse error for any page that has a secret would be simplest, but most HTML has its CSRF token, and those borrowers would never learn that they fall short. Instead a failure is explained on a copy of the pages with the secrets overwritten. That found only the spelling that was sent, until [the review](reviews/templates-and-requests.md).
 
 Judging every page on that copy first would also hide which of several pages fails. It was rejected: a cookie whose value is one of the page's own words would refuse an honest borrower.

@@ -168,3 +168,13 @@ fn own_keys_cannot_choose_the_operation() {
     let form = |key| posting("application/x-www-form-urlencoded", "doc_id=7&days=90", key);
     assert!(form("doc_id").is_err() && form("_method").is_err() && form("days").is_ok());
 }
+
+#[test]
+fn a_hole_after_a_semicolon_steers_no_more_than_one_in_a_query() {
+    let named = |name: &str| {
+        let url = format!("https://bank.example/tx;{name}={{{{it}}}}?page={{{{page}}}}");
+        Template::parse(&with(&[("/requests/0/url", json!(url))]).to_string())
+    };
+    assert!(named("_method").is_err_and(|mistakes| mistakes.to_string().contains("choose what is asked")));
+    named("jsessionid").unwrap();
+}

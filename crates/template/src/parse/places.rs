@@ -113,6 +113,7 @@ pub(super) fn target(url: &Url) -> Result<Pattern> {
         for (name, text) in parts.map(name_and_value) {
             fixed(&mut pattern, &format!(";{name}"), WHOLE)?;
             match name.strip_suffix('=') {
+                Some(name) if is_steering(name) && text.contains("{{") => return Err(steers(name)),
                 Some(name) => value(&mut pattern, text, Place::Parameter(name.to_owned()), WHOLE)?,
                 None => fixed(&mut pattern, text, WHOLE)?,
             }
