@@ -83,3 +83,50 @@ fn a_page_is_no_document() {
     let page = template().to_string().replace("application/pdf", "text/html");
     assert!(Template::parse(&page).is_err_and(|mistakes| mistakes.to_string().contains("application/pdf")));
 }
+
+#[test]
+fn the_markers_answer_cannot_fill_up_a_cut_document() {
+    let answer = "HTTP/1.1 204 No Content\r\nSet-Cookie: a=b\r\n\r\n";
+    let mut loan = Loan::new(&template());
+    loan.has_marker = true;
+    let whole = file(PDF);
+    let honest = loan.only(&(whole.clone() + answer)).plan();
+    for (missing, closes) in
+        [1, 7, answer.len() - 2, answer.len()].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        loan.closes = closes;
+        loan.only(&(whole[..whole.len() - missing].to_owned() + answer));
+        assert!(loan.proof().is_err(), "{missing}");
+
+        let recording = &loan.sessions[0].1.recording;
+        let texts = recording.decrypt().unwrap();
+        let token = memchr::memmem::find(&texts.request, TOKEN.as_bytes()).unwrap();
+        let [in_request, head] = [token..token + TOKEN.len(), 0..whole.len() - PDF.len()].map(|run| [run]);
+        let mut claim = honest.claim.clone();
+        claim.sessions[0].evidence =
+            VersionedEvidence::V1(recording.evidence(&texts, &in_request, &head).unwrap());
+        let plan = Plan { claim, picks: vec![Vec::new()], fields: Vec::new(), secrets: Default::default() };
+        assert!(loan.submit(&plan).is_err(), "{missing}");
+    }
+}
+
+#[test]
+fn a_document_ends_a_shared_session_and_is_of_the_pages_owner() {
+    let mut linked = template();
+    linked["requests"][0]["head"] = json!({"X-Note": "{owner}"});
+    linked["requests"].as_array_mut().unwrap().insert(0, request("/me", json!({"of": "{owner}"})));
+    linked["link"] = "owner".into();
+    linked["fields"] = json!({"owner": {"type": "id", "pattern": "[a-z]+"}});
+    let me = page(r#"{"of":"private"}"#);
+    let outcome = |template: &Value, responses: [&str; 2]| {
+        Loan::new(template).fetch(&[0, 1], &responses.concat()).lie(|_| {})
+    };
+    let report = outcome(&linked, [&me, &file(PDF)]).unwrap().report().unwrap();
+    assert_eq!(
+        (report.documents[0].request_index, &report.documents[0].base64),
+        (1, &BASE64_STANDARD.encode(PDF))
+    );
+    refused(outcome(&linked, [&me.replace("private", "another"), &file(PDF)]), Kind::Disclosure, UNPROVED);
+    linked["requests"].as_array_mut().unwrap().reverse();
+    assert_eq!(reason(Loan::new(&linked).fetch(&[0, 1], &(file(PDF) + &me)).proof()), "pipelining");
+}
