@@ -215,6 +215,7 @@ impl<P: Platform> Client<P> {
         login: impl Future<Output = Result<Login, Error>>,
         options: &TemplateOptions,
     ) -> Result<Proved<TemplateCapture>, Error> {
+        template.check_current().map_err(Error::usage)?;
         template
             .check_usable_at(self.context.platform.wall_clock().as_millis() as u64)
             .map_err(Error::usage)?;
@@ -227,16 +228,10 @@ impl<P: Platform> Client<P> {
         let sizes = (0..wanted).map(|index| self.addresses(index).map(<[_]>::len));
         let fleet_of = template::fleet_of_each(template.fetches(), sizes.collect::<Result<_, _>>()?);
         let turns: Vec<_> = (0..wanted).map(|_| Turns::default()).collect();
-        let per_fleet = |_| Vec::from_iter((0..wanted).map(|_| Claims::default()));
-        let claims: Vec<_> = template.requests().iter().map(per_fleet).collect();
-        let for_share = |Share { group, fetch, shunned }: &Share| {
+        let claims: Vec<_> = (0..wanted).map(|_| Claims::default()).collect();
+        let for_share = |Share { fetch, shunned, .. }: &Share| {
             let index = fleet_of[*fetch];
-            let siblings = match template.shape() {
-                Some(_) => {
-                    claims[0][index].of_set(*fetch, fleet_of.iter().filter(|&&it| it == index).count())
-                }
-                None => Claims::joint(group.iter().map(|&request| &claims[request][index])),
-            };
+            let siblings = claims[index].of_set(*fetch, fleet_of.iter().filter(|&&it| it == index).count());
             shunned.iter().for_each(|name| siblings.release(name));
             let siblings = (template.fetches() > wanted).then_some(siblings);
             let (fleet, mut roster) =

@@ -64,6 +64,7 @@ pub fn read_ask(
     let template = Template::parse(&ask.template)
         .map_err(|mistakes| refused("template", format!("the template is invalid: {mistakes}")))?;
     template.check_signature(&keys).map_err(|error| refused("ask", error))?;
+    template.check_current().map_err(|error| refused("template", error))?;
     template.check_usable_at(now_ms).map_err(|error| refused("ask", error))?;
 
     let first = OtherFleet { root: own.root(), notaries: ask.notaries };

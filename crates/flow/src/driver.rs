@@ -1,16 +1,13 @@
 //! Joins the machine to the client, so that a host has only events to send and actions to carry out.
 
 use std::{
-    collections::BTreeMap,
     future::pending,
     pin::pin,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 
-use blindnotary_client::{
-    Budget, Choices, Client, Error, Login, LoginSignal, Party, Platform, TemplateCapture, TemplateOptions,
-};
+use blindnotary_client::{Budget, Client, Error, Login, LoginSignal, Party, Platform, TemplateOptions};
 use futures::{
     StreamExt,
     channel::{mpsc, oneshot},
@@ -64,28 +61,20 @@ pub struct Flow(Arc<Shared>);
 struct Shared {
     runtime: Box<dyn Runtime>,
     state: Mutex<State>,
-    tasks: futures::lock::Mutex<mpsc::UnboundedReceiver<Task>>,
+    tasks: futures::lock::Mutex<mpsc::UnboundedReceiver<Work>>,
 }
 
 struct State {
     machine: Machine,
-    tasks: mpsc::UnboundedSender<Task>,
+    tasks: mpsc::UnboundedSender<Work>,
     signal: Option<LoginSignal>,
     /// Takes the login to the proof that waits for one.
     login: Option<oneshot::Sender<Login>>,
     /// Ends the proof when it is dropped.
     leash: Option<oneshot::Sender<()>>,
-    /// The last proof's sessions, which hold the login.
-    capture: Option<Arc<TemplateCapture>>,
 }
 
-/// Work that is too slow to do while the flow is locked.
-enum Task {
-    Prove(Box<Work>),
-    Candidates(Arc<TemplateCapture>, String),
-    Pick(Arc<TemplateCapture>, BTreeMap<String, usize>),
-}
-
+/// A proof to make, which is too slow to do while the flow is locked.
 struct Work {
     accepted: Arc<Accepted>,
     signal: LoginSignal,
@@ -100,7 +89,7 @@ impl Flow {
         getrandom::fill(&mut seed).map_err(|error| Error::new("internal", Party::Local, error))?;
         let (machine, outputs) = Machine::new(start, seed, runtime.now_ms());
         let (tasks, receiver) = mpsc::unbounded();
-        let state = State { machine, tasks, signal: None, login: None, leash: None, capture: None };
+        let state = State { machine, tasks, signal: None, login: None, leash: None };
         let flow = Self(Arc::new(Shared {
             runtime: Box::new(runtime),
             state: state.into(),
@@ -130,20 +119,10 @@ impl Flow {
         self.state().machine.check_dial(url)
     }
 
-    /// Waits for the next proof to make. There is none once the login has been wiped. Meanwhile it does the arithmetic
-    /// of a borrower's other picks, which can take a second.
+    /// Waits for the next proof to make. There is none once the login has been wiped.
     pub async fn next_job(&self) -> Option<Job> {
-        let mut tasks = self.0.tasks.lock().await;
-        loop {
-            let news = match tasks.next().await? {
-                Task::Prove(work) => return Some(Job { flow: self.clone(), work: *work }),
-                Task::Candidates(capture, field) => {
-                    News::Candidates(capture.candidates(&field).map_err(|error| Error::from(error).into()))
-                }
-                Task::Pick(capture, picks) => News::Picked(pick(&capture, picks)),
-            };
-            self.handle(Input::Prover(news));
-        }
+        let work = self.0.tasks.lock().await.next().await?;
+        Some(Job { flow: self.clone(), work })
     }
 
     fn handle(&self, input: Input) {
@@ -169,33 +148,27 @@ impl Flow {
     }
 
     fn obey(&self, state: &mut State, order: Order) {
-        let task = match order {
+        match order {
             Order::Prepare { accepted, unclaimed } => {
                 let counting = || LoginSignal::counting_in(self.budget(unclaimed, News::UnclaimedLost));
                 let signal = state.signal.get_or_insert_with(counting).clone();
                 let (login, leash) = (oneshot::channel(), oneshot::channel());
-                (state.login, state.leash, state.capture) = (Some(login.0), Some(leash.0), None);
-                Some(Task::Prove(Work { accepted, signal, login: login.1, leash: leash.1 }.into()))
+                (state.login, state.leash) = (Some(login.0), Some(leash.0));
+                _ = state.tasks.unbounded_send(Work { accepted, signal, login: login.1, leash: leash.1 });
             }
-            Order::Candidates(field) => state.capture.clone().map(|capture| Task::Candidates(capture, field)),
-            Order::Pick(picks) => state.capture.clone().map(|capture| Task::Pick(capture, picks)),
-            Order::DialAhead => return self.0.runtime.dial_ahead(),
-            Order::Submitted => return state.signal.iter().for_each(LoginSignal::submitted),
+            Order::DialAhead => self.0.runtime.dial_ahead(),
+            Order::Submitted => state.signal.iter().for_each(LoginSignal::submitted),
             Order::LogIn { values, lost } => {
                 let login = Login { values, budget: Some(self.budget(lost, News::LoginLost)) };
                 // A proof that has just ended doesn't take it, and says so itself.
                 if let Some(waiting) = state.login.take() {
                     _ = waiting.send(login);
                 }
-                None
             }
             Order::Stop => {
-                (state.login, state.leash, state.capture) = (None, None, None);
-                return state.tasks.close_channel();
+                (state.login, state.leash) = (None, None);
+                state.tasks.close_channel();
             }
-        };
-        if let Some(task) = task {
-            _ = state.tasks.unbounded_send(task);
         }
     }
 
@@ -212,11 +185,6 @@ impl Flow {
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-fn pick(capture: &TemplateCapture, picks: BTreeMap<String, usize>) -> Option<Finished> {
-    let (proof, view) = capture.disclose(&Choices { picks, ..choices() }).ok()?;
-    Some(Finished { proof, disclosure: Disclosure::of(&capture.template, view.report().ok()?) })
 }
 
 /// One proof to make. Either [`run`](Self::run) it, or say why that can't be done with [`fail`](Self::fail).
@@ -258,8 +226,6 @@ impl Job {
         let finished = proved.and_then(|proved| {
             let report =
                 proved.verified.report().map_err(|error| proved.stats.effects.advise(error.into()))?;
-            let mut state = flow.state();
-            state.capture = state.leash.is_some().then(|| proved.capture.into());
             Ok(Finished { proof: proved.proof, disclosure: Disclosure::of(template, report) })
         });
         flow.handle(Input::Prover(News::Ended(finished.map_err(Into::into))));

@@ -2,7 +2,6 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use blindnotary_client::{ALLOW_BODIES, ALLOW_READS, Choices, check_sending, login_parts};
-use blindnotary_page::{Edition, Quantity, body::Page, tape::Tape};
 use blindnotary_template::{
     Observed, Template, Values,
     shape::{self, Fault, Unmet},
@@ -72,30 +71,17 @@ pub fn as_fetch(template: &Template, index: usize, values: &Values) -> Option<Se
 /// fields needn't pass their tests. `body` is without framing or compression, whatever the headers say.
 pub fn has_fields(template: &Template, index: usize, headers: &[(String, String)], body: &[u8]) -> bool {
     let request = template.request(index);
-    if let Some(shape) = template.shape() {
-        let head = head_of(request.status(), headers, body.len());
-        // Units leave the rest of a page free, so only a row tells the bank's HTML from its login form.
-        let needs_row = request.page_type().is_some_and(|it| it.to_ascii_lowercase().contains("html"));
-        return match shape
-            .without_tests()
-            .peek(index, &shape::Page { head: head.as_bytes(), body, cursor: b"" })
-        {
-            Ok(peek) => !needs_row || !peek.fields.is_empty(),
-            Err(Unmet::At { fault: Fault::NoRow, .. }) => !needs_row,
-            Err(unmet) => {
-                matches!(unmet, Unmet::NewNames(_) | Unmet::At { fault: Fault::Test | Fault::Total, .. })
-            }
-        };
+    let Some(shape) = template.shape() else { return false };
+    let head = head_of(request.status(), headers, body.len());
+    // Units leave the rest of a page free, so only a row tells the bank's HTML from its login form.
+    let needs_row = request.page_type().is_some_and(|it| it.to_ascii_lowercase().contains("html"));
+    match shape.without_tests().peek(index, &shape::Page { head: head.as_bytes(), body, cursor: b"" }) {
+        Ok(peek) => !needs_row || !peek.fields.is_empty(),
+        Err(Unmet::At { fault: Fault::NoRow, .. }) => !needs_row,
+        Err(unmet) => {
+            matches!(unmet, Unmet::NewNames(_) | Unmet::At { fault: Fault::Test | Fault::Total, .. })
+        }
     }
-    let content_type = headers.iter().find(|(name, _)| name.eq_ignore_ascii_case("content-type"));
-    let page = Page::new(content_type.map_or("", |(_, value)| value));
-    let mut tape = Tape::open(body);
-    let mut reader = page.reader(&mut tape, Edition::LATEST);
-    let mut fields = request.fields().iter().filter(|field| field.selector.is_in_body());
-    fields.all(|field| {
-        let quantity = if field.may_be_absent() { Quantity::All } else { Quantity::Any(0) };
-        reader.select(&field.selector, quantity).is_ok()
-    })
 }
 
 /// The head with which a session would have got a plain body of this length.

@@ -44,8 +44,6 @@ pub enum ScreenKind {
     Proving,
     /// What the proof shows.
     Review,
-    /// A choice among several matches of a field.
-    Pick,
     /// A shared proof has yet to reach the marketplace.
     Undelivered,
     /// A failure.
@@ -186,14 +184,10 @@ pub enum Choice {
     Report,
     /// Gives the marketplace the proof.
     Share,
-    /// Lists the matches of the field at this position, among those that have several.
-    Field(usize),
-    /// Picks the match at this position.
-    Match(usize),
 }
 
 impl Screen {
-    /// A screen with only these parts. The first of its buttons is the main one, unless that leaves or picks.
+    /// A screen with only these parts. The first of its buttons is the main one, unless that leaves.
     pub(crate) fn new(
         kind: ScreenKind,
         title: impl Into<String>,
@@ -203,14 +197,14 @@ impl Screen {
         let buttons = buttons.into_iter().enumerate().map(|(index, (choice, label))| Button {
             choice,
             label: label.into(),
-            is_primary: index == 0 && !matches!(choice, Choice::Leave | Choice::Match(_)),
+            is_primary: index == 0 && choice != Choice::Leave,
             needs_check: false,
             asks_for: Vec::new(),
         });
         let step = match kind {
             ScreenKind::Consent | ScreenKind::NoAccess => Some(1),
             ScreenKind::LoggingIn | ScreenKind::Proving => Some(2),
-            ScreenKind::Review | ScreenKind::Pick | ScreenKind::Undelivered => Some(3),
+            ScreenKind::Review | ScreenKind::Undelivered => Some(3),
             ScreenKind::Trouble(_) => None,
         };
         Self {

@@ -44,8 +44,6 @@ pub enum Trouble {
     TiedToAddress,
     /// The account doesn't meet a condition.
     Unmet,
-    /// Several accounts fit where one is asked for.
-    Several,
     /// A list has a further page.
     ListGoesOn,
     /// A list has a further page, or its page has changed.
@@ -129,8 +127,7 @@ impl Failure {
     }
 
     pub fn diagnose(self, template: Option<&Template>, is_online: bool) -> Diagnosis {
-        let may_go_on = template.is_some_and(|it| it.fields().any(|field| field.sum || field.all))
-            || self.mismatch.as_ref().is_some_and(|it| it.kind == "no_end");
+        let may_go_on = self.mismatch.as_ref().is_some_and(|it| it.kind == "no_end");
         let cause = self.trouble(may_go_on, is_online);
         // Whatever else went wrong, this login may not be tried again.
         let is_spent = matches!(self.advice, Advice::LogInAgain | Advice::CheckOutcome);
@@ -157,7 +154,7 @@ impl Failure {
         match (self.reason, self.kind) {
             // A page that isn't as expected around a list may be only the first of several.
             (Some("next_page"), _) => return Trouble::ListGoesOn,
-            (Some("neighbours" | "changed"), _) if may_go_on => return Trouble::ListMayGoOn,
+            (Some("changed"), _) if may_go_on => return Trouble::ListMayGoOn,
             (_, "ask_expired" | "ticket_expired") => return Trouble::Expired,
             (_, "no_ask") => return Trouble::Reloaded,
             (_, "login_spent") => return Trouble::LoginSpent,
@@ -165,7 +162,6 @@ impl Failure {
             (_, "version") => return Trouble::Outdated,
             (_, "ask" | "template" | "ticket_invalid") => return Trouble::Untrusted,
             (Some("unmet"), _) => return Trouble::Unmet,
-            (Some("several"), _) => return Trouble::Several,
             _ => {}
         }
         match (self.party, self.advice) {
@@ -200,7 +196,7 @@ impl Trouble {
     pub(crate) fn remedies(self) -> &'static [Choice] {
         match self {
             Self::AskerGone | Self::Reloaded | Self::Expired | Self::Untrusted | Self::RelayRefuses => &[],
-            Self::Several | Self::ListGoesOn | Self::ListMayGoOn => &[],
+            Self::ListGoesOn | Self::ListMayGoOn => &[],
             Self::Outdated => &[Choice::Update],
             Self::BankClosed | Self::BankHidden | Self::NotLoggedIn | Self::LoginLapsed => &[Choice::LogIn],
             Self::TurnedAway | Self::TiedToAddress => &[Choice::LogIn],

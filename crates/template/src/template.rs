@@ -57,6 +57,17 @@ impl Template {
         self.is_strict
     }
 
+    /// Fails unless new sessions may run it. Versions 1 and 2 only open what is stored.
+    pub fn check_current(&self) -> Result<(), String> {
+        match self.version {
+            old @ ..3 => Err(format!(
+                "the template is of version {old}, and new proofs need version 3. Its author makes one with \
+                 `blindnotary template upgrade`"
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// For the borrower's screens.
     pub fn title(&self) -> Option<&str> {
         self.title.as_deref()

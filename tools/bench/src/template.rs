@@ -12,16 +12,6 @@ use crate::args::Args;
 use crate::mix::Work;
 use crate::stage::Stage;
 
-/// What stands beside the first account's currency.
-const ACCOUNT: [&str; 6] = [
-    "/accounts/~others",
-    "/accounts/*/number",
-    "/accounts/*/type",
-    "/accounts/*/balance",
-    "/accounts/*/cents",
-    "/accounts/*/limit",
-];
-
 pub const BIND: &str = "bench";
 
 pub struct TemplateJob {
@@ -48,25 +38,30 @@ impl TemplateJob {
                 delay.as_millis(),
                 work.end.query()
             );
-            let (link, shown, beside) = match index {
-                0 => ("/id", "/name", &["/email", "/visit"][..]),
-                _ => ("/customer", "/accounts/0/currency", &ACCOUNT[..]),
-            };
-            json!({
+            let shown = format!("{{shown{index}}}");
+            let account = json!({"number": "{any}", "type": "CHECKING", "currency": shown, "balance": "{any}",
+                "cents": "{any}", "limit": "{any}"});
+            let mut request = json!({
                 "url": format!("https://api.{}:{port}/v2/{path}?{query}", harbor::HOST),
                 "headers": {"Authorization": "Bearer {{token}}", "Cookie": "prefs={{prefs}}"},
                 "refuses_others": index > 0,
-                "fields": {
-                    format!("link{index}"): {"select": link, "equals": "{{customer}}"},
-                    format!("shown{index}"): {"select": shown, "form": "name"},
-                },
-                "neighbours": Value::from_iter(beside.iter().map(|&place| (place, "any"))),
-            })
+                "content_type": "application/json",
+                "json": {"id": "{customer}", "name": shown, "email": "{any}", "visit": "{any}"},
+            });
+            if index > 0 {
+                request["json"] = json!({"customer": "{customer}", "accounts": [account]});
+                request["lists"] = json!({"/accounts": {"take": "one"}});
+            }
+            request
         };
         let parse = |requests: Value| {
             let holes = json!({"customer": {"alphabet": "c0-9-", "length": 12}});
+            let shown =
+                (0..count).map(|index| (format!("shown{index}"), json!({"type": "name", "show": true})));
+            let mut fields = Value::from_iter(shown);
+            fields["customer"] = json!({"type": "id", "pattern": "c-[0-9]{10}"});
             Template::parse(
-                &json!({"version": 2, "link": "customer", "holes": holes, "requests": requests}).to_string(),
+                &json!({"version": 3, "link": "customer", "holes": holes, "requests": requests, "fields": fields}).to_string(),
             )
         };
         let vars =
@@ -95,8 +90,7 @@ impl TemplateJob {
     pub fn check(&self, stage: &Stage, login: &Login, proof: &[u8]) -> Result<()> {
         let policy = Policy::template(stage.trust.clone(), self.template.clone(), BIND);
         let now_ms = crate::report::now_ms() as u64;
-        // The later requests take an account by its index.
-        let policy = Policy { roots: stage.roots.clone(), allow_v2_template: true, ..policy };
+        let policy = Policy { roots: stage.roots.clone(), ..policy };
         let verified = verify(proof, &policy, now_ms)?;
         ensure!(verified.field("shown0")? == std::slice::from_ref(&login.name), "the name is wrong");
         ensure!(memchr::memmem::find(proof, login.token.as_bytes()).is_none(), "the proof holds the token");

@@ -208,6 +208,7 @@ impl Args {
 
     fn prove_template(&self, path: &Path, output: &Output) -> Result<Proved<Kept>, Failure> {
         let template = template::read(path)?;
+        template.check_current().map_err(Failure::usage)?;
         let mut sources = Sources::default();
         let pasted = self.request.url().map(|_| self.request.build(&mut sources)).transpose()?;
         let values = template::values(&template, pasted, &self.request, &self.var, &mut sources)?;

@@ -191,9 +191,11 @@ fn a_post_that_ends_in_a_hidden_field_is_proved_though_the_server_hangs_up() {
         "url": stage.bank.api_url("/v2/me?end=fin"),
         "headers": { "Authorization": "Bearer {{token}}" },
         "repeatable": false,
-        "fields": { "name": { "select": "/name" }, "visit": { "select": "/visit", "equals": "{{visit}}" } }
+        "json": { "id": "{any}", "name": "{name}", "email": "{any}", "visit": "{visit}" }
     });
-    stage.write("template.json", &json!({ "version": 1, "requests": [request] }).to_string());
+    let mut template = crate::template::showing_name(request);
+    template["fields"]["visit"] = json!({ "type": "id" });
+    stage.write("template.json", &template.to_string());
     stage.prove_template(&["--var", &stage.token_flag()]).ok();
     let page = String::from_utf8(stage.bank.exchanges().pop().unwrap().body).unwrap();
     assert!(page.rsplit(',').next().unwrap().contains("visit"), "{page}");

@@ -16,13 +16,12 @@ fn a_lender_fills_in_the_bound_on_a_total() {
     let stage = Stage::new(1, &[]);
     let with_input = |template: &mut Value| {
         template["inputs"] = json!({"least": {"type": "integer", "range": [100, 9000]}});
-        let neighbours = &mut template["requests"][1]["neighbours"];
-        neighbours["/accounts/*/type"] = json!(["CHECKING", "SAVINGS"]);
-        neighbours["/accounts/*/currency"] = json!(["USD", "EUR"]);
-        let field = &mut template["requests"][1]["fields"]["checking"];
-        field["sum"] = json!(true);
-        field["item"] = json!("/type");
-        field["at_least"] = json!("{{least}}");
+        let accounts = &mut template["requests"][1];
+        accounts["json"]["accounts"][0]["number"] = json!("{number}");
+        accounts["lists"]["/accounts"] = json!({"take": "some", "most": 2, "distinct": "number"});
+        template["fields"]["number"] = json!({"type": "id"});
+        template["fields"]["checking"] =
+            json!({"type": "amount", "like": "$1,234.56", "sum_at_least": "{{least}}"});
     };
     write(&stage, "blank.json", with_input);
     let fill =
@@ -38,12 +37,8 @@ fn a_lender_fills_in_the_bound_on_a_total() {
     fill("least=9001").refused(1, "from 100 to 9000");
     fill("least=4000").ok();
     prove().ok();
-    stage.verify_template(&[]).refused(1, "genuine, but not valid");
-    let report = stage.verify_template(&["--allow-v2-template"]).ok();
-    assert!(
-        report["findings"].to_string().contains("checking is at least 4000 (the total of 1)"),
-        "{report}"
-    );
+    let report = stage.verify_template(&[]).ok();
+    assert!(report["findings"].to_string().contains("checking totals at least 4000"), "{report}");
     fill("least=4001").ok();
     stage.verify_template(&[]).refused(1, "another template");
 }

@@ -111,9 +111,8 @@ async fn a_templates_login_in_a_query_is_counted_across_calls() {
     let stage = Stage::new(1, &[]);
     let (guesser, guesses) = stage.guesser(usize::MAX).await;
     let client = stage.client().only_notaries(vec![guesser]);
-    let request =
-        json!({"url": stage.bank.url("/api/accounts?key={{key}}"), "fields": {"sum": {"select": BALANCE}}});
-    let template = Template::parse(&json!({"version": 1, "requests": [request]}).to_string()).unwrap();
+    let request = json!({"url": stage.bank.url("/api/accounts?key={{key}}")});
+    let template = Template::parse(&crate::template::showing_name(request).to_string()).unwrap();
     let options = crate::template::options();
     for (key, expected) in [("first", 3), ("first", 0), ("second", 3)].map(|(key, n)| (key.repeat(4), n)) {
         let mut values = Values::default();

@@ -55,14 +55,15 @@ fn at_a_terminal_only_a_yes_is_consent() {
 fn typing_a_date_is_consent_to_show_it_and_typing_anything_else_is_not() {
     let stage = Stage::new(1, &[]);
     let url = format!("https://api.harbor.test:{}/v2/me?since={{{{since}}}}", stage.bank.addr().port());
-    let request = json!({"url": url, "headers": {"Authorization": "Bearer {{token}}"}, "fields": {"n": {"select": "/name"}}});
-    let template = json!({"version": 1, "holes": {"since": {"shown": true}}, "requests": [request]});
+    let request = json!({"url": url, "headers": {"Authorization": "Bearer {{token}}"}});
+    let mut template = crate::template::showing_name(request);
+    template["holes"] = json!({"since": {"shown": true}});
     stage.write("template.json", &template.to_string());
     let token = stage.token_flag();
-    stage.prove_template(&["--var", &token, "--var", "since=2026-10-01"]).ok();
-    stage
-        .prove_template(&["--var", &token, "--var", "since=482156"])
-        .refused(1, "value for since: \"482156\"");
+    let prove = |since| stage.prove_template_unagreed(&["--var", &token, "--var", since]);
+    let others = prove("since=2026-10-01").refused(1, "--agree");
+    assert!(!others["message"].as_str().unwrap().contains("value for since"), "{others}");
+    prove("since=482156").refused(1, "value for since: \"482156\"");
 }
 
 #[test]

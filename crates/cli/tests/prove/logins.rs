@@ -75,10 +75,9 @@ async fn an_applications_key_in_a_template_does_not_join_its_borrowers_counts() 
     let stage = Stage::new(1, &[]);
     let request = json!({
         "url": stage.bank.url("/api/accounts?cut=9&t={{token}}"),
-        "headers": { "X-Api-Key": "{{key}}" },
-        "fields": { "name": { "select": "/name" } }
+        "headers": { "X-Api-Key": "{{key}}" }
     });
-    let template = Template::parse(&json!({ "version": 1, "requests": [request] }).to_string()).unwrap();
+    let template = Template::parse(&crate::template::showing_name(request).to_string()).unwrap();
     let options = crate::template::options();
     let client = stage.client();
     let lost = Kind::Truncated;
@@ -125,12 +124,12 @@ async fn a_templates_limit_goes_by_its_hidden_values_and_the_template_can_only_l
         let (name, text) = header.split_once(": ").unwrap();
         let request = json!({
             "url": stage.bank.url(&format!("/api/accounts?cut=9{query}")),
-            "headers": { "Authorization": "Bearer {{token}}", name: text },
-            "fields": { "name": { "select": "/name" } }
+            "headers": { "Authorization": "Bearer {{token}}", name: text }
         });
         let mut values = stage.values();
         values.set("v", value);
-        let template = json!({ "version": 1, "holes": { "v": hole }, "requests": [request] });
+        let mut template = crate::template::showing_name(request);
+        template["holes"] = json!({ "v": hole });
         assert_eq!(
             limit_of(&stage, template, values, declared).await,
             limit,
@@ -146,10 +145,9 @@ async fn a_short_value_is_a_cookie_or_a_browsers_header_only_if_the_borrower_gav
         let url = stage.bank.url("/api/accounts?cut=9");
         let request = json!({
             "url": url,
-            "headers": { "Authorization": "Bearer {{token}}", name: own },
-            "fields": { "name": { "select": "/name" } }
+            "headers": { "Authorization": "Bearer {{token}}", name: own }
         });
-        let template = json!({ "version": 1, "requests": [request] });
+        let template = crate::template::showing_name(request);
         let [mut typed, mut placed] = [stage.values(), stage.values()];
         typed.set("v", "4821");
         let flags = Request::new(&url).unwrap().header(name, given).unwrap();
@@ -225,19 +223,25 @@ fn a_pasted_cookie_goes_only_to_its_own_host_and_port_in_whatever_form_it_is_giv
     let stage = Stage::new(1, &[]);
     let (cookie, own) = (&stage.login.cookie, stage.bank.url("/api/accounts"));
     let other_bank = harbor::Bank::start(harbor::Options::default()).unwrap();
-    let request = |url: &str, field: &str| {
-        let id = json!({ "select": "/name", "equals": "{{name}}" });
-        json!({ "url": url, "headers": { "Cookie": "session={{session}}" }, "fields": { field: id } })
+    let account = json!({ "number": "{number}", "type": "{any}", "currency": "{any}", "balance": "{any}" });
+    let request = |url: &str| {
+        json!({ "url": url, "headers": { "Cookie": "session={{session}}" }, "content_type": "application/json",
+            "json": { "name": "{any}", "branch": "{any}", "accounts": [account, "{any}"], "transactions": "{any}" } })
     };
+    let fields = json!({ "number": { "type": "id", "pattern": "HS-[0-9]{5,}" } });
     let resolve = other_bank.resolve();
     let prove = |second: &str, flags: &[&str]| {
-        let requests = [request(&own, "first"), request(second, "second")];
+        let requests = [request(&own), request(second)];
         stage.write(
             "template.json",
-            &json!({ "version": 1, "link": "name", "holes": { "name": { "unique": true } }, "requests": requests }).to_string(),
+            &json!({ "version": 3, "link": "number", "fields": fields, "requests": requests }).to_string(),
         );
         stage.prove_template_with_only(
-            &[&[&own, "-b", "cookies.txt", "--allow", "reads", "--resolve", &resolve], flags].concat(),
+            &[
+                &[&own, "-b", "cookies.txt", "--allow", "reads", "--will-review", "--resolve", &resolve],
+                flags,
+            ]
+            .concat(),
         )
     };
     let other_host = own.replace("harbor.test", "www.harbor.test");
@@ -254,7 +258,8 @@ fn a_pasted_cookie_goes_only_to_its_own_host_and_port_in_whatever_form_it_is_giv
     // With no URL, only the file says where a cookie belongs.
     let jar = |subdomains| format!("harbor.test\t{subdomains}\t/\tTRUE\t0\t{}\n", cookie.replace('=', "\t"));
     stage.write("cookies.txt", &jar("FALSE"));
-    let without_url = || stage.prove_template_with_only(&["-b", "cookies.txt", "--allow", "reads"]);
+    let without_url =
+        || stage.prove_template_with_only(&["-b", "cookies.txt", "--allow", "reads", "--will-review"]);
     assert_eq!(without_url().failed(1, "local")["kind"], "credential");
     stage.write("cookies.txt", &jar("TRUE"));
     without_url().ok();

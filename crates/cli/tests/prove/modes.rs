@@ -30,12 +30,11 @@ fn a_bank_with_both_versions_is_reached_over_tls13_where_the_lender_requires_it(
     stage.prove("/api/accounts", &["--tlsv1.3"]).ok();
     assert_eq!(stage.verify(&["--require-tls13"]).ok()["tls"]["version"], "TLS 1.3");
 
-    let template = json!({ "version": 1, "requests": [{
+    let template = crate::template::showing_name(json!({
         "url": stage.bank.api_url("/v2/me"),
         "headers": { "Authorization": "Bearer {{token}}" },
-        "require_tls13": true,
-        "fields": { "name": { "select": "/name" } }
-    }] });
+        "require_tls13": true
+    }));
     stage.write("template.json", &template.to_string());
     stage.prove_template(&["--var", &stage.token_flag()]).ok();
     assert_eq!(stage.verify_template(&["--inspect"]).ok()["tls"]["version"], "TLS 1.3");
@@ -43,22 +42,6 @@ fn a_bank_with_both_versions_is_reached_over_tls13_where_the_lender_requires_it(
 
     stage.change_bank("");
     stage.prove("/api/accounts", &["--tlsv1.3"]).refused(1, "TLS 1.3");
-}
-
-/// The borrower alone could have given a certificate in one of the two sessions.
-#[test]
-fn sessions_of_tls13_that_were_asked_for_a_certificate_are_not_linked_by_a_credential() {
-    let mut stage = Stage::new(1, &[]);
-    for (flags, is_linked) in [("", true), ("--only tls13", false)] {
-        stage.change_bank(&format!("{flags} --client-certificate optional"));
-        let url = stage.bank.api_url("/v2/me");
-        let request = |field: &str| json!({ "url": url, "headers": { "Authorization": "Bearer {{token}}" }, "fields": { field: { "select": format!("/{field}") } } });
-        stage.write_template(json!({ "version": 1, "link": "token", "link_by_login": true, "holes": {}, "requests": [request("name"), request("email")] }));
-        let ran = stage.prove_template(&["--var", &stage.token_flag(), "--will-review"]);
-        let ran = if ran.code == 0 { stage.verify_template(&["--allow-v1-template"]) } else { ran };
-        assert_eq!(ran.code == 0, is_linked, "{}", ran.stderr);
-        assert_eq!(ran.stderr.contains("asked for a certificate"), !is_linked, "{}", ran.stderr);
-    }
 }
 
 /// As a server does whose certificate is on P-384.

@@ -23,10 +23,8 @@ impl Stage {
     /// The demo's template with its second request twice, after `change` to each.
     pub fn write_three_requests(&self, change: impl FnMut(&mut Value)) -> Template {
         self.write_changed_template(|template| {
-            let third = template["requests"][1]
-                .to_string()
-                .replace("owner", "same")
-                .replace("\"checking\"", "\"again\"");
+            let third = template["requests"][1].to_string().replace("{checking}", "{again}");
+            template["fields"]["again"] = template["fields"]["checking"].clone();
             let requests = template["requests"].as_array_mut().unwrap();
             requests.push(serde_json::from_str(&third).unwrap());
             requests.iter_mut().for_each(change);

@@ -119,8 +119,9 @@ fn a_changed_page_is_proved_with_consent_and_amended_and_a_broken_one_is_reporte
     let lacking_a_key = template(json!({"id": "{any}", "name": "{holder}", "email": "{any}"}));
     let signed = Template::parse(&lacking_a_key.to_string()).unwrap().signed(&author);
     stage.write("template.json", &signed.to_json());
-    let refusal =
-        stage.prove_template(&["--var", &stage.token_flag(), "--keep", "kept"]).refused(1, "\"visit\"");
+    let refusal = stage
+        .prove_template_unagreed(&["--var", &stage.token_flag(), "--keep", "kept"])
+        .refused(1, "\"visit\"");
     let digest = &refusal["message"].as_str().unwrap().split("--agree ").nth(1).unwrap()[..16];
     stage.run(&["disclose", "kept", "-o", "page.proof", "--agree", digest]).ok();
 

@@ -107,7 +107,8 @@ fn a_template_that_needs_several_notaries_shares_no_session() {
 fn a_value_that_changes_after_its_lookup_falls_back_to_a_session_each() {
     let stage = Stage::new(1, &[]);
     stage.write_changed_template(|template| {
-        template["requests"][0]["fields"]["visit"] = json!({"select": "/visit", "equals": "{{visit}}"});
+        template["requests"][0]["json"]["visit"] = "{visit}".into();
+        template["fields"]["visit"] = json!({"type": "id"});
         add_query(template, 1, "visit={{visit}}");
         template["requests"][1]["no_uploads"] = true.into();
     });

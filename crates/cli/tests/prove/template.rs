@@ -40,8 +40,14 @@ impl Stage {
         Template::parse(&json.to_string()).unwrap()
     }
 
-    /// For a borrower who has named the bank, and lets the template read there.
+    /// For a borrower who has named the bank, lets the template read there, and will review the proof.
     pub fn prove_template(&self, flags: &[&str]) -> Ran {
+        let review = ["--will-review"].into_iter().filter(|flag| !flags.contains(flag));
+        self.prove_template_unagreed(&Vec::from_iter(review.chain(flags.iter().copied())))
+    }
+
+    /// For a borrower who has consented to nothing that the proof shows.
+    pub fn prove_template_unagreed(&self, flags: &[&str]) -> Ran {
         self.prove_template_with_only(&[&["--allow", harbor::HOST, "--allow", ALLOW_READS], flags].concat())
     }
 
@@ -70,9 +76,23 @@ impl Stage {
     }
 }
 
+/// A template of one `request`, which shows the name on its page unless it has a skeleton of its own.
+pub fn showing_name(mut request: Value) -> Value {
+    let free = ["id", "email", "visit", "branch", "accounts", "transactions"].map(|key| (key, "{any}"));
+    if request["json"].is_null() {
+        request["json"] = free.into_iter().chain([("name", "{name}")]).collect();
+    }
+    (request["content_type"], request["no_uploads"]) = ("application/json".into(), true.into());
+    json!({"version": 3, "requests": [request], "fields": {"name": {"type": "name", "show": true}}})
+}
+
 /// Those of a borrower who has named the bank, and lets the template read there.
 pub fn options() -> TemplateOptions {
-    let choices = Choices { allow: vec![harbor::HOST.into(), ALLOW_READS.into()], ..Choices::default() };
+    let choices = Choices {
+        allow: vec![harbor::HOST.into(), ALLOW_READS.into()],
+        will_review: true,
+        ..Choices::default()
+    };
     // The customer's number, which the tests type, is no secret.
     TemplateOptions { bind: "loan 7".into(), choices, secrets: Some(Secrets::Random), ..Default::default() }
 }
@@ -82,7 +102,7 @@ fn nothing_is_sent_until_the_borrower_has_named_the_host_and_allowed_each_reques
     let stage = Stage::new(1, &[]);
     stage.write_template(json!({}));
     let token = stage.token_flag();
-    let mut flags = vec!["--var", &token];
+    let mut flags = vec!["--var", &token, "--will-review"];
     for allowed in [
         "api.harbor.test",
         "GET api.harbor.test/v2/me",
@@ -93,6 +113,21 @@ fn nothing_is_sent_until_the_borrower_has_named_the_host_and_allowed_each_reques
         flags.extend(["--allow", allowed]);
     }
     stage.prove_template_with_only(&flags).ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_template_of_version_1_or_2_is_refused_before_any_login_or_session() {
+    let stage = Stage::new(1, &[]);
+    for version in [1, 2] {
+        let text = json!({"version": version, "requests": [{"url": stage.bank.api_url("/v2/me"),
+            "headers": {"Authorization": "Bearer {{token}}"}, "fields": {"name": {"select": "/name"}}}]});
+        stage.write("template.json", &text.to_string());
+        stage.prove_template(&[]).refused(2, "`blindnotary template upgrade`");
+        let template = Template::parse(&text.to_string()).unwrap();
+        let outcome = stage.client().prove_template(&template, std::future::pending(), &options()).await;
+        assert!(outcome.err().unwrap().to_string().contains("`blindnotary template upgrade`"));
+    }
+    assert!(stage.bank.client_randoms().is_empty());
 }
 
 #[test]
@@ -114,7 +149,7 @@ fn values_come_from_flags_files_a_real_request_or_an_earlier_response() {
         assert_eq!(ran.ok()["sessions"].as_array().unwrap().len(), 1);
         let report = stage.verify_template(&[]).ok();
         assert!(
-            report["fields"]["holder"] == stage.login.name && report["at_least"]["checking"] == "5000",
+            report["fields"]["holder"] == stage.login.name && report["at_least"]["checking"] == "5000.00",
             "{report}"
         );
         for secret in [&stage.login.token, &stage.login.customer] {
@@ -149,13 +184,13 @@ fn a_value_that_is_missing_or_unfit_is_named_before_anything_is_sent() {
 fn too_low_a_balance_fails_only_after_the_same_traffic() {
     let stage = Stage::new(1, &[]);
     let mut template: Value = serde_json::from_str(&stage.write_template(json!({})).to_json()).unwrap();
-    template["requests"][0]["fields"]["name"] =
-        json!({ "select": "/email", "equals": "nobody@example.test" });
+    template["requests"][0]["json"]["email"] = "{email}".into();
+    template["fields"]["email"] = json!({ "type": "word", "take": ["nobody@example.test"] });
     stage.write("template.json", &template.to_string());
     let bob = format!("token={}", harbor::Login::of("bob").token);
     stage.prove_template(&["--var", &bob]).failed(1, "local");
     stage.write_template(json!({}));
-    let error = stage.prove_template(&["--var", &bob, "--keep", "page.capture"]).refused(1, "less than 5000");
+    let error = stage.prove_template(&["--var", &bob, "--keep", "page.capture"]).refused(1, "at least 5000");
     assert_eq!(error["advice"], "fix_input");
     assert!(stage.cluster.path("page.capture").exists() && !stage.cluster.path("page.proof").exists());
     // Each proof has a lookup, and a session with both requests.
@@ -332,9 +367,9 @@ fn a_post_is_sent_only_if_the_borrower_allows_it() {
     let request = json!({
         "method": "POST", "url": stage.bank.api_url("/graphql?a=b"), "body": query.to_string(), "repeatable": true,
         "headers": {"Authorization": "Bearer {{token}}", "Content-Type": "application/json"},
-        "fields": {"name": {"select": "/data/customer/name"}}
+        "json": {"data": {"customer": {"name": "{name}", "id": "{any}", "email": "{any}", "accounts": "{any}"}}}
     });
-    stage.write("template.json", &json!({"version": 1, "requests": [request]}).to_string());
+    stage.write("template.json", &showing_name(request).to_string());
     stage
         .prove_template(&["--var", &stage.token_flag()])
         .refused(1, "--allow 'POST api.harbor.test/graphql?a=b'");

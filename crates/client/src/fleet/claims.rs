@@ -9,13 +9,12 @@ use std::{
 };
 
 use blindnotary_trust::registrar_in;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
-/// For each of a session's requests, the names of the notaries that are serving it, or have served it. Clones
-/// share them.
-#[derive(Clone)]
+/// The names of the notaries of one fleet that are serving a proof, or have served it. Clones share them.
+#[derive(Clone, Default)]
 pub struct Claims {
-    holds: Vec<Arc<Mutex<Holds>>>,
+    holds: Arc<Mutex<Holds>>,
     set: Option<Set>,
 }
 
@@ -29,13 +28,6 @@ struct Set {
     among: usize,
 }
 
-impl Default for Claims {
-    /// Those of one request.
-    fn default() -> Self {
-        Self { holds: vec![Arc::default()], set: None }
-    }
-}
-
 /// One session's hold on a notary. It lapses when dropped, unless it is kept.
 pub struct Claim {
     claims: Claims,
@@ -44,35 +36,29 @@ pub struct Claim {
 }
 
 impl Claims {
-    /// Those of a session that carries several requests.
-    pub fn joint<'a>(each: impl Iterator<Item = &'a Self>) -> Self {
-        Self { holds: each.flat_map(|claims| claims.holds.clone()).collect(), set: None }
-    }
-
     /// Those of a session for the set of pages with this index, `among` so many sets in its fleet.
     pub fn of_set(&self, index: usize, among: usize) -> Self {
         Self { holds: self.holds.clone(), set: Some(Set { index, among }) }
     }
 
-    /// There is none if another fetch of any of the requests has this notary. One task makes all of a proof's claims.
+    /// There is none if another set has this notary. One task makes all of a proof's claims.
     pub fn claim(self, name: &str) -> Option<Claim> {
         let name = party(name);
-        if !self.holds().all(|holds| self.is_free(name, &holds)) {
+        let mut holds = self.holds.lock();
+        if !self.is_free(name, &holds) {
             return None;
         }
-        for mut holds in self.holds() {
-            holds.push((name.to_owned(), self.set.map(|set| set.index)));
-        }
+        holds.push((name.to_owned(), self.set.map(|set| set.index)));
+        drop(holds);
         Some(Claim { claims: self, name: name.to_owned(), kept: false.into() })
     }
 
     /// Ends a hold on this notary, also one that was kept, since its session is being replaced.
     pub fn release(&self, name: &str) {
         let name = party(name);
-        for mut holds in self.holds() {
-            if let Some(at) = holds.iter().position(|(held, _)| held == name) {
-                holds.remove(at);
-            }
+        let mut holds = self.holds.lock();
+        if let Some(at) = holds.iter().position(|(held, _)| held == name) {
+            holds.remove(at);
         }
     }
 
@@ -86,10 +72,6 @@ impl Claims {
                 !holders.contains(&set.index) || holders.len() == set.among
             }
         }
-    }
-
-    fn holds(&self) -> impl Iterator<Item = MutexGuard<'_, Holds>> {
-        self.holds.iter().map(|names| names.lock())
     }
 }
 

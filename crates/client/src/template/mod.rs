@@ -177,9 +177,6 @@ fn blame_cookies(error: Error, left_out: &BTreeSet<String>) -> Error {
 
 /// Builds the readers of a template's shape, so that they are ready when its pages are.
 async fn compile<P: Platform>(context: &Context<P>, template: &Template) -> Result<(), Error> {
-    if template.shape().is_none() {
-        return Ok(());
-    }
     let template = template.clone();
     let compiled = context.platform.compute(move || template.compiled().map(drop)).await;
     compiled.map_err(|mistakes| Error::usage(format!("the template is invalid: {mistakes}")))
@@ -193,9 +190,6 @@ fn take_login<P>(
     Login { mut values, budget }: Login,
 ) -> Result<(Values, Attempts), Error> {
     blindnotary_proof::check_reference(&options.bind).map_err(Error::usage)?;
-    template
-        .check_patterns()
-        .map_err(|mistakes| Error::usage(format!("the template is unsafe: {mistakes}")))?;
     values::check(template, &values, &options.choices)?;
     sending::drop_spent_tokens(template, &mut values);
     let caller_counts = budget.is_some();
@@ -256,12 +250,10 @@ async fn disclose<P: Platform>(
     mut fetched: Vec<(Share, Box<Fetched>)>,
 ) -> Result<Proved<TemplateCapture>, Error> {
     fetched.sort_by_key(|(share, _)| (share.group[0], share.fetch));
-    if template.shape().is_some() {
-        // A session counts for the first fetch that lacks its pages, so a fetch with more pages must come earlier.
-        let mut pages = vec![0; template.fetches()];
-        fetched.iter().for_each(|(share, _)| pages[share.fetch] += share.group.len());
-        fetched.sort_by_key(|(share, _)| (Reverse(pages[share.fetch]), share.fetch));
-    }
+    // A session counts for the first fetch that lacks its pages, so a fetch with more pages must come earlier.
+    let mut pages = vec![0; template.fetches()];
+    fetched.iter().for_each(|(share, _)| pages[share.fetch] += share.group.len());
+    fetched.sort_by_key(|(share, _)| (Reverse(pages[share.fetch]), share.fetch));
     // A first session makes the proof early, in case it is the only one.
     let checked = fetched[0].1.checked.take().filter(|_| fetched.len() == 1);
     let (groups, captures) =

@@ -15,7 +15,5 @@ pub fn target_of<'a, P>(context: &'a Context<P>, name: &'a ServerName, request: 
 
 /// Says why the `answer` to a request isn't the page that the template expects.
 pub fn explain(request: &Request, answer: ResponseSummary, error: blindnotary_proof::Error) -> Error {
-    let is_declared_html =
-        request.fields().is_empty() && request.page_type().is_some_and(|it| it.contains("html"));
-    answer.explain(error, is_declared_html || request.fields().iter().any(|field| field.selector.is_html()))
+    answer.explain(error, request.page_type().is_some_and(|it| it.contains("html")))
 }

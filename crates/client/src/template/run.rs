@@ -22,7 +22,7 @@ pub struct Run<'a> {
     login: Values,
     /// What the login and attested responses gave. Each fetch has its own, since a value may be good for one use.
     values: Vec<Values>,
-    /// For a template of version 3, the attested pages of each fetch.
+    /// The attested pages of each fetch.
     pages: Vec<Pages<'a>>,
     foreseen: Foreseen,
     silence: Arc<SharedSilence>,
@@ -84,7 +84,7 @@ impl<'a> Run<'a> {
         record.map_or_else(|| self.template.group_len(&share.group, false), |record| record.len())
     }
 
-    /// The sessions that a template of version 3 needs besides those that have ended.
+    /// The sessions that the template needs besides those that have ended.
     pub async fn further_shares<P: Platform>(&mut self, context: &Context<P>) -> Result<Vec<Share>, Error> {
         let mut shares = Vec::new();
         for (fetch, pages) in self.pages.iter_mut().enumerate() {
@@ -279,10 +279,7 @@ impl<'a> Run<'a> {
             {
                 return Ok(self.apart(share));
             }
-            let culprit = pages().find(|(request, answer)| {
-                request.status() != answer.status
-                    || request.fields().iter().any(|field| Some(&*field.name) == error.field.as_deref())
-            });
+            let culprit = pages().find(|(request, answer)| request.status() != answer.status);
             let (request, answer) = culprit.or(pages().next()).expect("a session has a request");
             return Err(explain(request, *answer, error));
         }
@@ -302,9 +299,7 @@ impl<'a> Run<'a> {
         values: &mut Values,
     ) -> Result<(), blindnotary_proof::Error> {
         let recording = &fetched.capture.recording;
-        let Some(kept) = self.pages.get_mut(share.fetch) else {
-            return recording.learn(self.template, &share.group, values);
-        };
+        let kept = &mut self.pages[share.fetch];
         let mut pages = kept.clone();
         pages.add_session(&share.group, recording)?;
         pages.learn(&share.group, values)?;

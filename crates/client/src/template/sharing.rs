@@ -6,10 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use blindnotary_proof::{
-    Template,
-    template::{Field, Request},
-};
+use blindnotary_proof::{Template, template::Request};
 
 use crate::request::MAX_REQUEST;
 
@@ -120,12 +117,8 @@ impl Sharing {
 /// Whether another request should follow this one in a session. Some proxies now and then end the response to a
 /// body that is kept alive early, as if it were whole. Only JSON shows that, since its containers must close.
 pub fn may_be_followed(template: &Template, index: usize) -> bool {
-    let request = template.request(index);
-    if let Some(shape) = template.shape() {
-        return template.may_be_followed(index) && shape.shows_very_end(request.origin());
-    }
-    let is_json = |field: &Field| field.selector.is_in_body() && !field.selector.is_html();
-    template.may_be_followed(index) && (!request.has_body() || request.fields().iter().all(is_json))
+    let origin = template.request(index).origin();
+    template.may_be_followed(index) && template.shape().is_some_and(|shape| shape.shows_very_end(origin))
 }
 
 /// Whether a second sending of the request can be expected to work, and to give the same values.
@@ -154,17 +147,22 @@ mod tests {
         let mut request = json!({
             "url": format!("https://{url}"),
             "headers": {"Authorization": "Bearer {{token}}"},
-            "fields": {&name: {"select": format!("/{name}"), "equals": "{{id}}"}},
+            "content_type": "application/json",
+            "json": {"page": name, "id": "{id}"},
         });
         if let Some(hole) = gives {
-            request["fields"][hole] = json!({"select": "/next", "equals": format!("{{{{{hole}}}}}")});
+            request["json"][hole] = format!("{{{hole}}}").into();
         }
         request.as_object_mut().unwrap().extend(more.as_object().cloned().unwrap_or_default());
         request
     }
 
     fn arrange(requests: &[Value], pipelines: bool, len: usize) -> (Vec<Vec<usize>>, Vec<usize>) {
-        let text = json!({"version": 1, "link": "id", "requests": requests}).to_string();
+        let mut fields = json!({"id": {"type": "id", "pattern": "c-[0-9]{5,}"}});
+        if requests[0]["json"]["account"].is_string() {
+            fields["account"] = json!({"type": "id"});
+        }
+        let text = json!({"version": 3, "link": "id", "requests": requests, "fields": fields}).to_string();
         let template = Template::parse(&text).unwrap();
         let sharing = Sharing::new(&template, |name| name == "token");
         let groups = sharing.groups(&template, &vec![pipelines; sharing.candidates.len()], |_| len);
@@ -185,7 +183,7 @@ mod tests {
         assert_eq!(arrange(&requests, true, 600), (vec![vec![0, 3, 4], vec![1], vec![2]], vec![]));
         assert_eq!(arrange(&requests, true, 8192).0, [vec![0, 3], vec![1], vec![2], vec![4]]);
         assert_eq!(arrange(&requests, false, 600).0.len(), 5);
-        let alike = json!({"fields": {"alike": {"select": "/atest1", "equals": "{{id}}"}}});
+        let alike = json!({"json": {"page": "{any}", "id": "{id}"}});
         assert_eq!(arrange(&[requests[0].clone(), request("a.test/2", None, alike)], true, 600).0.len(), 2);
     }
 

@@ -16,7 +16,7 @@ mod resting;
 mod reviewing;
 mod watching;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use blindnotary_template::Values;
 
@@ -56,10 +56,6 @@ pub(crate) enum Order {
     Submitted,
     /// Fetch the pages with this login, which has lost this many sessions.
     LogIn { values: Values, lost: u32 },
-    /// List the matches of this field in the last proof's pages.
-    Candidates(String),
-    /// Make another proof of the last one's pages, with these matches.
-    Pick(BTreeMap<String, usize>),
     /// End any proof, and forget the login and the pages. No order follows.
     Stop,
 }
@@ -80,9 +76,6 @@ pub(crate) enum News {
     /// What the proof will show, unless its session fails.
     Preview(Disclosure),
     Ended(Result<Finished, Failure>),
-    Candidates(Result<Vec<String>, Failure>),
-    /// There is no proof if the picked match doesn't meet the template.
-    Picked(Option<Finished>),
 }
 
 enum Phase {
@@ -283,7 +276,7 @@ impl Machine {
             (Choice::Report, Phase::Troubled(Some(report)), _) => {
                 self.deliver(Delivery::Report(report.clone()))
             }
-            (Choice::Report | Choice::Share | Choice::Field(_) | Choice::Match(_), ..) => {}
+            (Choice::Report | Choice::Share, ..) => {}
         }
     }
 

@@ -55,9 +55,6 @@ impl Machine {
             // The host may end as soon as the outcome is on the screen, and an exposed session would then stay counted.
             News::Ended(ended) if self.unstored.is_some() => self.attempts.ended = Some(ended),
             News::Ended(ended) => self.ended(accepted, ended),
-            News::Candidates(Ok(candidates)) => self.offer(candidates),
-            News::Candidates(Err(failure)) => self.stop(&Trouble::Internal.because(failure.message)),
-            News::Picked(finished) => self.picked(finished),
         }
     }
 

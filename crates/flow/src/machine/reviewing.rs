@@ -1,37 +1,25 @@
 //! The review. It is shown while the proof is still being made, and a press counts only for what was on the screen.
 
-use std::collections::BTreeMap;
+use super::{Finished, Machine, Phase};
+use crate::{Choice, ask::Accepted, screens::review::Disclosure};
 
-use super::{Finished, Machine, Order, Phase};
-use crate::{
-    Choice,
-    ask::Accepted,
-    screens::review::{Disclosure, OpenField},
-};
-
-#[derive(Default)]
 pub(super) struct Review {
     /// The [digest](Disclosure::digest) of what the borrower was shown.
     digest: String,
-    open: Vec<OpenField>,
     /// The proof of exactly that, once it is made.
     proof: Option<Vec<u8>>,
     /// A press that waits for the proof.
     pending: Option<Choice>,
-    picks: BTreeMap<String, usize>,
-    /// The position among the open fields of the one that is being picked, and its matches.
-    picking: (usize, Vec<String>),
 }
 
 impl Machine {
     pub(super) fn preview(&mut self, disclosure: Disclosure) {
-        self.review(disclosure, Review::default(), false);
+        self.review(disclosure, None, false);
     }
 
-    fn review(&mut self, disclosure: Disclosure, rest: Review, is_repeated: bool) {
+    fn review(&mut self, disclosure: Disclosure, proof: Option<Vec<u8>>, is_repeated: bool) {
         self.show(self.names.review(&disclosure, is_repeated));
-        self.phase =
-            Phase::Reviewing(Review { digest: disclosure.digest, open: disclosure.open, ..rest }.into());
+        self.phase = Phase::Reviewing(Review { digest: disclosure.digest, proof, pending: None }.into());
     }
 
     pub(super) fn proved(&mut self, accepted: &Accepted, Finished { proof, disclosure }: Finished) {
@@ -47,7 +35,7 @@ impl Machine {
             // A session that took a failed one's place may show otherwise.
             phase => {
                 let is_repeated = matches!(phase, Phase::Reviewing(_));
-                self.review(disclosure, Review { proof: Some(proof), ..Review::default() }, is_repeated);
+                self.review(disclosure, Some(proof), is_repeated);
             }
         }
     }
@@ -61,39 +49,10 @@ impl Machine {
             review.pending = Some(choice);
             return;
         };
-        // Another choice among several matches needs no new session.
-        let order = match choice {
-            Choice::Field(index) => {
-                review.picking.0 = index;
-                Order::Candidates(review.open[index].name.clone())
-            }
-            Choice::Match(index) => {
-                review.picks.insert(review.open[review.picking.0].name.clone(), index);
-                Order::Pick(review.picks.clone())
-            }
-            Choice::Share => {
-                let proof = std::mem::take(proof);
-                return self.share(accepted, &proof);
-            }
-            _ => return self.await_another(accepted),
-        };
-        self.order(order);
-    }
-
-    pub(super) fn offer(&mut self, candidates: Vec<String>) {
-        let Phase::Reviewing(review) = &mut self.phase else { return };
-        let screen = review.open[review.picking.0].pick(&candidates, false);
-        review.picking.1 = candidates;
-        self.show(screen);
-    }
-
-    pub(super) fn picked(&mut self, finished: Option<Finished>) {
-        let Phase::Reviewing(review) = &mut self.phase else { return };
-        let Some(Finished { proof, disclosure }) = finished else {
-            let screen = review.open[review.picking.0].pick(&review.picking.1, true);
-            return self.show(screen);
-        };
-        let picks = std::mem::take(&mut review.picks);
-        self.review(disclosure, Review { proof: Some(proof), picks, ..Review::default() }, false);
+        if choice != Choice::Share {
+            return self.await_another(accepted);
+        }
+        let proof = std::mem::take(proof);
+        self.share(accepted, &proof);
     }
 }

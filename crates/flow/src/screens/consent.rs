@@ -1,10 +1,10 @@
 //! What the marketplace asks, before anything is sent anywhere.
 
-use blindnotary_template::{Field, Template, Test};
+use blindnotary_template::Template;
 
 use super::{
     Names, constants,
-    values::{bounds_of, claim, declared},
+    values::{claim, declared},
 };
 use crate::{
     Block, Choice, HostKind, Row, RowsKind, Screen, ScreenKind,
@@ -31,14 +31,6 @@ impl Names {
                 rows: self.asked(&accepted.template),
             },
         ];
-        blocks.extend(accepted.template.fields().filter(|field| field.shows_skipped).map(|field| {
-            let text = Block::spans([
-                Plain.of("To find “"),
-                Foreign.of(&field.label),
-                Plain.of("”, it also shows the values of the rows that its filter skips."),
-            ]);
-            Block::notice(Tone::Warn, "Other rows too", vec![text])
-        }));
         blocks.extend(self.about_the_login(&accepted.sites, has_access));
 
         let title = format!("{market} would like to confirm details with your bank");
@@ -74,13 +66,7 @@ impl Names {
         let holes = template.holes().iter().filter(|hole| hole.shown);
         let holes =
             holes.map(|hole| Row::new(Foreign.of(&hole.name), Plain.of("As your bank's page sends it")));
-        template
-            .fields()
-            .filter_map(promise)
-            .chain(promises_of_shape(template))
-            .chain(inputs)
-            .chain(holes)
-            .collect()
+        promises(template).into_iter().chain(inputs).chain(holes).collect()
     }
 
     /// Who can read the login.
@@ -125,25 +111,8 @@ impl Names {
     }
 }
 
-/// What the marketplace learns of a field, if anything.
-fn promise(field: &Field) -> Option<Row> {
-    let it = match field {
-        Field { sum: true, .. } => "the total",
-        Field { all: true, .. } => "each one",
-        _ => "it",
-    };
-    let value = match &field.test {
-        Test::EqualsHole(_) => return None,
-        Test::Equals(text) => Foreign.of(format!("Only that {it} is “{text}”")),
-        Test::Within(bounds) => Plain.of(format!("Only that {it} is {}, not the amount", bounds_of(bounds))),
-        Test::Show if field.all => Plain.of("Every one, as your bank shows them"),
-        Test::Show => Plain.of("As your bank shows it"),
-    };
-    Some(Row::new(Foreign.of(&field.label), value))
-}
-
 /// What the marketplace learns of each field of a template's shape, and the values that the pages must have.
-fn promises_of_shape(template: &Template) -> Vec<Row> {
+fn promises(template: &Template) -> Vec<Row> {
     let mut rows = Vec::new();
     for field in declared(template) {
         let value = match (field.show, claim(&field)) {

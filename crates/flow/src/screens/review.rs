@@ -1,14 +1,12 @@
 //! What a proof shows, before the borrower shares it.
 
-use blindnotary_proof::{
-    AlsoShown, ConsentItem, ConsentKind, DocumentReport, Report, SessionReport, has_code,
-};
+use blindnotary_proof::{ConsentItem, ConsentKind, DocumentReport, Report, SessionReport, has_code};
 use blindnotary_template::Template;
 use serde_json::{Value, json};
 
 use super::{
     Names, capitalized, constants,
-    values::{declared, proved_values, shaped_values},
+    values::{declared, proved_values},
 };
 use crate::{
     Block, Choice, Row, RowsKind, Screen, ScreenKind,
@@ -16,13 +14,6 @@ use crate::{
     Tone,
     counts::hash,
 };
-
-/// A field of which the bank shows several, and the borrower may pick another.
-#[derive(Clone)]
-pub(crate) struct OpenField {
-    pub name: String,
-    pub label: String,
-}
 
 /// All that a review is made from. It comes from a proof's report, or from a preview of that.
 #[derive(Clone, Default)]
@@ -33,9 +24,7 @@ pub(crate) struct Disclosure {
     /// All that the template requires of the pages, as it spells that.
     pub layout: Vec<Block>,
     pub documents: Vec<DocumentReport>,
-    pub also_shown: Vec<AlsoShown>,
     pub needs_consent: Vec<ConsentItem>,
-    pub open: Vec<OpenField>,
     pub report: Value,
     /// The same for a preview and a proof only if they disclose exactly the same.
     pub digest: String,
@@ -43,10 +32,6 @@ pub(crate) struct Disclosure {
 
 impl Disclosure {
     pub fn of(template: &Template, mut report: Report) -> Self {
-        let has_several = |name: &str| report.findings.iter().any(|it| it.name == name && it.matches > 1);
-        let open = template.fields().filter(|field| field.any && has_several(&field.name));
-        let open =
-            open.map(|field| OpenField { name: field.name.clone(), label: field.label.clone() }).collect();
         let whole = json!(report);
         // A finished proof adds only what vouches for it.
         report.genuine = false;
@@ -55,32 +40,28 @@ impl Disclosure {
             let SessionReport { log_index, notary, tls, certificate, .. } = session;
             (*log_index, *notary, *tls, *certificate) = Default::default();
         }
-        let is_shaped = template.shape().is_some();
         let digest = hash(json!(report).to_string());
         for item in report.needs_consent.iter_mut().filter(|item| item.kind == ConsentKind::Text) {
-            if is_shaped && has_code(&item.text) {
+            if has_code(&item.text) {
                 item.kind = ConsentKind::Code;
             }
         }
         let layout = report.needs_consent.extract_if(.., |item| item.kind == ConsentKind::Layout);
         let layout = layout.map(|item| Block::Code { text: item.text }).collect();
-        // With a shape, the review has these items in its own words.
+        // The review has these items in its own words.
         let own_words = said_elsewhere(template);
         report.needs_consent.retain(|item| match item.kind {
-            ConsentKind::Document => false,
-            ConsentKind::Text => !is_shaped,
+            ConsentKind::Document | ConsentKind::Text => false,
             ConsentKind::Test => !own_words.contains(&item.text),
             _ => true,
         });
         Self {
-            values: if is_shaped { shaped_values(template, &report) } else { proved_values(&report) },
+            values: proved_values(template, &report),
             constants: constants::in_words(template),
             layout,
             digest,
             documents: report.documents,
-            also_shown: report.also_shown,
             needs_consent: report.needs_consent,
-            open,
             report: whole,
         }
     }
@@ -133,14 +114,6 @@ impl Names {
             extension: it.extension.clone(),
             base64: it.base64.clone(),
         }));
-        if !disclosure.also_shown.is_empty() {
-            let texts = Vec::from_iter(disclosure.also_shown.iter().map(ToString::to_string)).join(", ");
-            blocks.push(Block::spans([
-                Plain.of("To find them, it also shows "),
-                Foreign.of(texts),
-                Plain.of("."),
-            ]));
-        }
         if !extras.is_empty() {
             let title = format!("By sharing, you agree that {market} also learns");
             blocks.push(Block::notice(Tone::Plain, title, vec![Block::rows(RowsKind::Extras, extras)]));
@@ -158,32 +131,15 @@ impl Names {
             "Your login stays hidden. “Details” has everything else that will be shared, such as the page's size and layout.",
         ));
 
-        let mut buttons =
-            vec![(Choice::Share, "Share".to_owned()), (Choice::Leave, "Don't share".to_owned())];
-        let open = disclosure.open.iter().enumerate();
-        buttons.extend(
-            open.map(|(index, field)| (Choice::Field(index), format!("Choose another “{}”", field.label))),
-        );
-        buttons.push((Choice::Another, "Use another login".to_owned()));
+        let buttons = [
+            (Choice::Share, "Share"),
+            (Choice::Leave, "Don't share"),
+            (Choice::Another, "Use another login"),
+        ];
         let mut screen =
             Screen::new(ScreenKind::Review, format!("Share this with {market}?"), blocks, buttons);
         screen.buttons[0].needs_check = has_codes;
         screen.details = disclosure.details();
         screen
-    }
-}
-
-impl OpenField {
-    pub fn pick(&self, candidates: &[String], was_refused: bool) -> Screen {
-        let mut blocks = vec![Block::spans([
-            Plain.of("Your bank shows more than one “"),
-            Foreign.of(&self.label),
-            Plain.of("”. The others stay hidden."),
-        ])];
-        blocks.extend(
-            was_refused.then(|| Block::notice(Tone::Warn, "That one doesn't meet the condition", Vec::new())),
-        );
-        let buttons = candidates.iter().enumerate().map(|(index, text)| (Choice::Match(index), text));
-        Screen::new(ScreenKind::Pick, "Which one?", blocks, buttons)
     }
 }

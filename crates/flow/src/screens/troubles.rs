@@ -1,11 +1,11 @@
 //! Every trouble in a borrower's words: whose it is, what happened, and what to do.
 
-use blindnotary_template::{Field, Template, Test};
+use blindnotary_template::Template;
 use serde_json::json;
 
 use super::{
     Names, sentence,
-    values::{bounds_of, claim, declared},
+    values::{claim, declared},
 };
 use crate::{Block, Choice, Screen, ScreenKind, Trouble, trouble::Diagnosis};
 
@@ -55,7 +55,7 @@ impl Names {
             }
             NotLoggedIn | LoginLapsed | BankUnavailable | BankSilent | OtherPage | TurnedAway
             | TiedToAddress | ListGoesOn | ListMayGoOn => "At your bank".into(),
-            Unmet | Several => "About your account".into(),
+            Unmet => "About your account".into(),
             LoginSpent => "For your safety".into(),
             Internal => format!("In this {}", self.program()),
         }
@@ -81,7 +81,6 @@ impl Names {
             TurnedAway => "Your bank turned the check away".into(),
             TiedToAddress => "Your bank may accept your login only from this device".into(),
             Unmet => format!("Your account doesn't meet {market}'s condition"),
-            Several => "More than one account fits".into(),
             ListGoesOn | ListMayGoOn => "Your list may go on to another page".into(),
             Unreadable => format!("The details couldn't be read from {bank}"),
             LoginSpent => "Please log in afresh".into(),
@@ -149,10 +148,6 @@ impl Names {
                 let condition = field.and_then(unmet).unwrap_or_default();
                 format!("{condition}{market} hasn't been told this, or any amount.")
             }
-            Several => {
-                let label = field.and_then(selected).map(|it| format!(" “{}”", it.label)).unwrap_or_default();
-                format!("{market} asked for one{label}, and {bank} shows several. Nothing was shared. {other_way}")
-            }
             ListGoesOn => one_page(""),
             ListMayGoOn => one_page(&format!(", or {bank} may have changed its site")),
             Unreadable => format!("Your bank may have changed its site. Nothing was shared. {tell}"),
@@ -172,24 +167,10 @@ impl Names {
     }
 }
 
-/// The field with this name, in a template that has no shape.
-fn selected<'t>((template, name): (&'t Template, &str)) -> Option<&'t Field> {
-    template.fields().find(|field| field.name == name)
-}
-
 /// The sentence that names a field's condition.
 fn unmet((template, name): (&Template, &str)) -> Option<String> {
-    if let Some(field) = declared(template).find(|field| field.name == name) {
-        return Some(format!("The condition is that “{}” {}. ", template.label(name), claim(&field)?));
-    }
-    let field = selected((template, name))?;
-    let condition = match &field.test {
-        Test::Within(bounds) => bounds_of(bounds),
-        Test::Equals(text) => format!("“{text}”"),
-        Test::Show | Test::EqualsHole(_) => return None,
-    };
-    let total = if field.sum { "The total of " } else { "" };
-    Some(format!("{total}“{}” has to be {condition}, and yours isn't. ", field.label))
+    let field = declared(template).find(|field| field.name == name)?;
+    Some(format!("The condition is that “{}” {}. ", template.label(name), claim(&field)?))
 }
 
 fn label(trouble: Trouble, choice: Choice) -> &'static str {

@@ -1,7 +1,6 @@
 //! What a proof establishes, in words.
 
-use blindnotary_page::amount::Bounds;
-use blindnotary_proof::{FindingKind, Report};
+use blindnotary_proof::Report;
 use blindnotary_template::{
     Template,
     shape::{Declared, Shape},
@@ -11,43 +10,12 @@ use serde_json::Value;
 use super::capitalized;
 use crate::{
     Row, Span,
-    Style::{Bound, Foreign, Origin, Plain, Scope},
+    Style::{Bound, Foreign, Plain, Scope},
 };
 
-/// Each proved field's label and value. A bound has a style of its own, so that no text of the bank's can pass for one.
-pub fn proved_values(report: &Report) -> Vec<Row> {
-    let Report { fields, at_least, at_most, labels, holes, equals, findings, .. } = report;
-    let label = |name: &String| vec![Foreign.of(labels.get(name).unwrap_or(name))];
-    let of_request = |name: &String| vec![Foreign.of(name), Origin.of("From the request, not from the bank")];
-    let finding = |name: &String| findings.iter().find(|finding| finding.name == *name);
-    let row = |name: &String, value: Span| {
-        let scope = finding(name).filter(|it| !it.is_whole).and_then(|it| it.scope.as_ref());
-        let scope = scope.into_iter().flat_map(|words| [Plain.of(" "), Scope.of(format!("({words})"))]);
-        Row {
-            name: if name.starts_with("request-header:") { of_request(name) } else { label(name) },
-            value: [value].into_iter().chain(scope).collect(),
-        }
-    };
-
-    let mut rows = Vec::from_iter(holes.iter().map(|(name, value)| {
-        let is_confirmed = equals.values().any(|text| *text == format!("{{{{{name}}}}}"));
-        let name = if is_confirmed { vec![Foreign.of(name)] } else { of_request(name) };
-        Row { name, value: vec![Foreign.of(value)] }
-    }));
-    rows.extend(fields.iter().map(|(name, value)| row(name, shown(value))));
-    let constants =
-        equals.iter().filter(|(name, _)| finding(name).is_some_and(|it| it.kind == FindingKind::Equals));
-    rows.extend(constants.map(|(name, text)| row(name, Foreign.of(text))));
-    let bounded = at_least.keys().chain(at_most.keys().filter(|name| !at_least.contains_key(*name)));
-    rows.extend(bounded.map(|name| {
-        let words = bounds_in_words(at_least.get(name).cloned(), at_most.get(name).cloned());
-        row(name, Bound.of(capitalized(&words)))
-    }));
-    rows
-}
-
-/// The rows of a proof whose template has a shape: each shown field's text, and each test that has held.
-pub fn shaped_values(template: &Template, report: &Report) -> Vec<Row> {
+/// Each shown field's text, and each test that has held. A test has a style of its own, so that no text of the bank's
+/// can pass for one.
+pub fn proved_values(template: &Template, report: &Report) -> Vec<Row> {
     let rows_of = |field: Declared| {
         let label = Foreign.of(template.label(&field.name));
         let scope =
@@ -69,7 +37,7 @@ pub fn shaped_values(template: &Template, report: &Report) -> Vec<Row> {
     declared(template).flat_map(rows_of).chain(documents).collect()
 }
 
-/// The fields of a template's shape, if it has one. Those that are shown come first.
+/// The fields of a template's shape. Those that are shown come first.
 pub(super) fn declared(template: &Template) -> impl Iterator<Item = Declared> {
     let mut fields = Vec::from_iter(template.shape().into_iter().flat_map(Shape::fields));
     fields.sort_by_key(|field| !field.show);
@@ -94,20 +62,6 @@ fn shown(value: &Value) -> Span {
         Value::Array(items) if items.is_empty() => Bound.of("None"),
         Value::Array(items) => Foreign.of(Vec::from_iter(items.iter().map(text)).join("\n")),
         _ => Foreign.of(text(value)),
-    }
-}
-
-pub(super) fn bounds_of(bounds: &Bounds) -> String {
-    bounds_in_words(bounds.at_least().map(ToString::to_string), bounds.at_most().map(ToString::to_string))
-}
-
-/// "at least 5,000", "between 1 and 2", or nothing if there is no bound.
-fn bounds_in_words(least: Option<String>, most: Option<String>) -> String {
-    match (least.map(grouped), most.map(grouped)) {
-        (Some(least), Some(most)) => format!("between {least} and {most}"),
-        (Some(least), None) => format!("at least {least}"),
-        (None, Some(most)) => format!("at most {most}"),
-        (None, None) => String::new(),
     }
 }
 

@@ -66,6 +66,15 @@ fn a_post_needs_to_be_repeatable() {
 }
 
 #[test]
+fn a_template_of_an_older_version_is_refused_before_the_login() {
+    let request = json!({ "url": format!("{BANK}/me"), "fields": { "name": { "select": "/name" } } });
+    for version in [1, 2] {
+        let template = json!({ "version": version, "login": format!("{BANK}/"), "requests": [request] });
+        is_refused(start(&template), "template upgrade");
+    }
+}
+
+#[test]
 fn a_template_needs_a_login_page() {
     is_refused(
         start(

@@ -5,11 +5,7 @@ use blindnotary_proof::{ConsentItem, ConsentKind, Piece, Policy, Report, Templat
 use serde_json::json;
 
 use super::sim::*;
-use crate::{
-    Choice, Event, ScreenKind,
-    machine::{News, Order},
-    screens::review::{Disclosure, OpenField},
-};
+use crate::{Choice, Event, ScreenKind, machine::News, screens::review::Disclosure};
 
 fn previewing() -> Sim {
     let mut sim = Sim::proving();
@@ -73,32 +69,18 @@ fn a_code_that_may_be_a_login_is_shared_only_with_its_box_ticked() {
 }
 
 #[test]
-fn another_pick_needs_no_session_and_is_reviewed_anew() {
-    let mut finished = proof_of("first");
-    finished.disclosure.open.push(OpenField { name: "balance".into(), label: "Balance".into() });
-    let mut sim = Sim::proving();
-    sim.hear(News::Ended(Ok(finished))).press("Choose another “Balance”");
-    sim.hear(News::Candidates(Ok(vec!["$15".into(), "$9,000".into()]))).press("$15").hear(News::Picked(None));
-    sim.says("That one doesn't meet the condition").press("$9,000");
-    assert!(matches!(sim.orders.last(), Some(Order::Pick(picks)) if picks["balance"] == 1));
-    sim.hear(News::Picked(Some(proof_of("second")))).says("second").press("Share");
-    assert_eq!((sim.deliveries(), sim.prepared().len()), (vec![delivery_of("second")], 1));
-}
-
-#[test]
 fn a_proof_shows_what_its_preview_did_only_if_nothing_but_its_vouching_differs() {
     let read = |name: &str| {
-        std::fs::read(format!("{}/../cli/tests/fixtures/v4-neighbours/{name}", env!("CARGO_MANIFEST_DIR")))
-            .unwrap()
+        std::fs::read(format!("{}/../cli/tests/fixtures/v5/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
     };
     let text = |name| String::from_utf8(read(name)).unwrap();
     let options = json!({
-        "trust": [text("trust.json")], "cacert": text("ca.pem"), "template": text("funds.json"),
+        "trust": [text("trust.json")], "cacert": text("ca.pem"), "template": text("template.json"),
         "bind": "loan 7", "inspect": true, "maxAge": "any"
     });
     let policy = Policy::from_options(&serde_json::from_value(options).unwrap()).unwrap();
-    let report = verify(&read("funds.proof"), &policy, START_MS).unwrap().report().unwrap();
-    let template = Template::parse(&text("funds.json")).unwrap();
+    let report = verify(&read("page.proof"), &policy, START_MS).unwrap().report().unwrap();
+    let template = Template::parse(&text("template.json")).unwrap();
     let digest = |change: fn(&mut Report)| {
         let mut changed = report.clone();
         change(&mut changed);

@@ -131,11 +131,6 @@ fn a_list_that_goes_on_isnt_called_too_little_money() {
     let endless = Failure { mismatch, ..after_fetching("changed") };
     reads(proving_a_total().fail(endless), BANKS, "Your list may go on to another page");
     Sim::proving().fail(after_fetching("changed")).is_in(Trouble::Unreadable);
-    reads(
-        proving_a_total().fail(after_fetching("several")),
-        "About your account",
-        "More than one account fits",
-    );
     let mut sim = proving_a_total();
     reads(
         sim.fail(after_fetching("unmet")),
@@ -173,7 +168,7 @@ fn a_mismatch_can_be_reported_though_it_was_found_after_the_fetching() {
 fn nobody_else_can_tell_too_little_money_from_a_change_of_mind() {
     let mut declining = proving_a_total();
     declining.finish("Ann").wait(60_000).press("Don't share");
-    for reason in ["unmet", "several", "next_page", "amount"] {
+    for reason in ["unmet", "next_page", "amount"] {
         let mut poor = proving_a_total();
         assert!(!poor.fail(after_fetching(reason)).text().contains("Tell Ledgerlight"));
         poor.wait(60_000).press("Back to Ledgerlight");

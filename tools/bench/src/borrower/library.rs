@@ -83,8 +83,11 @@ pub async fn prove(
     };
     let outcome = async {
         if let Some(job) = &job.template {
-            let choices =
-                Choices { allow: vec![harbor::HOST.into(), ALLOW_READS.into()], ..Choices::default() };
+            let choices = Choices {
+                allow: vec![harbor::HOST.into(), ALLOW_READS.into()],
+                will_review: true,
+                ..Choices::default()
+            };
             let options = TemplateOptions {
                 bind: BIND.into(),
                 choices,

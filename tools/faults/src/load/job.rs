@@ -148,8 +148,11 @@ impl Trip {
                 Ok(values.into())
             };
             let bind = format!("job {id}");
-            let choices =
-                Choices { allow: vec![harbor::HOST.into(), ALLOW_READS.into()], ..Choices::default() };
+            let choices = Choices {
+                allow: vec![harbor::HOST.into(), ALLOW_READS.into()],
+                will_review: true,
+                ..Choices::default()
+            };
             let options = TemplateOptions {
                 bind,
                 choices,

@@ -54,7 +54,6 @@ pub struct Host {
     calls: mpsc::UnboundedReceiver<Call>,
     site: Site,
     screen: Option<Screen>,
-    last_reached: ScreenKind,
     last_request: u32,
     /// All that the first screen said.
     pub consent: String,
@@ -83,7 +82,6 @@ impl Host {
             calls,
             site,
             screen: None,
-            last_reached: ScreenKind::Consent,
             last_request: 0,
             consent: String::new(),
             jar,
@@ -133,10 +131,8 @@ impl Host {
     /// Waits for the next screen that needs the borrower. That of the login counts only if it is the hoped-for `kind`.
     pub async fn settle(&mut self, kind: ScreenKind) -> ScreenKind {
         // Until the proof is made, a failure may take a review's place.
-        let is_picked = self.last_reached == ScreenKind::Pick;
-        self.last_reached = kind;
         let is_settled = |screen: &Screen| match screen.kind {
-            ScreenKind::Review => is_picked || json!(screen.details)[1]["report"]["genuine"] == true,
+            ScreenKind::Review => json!(screen.details)[1]["report"]["genuine"] == true,
             ScreenKind::LoggingIn => kind == ScreenKind::LoggingIn,
             other => other != ScreenKind::Proving,
         };

@@ -6,7 +6,7 @@ pub mod site;
 
 use blindnotary_flow::{
     Counts,
-    ScreenKind::{self, LoggingIn, Pick, Review},
+    ScreenKind::{self, LoggingIn, Review},
     Trouble::{self, *},
 };
 use serde_json::{Value, json};
@@ -50,24 +50,37 @@ impl Scene {
 
     /// A request for a name at `/me` with the cookie `id`, but for these changes.
     fn me(&self, changes: Value) -> Value {
-        let fields = json!({ "name": { "select": "/name" } });
-        with(
-            json!({ "url": self.site.url("/me"), "headers": { "Cookie": "id={{id}}" }, "fields": fields }),
-            changes,
-        )
+        let request = json!({ "url": self.site.url("/me"), "headers": { "Cookie": "id={{id}}" }, "no_uploads": true,
+            "content_type": "application/json", "json": { "name": "{name}" } });
+        with(request, changes)
     }
 
     fn template(&self, request: Value) -> Value {
-        json!({ "version": 1, "login": self.site.url("/"), "requests": [self.me(request)] })
+        self.of_requests(json!([self.me(request)]))
     }
 
-    /// A template of two requests, whose pages both have the same `/id`.
+    /// A template that declares the fields which its `requests` have.
+    fn of_requests(&self, requests: Value) -> Value {
+        let mut fields = json!({
+            "name": { "type": "text", "show": true },
+            "sum": { "type": "amount", "like": "1234", "show": true },
+            "balance": { "type": "amount", "like": "1234", "at_least": "5000" },
+            "trap": { "type": "amount", "like": "1234", "at_least": "1" },
+            "pay": { "type": "amount", "like": "1234", "sum_at_least": "9000" },
+            "customer": { "type": "id", "pattern": "customer-[1-9]" },
+            "tx": { "type": "id" }, "once": { "type": "id" }, "deed": { "type": "id" }, "token": { "type": "id" }
+        });
+        let skeletons =
+            String::from_iter(requests.as_array().unwrap().iter().map(|it| it["json"].to_string()));
+        fields.as_object_mut().unwrap().retain(|name, _| skeletons.contains(&format!("{{{name}}}")));
+        json!({ "version": 3, "login": self.site.url("/"), "requests": requests, "fields": fields })
+    }
+
+    /// A template of two requests, whose pages both have the same `id`.
     fn linked(&self, requests: [Value; 2]) -> Value {
         let mut requests = requests.map(|changes| self.me(changes));
-        for (request, name) in requests.iter_mut().zip(["customer", "owner"]) {
-            request["fields"][name] = json!({ "select": "/id", "equals": "{{customer}}" });
-        }
-        with(self.template(json!({})), json!({ "link": "customer", "requests": requests }))
+        requests.iter_mut().for_each(|request| request["json"]["id"] = "{customer}".into());
+        with(self.of_requests(json!(requests)), json!({ "link": "customer" }))
     }
 
     /// A borrower who has agreed and has got the bank's cookie.
@@ -110,9 +123,8 @@ impl Scene {
                 _ => ok(json!({ "id": "customer-7", "sum": 7 })),
             }
         });
-        let giving = json!({ "fields": { "once": { "select": "/once", "equals": "{{once}}" } } });
-        let template =
-            self.linked([giving, with(taking, json!({ "fields": { "sum": { "select": "/sum" } } }))]);
+        let giving = json!({ "json": { "name": "{any}", "once": "{once}" } });
+        let template = self.linked([giving, with(taking, json!({ "json": { "sum": "{sum}" } }))]);
         let mut host = self.logged_in(&template, Counts::default()).await;
         let me: Value = serde_json::from_str(&host.script("GET /me", &[], None)).unwrap();
         spend(&mut host, me["once"].as_str().unwrap());
@@ -183,38 +195,27 @@ async fn a_bank_that_accepts_the_login_only_from_the_device_is_named_at_the_seco
 #[tokio::test(flavor = "multi_thread")]
 async fn a_list_that_goes_on_isnt_called_too_little_money() {
     let scene = Scene::new();
-    let pay = json!({ "select": "$.rows[?@.type=='PAY'].amount", "sum": true, "item": "/type", "at_least": "9000" });
-    let neighbours = json!({ "/next": [null], "/rows/*/type": ["PAY"], "/rows/~others": "any" });
-    let template = scene.template(json!({ "fields": { "pay": pay }, "neighbours": neighbours }));
-    let template = with(template, json!({ "version": 2 }));
-    let row = json!({ "type": "PAY", "amount": 4500 });
-    for (next, trouble) in [(json!("/me?page=2"), ListMayGoOn), (json!(null), Unmet)] {
-        scene.serve(json!({ "rows": [row], "next": next }));
+    let list = json!({ "take": "all", "most": 4, "distinct": "tx", "end": { "flag": "/more" } });
+    let skeleton = json!({ "rows": [{ "id": "{tx}", "amount": "{pay}" }], "more": false });
+    let template = scene.template(json!({ "json": skeleton, "lists": { "/rows": list } }));
+    let row = |id| json!({ "id": id, "amount": 4500 });
+    for (more, trouble) in [(true, ListMayGoOn), (false, Unmet)] {
+        scene.serve(json!({ "rows": [row(1)], "more": more }));
         scene.fails(&template, trouble).await;
     }
-    scene.serve(json!({ "rows": [row, row], "next": null }));
-    assert_eq!(
-        scene.apply(&template).await.reach(Review).await.values(),
-        ["At least 9,000 (the total of 2)"]
-    );
+    scene.serve(json!({ "rows": [row(1), row(2)], "more": false }));
+    scene.apply(&template).await.reach(Review).await.says("Totals at least 9,000");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn two_accounts_fit_and_the_borrower_chooses_if_the_template_allows_it() {
+async fn of_two_accounts_the_one_that_meets_the_condition_is_taken() {
     let scene = Scene::new();
     let account = |balance| json!({ "type": "CHECKING", "balance": balance });
-    scene.serve(json!({ "accounts": [account(9000), account(15)] }));
-    let template = |any| {
-        let balance =
-            json!({ "select": "$.accounts[?@.type=='CHECKING'].balance", "any": any, "at_least": "5000" });
-        scene.template(json!({ "fields": { "balance": balance } }))
-    };
-    scene.fails(&template(false), Several).await;
-    let mut host = scene.apply(&template(true)).await;
-    host.reach(Review).await.press("Choose another").reach(Pick).await.press("15");
-    host.reach(Pick).await.says("That one doesn't meet the condition").press("9000");
-    host.reach(Review).await.says(r#"\"CHECKING\" in 2 places"#);
-    assert_eq!(host.values(), ["At least 5,000 (1 of 2, picked by the borrower)"]);
+    scene.serve(json!({ "accounts": [account(15), account(9000)] }));
+    let skeleton = json!({ "accounts": [{ "type": "CHECKING", "balance": "{balance}" }] });
+    let request = json!({ "json": skeleton, "lists": { "/accounts": { "take": "one" } } });
+    let mut host = scene.apply(&scene.template(request)).await;
+    host.reach(Review).await.says("Is at least 5,000");
     host.share(&scene.stage).await;
     assert_eq!(scene.inspect()["at_least"], json!({ "balance": "5000" }));
 }
@@ -222,20 +223,15 @@ async fn two_accounts_fit_and_the_borrower_chooses_if_the_template_allows_it() {
 #[tokio::test(flavor = "multi_thread")]
 async fn neither_a_report_nor_the_traffic_depends_on_a_bound() {
     let scene = Scene::new();
-    let bound = json!({ "select": "/balance", "at_least": "5000" });
-    for (trap, outcomes, is_offered) in [
-        (json!({ "select": "/name" }), [Review, ScreenKind::Trouble(Unmet)], false),
-        (
-            json!({ "select": "/name", "at_least": "1" }),
-            [Unreadable, Unreadable].map(ScreenKind::Trouble),
-            false,
-        ),
-        (json!({ "select": "/gone" }), [Unreadable, Unreadable].map(ScreenKind::Trouble), true),
+    for ((key, trap), outcomes, is_offered) in [
+        (("name", "{name}"), [Review, ScreenKind::Trouble(Unmet)], false),
+        (("name", "{trap}"), [Unreadable, Unreadable].map(ScreenKind::Trouble), true),
+        (("gone", "{name}"), [Unreadable, Unreadable].map(ScreenKind::Trouble), true),
     ] {
         for (balance, outcome) in [9000, 1000].into_iter().zip(outcomes) {
             scene.serve(json!({ "balance": balance, "name": "Ann" }));
             let mut host =
-                scene.apply(&scene.template(json!({ "fields": { "balance": bound, "trap": trap } }))).await;
+                scene.apply(&scene.template(json!({ "json": { "balance": "{balance}", key: trap } }))).await;
             assert_eq!(host.reach(outcome).await.text().contains("Tell Ledgerlight"), is_offered);
             assert_eq!(scene.site.provers_requests(), ["GET /me"]);
         }
@@ -290,7 +286,7 @@ async fn known_issue_the_banks_own_form_is_known_though_it_ends_in_an_ampersand(
 async fn a_response_cant_change_a_value_in_the_post_that_the_banks_page_made() {
     let scene = Scene::new();
     scene.serve(json!({ "id": "customer-7", "name": "send" }));
-    let giving = json!({ "fields": { "deed": { "select": "/name", "equals": "{{deed}}" } } });
+    let giving = json!({ "json": { "name": "{deed}" } });
     let paying = json!({ "url": scene.site.url("/pay?do={{deed}}"), "method": "POST", "repeatable": true });
     let mut host = scene.logged_in(&scene.linked([giving, paying]), Counts::default()).await;
     host.script("POST /pay?do=preview", &[], None);
@@ -303,22 +299,19 @@ async fn a_response_cant_change_a_value_in_the_post_that_the_banks_page_made() {
 async fn a_token_that_the_bank_hands_out_with_the_name_is_tied_to_it() {
     let (scene, bearer) = (Scene::new(), "Bearer h4Tn8Qw2Ez6Ry0Ui3Op7As5D");
     scene.site.serve(move |visit| match (&*visit.line, visit.header("authorization")) {
-        ("GET /me", _) => ok(json!({ "name": "Ann", "token": bearer[7..] })),
-        (_, sent) if sent == Some(bearer) => ok(json!({ "balance": 9000 })),
+        ("GET /me", _) => ok(json!({ "id": "customer-7", "name": "Ann", "token": bearer[7..] })),
+        (_, sent) if sent == Some(bearer) => ok(json!({ "id": "customer-7", "balance": 9000 })),
         _ => Some((401, "{}".into())),
     });
-    let fields =
-        json!({ "name": { "select": "/name" }, "given": { "select": "/token", "equals": "{{token}}" } });
+    let giving = json!({ "json": { "name": "{name}", "token": "{token}" } });
     let balance = json!({
         "url": scene.site.url("/balance"),
         "headers": { "Cookie": "id={{id}}", "Authorization": "Bearer {{token}}" },
-        "fields": { "balance": { "select": "/balance", "at_least": "5000" } }
+        "json": { "balance": "{balance}" }
     });
-    let requests = [scene.me(json!({ "fields": fields })), balance];
-    let changes = json!({ "link": "id", "link_by_login": true, "requests": requests });
-    let mut host = scene.apply(&with(scene.template(json!({})), changes)).await;
+    let mut host = scene.apply(&scene.linked([giving, balance])).await;
     host.script("GET /balance", &[("Authorization", bearer)], None);
-    assert_eq!(host.reach(Review).await.values(), ["Ann", "At least 5,000"]);
+    assert_eq!(host.reach(Review).await.values(), ["Ann", "Is at least 5,000"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -83,22 +83,27 @@ impl Origin {
 
 /// Two requests, of which the second needs the account's number from the first.
 fn template(server: &Server) -> Template {
-    let request = |target: &str, name: &str, select: &str| {
+    let request = |target: &str, name: &str, key: &str| {
         json!({
             "url": server.url(target),
             "headers": {"Cookie": "session={{session}}"},
             "allow_no_alpn": true,
-            "fields": {
-                name: {"select": select},
-                format!("{name}_of"): {"select": "/number", "equals": "{{number}}"},
-            },
+            "no_uploads": true,
+            "content_type": "application/json",
+            "json": {"number": "{number}", key: format!("{{{name}}}"), "history": "{any}"},
         })
     };
     let requests = [
-        request("/page.json", "first", "/balance"),
-        request("/other.json?of={{number}}", "second", "/savings"),
+        request("/page.json", "first", "balance"),
+        request("/other.json?of={{number}}", "second", "savings"),
     ];
-    Template::parse(&json!({"version": 1, "link": "number", "requests": requests}).to_string()).unwrap()
+    let amount = json!({"type": "amount", "like": "1234.56", "show": true});
+    let fields =
+        json!({"number": {"type": "id", "pattern": "HS-[a-w]{7}"}, "first": amount, "second": amount});
+    Template::parse(
+        &json!({"version": 3, "fields": fields, "link": "number", "requests": requests}).to_string(),
+    )
+    .unwrap()
 }
 
 /// Proves the template cold and from ready sessions, in one of these numbers of `sessions` and with none lost.
@@ -111,7 +116,7 @@ fn assert_template(stage: &Stage, server: &Server, sessions: &[usize]) {
         let client = Client::on(platform, &stage.config).unwrap().roots(roots.clone());
         let client = client.on_progress(move |step: &Progress| tell.send(step.step()).unwrap());
         let allow = vec![template.requests()[0].host().into(), ALLOW_READS.into()];
-        let choices = Choices { allow, ..Choices::default() };
+        let choices = Choices { allow, will_review: true, ..Choices::default() };
         let options = TemplateOptions { bind: "loan 7".into(), choices, ..Default::default() };
         let login = async {
             if is_ready {
