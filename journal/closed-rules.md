@@ -1,6 +1,6 @@
 # Closed rules for headers, other rows and caches
 
-[A review](reviews/neighbours-and-patterns.md#still-open-in-version-2) left spellings that version 2 could have noticed. Each came from something that passed by default. [The specification](../docs/spec/neighbours.md) has the rules. All pages below are model-written, so the counts compare designs and are no rates for real banks.
+[A review](reviews/neighbours-and-patterns.md#still-open-in-version-2) left spellings that version 2 could have noticed. Each came from something that passed by default. [The specification](../docs/spec/old-templates.md#neighbours) has the rules. All pages below are model-written, so the counts compare designs and are no rates for real banks.
 
 ## Headers
 

@@ -1,6 +1,6 @@
 # What a template never mentions
 
-This replaces "Next pages" in [misleading-pages.md](misleading-pages.md), which left a bank's own paging to the author's care. [The specification](../docs/spec/neighbours.md) has the rules.
+This replaces "Next pages" in [misleading-pages.md](misleading-pages.md), which left a bank's own paging to the author's care. [The specification](../docs/spec/old-templates.md#neighbours) has the rules.
 
 ## The problem
 

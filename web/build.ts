@@ -4,7 +4,9 @@ import { createHash } from "node:crypto";
 import { cpSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { gzipSync } from "node:zlib";
 
-import { type BuildOptions, buildSync } from "esbuild";
+import { type BuildOptions, build, buildSync } from "esbuild";
+
+import { FLOW_WASM, flowBindings } from "./flow-module.js";
 
 process.chdir(import.meta.dirname);
 rmSync("dist", { recursive: true, force: true });
@@ -24,13 +26,13 @@ function bundle(entry: string, constants: Record<string, string> = {}): string {
   return buildSync({ ...common, entryPoints: [entry], define, write: false }).outputFiles[0]!.text;
 }
 
-function buildExtension(): void {
+async function buildExtension(): Promise<void> {
   const outdir = "dist/borrower";
   const sources = ["background.ts", "worker.ts", "content.ts", "flow.ts", "style.css"];
-  buildSync({ ...common, entryPoints: sources.map((name) => `extension/${name}`), outdir });
-  buildSync({ ...common, entryPoints: ["package/dist/helper-worker.js"], outdir });
+  await build({ ...common, ...flowBindings, entryPoints: sources.map((name) => `extension/${name}`), outdir });
+  await build({ ...common, ...flowBindings, entryPoints: ["package/dist/helper-worker.js"], outdir });
   for (const name of ["flow.html", "icon.png"]) cpSync(`extension/${name}`, `${outdir}/${name}`);
-  cpSync(WASM, `${outdir}/blindnotary.wasm`);
+  cpSync(FLOW_WASM, `${outdir}/blindnotary.wasm`);
 }
 
 /** One file, whose policy allows exactly its own script and style. */
@@ -61,5 +63,5 @@ function buildLender(): void {
   writeFileSync("dist/lender/index.html", page);
 }
 
-buildExtension();
+await buildExtension();
 buildLender();

@@ -174,7 +174,7 @@ fn seed_templates() -> Result {
     let form =
         POST.replace("json", "x-www-form-urlencoded").replace(r#""body":"{"#, r#""body":"n={{a}}&m={"#);
     let form = form.replace(r#"{{a}},\"s\":[\"{{b}}\"]"#, "1");
-    let guide = include_str!("../../docs/spec/template-format.md")
+    let guide = include_str!("../../docs/spec/old-templates.md")
         .split("```")
         .nth(1)
         .ok_or("the guide has no example")?;

@@ -4,16 +4,18 @@ import { createHash } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { gzipSync } from "node:zlib";
 
-import { buildSync } from "esbuild";
+import { build } from "esbuild";
 
+import { FLOW_WASM, flowBindings } from "../flow-module.js";
 import { INVISIBLE } from "../ui/text.js";
 
 process.chdir(import.meta.dirname);
 
-function bundle(entry: string, constants: Record<string, string> = {}): string {
+async function bundle(entry: string, constants: Record<string, string> = {}): Promise<string> {
   const texts = Object.entries({ ...constants, "import.meta.url": "http://localhost/" });
   const define = Object.fromEntries(texts.map(([name, text]) => [name, JSON.stringify(text)]));
-  return buildSync({ entryPoints: [entry], bundle: true, target: "es2022", define, write: false }).outputFiles[0]!.text;
+  const built = await build({ ...flowBindings, entryPoints: [entry], bundle: true, target: "es2022", define, write: false });
+  return built.outputFiles[0]!.text;
 }
 
 /** A page whose policy allows only its own script, and what is `allowed`. */
@@ -24,14 +26,14 @@ function page(script: string, allowed: string, data = ""): string {
   return `<!doctype html>${head}${data}<script>${script}</script>`;
 }
 
-const module = gzipSync(readFileSync("../package/wasm/blindnotary_bg.wasm"), { level: 9 }).toString("base64");
-const worker = bundle("page/worker.ts", { HELPER_SOURCE: bundle("../package/dist/helper-worker.js") });
+const module = gzipSync(readFileSync(FLOW_WASM), { level: 9 }).toString("base64");
+const worker = await bundle("page/worker.ts", { HELPER_SOURCE: await bundle("../package/dist/helper-worker.js") });
 const texts = {
-  BANK_SCRIPT: bundle("page/bank.ts"),
-  MARKETPLACE_SCRIPT: bundle("page/marketplace.ts"),
-  ERRAND_PAGE: page(bundle("page/errand.ts"), "connect-src 'self'"),
+  BANK_SCRIPT: await bundle("page/bank.ts"),
+  MARKETPLACE_SCRIPT: await bundle("page/marketplace.ts"),
+  ERRAND_PAGE: page(await bundle("page/errand.ts"), "connect-src 'self'"),
   PROVER_PAGE: page(
-    bundle("page/prover.ts", { WORKER_SOURCE: worker }),
+    await bundle("page/prover.ts", { WORKER_SOURCE: worker }),
     "worker-src blob:; connect-src data: ws: wss:",
     `<script type="text/plain" id="module">${module}</script>`,
   ),

@@ -1,4 +1,4 @@
-//! `verify --template` as a lender runs it, with the template of docs/spec/template-format.md.
+//! `verify --template` as a lender runs it, with the template of docs/spec/old-templates.md.
 
 #[path = "../../proof/tests/fixture/mod.rs"]
 mod fixture;

@@ -1,6 +1,6 @@
 //! The proof of one page, through any redirects.
 
-use std::{fmt::Display, slice, time::Duration};
+use std::{fmt::Display, slice, sync::Arc, time::Duration};
 
 use blindnotary_proof::{Binding, with_marker};
 
@@ -119,6 +119,7 @@ impl Hop {
             disclosure.check_query_names(&request).map_err(Error::usage)?;
             disclosure.check_shown_body(&request)?;
         }
+        let disclosure = disclosure.clone();
         Ok(Order {
             name: self.request.host().parse()?,
             port: self.request.port(),
@@ -133,7 +134,12 @@ impl Hop {
             record: request,
             repeatable: self.request.is_repeatable(),
             binding: Box::new(|| Binding::new(bind.clone())),
-            drafting: Some(Drafting::Page(disclosure.clone())),
+            drafting: Some(Drafting {
+                is_previewed: false,
+                draft: Arc::new(move |head_start, recording| {
+                    recording.disclose_from(head_start, &disclosure)
+                }),
+            }),
             follow_redirects: *follow_redirects,
         })
     }

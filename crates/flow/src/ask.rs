@@ -61,10 +61,9 @@ pub fn read_ask(
         trust::Error::Version { .. } => refused("version", error),
         _ => refused("ask", error),
     })?;
-    let template = Template::parse(&ask.template)
+    let template = Template::parse_current(&ask.template)
         .map_err(|mistakes| refused("template", format!("the template is invalid: {mistakes}")))?;
     template.check_signature(&keys).map_err(|error| refused("ask", error))?;
-    template.check_current().map_err(|error| refused("template", error))?;
     template.check_usable_at(now_ms).map_err(|error| refused("ask", error))?;
 
     let first = OtherFleet { root: own.root(), notaries: ask.notaries };

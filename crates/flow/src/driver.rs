@@ -199,6 +199,12 @@ impl Job {
         &self.work.accepted.ask
     }
 
+    /// The host and the port of each request, as often as it is fetched.
+    pub fn servers(&self) -> Vec<(&str, u16)> {
+        let template = &self.work.accepted.template;
+        Vec::from_iter(template.requests().iter().map(|it| (it.host(), it.port()))).repeat(template.fetches())
+    }
+
     /// Prepares the sessions, proves once there is a login, and tells the flow how it went. It ends early if the flow does.
     pub async fn run<P: Platform>(self, client: &Client<P>) {
         let Self { flow, work: Work { accepted, signal, login, leash } } = self;

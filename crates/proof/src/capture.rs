@@ -8,9 +8,9 @@ use zeroize::Zeroizing;
 
 use crate::{
     Choices, Contents, Disclosure, HeadStart, Recording, Redirected,
-    claim::stored_template,
     error::{Kind, Result},
-    format::{Format, Versioned, v1},
+    format::{Format, Versioned, stored_template},
+    legacy::v1,
 };
 
 const CAPTURE: Format = Format { name: "capture", magic: b"BNCAPTR", version: 4 };

@@ -28,11 +28,25 @@ pub struct Contents {
     /// Only a proof of format 5 has this.
     pub(crate) established: Option<Established>,
     pub(crate) needs_consent: Vec<ConsentItem>,
+    /// Makes the first page's report. Only code that can meet selectors sets one that answers them, so that a prover of
+    /// format 5 links none of their readers.
+    pub(crate) reporter: fn(&View, &[Selector]) -> Result<Report>,
 }
 
 impl Contents {
     pub(crate) fn new(views: Vec<View>, findings: Option<Findings>) -> Self {
-        Self { views, findings, established: None, needs_consent: Vec::new() }
+        Self { views, findings, established: None, needs_consent: Vec::new(), reporter: View::report_of }
+    }
+
+    /// Those of a proof of format 5.
+    pub(crate) fn shaped(views: Vec<View>, findings: Findings, established: Established) -> Self {
+        Self {
+            views,
+            findings: Some(findings),
+            established: Some(established),
+            needs_consent: Vec::new(),
+            reporter: |view, _| Ok(view.bare_report()),
+        }
     }
 
     /// Each fetch of each request. Several may share a session.
@@ -105,7 +119,7 @@ impl Contents {
     }
 
     pub(crate) fn report_of(&self, get: &[Selector]) -> Result<Report> {
-        let mut report = self.views[0].report_of(get)?;
+        let mut report = (self.reporter)(&self.views[0], get)?;
         report.needs_consent = self.needs_consent.clone();
         if let Some(findings) = &self.findings {
             report.also_shown = self.views.iter().flat_map(View::also_shown).collect();

@@ -10,9 +10,10 @@ use blindnotary_template::{Field, Hole, Template, Test, TextForm, list_len};
 use serde_json::Value;
 
 use crate::{
-    AlsoShown, Finding, FindingKind, Report, TemplateReport, answers,
+    AlsoShown, Finding, FindingKind, Report, TemplateReport,
     error::{Kind, Result},
     escape,
+    legacy::answers,
     view::{Scope, in_quotes, marked, quoted},
 };
 

@@ -5,8 +5,9 @@ use blindnotary_trust::canonical;
 
 use crate::{
     Choices, Contents, Disclosure, Error, Recording, Template,
-    claim::{Claim, stored_template},
     evidence::Transcript,
+    format::stored_template,
+    legacy::claim::Claim,
     received_hash, sent_hash,
     shaped::{self, claim::VersionedEvidence},
 };
@@ -22,7 +23,7 @@ pub fn plan_template(
     recordings: &[&Recording],
     groups: &[Vec<usize>],
 ) -> Result<Vec<u8>, Error> {
-    let (claim, _) = crate::draft::template::plan(template, recordings, groups, &Choices::default())?;
+    let (claim, _) = crate::legacy::plan_template::plan(template, recordings, groups, &Choices::default())?;
     Ok(canonical::encode(&claim))
 }
 

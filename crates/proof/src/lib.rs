@@ -23,32 +23,23 @@
 #[cfg(test)]
 extern crate self as blindnotary_proof;
 
-mod answers;
 mod binding;
 mod capture;
-mod claim;
 mod completeness;
 mod consent;
 mod contents;
-mod disclosure;
 mod draft;
 mod evidence;
 mod excerpt;
-mod fields;
 mod findings;
 mod format;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
-mod groups;
 mod headers;
-mod link;
-mod neighbours;
+mod legacy;
 mod policy;
-mod reading;
 mod redirect;
-mod relation;
 mod shaped;
-mod sharing;
 mod shell;
 #[cfg(test)]
 mod tests;
@@ -71,7 +62,6 @@ pub use capture::{Capture, Kept, TemplateCapture};
 pub use completeness::{Completeness, completeness, completeness_of_each, retry_after};
 pub use consent::{ConsentItem, ConsentKind, has_code};
 pub use contents::Contents;
-pub use disclosure::{DiscloseOptions, Disclosure};
 pub use draft::{
     Checked, Draft,
     template::{Choices, learn},
@@ -81,6 +71,7 @@ pub use evidence::{Recording, WriteKeys};
 pub use format::MAX_FILE;
 pub use headers::is_usual_accept;
 pub use http::{Pipeline, is_token, marker, with_marker};
+pub use legacy::disclosure::{DiscloseOptions, Disclosure};
 pub use policy::{
     ExpectedBody, ExpectedPage, Form, HandshakeRules, Policy, VerifyOptions, WINDOW_MS, roughly,
 };

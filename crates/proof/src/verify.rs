@@ -1,19 +1,15 @@
 //! Verifying a proof, offline: first that it is genuine, then that it is what the lender expects.
 
-use std::collections::BTreeSet;
-
 use blindnotary_template::Template;
 use blindnotary_tls::Roots;
 use blindnotary_trust::{Attestation, Trust};
 
 use crate::{
-    Contents, Form, Policy, Verified,
-    claim::{Claim, stored_template},
+    Contents, Form, Policy, Verified, View,
     error::{Kind, Result},
-    format::{Parsed, is_shaped},
+    format::{Parsed, is_shaped, stored_template},
+    legacy::open::open_selected,
     policy::check_link_across_relations,
-    reading::Reading,
-    tape::Effort,
     verified::{Verdict, Witness, check_attestations},
 };
 
@@ -31,6 +27,7 @@ pub fn verify(proof: &[u8], policy: &Policy, now_ms: u64) -> Result<Verified> {
     {
         findings.template = Template::clone(expected);
     }
+    contents.reporter = View::report_of;
     let mut verified = Verified::new(contents, witnesses);
     let cautions = policy.check(&verified, now_ms)?;
     let valid = policy.gives_valid();
@@ -43,14 +40,14 @@ pub fn verify(proof: &[u8], policy: &Policy, now_ms: u64) -> Result<Verified> {
 }
 
 /// A proof that is genuine, whatever a lender expects.
-struct Genuine {
-    contents: Contents,
-    witnesses: Vec<Witness>,
+pub(crate) struct Genuine {
+    pub contents: Contents,
+    pub witnesses: Vec<Witness>,
     /// Whether one set of pages took several relations.
-    has_split_relations: bool,
+    pub has_split_relations: bool,
 }
 
-const ALTERED: &str = "the proof was changed after it was made";
+pub(crate) const ALTERED: &str = "the proof was changed after it was made";
 
 /// Opens a proof of format 5. Only the lender's own template is compiled, and only for pages of its own bank, unless
 /// the proof is merely inspected.
@@ -82,47 +79,6 @@ fn open_shaped(proof: &[u8], policy: &Policy, roots: &Roots) -> Result<Genuine> 
     reading.verify(&context, &zero_knowledge)?;
     reading.contents.views.iter_mut().for_each(|view| view.peer = Some(peers[view.fetch.session].clone()));
     Ok(Genuine { contents: reading.contents, witnesses, has_split_relations: false })
-}
-
-/// Opens a proof of formats 1 to 4.
-fn open_selected(proof: &[u8], policy: &Policy, roots: &Roots) -> Result<Genuine> {
-    let Parsed { claim, context, zero_knowledge, attestations, is_altered } = Parsed::new(proof)?;
-    let transcripts = claim.transcripts();
-    // The attestations come first, so that no parser of pages sees what no notary saw.
-    let witnesses = check_attestations(&transcripts, &attestations, &policy.trust)?;
-    let Reading { relations, mut contents } = read(&claim, &policy.form, roots)?;
-    contents.check_handshakes(&transcripts, roots)?;
-    relations.verify(&context, &zero_knowledge)?;
-    Kind::Format.unless(!is_altered, ALTERED)?;
-    Ok(Genuine { contents, witnesses, has_split_relations: relations.are_several() })
-}
-
-/// Reads `claim`. One that is sure to be refused gets little effort, which is enough to tell of most such proofs
-/// whether they are genuine. So only a page of the lender's own bank can be costly.
-fn read(claim: &Claim, form: &Form, roots: &Roots) -> Result<Reading> {
-    let claimed = claim.template()?;
-    let requests = claimed.iter().flat_map(Template::requests);
-    let hosts: BTreeSet<String> = match form {
-        Form::Template(expected) if claimed.as_ref().is_some_and(|it| it.hash() == expected.hash()) => {
-            requests.clone().map(|request| request.host().to_owned()).collect()
-        }
-        Form::Url(page) if claimed.is_none() => [page.host().to_owned()].into(),
-        Form::Inspect { server, .. } => {
-            requests.clone().map(|request| request.host().to_owned()).chain([server.to_string()]).collect()
-        }
-        _ => BTreeSet::new(),
-    };
-    let roots = &roots.with_intermediates(requests.flat_map(|it| it.certificate().intermediates()));
-    let is_wanted = (claim.transcripts().iter())
-        .all(|session| hosts.iter().any(|host| session.check_handshake(host, roots).is_ok()));
-    let effort = if is_wanted { claim.effort() } else { Effort::little() };
-    claim.read_within(&effort).map_err(|error| match effort.left() {
-        0 if !is_wanted => {
-            let problem = "the proof isn't of the template or the server that you expect, and is too large to check further";
-            Kind::TooLarge.error(problem).because("template")
-        }
-        _ => error,
-    })
 }
 
 /// The host that a proof's first request names. Only [`verify`] establishes that this host answered, and

@@ -66,7 +66,7 @@ impl Template {
         let values = values.iter().map(|(name, value)| (name.clone(), Json::String(value.clone())));
         let mut members = self.signed_members();
         members.push(("values".to_owned(), Json::Object(values.collect())));
-        Self::parse(&Self { members, ..self.clone() }.to_json())
+        crate::parse::parse(&Self { members, ..self.clone() }.to_json(), self.selecting)
     }
 
     /// Fails unless a session may run the template at `time_ms`, in milliseconds since 1970: it hasn't expired,

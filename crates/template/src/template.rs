@@ -13,6 +13,7 @@ use crate::{
     inputs::{Date, Input},
     json::Json,
     pages::Pages,
+    parse::Selecting,
     request::Request,
     url::Url,
     values::Values,
@@ -25,6 +26,8 @@ pub struct Template {
     pub(crate) members: Vec<(String, Json)>,
     pub(crate) signature: Option<(PublicKey, Signature)>,
     pub(crate) version: u8,
+    /// What it was read with, to read it again with other values.
+    pub(crate) selecting: Option<&'static Selecting>,
     pub(crate) is_strict: bool,
     pub(crate) title: Option<String>,
     pub(crate) login: Option<String>,
@@ -59,13 +62,7 @@ impl Template {
 
     /// Fails unless new sessions may run it. Versions 1 and 2 only open what is stored.
     pub fn check_current(&self) -> Result<(), String> {
-        match self.version {
-            old @ ..3 => Err(format!(
-                "the template is of version {old}, and new proofs need version 3. Its author makes one with \
-                 `blindnotary template upgrade`"
-            )),
-            _ => Ok(()),
-        }
+        check_current(self.version)
     }
 
     /// For the borrower's screens.
@@ -182,6 +179,16 @@ impl Template {
             known.extend(request.fields.iter().filter_map(Field::hole).chain(request.given_holes()));
         }
         missing
+    }
+}
+
+pub(crate) fn check_current(version: u8) -> Result<(), String> {
+    match version {
+        old @ ..3 => Err(format!(
+            "the template is of version {old}, and new proofs need version 3. Its author makes one with \
+                 `blindnotary template upgrade`"
+        )),
+        _ => Ok(()),
     }
 }
 

@@ -105,6 +105,12 @@ impl Job {
         json!(self.0.as_ref().map(blindnotary_flow::Job::ask)).to_string()
     }
 
+    /// The servers to dial ahead, as JSON.
+    pub fn servers(&self) -> String {
+        let servers = self.0.iter().flat_map(|job| job.servers());
+        json!(Vec::from_iter(servers.map(|(host, port)| json!({ "host": host, "port": port })))).to_string()
+    }
+
     /// Resolves when the proof has ended, either way.
     pub fn run(&mut self, link: Link) -> Promise {
         let job = self.0.take();

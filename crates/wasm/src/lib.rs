@@ -2,50 +2,29 @@
 //!
 //! Settings and results cross as JSON text, files as bytes. A failure is thrown as an `Outcome`.
 
+#![cfg_attr(not(feature = "full"), expect(dead_code, reason = "the modules that are left out share helpers"))]
+
+#[cfg(feature = "full")]
 mod asks;
 mod flow;
 mod helper;
+#[cfg(feature = "full")]
+mod lender;
 mod link;
 mod outcome;
+#[cfg(feature = "full")]
 mod pages;
 mod platform;
 mod settings;
 mod shapes;
+#[cfg(feature = "full")]
 mod templates;
 
 use blindnotary_client::{Config, Error};
-use blindnotary_proof::Policy;
-use blindnotary_trust::Trust;
 use serde_json::json;
 use wasm_bindgen::prelude::*;
 
-use crate::{
-    outcome::{Failure, Outcome, usage},
-    platform::now_ms,
-    settings::parse,
-};
-
-/// Checks a proof. The outcome's fields are those of `verify --json`.
-#[wasm_bindgen]
-pub fn verify(proof: &[u8], settings: &str) -> Result<Outcome, Failure> {
-    let policy = Policy::from_options(&parse(settings)?).map_err(usage)?;
-    let verified = blindnotary_proof::verify(proof, &policy, now_ms()).map_err(Failure::refusal)?;
-    let report = verified.report().map_err(Failure::refusal)?;
-    Ok(Outcome::new(json!(report), Vec::new(), Vec::new()).with_body(verified.body()))
-}
-
-/// The host that a proof names, which is yet to be verified.
-#[wasm_bindgen]
-pub fn named_server(proof: &[u8], trust: Vec<String>) -> Result<String, Failure> {
-    blindnotary_proof::named_server(proof, &settings::fleets(&trust)?).map_err(Failure::refusal)
-}
-
-/// The root of the fleet whose `trust.json` this is, and when the file was issued, as JSON.
-#[wasm_bindgen]
-pub fn read_trust(text: &str) -> Result<String, Failure> {
-    let trust = Trust::from_json(text).map_err(usage)?;
-    Ok(json!(shapes::TrustFile { root: trust.root().to_string(), issued_ms: trust.issued_ms() }).to_string())
-}
+use crate::outcome::Failure;
 
 /// The relays in the text of a `client.toml`, and the ticket that they ask for, as JSON.
 #[wasm_bindgen]

@@ -6,8 +6,6 @@ import { Gate } from "./gate.js";
 import type { Ask } from "./generated/Ask.js";
 import type { FlowAction, FlowEvent, FlowStart } from "./host.js";
 import { call, rust } from "./module.js";
-import { serversOf } from "./spares.js";
-import { readTemplate } from "./templates.js";
 
 export interface Flow {
   /** Tells the flow what has happened. Events are taken in order. It rejects one that is malformed. */
@@ -46,8 +44,8 @@ export function startFlow(start: FlowStart, act: (action: FlowAction) => void): 
     const flow = new rust.Flow(encode(start), surroundings);
 
     async function run(job: rust.Job): Promise<void> {
-      const { config, relay, template } = JSON.parse(job.ask()) as Ask;
-      const servers = serversOf(await readTemplate(template));
+      const { config, relay } = JSON.parse(job.ask()) as Ask;
+      const servers = JSON.parse(job.servers()) as { host: string; port: number }[];
       const onProgress = ({ message }: { message: string }) => flow.progress(message);
       await withFleet({ config, relay, cacert: start.settings.testAuthority, onProgress }, ({ link, transport }) => {
         // Deferred, since a dial asks the flow. If that refuses, so it will when a session dials.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindnotary_proof::{Binding, Disclosure, Draft, HeadStart, Recording, Template};
+use blindnotary_proof::{Binding, Draft, HeadStart, Recording, Template};
 use blindnotary_tls::{Intermediate, ServerName};
 use zeroize::Zeroizing;
 
@@ -17,32 +17,14 @@ use crate::{
 
 /// What the lender's proof of a lone session is to show.
 #[derive(Clone)]
-pub enum Drafting {
-    Page(Disclosure),
-    /// With the indexes of the session's requests.
-    Template(Box<Template>, Vec<usize>, TemplateOptions),
-}
-
-impl Drafting {
+pub struct Drafting {
     /// Whether the caller waits to show the borrower what the proof will say, which drafting it tells.
-    pub fn is_previewed(&self) -> bool {
-        matches!(self, Self::Template(_, _, options) if options.preview.is_some())
-    }
-
-    /// Makes all of the proof but its attestation.
-    pub fn draft(
-        self,
-        head_start: HeadStart,
-        recording: &Recording,
-    ) -> Result<Draft, blindnotary_proof::Error> {
-        match self {
-            Self::Page(disclosure) => recording.disclose_from(head_start, &disclosure),
-            Self::Template(template, group, options) => {
-                options.draft(head_start, &template, (&[recording], &[group]))
-            }
-        }
-    }
+    pub is_previewed: bool,
+    pub draft: Arc<Drafter>,
 }
+
+/// Makes all of a proof but its attestation.
+type Drafter = dyn Fn(HeadStart, &Recording) -> Result<Draft, blindnotary_proof::Error> + Send + Sync;
 
 /// The requests of one session as they will be sent, and what is wanted of their answers.
 pub struct Order<'a> {

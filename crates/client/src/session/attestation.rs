@@ -71,13 +71,13 @@ impl<P: Platform> Session<'_, P> {
             let Some(drafting) = order.drafting.clone() else { return Ok((recording, None)) };
             let (head_start, roots) = (context.idle_work.take(), context.roots.clone());
             let prove = move || {
-                let checked = drafting.draft(head_start, &recording).and_then(|draft| draft.check(&roots));
+                let checked = (drafting.draft)(head_start, &recording).and_then(|draft| draft.check(&roots));
                 (recording, Some(checked))
             };
             Ok(context.platform.compute(prove).await)
         };
         let attesting = self.prove_honesty(released);
-        let is_previewed = order.drafting.as_ref().is_some_and(Drafting::is_previewed);
+        let is_previewed = order.drafting.as_ref().is_some_and(|it| it.is_previewed);
         let ((attestation, caught), (recording, checked)) = match (P::WORKS_AHEAD, is_previewed) {
             // Were the notary lost now, that arithmetic would keep the only thread from the spare.
             (true, false) => (attesting.await?, proving.await?),

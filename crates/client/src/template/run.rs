@@ -140,7 +140,15 @@ impl<'a> Run<'a> {
         let shares_silence = !first.repeatable() && !is_only_session && first.ends_after_silence().is_none();
         // Drafting takes longer if the tests pass, which the start of any later session would show.
         let has_all_pages = is_only_session && group.len() == template.all_requests().count();
-        let drafting = || Drafting::Template(template.clone().into(), group.to_vec(), options.clone());
+        let drafting = || {
+            let (template, groups, options) = (template.clone(), [group.clone()], options.clone());
+            Drafting {
+                is_previewed: options.preview.is_some(),
+                draft: Arc::new(move |head_start, recording| {
+                    options.draft(head_start, &template, (&[recording], &groups))
+                }),
+            }
+        };
         let secrets_of = |&index: &usize| {
             secrets::of_request((template, template.request(index)), (values, &self.login), options.secrets)
         };

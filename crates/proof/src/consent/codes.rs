@@ -10,7 +10,7 @@ use serde::de::IgnoredAny;
 use super::search::unescape_script;
 
 /// A code has this many unexplained characters, or as many digits as hold 64 bits. A shorter text turns up by chance.
-pub(super) const CODE_LEN: usize = 16;
+pub(crate) const CODE_LEN: usize = 16;
 const CODE_DIGITS: usize = 20;
 const CODE_WEIGHT: usize = CODE_LEN * CODE_DIGITS;
 const DIGIT_WEIGHT: usize = CODE_WEIGHT / CODE_DIGITS;
@@ -38,13 +38,13 @@ pub fn has_code(text: &str) -> bool {
 }
 
 /// Each code in `text`, with its escapes undone.
-pub(super) fn find(text: &str) -> Vec<String> {
+pub(crate) fn find(text: &str) -> Vec<String> {
     [in_plain_texts(text), Vec::from_iter(byte_lists(text).map(|list| text[list].to_owned()))].concat()
 }
 
 /// Each code in a stretch of a page's source, which may break off anywhere. Its words are judged apart, since
 /// markup is full of groups of numbers, and only if they have a digit, since it is full of odd names.
-pub(super) fn in_source(text: &str) -> Vec<String> {
+pub(crate) fn in_source(text: &str) -> Vec<String> {
     if OTHER_WEIGHT * text.len() < CODE_WEIGHT {
         return Vec::new();
     }
@@ -60,14 +60,14 @@ pub(crate) fn has_code_in_source(text: &[u8]) -> bool {
 }
 
 /// Each code in a URL's path, where some servers keep the login. A path has few long words, so any with a digit counts.
-pub(super) fn in_path(path: &str) -> Vec<String> {
+pub(crate) fn in_path(path: &str) -> Vec<String> {
     let is_long = |word: &&str| word.len() >= CODE_LEN && word.contains(|it: char| it.is_ascii_digit());
     let long = path.split(|it: char| !it.is_ascii_alphanumeric()).filter(is_long).map(str::to_owned);
     path.split('/').flat_map(find).chain(long).collect()
 }
 
 /// `text` without the escapes of JSON and of HTML.
-pub(super) fn unescaped(text: &str) -> String {
+pub(crate) fn unescaped(text: &str) -> String {
     htmlize::unescape(String::from_utf8_lossy(&unescape_script(text.as_bytes()))).into_owned()
 }
 

@@ -4,33 +4,23 @@
 //! is a [`ConsentItem`], and there is no proof until they have agreed to each. Only a prover makes this check.
 
 mod blank;
-mod codes;
-mod items;
-mod layout;
-pub(crate) mod members;
+pub(crate) mod codes;
 mod multipart;
-mod packed;
-mod search;
-mod sent;
-mod texts;
+pub(crate) mod packed;
+pub(crate) mod search;
+pub(crate) mod sent;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-};
+use std::{collections::BTreeSet, fmt};
 
 pub use codes::has_code;
 pub(crate) use codes::has_code_in_source;
 pub(crate) use sent::SentValues;
 use serde::Serialize;
-use zeroize::Zeroizing;
 
 use crate::{
-    Contents, View,
+    Contents,
     error::{Kind, Result},
     escape,
-    http::Response,
-    tape::Tape,
     view::in_quotes,
 };
 
@@ -83,36 +73,6 @@ pub(crate) struct Given<'a> {
     pub agree: &'a [String],
     /// Whether the caller will ask the borrower about each item.
     pub will_review: bool,
-}
-
-/// What the prover knows and the proof hides.
-#[derive(Default)]
-pub(crate) struct Private {
-    pub secrets: SentValues,
-    /// Each response's body as it was sent, by its session and its position there.
-    pub bodies: BTreeMap<(usize, usize), Zeroizing<Vec<u8>>>,
-}
-
-impl Private {
-    /// Adds the `response` that lies in `text`, at this place among the proof's sessions.
-    pub fn add_response(&mut self, place: (usize, usize), response: &Response, text: &[u8]) {
-        self.secrets.add_response(response, text);
-        self.bodies.insert(place, Tape::open(text).gather(&response.body).into());
-    }
-
-    /// All of `view`'s body. A compressed one is either disclosed whole or not read.
-    fn body<'a>(&'a self, view: &'a View) -> &'a [u8] {
-        view.body().unwrap_or_else(|| &self.bodies[&(view.fetch.session, view.fetch.position)])
-    }
-}
-
-/// Judges all that a proof would disclose, and notes in `contents` what needs consent.
-pub(crate) fn check(contents: &mut Contents, private: &Private, given: Given) -> Result<()> {
-    let sent = private.secrets.find_in(contents, private, given.no_secrets)?;
-    contents.findings.as_ref().map_or(Ok(()), members::check)?;
-    let mut all = items::list(contents, private);
-    all.extend(sent);
-    contents.ask(all, &private.secrets, given)
 }
 
 impl Contents {

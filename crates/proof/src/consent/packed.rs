@@ -8,7 +8,7 @@ use zeroize::Zeroizing;
 type Named = (String, Zeroizing<Vec<u8>>);
 
 /// The values of a body of JSON or of a form, whatever its label: curl calls both a form. Any other is one value.
-pub(super) fn in_body(body: &[u8]) -> Vec<Named> {
+pub(crate) fn in_body(body: &[u8]) -> Vec<Named> {
     let mut values = Vec::new();
     if let Ok(json) = serde_json::from_slice(body) {
         add_json(&mut values, &json, "body");
@@ -42,7 +42,7 @@ fn add_json(values: &mut Vec<Named>, json: &Value, name: &str) {
 
 /// The values inside `text`, as JSON, GraphQL, XML and pairs have them: what stands between quotes and is no key,
 /// between tags, or after `=`.
-pub(super) fn in_value(text: &str) -> impl Iterator<Item = &str> {
+pub(crate) fn in_value(text: &str) -> impl Iterator<Item = &str> {
     let parts = Vec::from_iter(text.split('"'));
     let is_value = |&at: &usize| parts.get(at + 1).is_some_and(|next| !next.trim_start().starts_with(':'));
     let quoted = Vec::from_iter((1..parts.len()).step_by(2).filter(is_value).map(|at| parts[at]));

@@ -22,7 +22,7 @@ const LAYERS: u8 = 2;
 type Secret = Zeroizing<Vec<u8>>;
 
 /// A search for several secrets, each known by its position among them.
-pub(super) struct Search {
+pub(crate) struct Search {
     /// For a text's letters and digits alone.
     anywhere: Needles,
     words: Needles,
@@ -150,7 +150,7 @@ fn encodings(secret: &[u8]) -> impl Iterator<Item = Secret> {
 
 /// Undoes the escapes of JSON and JavaScript strings, in text that need be neither. A line break or a tab becomes a
 /// space.
-pub(super) fn unescape_script(mut text: &[u8]) -> Cow<'_, [u8]> {
+pub(crate) fn unescape_script(mut text: &[u8]) -> Cow<'_, [u8]> {
     let mut plain = Vec::with_capacity(text.len());
     while let Some(at) = text.iter().position(|&byte| byte == b'\\') {
         plain.extend_from_slice(&text[..at]);

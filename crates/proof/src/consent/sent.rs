@@ -11,14 +11,12 @@ use percent_encoding::percent_decode;
 use zeroize::Zeroizing;
 
 use super::{
-    ConsentItem, ConsentKind, Private,
+    ConsentItem, ConsentKind,
     codes::{self, CODE_LEN},
     packed,
     search::Search,
-    texts,
 };
 use crate::{
-    Contents,
     error::{Kind, Result},
     headers::is_ordinary,
     http::{Request, Response},
@@ -39,7 +37,7 @@ const IN_BODY: &str = "request body's field";
 pub(crate) struct SentValues(Vec<Sent>);
 
 #[derive(Clone)]
-struct Sent {
+pub(crate) struct Sent {
     /// What kind of thing has this name, in words.
     what: &'static str,
     name: String,
@@ -48,7 +46,7 @@ struct Sent {
     /// Whether it is only a piece of a value.
     is_piece: bool,
     /// Whether it is a template's link, which a page may well have in an attribute that a selector tests.
-    may_be_tested: bool,
+    pub may_be_tested: bool,
     /// Whether a page gave it, to fill a hole.
     is_of_page: bool,
 }
@@ -262,7 +260,7 @@ impl SentValues {
     }
 
     /// The values, without those that the borrower has named and those that are the same as one of them.
-    fn kept(&self, no_secrets: &[String]) -> Vec<&Sent> {
+    pub(crate) fn kept(&self, no_secrets: &[String]) -> Vec<&Sent> {
         let released = self.0.iter().filter(|sent| sent.is_among(no_secrets));
         let released = BTreeSet::from_iter(released.map(|sent| &sent.value[..]));
         self.0.iter().filter(|sent| !released.contains(&sent.value[..])).collect()
@@ -276,33 +274,6 @@ impl SentValues {
         let kept = self.kept(no_secrets);
         let search = search_for(&kept)?;
         refuse_secrets(texts.iter().flat_map(|text| search.find(text)).map(|index| (kept[index], "show")))
-    }
-
-    /// Fails if the proof would show or test a secret. Gives an item for each other value that it would.
-    pub(super) fn find_in(
-        &self,
-        contents: &Contents,
-        private: &Private,
-        no_secrets: &[String],
-    ) -> Result<Vec<ConsentItem>> {
-        let kept = self.kept(no_secrets);
-        if kept.is_empty() {
-            return Ok(Vec::new());
-        }
-        let search = search_for(&kept)?;
-        let find = |texts: Vec<Vec<u8>>| {
-            BTreeSet::from_iter(texts.iter().flat_map(|text| search.find(text)))
-                .into_iter()
-                .map(|at| kept[at])
-        };
-        let in_heads = find(texts::in_heads(contents)).filter(|sent| sent.counts_in_head());
-        let shown = find(texts::shown(contents, private)).chain(in_heads).map(|sent| (sent, "show"));
-        let cut = texts::with_hidden_runs(contents, private).flat_map(|(value, runs)| {
-            &search.find(value) - &BTreeSet::from_iter(runs.flat_map(|run| search.find(run)))
-        });
-        let tested = find(texts::tested(contents, private)).chain(cut.map(|at| kept[at]));
-        let tested = tested.filter(|sent| !sent.may_be_tested);
-        judge(shown.chain(tested.map(|sent| (sent, "test"))).collect())
     }
 
     /// Like [`Self::find_in`], given the texts that are shown, the headers that are stated, and the texts that are tested.
@@ -326,7 +297,7 @@ impl SentValues {
 }
 
 /// Fails if any of the values is a secret, and otherwise gives an item for each.
-fn judge(found: Vec<(&Sent, &str)>) -> Result<Vec<ConsentItem>> {
+pub(crate) fn judge(found: Vec<(&Sent, &str)>) -> Result<Vec<ConsentItem>> {
     refuse_secrets(found.iter().copied())?;
     let items = found.into_iter().map(|(Sent { what, name, value, .. }, _)| {
         let about = format!("what your request has in the {what} {name}");
@@ -337,7 +308,7 @@ fn judge(found: Vec<(&Sent, &str)>) -> Result<Vec<ConsentItem>> {
 
 impl Sent {
     /// A short value, such as a locale or a year, is in the usual headers by chance.
-    fn counts_in_head(&self) -> bool {
+    pub(crate) fn counts_in_head(&self) -> bool {
         self.value.len() >= CODE_LEN / 2 && self.is_secret
     }
 
@@ -371,7 +342,7 @@ fn refuse_secrets<'s>(found: impl Iterator<Item = (&'s Sent, &'s str)>) -> Resul
     )))
 }
 
-fn search_for(values: &[&Sent]) -> Result<Search> {
+pub(crate) fn search_for(values: &[&Sent]) -> Result<Search> {
     Search::new(values.iter().map(|sent| (&sent.value[..], !sent.is_piece)))
 }
 

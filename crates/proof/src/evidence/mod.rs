@@ -6,10 +6,9 @@ mod plaintexts;
 mod recording;
 mod records;
 
-use blindnotary_page::Edition;
 use blindnotary_tls::{
     Version, WriteKey,
-    record::{ContentType, MASK_COUNTER, MAX_PLAINTEXT, counter_block},
+    record::{ContentType, MAX_PLAINTEXT},
 };
 use blindnotary_trust::{Attestation, SessionId};
 pub(crate) use plaintexts::cipher_of;
@@ -19,14 +18,10 @@ pub(crate) use records::{Ending, Received, Typed};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Binding, Statement, Threshold,
+    Binding, Statement,
     error::{Kind, Result},
     excerpt::{Excerpt, Redacted},
-    http::{Pipeline, Response},
-    received_hash,
-    relation::{Direction, Relations, Sealed, Side, check_size},
-    sent_hash,
-    tape::Tape,
+    received_hash, sent_hash,
 };
 
 /// A session, and as much of its plaintext as is disclosed.
@@ -78,8 +73,8 @@ pub(crate) enum Decryption {
 
 /// Evidence whose hashes and tags hold. Its texts are only claimed until their relations are proved.
 pub(crate) struct Opened<'e> {
-    evidence: &'e Evidence,
-    records: Received<'e>,
+    pub evidence: &'e Evidence,
+    pub records: Received<'e>,
     /// The request.
     pub sent: Redacted,
     /// The data, followed by the alert. Only the data may have gaps.
@@ -132,68 +127,17 @@ impl Evidence {
     }
 }
 
-impl Opened<'_> {
-    /// The server's application data, to be walked.
-    pub fn response_tape(&self) -> Tape<'_> {
-        Tape::hiding(&self.received.bytes[..self.records.data_len], &self.received.hidden)
-    }
-
-    /// Walks the framing of all of [`Opened::response_tape`], and gives each request's response.
-    pub fn pages(&self, pipeline: &Pipeline, edition: Edition, tape: &mut Tape) -> Result<Vec<Response>> {
-        // Proofs of older sessions are spared some checks, which nothing new may escape.
-        let is_single = pipeline.methods.len() == 1 && !pipeline.has_marker;
-        let problem = "a session of a release before 0.3.0 has one request, and nothing behind it";
-        Kind::Request.unless(is_single || self.evidence.transcript.statement.version() >= 3, problem)?;
-        Ok(pipeline.walk_as(edition, tape, self.records.closed(&self.received.bytes))?.pages)
-    }
-
-    /// Claims that the request is what the walked `tape` says.
-    pub fn relate_request(&self, relations: &mut Relations, tape: &Tape) -> Result<Sealed<'_>> {
-        let transcript = &self.evidence.transcript;
-        let mut client = Direction::new(relations, Side::Client, &transcript.statement, tape, &[]);
-        let nonce = transcript.statement.client_iv.nonce(transcript.version().first_data_seq());
-        let len = transcript.request_len();
-        client.record(&nonce, &transcript.request[..len])?;
-        client.ending(&nonce, &transcript.request, len, ContentType::ApplicationData)?;
-        client.finish()
-    }
-
-    /// Claims that the server's data is what the walked `tape` says, unless its key is disclosed.
-    pub fn relate_response<'a>(
-        &'a self,
-        relations: &mut Relations,
-        tape: Tape<'a>,
-        thresholds: &[Threshold],
-    ) -> Result<Sealed<'a>> {
-        let Decryption::Part { hash_key, masks, .. } = &self.evidence.response else {
-            return Ok(Sealed::shown(&self.received.bytes));
-        };
-        let statement = &self.evidence.transcript.statement;
-        let tape = tape.followed_by_shown(&self.received.bytes);
-        let mut server = Direction::new(relations, Side::Server, statement, &tape, thresholds);
-        server.state([0; 16], *hash_key)?;
-        for (Typed { record, ty, len }, mask) in self.records.iter().zip(masks.as_chunks().0) {
-            server.state(counter_block(&record.nonce, MASK_COUNTER), *mask)?;
-            if ty != ContentType::Handshake {
-                server.record(&record.nonce, &record.ciphertext[..len])?;
-            }
-            server.ending(&record.nonce, record.ciphertext, len, ty)?;
-        }
-        server.finish()
-    }
-}
-
 impl Transcript {
     pub fn session(&self) -> SessionId {
         self.statement.session
     }
 
-    fn version(&self) -> Version {
+    pub fn version(&self) -> Version {
         self.statement.exchange.mode().suite.version()
     }
 
     /// The request's length, without the type that follows it in TLS 1.3.
-    fn request_len(&self) -> usize {
+    pub fn request_len(&self) -> usize {
         self.request.len().saturating_sub(self.version().trailer(ContentType::ApplicationData).len())
     }
 
@@ -216,4 +160,16 @@ impl Transcript {
         let problem = "the attestation is for another statement";
         Kind::Attestation.unless(attested == subject, problem)
     }
+}
+
+/// The most AES blocks of a proof that hides any of a response.
+pub(crate) const MOST_BLOCKS: usize = 1_572_864;
+
+/// Refuses a proof about more AES blocks than this.
+pub(crate) fn check_size(blocks: usize) -> Result<()> {
+    Kind::TooLarge.unless(
+        blocks <= MOST_BLOCKS,
+        "the response came in so many small records that a proof can't hide any of it. \
+         Reveal `response`, which shows all of it, cookies included",
+    )
 }

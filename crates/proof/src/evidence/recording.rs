@@ -6,7 +6,6 @@ use blindnotary_tls::{
     Iv, Keys, WriteKey,
     record::{Cipher, Record, Records},
 };
-use blindnotary_trust::SessionId;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -15,7 +14,6 @@ use crate::{
     Binding, Statement,
     error::{Kind, Result},
     excerpt::Excerpt,
-    relation::{Secrets, Side},
 };
 
 /// A session's two write keys.
@@ -72,16 +70,6 @@ impl Texts {
     /// The server's application data.
     pub fn data(&self) -> &[u8] {
         &self.response[..self.data_len]
-    }
-}
-
-impl Secrets for Recording {
-    fn key(&self, session: SessionId, side: Side) -> Option<&[u8]> {
-        let key = match side {
-            Side::Client => &self.keys.client,
-            Side::Server => &self.keys.server,
-        };
-        (self.statement.session == session).then(|| key.as_bytes())
     }
 }
 

@@ -1,10 +1,11 @@
 //! The files: proofs and captures. The latest version of each is written, and every version is read.
 
-mod proof;
-pub(crate) mod v1;
+mod parts;
+pub(crate) mod proof;
 
 use blindnotary_tls::MAX_RESPONSE_WIRE;
 use blindnotary_trust::canonical;
+pub(crate) use parts::{few, stored_template};
 pub(crate) use proof::{Parsed, Unsigned, is_shaped};
 use serde::{Serialize, de};
 

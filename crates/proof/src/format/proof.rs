@@ -3,65 +3,40 @@
 //! The zero-knowledge part is made before the attestations exist, so it can't cover them. It covers a key that the
 //! prover draws for this proof alone, and that key signs the finished file.
 
-use blindnotary_page::Edition;
 use blindnotary_statement::hash;
 use blindnotary_trust::{Attestation, PublicKey, SecretKey, Signature, canonical};
 use serde::Serialize;
 use serde_bytes::{ByteBuf, Bytes};
 
-use super::{Format, MAX_FILE, Versioned, v1};
+use super::{Format, MAX_FILE, Versioned};
 use crate::{
-    claim::Claim,
     error::{Kind, Result},
     shaped,
 };
 
 /// The format for templates of version 3.
-const SHAPED: Format = Format { name: "proof", magic: b"BNPROOF", version: 5 };
-/// The format for selectors.
-const PROOF: Format = Format { version: 4, ..SHAPED };
+pub(crate) const SHAPED: Format = Format { name: "proof", magic: b"BNPROOF", version: 5 };
 
 /// The first version with a seal.
-const SEALED: u8 = 4;
+pub(crate) const SEALED: u8 = 4;
 /// The bytes of a seal: a key and its signature.
 const SEAL_LEN: usize = 32 + 64;
 
 /// A proof without its attestations.
 pub(crate) struct Unsigned {
     /// The proof's bytes through its claim.
-    bytes: Vec<u8>,
-    sessions: usize,
-    seal: Option<SecretKey>,
+    pub bytes: Vec<u8>,
+    pub sessions: usize,
+    pub seal: Option<SecretKey>,
 }
 
 impl Unsigned {
-    pub fn new(claim: &Claim) -> Self {
-        Self {
-            bytes: PROOF.encode(claim),
-            sessions: claim.sessions().len(),
-            seal: Some(SecretKey::generate()),
-        }
-    }
-
     pub fn of_shaped(claim: &shaped::claim::Claim) -> Self {
         Self {
             bytes: SHAPED.encode(claim),
             sessions: claim.sessions.len(),
             seal: Some(SecretKey::generate()),
         }
-    }
-
-    /// The same bytes under another version of the format.
-    #[cfg(test)]
-    pub fn in_version(mut self, version: u8) -> Self {
-        self.bytes[PROOF.magic.len()] = version;
-        Self { seal: self.seal.filter(|_| version >= SEALED), ..self }
-    }
-
-    /// Another claim under the same seal, as only this proof's maker can have it.
-    #[cfg(test)]
-    pub fn with_claim(self, claim: &Claim) -> Self {
-        Self { seal: self.seal, ..Self::new(claim) }
     }
 
     pub fn context(&self) -> [u8; 32] {
@@ -94,7 +69,7 @@ impl Unsigned {
 }
 
 /// A proof in its one encoding, of which nothing else has been checked.
-pub(crate) struct Parsed<C = Claim> {
+pub(crate) struct Parsed<C> {
     pub claim: C,
     pub context: [u8; 32],
     pub zero_knowledge: Vec<u8>,
@@ -104,39 +79,20 @@ pub(crate) struct Parsed<C = Claim> {
 }
 
 /// What a proof's file holds before its seal, from version 2 on.
-type Later<C> = (C, ByteBuf, Vec<Attestation>);
+pub(crate) type Later<C> = (C, ByteBuf, Vec<Attestation>);
 
-type Seal = Option<(PublicKey, Signature)>;
+pub(crate) type Seal = Option<(PublicKey, Signature)>;
 
 /// Whether these bytes call themselves a proof of format 5.
 pub(crate) fn is_shaped(bytes: &[u8]) -> bool {
     bytes.get(SHAPED.magic.len()) == Some(&SHAPED.version)
 }
 
-fn split_seal(bytes: &[u8]) -> (&[u8], Seal) {
+pub(crate) fn split_seal(bytes: &[u8]) -> (&[u8], Seal) {
     let is_sealed =
-        bytes.get(PROOF.magic.len()) >= Some(&SEALED) && bytes.len() > PROOF.magic.len() + SEAL_LEN;
+        bytes.get(SHAPED.magic.len()) >= Some(&SEALED) && bytes.len() > SHAPED.magic.len() + SEAL_LEN;
     let (bytes, seal) = bytes.split_at(bytes.len() - if is_sealed { SEAL_LEN } else { 0 });
     (bytes, canonical::decode(seal).ok())
-}
-
-impl Parsed {
-    /// Reads a proof of formats 1 to 4.
-    pub fn new(bytes: &[u8]) -> Result<Self> {
-        Kind::Format.unless(!is_shaped(bytes), "this proof has no selectors")?;
-        let (bytes, seal) = split_seal(bytes);
-        match SHAPED.decode::<v1::Proof, Later<Claim>>(bytes)? {
-            Versioned::V1(proof) => proof.into_parsed(bytes),
-            Versioned::Later(version, (claim, zero_knowledge, attestations)) => {
-                let claim = claim.of_edition(match version {
-                    2 => Edition::V2,
-                    3 => Edition::V3,
-                    _ => Edition::V4,
-                });
-                Ok(Self::of(version, (claim, zero_knowledge, attestations), (bytes, seal)))
-            }
-        }
-    }
 }
 
 impl Parsed<shaped::claim::Claim> {
@@ -154,7 +110,7 @@ impl Parsed<shaped::claim::Claim> {
 
 impl<C> Parsed<C> {
     /// `bytes` are the file's before its seal.
-    fn of(
+    pub fn of(
         version: u8,
         (claim, zero_knowledge, attestations): Later<C>,
         (bytes, seal): (&[u8], Seal),
@@ -171,7 +127,7 @@ impl<C> Parsed<C> {
 }
 
 /// What the zero-knowledge part's first challenge hashes: every byte that comes before it, and the seal's key.
-pub(super) fn context(earlier: &[u8], seal: Option<PublicKey>) -> [u8; 32] {
+pub(crate) fn context(earlier: &[u8], seal: Option<PublicKey>) -> [u8; 32] {
     match seal {
         Some(key) => hash("blindnotary proof context v2", &[&canonical::encode(&key), earlier]),
         None => hash("blindnotary proof context v1", &[earlier]),
@@ -179,7 +135,7 @@ pub(super) fn context(earlier: &[u8], seal: Option<PublicKey>) -> [u8; 32] {
 }
 
 /// The bytes of a `proof` before its `tail`.
-pub(super) fn before<'p>(proof: &'p [u8], tail: &impl Serialize) -> &'p [u8] {
+pub(crate) fn before<'p>(proof: &'p [u8], tail: &impl Serialize) -> &'p [u8] {
     &proof[..proof.len() - canonical::encode(tail).len()]
 }
 

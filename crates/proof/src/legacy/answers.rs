@@ -6,13 +6,10 @@ use blindnotary_page::{Edition, Markup, Match, Pick, Quantity, Reader, Value};
 use blindnotary_template::{Alphabet, Field, Hole, Request, Template, Test, TextForm, list_len};
 
 use crate::{
-    claim::Fields,
     error::{Error, Kind, Result},
-    fields::Body,
     http::Response,
-    neighbours,
+    legacy::{claim::Fields, fields::Body, neighbours, sharing},
     selector::Part,
-    sharing,
     tape::Tape,
 };
 

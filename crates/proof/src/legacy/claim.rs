@@ -1,15 +1,14 @@
 //! What a proof claims: all of it that comes before its zero-knowledge part.
 
-use std::fmt;
-
 use blindnotary_page::Edition;
 use blindnotary_template::Template;
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
-    MAX_SELECTORS, Selector, Statement, Threshold,
-    error::{Kind, Result},
+    Selector, Statement, Threshold,
+    error::Result,
     evidence::{Evidence, Transcript},
+    format::{few, stored_template},
 };
 
 /// The sessions of a proof, and what it sets out to establish about them.
@@ -86,12 +85,6 @@ pub(crate) struct TemplateClaim {
     pub edition: Edition,
 }
 
-/// Reads the template that a file holds.
-pub(crate) fn stored_template(text: &str) -> Result<Template> {
-    Template::parse(text)
-        .map_err(|mistakes| Kind::Format.error(mistakes).about("the file's template is invalid"))
-}
-
 /// A template as the release that made these sessions read it.
 pub(crate) fn for_sessions<'s>(
     template: Template,
@@ -118,30 +111,4 @@ fn few_of_few<'de, D: Deserializer<'de>>(input: D) -> std::result::Result<Vec<Ve
     struct Inner(#[serde(deserialize_with = "few")] Vec<usize>);
 
     Ok(few(input)?.into_iter().map(|Inner(items)| items).collect())
-}
-
-/// Reads a list of at most [`MAX_SELECTORS`] items, each of which takes more room than its bytes.
-pub(crate) fn few<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
-    input: D,
-) -> std::result::Result<Vec<T>, D::Error> {
-    struct Few<T>(Vec<T>);
-
-    impl<'de, T: Deserialize<'de>> de::Visitor<'de> for Few<T> {
-        type Value = Vec<T>;
-
-        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-            write!(f, "at most {MAX_SELECTORS} items")
-        }
-
-        fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut items: A) -> std::result::Result<Vec<T>, A::Error> {
-            while let Some(item) = items.next_element()? {
-                if self.0.len() == MAX_SELECTORS {
-                    return Err(de::Error::invalid_length(MAX_SELECTORS + 1, &self));
-                }
-                self.0.push(item);
-            }
-            Ok(self.0)
-        }
-    }
-    input.deserialize_seq(Few(Vec::new()))
 }

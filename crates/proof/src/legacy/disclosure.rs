@@ -7,11 +7,11 @@ use serde::Deserialize;
 
 use crate::{
     MAX_SELECTORS, Redirected, Selector, Threshold,
-    claim::Fields,
     consent::{Given, SentValues},
     error::{Error, Kind, Result},
     headers::{show_harmless_in_request, show_harmless_in_response, show_without_code},
     http::{Pipeline, Request, Response},
+    legacy::claim::Fields,
     tape::Tape,
 };
 

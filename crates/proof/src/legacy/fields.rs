@@ -7,11 +7,11 @@ use blindnotary_page::{Edition, Reader, Value};
 
 use crate::{
     Selector,
-    claim::Fields,
     error::{Error, Kind, Result},
     excerpt::Redacted,
     headers::is_lone_login,
     http::{self, Request, Response},
+    legacy::claim::Fields,
     page::Page,
     selector::Part,
     tape::Tape,

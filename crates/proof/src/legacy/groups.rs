@@ -5,18 +5,8 @@ use blindnotary_template::{Request, Template};
 use crate::{
     error::{Kind, Result},
     http::Pipeline,
+    view::Fetch,
 };
-
-/// Where one fetch of one request lies.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Fetch {
-    /// The request's index in the template.
-    pub request: usize,
-    /// The index of the session that carries it.
-    pub session: usize,
-    /// How many requests come before it in that session.
-    pub position: usize,
-}
 
 /// All fetches of the first request, then those of the second, and so on. Fails with `kind` unless there is a group
 /// for each of the `sessions`, each is allowed, and together they fetch every request as often as is needed.

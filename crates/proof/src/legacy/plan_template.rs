@@ -1,112 +1,43 @@
-//! The borrower's side of a template: learning from each response, and planning one proof of them all.
-
-use std::collections::BTreeMap;
+//! Planning a proof from the stored capture of a template of version 1 or 2.
 
 use blindnotary_page::{Edition, Match, Quantity, Reader};
 use blindnotary_template::{Field, Request, Template, Test, Values};
-use blindnotary_tls::Plaintext;
-use serde::Deserialize;
 use zeroize::Zeroizing;
 
-use super::Draft;
 use crate::{
-    Contents, Disclosure, HeadStart, Recording, TemplateCapture, answers,
-    claim::{Claim, TemplateClaim, for_sessions},
-    consent::{self, Given, Private},
-    disclosure::show_harmless,
+    Choices, Disclosure, Draft, HeadStart, Recording, TemplateCapture,
     error::{Kind, Result},
     evidence::{Evidence, Texts},
-    groups::{self, Fetch},
     http::{Header, Response, Responses},
-    link::LinkForm,
-    selector::Part,
-    shaped, sharing,
+    legacy::{
+        answers,
+        claim::{Claim, TemplateClaim, for_sessions},
+        consent::{self, Private},
+        disclosure::show_harmless,
+        groups,
+        link::LinkForm,
+    },
+    shaped,
     tape::{Effort, Tape},
+    view::Fetch,
 };
 
-/// The little that a template leaves to the borrower. In JSON the names are in camel case.
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(rename_all = "camelCase", deny_unknown_fields, default)]
-#[cfg_attr(feature = "typescript", derive(ts_rs::TS), ts(optional_fields))]
-pub struct Choices {
-    /// For a field with `any`, the index of the match that is meant, from 0. The default is the first
-    /// with which the page meets the template.
-    pub picks: BTreeMap<String, usize>,
-    /// The names of the holes and cookies that are no secrets, and so may be shown or tested.
-    pub show_credentials: Vec<String>,
-    /// The borrower's consent to what needs it. Each entry is the very text of one item, or the digest of all items
-    /// that a refusal has given.
-    pub agree: Vec<String>,
-    /// The caller's promise to show the borrower every item of the report's `needs_consent`, and to pass the proof on
-    /// only if they agree. It never lets a secret through.
-    pub will_review: bool,
-    /// What the borrower permits that is otherwise refused: a host that may get their values, a request that they
-    /// haven't made, as in `GET bank.example/me`, or `reads` for every request that only reads.
-    pub allow: Vec<String>,
-}
-
-impl Choices {
-    pub(crate) fn given(&self) -> Given<'_> {
-        Given { no_secrets: &self.show_credentials, agree: &self.agree, will_review: self.will_review }
-    }
-
-    /// Fails unless each pick names a field of the template that has `any`.
-    pub fn check_picks(&self, template: &Template) -> Result<()> {
-        self.picks.keys().try_for_each(|name| {
-            let is_open = template.fields().any(|field| field.any && field.name == *name);
-            Kind::Usage.unless(is_open, format_args!("the template has no field {name} with any"))
-        })
-    }
-}
-
 impl Recording {
-    /// Checks that this session got the pages that the template's requests in `group` expect, and sets each
-    /// hole that a field of a page equals.
-    ///
-    /// It judges no bound. If the next request depended on one, whoever sees the traffic could tell the outcome.
+    /// Checks that this session got the pages that the template's requests in `group` expect, and sets each hole
+    /// that a page gives. It judges no bound. Tests make sessions of every version with it, and the client uses
+    /// [`Pages`](crate::Pages).
+    #[doc(hidden)]
     pub fn learn(&self, template: &Template, group: &[usize], values: &mut Values) -> Result<()> {
         if let Some(mut pages) = shaped::Pages::new(template) {
             pages.add_session(group, self)?;
             return pages.learn(group, values);
         }
         let texts = self.decrypt()?;
-        let requests = groups::requests(template, group);
         for (position, page) in pages(template, group, &texts)?.iter().enumerate() {
             picks(template, group[position], (page, texts.data()), &Choices::default(), values)?;
-            check_sharing((requests[position], &requests[..position]), (page, texts.data()))?;
         }
         Ok(())
     }
-}
-
-/// Fails if a verifier won't take `page` for the answer to `request`, which the `earlier` ones came before.
-fn check_sharing((request, earlier): (&Request, &[&Request]), page: Page) -> Result<()> {
-    if earlier.is_empty() && !page.0.must_show_end {
-        return Ok(());
-    }
-    let is_read =
-        request.fields().iter().any(|it| it.selector.is_in_body() || it.selector.part == Part::Body);
-    read_openly(request, page, &mut |reader| {
-        // As for a verifier, the fields say whether the page is JSON or HTML.
-        if let Some(field) = request.fields().iter().find(|field| field.selector.is_in_body()) {
-            reader.select(&field.selector, Quantity::Candidates)?;
-        }
-        sharing::doubt((request, earlier), (page.0, Edition::LATEST), is_read.then_some(reader))?
-            .map_or(Ok(()), Err)
-    })
-}
-
-/// Like [`Recording::learn`], for a response to the request `index` that came over an ordinary connection.
-///
-/// No proof rests on that response: a lender compares the holes with the pages that a notary attested.
-pub fn learn(template: &Template, index: usize, plaintext: &Plaintext, values: &mut Values) -> Result<()> {
-    if let Some(mut pages) = shaped::Pages::new(template) {
-        pages.add_unattested(index, &template.fill(index, values)?, plaintext)?;
-        return pages.learn(&[index], values);
-    }
-    let method = template.requests()[index].method();
-    let page = Response::walk(&mut Tape::open(&plaintext.data), method, plaintext.close_notify())?;
-    picks(template, index, (&page, &plaintext.data), &Choices::default(), values).map(drop)
 }
 
 /// The layout of each response to a session's `group`. Nothing that this looks at is disclosed.
@@ -138,30 +69,12 @@ impl TemplateCapture {
         Ok(texts)
     }
 
-    /// Makes all of the proof but its attestations.
-    pub fn draft(&self, head_start: HeadStart, choices: &Choices) -> Result<Draft> {
-        Draft::of_template(head_start, &self.template, (&self.recordings(), &self.groups), choices, |_| {})
-    }
-}
-
-impl Draft {
-    /// Like [`TemplateCapture::draft`], for sessions whose attestations don't exist yet.
-    ///
-    /// `preview` is given all that the proof will show, before the slow part of making it.
-    pub fn of_template(
-        head_start: HeadStart,
-        template: &Template,
-        (recordings, groups): (&[&Recording], &[Vec<usize>]),
-        choices: &Choices,
-        preview: impl FnOnce(&Contents),
-    ) -> Result<Self> {
-        if template.shape().is_some() {
-            return shaped::plan::draft(head_start, template, (recordings, groups), choices, preview);
-        }
-        let (claim, private) = plan(template, recordings, groups, choices)?;
+    /// [`TemplateCapture::draft`], for a template of version 1 or 2.
+    pub(crate) fn draft_selected(&self, head_start: HeadStart, choices: &Choices) -> Result<Draft> {
+        let recordings = &self.recordings();
+        let (claim, private) = plan(&self.template, recordings, &self.groups, choices)?;
         let mut reading = claim.read()?;
         consent::check(&mut reading.contents, &private, choices.given())?;
-        preview(&reading.contents);
         Draft::new(head_start, claim, reading, recordings)
     }
 }

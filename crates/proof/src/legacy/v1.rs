@@ -7,16 +7,17 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
-use super::{
+use crate::format::{
     Parsed,
     proof::{before, context},
 };
 use crate::{
     Binding, Selector, Statement,
-    claim::{Claim, Fields, few},
     error::Result,
     evidence,
     excerpt::Excerpt,
+    format::few,
+    legacy::claim::{Claim, Fields},
 };
 
 #[derive(Serialize, Deserialize)]
@@ -33,7 +34,7 @@ pub(super) struct Proof {
 
 impl Proof {
     /// `bytes` is the file that it was read from.
-    pub fn into_parsed(self, bytes: &[u8]) -> Result<Parsed> {
+    pub fn into_parsed(self, bytes: &[u8]) -> Result<Parsed<Claim>> {
         let Self { evidence, reveal, at_least, zero_knowledge, attestation } = self;
         let at_least = at_least.iter().map(|text| text.parse()).collect::<Result<_>>()?;
         let fields = Fields { reveal, at_least, edition: Edition::V1 };

@@ -9,9 +9,9 @@ use serde::{Deserialize, Deserializer, de};
 
 use super::{ExpectedBody, Form, Policy};
 use crate::{
-    disclosure::{parse_each, thresholds},
     error::{Kind, Result},
     is_token,
+    legacy::disclosure::{parse_each, thresholds},
 };
 
 const FORMS: &str = "say what the proof must be of, in one of three forms: --template FILE --bind TEXT, \

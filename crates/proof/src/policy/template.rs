@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use blindnotary_template::{Field, Request, Template};
 
 use super::{HandshakeRules, check_certificate, check_server, expect, time::check_window, unmet};
-use crate::{Verified, View, error::Result, findings::Findings, link::LinkForm};
+use crate::{Verified, View, error::Result, findings::Findings, legacy::link::LinkForm};
 
 /// Fails unless `proof` is of `expected`, and meets it.
 pub(super) fn check(expected: &Template, proof: &Verified, rules: HandshakeRules) -> Result<()> {

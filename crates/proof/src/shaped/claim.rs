@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::framing::Head;
 use crate::{
-    claim::few,
     error::{Kind, Result},
     evidence::{Evidence, Transcript},
+    format::few,
 };
 
 /// The oldest version of the notary's statement that this format takes.

@@ -13,8 +13,8 @@ use blindnotary_zk::relation::{Automaton, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    claim::few,
     error::{Error, Kind, Result},
+    format::few,
     http::{NO_CODING, is_token, number, without_status_line},
 };
 

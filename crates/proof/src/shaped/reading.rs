@@ -21,9 +21,9 @@ use crate::{
     error::{Error, Kind, Result},
     evidence::Opened,
     findings::Findings,
-    groups::Fetch,
     http,
     tape::Tape,
+    view::Fetch,
 };
 
 /// The most AES blocks of a proof: 4 MiB of records. With the shape's own limits, this bounds a verifier's work.
@@ -95,8 +95,7 @@ impl Claim {
 
         let Reader { mut views, findings, fields, .. } = reader;
         views.sort_by_key(|view| (template.request(view.fetch.request).origin(), view.fetch.request));
-        let mut contents = Contents::new(views, Some(findings));
-        contents.established = Some(Established::new(fields, ignored));
+        let contents = Contents::shaped(views, findings, Established::new(fields, ignored));
         Ok(Reading { relations, contents })
     }
 }

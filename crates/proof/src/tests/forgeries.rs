@@ -7,11 +7,11 @@ use ghash::{GHash, universal_hash::UniversalHash};
 use super::{fixture::*, liar::*};
 use crate::{
     Capture, Disclosure, Kind, Verified,
-    claim::Claim,
     error::Result,
     evidence::{Decryption, Received},
     excerpt::Excerpt,
     format::{Parsed, Unsigned},
+    legacy::claim::Claim,
 };
 
 /// With a hidden header, so that the key stays secret.

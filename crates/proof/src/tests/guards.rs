@@ -8,7 +8,7 @@ use super::{fixture::*, liar::*};
 use crate::{
     evidence::{Evidence, Received},
     format::Unsigned,
-    relation::{Relations, Sealed},
+    legacy::relation::{Relations, Sealed},
     *,
 };
 

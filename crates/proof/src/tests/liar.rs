@@ -5,11 +5,13 @@ use std::ops::Range;
 use super::fixture::World;
 use crate::{
     Capture, Disclosure, Verified,
-    claim::{Claim, Fields},
     error::Result,
     evidence::{Evidence, Texts},
     format::Unsigned,
-    relation::{Direction, Relations, Side},
+    legacy::{
+        claim::{Claim, Fields},
+        relation::{Direction, Relations, Side},
+    },
     tape::Tape,
 };
 

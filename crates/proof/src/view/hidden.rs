@@ -6,8 +6,8 @@ use super::{HeaderReport, Piece, ResponseReport, View};
 use crate::{
     evidence::Evidence,
     excerpt::Redacted,
-    fields::{Body, Walk},
     http,
+    legacy::fields::{Body, Walk},
     page::Page,
     shaped::framing::Head,
 };

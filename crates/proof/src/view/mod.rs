@@ -27,16 +27,28 @@ pub(crate) use wording::{Scope, in_quotes};
 
 use crate::{
     Selector, Threshold,
-    claim::Fields,
     error::{Error, Kind, Result},
     evidence::Evidence,
     excerpt::Redacted,
-    fields::{Body, unmatched},
-    groups::Fetch,
     http::{Header, Request, Response},
+    legacy::{
+        claim::Fields,
+        fields::{Body, unmatched},
+    },
     selector::Part,
     tape::Tape,
 };
+
+/// Where one fetch of one request lies.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Fetch {
+    /// The request's index in the template.
+    pub request: usize,
+    /// The index of the session that carries it.
+    pub session: usize,
+    /// How many requests come before it in that session.
+    pub position: usize,
+}
 
 /// All that a proof shows of one request and its response. `Display` lays it out for a terminal.
 pub struct View {
@@ -94,6 +106,7 @@ impl View {
         };
         Self {
             fields: fields.clone(),
+            body_encoding: body.page.display_encoding(&body.text.bytes, &body.text.hidden),
             ..Self::of(evidence, (sent, layout), (response.head.status, report), body)
         }
     }
@@ -127,7 +140,7 @@ impl View {
             request,
             status,
             response,
-            body_encoding: body.page.display_encoding(&body.text.bytes, &body.text.hidden),
+            body_encoding: body.page.labelled_encoding().unwrap_or(UTF_8),
             body,
             key_disclosed: evidence.discloses_key(),
         }

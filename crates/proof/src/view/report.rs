@@ -203,14 +203,25 @@ impl View {
         let at_least =
             plain.clone().filter(is_highest).map(|it| (it.selector.to_string(), it.amount.to_string()));
         Ok(Report {
+            findings,
+            also_shown: self.also_shown(),
+            fields: fields.into_iter().map(|(selector, text)| (selector.to_string(), text.into())).collect(),
+            at_least: at_least.collect(),
+            ..self.bare_report()
+        })
+    }
+
+    /// The report of this session, with no fields and no verdict.
+    pub(crate) fn bare_report(&self) -> Report {
+        Report {
             valid: None,
             genuine: false,
             bind: self.bind.clone(),
-            findings,
-            also_shown: self.also_shown(),
+            findings: Vec::new(),
+            also_shown: Vec::new(),
             needs_consent: Vec::new(),
-            fields: fields.into_iter().map(|(selector, text)| (selector.to_string(), text.into())).collect(),
-            at_least: at_least.collect(),
+            fields: BTreeMap::new(),
+            at_least: BTreeMap::new(),
             at_most: BTreeMap::new(),
             equals: BTreeMap::new(),
             labels: BTreeMap::new(),
@@ -223,7 +234,7 @@ impl View {
             trust: None,
             cautions: Vec::new(),
             first: self.session_report(),
-        })
+        }
     }
 
     pub(crate) fn session_report(&self) -> SessionReport {

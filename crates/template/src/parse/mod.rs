@@ -16,8 +16,14 @@ use object::Object;
 use pages::Declared;
 
 use crate::{
-    MAX_FETCHES, MAX_FIELDS, MAX_REQUESTS, MAX_TEMPLATE, field::Field, inputs::Input, json::Json,
-    mistakes::Mistakes, request::Request, template::Template, url::Url,
+    MAX_FETCHES, MAX_FIELDS, MAX_REQUESTS, MAX_TEMPLATE,
+    field::Field,
+    inputs::Input,
+    json::Json,
+    mistakes::Mistakes,
+    request::Request,
+    template::{Template, check_current},
+    url::Url,
 };
 
 /// The most pages of a proof, each of which may need a session.
@@ -47,9 +53,12 @@ const KEYS: &[&str] = &[
 impl Template {
     /// Reads a template's JSON, or says all that is wrong with it.
     pub fn parse(text: &str) -> Result<Self, Mistakes> {
-        let mut mistakes = Mistakes::default();
-        let template = read(text, &mut mistakes);
-        template.filter(|_| mistakes.0.is_empty()).ok_or(mistakes)
+        parse(text, Some(&Selecting { requests: selecting_requests, check_link: link::check }))
+    }
+
+    /// Like [`Template::parse`], but refuses versions 1 and 2. A program that only proves thus links no selectors.
+    pub fn parse_current(text: &str) -> Result<Self, Mistakes> {
+        parse(text, None)
     }
 
     /// This template as release 0.2.0 read it, for that release's sessions: a value in a cookie or the query may
@@ -64,7 +73,20 @@ impl Template {
     }
 }
 
-fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
+/// The steps that only versions 1 and 2 take.
+#[derive(Debug)]
+pub(crate) struct Selecting {
+    requests: fn(Vec<(String, Json)>, &mut Mistakes) -> Declared,
+    check_link: fn(&Template, &mut Mistakes),
+}
+
+pub(crate) fn parse(text: &str, selecting: Option<&'static Selecting>) -> Result<Template, Mistakes> {
+    let mut mistakes = Mistakes::default();
+    let template = read(text, selecting, &mut mistakes);
+    template.filter(|_| mistakes.0.is_empty()).ok_or(mistakes)
+}
+
+fn read(text: &str, selecting: Option<&'static Selecting>, mistakes: &mut Mistakes) -> Option<Template> {
     if text.len() > MAX_TEMPLATE {
         mistakes
             .add("", format_args!("the template has {} bytes, and the limit is {MAX_TEMPLATE}", text.len()));
@@ -74,6 +96,9 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
     let json = mistakes.note("", json.map_err(|error| format!("the template isn't valid JSON: {error}")))?;
     // The keys of an unknown version aren't mistakes, so this comes first.
     let version = version(&Object::open(&json, String::new(), mistakes)?, mistakes)?;
+    if selecting.is_none() {
+        mistakes.note("", check_current(version))?;
+    }
     let keys = [KEYS, if version >= 3 { &["fields", "login_posts"] } else { &[] }].concat();
     let top = Object::with_keys(&json, String::new(), &keys, mistakes)?;
     top.require("version", mistakes);
@@ -92,7 +117,7 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
     let filled = Vec::from_iter(filled);
     let Declared { mut requests, mut later_pages, pages } = match version {
         3.. => pages::read(&top, &filled, (&inputs, &mut used), mistakes),
-        _ => selecting_requests(filled, mistakes),
+        _ => (selecting?.requests)(filled, mistakes),
     };
     for request in requests.iter_mut().chain(&mut later_pages) {
         request.has_lenders_host = in_host[request.origin];
@@ -115,6 +140,7 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
             signature.parsed("key", mistakes).zip(signature.parsed("value", mistakes))
         }),
         version,
+        selecting,
         is_strict: version >= 2,
         title: top.text("title", mistakes).map(str::to_owned),
         login: top.text("login", mistakes).and_then(|url| address("login", url, &inputs, mistakes)),
@@ -137,7 +163,7 @@ fn read(text: &str, mistakes: &mut Mistakes) -> Option<Template> {
     if requests_are_whole {
         match template.shape() {
             Some(shape) => holes::check_against_fields(&template, shape, mistakes),
-            None => link::check(&template, mistakes),
+            None => (selecting?.check_link)(&template, mistakes),
         }
         check_requests(&template, mistakes);
     }
@@ -154,7 +180,9 @@ fn version(top: &Object, mistakes: &mut Mistakes) -> Option<u8> {
 
 /// The requests of version 1 or 2.
 fn selecting_requests(listed: Vec<(String, Json)>, mistakes: &mut Mistakes) -> Declared {
-    let requests = listed.into_iter().filter_map(|(at, json)| request::read(&json, at, true, mistakes));
+    let readers = request::Readers { fields: fields::read, neighbours: neighbours::read };
+    let requests =
+        listed.into_iter().filter_map(|(at, json)| request::read(&json, at, Some(&readers), mistakes));
     let requests = requests.enumerate().map(|(origin, request)| Request { origin, ..request });
     Declared { requests: requests.collect(), later_pages: Vec::new(), pages: None }
 }

@@ -125,7 +125,7 @@ fn requests(object: &Object, origin: usize, paging: &Paging, mistakes: &mut Mist
                 inputs::replace(key, text, PAGE, &(paging.first + page * paging.step).to_string());
             }
         }
-        let request = request::read(&Json::Object(members), object.at.clone(), false, mistakes);
+        let request = request::read(&Json::Object(members), object.at.clone(), None, mistakes);
         let cursor = paging.cursor.map(str::to_owned);
         requests.extend(request.map(|request| Request {
             origin,

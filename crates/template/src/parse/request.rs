@@ -2,11 +2,11 @@
 
 use std::collections::HashSet;
 
-use blindnotary_page::{http, tape::Tape};
+use blindnotary_page::{http, neighbours::Neighbours, tape::Tape};
 
 use blindnotary_tls::MAX_INTERMEDIATES;
 
-use super::{fields, neighbours, object::Object, places};
+use super::{object::Object, places};
 use crate::{
     alphabet::Alphabet,
     hole::{Pattern, Place},
@@ -59,8 +59,20 @@ pub(super) fn is_own_key(key: &str) -> bool {
     KEYS.contains(&key) || KEYS_SINCE_3.contains(&key)
 }
 
-/// A request that `selects` is of version 1 or 2.
-pub(super) fn read(json: &Json, at: String, selects: bool, mistakes: &mut Mistakes) -> Option<Request> {
+/// The readers of the keys that only versions 1 and 2 have.
+pub(super) struct Readers {
+    pub fields: fn(&Object, &mut Mistakes) -> Vec<crate::Field>,
+    pub neighbours: fn(&Object, &mut Mistakes) -> Neighbours,
+}
+
+/// A request is of version 1 or 2 if there are `readers`.
+pub(super) fn read(
+    json: &Json,
+    at: String,
+    readers: Option<&Readers>,
+    mistakes: &mut Mistakes,
+) -> Option<Request> {
+    let selects = readers.is_some();
     let mistakes_before = mistakes.0.len();
     let keys = [KEYS, if selects { SELECTING_KEYS } else { KEYS_SINCE_3 }].concat();
     let object = Object::with_keys(json, at, &keys, mistakes)?;
@@ -84,7 +96,7 @@ pub(super) fn read(json: &Json, at: String, selects: bool, mistakes: &mut Mistak
     let [allow_no_alpn, require_tls13, no_uploads, allow_unreadable_date] =
         ["allow_no_alpn", "require_tls13", "no_uploads", "allow_unreadable_date"]
             .map(|key| object.flag(key, mistakes).unwrap_or(false));
-    let fields = if selects { fields::read(&object, mistakes) } else { Vec::new() };
+    let fields = readers.map(|it| (it.fields)(&object, mistakes)).unwrap_or_default();
     let required = fields.iter().filter(|field| !field.optional);
     let given_holes = required.filter_map(|field| Some(field.hole()?.to_owned())).collect();
     let request = Request {
@@ -110,7 +122,7 @@ pub(super) fn read(json: &Json, at: String, selects: bool, mistakes: &mut Mistak
         allow_no_alpn,
         require_tls13,
         fields,
-        neighbours: neighbours::read(&object, mistakes),
+        neighbours: readers.map(|it| (it.neighbours)(&object, mistakes)).unwrap_or_default(),
         origin: 0,
         page: 0,
         cursor: None,

@@ -6,8 +6,8 @@ use blindnotary_page::neighbours::{Decision, HeaderPlace};
 
 use super::{Private, packed};
 use crate::{
-    Contents, View, findings::Findings, headers::HARMLESS_IN_RESPONSE, neighbours::headers::RELATIONS,
-    view::with_gaps,
+    Contents, View, findings::Findings, headers::HARMLESS_IN_RESPONSE,
+    legacy::neighbours::headers::RELATIONS, view::with_gaps,
 };
 
 /// The text of each shown field and hole, and all of them joined, since each may be one piece of a login.

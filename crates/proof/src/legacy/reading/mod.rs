@@ -7,11 +7,13 @@ use blindnotary_page::Edition;
 
 use crate::{
     Contents, View,
-    claim::{Claim, Fields},
     error::{Kind, Result},
     evidence::Evidence,
     http::Request,
-    relation::Relations,
+    legacy::{
+        claim::{Claim, Fields},
+        relation::Relations,
+    },
     tape::{Effort, Tape},
 };
 

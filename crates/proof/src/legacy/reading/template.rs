@@ -12,18 +12,22 @@ use blindnotary_zk::relation::{ByteSet, Shape};
 use super::Reading;
 use crate::{
     Contents, MAX_BODY, View,
-    answers::{self, Answer, Walked},
-    claim::{TemplateClaim, for_sessions, stored_template},
     error::{Kind, Result},
     evidence::{Evidence, Opened},
     excerpt::Redacted,
     findings::Findings,
-    groups::{self, Fetch},
+    format::stored_template,
     http::{Header, Request, Response},
-    link::LinkForm,
-    relation::{Relations, Sealed},
+    legacy::{
+        answers::{self, Answer, Walked},
+        claim::{TemplateClaim, for_sessions},
+        groups,
+        link::LinkForm,
+        relation::{Relations, Sealed},
+    },
     selector::Part,
     tape::{Effort, Tape},
+    view::Fetch,
 };
 
 /// The most bytes of all bodies together, once they are inflated.

@@ -12,15 +12,16 @@ use blindnotary_zk::relation::{Byte, Cipher, HeadStart, Key, MAX_BLOCKS, MAX_BLO
 
 pub(crate) use self::{direction::Direction, sealed::Sealed};
 use crate::{
-    Statement,
+    Recording, Statement,
     error::{Kind, Result},
-    evidence::cipher_of,
+    evidence::{MOST_BLOCKS, check_size, cipher_of},
     fingerprint_block,
 };
 
 /// A relation of this many blocks takes no more, except to finish a run.
 const FULL: usize = MAX_BLOCKS_V1 / 4 * 3;
 const MAX_RELATIONS: usize = 16;
+const _: () = assert!(MAX_RELATIONS * FULL == MOST_BLOCKS);
 
 /// Whose write key.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -163,11 +164,12 @@ impl Relations {
     }
 }
 
-/// Refuses a proof about more AES blocks than this.
-pub(crate) fn check_size(blocks: usize) -> Result<()> {
-    Kind::TooLarge.unless(
-        blocks <= MAX_RELATIONS * FULL,
-        "the response came in so many small records that a proof can't hide any of it. \
-         Reveal `response`, which shows all of it, cookies included",
-    )
+impl Secrets for Recording {
+    fn key(&self, session: SessionId, side: Side) -> Option<&[u8]> {
+        let key = match side {
+            Side::Client => &self.keys.client,
+            Side::Server => &self.keys.server,
+        };
+        (self.statement.session == session).then(|| key.as_bytes())
+    }
 }

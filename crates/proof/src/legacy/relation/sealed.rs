@@ -123,7 +123,7 @@ mod tests {
     use blindnotary_zk::relation::ByteSet;
 
     use super::*;
-    use crate::relation::Side;
+    use crate::legacy::relation::Side;
 
     #[test]
     fn many_claims_about_the_same_bytes_are_spread_over_relations_and_then_refused() {

@@ -240,9 +240,13 @@ fn a_proof_has_one_encoding() {
 fn a_template_of_version_3_has_no_proof_in_an_older_format() {
     let mut loan = Loan::new(&funds());
     let capture = loan.only(&page("{}")).capture();
-    let (claim, _) =
-        crate::draft::template::plan(&loan.template, &capture.recordings(), &capture.groups, &reviewed())
-            .unwrap();
+    let (claim, _) = crate::legacy::plan_template::plan(
+        &loan.template,
+        &capture.recordings(),
+        &capture.groups,
+        &reviewed(),
+    )
+    .unwrap();
     let proof = crate::tests::liar::proof(&capture.captures[0], &claim);
     refused(loan.verify(&proof), Kind::Format, "older than its template");
 }

@@ -152,7 +152,7 @@ fn in_format_2(fields: Value, body: &str, is_new: bool) -> (Loan, Vec<u8>) {
     let Parsed { claim, attestations, .. } = Parsed::new(&loan.lying_proof()).unwrap();
     let claim = claim.of_edition(Edition::V2);
     let unsigned = Unsigned::new(&claim).in_version(2);
-    let prove = |reading: crate::reading::Reading| {
+    let prove = |reading: crate::legacy::reading::Reading| {
         reading.relations.prove(Default::default(), &[&recording], &unsigned.context())
     };
     let zero_knowledge = claim.read().and_then(prove).unwrap_or_default();

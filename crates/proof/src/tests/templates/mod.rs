@@ -36,9 +36,9 @@ use serde_json::{Value, json};
 use super::{fixture::*, liar::*};
 use crate::{
     Binding, Capture, Choices, Kept, Kind, Policy, Recording, TemplateCapture, Verified,
-    claim::{Claim, TemplateClaim},
     error::Result,
     evidence::Texts,
+    legacy::claim::{Claim, TemplateClaim},
     verify,
 };
 

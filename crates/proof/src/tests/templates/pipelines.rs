@@ -1,10 +1,9 @@
 //! Several requests in one session, and borrowers who try to move the boundaries between them.
 
 use blindnotary_template::Values;
-use blindnotary_tls::Plaintext;
 
 use super::{links::*, *};
-use crate::{format::Parsed, learn, marker};
+use crate::{format::Parsed, marker};
 
 const MARKERS_ANSWER: &str = "HTTP/1.1 404 Not Found\r\nSet-Cookie: «visit=1»\r\nContent-Length: 9\r\n\r\n";
 const CANNOT_SHARE: &str = "can't share a session";
@@ -81,11 +80,8 @@ fn one_session_proves_a_templates_requests_in_any_order() {
 }
 
 #[test]
-fn a_hole_is_learned_from_an_ordinary_connection_and_checked_against_the_attested_page() {
+fn a_hole_that_was_looked_up_is_checked_against_the_attested_page() {
     let mut loan = grouped(changed(1, json!({"url": "https://harbor.test/money/{{customer}}"})), &[&[0, 1]]);
-    let mut values = Values::default();
-    learn(&loan.template, 0, &Plaintext { data: marked(&me("7").1).0, alert: None }, &mut values).unwrap();
-    assert_eq!(values.get("customer"), Some("7"));
     let of = |customer: &str| {
         let (request, response) = money(customer);
         joined(vec![me("«7»"), (request.replace("/money", &format!("/money/{customer}")), response)])

@@ -1,8 +1,6 @@
 //! Banks with a fault that a borrower could use in a shared session: a length in characters, answers out of order, or a
 //! login that lasts for the connection.
 
-use blindnotary_template::Values;
-
 use super::{pipelines::*, *};
 
 const COOKIE: &str = "Cookie: S=«sid»\r\n";
@@ -32,13 +30,10 @@ fn funds() -> Value {
     json!({"funds": {"select": "/funds", "at_least": "5000"}})
 }
 
-/// Asserts that a prover falls back on separate sessions, and that no format gets the shared one past a lender.
+/// Asserts that no format gets the shared session past a lender.
 #[track_caller]
 fn cannot_share(fields: [Value; 2], exchange: &Exchange, formats: &[u8], words: &str) {
     let mut loan = two(fields);
-    loan.fetch(exchange.clone());
-    let learned = loan.sessions.remove(0).0.recording.learn(&loan.template, &[0, 1], &mut Values::default());
-    assert_eq!(learned.map_err(|error| error.reason), Err(Some("pipelining")));
     for &format in formats {
         let kind = if format == 4 { Kind::Response } else { Kind::Policy };
         refused(loan.fetch(exchange.clone()).verdict_in_format(format), kind, words);
