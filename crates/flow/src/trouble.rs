@@ -46,8 +46,6 @@ pub enum Trouble {
     Unmet,
     /// A list has a further page.
     ListGoesOn,
-    /// A list has a further page, or its page has changed.
-    ListMayGoOn,
     /// The page doesn't fit the template, or can't be fetched in a session.
     Unreadable,
     /// The login may lose no more sessions.
@@ -127,8 +125,7 @@ impl Failure {
     }
 
     pub fn diagnose(self, template: Option<&Template>, is_online: bool) -> Diagnosis {
-        let may_go_on = self.mismatch.as_ref().is_some_and(|it| it.kind == "no_end");
-        let cause = self.trouble(may_go_on, is_online);
+        let cause = self.trouble(is_online);
         // Whatever else went wrong, this login may not be tried again.
         let is_spent = matches!(self.advice, Advice::LogInAgain | Advice::CheckOutcome);
         // Which field's failure comes first after the fetching depends on the bounds, so its kind could tell of one. A
@@ -150,11 +147,9 @@ impl Failure {
         }
     }
 
-    fn trouble(&self, may_go_on: bool, is_online: bool) -> Trouble {
+    fn trouble(&self, is_online: bool) -> Trouble {
         match (self.reason, self.kind) {
-            // A page that isn't as expected around a list may be only the first of several.
             (Some("next_page"), _) => return Trouble::ListGoesOn,
-            (Some("changed"), _) if may_go_on => return Trouble::ListMayGoOn,
             (_, "ask_expired" | "ticket_expired") => return Trouble::Expired,
             (_, "no_ask") => return Trouble::Reloaded,
             (_, "login_spent") => return Trouble::LoginSpent,
@@ -196,7 +191,7 @@ impl Trouble {
     pub(crate) fn remedies(self) -> &'static [Choice] {
         match self {
             Self::AskerGone | Self::Reloaded | Self::Expired | Self::Untrusted | Self::RelayRefuses => &[],
-            Self::ListGoesOn | Self::ListMayGoOn => &[],
+            Self::ListGoesOn => &[],
             Self::Outdated => &[Choice::Update],
             Self::BankClosed | Self::BankHidden | Self::NotLoggedIn | Self::LoginLapsed => &[Choice::LogIn],
             Self::TurnedAway | Self::TiedToAddress => &[Choice::LogIn],

@@ -18,6 +18,8 @@ pub struct Shape {
     /// In the order of their names, and then a copy of the link for each further home that it has.
     pub(crate) fields: Vec<Field>,
     pub(crate) lists: Vec<List>,
+    /// The places of the constants in JSON that say that a list is whole.
+    pub(crate) end_flags: Vec<String>,
     /// What it was parsed from.
     pub(crate) text: Arc<serde_json::Value>,
     /// Whether the interpreter compares values of JSON and headers with their constants.
@@ -25,6 +27,11 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// Whether the constant at `place` is the flag that ends a list.
+    pub fn is_end_flag(&self, place: &str) -> bool {
+        self.end_flags.iter().any(|it| it == place)
+    }
+
     /// Whether these are numbers of pages that the requests may have.
     pub(crate) fn allows(&self, counts: &[usize]) -> bool {
         let allows = |(request, count): (&Request, &usize)| (1..=request.most_pages).contains(count);

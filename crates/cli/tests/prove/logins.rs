@@ -118,8 +118,8 @@ async fn a_templates_limit_goes_by_its_hidden_values_and_the_template_can_only_l
         ("&year={{v}}", "authMethod: OAUTH2", "2026", json!({ "shown": true }), random, 3),
         ("", "X-Code: {{v}}", long, json!({}), None, 3),
         ("", "X-Code: {{v}}", long, json!({}), guessable, 1),
-        ("", "X-Code: {{v}}", long, json!({ "guessable": true }), None, 1),
-        ("", "X-Code: {{v}}", long, json!({ "guessable": true }), random, 1),
+        ("", "X-Code: {{v}}", long, json!("guessable"), None, 1),
+        ("", "X-Code: {{v}}", long, json!("guessable"), random, 1),
     ] {
         let (name, text) = header.split_once(": ").unwrap();
         let request = json!({

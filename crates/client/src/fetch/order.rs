@@ -12,7 +12,6 @@ use crate::{
     machine::Demand,
     request::MAX_REQUEST,
     server::{Target, response::Expectation, silence::SharedSilence},
-    template::TemplateOptions,
 };
 
 /// What the lender's proof of a lone session is to show.
@@ -25,6 +24,16 @@ pub struct Drafting {
 
 /// Makes all of a proof but its attestation.
 type Drafter = dyn Fn(HeadStart, &Recording) -> Result<Draft, blindnotary_proof::Error> + Send + Sync;
+
+impl Drafting {
+    pub fn run(
+        &self,
+        head_start: HeadStart,
+        recording: &Recording,
+    ) -> Result<Draft, blindnotary_proof::Error> {
+        (self.draft)(head_start, recording)
+    }
+}
 
 /// The requests of one session as they will be sent, and what is wanted of their answers.
 pub struct Order<'a> {

@@ -18,7 +18,6 @@ use super::{Fetched, Session, handshake::SentRecords};
 use crate::{
     Error, Kind, Platform, Progress,
     answer::ResponseSummary,
-    fetch::Drafting,
     fleet::{
         lookup::{Sought, Wanted},
         notary::Phase,
@@ -71,7 +70,7 @@ impl<P: Platform> Session<'_, P> {
             let Some(drafting) = order.drafting.clone() else { return Ok((recording, None)) };
             let (head_start, roots) = (context.idle_work.take(), context.roots.clone());
             let prove = move || {
-                let checked = (drafting.draft)(head_start, &recording).and_then(|draft| draft.check(&roots));
+                let checked = drafting.run(head_start, &recording).and_then(|draft| draft.check(&roots));
                 (recording, Some(checked))
             };
             Ok(context.platform.compute(prove).await)

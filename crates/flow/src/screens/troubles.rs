@@ -54,7 +54,7 @@ impl Names {
                 format!("On {}'s side", self.market)
             }
             NotLoggedIn | LoginLapsed | BankUnavailable | BankSilent | OtherPage | TurnedAway
-            | TiedToAddress | ListGoesOn | ListMayGoOn => "At your bank".into(),
+            | TiedToAddress | ListGoesOn => "At your bank".into(),
             Unmet => "About your account".into(),
             LoginSpent => "For your safety".into(),
             Internal => format!("In this {}", self.program()),
@@ -81,7 +81,7 @@ impl Names {
             TurnedAway => "Your bank turned the check away".into(),
             TiedToAddress => "Your bank may accept your login only from this device".into(),
             Unmet => format!("Your account doesn't meet {market}'s condition"),
-            ListGoesOn | ListMayGoOn => "Your list may go on to another page".into(),
+            ListGoesOn => "Your list may go on to another page".into(),
             Unreadable => format!("The details couldn't be read from {bank}"),
             LoginSpent => "Please log in afresh".into(),
             Offline => "You're offline".into(),
@@ -98,12 +98,6 @@ impl Names {
         let Self { market, bank, .. } = self;
         let other_way = format!("Ask {market} for another way to confirm your details.");
         let tell = format!("Please tell {market}, or ask for another way to confirm your details.");
-        let one_page = |or_else: &str| {
-            format!(
-                "{market}'s check reads only one page of it{or_else}. So this doesn't show whether you qualify. \
-                 Nothing was shared. {other_way}"
-            )
-        };
         match trouble {
             AskerGone | Reloaded => {
                 format!("Nothing was shared. To start again, open your application at {market} and press its button.")
@@ -148,8 +142,10 @@ impl Names {
                 let condition = field.and_then(unmet).unwrap_or_default();
                 format!("{condition}{market} hasn't been told this, or any amount.")
             }
-            ListGoesOn => one_page(""),
-            ListMayGoOn => one_page(&format!(", or {bank} may have changed its site")),
+            ListGoesOn => format!(
+                "{market}'s check doesn't read to its end. So this doesn't show whether you qualify. Nothing was \
+                 shared. {other_way}"
+            ),
             Unreadable => format!("Your bank may have changed its site. Nothing was shared. {tell}"),
             LoginSpent => format!(
                 "The check failed several times, so to keep your login safe it won't be used again. Log out of {bank} \

@@ -127,9 +127,6 @@ fn a_login_that_may_not_be_tried_again_gets_no_such_button() {
 #[test]
 fn a_list_that_goes_on_isnt_called_too_little_money() {
     reads(proving_a_total().fail(after_fetching("next_page")), BANKS, "Your list may go on to another page");
-    let mismatch = Some(Departure { place: "/requests/0/lists/~1rows".into(), kind: "no_end".into() });
-    let endless = Failure { mismatch, ..after_fetching("changed") };
-    reads(proving_a_total().fail(endless), BANKS, "Your list may go on to another page");
     Sim::proving().fail(after_fetching("changed")).is_in(Trouble::Unreadable);
     let mut sim = proving_a_total();
     reads(

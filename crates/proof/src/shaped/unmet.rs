@@ -24,12 +24,15 @@ pub(super) fn shortfall(template: &Template, unmet: &Unmet) -> Error {
     let (Some(shape), Unmet::At { place, fault, .. }) = (template.shape(), unmet) else {
         return Kind::Selector.error(unmet).because("changed");
     };
+    if *fault == Fault::NoEnd || shape.is_end_flag(place) {
+        return Kind::Selector.error("your page doesn't show that its list ends").because("next_page");
+    }
     match fault {
         Fault::Varies => {
             let error = mismatch(unmet).because("link");
             field_of(shape, unmet).into_iter().fold(error, |error, field| error.of_field(&field.name))
         }
-        Fault::TooManyRows | Fault::SameRow | Fault::NoEnd | Fault::Cursor | Fault::TooManyNames => {
+        Fault::TooManyRows | Fault::SameRow | Fault::Cursor | Fault::TooManyNames => {
             mismatch(unmet).because("changed")
         }
         // A row that a word could have left out needs no layout until that word is tested.

@@ -33,7 +33,14 @@ impl Shape {
         let text = serde_json::from_str::<serde_json::Value>(text)
             .map_err(|error| ShapeError::new("", error))?
             .into();
-        let mut shape = Self { requests: Vec::new(), fields, lists: Vec::new(), text, has_tests: true };
+        let mut shape = Self {
+            requests: Vec::new(),
+            fields,
+            lists: Vec::new(),
+            end_flags: Vec::new(),
+            text,
+            has_tests: true,
+        };
 
         let link = object.optional("link", |source| list::id(source, &shape.fields))?;
         link.into_iter().for_each(|link| shape.fields[link].is_link = true);

@@ -24,6 +24,7 @@ pub fn parse(
         if let Some(evidence) = evidence {
             let place = json.place.clone() + &evidence.text()?;
             evidence.require(!parser.ends.contains_key(&place), "another list ends by this key")?;
+            parser.shape.end_flags.extend((list.take == Take::All(End::Flag)).then(|| place.clone()));
             parser.ends.insert(place, (index, evidence));
         }
         let ends = list.take == Take::All(End::Cursor);

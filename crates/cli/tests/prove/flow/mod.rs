@@ -199,7 +199,7 @@ async fn a_list_that_goes_on_isnt_called_too_little_money() {
     let skeleton = json!({ "rows": [{ "id": "{tx}", "amount": "{pay}" }], "more": false });
     let template = scene.template(json!({ "json": skeleton, "lists": { "/rows": list } }));
     let row = |id| json!({ "id": id, "amount": 4500 });
-    for (more, trouble) in [(true, ListMayGoOn), (false, Unmet)] {
+    for (more, trouble) in [(true, ListGoesOn), (false, Unmet)] {
         scene.serve(json!({ "rows": [row(1)], "more": more }));
         scene.fails(&template, trouble).await;
     }
@@ -263,7 +263,7 @@ async fn known_issue_a_post_with_a_one_time_token_can_be_proved() {
     let scene = Scene::new();
     let taking = json!({ "url": scene.site.url("/sum?once={{once}}"), "method": "POST", "repeatable": true });
     let spend = |host: &mut Host, once: &str| host.script(&format!("POST /sum?once={once}"), &[], None);
-    scene.apply_with_spent_token(taking, spend).await.reach(ScreenKind::Trouble(Unreadable)).await;
+    scene.apply_with_spent_token(taking, spend).await.reach(ScreenKind::Trouble(TurnedAway)).await;
     let is_spent = |line: &String| line.starts_with("POST") && line.ends_with("1000");
     assert!(!scene.site.provers_requests().iter().any(is_spent), "the POST has a fresh token");
 }
