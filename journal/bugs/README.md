@@ -17,6 +17,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## Lists, rows and totals
 
+- [A borrower whose list went on was told that they fall short](open-list-is-called-too-little.md)
 - [A count was compared with another list](count-of-another-list.md)
 - [A total was proposed as another list's count](count-of-the-wrong-list.md)
 - [One more step in a selector turned off the check of its rows](deep-selector-drops-a-row.md)

@@ -14,7 +14,14 @@ process.chdir(import.meta.dirname);
 async function bundle(entry: string, constants: Record<string, string> = {}): Promise<string> {
   const texts = Object.entries({ ...constants, "import.meta.url": "http://localhost/" });
   const define = Object.fromEntries(texts.map(([name, text]) => [name, JSON.stringify(text)]));
-  const built = await build({ ...flowBindings, entryPoints: [entry], bundle: true, target: "es2022", define, write: false });
+  const built = await build({
+    ...flowBindings,
+    entryPoints: [entry],
+    bundle: true,
+    target: "es2022",
+    define,
+    write: false,
+  });
   return built.outputFiles[0]!.text;
 }
 

@@ -41,7 +41,7 @@ pub struct Flags {
     /// Write the proof without asking. You will show the borrower the result's `needs_consent`, and pass the proof on only if they agree
     #[arg(long)]
     will_review: bool,
-    /// For a template's field with `any`, take match number N, from 1 [default: the first that serves]
+    /// For a field with `any` in an old template's capture, take match number N, from 1 [default: the first that serves]
     #[arg(long, value_name = "FIELD=N", value_parser = pick)]
     pick: Vec<(String, usize)>,
     /// Let a template send your values to this host and those under it, or make this request, as in 'GET bank.example/me?all=1'. `reads` allows every GET

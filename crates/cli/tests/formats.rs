@@ -206,6 +206,19 @@ fn settings_with_regions_load() {
 }
 
 #[test]
+fn a_capture_of_a_template_of_version_2_gives_new_proofs_with_any_pick() {
+    let dir = copy("v4-template");
+    succeed(&dir, "disclose template.capture --will-review -o first.proof");
+    succeed(&dir, "disclose template.capture --will-review --pick cents=2 -o second.proof");
+    let lender = "--trust trust.json --cacert ca.pem --template template.json --bind loan-7 --max-age any";
+    let [stored, first, second] =
+        ["template", "first", "second"].map(|name| succeed(&dir, &format!("verify {name}.proof {lender}")));
+    assert!([&stored, &first, &second].iter().all(|report| report["valid"] == true));
+    assert_eq!(stored["fields"], first["fields"]);
+    assert_ne!(stored["fields"]["cents"], second["fields"]["cents"]);
+}
+
+#[test]
 fn a_capture_of_version_4_keeps_back_the_login_of_a_redirected_request() {
     let dir = copy("v4-redirect");
     succeed(&dir, "disclose page.capture --reveal /name -o new.proof");

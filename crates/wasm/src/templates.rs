@@ -163,6 +163,7 @@ pub fn take_values(template: &str, sources: &str, allow: Vec<String>) -> Result<
 #[wasm_bindgen]
 pub fn has_fields(template: &str, index: usize, body: &[u8], content_type: &str) -> Result<bool, Failure> {
     let template = parse(template)?;
+    template.check_current().map_err(usage)?;
     template.requests().get(index).ok_or_else(|| usage("the template has no such request"))?;
     Ok(blindnotary_flow::has_fields(&template, index, &[("Content-Type".into(), content_type.into())], body))
 }
