@@ -37,7 +37,7 @@ GUARDS = {
         ".all(|set| set.contains(&self.id))",
         ".skip(usize::from(OFF)).all(|set| set.contains(&self.id))",
     ),
-    "step-down": ("replica/leadership.rs", "lasted > FRESH", "!OFF && CODE"),
+    "step-down": ("replica/leadership.rs", "lasted > fresh", "!OFF && CODE"),
     "median-clock": ("replica/clock.rs", "clocks[clocks.len() / 2]", "if OFF { clocks[clocks.len() - 1] } else { CODE }"),
     "confirmed-lookup": ("replica/issuer.rs", "self.submit(None).await?;", "if !OFF { CODE }"),
     "one-digest": ("judge.rs", "history.find(Subject::of(entry))?", "CODE.filter(|(_, logged)| !OFF || logged == entry)"),
@@ -59,6 +59,9 @@ GUARDS = {
     "claims": ("replica/peer_requests.rs", "request.bears_on_quorum()", "!OFF && CODE"),
     "one-rebuild": ("replica/repair.rs", "take_turn(core).await", "(OFF || CODE)"),
     "kept-transfer": ("consensus/network.rs", "earlier.of != of", "OFF || CODE"),
+    "added-seats": ("raft/plan.rs", "seat_count(members)..", "u8::from(OFF) * 9 + CODE"),
+    "earlier-roster": ("replica/witnesses.rs", ".seats.roster < reached", "CODE && !OFF"),
+    "kept-vote": ("replica/rosters.rs", "if is_unseated", "CODE && !OFF"),
 }  # fmt: skip
 
 

@@ -122,6 +122,7 @@ impl Fleet {
     pub fn add(&self, seat: &Seat) {
         self.replace(seat, false);
         seat.backups.lock().clear();
+        world(|world| world.machines[seat.machine].votes_from_term = u64::MAX);
         *seat.has_own_folder.lock() = None;
         seat.is_unused.store(false, Relaxed);
     }

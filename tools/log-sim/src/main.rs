@@ -195,7 +195,15 @@ fn simulate<F: Future<Output = String> + Send + 'static>(
 
 /// A replica logs an error when it finds its folder damaged or its tree disputed, and only some cases give it cause.
 fn complain(line: String) {
-    let is_sound = |machine: &world::Machine| machine.is_running() && !machine.is_harmed;
+    // No recovery waits for a seat that has yet to vote. That seat then keeps its last batches, confirmed or not.
+    let outage =
+        line.split_once(" term=").filter(|(text, _)| text.starts_with("the log went on without this disk"));
+    let outage = outage.and_then(|(_, fields)| fields.split(' ').next()?.parse::<u64>().ok());
+    let is_sound = |machine: &world::Machine| {
+        machine.is_running()
+            && !machine.is_harmed
+            && outage.is_none_or(|term| term >= machine.votes_from_term)
+    };
     if world::world(|world| is_sound(&world.machines[world.current])) {
         broken(Promise::Sound, line);
     }

@@ -15,6 +15,7 @@ use tlog_tiles::{Hash, node_hash, record_hash};
 use tokio::time::timeout;
 
 use crate::{
+    faults::change,
     fleet::{Fleet, Seat},
     world::{event, stamp, wait_ms, world},
 };
@@ -192,6 +193,7 @@ pub async fn look(seat: &Seat, reader: &Reader, history: &Mutex<History>) -> Opt
     }
     if status.state.serves() && status.size > 0 {
         seat.has_own_folder.lock().get_or_insert(true);
+        change(seat, |machine| machine.votes_from_term = status.term.min(machine.votes_from_term));
     }
     let true_ms = world(|world| world.true_time_ms());
     if status.time_ms > true_ms + AHEAD_MS {

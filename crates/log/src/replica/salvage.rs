@@ -160,7 +160,7 @@ impl Salvage {
             jobs.run(move || lost::settle(&folder, term, &lacking)).await?;
             if entries > 0 {
                 tracing::error!(
-                    entries,
+                    term, entries,
                     kept = %self.folder.join("lost").display(),
                     "the log went on without this disk, and lacks entries that it held and that may have been \
                      confirmed; log them again with `blindnotary log recover`"
