@@ -88,12 +88,12 @@ pub async fn roll_back(run: &mut Run) -> Option<()> {
     let everyone: Vec<_> = (1..world(|world| world.machines.len())).collect();
     heal(&everyone, &everyone);
 
-    let (takes_all_old, takes_hosts) = (chance(50), chance(60));
+    let (first_spared, takes_hosts) = (pick(&[0, before, before.min(count)]), chance(60));
     let mut held = Vec::new();
     for (number, seat) in fleet.seats.iter().enumerate() {
         world(|world| world.network.reset(seat.machine));
         change(seat, |machine| machine.is_harmed = true);
-        if takes_all_old && number < before || chance(if takes_all_old { 20 } else { 60 }) {
+        if number < first_spared || chance(if first_spared > 0 { 20 } else { 60 }) {
             seat.roll_back();
             if takes_hosts {
                 forget(seat, keys.get(number).into_iter().flatten());
