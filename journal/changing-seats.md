@@ -29,5 +29,7 @@ any entry depends on an added seat.
 - *An old roster that went on unaware can just set its folders aside.* Three empty folders of five leave no quorum, so that needed a restore. They now keep their Raft ids.
 - *A leader that hears of a roster can simply make the change again.* The simulation lost entries so, within 30 seeds of `reseat-rollbacks`: a leader of the rolled-back seats did it in the 100 ms before it stopped.
   Now it needs the testimonies of that roster's seats.
-- *openraft stops sending to a seat that it removes.* It sends the removal first. That seat then can't be elected, though it may be the last holder of an entry. It now refuses that batch.
+- A seat that held its own removal couldn't be elected, though it may be the last holder of an entry, so it refuses that batch. openraft closes its stream when it logs the removal, and with the refusal taken out
+  70 seeds still passed. It stays, since that stream runs on another thread.
+- *A leaving seat can go by the status that shows its revocation.* That list of seats lags by up to 250 ms, so on real processes two leavers exited as merely revoked. They now go by the roster's proof too.
 - The record's index term reused the number of the losses' terms. A restarted replica then refused every session and forked, in 24 of 24 seeds.

@@ -61,7 +61,6 @@ GUARDS = {
     "kept-transfer": ("consensus/network.rs", "earlier.of != of", "OFF || CODE"),
     "added-seats": ("raft/plan.rs", "seat_count(members)..", "u8::from(OFF) * 9 + CODE"),
     "earlier-roster": ("replica/witnesses.rs", ".seats.roster < reached", "CODE && !OFF"),
-    "kept-vote": ("replica/rosters.rs", "if is_unseated", "CODE && !OFF"),
 }  # fmt: skip
 
 

@@ -23,7 +23,14 @@ const PAUSE_MS: u64 = 2000;
 pub async fn under_load(run: &mut Run) -> Option<()> {
     let (fleet, since_ms) = (run.fleet.clone(), now_ms());
     for &count in pick(&[&[5, 3][..], &[7, 3], &[5, 7, 5, 3]]) {
-        fleet.change_seats(count).await;
+        fleet.prepare_seats(count).await;
+        fleet.commit_seats().await;
+        fleet.retire_keys().await;
+        run.until("the seats that left have erased their keys", || {
+            fleet.seats[count..].iter().all(Seat::has_left)
+        })
+        .await;
+        fleet.retire_seats().await;
         run.await_service().await;
         run.until("the old keys are erased", || fleet.seats.iter().all(|seat| seat.key_files().len() == 1))
             .await;

@@ -131,14 +131,19 @@ impl Fleet {
         event(format_args!("the log has passed to {}", self.seating().roster()));
     }
 
-    /// Revokes the keys of earlier rosters, and stops the seats that have left.
-    pub async fn retire_seats(&self) {
+    /// Revokes the keys of earlier rosters.
+    pub async fn retire_keys(&self) {
         let (log, mut former) = (self.as_operator(), self.certified.lock().clone());
         former.retain(|replica| replica.roster() != self.seating().roster());
         for replica in former {
             let entry = Entry::Revocation(self.root.revoke(&replica, Scope::Retired).into());
             persist(|| async { log.append(&entry, Instant::now() + PATIENCE).await.map(|_| None) }).await;
         }
+    }
+
+    /// Retires the earlier keys, and stops the seats that have left.
+    pub async fn retire_seats(&self) {
+        self.retire_keys().await;
         let _root_key = self.root_key.lock().await;
         for seat in &self.seats[self.seating().seats().into()..] {
             let _in_hand = seat.in_hand.lock().await;

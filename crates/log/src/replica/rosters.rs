@@ -177,7 +177,9 @@ pub(super) async fn has_erased(core: &Core) -> bool {
 
 /// Ends a replica whose key is revoked. If the log, which has `seats` seats, has given up its seat, it erases that key.
 pub(super) async fn leave(core: &Core, seats: usize) {
-    if usize::from(core.id.seat()) < seats {
+    // That count comes from greetings, and may lag behind the change.
+    let begun = core.peers.epochs.seats();
+    if usize::from(core.id.seat()) < seats && (begun.roster == 0 || core.id.seat() < begun.count) {
         return core.halt(Halt::Exit(ReplicaError::Revoked));
     }
     erase_before(core, u32::MAX).await;
