@@ -70,5 +70,5 @@ It takes 42 bits for each committed bit of the borrower's: 3.4 MB for AES at 8 K
 |---|---|
 | Fewer bits | Lowers the soundness |
 | One transfer for several bits, by an all-but-one OT | Each further bit costs a tree's correction of 128 bits, against 42 |
-| The [fold](../docs/spec/folded-test.md) from cold, with 24 one-bit terms for each product of bytes | 26 bytes down and 8 up for each S-box, against 42 down. Phones' uploads are four times slower, and it takes 40 more committed bits and three round trips |
+| The [fold](../docs/spec/aes.md#the-folded-test) from cold, with 24 one-bit terms for each product of bytes | 26 bytes down and 8 up for each S-box, against 42 down. Phones' uploads are four times slower, and it takes 40 more committed bits and three round trips |
 | No transfer for wires that are always zero | 3% of the garbled circuits' test, or 0.05 MB |

@@ -2,7 +2,7 @@
 
 The log had two kinds of test. Models explored every state of a hand-written Raft, and shared only the recovery gate with
 the product. Cluster tests ran the product, but raced real clocks, so a failure came once in hundreds of runs and then
-not again. [The simulation](../docs/spec/simulation.md) runs the product itself, repeatably.
+not again. [The simulation](../docs/spec/testing.md#the-logs-simulation) runs the product itself, repeatably.
 
 ## Options
 

@@ -40,7 +40,7 @@ The keystream is made for the whole capacity, and the length comes with the ciph
 
 ## The folded test stays
 
-Once the handshake is hidden behind the login, we expected the [folded test](../docs/spec/folded-test.md) to buy nothing, and would have been glad to delete its 850 lines. We built the product without it, by raising the capacity from which a session folds.
+Once the handshake is hidden behind the login, we expected the [folded test](../docs/spec/aes.md#the-folded-test) to buy nothing, and would have been glad to delete its 850 lines. We built the product without it, by raising the capacity from which a session folds.
 
 | 8 KB | Folded | Plain |
 |---|--:|--:|

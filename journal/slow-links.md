@@ -17,15 +17,15 @@ On 2/10 Mbit/s an 8 KB request waited 25.8 s, and 17.6 s of that is the time tha
 | **The notary offers two halves of 4 bits, and their product** | 63.25 | 2.75 | 22 more committed bits |
 | [A tower of smaller fields](tower-sbox.md) | 15 | 0 | Three flights a round, and a byte more each way in them. Built, and taken out |
 
-The third is [the one in use](../docs/spec/table-sbox.md). With silent OT it took the reference upload from 1.55 to 0.26 MB. The tower S-box was meant for 2/10 from cold, where we have 11.4 s against a target of 16.5 and an aim of 9. That case is now bound by 12.6 MB of download, which takes 10.1 s. The tower took it to 9.0 s, but its ten more round trips lose on fast links and in every prepared session.
+The third is [the one in use](../docs/spec/aes.md#the-table-s-box). With silent OT it took the reference upload from 1.55 to 0.26 MB. The tower S-box was meant for 2/10 from cold, where we have 11.4 s against a target of 16.5 and an aim of 9. That case is now bound by 12.6 MB of download, which takes 10.1 s. The tower took it to 9.0 s, but its ten more round trips lose on fast links and in every prepared session.
 
 ## The chain
 
 | Change | Why |
 |---|---|
 | The test of AES goes in stages, each behind the next round | Its download used to start after the last round, while the bank waited |
-| [The folded test](../docs/spec/folded-test.md) | It moves seven eighths of that download into a prepared set-up |
-| [The ciphertext is sealed](../docs/spec/equality.md), and opened by the equality test | It takes a round trip off the end |
+| [The folded test](../docs/spec/aes.md#the-folded-test) | It moves seven eighths of that download into a prepared set-up |
+| [The ciphertext is sealed](../docs/spec/engine.md#the-sealed-request), and opened by the equality test | It takes a round trip off the end |
 | Powers of the tag's key by Karatsuba's method | 6.70 to 6.59 MB both ways |
 | A notary's short post no longer sets off a top-up of the bulk download | Short messages had queued behind it |
 

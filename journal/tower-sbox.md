@@ -6,7 +6,7 @@ Links are Mbit/s up and down, then the round trip in ms.
 
 ## The problem
 
-That case took 13.2 s, and 10.4 s of it was [13 MB of download](slow-links.md). The [table S-box's masks](../docs/spec/table-sbox.md) are 63 bytes for each of 69,000 S-boxes, a third of the whole.
+That case took 13.2 s, and 10.4 s of it was [13 MB of download](slow-links.md). The [table S-box's masks](../docs/spec/aes.md#the-table-s-box) are 63 bytes for each of 69,000 S-boxes, a third of the whole.
 
 ## The design
 
@@ -52,7 +52,7 @@ The notary's memory for a session is within a few MiB either way. We didn't time
 
 ### Not all of the gain is the tower's
 
-On 2/10/100 the client finds the table's set-up slow, so it completes and [folds](../docs/spec/folded-test.md) it before dialling the bank. The tower's set-up stays under that gauge's 2 s. The words `unfolded` and `unsettled` in the variable separate the two effects:
+On 2/10/100 the client finds the table's set-up slow, so it completes and [folds](../docs/spec/aes.md#the-folded-test) it before dialling the bank. The tower's set-up stays under that gauge's 2 s. The words `unfolded` and `unsettled` in the variable separate the two effects:
 
 | Cold, 8 KB | Table, s | Tower, s | Table: notary's ms |
 |---|--:|--:|--:|
@@ -98,9 +98,9 @@ The experiment has had no review. Its tests compare both key sizes with a standa
 1. **The new openings.** Unlike r, s and t are not on the list of constraints, and the notary's shares of them aren't committed at all. The ordering rule's exemption for one-time masks must be shown to cover them. A party's share of s hides its second message and enters its third, which t hides, so the argument must go in that order, against a party that speaks last in each flight.
 2. **Masks that are also choices.** The borrower's s and t select the notary's strings, so false strings make errors depend on them, and with the openings on n and z. That must be shown to give no more than the [present guess](bounded-leak.md) that stakes the session. The errors are no longer additive, since a false norm goes through the inversion.
 3. **Nothing reacts.** No party may stop or branch on a nibble. A zero norm would show that x is zero, and it is never opened unmasked.
-4. **The earlier seed.** A round's seed now follows the next round's commitments by one flight. A test checks that order, and [equality.md](../docs/spec/equality.md) would have to argue it.
+4. **The earlier seed.** A round's seed now follows the next round's commitments by one flight. A test checks that order, and [engine.md](../docs/spec/engine.md#the-sealed-request) would have to argue it.
 5. **Pads.** Two more hashes, whose transfers show at most 8 bits each. The bound on a search for Δ needs restating, and a test that no bit of a pad serves twice.
-6. **Time.** The code indexes its tables by public values only, but hasn't been through the [timing check](../docs/spec/timing.md).
+6. **Time.** The code indexes its tables by public values only, but hasn't been through the [timing check](../docs/spec/testing.md#secrets-and-time).
 
 ## Why we first kept one S-box
 
@@ -119,6 +119,6 @@ Real requests have 2 to 8 KB and use TLS 1.3, and the slowest cold starts set th
 | 8 KB, MB both ways | 22.4 | | 14.95 |
 | 8 KB on 20/100/40, s | 2.45 | | 2.23 |
 
-[The specification](../docs/spec/tower-sbox.md) argues the first five of the six points. The sixth found a real fault. Under memcheck, the lookup that was meant to take constant time branched on each bit of a party's share of r: LLVM had compiled `select_unpredictable` between a loaded entry and zero to a jump. It now takes its masks from arithmetic. No released program had that code.
+[The specification](../docs/spec/aes.md#the-tower-s-box) argues the first five of the six points. The sixth found a real fault. Under memcheck, the lookup that was meant to take constant time branched on each bit of a party's share of r: LLVM had compiled `select_unpredictable` between a loaded entry and zero to a jump. It now takes its masks from arithmetic. No released program had that code.
 
 The first trial gave each flight its own share of the bulk. One pace for all thirty flights is simpler, and is what the figures above have.

@@ -7,9 +7,9 @@ I found no attack. Three stated bounds were wrong or out of date, and ten guards
 | Argument | Verdict |
 |---|---|
 | [Silent OT](../../docs/spec/silent-ot.md) | Sound once findings 1 and 2 are changed, in the text |
-| [The S-boxes' masks](../../docs/spec/table-sbox.md) | Sound. Finding 2 touches its hash |
-| [The folded test](../../docs/spec/folded-test.md) | Sound once findings 2 and 3 are changed, in the text |
-| [The last flights](../../docs/spec/equality.md) | Sound, but for the paragraph on dialling again (finding 4) |
+| [The S-boxes' masks](../../docs/spec/aes.md#the-table-s-box) | Sound. Finding 2 touches its hash |
+| [The folded test](../../docs/spec/aes.md#the-folded-test) | Sound once findings 2 and 3 are changed, in the text |
+| [The last flights](../../docs/spec/engine.md#the-sealed-request) | Sound, but for the paragraph on dialling again (finding 4) |
 
 The session's own tests didn't compile at that commit, so none of its cheaters ran. They must pass, with and without a fold, before any of this is the default.
 

@@ -1,6 +1,6 @@
 # Review: AES in stages, early offers, dialling again and Karatsuba's products
 
-Model-reviewed, by a model that wrote none of the code. It is no audit and no proof. I checked four of the [changes of order](../../docs/spec/equality.md) on paper and then against the code at an earlier form of a28e31e, once as a borrower that wants the keys before committing or a forged page, and once as a notary that wants the request, the page or the keys. It follows [an earlier review](engine.md).
+Model-reviewed, by a model that wrote none of the code. It is no audit and no proof. I checked four of the [changes of order](../../docs/spec/engine.md#the-sealed-request) on paper and then against the code at an earlier form of a28e31e, once as a borrower that wants the keys before committing or a forged page, and once as a notary that wants the request, the page or the keys. It follows [an earlier review](engine.md).
 
 I found no attack. All four are sound, and the findings are low.
 

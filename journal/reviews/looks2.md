@@ -8,7 +8,7 @@ Model-reviewed, by a model that wrote none of the code. It is no audit and no pr
 
 ### 1. The linear test hands a cheating notary 42 chosen bits (high)
 
-`check_notary` sends vP in the clear. [equality.md](../../docs/spec/equality.md) allows that because vP depends on P's shares only if N cheated, "and then the session ends with no request sent". In a look the request has gone, and the page is already encrypted under that key.
+`check_notary` sends vP in the clear. [engine.md](../../docs/spec/engine.md#the-sealed-request) allows that because vP depends on P's shares only if N cheated, "and then the session ends with no request sent". In a look the request has gone, and the page is already encrypted under that key.
 
 N computes honestly, and adds 2ʲ to its offer for each of 42 wires. Then vP + vN is P's shares of those wires. This is no guess: it works every time, and N can feign a crash in place of opening.
 

@@ -38,7 +38,7 @@ The client's key is in no look, so the login keeps its bound unless the page rep
 
 The spec concedes the faults, and such a session is never attested. But any borrower can do this in any session, so these are now false:
 
-- [The model's](../../docs/spec/model.md) forgery property, which bears a snapshot taken after the request's tag. The borrower faults a look, hangs up, and commits a forged page to the restored notary with no look. The log sees one commitment. argument.md claims the same below F7.
+- [The model's](../../docs/spec/testing.md#the-symbolic-model) forgery property, which bears a snapshot taken after the request's tag. The borrower faults a look, hangs up, and commits a forged page to the restored notary with no look. The log sees one commitment. argument.md claims the same below F7.
 - Claim 1's "the binding was fixed before P could read it". It reads 7 KB first, with no cheating. K4's last sentence and the table of leakage are outdated too.
 - security.md's "in TLS 1.3 to 64 bits about the server's" key. It is the whole key, in every mode.
 

@@ -4,7 +4,7 @@
 //! keys do, and the masks of 128 S-boxes are the values of polynomials over GF(2⁸). In the set-up, the
 //! parties multiply those at 128 more points, with no check. The constraints then give the products at
 //! the first 128, and the linear test checks each group's product at one random point of GF(2⁶⁴).
-//! docs/spec/folded-test.md has the argument.
+//! docs/spec/aes.md#the-folded-test has the argument.
 
 mod polynomial;
 mod products;

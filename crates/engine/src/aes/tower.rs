@@ -2,7 +2,7 @@
 //!
 //! It opens x + r, then the norm plus a nibble s, then the norm's inverse plus a nibble t. So it needs
 //! shares of r's norm, of s's monomials, and of t·r¹⁶. The borrower's shares of r, s and t are its choices in
-//! 16 transfers, and the notary's 15 bytes for those are the whole set-up. docs/spec/tower-sbox.md has the argument.
+//! 16 transfers, and the notary's 15 bytes for those are the whole set-up. docs/spec/aes.md#the-tower-s-box has the argument.
 
 mod subfield;
 #[cfg(test)]
