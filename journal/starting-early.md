@@ -1,7 +1,7 @@
 # Starting early must never end later
 
 This closes the first open finding of [the check of the promises](promises-checked.md), and replaces what [backlogs.md](backlogs.md)
-says about searches that run past a login's end. [The specification](../docs/spec/prove.md#during-a-login) has today's rules.
+says about searches that run past a login's end. [The specification](../docs/spec/prove.md) has today's rules.
 
 ## The problem
 

@@ -8,7 +8,7 @@ way on was the old backup, which lacks the proof.
 **Cause.** `cp` and `rsync` leave their files in the kernel's cache, usually for 30 s. `--adopt` checked them through that cache, and a replica synced only what it
 wrote itself. Our simulation and the earlier testers' harnesses all counted a copy as durable at once.
 
-**Fix.** `--adopt`, and each start on a folder that isn't [original](../../docs/spec/log.md#copied-folders), first sync every file and folder in it, and its parent.
+**Fix.** `--adopt`, and each start on a folder that isn't [original](../../docs/spec/log.md#one-process-for-a-seat), first sync every file and folder in it, and its parent.
 
 **A tester of the fix** stopped a start in three layouts: a parent that can't be read, a parent on squashfs, which has no sync, and two links that lead back to the folder. Such
 a parent is now passed over, and the walk ends three levels down. `a_copy_is_synced_despite_links_that_loop_and_a_file_system_that_has_no_sync` was seen to fail before that.

@@ -4,7 +4,7 @@
 //! hashes its labels A and B and their sum, and adds one row of the table to each hash whose input has colour
 //! one. Two sums of those give the halves of the output label, up to a linear function of the halves of A and B.
 //! Which function is told by two control bits, decrypted in the same way; they are random, since the function
-//! would otherwise betray the inputs' values. docs/spec/primitives.md has the assumption.
+//! would otherwise betray the inputs' values. docs/spec/primitives.md is the specification.
 
 mod formulas;
 mod tables;
