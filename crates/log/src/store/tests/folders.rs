@@ -111,7 +111,7 @@ async fn the_labels_of_a_restore_keep_their_form() {
 fn the_label_of_an_epoch_keeps_its_form() {
     let (dir, sample) = (tempfile::tempdir().unwrap(), include_str!("../../../tests/fixtures/label-v4.toml"));
     let (file, root) =
-        (dir.path().join("replica.toml"), "2b501cff5100973cb327be46a593531f6426b1d07488c42d6e00f3f8778bf269");
+        (dir.path().join("replica.toml"), "e8d7fb41e913bb0d427d2261a79eb5d7584e4dfb66a9531d2b304aa850c17530");
     fs::write(&file, sample).unwrap();
     let Label { root, id, lineage, record, .. } = Label::expect(dir.path(), root.parse().unwrap()).unwrap();
     assert!(
