@@ -79,6 +79,8 @@ pub struct Group {
 pub struct Report {
     pub(crate) regions: Vec<String>,
     pub(crate) tenants: usize,
+    /// The second in which a region was lost.
+    pub(crate) lost_at: Option<u64>,
     pub(crate) visits: Vec<Visit>,
 }
 
@@ -161,6 +163,9 @@ impl fmt::Display for Report {
         if self.visits.iter().any(|visit| visit.is_slow) {
             writeln!(f, "slow links   {}", self.of(|visit| visit.is_slow))?;
             writeln!(f, "usual links  {}", self.of(|visit| !visit.is_slow))?;
+        }
+        if let Some(at) = self.lost_at {
+            writeln!(f, "next 30 s    {}", self.of(|visit| visit.came_in(at..at + 30)))?;
         }
         writeln!(f, "all          {}", self.of(|_| true))?;
         writeln!(f, "The same proofs, oldest first, have a p99 of {:.2} s", self.p99_in_order(|_| true))

@@ -214,5 +214,11 @@ pub fn run(scenario: &Scenario) -> Result<Report> {
             }
         }
     }
-    Ok(Report { regions: regions.to_vec(), tenants: scenario.tenants.len(), visits: borrowers.visits })
+    let lost_at = scenario.lose.as_ref().map(|_| scenario.at.as_secs());
+    Ok(Report {
+        regions: regions.to_vec(),
+        lost_at,
+        tenants: scenario.tenants.len(),
+        visits: borrowers.visits,
+    })
 }

@@ -10,7 +10,7 @@ use blindnotary_wire::{ACK_STEP, HEARTBEAT};
 use super::Slot;
 use super::health::Health;
 use super::shares::Shares;
-use super::window::{Crowd, Window};
+use super::window::{Crowd, FAST, Window};
 
 /// The bytes that may have arrived and not be acknowledged yet, as when a lost packet is being sent again.
 const LATE: u64 = 3 * ACK_STEP;
@@ -25,6 +25,11 @@ const LONGEST_GAP: Duration = Duration::from_secs(8);
 const PACING: f64 = 3.0;
 /// The bytes a second, 16 Mbit/s, that a full link is taken to have at least.
 const LEAST_RATE: f64 = 2e6;
+/// Where a full link's buffer is small, some downloads stall while others run, and their borrowers leave. After more
+/// than this many such losses, none is taken to be slow by itself.
+const LOSSES: f64 = 2.0;
+/// How long such a link keeps its window, since finding it full again would cost more sessions.
+const LOSSY_FOR: Duration = Duration::from_secs(60);
 /// The time over which the link's rate is measured.
 const SAMPLE: Duration = Duration::from_secs(1);
 /// The seconds in which that rate fades by a factor of e, unless the link keeps it up.
@@ -70,8 +75,8 @@ struct Download {
 
 #[derive(Default)]
 pub(super) struct Downloads {
-    /// Whether the link's rate is stated.
-    is_stated: bool,
+    /// The link's bytes a second, by the configuration.
+    stated: Option<u64>,
     running: BTreeMap<Slot, Download>,
     /// How many each address has.
     pub origins: Shares<Origin>,
@@ -83,6 +88,9 @@ pub(super) struct Downloads {
     last_start: (Duration, u64),
     /// The most sessions that have lately waited for a thread.
     runnable: f64,
+    /// How many downloads have lately been given up, less a quarter of those that have arrived.
+    lost: f64,
+    lossy_until: Duration,
     /// The bytes a second that the link has lately delivered.
     rate: f64,
     sampled_bytes: u64,
@@ -92,16 +100,18 @@ pub(super) struct Downloads {
 }
 
 impl Downloads {
-    pub fn new(is_stated: bool) -> Self {
-        Self { is_stated, ..Self::default() }
+    pub fn new(stated: Option<u64>) -> Self {
+        Self { stated, ..Self::default() }
     }
 
     pub fn advance(&mut self, now: Duration, runnable: usize) {
         let elapsed = now - replace(&mut self.now, now);
-        self.runnable = (runnable as f64).max(self.runnable * (-elapsed.as_secs_f64() / FADE).exp());
+        let fade = (-elapsed.as_secs_f64() / FADE).exp();
+        self.runnable = (runnable as f64).max(self.runnable * fade);
+        self.lost *= fade;
         if take(&mut self.has_grown) || now >= self.observed_at + HEARTBEAT {
             let crowd = self.survey();
-            self.window.observe(now, now - replace(&mut self.observed_at, now), crowd);
+            self.window.observe(now, now - replace(&mut self.observed_at, now), crowd, self.rate);
         }
         if now < self.sampled_since + SAMPLE {
             return;
@@ -132,7 +142,7 @@ impl Downloads {
             _ if gap >= LONGEST_GAP => true,
             Some(limit) if may_pass => competing() <= limit,
             Some(limit) => competing() < limit && PACING * gap.as_secs_f64() >= self.seconds(bytes),
-            None => self.is_stated || self.may_grow(),
+            None => self.stated.is_some() || self.may_grow(),
         }
     }
 
@@ -140,7 +150,7 @@ impl Downloads {
     /// ones earn far less, because the link that slows them may be full, and takes long to drain.
     fn may_grow(&self) -> bool {
         let all = || self.running.values();
-        let earned = all().map(|it| (it.pace / FAIR_PACE).powi(2).clamp(0.125, 4.0));
+        let earned = all().map(|it| (it.pace / FAIR_PACE).powi(2).clamp(0.125, 1.5));
         let new = all().map(|it| match it.pace > 0.0 {
             true => 1.0 - (self.now - it.began).div_duration_f64(NEW_FOR).min(1.0),
             false => 1.0,
@@ -158,7 +168,7 @@ impl Downloads {
         self.sampled_bytes += new_bytes;
         self.rate = self.rate.max(self.sampled_bytes as f64 / SAMPLE.as_secs_f64());
         if !progress.transferring {
-            return self.end(slot, origin);
+            return self.end(slot, origin, false);
         }
         let download = self.running.entry(slot).or_insert_with(|| {
             self.origins.add(origin, 1);
@@ -182,18 +192,30 @@ impl Downloads {
         }
     }
 
-    pub fn end(&mut self, slot: Slot, origin: Origin) {
-        if self.running.remove(&slot).is_some() {
+    /// Ends a download, which `is_lost` if its borrower has given it up.
+    pub fn end(&mut self, slot: Slot, origin: Origin, is_lost: bool) {
+        if let Some(download) = self.running.remove(&slot) {
+            self.lost =
+                (self.lost + if is_lost && download.has_sent { 1.0 } else { -0.25 }).clamp(0.0, 2.0 * LOSSES);
             self.origins.remove(&origin, 1);
         }
     }
 
+    /// Whether many downloads are being given up, of more than the stated rate could keep fast.
+    fn is_lossy(&self) -> bool {
+        self.lost > LOSSES
+            && self.stated.is_none_or(|rate| self.running.len() as f64 * FAST / 2.0 > rate as f64)
+    }
+
     fn competing(&self) -> impl Iterator<Item = &Download> {
-        self.running.values().filter(|download| download.pace >= download.outrun_below)
+        self.running.values().filter(|it| self.is_lossy() || it.pace >= it.outrun_below)
     }
 
     /// Sets aside the downloads that another outruns, and sums up the rest.
     fn survey(&mut self) -> Crowd {
+        if self.is_lossy() {
+            self.lossy_until = self.now + LOSSY_FOR;
+        }
         let just_heard = self.running.values().filter(|it| self.now <= it.heard + HEARTBEAT * 5 / 4);
         let best_pace = just_heard.map(|it| it.kept_up).fold(0.0, f64::max);
         for download in self.running.values_mut() {
@@ -206,7 +228,16 @@ impl Downloads {
         let pace = size / paces().map(f64::recip).sum::<f64>().max(f64::MIN_POSITIVE);
         let on_link = 1.0 - self.runnable / size.max(1.0);
         // The budget fills a stated link on purpose, which can halve the pace.
-        let excused = 1.0 - if self.is_stated { on_link / 2.0 } else { on_link };
-        Crowd { size, pace, best_pace, excused, fills_window: !self.has_room(false) }
+        let excused = 1.0 - if self.stated.is_some() { on_link / 2.0 } else { on_link };
+        Crowd {
+            size,
+            total: paces().sum(),
+            pace,
+            best_pace,
+            excused,
+            is_lossy: self.is_lossy(),
+            was_lossy: self.now < self.lossy_until,
+            fills_window: !self.has_room(false),
+        }
     }
 }

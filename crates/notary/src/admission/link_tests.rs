@@ -444,3 +444,28 @@ fn borrowers_of_all_speeds_keep_a_full_link_full() {
         assert!(goodput > 0.9 * link_mbit && wait < 15.0, "{goodput} of {link_mbit}, and {wait} s");
     }
 }
+
+/// Twenty downloads stall beside a fast one, and `given_up` of them are. Returns whether a newcomer then starts at once.
+fn has_room_beside_stalls(given_up: usize) -> bool {
+    let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
+    let slots = [(); 21].map(|()| ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap());
+    for quarter in 1..=8 {
+        ledger.advance(Duration::from_millis(250 * quarter), 0);
+        for (n, &slot) in slots.iter().enumerate() {
+            let delivered = ACK_STEP * if n == 0 { 5 * quarter } else { 1 };
+            ledger.progress(
+                slot,
+                Progress { produced: delivered + 4 * ACK_STEP, delivered, transferring: true },
+            );
+        }
+        if quarter == 7 {
+            slots[1..=given_up].iter().for_each(|&slot| ledger.leave(slot));
+        }
+    }
+    ledger.admit(owner("a", 1), cost(2048), USUAL).is_ok()
+}
+
+#[test]
+fn many_downloads_that_stall_and_are_given_up_show_a_full_link_and_two_do_not() {
+    assert!(has_room_beside_stalls(2) && !has_room_beside_stalls(5));
+}

@@ -150,7 +150,7 @@ impl Admission {
             queue: Queue::default(),
             budget: Budget::new(capacity),
             seats: Seats::new(capacity),
-            downloads: Downloads::new(capacity.bandwidth.is_some()),
+            downloads: Downloads::new(capacity.bandwidth),
             hellos: 0,
             was_last_low: false,
             crowded_until: Duration::ZERO,
@@ -313,7 +313,7 @@ impl Admission {
     /// The session has done its heavy work in `spent` and now holds next to nothing.
     pub fn shrink(&mut self, slot: Slot, spent: Duration) {
         self.seats.change(slot, |seat| {
-            self.downloads.end(slot, seat.owner.origin);
+            self.downloads.end(slot, seat.owner.origin, false);
             self.budget.learn(seat.cost.traffic as u64, seat.charged, spent);
             seat.progress = None;
             seat.memory = WAITING_MEMORY;
@@ -325,7 +325,8 @@ impl Admission {
         let Some(seat) = self.seats.vacate(slot) else { return };
         self.queue.remove(seat.rank);
         if let Some(progress) = seat.progress {
-            self.downloads.end(slot, seat.owner.origin);
+            // A spare is usually dropped, whatever the link does.
+            self.downloads.end(slot, seat.owner.origin, !seat.priority.is_low);
             self.budget.refund((seat.cost.traffic as u64).saturating_sub(progress.produced));
         }
     }

@@ -345,6 +345,14 @@ fn a_small_tenant_can_prepare_ahead_at_a_full_notary() {
 }
 
 #[test]
+fn a_small_tenant_that_prepares_ahead_leaves_every_other_turn_to_those_who_wait() {
+    let mut ledger = busy();
+    ledger.ask(request(owner("first", 1), 0));
+    let admitted = ["b", "c"].map(|tenant| ledger.admit(owner(tenant, 2), cost(2048), LOW).is_ok());
+    assert_eq!(admitted, [true, false]);
+}
+
+#[test]
 fn a_flood_that_has_waited_long_crowds_out_no_small_tenant_at_its_address() {
     let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(6_250_000), ..ROOMY });
     let mut small = None;

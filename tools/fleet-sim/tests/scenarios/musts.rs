@@ -84,6 +84,15 @@ fn known_issue_the_p99_of_three_regions_at_four_fifths_of_capacity_is_too_long()
     assert!(p99 <= 2.6, "over 2.6 s: {p99}");
 }
 
+/// The session takes 1.47 s at an idle notary, as a real one does.
+#[test]
+fn requests_of_2_kb_in_three_regions_at_four_fifths_of_capacity_have_a_short_p99() {
+    let line = format!("fleet-sim --tls13 --own-time 270ms --link-mbit 1000 --stated {THREE_REGIONS}");
+    let scenario = Scenario::parse_from(line.split(' '));
+    let report = fleet_sim::run(&Scenario { rate: 0.8 * scenario.fleet_capacity(), ..scenario }).unwrap();
+    assert!(report.of(|_| true).p99 <= 2.6, "{report}");
+}
+
 #[test]
 fn nobody_fails_when_a_region_is_lost_at_three_fifths_of_capacity() {
     for (report, _) in runs(0.6, THREE_REGIONS, "--stated --lose c") {
