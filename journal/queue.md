@@ -88,3 +88,32 @@ The first table predates the last row, which costs the lost region's borrowers w
 - That the simulation checks the node. Only real processes showed that the node never started its queue's timer, and that a borrower whose place was used up got no new one.
 
 We gave up quick sessions on a full link whose rate isn't stated. They took under 5 s with the experiments, and take up to 25 s now, with their wait in line.
+
+## Today's session
+
+[link-window.md](link-window.md) won those back in simulation. These rows are simulated with `--tls13 --towers --own-time 270ms --link-mbit 1000 --stated`, which takes 1.47 s when idle, as a real session does. The plan counts 11.5 MB of its 11.86. Capacity is still an input, of about 7.2 proofs a second for each core. There are three notaries, or 18 in three regions. Each cell is the median and the worst of seeds 401 to 405, after tuning on 1 to 6.
+
+| | Must | 2 KB | 2 to 8 KB |
+|---|--:|--:|--:|
+| p99 at 80%, above an idle fleet's | 0.5 s | 0.49; **0.72** | 0.38; **0.59** |
+| p99 at 80% in three regions | 2.6 s | 2.35; 2.41 | **2.82; 2.86**, and 2.57 when idle |
+| Disorder at 110% | 1.25 | **1.27; 1.41** | **1.28; 1.37** |
+| Disorder with one notary lost | 1.25 | 1.13; 1.22 | 1.17; **1.30** |
+| Goodput at 300% | 95% | **90; 83** | **94; 86** |
+| p99 for 30 s without region a, at 50% | 6 s | **9.3; 9.3** | **9.4; 11.5** |
+| Without b | 6 s | **7.6; 7.6** | **9.3; 9.4** |
+| Without c | 6 s | **9.6; 9.7** | **11.6; 11.7** |
+| Failures without a region, at 60% | 0 | 0 | 0 |
+
+With 200 notaries and 2 to 8 KB, nobody failed in any of the five seeds. At 1,000 a second the p99 was 2.75 s. At 600, the worst p99 for the 30 s after losing a, b or c was 6.8, 9.5 or 12.1 s. Those runs predate the last three changes to the link's window.
+
+We tried these on 2 KB, with seeds 1 to 3, and kept none:
+
+| Change | Gain | Cost |
+|---|---|---|
+| A cold borrower dials one notary in each region, not two | Goodput at 300% goes from 87 to 90% | The p99 at 80% goes from 0.43 to 0.65 s above idle |
+| Hints are half as long again | 89% | None seen, but the gain is within the seeds' spread |
+| One dial, and hints twice as long, up to 90% of the borrower's patience | 94% | Disorder with a notary lost goes from 1.26 to 1.30, and at worst 1.48 |
+| `AWAY_WEIGHT` is 2; or 1 | Without a, 5.9; 6.2 s. Without b, 7.5; 7.3 s | At 2, one seed still gave 9.3 s. At 1, the next region's own borrowers wait over 3.5 s |
+
+Three first greetings for each of three borrowers already cap goodput at 92%, before anyone comes back. So that row needs a cheaper greeting, and the regions' row needs fewer round trips.

@@ -241,6 +241,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A tenth too many borrowers took the p99 from 3 s to 37](refused-wait-last.md)
 - [Two addresses could fill a tenant's share of a relay, and a dead browser kept its place](relay-share-filled.md)
 - [A fix for weak links hid a link that really was full](slowed-link-admits-all.md)
+- [Stalled downloads passed for slow borrowers](stalls-pass-for-slow-borrowers.md)
 - [At twice its capacity, a fleet made 81% of its usual proofs (open)](twice-the-capacity-loses-a-fifth.md)
 - [Sessions that waited for a login crowded out active borrowers](waiting-sessions-crowd-out-active.md)
 - [Waits beyond the limits when a small fleet is nearly full (open)](waits-near-capacity.md)

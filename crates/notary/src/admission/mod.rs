@@ -346,11 +346,14 @@ impl Admission {
         }
     }
 
-    /// A rate that is only measured may not last, so it promises less than the budgets do.
+    /// A rate that is only measured may not last, so it promises less than the budgets do. But hints count on
+    /// a whole line: a short one runs empty while those who were refused are away.
     fn is_queue_too_long(&self) -> bool {
         let bytes = self.queue.bytes();
+        let on_full_link = self.downloads.seconds(bytes);
         self.budget.backlog(bytes) > (BURST + BOUND).as_secs_f64()
-            || self.downloads.seconds(bytes) > BURST.as_secs_f64()
+            || on_full_link > BOUND.as_secs_f64()
+            || on_full_link > BURST.as_secs_f64() && !self.queue.has_places()
     }
 
     /// Admits a hello that waits, unless there is no memory for it.

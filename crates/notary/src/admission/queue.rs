@@ -96,6 +96,11 @@ impl Queue {
         self.lines.is_empty()
     }
 
+    /// Whether any who wait have been refused before.
+    pub fn has_places(&self) -> bool {
+        self.lines.iter().flat_map(|line| line.waiting.values()).any(|waiter| !waiter.is_new)
+    }
+
     /// The bytes that all who wait will be sent.
     pub fn bytes(&self) -> u64 {
         self.bytes
