@@ -125,7 +125,7 @@ inline commit() {
     :: skip /* The notary dies. */
     fi;
     if
-    :: released && receipted[offered] && guard(CHECK_BORROWER, !cheated) ->
+    :: released && receipted[offered] ->
        /* The borrower has every key by now, and the logged commitment pins none of the server's. */
        if
        :: skip
@@ -133,8 +133,13 @@ inline commit() {
        :: OFF == SAME_HANDSHAKE -> statements[offered].pinned = key(JOINT, in_point, 2)
        fi;
        if :: skip :: OFF == PROVED_IV -> statements[offered].shifts = true fi;
-       statements[offered].is_signed = true;
-       if :: statements[offered].attested = true :: skip fi
+       /* A borrower that cheated can pass that proof too. Only its final proof, which comes second, stops it. */
+       if
+       :: guard(CHECK_BORROWER, !cheated) ->
+          statements[offered].is_signed = true;
+          if :: statements[offered].attested = true :: skip fi
+       :: else
+       fi
     :: skip
     fi;
     offered++

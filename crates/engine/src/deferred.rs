@@ -12,7 +12,7 @@ use crate::local::gate_results;
 use crate::quicksilver::{MASK, PROOF, Prover, Verifier};
 use crate::supply::Seeds;
 use crate::wires::{Held, Wires, shift_keys, xor_bytes};
-use crate::{Engine, Party, Role, Secret};
+use crate::{Demand, Engine, Party, Role, Secret};
 
 /// A circuit whose inputs are fixed, and whose random committed bits are set aside.
 pub(super) struct Deferred {
@@ -32,9 +32,15 @@ enum Side {
     Notary(Seeds),
 }
 
+impl Demand {
+    /// What [`Engine::defer`] needs.
+    pub fn deferred(circuit: &Circuit) -> Self {
+        Self::local(circuit).set_aside()
+    }
+}
+
 impl Engine {
-    /// Leaves a circuit for after the release, which will open its `inputs` to the borrower. Its demand is
-    /// [`Demand::local`](crate::Demand::local).
+    /// Leaves a circuit for after the release, which will open its `inputs` to the borrower.
     ///
     /// # Panics
     /// If a circuit has been deferred already.
@@ -47,10 +53,12 @@ impl Engine {
         assert!(self.deferred.is_none(), "a session defers one circuit");
         let len = circuit.results() / 8;
         let side = match self.party.role {
-            Role::Borrower => Side::Borrower {
-                results: self.draw_own(link, len).await?,
-                mask: self.draw_own(link, MASK).await?,
-            },
+            Role::Borrower => {
+                let own = &mut self.supply.own;
+                let [results, mask] = own.shelf.take_aside(len + MASK).split(len);
+                let results = own.hold(&mut self.party.channel, link, results).await?;
+                Side::Borrower { results, mask: own.hold(&mut self.party.channel, link, mask).await? }
+            }
             Role::Notary => Side::Notary(self.supply.theirs.set_aside(len + MASK)),
         };
         let history = self.history[Role::Borrower as usize].finalize();
@@ -61,7 +69,7 @@ impl Engine {
 
 impl Deferred {
     /// For the borrower: commits every gate's result on these input values, proves them, and opens the outputs.
-    pub fn prove(self, party: &mut Party, values: &[u8]) {
+    pub async fn prove(self, party: &mut Party, link: &mut impl Link, values: &[u8]) -> Result<(), Error> {
         #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
         let mut values = Secret::new(values.to_vec());
         deviate!(Role::Borrower, Message, &mut values[..]);
@@ -72,11 +80,13 @@ impl Deferred {
         let mut masked = results.bits.clone();
         xor_bytes(&mut masked, &bits);
         party.channel.send(&masked);
+        party.channel.flush(link).await?;
 
         let prover = Prover::new(mask, challenge(party, self.history, &masked));
         let (shares, macs) =
             party.send_proof(self.circuit, [&values, &bits], [&self.inputs.macs, &results.macs], prover);
         open(party, &Wires { shares, macs, keys: Vec::new() });
+        party.channel.flush(link).await
     }
 
     /// For the notary: checks that, and returns the outputs.

@@ -86,6 +86,9 @@ impl Frozen {
             unreachable!("only the notary seals")
         };
         opening.add(&self.outputs);
+        if let Some(deferred) = &mut self.deferred {
+            drop(Secret::new(std::mem::take(&mut deferred.inputs.macs)));
+        }
         let results = self.deferred.as_ref().map_or(0, |deferred| deferred.circuit.results() / 8);
         self.party.channel.rest(extra + results + LAST_MESSAGES);
         Sealed {
@@ -153,14 +156,16 @@ pub struct Opened {
 }
 
 impl Opened {
-    /// Receives and checks the borrower's one proof, and that of a deferred circuit, whose outputs it returns.
+    /// Receives and checks the proof of a deferred circuit, and the borrower's one proof of all else. Only the second
+    /// vouches for that circuit's inputs, so its outputs are returned only if both pass.
     pub async fn check_borrower(mut self, link: &mut impl Link) -> Result<Secret<u8>, Error> {
+        let outputs = match self.deferred {
+            Some(deferred) => deferred.check(&mut self.party, link).await?,
+            None => Secret::default(),
+        };
         let proof = self.party.channel.recv_array(link).await?;
         self.party.require(self.expected.accepts(&proof), "final proof")?;
-        match self.deferred {
-            Some(deferred) => deferred.check(&mut self.party, link).await,
-            None => Ok(Secret::default()),
-        }
+        Ok(outputs)
     }
 }
 
@@ -175,9 +180,13 @@ pub struct Revealed {
 }
 
 impl Revealed {
-    /// Sends the proof that every constraint holds, and that of a deferred circuit.
+    /// Sends the proof of a deferred circuit, which is long, and computes the proof of every constraint while that travels.
     pub async fn prove(self, link: &mut impl Link) -> Result<(), Error> {
         let Self { mut party, groups, values, mut prover, deferred } = self;
+        if let Some(deferred) = deferred {
+            let inputs = &values[values.len() - deferred.inputs.len()..];
+            deferred.prove(&mut party, link, inputs).await?;
+        }
         let mut rest = &values[..];
         for group in groups {
             let take = |wires: &Wires| rest.split_off(..wires.len()).expect("every variable was opened");
@@ -185,10 +194,6 @@ impl Revealed {
             group.fold_macs(&mut prover, &values);
         }
         party.channel.send(&prover.proof());
-        if let Some(deferred) = deferred {
-            let inputs = &values[values.len() - deferred.inputs.len()..];
-            deferred.prove(&mut party, inputs);
-        }
         party.channel.flush(link).await
     }
 }

@@ -16,6 +16,8 @@ use crate::wires::{Held, Secret};
 pub struct Demand {
     borrower: usize,
     notary: usize,
+    /// The borrower's bits for a deferred circuit, which `borrower` leaves out.
+    aside: usize,
     bulk: usize,
 }
 
@@ -30,7 +32,12 @@ impl Demand {
 
     /// As many bits of each party.
     pub fn each(bits: usize) -> Self {
-        Self { borrower: bits, notary: bits, bulk: 0 }
+        Self { borrower: bits, notary: bits, ..Self::default() }
+    }
+
+    /// The same, with the borrower's bits [set aside](Shelf::take_aside).
+    pub(super) fn set_aside(self) -> Self {
+        Self { borrower: 0, aside: self.aside + self.borrower, ..self }
     }
 
     /// Bytes that the notary sends.
@@ -44,12 +51,13 @@ impl Demand {
         self.bulk + silent::trees_len(self.batches(Role::Borrower)) + self.notary / 8
     }
 
-    pub(super) fn bits(self, role: Role) -> usize {
-        if role == Role::Borrower { self.borrower } else { self.notary }
+    /// Those that are taken in turn, and those that are set aside.
+    pub(super) fn bits(self, role: Role) -> [usize; 2] {
+        if role == Role::Borrower { [self.borrower, self.aside] } else { [self.notary, 0] }
     }
 
     pub(super) fn batches(self, role: Role) -> usize {
-        self.bits(role).div_ceil(BATCH)
+        self.bits(role).iter().sum::<usize>().div_ceil(BATCH)
     }
 }
 
@@ -60,6 +68,7 @@ impl Add for Demand {
         Self {
             borrower: self.borrower + other.borrower,
             notary: self.notary + other.notary,
+            aside: self.aside + other.aside,
             bulk: self.bulk + other.bulk,
         }
     }
@@ -108,6 +117,12 @@ impl Seeds {
 }
 
 impl Lot {
+    /// The first `len` bytes, and the rest.
+    pub fn split(self, len: usize) -> [Self; 2] {
+        assert!(8 * len <= self.0.len(), "the lot has that many");
+        [Self(self.0.start..self.0.start + 8 * len), Self(self.0.start + 8 * len..self.0.end)]
+    }
+
     pub fn voucher(&self) -> Voucher {
         Voucher(self.0.clone())
     }
@@ -116,6 +131,7 @@ impl Lot {
 /// Which positions are free, and what is left of each batch.
 pub(super) struct Shelf {
     free: Range<usize>,
+    aside: Range<usize>,
     batches: Vec<Remainder>,
 }
 
@@ -143,7 +159,8 @@ fn within<'a>(tags: &'a [Gf128], first: usize, positions: &Range<usize>) -> &'a 
 
 impl Shelf {
     /// `made` has the first batches' MACs or keys, if they exist already.
-    pub fn new(bits: usize, made: Vec<Secret<Gf128>>) -> Self {
+    pub fn new([in_turn, aside]: [usize; 2], made: Vec<Secret<Gf128>>) -> Self {
+        let bits = if aside == 0 { in_turn } else { (in_turn + aside).next_multiple_of(BATCH) };
         let mut made = made.into_iter();
         let remainder = |start: usize| {
             let len = BATCH.min(bits - start);
@@ -157,7 +174,16 @@ impl Shelf {
             }
             remainder
         };
-        Self { free: 0..bits, batches: (0..bits).step_by(BATCH).map(remainder).collect() }
+        let batches = (0..bits).step_by(BATCH).map(remainder).collect();
+        let mut shelf = Self { free: 0..in_turn, aside: bits - aside..bits, batches };
+        shelf.skip(Lot(in_turn..bits - aside));
+        shelf
+    }
+
+    /// The `len` bytes that were set aside. They end the last batch, so that making them anew takes the fewest batches.
+    pub fn take_aside(&mut self, len: usize) -> Lot {
+        assert_eq!(8 * len, self.aside.len(), "the demand covers every step");
+        Lot(std::mem::take(&mut self.aside))
     }
 
     /// The next `len` bytes. Both parties take lots in the same order.
@@ -351,9 +377,9 @@ impl TheirBits {
         voucher.keys(&self.keeper)
     }
 
-    /// Takes the next `len` bytes for a reader that will outlive the supply.
+    /// Takes the `len` bytes that were set aside, for a reader that will outlive the supply.
     pub fn set_aside(&mut self, len: usize) -> Seeds {
-        let lot = self.shelf.take(len);
+        let lot = self.shelf.take_aside(len);
         let voucher = lot.voucher();
         self.shelf.skip(lot);
         Seeds { keeper: self.keeper.only(voucher.batches()), voucher }
@@ -419,11 +445,20 @@ mod tests {
     fn a_voucher_gives_its_lots_keys_across_batches() {
         let base = Prg::new(Gf128(1)).blocks(silent::base_count(3));
         let (keeper, ..) = silent::Keeper::new(&[0; 32], Gf128(2), base.into());
-        let mut theirs = TheirBits::new(Shelf::new(3 * BATCH, Vec::new()), keeper);
+        let mut theirs = TheirBits::new(Shelf::new([3 * BATCH, 0], Vec::new()), keeper);
         for len in [3, BATCH / 8 - 3, 1, BATCH / 8] {
             let lot = theirs.shelf.take(len);
             let again = theirs.redeem(lot.voucher());
             assert!(*again == *theirs.keys(lot) && again.len() == 8 * len);
+        }
+    }
+
+    #[test]
+    fn what_is_set_aside_overlaps_no_other_lot_and_spans_the_fewest_batches() {
+        for in_turn in [8, BATCH - 8, BATCH, BATCH + 8] {
+            let mut shelf = Shelf::new([in_turn, BATCH + 8], Vec::new());
+            let aside = shelf.take_aside(BATCH / 8 + 1).voucher();
+            assert!(shelf.free == (0..in_turn) && in_turn <= aside.0.start && aside.batches().len() == 2);
         }
     }
 
@@ -436,7 +471,7 @@ mod tests {
             tags.chunks(1024).for_each(each);
         };
         for (order, clears) in [([0, 1, 2, 3], false), ([3, 1, 0, 2], false), ([1, 3, 2, 0], true)] {
-            let mut shelf = Shelf::new(2 * BATCH + 800, Vec::new());
+            let mut shelf = Shelf::new([2 * BATCH + 800, 0], Vec::new());
             let lots = [shelf.take(3), shelf.take(BATCH / 8), shelf.take(97), shelf.take_last(BATCH / 8)];
             let mut lots = lots.map(Some);
             let mut read = [const { Vec::new() }; 4];

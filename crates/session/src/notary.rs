@@ -125,7 +125,7 @@ impl Started {
 }
 
 /// A session that is waiting for the server's response, and perhaps before that for the borrower's login. It holds about 40 KB for a 2 KB request in the
-/// cheapest mode, twice that under AES-256, and about 200 KB in TLS 1.3.
+/// cheapest mode, and twice that in the others.
 pub struct Waiting {
     sealed: Sealed,
     witness: Witness,

@@ -28,17 +28,21 @@ fn a_borrower_that_chooses_its_bits_after_the_challenge_cannot_open_another_outp
     let public = Hash::Sha256.public_addends(&[3; 32]).remove(0);
     let inputs = [&STATE[..], &public].concat();
     let verdict = |digest: &[u8]| {
-        let [_, verdict] = both(&mut ends(&|_, _, _| ()), demand(), async |mut engine, link| {
-            let state = engine.input(link, Role::Borrower, &STATE).await?;
-            let wires = Wires::concat(&[state.wires(), &engine.public(&public)]);
-            engine.defer(link, circuit, wires).await?;
-            let deferred = engine.deferred.take().unwrap();
-            if engine.party.role == Role::Notary {
-                return deferred.check(&mut engine.party, link).await.map(|outputs| outputs.to_vec());
-            }
-            cheat(*deferred, &mut engine.party, &inputs, digest);
-            engine.party.channel.flush(link).await.map(|()| Vec::new())
-        });
+        let [_, verdict] = both(
+            &mut ends(&|_, _, _| ()),
+            demand() + Demand::deferred(Hash::Sha256.rounds()),
+            async |mut engine, link| {
+                let state = engine.input(link, Role::Borrower, &STATE).await?;
+                let wires = Wires::concat(&[state.wires(), &engine.public(&public)]);
+                engine.defer(link, circuit, wires).await?;
+                let deferred = engine.deferred.take().unwrap();
+                if engine.party.role == Role::Notary {
+                    return deferred.check(&mut engine.party, link).await.map(|outputs| outputs.to_vec());
+                }
+                cheat(*deferred, &mut engine.party, &inputs, digest);
+                engine.party.channel.flush(link).await.map(|()| Vec::new())
+            },
+        );
         verdict.expect("the notary got every message")
     };
     let honest = circuit.compute(&inputs);
@@ -50,16 +54,20 @@ fn a_borrower_that_chooses_its_bits_after_the_challenge_cannot_open_another_outp
 /// A local proof's challenge is tested to cover the base OTs and every earlier commitment.
 #[test]
 fn the_challenge_covers_all_that_a_local_proofs_does() {
-    let challenges = both(&mut ends(&|_, _, _| ()), demand(), async |mut engine, link| {
-        let state = engine.input(link, Role::Borrower, &STATE).await?;
-        engine.defer(link, Hash::Sha256.rounds(), state.wires().clone()).await?;
-        engine.party.channel.flush(link).await?;
-        let [history, _] = engine.history.each_ref().map(blake3::Hasher::finalize);
-        Ok(match engine.party.role {
-            Role::Borrower => engine.party.hashed_challenge(history, b"results"),
-            Role::Notary => challenge(&mut engine.party, engine.deferred.unwrap().history, b"results"),
-        })
-    });
+    let challenges = both(
+        &mut ends(&|_, _, _| ()),
+        demand() + Demand::deferred(Hash::Sha256.rounds()),
+        async |mut engine, link| {
+            let state = engine.input(link, Role::Borrower, &STATE).await?;
+            engine.defer(link, Hash::Sha256.rounds(), state.wires().clone()).await?;
+            engine.party.channel.flush(link).await?;
+            let [history, _] = engine.history.each_ref().map(blake3::Hasher::finalize);
+            Ok(match engine.party.role {
+                Role::Borrower => engine.party.hashed_challenge(history, b"results"),
+                Role::Notary => challenge(&mut engine.party, engine.deferred.unwrap().history, b"results"),
+            })
+        },
+    );
     let [local, deferred] = challenges.map(|challenge| challenge.unwrap().unwrap().to_bytes());
     assert_eq!(local, deferred);
 }

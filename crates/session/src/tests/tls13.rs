@@ -96,16 +96,35 @@ fn a_borrower_that_stops_anywhere_in_its_proof_of_the_servers_key_gets_no_attest
     SCRIPT.take();
     let [sent, _] = run(&case(TLS13)).ends.map(|end| end.sent);
     let last = sent.len() - 1;
-    // After the final proof, after the commitment to the results, and a byte short.
-    for len in [2 + 32, sent[last].len() - 92, sent[last].len() - 1] {
+    assert_eq!([sent[last - 1].len(), sent[last].len()], [2 + 92, 2 + 32]);
+    // Inside the commitment to the results, after it, and a byte short. Then without the final proof, or its last byte.
+    let results = sent[last - 2].len();
+    for (cut, len) in [(last - 2, 3), (last - 2, results), (last - 1, 93), (last - 1, 94), (last, 33)] {
         let tamper = |role, number, frame: &mut Vec<u8>| {
-            if (role, number) == (Borrower, last) {
-                frame.truncate(len);
+            if role == Borrower && number >= cut {
+                frame.truncate(if number == cut { len } else { 0 });
             }
         };
         let outcome = run(&Case { tamper: &tamper, ..case(TLS13) });
-        assert!(outcome.seen.released.is_some() && matches!(outcome.notary, Some(Err(Error::Link(_)))));
+        assert!(outcome.seen.released.is_some());
+        // The notary waits for more, and so meets an emptied frame or the link's end.
+        match outcome.notary {
+            Some(Err(Error::Malformed("frame"))) => assert!(cut < last),
+            Some(Err(Error::Link(_))) => assert_eq!(cut, last),
+            _ => panic!("it took {len} bytes of frame {cut}"),
+        }
     }
+}
+
+/// The proof of the server's key comes first, and says nothing of the wires that it starts from.
+#[test]
+fn a_borrower_that_proves_the_servers_key_still_needs_its_final_proof() {
+    SCRIPT.take();
+    let last = run(&case(TLS13)).ends[0].sent.len() - 1;
+    let tamper = |role, number, frame: &mut Vec<u8>| frame[2] ^= u8::from((role, number) == (Borrower, last));
+    let outcome = run(&Case { tamper: &tamper, ..case(TLS13) });
+    assert!(outcome.seen.released.is_some());
+    assert_eq!(failed_check(&outcome.notary), Some("final proof"));
 }
 
 /// Otherwise a borrower could choose its colours after seeing the notary's inner hashes, and a notary its own
@@ -122,7 +141,8 @@ fn the_reference_request_stays_within_its_bytes_and_trips() {
     SCRIPT.take();
     let outcome = run(&Case { capacity: 2048, request_len: 2048, ..case(TLS13) });
     let [up, down] = outcome.ends.each_ref().map(|end| end.sent.iter().map(Vec::len).sum::<usize>());
-    let [proof, release] = outcome.ends.each_ref().map(|end| end.sent.last().unwrap().len());
+    let proof: usize = outcome.ends[0].sent.iter().rev().take(3).map(Vec::len).sum();
+    let release = outcome.ends[1].sent.last().unwrap().len();
     let trips = outcome.ends[1].trips;
     println!("{up} bytes up, {down} down, {trips} one-way trips, a release of {release}, a proof of {proof}");
     assert!(up + down < 11_900_000 && trips <= 36 && proof < 24_000);

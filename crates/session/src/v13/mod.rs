@@ -51,7 +51,7 @@ impl Schedule {
             + proofs(Role::Notary, HASH.digest_addends(), 1)
             + proofs(Role::Borrower, HASH.rounds(), 5)
             + proofs(Role::Borrower, HASH.digest_addends(), 3)
-            + Demand::local(&SERVER_KEY)
+            + Demand::deferred(&SERVER_KEY)
     }
 
     pub fn prepare(party: &mut Party, group: Group) -> Self {

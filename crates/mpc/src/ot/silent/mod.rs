@@ -11,7 +11,7 @@ mod shuffle;
 mod tests;
 mod tree;
 
-use blindnotary_crypto::{Ccr, Gf128, Prg, Secret, dot, lift, random};
+use blindnotary_crypto::{Ccr, Gf128, Prg, Secret, dot, lift, random, xor_into};
 use bytemuck::{cast_slice, pod_collect_to_vec};
 use zeroize::Zeroizing;
 
@@ -109,17 +109,19 @@ fn combine(tags: &[Gf128], sums: &[Gf128], seed: Gf128) -> Gf128 {
     lift(tags.first_chunk().expect("the mask comes first")) ^ dot(sums, &Prg::new(seed).blocks(sums.len()))
 }
 
-/// The party that gets keys. It can make any batch again from its base keys.
+/// The party that gets keys. It can make any batch again from its trees' first keys.
 pub struct Keeper {
     public: Public,
     delta: Zeroizing<Gf128>,
-    keys: Secret<Gf128>,
-    /// The batch whose base keys follow the mask's in `keys`.
+    /// Each group's base keys for its first level. The others only hide the corrections.
+    roots: Secret<Row>,
+    /// The batch with which `roots` start.
     first_batch: usize,
 }
 
 /// A keeper that owes its one response.
 pub struct Responder {
+    mask: Secret<Gf128>,
     sums: Secret<Gf128>,
 }
 
@@ -130,23 +132,25 @@ impl Keeper {
         let batches = (keys.len() - MASK) / (TREES * DEPTH);
         let mut trees = Vec::with_capacity(trees_len(batches));
         trees.extend(random::<SALT_LEN>());
+        let roots = Secret::new((0..batches * GROUPS).map(|group| base_rows(&keys, group)[0]).collect());
         let keeper =
-            Self { public: Public::new(base_hash, &trees), delta: delta.into(), keys, first_batch: 0 };
+            Self { public: Public::new(base_hash, &trees), delta: delta.into(), roots, first_batch: 0 };
         let mut sums = Secret::new(Vec::with_capacity(batches * TREES));
         let mut leaves = Aligned::new(LEAVES * GROUP);
         for group in 0..batches * GROUPS {
-            let corrections = keeper.grow(group, &mut leaves);
+            let mut corrections = keeper.grow(group, &mut leaves);
+            xor_into(corrections.as_flattened_mut(), base_rows(&keys, group)[1..].as_flattened());
             trees.extend_from_slice(cast_slice(&corrections));
             sums.extend(Grove(&mut leaves).weigh(&weights(&keeper.public.point(group, &corrections))));
         }
-        (keeper, Responder { sums }, trees)
+        (keeper, Responder { mask: keys[..MASK].to_vec().into(), sums }, trees)
     }
 
     /// A smaller copy, which can make only these batches.
     pub fn only(&self, batches: std::ops::Range<usize>) -> Self {
-        let [start, end] = [batches.start, batches.end].map(|batch| base_count(batch - self.first_batch));
-        let keys = [&self.keys[..MASK], &self.keys[start..end]].concat().into();
-        Self { public: Public(self.public.0), delta: self.delta.clone(), keys, first_batch: batches.start }
+        let [start, end] = [batches.start, batches.end].map(|batch| (batch - self.first_batch) * GROUPS);
+        let roots = self.roots[start..end].to_vec().into();
+        Self { public: Public(self.public.0), delta: self.delta.clone(), roots, first_batch: batches.start }
     }
 
     /// Passes on at least the first `count` keys of one batch, in runs of whole bytes.
@@ -157,17 +161,14 @@ impl Keeper {
     /// Answers [`Holder::challenge`].
     pub fn respond(&self, responder: Responder, challenge: &[u8; CHALLENGE_LEN]) -> [u8; RESPONSE_LEN] {
         let [seed, punctures]: [Gf128; 2] = bytemuck::pod_read_unaligned(challenge);
-        self.public.response(combine(&self.keys, &responder.sums, seed) ^ (punctures * *self.delta)).into()
+        self.public
+            .response(combine(&responder.mask, &responder.sums, seed) ^ (punctures * *self.delta))
+            .into()
     }
 
     fn grow(&self, group: usize, leaves: &mut [Gf128]) -> Corrections {
         let (hash, offsets) = self.public.planting(group);
-        Grove(leaves).grow(
-            &hash,
-            &offsets,
-            base_rows(&self.keys, group - self.first_batch * GROUPS),
-            *self.delta,
-        )
+        Grove(leaves).grow(&hash, &offsets, &self.roots[group - self.first_batch * GROUPS], *self.delta)
     }
 }
 

@@ -24,15 +24,11 @@ impl Grove<'_> {
         self.0.as_chunks_mut().0
     }
 
-    /// Grows the keeper's trees from its base keys, a row for each level.
-    pub fn grow(&mut self, hash: &Ccr, offsets: &Row, keys: &[Row], delta: Gf128) -> Corrections {
-        self.plant(offsets, &keys[0]);
+    /// Grows the keeper's trees from its first base keys. Returns the corrections, less the other base keys.
+    pub fn grow(&mut self, hash: &Ccr, offsets: &Row, keys: &Row, delta: Gf128) -> Corrections {
+        self.plant(offsets, keys);
         xor_into(&mut self.rows()[0], &[delta; GROUP]);
-        std::array::from_fn(|i| {
-            let mut correction = self.branch(hash, i + 1);
-            xor_into(&mut correction, &keys[i + 1]);
-            correction
-        })
+        std::array::from_fn(|i| self.branch(hash, i + 1))
     }
 
     /// Grows the holder's trees from its base MACs. No address depends on a puncture.
