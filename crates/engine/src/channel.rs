@@ -78,11 +78,6 @@ impl Channel {
         }
     }
 
-    /// The size to which flights are topped up.
-    pub(super) fn pace(&self) -> usize {
-        self.pace
-    }
-
     /// The bytes of posted parcels that have yet to be sent.
     pub(super) fn unsent(&self) -> usize {
         self.unsent.iter().map(|parcel| parcel.bytes.len() - parcel.from).sum()

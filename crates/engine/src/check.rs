@@ -14,6 +14,7 @@ use blindnotary_mpc::{Error, Link};
 use super::packing::{low_bits, pack, unpack};
 use super::quicksilver::{MASK, Prover, Verifier, truncate};
 use super::release::{Frozen, Kept};
+use super::transfer::Transfer;
 use super::wires::{Secret, View, Wires, viewed_len};
 use super::{Demand, Engine, Party};
 use crate::channel::{Incoming, Outgoing};
@@ -21,6 +22,8 @@ use crate::role::Role;
 
 /// Bits compared. At most two values of Δ give each result, so a cheater passes with chance 2⁻⁴¹.
 const WIDTH: usize = 42;
+/// Names the hash of the test's transfers.
+const PURPOSE: &str = "linear test";
 
 /// Constraints a·b = c on shared wires. Their shape depends on public values only.
 pub(super) trait Constraints: Send + Sync {
@@ -82,6 +85,7 @@ pub(super) type Groups = Vec<Box<dyn Constraints>>;
 #[derive(Default)]
 pub(super) struct List {
     unchallenged: Vec<Entry>,
+    unfolded: Option<Challenged>,
     /// The state of each party's check, from the first challenge on.
     checks: Option<Box<(Side, Kept)>>,
 }
@@ -89,6 +93,13 @@ pub(super) struct List {
 struct Entry {
     group: Box<dyn Constraints>,
     shortcut: Option<Box<dyn Shortcut>>,
+}
+
+/// Groups that have their seed. Their arithmetic can wait until this party's next flight has left.
+struct Challenged {
+    seed: Gf128,
+    messages: Vec<u8>,
+    entries: Vec<(Entry, Transfer)>,
 }
 
 /// Each party has the sum of its pads. With each parcel, the borrower has the bits that choose from it.
@@ -123,6 +134,14 @@ impl Engine {
     /// Starts checking the constraints added since the last call, so that the notary's transfers
     /// travel while the session goes on. Their wires are committed, so their errors are fixed.
     pub async fn challenge(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        self.challenge_lazily(link).await?;
+        self.fold_challenged();
+        Ok(())
+    }
+
+    /// The messages of [`challenge`](Self::challenge), without its arithmetic.
+    pub(super) async fn challenge_lazily(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        self.fold_challenged();
         let seed = self.send_seed();
         let seed = self.recv_seed(link, seed).await?;
         let channel = &mut self.party.channel;
@@ -137,19 +156,30 @@ impl Engine {
             channel.recv(link, len).await?
         };
         self.start_checks(link).await?;
+        let entries = self.list.unchallenged.drain(..).map(|entry| (entry, self.party.transfer(PURPOSE)));
+        self.list.unfolded = Some(Challenged { seed, messages, entries: entries.collect() });
+        Ok(())
+    }
+
+    /// Does the arithmetic of the last challenge, unless that has been done.
+    pub(super) fn fold_challenged(&mut self) {
+        let Some(Challenged { seed, messages, entries }) = self.list.unfolded.take() else { return };
         let (side, kept) = &mut **self.list.checks.as_mut().expect("the checks have started");
         side.reseed(seed);
         let mut messages = &messages[..];
-        for Entry { group, shortcut } in self.list.unchallenged.drain(..) {
+        for (Entry { group, shortcut }, transfer) in entries {
             if let Some(mut shortcut) = shortcut {
                 let message = messages.split_off(..shortcut.message_len()).expect("each has its message");
-                side.fold(&mut self.party, &mut *shortcut.tested(&group.variables(), seed, message));
+                side.fold(
+                    &mut self.party,
+                    transfer,
+                    &mut *shortcut.tested(&group.variables(), seed, message),
+                );
             } else {
-                side.fold(&mut self.party, &mut &*group);
+                side.fold(&mut self.party, transfer, &mut &*group);
             }
             kept.add(group);
         }
-        Ok(())
     }
 
     /// For the borrower: draws a seed and queues it. Every wire that it will test must be committed.
@@ -187,9 +217,11 @@ impl Engine {
 
     /// Tests a part of a group before the whole is on the list, and leaves its bulk to the channel's pace.
     pub(super) fn test_part(&mut self, seed: Gf128, part: &mut impl Tested) {
+        self.fold_challenged();
+        let transfer = self.party.transfer(PURPOSE);
         let (side, _) = &mut **self.list.checks.as_mut().expect("the checks have started");
         side.reseed(seed);
-        side.fold(&mut self.party, part);
+        side.fold(&mut self.party, transfer, part);
     }
 
     /// Draws both proofs' masks, unless that has been done. No commitment may be under way.
@@ -222,6 +254,7 @@ impl Engine {
         message: &mut [u8],
     ) -> Result<Frozen, Error> {
         assert!(self.list.unchallenged.is_empty(), "every constraint must be challenged");
+        self.fold_challenged();
         let hasher = self.party.hasher("equality");
         let (side, kept) = *self.list.checks.expect("the list has been challenged");
         let mut party = self.party;
@@ -274,8 +307,7 @@ impl Side {
         }
     }
 
-    fn fold(&mut self, party: &mut Party, group: &mut dyn Tested) {
-        let mut transfer = party.transfer("linear test");
+    fn fold(&mut self, party: &mut Party, mut transfer: Transfer, group: &mut dyn Tested) {
         match self {
             Self::Notary { prover, pads, parcels } => {
                 let mut weights = group.weigh(prover);

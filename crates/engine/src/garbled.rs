@@ -105,8 +105,21 @@ impl Engine {
     ) -> Result<(Wires, Owned), Error> {
         let role = self.party.role;
         let circuit = garbled.circuit;
-        let shares = self.gate_shares(link, garbled, &inputs).await?;
-        let held = self.announce(link, &shares).await?;
+        let len = circuit.results() / 8;
+        // Each party does what it can while the other has the turn: the borrower now, and the notary below.
+        let mut keys = None;
+        let held = if role == Role::Borrower {
+            keys = Some(self.while_waiting(link, len).await?);
+            let random = self.draw_own(link, len).await?;
+            let shares = self.gate_shares(link, garbled, &inputs).await?;
+            let held = self.announce_with(random, &shares);
+            self.party.channel.flush(link).await?;
+            held
+        } else {
+            let shares = self.gate_shares(link, garbled, &inputs).await?;
+            self.party.channel.flush(link).await?;
+            self.announce(link, &shares).await?
+        };
         let macs = run_tags(circuit, [&inputs.macs, &held.macs], Gf128::ZERO, |_, _, _| ());
         let (shares, _) = run_bits(circuit, [&inputs.shares, &held.bits], role == Role::Notary);
         let mut outputs = Wires { shares, keys: vec![Gf128::ZERO; macs.len()], macs };
@@ -114,7 +127,11 @@ impl Engine {
             self.open(link, Role::Borrower, outputs.slice(for_borrower.clone())).await?;
         }
 
-        let keys = self.hear(link, held.bits.len()).await?;
+        let keys = match keys {
+            Some(keys) => keys,
+            None => self.while_waiting(link, len).await?,
+        };
+        let keys = self.hear_with(link, keys).await?;
         let results = self.join(held, keys);
         outputs.keys = run_tags(circuit, [&inputs.keys, &results.keys], *self.party.delta, |_, _, _| ());
         let opened = outputs.slice(for_borrower);
@@ -123,8 +140,15 @@ impl Engine {
             Role::Notary => Owned { owner: Role::Borrower, wires: opened, value: Secret::default() },
         };
         self.list.push(SharedCircuit { circuit, inputs, results });
-        self.challenge(link).await?;
+        self.challenge_lazily(link).await?;
         Ok((outputs, opened))
+    }
+
+    /// Ends this party's flight. Behind it, folds the last circuit and draws `len` bytes of the other party's keys.
+    async fn while_waiting(&mut self, link: &mut impl Link, len: usize) -> Result<Secret<Gf128>, Error> {
+        self.party.channel.end_flight(link).await?;
+        self.fold_challenged();
+        Ok(self.supply.theirs.draw(len))
     }
 
     /// Transfers each input's label, chosen by the borrower's committed share, and evaluates.

@@ -129,27 +129,47 @@ impl Engine {
 
     /// Commits chosen bits, by sending their XOR with random committed ones.
     async fn announce(&mut self, link: &mut impl Link, bits: &[u8]) -> Result<Held, Error> {
-        let (held, masked) = self.mask(link, bits).await?;
+        let random = self.draw_own(link, bits.len()).await?;
+        Ok(self.announce_with(random, bits))
+    }
+
+    /// Like [`announce`](Self::announce), with `random` bits that were drawn ahead.
+    fn announce_with(&mut self, random: Held, bits: &[u8]) -> Held {
+        let (held, masked) = self.mask_with(random, bits);
         self.history[self.party.role as usize].update(&masked);
         self.party.channel.send(&masked);
-        Ok(held)
+        held
     }
 
     /// Like [`announce`](Self::announce), for the caller to send as bulk. That may arrive late, so the history leaves
     /// it out, and these bits must be no input of a local circuit.
     async fn mask(&mut self, link: &mut impl Link, bits: &[u8]) -> Result<(Held, Vec<u8>), Error> {
-        let mut held = self.draw_own(link, bits.len()).await?;
+        let random = self.draw_own(link, bits.len()).await?;
+        Ok(self.mask_with(random, bits))
+    }
+
+    fn mask_with(&self, mut held: Held, bits: &[u8]) -> (Held, Vec<u8>) {
+        assert_eq!(held.bits.len(), bits.len(), "each bit has its mask");
         let mut masked = std::mem::replace(&mut held.bits, bits.to_vec());
         deviate!(self.party.role, Commitment, &mut held.bits);
         xor_bytes(&mut masked, &held.bits);
-        Ok((held, masked))
+        (held, masked)
     }
 
     /// The keys of the bits that the other party [announces](Self::announce).
     async fn hear(&mut self, link: &mut impl Link, len: usize) -> Result<Secret<Gf128>, Error> {
         self.answer(link).await?;
-        let mut keys = self.supply.theirs.draw(len);
-        let masked = self.party.channel.recv(link, len).await?;
+        let keys = self.supply.theirs.draw(len);
+        self.hear_with(link, keys).await
+    }
+
+    /// Like [`hear`](Self::hear), with `keys` that were drawn ahead.
+    async fn hear_with(
+        &mut self,
+        link: &mut impl Link,
+        mut keys: Secret<Gf128>,
+    ) -> Result<Secret<Gf128>, Error> {
+        let masked = self.party.channel.recv(link, keys.len() / 8).await?;
         shift_keys(&mut keys, &masked, *self.party.delta);
         self.history[self.party.role.other() as usize].update(&masked);
         Ok(keys)

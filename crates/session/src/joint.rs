@@ -2,7 +2,7 @@
 
 use std::mem::replace;
 
-use blindnotary_engine::{Channel, Connecting, Demand, Engine, Frozen, Owned, Role, Secret, Start};
+use blindnotary_engine::{Channel, Connecting, Demand, Engine, Frozen, Owned, Role, SboxKind, Secret, Start};
 use blindnotary_mpc::{Error, Link};
 use blindnotary_statement::{Facts, Statement, Timed, fingerprint_block};
 use blindnotary_tls::v13::HandshakeSecrets;
@@ -30,9 +30,11 @@ pub(crate) fn demand(plan: Plan) -> Demand {
 /// has bulk to send. Those spread the bulk evenly over the round trips up to the first round of AES.
 pub(crate) fn channel(role: Role, plan: Plan) -> Channel {
     let bytes = plan.cost().traffic;
+    // The rounds of AES carry what is left, and towers have more flights for that.
+    let flights = if plan.sbox() == SboxKind::Table { 13 } else { 15 };
     match role {
         Role::Borrower => Channel::new(bytes * 3 / 2, 4096 + 3 * plan.request_capacity()),
-        Role::Notary => Channel::new(bytes / 6, bytes / 12),
+        Role::Notary => Channel::new(bytes / 6, bytes / flights),
     }
 }
 

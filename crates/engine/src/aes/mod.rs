@@ -37,6 +37,11 @@ pub struct Cipher {
 }
 
 impl Cipher {
+    /// Builds the table S-box's constants now, which the first round would otherwise do.
+    pub fn build_tables() {
+        std::sync::LazyLock::force(&table::TABLES);
+    }
+
     /// What encrypting these streams needs.
     pub fn demand(kind: SboxKind, size: KeySize, streams: &[Stream]) -> Demand {
         let wiring = Wiring::new(size, streams);
@@ -86,6 +91,8 @@ impl Cipher {
         keys: &Wires,
         streams: &[Stream],
     ) -> Result<Wires, Error> {
+        // The rounds spread what bulk is left over their own flights.
+        engine.party.channel.set_pace(0);
         self.complete(engine, link).await?;
         let blocks = |streams: &[Stream]| streams.iter().map(|stream| stream.counters.len()).sum::<usize>();
         let Some(fold) = self.fold.take().filter(|_| FOLD_SAVES * blocks(streams) > blocks(&self.capacity))

@@ -14,9 +14,9 @@ use super::fold::Fold;
 use super::linear::mix_column;
 use super::masks::{Masks, Sboxes};
 use super::wiring::{Bytes, KEYS, KeySize, ROUND_KEYS, Sbox, Use, Wiring};
-use crate::Engine;
 use crate::role::Role;
 use crate::wires::{Held, Secret, Wires, shift_keys, xor_bytes};
+use crate::{Demand, Engine};
 
 /// An encryption under way.
 pub(super) struct Rounds {
@@ -71,10 +71,8 @@ impl Rounds {
         let mut seed = None;
         let is_table = matches!(sboxes, Sboxes::Table(_));
         let channel = &mut engine.party.channel;
-        let pace = channel.pace();
-        if !is_table {
-            channel.set_pace(self.tower_pace(channel.unsent(), fold.is_none() && role == Role::Notary));
-        }
+        let for_round = self.bulk_for_round(channel.unsent(), fold.is_none() && role == Role::Notary);
+        channel.set_pace(for_round.div_ceil(if is_table { 1 } else { tower::FLIGHTS }));
         for round in 0..self.size.rounds() {
             let mut offsets = self.offsets(role, round);
             engine.party.channel.send(&offsets);
@@ -98,7 +96,6 @@ impl Rounds {
             self.advance(role, round);
         }
         drop(sboxes);
-        engine.party.channel.set_pace(pace);
 
         let key = engine.announce(link, &self.first_columns(self.size.rounds())).await?;
         let outputs = engine.announce(link, &self.shares[2]).await?;
@@ -126,6 +123,18 @@ impl Rounds {
             engine.list.push_with(self.blocks, stages.rest(wiring));
         }
         Ok(outputs)
+    }
+
+    /// An even share of the `unsent` bulk, and of the stages' tests if they are this party's to send. A round's
+    /// messages wait behind any bulk that went before them.
+    fn bulk_for_round(&self, unsent: usize, sends_stages: bool) -> usize {
+        let rounds = &self.blocks.wiring.rounds;
+        let stages = rounds
+            .iter()
+            .filter(|_| sends_stages)
+            .map(|round| Demand::tested(8 * round.sboxes.len()).download());
+        let evenly = (unsent + stages.clone().sum::<usize>()) / rounds.len();
+        stages.fold(evenly, usize::max)
     }
 
     /// This party's shares of a round's S-boxes' inputs, under their masks.
@@ -201,6 +210,7 @@ impl Rounds {
     /// Sends this party's flight. Behind it, completes the wires of the inputs that both parties have announced.
     async fn join_inputs(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
         engine.party.channel.flush(link).await?;
+        engine.fold_challenged();
         let inputs = &mut self.blocks.wires[0];
         if inputs.is_empty() {
             let len = self.shares[0].len();

@@ -35,7 +35,7 @@ const STRINGS_LEN: usize = 15 * 2 * 15;
 const DIFFERENCES_LEN: usize = 2 * PRODUCTS.len();
 
 /// For each offset and output bit, that bit of S(r + offset) as a sum of r's monomials.
-static TABLES: LazyLock<Vec<[Vector; 8]>> = LazyLock::new(|| {
+pub(super) static TABLES: LazyLock<Vec<[Vector; 8]>> = LazyLock::new(|| {
     let table = |offset: usize| {
         let mut terms: [u8; 256] = from_fn(|r| SBOX[r ^ offset]);
         for bit in 0..8 {
@@ -86,34 +86,38 @@ impl Table {
         let mut strings = Vec::with_capacity(count / GROUP * STRINGS_LEN);
         let mut nibbles = Secret::new(Vec::with_capacity(count));
         let mut vectors = Secret::new(Vec::with_capacity(count));
-        let mut unpacked = Vec::with_capacity(GROUP * 2 * 15);
+        let mut unpacked = [[[0_u16; 15]; 2]; GROUP];
         on_bits.offer_runs(borrowers, *party.delta, |first, [zeros, ones]| {
-            for (sbox, (zeros, ones)) in
-                (first / 8..).zip(zeros.as_chunks::<8>().0.iter().zip(ones.as_chunks::<8>().0))
-            {
-                let mut sent = [0; 8];
-                let mut own = [monomials(own_bits[sbox]), monomials(own_bits[sbox] >> 4)];
-                for (i, sent) in sent.iter_mut().enumerate() {
-                    let zero = shift_pad(zeros[i], i % 4);
-                    *sent = squeeze(own[i / 4] ^ zero ^ shift_pad(ones[i], i % 4), i % 4);
-                    own[i / 4] ^= zero << (1 << (i % 4));
-                }
-                pack::<7>(sent, &mut shifts);
+            widened(
+                #[inline(always)]
+                || {
+                    for (sbox, (zeros, ones)) in
+                        (first / 8..).zip(zeros.as_chunks::<8>().0.iter().zip(ones.as_chunks::<8>().0))
+                    {
+                        let mut sent = [0; 8];
+                        let mut own = [monomials(own_bits[sbox]), monomials(own_bits[sbox] >> 4)];
+                        for (i, sent) in sent.iter_mut().enumerate() {
+                            let zero = shift_pad(zeros[i], i % 4);
+                            *sent = squeeze(own[i / 4] ^ zero ^ shift_pad(ones[i], i % 4), i % 4);
+                            own[i / 4] ^= zero << (1 << (i % 4));
+                        }
+                        pack::<7>(sent, &mut shifts);
 
-                let zeros = string_pads(zeros, &random[0].as_chunks().0[sbox]);
-                let ones = string_pads(ones, &random[1].as_chunks().0[sbox]);
-                for half in 0..2 {
-                    let string =
-                        |monomial: usize| (own[1 - half] ^ zeros[half][monomial] ^ ones[half][monomial]) >> 1;
-                    unpacked.extend((1..16).map(|monomial| u64::from(string(monomial))));
-                }
-                if sbox % GROUP == GROUP - 1 {
-                    unpacked.as_chunks().0.iter().for_each(|&values| pack::<15>(values, &mut strings));
-                    unpacked.clear();
-                }
-                vectors.push(add(combine(zeros), product(own)));
-                nibbles.push(own);
-            }
+                        let zeros = string_pads(zeros, &random[0].as_chunks().0[sbox]);
+                        let ones = string_pads(ones, &random[1].as_chunks().0[sbox]);
+                        for (half, strings) in unpacked[sbox % GROUP].iter_mut().enumerate() {
+                            for (monomial, string) in (1..).zip(strings) {
+                                *string = (own[1 - half] ^ zeros[half][monomial] ^ ones[half][monomial]) >> 1;
+                            }
+                        }
+                        if sbox % GROUP == GROUP - 1 {
+                            pack_strings(bytemuck::cast(unpacked), &mut strings);
+                        }
+                        vectors.push(add(combine(zeros), product(own)));
+                        nibbles.push(own);
+                    }
+                },
+            )
         });
         deviate!(Role::Notary, Offer, &mut shifts);
         deviate!(Role::Notary, Offer, &mut strings);
@@ -233,6 +237,20 @@ fn transfers(party: &mut Party) -> [Transfer; 2] {
 #[inline(always)]
 fn shift_pad(pad: Gf128, bit: usize) -> Monomials {
     (pad.0 >> 16) as u16 & WITHOUT[bit] & !1
+}
+
+/// Does to a group's strings what [`pack`] would, four to a word.
+#[inline(always)]
+fn pack_strings(mut words: [u64; 60], packed: &mut Vec<u8>) {
+    for word in &mut words {
+        let pairs = *word & 0x0000_7fff_0000_7fff | (*word & 0x7fff_0000_7fff_0000) >> 1;
+        *word = pairs & 0x3fff_ffff | pairs >> 32 << 30;
+    }
+    let mut bytes = [0; STRINGS_LEN + 1];
+    for (i, &[low, high]) in words.as_chunks().0.iter().enumerate() {
+        bytes[15 * i..][..16].copy_from_slice(&(u128::from(low) | u128::from(high) << 60).to_le_bytes());
+    }
+    packed.extend_from_slice(&bytes[..STRINGS_LEN]);
 }
 
 /// The bits that [`PRODUCTS`] names.

@@ -3,26 +3,14 @@
 use blindnotary_mpc::{Error, Link};
 
 use super::{Rounds, Stages, constants};
+use crate::Engine;
 use crate::aes::tower::Tower;
 use crate::wires::xor_bytes;
-use crate::{Demand, Engine};
 
 /// The flights of one round.
-const FLIGHTS: usize = 3;
+pub(super) const FLIGHTS: usize = 3;
 
 impl Rounds {
-    /// The size of flight that spreads the `unsent` bulk evenly over the rounds, and the stages' tests if they are
-    /// this party's to send. A round's messages wait behind any bulk that went before them.
-    pub(super) fn tower_pace(&self, unsent: usize, sends_stages: bool) -> usize {
-        let rounds = &self.blocks.wiring.rounds;
-        let stages = rounds
-            .iter()
-            .filter(|_| sends_stages)
-            .map(|round| Demand::tested(8 * round.sboxes.len()).download());
-        let evenly = (unsent + stages.clone().sum::<usize>()) / rounds.len();
-        stages.fold(evenly, usize::max).div_ceil(FLIGHTS)
-    }
-
     /// From a round's public offsets to this party's shares of its S-boxes' outputs.
     ///
     /// Both parties have committed this round's inputs and key by now, and so every wire of the round before. If
