@@ -77,7 +77,8 @@ impl Party {
         Opening { mut hasher, .. }: Opening,
         parts: &[&Wires],
     ) -> Result<Secret<u8>, Error> {
-        const CHUNK: usize = 128;
+        // The hash is slow at both ends of each part that it is given.
+        const CHUNK: usize = 1024;
         deviate!(self.role, Reading, &mut []);
         let mut values = Secret::new(self.channel.recv(link, total_len(parts)).await?);
         let claimed = blake3::Hash::from(self.channel.recv_array::<32>(link).await?);

@@ -137,12 +137,14 @@ impl Wiring {
     fn first_round(&mut self, streams: &[Stream]) -> Vec<State> {
         let mut states = Vec::new();
         for stream in streams {
-            let mut known = HashMap::new();
+            let mut known = vec![[None; 256]; 16];
+            let mut block = [0; 16];
+            block[..12].copy_from_slice(&stream.prefix);
             for counter in stream.counters.clone() {
-                let block = [&stream.prefix[..], &counter.to_be_bytes()].concat();
+                block[12..].copy_from_slice(&counter.to_be_bytes());
                 let sboxes = std::array::from_fn(|i| {
                     let sbox = Sbox(Byte::RoundKey(16 * stream.key + i), block[i]);
-                    *known.entry((i, block[i])).or_insert_with(|| self.add(sbox))
+                    *known[i][usize::from(block[i])].get_or_insert_with(|| self.add(sbox))
                 });
                 states.push((stream.key, sboxes));
             }

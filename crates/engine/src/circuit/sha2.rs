@@ -138,6 +138,12 @@ impl Hash {
 /// The XOR of `x` moved right by three amounts. The first two rotate, and the last does if `rotates`.
 fn sigma(builder: &mut Builder, x: &[Value], amounts: [usize; 3], rotates: bool) -> Word {
     let width = 32 * x.len();
+    // A public message's whole schedule comes this way, in every session.
+    if let Some(known) = number(x) {
+        let moved = |by: usize, rotates| known >> by | if rotates { known << (width - by) } else { 0 };
+        let [a, b, c] = amounts;
+        return constant(moved(a, true) ^ moved(b, true) ^ moved(c, rotates), x.len());
+    }
     let mut result = vec![Value::Constant(0); x.len()];
     for (by, rotates) in amounts.into_iter().zip([true, true, rotates]) {
         for (to, limb) in result.iter_mut().rev().enumerate() {
@@ -156,6 +162,16 @@ fn sigma(builder: &mut Builder, x: &[Value], amounts: [usize; 3], rotates: bool)
     result
 }
 
+/// A word's value, if that is known.
+fn number(word: &[Value]) -> Option<u64> {
+    word.iter().try_fold(0, |number, limb| Some(number << 32 | u64::from(limb.constant()?)))
+}
+
+/// The word with a number's lowest limbs.
+fn constant(number: u64, limbs: usize) -> Word {
+    (0..limbs).rev().map(|i| Value::Constant((number >> (32 * i)) as u32)).collect()
+}
+
 /// The wrapping sum. All the constants together cost one addition. Terms are added in order, so the
 /// one that is ready last should come last.
 pub(super) fn sum(builder: &mut Builder, terms: &[Word]) -> Word {
@@ -163,12 +179,12 @@ pub(super) fn sum(builder: &mut Builder, terms: &[Word]) -> Word {
     let mut total = 0_u64;
     let mut rest = Vec::new();
     for term in terms {
-        match term.iter().try_fold(0, |number, limb| Some(number << 32 | u64::from(limb.constant()?))) {
+        match number(term) {
             Some(number) => total = total.wrapping_add(number),
             None => rest.push(term.clone()),
         }
     }
-    let constant: Word = (0..limbs).rev().map(|i| Value::Constant((total >> (32 * i)) as u32)).collect();
+    let constant = constant(total, limbs);
     if rest.is_empty() || constant.iter().any(|limb| limb.constant() != Some(0)) {
         rest.insert(0, constant);
     }
