@@ -89,7 +89,13 @@ impl<'a, P: Platform> Job<'a, P> {
             Self::PlanForCertain => Event::Planned(
                 goal.terms(context, survey()).await.and_then(|terms| goal.plan(context, terms)),
             ),
-            Self::Propose(plan) => return Done::Proposed(Proposal::new(plan).into()),
+            Self::Propose(plan) => {
+                // That builds the plan's circuits, which would otherwise keep an admitted session waiting.
+                if !P::WORKS_AHEAD {
+                    context.platform.compute(move || plan.cost()).await;
+                }
+                return Done::Proposed(Proposal::new(plan).into());
+            }
             Self::Dial { link, address, is_listed } => match fleet.dial(context, &address, is_listed).await {
                 Ok((notary, reply)) => return Done::Greeted(link, notary.into(), reply),
                 Err(DialError { error, worth_retrying }) => Event::DialFailed { link, error, worth_retrying },

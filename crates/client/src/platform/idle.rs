@@ -23,9 +23,17 @@ pub struct IdleWork {
 }
 
 impl IdleWork {
-    /// Waits for `proof`, and on a platform that [works ahead](Platform::WORKS_AHEAD) does that meanwhile.
+    /// Waits for `proof`. Meanwhile it builds what a process needs once, and [works ahead](Platform::WORKS_AHEAD) on a
+    /// platform that does.
     pub async fn along<P: Platform, T>(&self, platform: &P, proof: impl Future<Output = T> + Unpin) -> T {
         let work = async {
+            if !P::WORKS_AHEAD {
+                let build = || {
+                    WARM_UPS.into_iter().for_each(|build| build());
+                    HeadStart::start_threads();
+                };
+                platform.compute(build).await;
+            }
             let mut is_wanted = P::WORKS_AHEAD;
             while is_wanted {
                 let (restart, restarted) = oneshot::channel();
