@@ -1,6 +1,6 @@
 //! Finding secrets in a text, however a server has escaped, encoded or spaced them.
 
-use std::{borrow::Cow, collections::BTreeSet};
+use std::{borrow::Cow, collections::BTreeSet, sync::OnceLock};
 
 use aho_corasick::{AhoCorasick, AhoCorasickKind, Match};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
@@ -18,6 +18,8 @@ const LEAST_ENCODED: usize = 6;
 const LEAST_WORD: usize = 4;
 /// How often a text may have been escaped, and still be searched.
 const LAYERS: u8 = 2;
+/// The bytes of each needle that are looked for first.
+const START: usize = 16;
 
 type Secret = Zeroizing<Vec<u8>>;
 
@@ -31,8 +33,11 @@ pub(crate) struct Search {
 }
 
 struct Needles {
-    searcher: AhoCorasick,
-    owners: Vec<usize>,
+    /// Each with its owner.
+    needles: Vec<(usize, Secret)>,
+    /// For their first bytes. Most texts have none, and the searcher for the whole needles is slow to build.
+    starts: AhoCorasick,
+    wholes: OnceLock<Result<AhoCorasick>>,
 }
 
 impl Search {
@@ -57,7 +62,7 @@ impl Search {
                 }
             }
         }
-        Ok(Self { anywhere: Needles::new(&anywhere)?, words: Needles::new(&words)?, wholes })
+        Ok(Self { anywhere: Needles::new(anywhere)?, words: Needles::new(words)?, wholes })
     }
 
     /// Each secret that `text` has.
@@ -90,23 +95,31 @@ impl Search {
 }
 
 impl Needles {
-    fn new(needles: &[(usize, Secret)]) -> Result<Self> {
-        // A DFA for a few kilobytes of cookies takes longer to build than the whole proof.
-        let searcher = AhoCorasick::builder()
-            .kind(Some(AhoCorasickKind::NoncontiguousNFA))
-            .ascii_case_insensitive(true)
-            .build(needles.iter().map(|(_, needle)| needle.as_slice()))
-            .map_err(|_| Kind::TooLarge.error("the session has too many credentials to look for"))?;
-        Ok(Self { searcher, owners: needles.iter().map(|(owner, _)| *owner).collect() })
+    fn new(needles: Vec<(usize, Secret)>) -> Result<Self> {
+        Ok(Self { starts: searcher(&needles, START)?, needles, wholes: OnceLock::new() })
     }
 
     fn find(&self, text: &[u8], counts: impl Fn(&Match) -> bool, found: &mut BTreeSet<usize>) {
-        if !self.owners.is_empty() {
-            found.extend(
-                self.searcher.find_overlapping_iter(text).filter(counts).map(|it| self.owners[it.pattern()]),
-            );
+        if self.needles.is_empty() || !self.starts.is_match(text) {
+            return;
+        }
+        let owner = |it: Match| self.needles[it.pattern()].0;
+        match self.wholes.get_or_init(|| searcher(&self.needles, usize::MAX)) {
+            Ok(wholes) => found.extend(wholes.find_overlapping_iter(text).filter(counts).map(owner)),
+            // What can't be ruled out counts as found.
+            Err(_) => found.extend(self.needles.iter().map(|(owner, _)| owner)),
         }
     }
+}
+
+/// A searcher for at most the first `len` bytes of each needle.
+fn searcher(needles: &[(usize, Secret)], len: usize) -> Result<AhoCorasick> {
+    // A DFA for a few kilobytes of cookies takes longer to build than the whole proof.
+    AhoCorasick::builder()
+        .kind(Some(AhoCorasickKind::NoncontiguousNFA))
+        .ascii_case_insensitive(true)
+        .build(needles.iter().map(|(_, needle)| &needle[..len.min(needle.len())]))
+        .map_err(|_| Kind::TooLarge.error("the session has too many credentials to look for"))
 }
 
 /// `text` without ASCII's marks and spaces. That also makes one of the two alphabets of Base64.
