@@ -3,29 +3,21 @@
 //! Prover and verifier run the same readers over a [`tape::Tape`]. The prover learns what it must
 //! disclose, and the verifier what must be proved about the rest. The crate does no I/O.
 
-pub mod amount;
 pub mod body;
 mod charset;
-mod coding;
 mod edition;
 mod encoding;
 pub mod error;
-mod found;
-mod html;
 pub mod http;
-mod json;
-pub mod neighbours;
-mod raw;
-mod reader;
-pub mod selector;
+mod legacy;
 pub mod tape;
-mod text;
-mod threshold;
 
 pub use coding::inflate;
 pub use edition::Edition;
 pub use found::{Pick, Quantity};
 pub use html::pattern::{PatternKind, Patterns};
+pub use legacy::{amount, neighbours, selector};
+use legacy::{coding, found, html, json, raw, reader, text, threshold};
 pub use raw::{Markup, Raw};
 pub use reader::{Match, Reader, Value};
 pub use threshold::Threshold;
