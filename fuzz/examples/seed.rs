@@ -180,8 +180,11 @@ fn seed_templates() -> Result {
         .ok_or("the guide has no example")?;
     const GET: &str = r#"{"version":1,"requests":[{"url":"bank.example/{{a}}","fields":{"d":{"select":"header:d",
         "optional":true},"id":{"select":"/id","equals":"{{a}}"},"n":{"select":"$.n[*]","any":true,"at_least":"5"}}}]}"#;
+    const SHAPED: &str = r#"{"version":3,"requests":[{"url":"bank.example/{{a}}","content_type":"text/json",
+        "json":{"id":"{a}","n":["{n}"]},"lists":{"/n":{"take":"one"}}}],
+        "fields":{"a":{"type":"id"},"n":{"type":"amount","like":"1234","at_least":"5"}}}"#;
     let response = "HTTP/1.1 200 OK\r\nContent-Type: text/json\r\n\r\n{\"id\":123,\"n\":[1,7]}";
-    for template in [guide.trim_start_matches("json"), POST, &form, GET] {
+    for template in [guide.trim_start_matches("json"), POST, &form, GET, SHAPED] {
         for sent in ["s=1; b1=2", r#"{"variables":{"n":123,"s":["x"]}}"#] {
             seed(
                 "template",

@@ -138,9 +138,11 @@ fn a_login_outside_the_headers_is_recognised_beside_a_header_that_changes() {
             "url": format!("https://b.example/{own_query}"),
             "headers": { "X-Request-Id": "{{number}}", "Cookie": own_cookie },
             "optional_cookies": optional,
-            "fields": { "name": { "select": "/name" } }
+            "content_type": "application/json",
+            "json": { "name": "{name}" }
         });
-        let template = Template::parse(&json!({ "version": 1, "requests": [own] }).to_string()).unwrap();
+        let template = json!({ "version": 3, "requests": [own], "fields": { "name": { "type": "name" } } });
+        let template = Template::parse(&template.to_string()).unwrap();
         let (mut values, cookies) = (Values::default(), COOKIES.replace("TOKEN", other));
         request("/?t=TOKEN&month=3", &[number, &cookies]).give_values(&template, &mut values).unwrap();
         let parts = Vec::from_iter(login_parts(&template, &values).iter().filter_map(|part| part.value));

@@ -10,13 +10,15 @@ use serde_json::{Value, json};
 const TOKEN: &str = "ann-token-0123456789";
 const BANK: &[&str] = &["bank.example"];
 
-/// A template of these requests, each of which gets a field that equals the link.
+/// A template of these requests, each of which gets a page with the link.
 fn template(mut requests: Value, holes: Value) -> Template {
-    for (index, request) in requests.as_array_mut().unwrap().iter_mut().enumerate() {
-        request["fields"] = json!({index.to_string(): {"select": "/id", "equals": "{{id}}"}});
+    for request in requests.as_array_mut().unwrap() {
+        (request["content_type"], request["json"]) = (json!("application/json"), json!({"id": "{id}"}));
     }
-    Template::parse(&json!({"version": 1, "link": "id", "holes": holes, "requests": requests}).to_string())
-        .unwrap()
+    let fields = json!({"id": {"type": "id", "pattern": "c-[0-9]{5,}"}});
+    let template =
+        json!({"version": 3, "link": "id", "holes": holes, "requests": requests, "fields": fields});
+    Template::parse(&template.to_string()).unwrap()
 }
 
 fn with_token(url: &str) -> Value {

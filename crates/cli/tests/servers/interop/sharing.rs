@@ -89,6 +89,7 @@ fn template(server: &Server) -> Template {
             "headers": {"Cookie": "session={{session}}"},
             "allow_no_alpn": true,
             "no_uploads": true,
+            "refuses_others": target.contains("{{number}}"),
             "content_type": "application/json",
             "json": {"number": "{number}", key: format!("{{{name}}}"), "history": "{any}"},
         })
