@@ -34,7 +34,7 @@ Every survivor that is left has its reason in [`accepted.toml`](../.ci/mutation/
 
 ## What the survivors taught
 
-**One real fault.** No test reached the first edition's search for an id, which every HTML proof of release 0.1.0 needs. So we ran that release's readers and today's over 74,908 random pages that the release could prove, and compared what each asks of every hidden byte. A `<template id=…>` before the field made an honest proof fail, on 345 pages. That is fixed, and `released.jsonl` keeps 19 of the release's answers. Another 1,329 have a `meta` that may name the encoding inside the field. They [stay refused](../docs/spec/pages.md#proofs-of-format-1), since the hidden value decides how the field reads. On the rest the questions are the same, though today's stricter rules refuse 5,556, such as a hidden element, and change the text of 12,143, mostly in white space.
+**One real fault.** No test reached the first edition's search for an id, which every HTML proof of release 0.1.0 needs. So we ran that release's readers and today's over 74,908 random pages that the release could prove, and compared what each asks of every hidden byte. A `<template id=…>` before the field made an honest proof fail, on 345 pages. That is fixed, and `released.jsonl` keeps 19 of the release's answers. Another 1,329 have a `meta` that may name the encoding inside the field. They [stay refused](../docs/spec/pages.md#earlier-formats), since the hidden value decides how the field reads. On the rest the questions are the same, though today's stricter rules refuse 5,556, such as a hidden element, and change the text of 12,143, mostly in white space.
 
 **Both sides share the code, so a round trip proves little.** Each of these survived the first run:
 
