@@ -34,6 +34,7 @@ The chosen one has about twenty constants, which is more than we had hoped.
 | Starts on a full link are paced: a small tenant's median in a burst | 2.23 s | 2.10 |
 | Waits for a thread are remembered for 5 s and not 1: goodput in a flood that is bound by processors | 88% | 92% |
 | The line holds 4 s and not 1 once someone in it has a place: the burst's p99, and its refusals, over five seeds | 29 to 35 s; 10,600 | 24 to 28 s; 4,000 |
+| The link's rate doesn't fade while the window has room: of seeds 11 to 15, those that are usual again 7 s after a burst | None | All |
 
 These weren't measured alone: the harmonic mean, which stopped one fast borrower among four weak ones from setting the standard; a first drain to a quarter, in place of repeated halvings that noise kept setting off; and a small tenant's place past the window.
 
@@ -58,7 +59,7 @@ Each row is one run of `narrow.py --notaries 1 --mbit 100 --rate 1.4 --burst 80 
 
 - On real processes this burst is no quicker than under the window of 16 s, whose one run had a p99 of 81 s and lost 53 sessions. A borrower whose session is lost has used up its place.
 - A flood's first sessions take 48 s on 20 Mbit/s. That test failed in 0.4.0 too.
-- With seeds other than the tests' own, a link that slows to 20 Mbit/s missed its goodput in two of six.
+- With seeds other than the tests' own, a link that slows to 20 Mbit/s missed its goodput in two of six. On seeds 21 to 25, which we didn't tune on, an unsteady 20 Mbit/s stalled in one, and the verdict of a sick link came late or ended early in three.
 - A dozen borrowers at 1 to 20 Mbit/s are sometimes taken for a full link. Up to 5% were refused once.
 - A tenant that keeps giving up slow downloads can narrow an unstated link's window for all, while no download gets 25 Mbit/s. We didn't test that.
 

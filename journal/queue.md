@@ -105,7 +105,7 @@ We gave up quick sessions on a full link whose rate isn't stated. They took unde
 | Without c | 6 s | **9.6; 9.7** | **11.6; 11.7** |
 | Failures without a region, at 60% | 0 | 0 | 0 |
 
-With 200 notaries and 2 to 8 KB, nobody failed in any of the five seeds. At 1,000 a second the p99 was 2.75 s. At 600, the worst p99 for the 30 s after losing a, b or c was 6.8, 9.5 or 12.1 s. Those runs predate the last three changes to the link's window.
+With 200 notaries and 2 to 8 KB, nobody failed in any of the five seeds. At 1,000 a second the p99 was 2.75 s. At 600, the worst p99 for the 30 s after losing a, b or c was 6.8, 9.5 or 12.1 s. Those runs predate the last four changes to the link's window.
 
 We tried these on 2 KB, with seeds 1 to 3, and kept none:
 

@@ -118,7 +118,9 @@ impl Downloads {
         }
         let seconds = (now - replace(&mut self.sampled_since, now)).as_secs_f64();
         let rate = take(&mut self.sampled_bytes) as f64 / seconds;
-        self.rate = rate.max(self.rate * (-seconds / FADE).exp());
+        // A window that has room shows how few borrowers there are, and not what the link can do.
+        let is_unused = self.window.limit(self.rate).is_some() && self.has_room(false);
+        self.rate = rate.max(if is_unused { self.rate } else { self.rate * (-seconds / FADE).exp() });
         // A link that delivers nothing is idle or cut, and not full.
         if rate == 0.0 {
             self.window = Window::default();
