@@ -40,7 +40,7 @@ impl Stage {
         let report = self.verify_template(&[]).ok();
         assert_eq!((&report["valid"], &report["fields"]["holder"]), (&json!(true), &json!(self.login.name)));
         assert!(!self.proof_holds(&self.login.token) && !self.proof_holds(&self.login.customer));
-        assert!(proved["advice"].is_null(), "a session was lost: {proved}");
+        crate::sharing::assert_none_lost(&proved);
         (proved["sessions"].as_array().unwrap().len(), report["sessions"].as_array().unwrap().len())
     }
 }

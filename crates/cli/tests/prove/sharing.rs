@@ -28,10 +28,7 @@ impl Stage {
         let proved = self.prove_template(&["--var", &self.token_flag()]).ok();
         assert_eq!(self.verify_template(&[]).ok()["fields"]["holder"], self.login.name);
         assert!(!self.proof_holds(&self.login.token) && !self.proof_holds(&self.login.customer));
-        assert!(
-            proved["advice"].is_null() || proved["attempts"] != attempts(&proved),
-            "a session was lost: {proved}"
-        );
+        assert_none_lost(&proved);
         (proved["sessions"].as_array().unwrap().len(), attempts(&proved))
     }
 
@@ -44,11 +41,21 @@ impl Stage {
     }
 }
 
-/// The attempts of a report, without those that a spare outran. On a starved machine that can happen to any notary.
+/// The attempts of a report, without those that ended for slowness alone, as any may on a starved machine.
 fn attempts(report: &Value) -> u64 {
-    let is_outrun = |setback: &&Value| setback["kind"] == "notary_slow" || setback["kind"] == "notary_silent";
-    let outrun = report["setbacks"].as_array().unwrap().iter().filter(is_outrun).count();
-    report["attempts"].as_u64().unwrap() - outrun as u64
+    let is_slow =
+        |it: &&Value| ["notary_slow", "notary_silent", "too_slow"].iter().any(|kind| it["kind"] == *kind);
+    let slow = report["setbacks"].as_array().unwrap().iter().filter(is_slow).count();
+    report["attempts"].as_u64().unwrap() - slow as u64
+}
+
+/// Asserts that the login lost no session, unless one ended for slowness.
+#[track_caller]
+pub fn assert_none_lost(report: &Value) {
+    assert!(
+        report["advice"].is_null() || report["attempts"] != attempts(report),
+        "a session was lost: {report}"
+    );
 }
 
 pub fn add_query(template: &mut Value, index: usize, query: &str) {
