@@ -96,6 +96,7 @@ def main() -> int:
         "--loss", type=float, default=1, help="percent of packets, each way"
     )
     parser.add_argument("--borrower-sends-with", default="cubic")
+    parser.add_argument("--only", help="what the bank is restricted to, such as tls13")
     options, rest = parser.parse_known_args()
     up, down, round_trip = map(float, options.link.split("/"))
 
@@ -118,6 +119,7 @@ def main() -> int:
             folder / "bank",
             "--listen",
             "127.0.0.1:8443",
+            *(["--only", options.only] if options.only else []),
         ]
         servers = [
             subprocess.Popen(command, stdout=quiet, stderr=quiet)
