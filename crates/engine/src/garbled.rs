@@ -112,6 +112,8 @@ impl Engine {
             keys = Some(self.while_waiting(link, len).await?);
             let random = self.draw_own(link, len).await?;
             let shares = self.gate_shares(link, garbled, &inputs).await?;
+            // The notary's commitment is right behind its labels. With that read, the answer is one flight.
+            self.party.channel.await_messages(link, len).await?;
             let held = self.announce_with(random, &shares);
             self.party.channel.flush(link).await?;
             held
