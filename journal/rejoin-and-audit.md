@@ -36,7 +36,23 @@ temporary folder would silently lose the tie to the last audit.
 
 ## What the final runs showed
 
-[The specification](../docs/spec/log.md#measurements) has the table. The audit of 100 million took 1,121 s in 201 MiB, and its folder was 156 MiB on the way.
+These figures are from five replicas on 4-core AMD EPYC virtual machines of their own, at 2,000 attestations a second, with
+the audit on one of 8 cores. A path between two machines carried 60 to 100 MB a second. Each p99 is of 5 s, and the table
+gives the least and the greatest. The hosts were shared, and the usual p99 drifted by a factor of two within minutes. The
+last column is extrapolated.
+
+| Entries | 13 to 14 million | 34 million | 100 million | A billion |
+|---|--:|--:|--:|--:|
+| Disk, GB | 2.0 | 5.0 | 14.8 | 148 |
+| Scrub, entries a second | 315,000 | 290,000 to 320,000 | 313,000 to 323,000 | 53 minutes a pass |
+| A first audit, s | 174 | 369 | 1,121 | 11,000 |
+| Its peak memory, MiB | 222 | 230 | 201 | 230 |
+| Its folder afterwards, MiB | 156 | 160 | 184 | under 1,000 |
+| A receipt's p99, ms | 15 to 25 | 16 to 24 | 19 to 24 | |
+| During a scrub | 16 to 22 | 20 to 31 | 15 to 23 | |
+| During a first audit | 16 to 23 | 16 to 28 | 14 to 39 | |
+
+The audit of 100 million took 1,121 s in 201 MiB, and its folder was 156 MiB on the way.
 It checks 90,000 entries a second on 8 cores, of which the signatures' pool takes half.
 
 An audit's 23 ms against 8.5 had been measured on the replicas' own machine. I changed nothing in how replicas answer it. Over
