@@ -54,6 +54,17 @@ pub enum BackupError {
          back up to a new folder"
     )]
     OtherHistory,
+    /// The replica has only the beginning of the backup.
+    #[error(
+        "the replica has only {has} of the backup's {held} entries. It may be lagging, so try again or name another. If \
+         none has them, keep the backup for `blindnotary log recover`"
+    )]
+    Behind {
+        /// The replica's entries.
+        has: u64,
+        /// The backup's.
+        held: u64,
+    },
     /// What the replica has sent is not what a quorum has signed.
     #[error("the replica has sent {0}; audit the log, and back up from another replica")]
     Unsigned(&'static str),
@@ -84,10 +95,18 @@ async fn extend_to(
     let (ledger, held) = (&folder.ledger, folder.ledger.head().checkpoint);
     if folder.machine.progress().borrow().applied.is_none() {
         Label::write(path, root, folder.id, lineage, record)?;
-    } else if !folder.lineage.is_same(&lineage)
-        || saved.head.checkpoint.size < held.size
-        || replica.root(held.size).await? != Some(held.root)
+    } else if !folder.lineage.is_same(&lineage) {
+        return Err(BackupError::OtherHistory);
+    } else if let Checkpoint { size: has, root } = saved.head.checkpoint
+        && has < held.size
     {
+        let lags = ledger.run(move |ledger| ledger.root_at(has)).await? == root;
+        return Err(if lags {
+            BackupError::Behind { has, held: held.size }
+        } else {
+            BackupError::OtherHistory
+        });
+    } else if replica.root(held.size).await? != Some(held.root) {
         return Err(BackupError::OtherHistory);
     }
     // The first failure drops what an interrupted run had staged, which the log may have lost since.

@@ -8,7 +8,7 @@ use testbed::copy_folder;
 
 use crate::{
     damage::edit_snapshot,
-    harness::{Cluster, deadline},
+    harness::{Cluster, deadline, until},
     restore::restore,
 };
 
@@ -125,4 +125,21 @@ async fn a_backup_that_takes_many_reads_holds_every_entry() {
     assert_eq!(backup.checkpoint, cluster.reader(0).heads().await.unwrap().0);
     cluster.roll_back(0);
     assert_eq!(describe(&cluster.nodes[0].config).await.unwrap().checkpoint, backup.checkpoint);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_lags_is_not_said_to_have_lost_entries() {
+    let cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    cluster.verify(&notary.issue(1).await).await;
+    let [leader, lagging, _] = cluster.seats().await[..] else { unreachable!() };
+    take(&cluster, lagging).await.unwrap();
+    cluster.isolate(lagging);
+    let size = notary.issue(1).await[0].receipt.checkpoint.size;
+    until("it is backed up", async || {
+        take(&cluster, leader).await.ok().filter(|it| it.checkpoint.size == size)
+    })
+    .await;
+    let outcome = take(&cluster, lagging).await;
+    assert!(matches!(outcome, Err(BackupError::Behind { has: 3, held: 5 })), "{outcome:?}");
 }

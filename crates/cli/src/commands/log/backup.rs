@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use blindnotary_log::{Backup, BackupError};
+use blindnotary_log::{Backup, BackupError, LogError};
 use serde_json::json;
 
 use crate::{
@@ -34,6 +34,9 @@ pub async fn run(args: Args, output: &Output) -> Result<(), Failure> {
         BackupError::Log(error) => log_failure(error),
         BackupError::Unsigned(_) => {
             Failure::new("log_invalid", Party::Log, format!("{}: {error}", reader.address()))
+        }
+        BackupError::Behind { .. } => {
+            log_failure(LogError::Unavailable(format!("{}: {error}", reader.address())))
         }
         BackupError::Folder(_) | BackupError::OtherHistory => {
             Failure::local("storage", format!("{folder}: {error}"))
