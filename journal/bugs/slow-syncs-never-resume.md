@@ -23,6 +23,6 @@ also kept naming a seat that had come back, in 7 of 24 seeds, so that list is no
 witnesses that had declined because they had just seen the first commit.
 
 **What is left.** That `pause` run kills a founder about when the first entry is committed, and allows 15 syncs for all that follows. In two of its three
-failures a leader had been elected. In the third, founders without an entry counted as empty folders, as the recovery rule demands. So it no longer serves as the test.
+failures a leader had been elected. In the third, founders without an entry counted as empty folders, as the recovery rule demands. It stays as an expected failure.
 
 **Test.** `the_log_starts_while_every_sync_takes_two_seconds` in `tools/log-sim/tests/seeds.rs`. It also fails if a seat that runs is called missing.

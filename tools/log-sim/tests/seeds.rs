@@ -175,6 +175,15 @@ fn the_log_starts_while_every_sync_takes_two_seconds() {
     play("slow-start");
 }
 
+/// The leader dies about when a new log commits its first entry, and all must serve within 15 syncs of its return.
+#[test]
+#[should_panic(expected = "Resumes is broken")]
+fn known_issue_a_new_log_is_slow_to_recover_from_a_crash_while_every_sync_takes_two_seconds() {
+    for seed in (0..20).map(|seed| seed.to_string()) {
+        simulate(&["pause", "kill", "--distance", "0", "--sync", "2000", "--seed", &seed]);
+    }
+}
+
 #[test]
 fn a_running_log_goes_on_though_syncs_take_two_seconds() {
     play("slow-disks");

@@ -3,10 +3,11 @@
 use blindnotary_log::Signed;
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Checkpoint, Cosignatures, Entry, Identity, Origin, Role, Root, Scope, SecretKey};
+use tokio::task::block_in_place;
 
 use crate::{
     forgotten::{revert, snapshot, snapshotted_log},
-    harness::{CLIENTS, Cluster, Notary, ask_raw, deadline, until},
+    harness::{Cluster, Notary, ask_raw, deadline, until},
     restore::{power_cut, restore},
 };
 
@@ -80,14 +81,16 @@ async fn an_append_that_waits_out_the_rollback_gets_no_second_commitment() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_notary_that_returns_after_the_tree_has_outgrown_its_receipt_stops_the_log() {
     let mut cluster = snapshotted_log().await;
-    let away = cluster.notary().await;
-    away.issue(1).await;
-    (0..3).for_each(|seat| cluster.cut(CLIENTS, seat));
+    // It stands still while nothing drives its runtime. Cutting its links wouldn't do, since it learns of others.
+    let own = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let away = block_in_place(|| own.block_on(cluster.notary()));
+    block_in_place(|| own.block_on(away.issue(1)));
     roll_all_back(&mut cluster);
-    cluster.addresses = cluster.nodes.iter().map(|node| node.config.listen.to_string()).collect();
     cluster.notary().await.issue(3).await;
-    cluster.heal();
-    await_alarms(&cluster).await;
+    block_in_place(|| {
+        own.block_on(await_alarms(&cluster));
+        drop((away, own));
+    });
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
