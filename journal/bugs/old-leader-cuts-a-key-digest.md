@@ -8,8 +8,9 @@
 the digest, and then refused the entry. This release looked for the digest in that batch. A notary checks the replicas' releases only at its start,
 so it took an old replica that was silent then, or a downgrade.
 
-**Fix.** Such an attestation travels in a new kind of request, which 0.4.0 can't read.
+**First fix.** Such an attestation travelled in a new kind of request, which 0.4.0 can't read. But a notary that cheats could still set the bit.
 
-**What is left.** A notary that cheats can still send 0.4.0 such a signature.
+**Fix.** In the log, an attestation with a key digest has a tag of its own, and any 64 bytes read as a signature. The extra request is gone.
+Proofs keep the bit, since they hold only signatures that were checked.
 
-**Test.** The one in `crates/log/src/protocol/message.rs`.
+**Tests.** The one in `crates/log/src/protocol/message.rs`, and `an_unchecked_attestation_reads_as_release_0_4_0_stored_it_whatever_its_signature`.

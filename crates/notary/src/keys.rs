@@ -250,7 +250,10 @@ impl History {
             match log.append(&Entry::KeyRetired { key_id: *key_id }, Instant::now() + patience).await {
                 Ok(_) => tracing::info!(%key_id, "retired a key"),
                 // The log was restored from a backup that lacks it.
-                Err(LogError::Refused(_)) => {}
+                Err(LogError::Refused(Refusal::KeyNotActive)) => {}
+                Err(error @ LogError::Refused(_)) => {
+                    tracing::warn!(%key_id, %error, "can't retire an erased key")
+                }
                 Err(error) => return Err(error),
             }
             self.spent.pop();

@@ -162,6 +162,12 @@ impl Certificate {
         [self.key()].into_iter().chain(above)
     }
 
+    /// Whether `other` differs at most in its lease's dates. A node's connections and signing keys outlive a renewal, so
+    /// `==` would take them for different nodes'.
+    pub fn is_same_node(&self, other: &Self) -> bool {
+        (self.name(), self.role()) == (other.name(), other.role()) && self.chain().eq(other.chain())
+    }
+
     /// The node's identity key.
     pub fn key(&self) -> PublicKey {
         self.subject.key
@@ -304,7 +310,7 @@ impl Identity {
     pub fn renewed(&self, next: Certificate) -> Result<Self, Error> {
         let own = &self.certificate;
         next.verify(&self.root(), own.role())?;
-        if next.name() != own.name() || !next.chain().eq(own.chain()) {
+        if !next.is_same_node(own) {
             return Err(Error::Invalid("the lease is for another node"));
         }
         Ok(Self { secret: self.secret.duplicate(), certificate: next })

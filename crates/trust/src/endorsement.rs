@@ -6,7 +6,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::{Digest, Signature};
 
 /// Set in the last byte of an encoded signature if a key digest follows. An Ed25519 signature ends with a number
-/// below 2²⁵³, so no valid one has this bit, and stored attestations read as they always did.
+/// below 2²⁵³, so no valid one has this bit, and stored proofs read as they always did. An [`Entry`](crate::Entry) may
+/// hold an invalid one, and so has another encoding.
 const DIGEST_FOLLOWS: u8 = 0x80;
 
 /// A notary's signature on a session's digests.

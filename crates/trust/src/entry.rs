@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
+use crate::leaf::Leaf;
 use crate::{
     Digest, Endorsement, Error, KeyCertificate, KeyId, Loss, Recovered, Reseat, Revocation, SessionId,
     SigningKey, canonical,
@@ -13,6 +14,7 @@ const VERSION: u8 = 1;
 
 /// One leaf of the issuance log. Nothing in it identifies a borrower, a server or a page.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Leaf", into = "Leaf")]
 pub enum Entry {
     /// The borrower has committed to a transcript. It has not been checked yet.
     Commitment {

@@ -25,6 +25,7 @@ mod fixed;
 mod gone;
 mod jwt;
 mod key;
+mod leaf;
 mod lease;
 mod loss;
 mod origin;

@@ -350,3 +350,17 @@ fn a_key_digest_is_signed_logged_and_recovered_with_its_attestation() {
     let leaf = Entry::Recovered(recovered.into()).to_leaf();
     assert_eq!(*Entry::from_leaf(&leaf).unwrap().original(), attestation.entry());
 }
+
+#[test]
+fn an_unchecked_attestation_reads_as_release_0_4_0_stored_it_whatever_its_signature() {
+    let fleet = Fleet::new();
+    let honest = fleet.signing_key.attest(fleet.session(1_800_000_000_000), DIGEST);
+    let mut forged = canonical::encode(&honest);
+    for last in 0..=u8::MAX {
+        *forged.last_mut().unwrap() = last;
+        let batch = [&[2], &forged[..], &canonical::encode(&honest)].concat();
+        let entries: Vec<Entry> = canonical::decode(&batch).unwrap();
+        assert!(matches!(entries[0], Entry::Attestation { signature, .. } if signature.key_digest.is_none()));
+        assert_eq!(entries[1], honest);
+    }
+}

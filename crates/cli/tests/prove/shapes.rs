@@ -170,6 +170,23 @@ fn check_service_takes_amendment(stage: &Stage) {
 }
 
 #[test]
+#[ignore = "rewrites fixtures/statement-5, which may change only until a release has written statement 5"]
+fn write_the_stored_sample_of_statement_5() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --only tls13");
+    // The reader of the sample expects this name.
+    while stage.login.name != "Amara Petrov" {
+        stage.login = stage.bank.login();
+    }
+    let flags = ["--reveal", "/name", "--bind", "loan-1042", "--keep", "page.capture"];
+    stage.prove("/api/accounts", &flags).ok();
+    let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/statement-5");
+    for name in ["ca.pem", "page.capture", "page.proof", "trust.json"] {
+        std::fs::copy(stage.cluster.path(name), folder.join(name)).unwrap();
+    }
+}
+
+#[test]
 #[ignore = "rewrites fixtures/v5, which may change only until a release has written format 5"]
 fn write_the_stored_sample_of_format_5() {
     let stage = Stage::new(1, &[]);

@@ -102,7 +102,7 @@ impl LogClient {
 
     /// Appends `entry`, and returns its verified receipt. If it is logged already, the receipt is for that index.
     pub async fn append(&self, entry: &Entry, deadline: Instant) -> Result<Receipt, LogError> {
-        self.ask(Request::append(entry.clone()), deadline, |reply| match reply {
+        self.ask(Request::Append(entry.clone()), deadline, |reply| match reply {
             Reply::Receipt(receipt) if self.covers(&receipt, entry) => Some(receipt),
             _ => None,
         })

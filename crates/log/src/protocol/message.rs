@@ -104,25 +104,12 @@ pub(crate) enum Request {
     Reseat(Box<Reseat>),
     /// Whether the replica's disk is rid of the keys of former rosters: 1 or 0.
     HasErased,
-    /// [`Self::Append`] for an attestation with a key digest. Release 0.4.0 would take that for one without, and store a
-    /// batch that this release can't read.
-    AppendWithKeyDigest(Entry),
 }
 
 impl Request {
-    /// The request that appends `entry`.
-    pub fn append(entry: Entry) -> Self {
-        match entry {
-            Entry::Attestation { signature, .. } if signature.key_digest.is_some() => {
-                Self::AppendWithKeyDigest(entry)
-            }
-            _ => Self::Append(entry),
-        }
-    }
-
     /// The commitment or attestation that it appends, if any.
     pub fn session_entry(&self) -> Option<&Entry> {
-        let (Self::Append(entry) | Self::AppendWithKeyDigest(entry)) = self else { return None };
+        let Self::Append(entry) = self else { return None };
         matches!(entry, Entry::Commitment { .. } | Entry::Attestation { .. }).then_some(entry)
     }
 
@@ -132,7 +119,10 @@ impl Request {
             Self::Needs | Self::Gone(_) | Self::Epochs(_) => 5,
             Self::Lost(_) => level::LOSSES,
             Self::RestorePoint => level::BACKUPS,
-            Self::KeyDigests | Self::AppendWithKeyDigest(_) => level::KEY_DIGESTS,
+            Self::KeyDigests => level::KEY_DIGESTS,
+            Self::Append(Entry::Attestation { signature, .. }) if signature.key_digest.is_some() => {
+                level::KEY_DIGESTS
+            }
             Self::Poll(_) => level::POLLS,
             Self::Confirmed(_) => level::CONFIRMED,
             Self::Reseated(..) | Self::Roster(_) | Self::Reseat(_) | Self::HasErased => level::ROSTERS,
@@ -201,8 +191,8 @@ fn only_an_attestation_without_a_key_digest_is_sent_as_release_0_4_0_would_read_
 
     let fleet = Fleet::new();
     let key = SigningKey::generate(&fleet.notary);
-    let [plain, keyed] =
-        [None, Some([2; 32])].map(|it| Request::append(key.attest_with(fleet.session(1), [1; 32], it)));
-    assert!(matches!(plain, Request::Append(_)) && plain.level() == level::OLDEST);
-    assert!(keyed.session_entry().is_some() && keyed.level() > level::OLDEST);
+    let entries = [None, Some([2; 32])].map(|it| key.attest_with(fleet.session(1), [1; 32], it));
+    // That release knows the tags up to 5.
+    assert_eq!(entries.each_ref().map(|entry| entry.to_leaf()[1]), [1, 9]);
+    assert_eq!(entries.map(|entry| Request::Append(entry).level()), [level::OLDEST, level::KEY_DIGESTS]);
 }

@@ -243,7 +243,7 @@ impl Desk {
             }
             Request::AwaitReceipt(entry) => self.await_receipt(caller, entry).await,
             _ if !self.serves(&request) => Err(Obstacle::NotLeader.into()),
-            Request::Append(entry) | Request::AppendWithKeyDigest(entry) => {
+            Request::Append(entry) => {
                 let begun = Instant::now();
                 let reply = self.append(caller, entry).await;
                 match &reply {
@@ -357,8 +357,7 @@ impl Desk {
         let member = self.member(caller);
         let allowed = match &entry {
             Entry::Commitment { session, .. } | Entry::Attestation { session, .. } => owns(member?, session),
-            // The connection may be older than the key's lease.
-            Entry::KeyRegistered(key) => key.node().chain().eq(member?.chain()),
+            Entry::KeyRegistered(key) => key.node().is_same_node(member?),
             &Entry::KeyRetired { key_id } => {
                 let caller = member?;
                 let find = move |ledger: &Ledger| ledger.key(key_id);
@@ -367,7 +366,7 @@ impl Desk {
                     self.issuer.submit(None).await?;
                 }
                 let key = core.read(find).await?.ok_or(Refusal::KeyNotActive)?;
-                key.node() == caller || caller.role() == Role::Operator
+                key.node().is_same_node(caller) || caller.role() == Role::Operator
             }
             // The root's signature is the authority, so even an operator who has just been revoked may bring one.
             Entry::Revocation(_) => caller.is_some(),

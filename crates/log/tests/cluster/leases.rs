@@ -66,6 +66,21 @@ async fn a_session_is_attested_only_if_it_began_under_the_lease() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_notary_retires_the_keys_of_each_of_its_leases_and_no_namesakes() {
+    let cluster = Cluster::start(1).await;
+    let pool = Pool::new(&cluster);
+    let namesake = pool.notary(&cluster, 30 * MINUTE as i64).await;
+    let Notary { credentials, log, key: first } = pool.notary(&cluster, 30 * MINUTE as i64).await;
+    credentials.renew(pool.lease(credentials.certificate().key(), 60 * MINUTE as i64)).unwrap();
+    let renewed = register(log, credentials).await.unwrap();
+    for key in [&first, &renewed.key] {
+        let entry = Entry::KeyRetired { key_id: key.id() };
+        assert_eq!(namesake.log.append(&entry, deadline()).await, Err(Refusal::NotYours.into()));
+        renewed.log.append(&entry, deadline()).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_log_hears_a_lapsed_node_again_only_once_it_has_renewed() {
     let cluster = Cluster::start(1).await;
     cluster.notary().await;
