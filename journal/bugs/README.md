@@ -339,6 +339,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## Keys, revocations and dates
 
+- [A leased notary's keys were never retired after a renewal](leased-keys-never-retired.md)
+- [`keys rotate` counted two leased notaries of one name as one](leased-namesakes.md)
 - [Proofs were misdated once most replicas' clocks jumped ahead](clocks-jump-ahead.md)
 - [After `log reset-time`, the warning about a full disk came late](days-left-after-reset-time.md)
 - [One firewall rule made every healthy replica exit as revoked](firewall-taken-for-revocation.md)

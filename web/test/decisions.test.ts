@@ -370,3 +370,20 @@ test("Ledgerlight doesn't start with a template that no borrower could use, or w
     assert.match(stderr, words);
   }
 });
+
+test("an ask names the nodes that the settings list now, or the last ones if the file is broken", async () => {
+  const { settings, banks, askFor } = site.site;
+  const notaries = Array.from({ length: 200 }, (_, number) => `ws://127.0.0.1:1/${number}`);
+  const relays = ["ws://127.0.0.1:2"];
+  const texts = [
+    { ...settings, notaries, relays },
+    { ...settings, notaries: [] },
+  ].map((it) => JSON.stringify(it));
+  for (const text of [...texts, "{"]) {
+    writeFileSync(`${settings.data}.json`, text);
+    const { ask } = await askFor(banks[0]!.template, "loan");
+    const claims = JSON.parse(Buffer.from(ask.split(".")[1]!, "base64url").toString()) as typeof settings;
+    assert.equal(notaries.filter((address) => claims.notaries.includes(address)).length, 64);
+    assert.deepEqual(claims.relays, relays);
+  }
+});

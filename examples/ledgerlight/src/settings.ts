@@ -1,11 +1,13 @@
 // The settings file, and the files that it names. A mistake in them stops the site from starting.
 
+import { randomInt } from "node:crypto";
 import { existsSync, readdirSync, readFileSync } from "node:fs";
 import { basename, dirname, resolve } from "node:path";
 
 import { readAsk, readTemplate, signAsk, type SignedAsk } from "blindnotary";
 
 export const BROWSERS = { chromium: "Chrome or Edge", firefox: "Firefox" };
+const MAX_ADDRESSES = 64;
 
 /** Files are named from the settings' folder. */
 interface Settings {
@@ -16,6 +18,7 @@ interface Settings {
   /** A ticket issuer's folder, with identity.key and identity.cert. */
   issuer: string;
   trust: string;
+  /** Each ask reads this list and the next anew. For a fleet that scales, `blindnotary ticket -o FILE --json` gives both. */
   notaries: string[];
   relays: string[];
   /** One signed template for each bank. Each shows a field named `holder`. NAME.json has its amendments in NAME/. */
@@ -62,6 +65,13 @@ function refuse(problem: string): never {
   throw new Error(problem);
 }
 
+/** As many as fit in an ask. Each ask has others, so that all get borrowers. */
+function sample(addresses: string[]): string[] {
+  if (!(addresses?.length > MAX_ADDRESSES)) return addresses;
+  const first = randomInt(addresses.length);
+  return [...addresses, ...addresses].slice(first, first + MAX_ADDRESSES);
+}
+
 export async function loadSite(file: string): Promise<Site> {
   const path: Site["path"] = (...names) => resolve(dirname(file), ...names);
   const read: Site["read"] = (...names) => new TextDecoder().decode(readFileSync(path(...names)));
@@ -69,10 +79,22 @@ export async function loadSite(file: string): Promise<Site> {
   if (typeof settings.officerPassword !== "string" || !settings.officerPassword.trim()) {
     refuse("the setting officerPassword must be a password, or anyone could decide loans");
   }
-  const { origin, notaries, relays } = settings;
+  const { origin } = settings;
   const issuer = { key: read(settings.issuer, "identity.key"), certificate: read(settings.issuer, "identity.cert") };
   const askFor: Site["askFor"] = (template, bind) =>
-    signAsk({ issuer, tenant: "ledgerlight", template, bind, origin, notaries, relays });
+    signAsk({ issuer, tenant: "ledgerlight", template, bind, origin, ...nodes() });
+
+  /** The lists as the file has them now, since a fleet that scales changes them. */
+  function nodes(): Pick<Settings, "notaries" | "relays"> {
+    try {
+      const { notaries, relays } = JSON.parse(read(resolve(file))) as Settings;
+      if (notaries.length > 0 && relays.length > 0) Object.assign(settings, { notaries, relays });
+    } catch {
+      // The error could quote the officer's password.
+      console.error(`warning: ${file} can't be read, so the last lists of notaries and relays stay`);
+    }
+    return { notaries: sample(settings.notaries), relays: sample(settings.relays) };
+  }
 
   /** Signs an ask, and reads it as an extension would that trusts the template's signer. */
   async function tryAsk(template: string): Promise<void> {

@@ -27,13 +27,18 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         let (mut role, addr) = if by_address {
             (if desk.dir.relays.contains(wanted) { Role::Relay } else { Role::Notary }, wanted.clone())
         } else {
-            let unknown =
-                || Failure::local("unknown_notary", format!("no live notary or relay is called {wanted}"));
-            desk.survey()
-                .await?
-                .find(wanted)
-                .map(|(role, addr)| (role, addr.to_owned()))
-                .ok_or_else(unknown)?
+            match desk.survey().await?.called(wanted)[..] {
+                [(role, addr)] => (role, addr.to_owned()),
+                [] => {
+                    let message = format!("no live notary or relay is called {wanted}");
+                    return Err(Failure::local("unknown_notary", message));
+                }
+                _ => {
+                    return Err(Failure::usage(format!(
+                        "several live nodes are called {wanted}; give an address"
+                    )));
+                }
+            }
         };
         let mut console = desk.operator.dial(&addr, role).await;
         // fleet.toml needn't list it.

@@ -54,33 +54,44 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
 /// came back isn't missed.
 async fn rotate_all(desk: &Desk) -> Result<(BTreeMap<String, KeyId>, Vec<String>), Failure> {
     let deadline = Instant::now() + PATIENCE;
+    // Leased notaries choose their own names, so two may have the same.
+    let id = |notary: &LiveNotary| (notary.name.clone(), notary.addr.clone());
     let mut rotated = BTreeMap::new();
-    let mut errors = BTreeMap::<String, ControlError>::new();
+    let mut errors = BTreeMap::<(String, String), ControlError>::new();
     loop {
         let mut fleet = desk.survey().await?;
-        fleet.notaries.retain(|notary| !rotated.contains_key(&notary.name));
+        fleet.notaries.retain(|notary| !rotated.contains_key(&id(notary)));
         if fleet.notaries.is_empty() {
-            return Ok((rotated, fleet.silent));
+            return Ok((labelled(rotated), fleet.silent));
         }
-        if let Some((name, error)) =
-            fleet.notaries.iter().find_map(|notary| errors.get_key_value(&notary.name))
+        if let Some(((name, _), error)) =
+            fleet.notaries.iter().find_map(|notary| errors.get_key_value(&id(notary)))
         {
             if Instant::now() > deadline || matches!(error, ControlError::Denied) {
-                return Err(
-                    command_failed(Role::Notary, name, error).with("rotated", serde_json::json!(rotated))
-                );
+                let rotated = serde_json::json!(labelled(rotated));
+                return Err(command_failed(Role::Notary, name, error).with("rotated", rotated));
             }
             sleep(Duration::from_millis(500)).await;
         }
-        let round = fleet.notaries.into_iter().map(async |notary| (rotate(desk, &notary).await, notary.name));
+        let round = fleet.notaries.into_iter().map(async |notary| (rotate(desk, &notary).await, id(&notary)));
         let mut round = stream::iter(round).buffer_unordered(AT_ONCE);
-        while let Some((outcome, name)) = round.next().await {
+        while let Some((outcome, id)) = round.next().await {
             match outcome {
-                Ok(key) => drop(rotated.insert(name, key)),
-                Err(error) => drop(errors.insert(name, error)),
+                Ok(key) => drop(rotated.insert(id, key)),
+                Err(error) => drop(errors.insert(id, error)),
             }
         }
     }
+}
+
+/// Each key under its notary's name, with the address too if another has that name.
+fn labelled(rotated: BTreeMap<(String, String), KeyId>) -> BTreeMap<String, KeyId> {
+    let mut labelled = BTreeMap::new();
+    for ((name, addr), key) in rotated {
+        let label = if labelled.contains_key(&name) { format!("{name} at {}", escape(&addr)) } else { name };
+        labelled.insert(label, key);
+    }
+    labelled
 }
 
 async fn rotate(desk: &Desk, notary: &LiveNotary) -> Result<KeyId, ControlError> {

@@ -74,7 +74,9 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         ));
     }
     files::write_secret(&path, deploy::client_config(&fleet, &fleet.notaries, ticket).as_bytes())?;
-    output.result(&json!({ "config": path.to_string_lossy() }), format_args!("Wrote {}.", path.display()))
+    let [notaries, relays] = [&fleet.notaries, &fleet.relays].map(|addresses| fleet.listed(addresses));
+    let result = json!({ "config": path.to_string_lossy(), "notaries": notaries, "relays": relays });
+    output.result(&result, format_args!("Wrote {}.", path.display()))
 }
 
 /// Puts the nodes that take borrowers now in place of the enrolled ones. If a role has none, its enrolled ones stay.

@@ -100,8 +100,10 @@ impl Stage {
 
     /// Writes a borrower's list to `file`, as a marketplace would now.
     fn fresh_list(&self, file: &str) -> Config {
-        self.line(&format!("ticket --dir . --tenant acme --valid-for 1h -o {file}")).ok();
-        Config::from_toml(&fs::read_to_string(self.cluster.path(file)).unwrap()).unwrap()
+        let printed = self.line(&format!("ticket --dir . --tenant acme --valid-for 1h -o {file}")).ok();
+        let config = Config::from_toml(&fs::read_to_string(self.cluster.path(file)).unwrap()).unwrap();
+        assert_eq!(json!([printed["notaries"], printed["relays"]]), json!([config.notaries, config.relays]));
+        config
     }
 
     /// Waits until `client.toml` can be written with exactly these notaries.
@@ -306,4 +308,18 @@ fn each_mistake_in_starting_a_pod_is_named() {
     start("relay", own).refused(1, "is not for a notary");
     stage.add_setting("west", "lease_s = 604801");
     stage.line("registrar --config nodes/west/node.toml").refused(1, "lease_s must be");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_tell_apart_two_leased_notaries_of_one_name() {
+    let stage = Stage::new(1, &[]);
+    let _registrar = stage.registrar(stage.enroll_pool());
+    let [first, second] = [(); 2].map(|()| stage.pod_at("notary", "pod", free_address()));
+    stage.until_listed([stage.notary(0), first.addr, second.addr]).await;
+    assert_eq!(stage.line("keys rotate --dir .").ok()["rotated"].as_object().unwrap().len(), 3);
+
+    stage.line("drain --dir . pod@east").refused(2, "give an address");
+    stage.line(&format!("drain --dir . {}", first.addr)).ok();
+    until("the name is unique", async || stage.line("drain --dir . pod@east").code == 0).await;
+    assert!(first.exits_well().await && second.exits_well().await);
 }

@@ -172,11 +172,15 @@ impl Overview {
         })
     }
 
-    /// The role and address of the live notary or relay called `name`.
-    pub fn find(&self, name: &str) -> Option<(Role, &str)> {
+    /// The role and address of each live notary or relay called `name`. Leased ones may share a name.
+    pub fn called(&self, name: &str) -> Vec<(Role, &str)> {
         let notaries = self.notaries.iter().map(|notary| (&notary.name, Role::Notary, &notary.addr));
         let relays = self.relays.iter().map(|relay| (&relay.name, Role::Relay, &relay.addr));
-        notaries.chain(relays).find(|node| node.0 == name).map(|(_, role, addr)| (role, addr.as_str()))
+        let namesakes = notaries.chain(relays).filter(|node| node.0 == name);
+        let mut found = Vec::from_iter(namesakes.map(|(_, role, addr)| (role, addr.as_str())));
+        // A process that has just been replaced is still listed, beside its successor.
+        found.dedup();
+        found
     }
 }
 

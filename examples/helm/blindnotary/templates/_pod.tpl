@@ -43,7 +43,9 @@ containers:
     env:
       - { name: STATE_DIRECTORY, value: /var/lib/blindnotary }
       {{- with .advertise }}
-      - { name: BLINDNOTARY_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+      - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+      # Other regions have pods of the same names, and borrowers take two notaries of one name for one.
+      - { name: BLINDNOTARY_NAME, value: "$(POD_NAME){{ with $.root.Values.region }}.{{ . }}{{ end }}" }
       - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
       - { name: BLINDNOTARY_ADVERTISE, value: {{ quote . }} }
       {{- end }}

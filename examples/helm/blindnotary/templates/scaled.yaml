@@ -3,7 +3,7 @@
 {{- $name := printf "%s-%s" $.Release.Name $role }}
 {{- $labels := include "labels" (list $ $role) }}
 {{- $advertise := eq $role "relay" | ternary "ws://$(POD_IP):7000" "$(POD_IP):7000" }}
-{{- with $.Values.ingress.host }}{{ $advertise = printf "wss://%s/$(BLINDNOTARY_NAME)" . }}{{ end }}
+{{- with $.Values.ingress.host }}{{ $advertise = printf "wss://%s/$(POD_NAME)" . }}{{ end }}
 ---
 # These pods store nothing. They are a StatefulSet for its numbered names, to which the ingress can route.
 apiVersion: apps/v1
