@@ -48,7 +48,7 @@ impl Texts<'_> {
     pub fn decide(mut self, interview: &mut Interview) -> Result<String> {
         self.fields.sort_by_key(|(range, _)| range.start);
         if let Some([(_, one), (_, other)]) =
-            self.fields.array_windows().find(|[one, other]| one.0.end > other.0.start)
+            self.fields.windows(2).filter_map(<[_]>::as_array).find(|[one, other]| one.0.end > other.0.start)
         {
             return Err(crate::Error(format!("{} and {} point at one value", one.name, other.name)));
         }

@@ -113,7 +113,10 @@ pub(super) fn gate_results(circuit: &Circuit, inputs: &[u8]) -> Secret<u8> {
     circuit.run(
         &Secret::new(words(inputs)),
         |value| value,
-        |_, gate, result| *result = *results.push_mut(gate.value()),
+        |_, gate, result| {
+            *result = gate.value();
+            results.push(*result);
+        },
     );
     bytes(&results).into()
 }

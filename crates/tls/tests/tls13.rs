@@ -49,7 +49,10 @@ impl Session {
         socket.write_all(&alone.outgoing()).unwrap();
         let mut flight = Vec::new();
         let mut bytes = std::io::BufReader::new(socket).bytes();
-        let outcome = bytes.find_map(|byte| alone.read(&[*flight.push_mut(byte.unwrap())]).unwrap());
+        let outcome = bytes.find_map(|byte| {
+            flight.push(byte.unwrap());
+            alone.read(&flight[flight.len() - 1..]).unwrap()
+        });
         Self { collector: outcome.unwrap().0, roots, flight }
     }
 

@@ -168,12 +168,10 @@ impl<'t> Pages<'t> {
         let request = self.template.request(index);
         let peek = |shape: &Shape| shape.peek(request.origin(), &page);
         match peek(&self.shape.without_tests()) {
-            Ok(plain)
-                if request.cursor().is_some()
-                    && let Ok(Peek { cursor, .. }) = peek(self.shape) =>
-            {
-                Ok(Peek { cursor, ..plain })
-            }
+            Ok(plain) if request.cursor().is_some() => Ok(match peek(self.shape) {
+                Ok(Peek { cursor, .. }) => Peek { cursor, ..plain },
+                Err(_) => plain,
+            }),
             plain => plain.or_else(|unmet| peek(self.shape).map_err(|_| unmet)),
         }
     }

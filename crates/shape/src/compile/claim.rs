@@ -160,7 +160,9 @@ impl Compiled {
             reading.checks.extend(test(field, slot(index)));
         }
         let links = Vec::from_iter(shape.links().map(slot));
-        reading.checks.extend(links.array_windows().map(|&[one, other]| Check::Same(one, other)));
+        reading.checks.extend(
+            links.windows(2).filter_map(<[_]>::as_array).map(|&[one, other]| Check::Same(one, other)),
+        );
         reading.fields.extend(self.layout.rooms(shape, counts));
         for (request, count) in shape.requests.iter().zip(counts) {
             reading.most_picks += count * request.body.picks();

@@ -173,7 +173,10 @@ impl<'a> Parts<'a> {
                 let first = self.value(inner, inside, last)?;
                 return Ok(self.byte(within, b'"', first));
             }
-            Form::Cursor(cursor) if let Some(cursors) = self.layout.cursors[self.request] => {
+            Form::Cursor(cursor) => {
+                let Some(cursors) = self.layout.cursors[self.request] else {
+                    return Ok(self.free(within, then));
+                };
                 let literal = |text: &str| Pattern::bytes(text, Out::Nothing);
                 // In a string, an empty cursor's last backslash could as well start a value.
                 let empty = if within.escapes == Escapes::Json { literal("\"") } else { Pattern::NEVER };
@@ -186,7 +189,7 @@ impl<'a> Parts<'a> {
                 let some = (value, (Label::End(cursors.given), then));
                 return self.token(within, Some(cursors.given), vec![none, some]);
             }
-            Form::Free | Form::Cursor(_) => return Ok(self.free(within, then)),
+            Form::Free => return Ok(self.free(within, then)),
             Form::Text(text) => {
                 (None, [words(&[Word { text: text.clone(), is_prefix: false }]), Pattern::NEVER])
             }

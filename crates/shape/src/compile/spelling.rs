@@ -17,8 +17,10 @@ pub fn value(field: &Field, escapes: Escapes) -> Pattern {
         Kind::Name => containing(escapes.any_letter(out), escapes, out),
         Kind::Word { take, .. } if !take.is_empty() => words(take, escapes, out),
         Kind::Text | Kind::Word { .. } => containing(escapes.any_letter(out).or(digit()), escapes, out),
-        Kind::Id if let Some(pattern) = &field.pattern => runs(&pattern.runs, |_| true, escapes),
-        Kind::Id => id(escapes),
+        Kind::Id => match &field.pattern {
+            Some(pattern) => runs(&pattern.runs, |_| true, escapes),
+            None => id(escapes),
+        },
         Kind::Date { like: DateLike::Calendar(calendar), .. } => date(calendar, field.show, escapes),
         Kind::Date { like: DateLike::Epoch(epoch), .. } => {
             fillers(&epoch.prefix, escapes).then(above_zero()).then(fillers(&epoch.suffix, escapes))

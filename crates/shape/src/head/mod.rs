@@ -168,10 +168,11 @@ fn expected(shape: &mut Shape, source: &Source) -> Result<Option<Expects>, Shape
 
 /// A type and its parameters in lower case, without quotes, and without a charset of UTF-8.
 fn media_type(value: &str) -> Vec<String> {
-    let unquoted = |part: &str| match part.split_once("=\"") {
-        Some((name, rest)) if let Some(value) = rest.strip_suffix('"') => format!("{name}={value}"),
-        _ => part.to_owned(),
-    };
+    let unquoted =
+        |part: &str| match part.split_once("=\"").map(|(name, rest)| (name, rest.strip_suffix('"'))) {
+            Some((name, Some(value))) => format!("{name}={value}"),
+            _ => part.to_owned(),
+        };
     let value = value.to_ascii_lowercase();
     let mut parts = value.split(';').map(|part| unquoted(part.trim_matches(BLANKS)));
     let first = parts.next().into_iter();

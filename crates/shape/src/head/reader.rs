@@ -123,7 +123,8 @@ impl Lines {
             (At::LineStart { .. }, _) => from(At::Name(0)),
             (At::Name(_) | At::Free, b'\r' | b'\n') => to(At::LineStart { may_fold: true }, Label::None),
             (At::Free, _) => to(At::Free, Label::None),
-            (At::Name(at), b':') if let Some(index) = self.names.accepts(at) => {
+            (At::Name(at), b':') if self.names.accepts(at).is_some() => {
+                let index = self.names.accepts(at)?;
                 let rest = &self.rests[index];
                 let at = if rest.colon == Label::None { At::Blanks(index) } else { At::Rest(index, 0) };
                 // A field's header can't come twice, since the field has room for one value from each page.

@@ -87,7 +87,9 @@ impl Field {
             Kind::Word { take, .. } if !take.is_empty() => true,
             Kind::Text | Kind::Word { .. } => text.contains(|c| is_letter(c) || c.is_ascii_digit()),
             // `read` refuses a longer value, which would be slow to match.
-            Kind::Id if let Some(pattern) = &self.pattern => text.len() > self.longest || pattern.fits(&text),
+            Kind::Id if self.pattern.is_some() => {
+                text.len() > self.longest || self.pattern.iter().all(|pattern| pattern.fits(&text))
+            }
             Kind::Id => {
                 text.contains(|c: char| c.is_ascii_alphanumeric())
                     && text.chars().all(|c| matches!(c, ' '..='~'))

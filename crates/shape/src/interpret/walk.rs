@@ -98,7 +98,8 @@ impl<'a> Walk<'a> {
                 let rows = members.iter().map(|(name, value)| (Some((&**key, name)), value));
                 self.rows(*list, row, rows, depth + 1, out);
             }
-            (Form::Quoted(inner), _) if let Some(spelling) = json.quoted() => {
+            (Form::Quoted(inner), _) if json.quoted().is_some() => {
+                let spelling = json.quoted().unwrap_or_default();
                 let (text, sources) = traced(spelling);
                 let base = self.base + self.start(spelling);
                 let walk = Walk {
@@ -142,8 +143,8 @@ impl<'a> Walk<'a> {
             Form::Flag(list) => out.flags.push((*list, json.raw.parse().map_err(|_| Fault::Differs)?)),
             Form::Cursor(_) if ["null", "false", "\"\""].contains(&json.raw) => {}
             Form::Cursor(cursor) if cursor.is_proved && out.cursor.is_some() => return Err(Fault::Repeated),
-            Form::Cursor(cursor) if let Some(key) = &cursor.parameter => {
-                let found = json.quoted().and_then(|address| in_address(address, key));
+            Form::Cursor(cursor) if cursor.parameter.is_some() => {
+                let found = json.quoted().and_then(|address| in_address(address, cursor.parameter.as_ref()?));
                 match found {
                     None if cursor.is_proved => return Err(Fault::Type),
                     Some((_, len)) if cursor.is_proved && len > cursor.field.longest => {

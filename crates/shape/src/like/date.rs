@@ -134,7 +134,8 @@ impl Calendar {
             pieces.push(piece);
             rest = &rest[len..];
         }
-        (counts == [1; 3] && pieces.array_windows().all(are_parted)).then_some(Self { pieces })
+        (counts == [1; 3] && pieces.windows(2).filter_map(<[_]>::as_array).all(are_parted))
+            .then_some(Self { pieces })
     }
 
     /// The fewest digits of a day or a month. Numbers that touch need their leading zeros.

@@ -132,10 +132,9 @@ impl Parser<'_> {
         match (lists[list].take, form, within.list) {
             (Take::All(End::Count), Form::Free, None) => Some(Form::Count(list)),
             (Take::All(End::Flag), Form::Bare(text), None)
-                if self.has_pages
-                    && let Ok(last) = text.parse() =>
+                if self.has_pages && text.parse::<bool>().is_ok() =>
             {
-                lists[list].take = Take::All(End::LastFlag(last));
+                lists[list].take = Take::All(End::LastFlag(text.parse().ok()?));
                 Some(Form::Flag(list))
             }
             (Take::All(End::Flag), Form::Text(_) | Form::Bare(_), _) if is_around => Some(form.clone()),

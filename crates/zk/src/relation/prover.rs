@@ -120,10 +120,18 @@ pub fn sumchecks(
     let claim = match relation.version {
         Version::One => rounds::output_claim(relation.blocks(), first),
         Version::Two => {
-            let exchange = |message: &[Gf128]| challenges.scan.push_mut(exchange(message)).clone();
+            let exchange = |message: &[Gf128]| {
+                let challenge = exchange(message);
+                challenges.scan.push(challenge.clone());
+                challenge
+            };
             scan::run(relation, layout, first, &mut scan::Prover { relation, witness, exchange }).0
         }
     };
-    rounds::prove(witness, &claim, |message| *challenges.rounds.push_mut(exchange(message).element()));
+    rounds::prove(witness, &claim, |message| {
+        let challenge = exchange(message).element();
+        challenges.rounds.push(challenge);
+        challenge
+    });
     challenges
 }

@@ -216,7 +216,7 @@ impl Document {
             Look::Unseen(_) if style.contains("display") => {
                 Look::Unsure(format!("a <{name}> whose style may show it"))
             }
-            Look::Shown(_) | Look::Shifted(_) if let Some(look) = look_of_style(&style, name) => look,
+            Look::Shown(_) | Look::Shifted(_) => look_of_style(&style, name).unwrap_or(look),
             look => look,
         })
     }

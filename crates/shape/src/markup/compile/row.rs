@@ -151,13 +151,13 @@ impl<'a> RowMachine<'a> {
             At::InlineName { name, .. } => split_letters(kinds, name.next(machine.later_tags())),
             At::Name(len) => split_letters(kinds, letter(state.part, len)),
             At::Attribute(prefix) => split_letters(kinds, prefix.next(&machine.names)),
-            At::Class(index, prefix, _)
-                if let ValueMachine::Classes(_, allowed) = &machine.values[usize::from(index)] =>
-            {
+            At::Class(index, prefix, _) => {
+                let ValueMachine::Classes(_, allowed) = &machine.values[usize::from(index)] else { return };
                 kinds.split(SPACES);
                 split_each(kinds, prefix.next(allowed));
             }
-            At::Script(at) if let ContentMachine::Script(script) = &machine.content => {
+            At::Script(at) => {
+                let ContentMachine::Script(script) = &machine.content else { return };
                 script.split(at, kinds)
             }
             _ => {}
@@ -177,7 +177,8 @@ impl<'a> RowMachine<'a> {
         let part = self.part(state);
         match (state.at, &part.content) {
             (At::Text(at), ContentMachine::Text(text)) => Some((text, at)),
-            (At::Value(index, at), _) if let ValueMachine::Text(text) = &part.values[usize::from(index)] => {
+            (At::Value(index, at), _) => {
+                let ValueMachine::Text(text) = &part.values[usize::from(index)] else { return None };
                 Some((text, at))
             }
             _ => None,
@@ -251,10 +252,13 @@ impl<'a> RowMachine<'a> {
             },
             (At::Raw, Event::RawEnd) => self.end_raw(state),
             (At::Closing | At::Raw | At::Inline, _) => state.at,
-            (At::Script(at), _) if let ContentMachine::Script(script) = &machine.content => match event {
-                Event::Raw(byte) => At::Script(script.step(at, byte, effect)?),
-                _ => at.may_end().then(|| self.end_raw(state))?,
-            },
+            (At::Script(at), _) => {
+                let ContentMachine::Script(script) = &machine.content else { return None };
+                match event {
+                    Event::Raw(byte) => At::Script(script.step(at, byte, effect)?),
+                    _ => at.may_end().then(|| self.end_raw(state))?,
+                }
+            }
             _ => return None,
         };
         Some(())
@@ -333,6 +337,7 @@ impl<'a> PartMachine<'a> {
     /// Reads the tag's attributes.
     fn on(&self, state: &mut State, event: Event, effect: &mut Effect) -> Option<At> {
         let between = At::Attribute(Prefix::default());
+        let unheld = if matches!(event, Event::AttributeEnd) { between } else { At::Free };
         let value = |index: u8| &self.values[usize::from(index)];
         Some(match (state.at, event) {
             (At::Attribute(prefix), Event::Name(byte)) => At::Attribute(prefix.step(&self.names, byte)),
@@ -346,13 +351,15 @@ impl<'a> PartMachine<'a> {
                     ValueMachine::Classes(..) => At::Class(index as u8, Prefix::default(), 0),
                 }
             }
-            (At::Value(index, at), _) if let ValueMachine::Text(text) = value(index) => match event {
-                Event::AttributeEnd => text.may_end(at).then_some(between)?,
-                _ => At::Value(index, text.step(at, event, effect)?),
-            },
-            (At::Class(index, prefix, seen), _)
-                if let ValueMachine::Classes(classes, allowed) = value(index) =>
-            {
+            (At::Value(index, at), _) => {
+                let ValueMachine::Text(text) = value(index) else { return Some(unheld) };
+                match event {
+                    Event::AttributeEnd => text.may_end(at).then_some(between)?,
+                    _ => At::Value(index, text.step(at, event, effect)?),
+                }
+            }
+            (At::Class(index, prefix, seen), _) => {
+                let ValueMachine::Classes(classes, allowed) = value(index) else { return Some(unheld) };
                 let after_class = || after_class(classes, allowed, prefix, seen);
                 match event {
                     Event::Text(byte) if byte.is_ascii_whitespace() => {
@@ -362,8 +369,7 @@ impl<'a> PartMachine<'a> {
                     _ => after_class()?.1.then_some(between)?,
                 }
             }
-            (_, Event::AttributeEnd) => between,
-            _ => At::Free,
+            _ => unheld,
         })
     }
 }

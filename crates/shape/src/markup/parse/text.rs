@@ -77,7 +77,7 @@ fn varies_in(shape: &Shape, hole: &Hole, c: char) -> bool {
     let (Hole::Field(field) | Hole::Skip(field)) = *hole else { return true };
     let has = |text: &str| forms(text).iter().any(|form| form.contains(c));
     match &shape.fields[field].kind {
-        Kind::Id if let Some(pattern) = &shape.fields[field].pattern => pattern.allows(c),
+        Kind::Id => shape.fields[field].pattern.as_ref().is_none_or(|pattern| pattern.allows(c)),
         Kind::Word { take, skip } if !is_free(shape, hole) => take.iter().chain(skip).any(|it| has(&it.text)),
         Kind::Date { like: DateLike::Epoch(_), .. } => c.is_ascii_digit(),
         kind @ Kind::Date { like: DateLike::Calendar(like), .. } if ends_itself(kind) => {
@@ -99,7 +99,9 @@ fn varies_in(shape: &Shape, hole: &Hole, c: char) -> bool {
 /// Free text can spell the constant after it. So the constant before the next field needs a character whose number
 /// in the rest of the text is fixed. Counting that character back from the end then finds only one start.
 fn check_starts(shape: &Shape, text: &Text) -> Result<(), &'static str> {
-    for (index, [(before, constant), (hole, _)]) in text.holes.array_windows().enumerate() {
+    for (index, [(before, constant), (hole, _)]) in
+        text.holes.windows(2).filter_map(<[_]>::as_array).enumerate()
+    {
         let is_fixed = |c| text.holes[index + 1..].iter().all(|(later, _)| !varies_in(shape, later, c));
         if is_free(shape, before) && *hole != Hole::Any && !constant.chars().any(is_fixed) {
             return Err(
@@ -116,7 +118,7 @@ fn check_starts(shape: &Shape, text: &Text) -> Result<(), &'static str> {
 fn check_signs(shape: &Shape, text: &Text) -> Result<(), &'static str> {
     let could_sign =
         |one, other| is_free(shape, one) && matches!(kind_of(shape, other), Some(Kind::Amount { .. }));
-    for [(left, between), (right, _)] in text.holes.array_windows() {
+    for [(left, between), (right, _)] in text.holes.windows(2).filter_map(<[_]>::as_array) {
         let is_parted =
             between.contains(|c: char| matches!(c, ':' | '：') || c.is_alphabetic() && !c.is_uppercase());
         if !is_parted && (could_sign(left, right) || could_sign(right, left)) {

@@ -57,7 +57,7 @@ impl Rule {
             Self::Ordered(field) => {
                 let starts: Vec<_> =
                     plan.heads(field, bit).map(|slot| (slot.is_used(), slot.position)).collect();
-                for [(_, before), (is_used, position)] in starts.array_windows() {
+                for [(_, before), (is_used, position)] in starts.windows(2).filter_map(<[_]>::as_array) {
                     let is_later = is_less(before, position, checker);
                     checker.require_zero(*is_used * is_later.not());
                 }
@@ -106,7 +106,9 @@ impl Rule {
 
 /// No bit is set after one that isn't.
 fn descending<C: Checker>(bits: &[C::Bit], checker: &mut C) {
-    bits.array_windows().for_each(|&[before, bit]| checker.require_zero(bit * before.not()));
+    bits.windows(2)
+        .filter_map(<[_]>::as_array)
+        .for_each(|&[before, bit]| checker.require_zero(bit * before.not()));
 }
 
 /// Folds `items` with a `step` that raises the degree by one. The result is committed, so it has degree 1.

@@ -53,7 +53,8 @@ impl Table {
             });
             let parts = parallel::map(tasks.collect(), vectorized);
             let message: [Gf128; 7] = from_fn(|degree| sum(parts.iter().map(|part| part[degree + 1])));
-            last = Some(*challenges.push_mut(exchange(&message)));
+            last = Some(exchange(&message));
+            challenges.extend(last);
         }
         let source = last.map_or(Source::States(states, &scaling), Source::Fold);
         vectorized(Task { rows: &mut self.0, stride: 1 << point.len(), source, pair_weights: &[] });

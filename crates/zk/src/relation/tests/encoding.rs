@@ -6,6 +6,11 @@ use crate::relation::transcript::{Reader, WORK};
 use crate::relation::verifier::Transcript;
 
 /// Proofs outlive releases and move between processors, so a change here needs a new version byte.
+fn altered<T>(mut value: T, change: impl FnOnce(&mut T)) -> T {
+    change(&mut value);
+    value
+}
+
 #[test]
 fn a_seeded_proof_is_the_same_everywhere() {
     let mut scanned = Case::mixed(0, 20);
@@ -50,18 +55,18 @@ fn every_message_is_checked_as_well_as_hashed() {
     let read = || Transcript::read(&case.relation, &layout, &statement, &proof).unwrap();
     let mut changed = Vec::new();
 
-    changed.push_mut(read()).commitment[0] ^= 1;
+    changed.push(altered(read(), |it| it.commitment[0] ^= 1));
     for segment in 0..layout.segments().len() {
-        changed.push_mut(read()).responses[segment].bits[31] ^= 1;
-        changed.push_mut(read()).responses[segment].digest[0] ^= 1;
+        changed.push(altered(read(), |it| it.responses[segment].bits[31] ^= 1));
+        changed.push(altered(read(), |it| it.responses[segment].digest[0] ^= 1));
     }
     let corrections: Vec<u8> = read().corrections[0].iter().map(|byte| !byte).collect();
-    changed.push_mut(read()).corrections[0] = &corrections;
+    changed.push(altered(read(), |it| it.corrections[0] = &corrections));
     for degree in 0..layout.degree {
-        changed.push_mut(read()).coefficients[degree] ^= Gf128::ONE;
+        changed.push(altered(read(), |it| it.coefficients[degree] ^= Gf128::ONE));
     }
     for at in (0..layout.masks).step_by(83) {
-        changed.push_mut(read()).masked[at] ^= 1 << (at % 8);
+        changed.push(altered(read(), |it| it.masked[at] ^= 1 << (at % 8)));
     }
 
     assert_eq!(read().check(&case.relation, &layout), Ok(()));

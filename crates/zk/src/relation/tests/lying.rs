@@ -143,7 +143,9 @@ fn verdict_with_inversion(
 ) -> Result<(), VerifyError> {
     let mut key_witness = key.to_vec();
     let round_keys = cipher::expand_key::<Bit>(key.map(octet).into_iter(), |byte| {
-        octet(*key_witness.push_mut(inverse(key_witness.len() - 16, Bit::pack(&byte))))
+        let inverted = inverse(key_witness.len() - 16, Bit::pack(&byte));
+        key_witness.push(inverted);
+        octet(inverted)
     });
     let add_key = |state: State, round: usize| from_fn(|i| state[i] ^ Bit::pack(&round_keys[16 * round + i]));
     let mut states: Vec<State> = vec![add_key(input, 0)];

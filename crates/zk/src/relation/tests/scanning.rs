@@ -97,11 +97,19 @@ fn verdict_by_layers(case: &mut Case, witnesses: [&Witness; 5]) -> Result<(), Ve
                 prover: scan::Prover {
                     relation,
                     witness: states,
-                    exchange: |message: &[Gf128]| challenges.scan.push_mut(exchange(message)).clone(),
+                    exchange: |message: &[Gf128]| {
+                        let challenge = exchange(message);
+                        challenges.scan.push(challenge.clone());
+                        challenge
+                    },
                 },
             };
             let (claim, _) = scan::run(relation, &layout, first, &mut liar);
-            rounds::prove(aes, &claim, |message| *challenges.rounds.push_mut(exchange(message).element()));
+            rounds::prove(aes, &claim, |message| {
+                let challenge = exchange(message).element();
+                challenges.rounds.push(challenge);
+                challenge
+            });
             challenges
         },
     );

@@ -180,10 +180,12 @@ impl Beside {
             (Marked(count @ 0..3), Capital | Small | Foreign) => Marked(count + 1),
             (Marked(_), Capital | Small | Foreign) | (Digits(_), Capital | Small) => InWord(Word::Long),
             (Marked(_), _) | (Digits(_), Point) => state,
-            _ if let Some(word) = Word::then(word, class) => InWord(word),
-            (InWord(word), Space | Point) if self.is_mark(word) => Marked(0),
-            (InWord(_) | Digits(_) | Label, Space) => Label,
-            _ => Clear { has_space: false },
+            _ => match (Word::then(word, class), state, class) {
+                (Some(word), ..) => InWord(word),
+                (_, InWord(word), Space | Point) if self.is_mark(word) => Marked(0),
+                (_, InWord(_) | Digits(_) | Label, Space) => Label,
+                _ => Clear { has_space: false },
+            },
         }
     }
 

@@ -309,10 +309,12 @@ fn shaping_attributes(tape: &mut Tape, name: &str, tag: &Tag) -> Result<Vec<Attr
         named.map(|it| Text { entities: Some(Entities::Attribute), ..Text::plain(it.value.clone(), UTF_8) })
     };
     let shaping = match name {
-        "input" if let Some(kind) = value("type") => {
+        "input" => {
+            let Some(kind) = value("type") else { return Ok(Vec::new()) };
             kind.equals(tape, "hidden", true)?.then(|| attribute(local_name!("type"), "hidden"))
         }
-        "annotation-xml" if let Some(encoding) = value("encoding") => {
+        "annotation-xml" => {
+            let Some(encoding) = value("encoding") else { return Ok(Vec::new()) };
             Some(attribute(local_name!("encoding"), &encoding.decode(tape)?))
         }
         "font" => {

@@ -298,7 +298,8 @@ impl Parser<'_> {
                     end_text(&mut parts, Some(Child::Rows));
                     continue;
                 }
-                _ if let Some((mark, _)) = name.split_once('?') => {
+                _ if name.contains('?') => {
+                    let (mark, _) = name.split_once('?').unwrap_or_default();
                     return Err(Kind::Selector.error(format!(
                         "{{{name}}} is undecided. Write {{{mark}}} if nothing there could change what the field means, \
                          or else what the page must have there"

@@ -62,7 +62,7 @@ fn no_slots_that_keep_the_rules_pass_for_other_whole_values() {
     }
     let are_apart = |filling: &[Held; 3]| {
         let used: Vec<_> = filling.iter().flatten().collect();
-        used.array_windows().all(|[before, after]| before.0 + before.1.len() < after.0)
+        used.windows(2).filter_map(<[_]>::as_array).all(|[before, after]| before.0 + before.1.len() < after.0)
     };
     let (true_ones, others): (Vec<_>, Vec<_>) =
         fillings.values().partition(|same| same.iter().any(are_apart));
