@@ -24,7 +24,11 @@ struct Desk {
 
 impl Desk {
     fn new(query: &str) -> Self {
-        let mut world = World { bind: Some("loan-7".to_owned()), ..World::new() };
+        Self::within(World::new(), query)
+    }
+
+    fn within(world: World, query: &str) -> Self {
+        let mut world = World { bind: Some("loan-7".to_owned()), ..world };
         world.now_ms -= 3_600_000;
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join("capture"), world.fetch(&format!("/api/accounts?{query}")).to_bytes())

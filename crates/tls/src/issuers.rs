@@ -3,11 +3,9 @@
 use der::asn1::{AnyRef, BitStringRef};
 use der::{Decode, Reader, SliceReader, Tagged};
 use webpki::{
-    CertRevocationList, ExpirationPolicy, OwnedCertRevocationList, RevocationCheckDepth, RevocationOptions,
-    RevocationOptionsBuilder, UnknownStatusPolicy,
+    CertRevocationList, ExpirationPolicy, RevocationCheckDepth, RevocationOptions, RevocationOptionsBuilder,
+    UnknownStatusPolicy,
 };
-
-use crate::error::Error;
 
 /// The object identifier 2.5.29.15.
 const KEY_USAGE: &[u8] = &[0x55, 0x1d, 0x0f];
@@ -33,29 +31,13 @@ pub(crate) fn allows(certificate: &[u8], bit: u8) -> der::Result<bool> {
     Ok(true)
 }
 
-fn items(sequence: AnyRef<'_>) -> der::Result<Vec<AnyRef<'_>>> {
+pub(crate) fn items(sequence: AnyRef<'_>) -> der::Result<Vec<AnyRef<'_>>> {
     let mut reader = SliceReader::new(sequence.value())?;
     let mut items = Vec::new();
     while !reader.is_finished() {
         items.push(reader.decode()?);
     }
     Ok(items)
-}
-
-/// Reads the certificate revocation lists in a PEM text.
-pub(crate) fn revocation_lists(pem: &[u8]) -> Result<Vec<CertRevocationList<'static>>, Error> {
-    let bad = |error: &dyn std::fmt::Display| Error::BadRevocationList(format!("does not parse: {error}"));
-    let lists = crate::pem::revocation_lists(pem).map_err(Error::BadRevocationList)?;
-    let lists = lists
-        .into_iter()
-        .map(|list| OwnedCertRevocationList::from_der(&list).map(Into::into).map_err(|error| bad(&error)));
-    let lists: Vec<_> = lists.collect::<Result<_, _>>()?;
-    if lists.is_empty() {
-        return Err(Error::BadRevocationList(
-            "is not in PEM: the file has no -----BEGIN X509 CRL-----".into(),
-        ));
-    }
-    Ok(lists)
 }
 
 /// Fails if any of `lists` revokes a certificate of the chain, or if none is a current list of the leaf's

@@ -25,6 +25,7 @@ mod pem;
 mod pki;
 mod point;
 pub mod record;
+mod revocation;
 mod stream;
 mod survey;
 mod transcript;

@@ -10,14 +10,15 @@ use std::time::Duration;
 use rustls_pki_types::{CertificateDer, SignatureVerificationAlgorithm, TrustAnchor, UnixTime};
 use sha2::{Digest, Sha256};
 use webpki::ring as algorithms;
-use webpki::{CertRevocationList, EndEntityCert, KeyUsage, RevocationOptions, VerifiedPath};
+use webpki::{EndEntityCert, KeyUsage, RevocationOptions, VerifiedPath};
 
 use crate::authorities::{FORMER, Former};
 use crate::error::{CertificateError, Error, Lack};
 use crate::hello::{Caching, Extensions, extension};
 use crate::intermediate::Intermediate;
-use crate::issuers::{SIGNS_CERTIFICATES, SIGNS_HANDSHAKES, allows, check_revocation, revocation_lists};
+use crate::issuers::{SIGNS_CERTIFICATES, SIGNS_HANDSHAKES, allows, check_revocation};
 use crate::mode::{Signer, Version};
+use crate::revocation::RevocationList;
 
 const MAX_CERTIFICATES: usize = 64;
 /// The path builder has no error for an issuer's key usage, so the nearest one stands for it.
@@ -66,7 +67,7 @@ pub struct Roots {
     /// The user's own certificates, any of which a server may present as its own.
     pinned: Vec<CertificateDer<'static>>,
     intermediates: Vec<Intermediate>,
-    revocation_lists: Vec<Arc<CertRevocationList<'static>>>,
+    revocation_lists: Vec<Arc<RevocationList>>,
     checks_key_usage: bool,
 }
 
@@ -107,8 +108,20 @@ impl Roots {
     /// Adds the certificate revocation lists in a PEM text. Once there is one, a server's own certificate
     /// needs a current list of its issuer's, and no certificate of its chain may be on any list.
     pub fn add_revocation_lists(&mut self, pem: &[u8]) -> Result<(), Error> {
-        self.revocation_lists.extend(revocation_lists(pem)?.into_iter().map(Arc::new));
+        self.revocation_lists.extend(RevocationList::all_in(pem)?.into_iter().map(Arc::new));
         Ok(())
+    }
+
+    /// Adds each revocation list of `earlier` that none of its own replaces, and returns whether there was one. A list
+    /// replaces those of the same issuer and distribution point that are no newer.
+    pub fn keep_revocation_lists(&mut self, earlier: &Self) -> bool {
+        let own = self.revocation_lists.len();
+        for list in &earlier.revocation_lists {
+            if !self.revocation_lists[..own].iter().any(|it| it.replaces(list)) {
+                self.revocation_lists.push(list.clone());
+            }
+        }
+        self.revocation_lists.len() > own
     }
 
     /// These roots, reading each chain as if the server had also sent `intermediates`.
@@ -165,7 +178,7 @@ impl Roots {
         };
         // An issuer's key may have several certificates, and the borrower can add one. So every path counts.
         let check_every_path = || {
-            let lists: Vec<_> = self.revocation_lists.iter().map(Arc::as_ref).collect();
+            let lists: Vec<_> = self.revocation_lists.iter().map(|list| &list.parsed).collect();
             let paths = RefCell::new(Vec::new());
             let note = |path| {
                 paths.borrow_mut().push(path);

@@ -1,5 +1,6 @@
 //! `verify --serve`: the command's checks as an HTTP service. It opens no connection of its own.
 
+mod authorities;
 mod metrics;
 mod policies;
 mod routes;

@@ -8,10 +8,11 @@ use std::{
 };
 
 use blindnotary_proof::{Form, Policy, VerifyOptions, check_reference};
+use blindnotary_tls::Roots;
 use blindnotary_trust::Trust;
 use parking_lot::Mutex;
 
-use super::watched::Watched;
+use super::{authorities::Authorities, watched::Watched};
 use crate::{deploy::authority::load_trust, expected::Expected, failure::Failure, files};
 
 /// What a request says about its application.
@@ -27,16 +28,15 @@ pub struct Application {
 
 pub struct Policies {
     trust_files: Vec<PathBuf>,
-    /// The flags but `--trust`.
+    authorities: Authorities,
+    /// The flags but `--trust`, `--cacert` and `--crl`.
     expected: Expected,
     folder: Option<PathBuf>,
     trust: Watched<Vec<Trust>>,
     /// The latest of each fleet that has ever been loaded, for its revocations.
     seen: Mutex<Vec<Trust>>,
-    /// By the template's file, without fleets or a reference. One that is broken doesn't hold up the others.
+    /// By the template's file, without fleets, roots or a reference. One that is broken doesn't hold up the others.
     held: Mutex<HashMap<Option<PathBuf>, Arc<Watched<Policy>>>>,
-    /// The most revocation lists that each file of `--crl` has had.
-    lists: Mutex<HashMap<PathBuf, usize>>,
 }
 
 impl Policies {
@@ -52,14 +52,15 @@ impl Policies {
         }
         let policies = Self {
             trust_files,
+            authorities: Authorities::new(expected.cacert.take(), std::mem::take(&mut expected.crl)),
             expected,
             folder,
             trust: Watched::default(),
             seen: Mutex::default(),
             held: Mutex::default(),
-            lists: Mutex::default(),
         };
         let trust = policies.trust()?;
+        policies.authorities.roots()?;
         templates.into_iter().try_for_each(|template| policies.hold(template, &trust).map(drop))?;
         Ok(policies)
     }
@@ -91,9 +92,11 @@ impl Policies {
         let own_fault = |failure: Failure| Failure::local("file", failure.message);
         let template = self.template_file(application.template.as_deref())?;
         let trust = self.trust().map_err(own_fault)?;
+        let roots = Roots::clone(&*self.authorities.roots().map_err(own_fault)?);
         let held = self.hold(template, &trust).map_err(own_fault)?;
         application.bind.as_deref().map_or(Ok(()), check_reference).map_err(Failure::usage)?;
-        let mut policy = Policy { trust: trust.to_vec(), bind: application.bind, ..Policy::clone(&held) };
+        let mut policy =
+            Policy { trust: trust.to_vec(), roots, bind: application.bind, ..Policy::clone(&held) };
         match &mut policy.form {
             Form::Template(_) if policy.bind.is_none() => {
                 return Err(Failure::usage(
@@ -140,27 +143,12 @@ impl Policies {
                 bind: Some("each request's own".to_owned()),
                 ..expected.load()?
             };
-            expected.crl.iter().zip(&options.crl).try_for_each(|(path, pem)| self.check_lists(path, pem))?;
             let policy = Policy::from_options(&options).map_err(|error| match &expected.template {
                 Some(path) => Failure::usage(format!("with {}: {error}", path.display())),
                 None => Failure::usage(error),
             })?;
             Ok(Policy { trust: Vec::new(), bind: None, ..policy })
         })
-    }
-
-    /// JSON that is cut short can't be read, but PEM that is cut between two lists can.
-    fn check_lists(&self, path: &Path, pem: &str) -> Result<(), Failure> {
-        let count = pem.matches("-----END X509 CRL-----").count();
-        let mut lists = self.lists.lock();
-        let most = lists.entry(path.to_owned()).or_default();
-        if count < *most {
-            let problem =
-                format!("it had {most} revocation lists, and has {count}. If that is meant, restart");
-            return Err(files::failure("use", path, problem));
-        }
-        *most = count;
-        Ok(())
     }
 }
 

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use testbed::Verifier;
 
-use crate::{Desk, rig};
+use crate::{Desk, World, rig};
 
 const STORED: &str = "--trust trust.json --cacert ca.pem --allow-v2-template";
 const LIST: &str = "template=list&bind=loan+7";
@@ -197,6 +197,72 @@ fn a_file_of_revocation_lists_that_is_cut_between_two_gives_no_verdict() {
     for (count, kind) in [(2, "handshake"), (1, "file"), (3, "handshake")] {
         write(count);
         assert_eq!(post(&service, LIST, &read(&dir, "list.proof")).1["error"]["kind"], kind);
+    }
+}
+
+#[test]
+fn a_revoked_certificate_stays_revoked_when_an_older_list_or_another_issuers_is_put_back() {
+    use rcgen::*;
+    let named = |name: &str, serial: u64, is_ca| {
+        let mut params = CertificateParams::new([name.to_owned()]).unwrap();
+        params.distinguished_name.push(DnType::CommonName, name);
+        (params.serial_number, params.is_ca) = (Some(serial.into()), is_ca);
+        params
+    };
+    let (key, authority) = (|| KeyPair::generate().unwrap(), || IsCa::Ca(BasicConstraints::Unconstrained));
+    let root = CertifiedIssuer::self_signed(named("root", 1, authority()), key()).unwrap();
+    let issuer = CertifiedIssuer::signed_by(named("issuer", 2, authority()), key(), &root).unwrap();
+    let (banks_key, bank) = (key(), tempfile::tempdir().unwrap());
+    let chain =
+        named(harbor::HOST, 3, IsCa::NoCa).signed_by(&banks_key, &issuer).unwrap().pem() + &issuer.pem();
+    for (name, pem) in [("ca.pem", root.pem()), ("chain.pem", chain), ("key.pem", banks_key.serialize_pem())]
+    {
+        fs::write(bank.path().join(name), pem).unwrap();
+    }
+    let list = |by: &Issuer<'_, KeyPair>, edition: u8, revoked: Option<u64>| {
+        let this_update = date_time_ymd(2020, 1, edition);
+        let entry = |serial: u64| RevokedCertParams {
+            serial_number: serial.into(),
+            revocation_time: this_update,
+            reason_code: Some(RevocationReason::CertificateHold),
+            invalidity_date: None,
+        };
+        let params = CertificateRevocationListParams {
+            this_update,
+            next_update: date_time_ymd(2999, 1, 1),
+            crl_number: u64::from(edition).into(),
+            issuing_distribution_point: None,
+            revoked_certs: Vec::from_iter(revoked.map(entry)),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        params.signed_by(by).unwrap().pem().unwrap()
+    };
+
+    let desk =
+        Desk::within(World::in_mode(Default::default(), &format!("--dir {}", bank.path().display())), "");
+    assert_eq!(desk.disclose("--reveal body").code, 0);
+    let steps = [
+        (list(&issuer, 1, None) + &list(&root, 1, None), 200),
+        (list(&issuer, 2, Some(3)) + &list(&root, 1, None), 422),
+        (list(&issuer, 1, None) + &list(&root, 1, None), 422),
+        (list(&issuer, 1, None) + &list(&root, 2, None), 422),
+        // The issuer lifts its hold.
+        (list(&issuer, 3, None) + &list(&root, 1, None), 200),
+        (list(&issuer, 3, None) + &list(&root, 3, Some(2)), 422),
+        (list(&issuer, 3, None) + &list(&issuer, 4, None), 422),
+    ];
+    let write = |lists: &str| fs::write(desk.dir.path().join("lists.pem"), lists).unwrap();
+    write(&steps[0].0);
+    let service =
+        serve(&desk.dir, &format!("--trust trust.json --cacert ca.pem --crl lists.pem --url {}", desk.url));
+    for (step, (lists, expected)) in steps.into_iter().enumerate() {
+        write(&lists);
+        let (status, answer) = post(&service, "bind=loan-7", &read(&desk.dir, "proof"));
+        assert_eq!(
+            (status, answer.to_string().contains("revoked")),
+            (expected, expected == 422),
+            "{step}: {answer}"
+        );
     }
 }
 
