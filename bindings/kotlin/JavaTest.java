@@ -1,4 +1,5 @@
 // The built jar does the main job from Java, against the fleet and the bank that .ci/bindings starts.
+// It runs after FlowTest.kt, which signs its ask.
 
 import static blindnotary.BlindnotaryKt.verify;
 
@@ -54,6 +55,16 @@ class JavaTest {
         same(Unsigned.status(expected.get().status(404).build()), 404L);
         thrown(IllegalArgumentException.class, () -> expected.get().status(65536 + 200));
         thrown(NullPointerException.class, () -> expected.get().cacert(null));
+
+        var built = new FlowSettingsBuilder("Ledgerlight", trust, List.of(read("template.pub")), none).build();
+        try (BorrowerFlow flow = new BorrowerFlow(built, read("ask.json"), "https://apply.example", null, null)) {
+            StringBuilder actions = new StringBuilder();
+            flow.runAndWait(action -> {
+                actions.append(action);
+                if (action.contains("\"show\"")) flow.cancel();
+            });
+            same(actions.toString().matches(".*\"consent\".*\"wipe\"}"), true);
+        }
         System.out.println("The jar proves and verifies from Java.");
     }
 }

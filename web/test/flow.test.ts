@@ -17,6 +17,7 @@ let draft: object;
 let host: Host;
 /** How many messages have left on WebSockets while a count was being stored. */
 let sentTooSoon = 0;
+let heardWhileHeld = 0;
 const sockets: WebSocket[] = [];
 
 /** An app whose bank has set its cookie already. */
@@ -98,6 +99,12 @@ async function logIn(...ask: Parameters<typeof agree>): Promise<Host> {
   return host;
 }
 
+/** Waits until the session has had much to say: it has begun a handshake, and a notary's heartbeats want answers. */
+async function heldUp(): Promise<void> {
+  heardWhileHeld = 0;
+  await until("a notary's heartbeats", () => heardWhileHeld >= 4);
+}
+
 before(async () => {
   demo = await startDemo();
   market = await Market.start(demo);
@@ -115,6 +122,7 @@ before(async () => {
       if (host.unstored?.length) sentTooSoon++;
       send(data);
     };
+    socket.addEventListener("message", () => void (host.unstored?.length && heardWhileHeld++));
     sockets.push(socket);
     return socket;
   };
@@ -134,7 +142,7 @@ test("an early handshake sends nothing until its count is stored", async () => {
   await agree();
   const unstored: FlowEvent[] = (host.unstored = []);
   await host.script("POST", "/login");
-  await until("a held message", () => unstored.length > 0 && sockets.some((socket) => socket.bufferedAmount > 0));
+  await heldUp();
   host.unstored = undefined;
   for (const event of unstored) await host.send(event);
   await host.script("GET", "/me");
@@ -145,9 +153,9 @@ test("an early handshake sends nothing until its count is stored", async () => {
 
 test("nor does it send anything if the flow ends first", async () => {
   await agree();
-  const unstored: FlowEvent[] = (host.unstored = []);
+  host.unstored = [];
   await host.script("POST", "/login");
-  await until("a held message", () => unstored.length > 0 && sockets.some((socket) => socket.bufferedAmount > 0));
+  await heldUp();
   await host.send({ type: "failed", message: "the disk is full" });
   await until("every socket to close", () => sockets.every((socket) => socket.readyState === socket.CLOSED));
   assert.equal(sentTooSoon, 0);

@@ -66,6 +66,11 @@ impl<P: Platform> Client<P> {
         Ok(Self { context, fleets: vec![Access::new(config)?.into()], fixed: None })
     }
 
+    /// What it reaches the network through.
+    pub fn platform(&self) -> &P {
+        &self.context.platform
+    }
+
     /// Adds a fleet under another root, for templates that ask for several.
     pub fn add_fleet(mut self, config: &Config) -> Result<Self, Error> {
         let access = Access::new(config)?;

@@ -1,9 +1,10 @@
-//! Proving and verifying, for Python and Kotlin. UniFFI writes both languages' sides from this interface.
+//! Proving and verifying, for Python, Kotlin and Swift. UniFFI writes each language's side from this interface.
 //!
-//! The forms and the defaults are the libraries' own, and so the command's. Every call blocks.
+//! The forms and the defaults are the libraries' own, and so the command's. Every call blocks, except a flow's.
 
 mod budget;
 mod failure;
+mod flow;
 mod forks;
 mod pending;
 mod prove;
@@ -12,6 +13,7 @@ mod verify;
 
 pub use budget::Budget;
 pub use failure::Failure;
+pub use flow::{BorrowerFlow, FlowHost, FlowSettings, HostError};
 pub use pending::PendingProof;
 pub use prove::{Disclosure, PageRequest, Proof, Prover, ProverSettings, Resolve};
 pub use verify::{Expected, Verdict, verify};

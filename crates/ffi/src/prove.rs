@@ -6,15 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindnotary_client::{
-    Choices, Client, Config, DiscloseOptions, Error, Login, Options, Proved, Request, Roots, Template,
-    TemplateOptions, Tokio, Values,
+    Choices, Client, Config, DiscloseOptions, Error, Login, Options, Platform, Proved, Request, Roots,
+    Template, TemplateOptions, Tokio, Values,
 };
 
 use crate::budget::{Budget, declared};
 use crate::failure::Failure;
 use crate::forks::Calls;
 use crate::pending::{HoleValues, PendingProof};
-use crate::stack::on_own_stack;
+use crate::stack::{self, on_own_stack};
 use crate::verify::Verdict;
 
 /// How a [`Prover`] reaches its fleets and the bank.
@@ -147,21 +147,8 @@ impl Prover {
     /// Checks the settings, without using the network.
     #[uniffi::constructor]
     pub fn new(settings: ProverSettings) -> Result<Self, Failure> {
-        let mut platform = Tokio::default();
-        for Resolve { host, port, address } in settings.resolve {
-            let address =
-                address.parse().map_err(|_| Error::usage(format!("{address:?} is no IP address")))?;
-            platform = platform.resolve(&host, port, vec![address]);
-        }
-        let (first, others) =
-            settings.configs.split_first().ok_or_else(|| Error::usage("give a client.toml"))?;
-        let mut client = Client::on(platform, &Config::from_toml(first)?)?;
-        for other in others {
-            client = client.add_fleet(&Config::from_toml(other)?)?;
-        }
-        if let Some(pem) = settings.cacert {
-            client = client.roots(Roots::from_pem(pem.as_bytes()).map_err(Error::usage)?);
-        }
+        let mut client =
+            client(platform(settings.resolve)?, &settings.configs)?.roots(roots(settings.cacert.as_deref())?);
         if let Some(seconds) = settings.retry_seconds {
             client = client.retry_for(Duration::from_secs(seconds.into()));
         }
@@ -282,9 +269,7 @@ impl Prover {
         proving: impl Future<Output = Result<Proved<Kept>, Error>>,
     ) -> Result<Proof, Failure> {
         let _call = self.calls.enter()?;
-        // Its threads only move bytes. A session computes on another.
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
-        let runtime = runtime.map_err(Error::usage)?;
+        let runtime = stack::runtime().map_err(Error::usage)?;
         let proved = runtime.block_on(proving);
         // A name lookup that hangs must not hold up the call.
         runtime.shutdown_background();
@@ -303,6 +288,24 @@ impl Prover {
         let signal = self.client.signal_for(&format!("{} {bind}", template.requests()[0].host()));
         Ok((template, TemplateOptions { signal, bind, choices, secrets: declared(secrets)?, preview: None }))
     }
+}
+
+pub(crate) fn platform(resolve: Vec<Resolve>) -> Result<Tokio, Error> {
+    resolve.into_iter().try_fold(Tokio::default(), |platform, Resolve { host, port, address }| {
+        let address = address.parse().map_err(|_| Error::usage(format!("{address:?} is no IP address")))?;
+        Ok(platform.resolve(&host, port, vec![address]))
+    })
+}
+
+pub(crate) fn roots(pem: Option<&str>) -> Result<Roots, Error> {
+    pem.map_or_else(|| Ok(Roots::default()), |pem| Roots::from_pem(pem.as_bytes()).map_err(Error::usage))
+}
+
+/// A client of each fleet whose `client.toml` is among `configs`.
+pub(crate) fn client<P: Platform>(platform: P, configs: &[String]) -> Result<Client<P>, Error> {
+    let (first, others) = configs.split_first().ok_or_else(|| Error::usage("give a client.toml"))?;
+    let client = Client::on(platform, &Config::from_toml(first)?)?;
+    others.iter().try_fold(client, |client, other| client.add_fleet(&Config::from_toml(other)?))
 }
 
 fn indexes(picks: Option<HashMap<String, u32>>) -> BTreeMap<String, usize> {

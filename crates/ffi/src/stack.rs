@@ -1,10 +1,17 @@
 //! A stack of our own. A JVM's threads have 1 MiB, and a phone's less, which a session overflows.
 
-use std::{panic, thread};
+use std::{io, panic, thread};
+
+use tokio::runtime::{Builder, Runtime};
 
 /// A thread with room for a session.
 pub(crate) fn thread() -> thread::Builder {
-    thread::Builder::new().stack_size(8 << 20)
+    thread::Builder::new().name("blindnotary".into()).stack_size(8 << 20)
+}
+
+/// A runtime for such a thread to block on. Its own threads only move bytes, and a session computes on another.
+pub(crate) fn runtime() -> io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(2).enable_all().build()
 }
 
 /// Runs `work` on another thread, and waits for it.

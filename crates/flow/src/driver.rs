@@ -15,23 +15,13 @@ use futures::{
 };
 
 use crate::{
-    Action, Ask, Event, Start,
+    Action, Ask, Event, Guarded, Start,
     ask::Accepted,
+    gate::Gate,
     login::choices,
     machine::{Finished, Input, Machine, News, Order, Output},
     screens::review::Disclosure,
 };
-
-/// Whether bytes may leave on the connections to notaries, relays and servers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Sockets {
-    /// They may, and so may those that were held.
-    Open,
-    /// A count is being stored. Keep all that is written from now on, since a notary could test a guess with it.
-    Held,
-    /// The flow is done with the login. Drop what is held, and send nothing more.
-    Shut,
-}
 
 /// What a flow needs of the program around it. The flow is locked during each call, so none may call it back.
 pub trait Runtime: Send + Sync + 'static {
@@ -43,9 +33,6 @@ pub trait Runtime: Send + Sync + 'static {
 
     /// Calls [`Flow::wake`] with `id`, after this long.
     fn set_timer(&self, id: u32, after: Duration);
-
-    /// Holds or releases the client's writes, before it returns.
-    fn set_sockets(&self, sockets: Sockets);
 
     /// Hears that the login may end soon, so that a way to the bank's server is worth making ready.
     fn dial_ahead(&self);
@@ -60,6 +47,7 @@ pub struct Flow(Arc<Shared>);
 
 struct Shared {
     runtime: Box<dyn Runtime>,
+    gate: Gate,
     state: Mutex<State>,
     tasks: futures::lock::Mutex<mpsc::UnboundedReceiver<Work>>,
 }
@@ -92,6 +80,7 @@ impl Flow {
         let state = State { machine, tasks, signal: None, login: None, leash: None };
         let flow = Self(Arc::new(Shared {
             runtime: Box::new(runtime),
+            gate: Gate::default(),
             state: state.into(),
             tasks: receiver.into(),
         }));
@@ -114,7 +103,8 @@ impl Flow {
         self.handle(Input::Prover(News::Progress(message)));
     }
 
-    /// Fails, with the reason, unless a notary or a relay may be dialled at this URL. Ask before every dial.
+    /// Fails, with the reason, unless a notary or a relay may be dialled at this URL. [`Guarded`] asks about
+    /// notaries. A platform that has relays must ask before it dials one.
     pub fn check_dial(&self, url: &str) -> Result<(), String> {
         self.state().machine.check_dial(url)
     }
@@ -123,6 +113,14 @@ impl Flow {
     pub async fn next_job(&self) -> Option<Job> {
         let work = self.0.tasks.lock().await.next().await?;
         Some(Job { flow: self.clone(), work })
+    }
+
+    pub(crate) fn gate(&self) -> Gate {
+        self.0.gate.clone()
+    }
+
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
     }
 
     fn handle(&self, input: Input) {
@@ -140,7 +138,7 @@ impl Flow {
                     }
                     self.0.runtime.act(action);
                 }
-                Output::Sockets(sockets) => self.0.runtime.set_sockets(sockets),
+                Output::Sockets(sockets) => self.0.gate.set(sockets),
                 Output::Timer { id, after } => self.0.runtime.set_timer(id, after),
                 Output::Prover(order) => self.obey(state, order),
             }
@@ -206,7 +204,10 @@ impl Job {
     }
 
     /// Prepares the sessions, proves once there is a login, and tells the flow how it went. It ends early if the flow does.
-    pub async fn run<P: Platform>(self, client: &Client<P>) {
+    pub async fn run<P: Platform>(self, client: &Client<Guarded<P>>) {
+        if !client.platform().obey(&self.flow) {
+            return self.fail(Error::new("internal", Party::Local, "this client is another flow's"));
+        }
         let Self { flow, work: Work { accepted, signal, login, leash } } = self;
         let template = &accepted.template;
         let previewing = (flow.clone(), accepted.clone());

@@ -13,6 +13,8 @@ pub enum HostKind {
     Extension,
     /// A marketplace's app. The bank's page is a WebView, so the app can read the login, and the borrower is told so.
     App,
+    /// An app that has the native library. It is like `app`, but dials the bank itself, with no relay.
+    NativeApp,
 }
 
 /// What a marketplace's build fixes. No ask can change it.

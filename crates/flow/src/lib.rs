@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `host`, `screen` | The data that crosses to and from a host |
 //! | `driver` | Joins the machine to the client, which does the proving |
+//! | `guarded`, `gate` | Whom the client may dial, and when it may write |
 //! | `machine` | The state machine, with no sockets or clocks |
 //! | `ask` | Which asks and templates may be run, and whom they may have dialled |
 //! | `bank`, `login` | Which requests are the bank's own, and which values they give |
@@ -19,6 +20,8 @@ mod ask;
 mod bank;
 mod counts;
 mod driver;
+mod gate;
+mod guarded;
 mod host;
 mod login;
 mod machine;
@@ -30,7 +33,10 @@ mod trouble;
 
 pub use ask::{Ask, SignedAsk, read_ask, site_of};
 pub use counts::{COUNT_LIFETIME_MS, Count, Counts};
-pub use driver::{Flow, Job, Runtime, Sockets};
+pub use driver::{Flow, Job, Runtime};
+pub use gate::Gated;
+use gate::Sockets;
+pub use guarded::Guarded;
 pub use host::{
     Action, Asked, BankRequest, BankResponse, BodyFilter, CookieQuery, Delivery, Departure, Event,
     FailureReport, HostKind, HostSettings, Parcel, Reported, RequestKind, Start,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindnotary_client::{Error, Party};
-use blindnotary_flow::{Action, Runtime, Sockets};
+use blindnotary_flow::{Action, Runtime};
 use js_sys::Promise;
 use serde_json::json;
 use wasm_bindgen::prelude::*;
@@ -20,10 +20,6 @@ extern "C" {
     fn pass(this: &Surroundings, action: &str);
     #[wasm_bindgen(method, js_name = setTimer)]
     fn start_timer(this: &Surroundings, id: u32, milliseconds: f64);
-    #[wasm_bindgen(method)]
-    fn hold(this: &Surroundings);
-    #[wasm_bindgen(method)]
-    fn release(this: &Surroundings, may_send: bool);
     #[wasm_bindgen(method, js_name = dialAhead)]
     fn renew_spares(this: &Surroundings);
 }
@@ -39,14 +35,6 @@ impl Runtime for Surroundings {
 
     fn set_timer(&self, id: u32, after: Duration) {
         self.start_timer(id, after.as_millis() as f64);
-    }
-
-    fn set_sockets(&self, sockets: Sockets) {
-        match sockets {
-            Sockets::Held => self.hold(),
-            Sockets::Open => self.release(true),
-            Sockets::Shut => self.release(false),
-        }
     }
 
     fn dial_ahead(&self) {

@@ -3,11 +3,12 @@
 use std::pin::pin;
 
 use blindnotary_client::{Budgets, Client, Config, Error, choice::Memory};
+use blindnotary_flow::Guarded;
 use futures::future::{Either, select};
 use js_sys::{Function, Promise};
 use serde::Deserialize;
 use wasm_bindgen::prelude::*;
-use wasm_bindgen_futures::JsFuture;
+use wasm_bindgen_futures::{JsFuture, spawn_local};
 
 use crate::{
     outcome::{Failure, usage},
@@ -34,7 +35,7 @@ struct Settings {
 /// A client, and the caller's way to cancel.
 #[wasm_bindgen]
 pub struct Link {
-    pub(crate) client: Client<JavaScript>,
+    pub(crate) client: Client<Guarded<JavaScript>>,
     cancelled: Promise,
 }
 
@@ -51,7 +52,9 @@ impl Link {
         let settings: Settings = parse(settings)?;
         let mut configs = settings.configs.iter().map(|text| Config::from_toml(text).map_err(Error::from));
         let first = configs.next().ok_or_else(|| usage("give the text of a client.toml as `config`"))??;
-        let mut client = Client::on(JavaScript::new(transport, MEMORY.with(Memory::clone)), &first)?
+        // Calls outside a flow have the same type of client, or the module would hold all of its code twice.
+        let platform = Guarded::new(JavaScript::new(transport, MEMORY.with(Memory::clone)), spawn_local);
+        let mut client = Client::on(platform, &first)?
             .memory(MEMORY.with(Memory::clone))
             .roots(settings::roots(settings.cacert.as_deref())?)
             .budgets(BUDGETS.with(Budgets::clone))

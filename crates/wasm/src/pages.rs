@@ -1,6 +1,7 @@
 //! Proofs of one page.
 
 use blindnotary_client::{Capture, Error, Options, Prepared, Request};
+use blindnotary_flow::Guarded;
 use blindnotary_proof::{DiscloseOptions, Kept};
 use js_sys::Function;
 use serde::Deserialize;
@@ -51,7 +52,7 @@ pub fn disclose(capture: &[u8], disclosure: &str) -> Result<Outcome, Failure> {
 
 /// Sessions that are prepared.
 #[wasm_bindgen]
-pub struct Sessions(Prepared<JavaScript>);
+pub struct Sessions(Prepared<Guarded<JavaScript>>);
 
 /// Prepares a session.
 #[wasm_bindgen]

@@ -2,7 +2,6 @@
 
 import { environment } from "./environment.js";
 import { withFleet } from "./fleet.js";
-import { Gate } from "./gate.js";
 import type { Ask } from "./generated/Ask.js";
 import type { FlowAction, FlowEvent, FlowStart } from "./host.js";
 import { call, rust } from "./module.js";
@@ -14,11 +13,10 @@ export interface Flow {
 
 /**
  * Begins the flow for one ask, and calls `act` with each thing that its host must do. Give the flow a worker or a WebView
- * of its own: proving takes the thread for seconds, and the flow guards every WebSocket that this package opens there.
+ * of its own: proving takes the thread for seconds, and the flow checks every WebSocket that this package opens there.
  */
 export function startFlow(start: FlowStart, act: (action: FlowAction) => void): Promise<Flow> {
   return call(() => {
-    const gate = new Gate();
     const timers = new Set<ReturnType<typeof setTimeout>>();
     const send = (event: FlowEvent) => call(() => flow.send(encode(event)));
     const fail = (error: unknown) => void send({ type: "failed", message: String(error) });
@@ -37,8 +35,6 @@ export function startFlow(start: FlowStart, act: (action: FlowAction) => void): 
         const timer = setTimeout(() => timers.delete(timer) && flow.wake(id), ms);
         timers.add(timer);
       },
-      hold: () => gate.hold(),
-      release: (maySend: boolean) => gate.release(maySend),
       dialAhead: () => {},
     };
     const flow = new rust.Flow(encode(start), surroundings);
@@ -58,7 +54,7 @@ export function startFlow(start: FlowStart, act: (action: FlowAction) => void): 
       const { webSocket } = environment;
       environment.webSocket = (url) => {
         flow.check_dial(url);
-        return gate.guard(webSocket(url));
+        return webSocket(url);
       };
       for (let job; (job = (await flow.next_job()) as rust.Job | undefined); job.free()) {
         try {

@@ -151,7 +151,7 @@ class ToNotary extends Wired {
 /** A stream to a server through one relay. */
 class Relayed extends Wired {
   #hasWritten = false;
-  /** Whether the first bytes have left. The extension holds them back while it stores a count. */
+  /** Whether the first bytes have left. */
   #hasSent = false;
   #messages = 0;
 

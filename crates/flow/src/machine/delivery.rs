@@ -27,7 +27,7 @@ pub(super) struct Delivering {
 impl Machine {
     pub(super) fn share(&mut self, accepted: &Accepted, proof: &[u8]) {
         let proof = BASE64_STANDARD.encode(proof);
-        if self.start.host == HostKind::App {
+        if self.start.host != HostKind::Extension {
             let lifetime = match accepted.template.max_age() {
                 MaxAge::Limit(limit) => limit.min(LONGEST_KEPT),
                 MaxAge::Any => LONGEST_KEPT,

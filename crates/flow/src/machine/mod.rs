@@ -284,7 +284,9 @@ impl Machine {
     fn explain(&mut self, accepted: &Accepted, mut diagnosis: Diagnosis) {
         // Once may be maintenance or a spent token. Twice running points to the relay's address.
         let is_turned_away = diagnosis.trouble == Trouble::TurnedAway;
-        if std::mem::replace(&mut self.attempts.was_turned_away, is_turned_away) && is_turned_away {
+        let is_again =
+            std::mem::replace(&mut self.attempts.was_turned_away, is_turned_away) && is_turned_away;
+        if is_again && self.start.host != HostKind::NativeApp {
             diagnosis.trouble = Trouble::TiedToAddress;
         }
         self.attempts.restarts = 0;

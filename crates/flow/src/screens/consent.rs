@@ -71,7 +71,7 @@ impl Names {
 
     /// Who can read the login.
     fn about_the_login(&self, sites: &[String], has_access: bool) -> Vec<Block> {
-        if self.host == HostKind::App {
+        if self.host != HostKind::Extension {
             let text = Block::text(format!(
                 "Your bank's page opens inside this app. Like any app that shows a page, it can read what you type \
                  there, and your login. What you share holds neither, and the login is wiped from this device at the \
@@ -96,10 +96,16 @@ impl Names {
     fn machinery(&self, Accepted { ask, template, .. }: &Accepted) -> Vec<Block> {
         let title = template.title().into_iter().flat_map(|title| [Foreign.of(title), Plain.of(". ")]);
         let reference = [Plain.of("Reference "), Foreign.of(&ask.bind), Plain.of(".")];
+        let (way, learned) = match self.host {
+            HostKind::NativeApp => ("from this device", "It can't read your login or the pages."),
+            HostKind::App | HostKind::Extension => (
+                "through a relay",
+                "Neither can read your login or the pages. The relay learns your bank's name.",
+            ),
+        };
         let how = format!(
-            "The {} fetches the addresses below through a relay, while one of {}'s notaries takes part in the \
-             encryption. Neither can read your login or the pages. The relay learns your bank's name. The proof shows \
-             each page's size, which on a small page can tell how many digits an amount has.",
+            "The {} fetches the addresses below {way}, while one of {}'s notaries takes part in the encryption. \
+             {learned} The proof shows each page's size, which on a small page can tell how many digits an amount has.",
             self.program(),
             self.market
         );

@@ -21,7 +21,7 @@ impl Names {
     fn either<T>(&self, in_extension: T, in_app: T) -> T {
         match self.host {
             HostKind::Extension => in_extension,
-            HostKind::App => in_app,
+            HostKind::App | HostKind::NativeApp => in_app,
         }
     }
 

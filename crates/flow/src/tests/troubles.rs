@@ -113,6 +113,18 @@ fn only_two_refusals_running_point_to_the_relays_address() {
 }
 
 #[test]
+fn an_app_that_dials_the_bank_itself_never_blames_a_relays_address() {
+    let mut sim = Sim::new(crate::Start { host: crate::HostKind::NativeApp, ..start(&template(json!({}))) });
+    sim.press("Agree");
+    for _ in 0..3 {
+        sim.log_in(TOKEN)
+            .fail(failure("status", Server, LogInAgain))
+            .is_in(Trouble::TurnedAway)
+            .press("Try again");
+    }
+}
+
+#[test]
 fn a_login_that_may_not_be_tried_again_gets_no_such_button() {
     for advice in [LogInAgain, CheckOutcome] {
         for party in [Notary, Relay, Server, Local] {

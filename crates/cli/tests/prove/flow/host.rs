@@ -43,9 +43,7 @@ impl Runtime for Bridge {
         });
     }
 
-    // This host is never killed, and has no relays.
-    fn set_sockets(&self, _: Sockets) {}
-
+    // This host has no relays.
     fn dial_ahead(&self) {}
 }
 
@@ -72,6 +70,7 @@ impl Host {
         tokio::spawn(async move {
             while let Some(job) = prover.next_job().await {
                 let platform = Tokio::default().resolve("*", port, vec![Ipv4Addr::LOCALHOST.into()]);
+                let platform = Guarded::new(platform, |pump| drop(tokio::spawn(pump)));
                 let client = Client::on(platform, &Config::from_toml(&job.ask().config[0]).unwrap()).unwrap();
                 job.run(&client.roots(roots.clone()).retry_for(PATIENCE)).await;
             }
