@@ -34,4 +34,4 @@ Actions reach the coroutine by way of the flow's thread. A direct wake would hap
 
 Both static libraries together take 8.3 core-minutes from nothing, at opt-level 0 on a busy machine, by `time .ci/systems phones`. With dependencies at opt-level 2, Android alone had taken 10.5 when it stopped at an error.
 
-Neither Debian 12 nor conda-forge has a Swift compiler. tree-sitter's grammar 0.7.4 reports errors throughout UniFFI's boilerplate, at `#if` around an attribute and at `nonisolated(unsafe)`, so it is no check. CI generates the Swift and compiles its C header.
+Neither Debian 12 nor conda-forge has a Swift compiler. tree-sitter's grammar 0.7.4 reports errors throughout UniFFI's boilerplate, at `#if` around an attribute and at `nonisolated(unsafe)`, so it is no check. CI generates the Swift and compiles its C header, which at once caught a parameter named `signed`, a keyword of C.

@@ -46,12 +46,12 @@ pub struct BorrowerFlow {
 
 #[uniffi::export]
 impl BorrowerFlow {
-    /// `signed` is the JSON that the marketplace's `signAsk` returned for `origin`. `counts` and `parcels` are the JSON
+    /// `ask` is the JSON that the marketplace's `signAsk` returned for `origin`. `counts` and `parcels` are the JSON
     /// that the last `store_counts` and `store_parcels` gave in any flow, or null if there has been none.
     #[uniffi::constructor]
     pub fn new(
         settings: FlowSettings,
-        signed: String,
+        ask: String,
         origin: String,
         counts: Option<String>,
         parcels: Option<String>,
@@ -69,7 +69,7 @@ impl BorrowerFlow {
                 readable_sites,
                 test_authority,
             },
-            asked: Some(Asked { signed: parse("signed", &signed)?, origin }),
+            asked: Some(Asked { signed: parse("ask", &ask)?, origin }),
             counts: counts.map(|json| parse("counts", &json)).transpose()?.unwrap_or_default(),
             parcels: parcels.map(|json| parse("parcels", &json)).transpose()?.unwrap_or_default(),
         };
