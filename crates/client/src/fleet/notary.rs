@@ -175,7 +175,8 @@ impl<P: Platform> Notary<P> {
             (borrower::Fault::Notary, _) => self.misbehaved(phase, failure),
             _ => Error::new("internal", Party::Local, failure),
         };
-        self.guard(phase, step.map(|outcome| outcome.map_err(blame))).await
+        // Each layer of the guard would hold a copy of the step, which is large.
+        self.guard(phase, Box::pin(step).map(|outcome| outcome.map_err(blame))).await
     }
 
     /// Waits for the server, and stops if the notary fails meanwhile.
@@ -186,7 +187,8 @@ impl<P: Platform> Notary<P> {
     ) -> Result<T, Error> {
         // The notary comes first, so that the server is never dialled for a session that has ended.
         let phase = Phase { has_bulk: false, ..phase };
-        self.guard(phase, race(self.link.watch().map(|fault| Err(self.failed(phase, fault))), work)).await
+        self.guard(phase, race(self.link.watch().map(|fault| Err(self.failed(phase, fault))), Box::pin(work)))
+            .await
     }
 
     /// Runs steps of the handshake, unless they keep a server that was `connected` at that time waiting too long.
