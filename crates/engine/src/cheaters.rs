@@ -100,10 +100,13 @@ impl Case {
     }
 
     fn run_with(self, script: Script) -> Outcome {
+        self.run_over(script, ends(&|_, _, _| ()))
+    }
+
+    fn run_over(self, script: Script, mut ends: [End<'_>; 2]) -> Outcome {
         SCRIPT.set(script);
         let demand =
             Cipher::demand(self.kind, self.size, &Self::streams(self.capacity)) + Demand::each(8 * 64);
-        let mut ends = ends(&|_, _, _| ());
         let [borrower, notary] =
             both(&mut ends, demand, async |engine, link| self.program(engine, link).await);
         Outcome { borrower, notary, script: SCRIPT.take(), sent: ends.map(|end| end.sent) }
@@ -184,6 +187,26 @@ fn honest_parties_agree_with_the_standard_library() {
             assert!(outcome.is_right(case), "{case:?}");
             let folded = !outcome.script.values(Notary, Kind::Offsets)[0].is_empty();
             assert_eq!(folded, fold && blocks != 2, "{case:?}");
+        }
+    }
+}
+
+/// A notary that knew a stage's weights without its seed could choose errors that cancel.
+#[test]
+fn a_notary_that_weighs_by_another_seed_than_the_borrowers_fails_the_test() {
+    for case in [PLAIN, FOLDED, Case { kind: SboxKind::Tower, ..PLAIN }] {
+        let seeds = case.run(None).script.values(Borrower, Kind::Seed).len();
+        assert!(seeds > 0);
+        for turn in 0..seeds {
+            let tamper = |_, _, frame: &mut Vec<u8>| {
+                let place = SCRIPT.with_borrow(|script| {
+                    let seed = *script.values(Borrower, Kind::Seed).get(turn)?;
+                    frame.windows(seed.len()).position(|bytes| bytes == seed)
+                });
+                place.into_iter().for_each(|at| frame[at] ^= 1);
+            };
+            let script = Script { overlooked: vec![(Notary, None)], ..Script::default() };
+            assert!(case.run_over(script, ends(&tamper)).stopped_the_notary(), "{case:?}, seed {turn}");
         }
     }
 }

@@ -60,9 +60,14 @@ fn typing_a_date_is_consent_to_show_it_and_typing_anything_else_is_not() {
     template["holes"] = json!({"since": {"shown": true}});
     stage.write("template.json", &template.to_string());
     let token = stage.token_flag();
-    let prove = |since| stage.prove_template_unagreed(&["--var", &token, "--var", since]);
-    let others = prove("since=2026-10-01").refused(1, "--agree");
-    assert!(!others["message"].as_str().unwrap().contains("value for since"), "{others}");
+    let reviewed = stage.prove_template(&["--var", &token, "--var", "since=2026-09-01"]).ok();
+    let items = reviewed["needs_consent"].as_array().unwrap();
+    assert!(items.iter().any(|item| item["text"] == "2026-09-01"), "{reviewed}");
+    // That covers all that the template itself shows, but no other date.
+    let agreed = Vec::from_iter(items.iter().flat_map(|item| ["--agree", item["text"].as_str().unwrap()]));
+    let prove =
+        |since| stage.prove_template_unagreed(&[&["--var", &token, "--var", since], &agreed[..]].concat());
+    prove("since=2026-10-01").ok();
     prove("since=482156").refused(1, "value for since: \"482156\"");
 }
 

@@ -36,11 +36,11 @@ impl Stage {
     /// Proves and verifies `template`, and returns how many sessions and pages the proof has.
     #[track_caller]
     fn sessions_and_pages(&self, template: &Value) -> (usize, usize) {
-        let proved = self.prove_shape(template).ok();
+        let proved = self.unhindered(|| self.prove_shape(template));
         let report = self.verify_template(&[]).ok();
         assert_eq!((&report["valid"], &report["fields"]["holder"]), (&json!(true), &json!(self.login.name)));
         assert!(!self.proof_holds(&self.login.token) && !self.proof_holds(&self.login.customer));
-        crate::sharing::assert_none_lost(&proved);
+        assert!(proved["advice"].is_null(), "a session was lost: {proved}");
         (proved["sessions"].as_array().unwrap().len(), report["sessions"].as_array().unwrap().len())
     }
 }

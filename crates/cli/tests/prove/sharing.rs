@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
 use crate::{
-    rig::Stage,
+    rig::{Ran, Stage},
     tap::{Fate, rewriting_tap},
 };
 
@@ -22,14 +22,36 @@ impl Stage {
         Template::parse(&template.to_string()).unwrap()
     }
 
+    /// The report of the first run of `prove` in which no session ended for slowness, as any may on a starved machine.
+    /// The bank remembers only that run. A stall that is our own fault comes every time, and fails the test.
+    #[track_caller]
+    pub fn unhindered(&self, mut prove: impl FnMut() -> Ran) -> Value {
+        const SLOW: [&str; 3] = ["notary_slow", "notary_silent", "too_slow"];
+        for _ in 0..8 {
+            let report = prove().ok();
+            let setbacks = report["setbacks"].as_array().unwrap();
+            let slow = setbacks.iter().filter(|it| SLOW.iter().any(|kind| it["kind"] == *kind)).count();
+            if slow == 0 {
+                return report;
+            }
+            eprintln!("hindered: {report}");
+            self.bank.forget();
+        }
+        panic!("a session stalled in every run")
+    }
+
     /// Proves and verifies the template, and returns the sessions in its proof and the attempts made.
     #[track_caller]
     fn prove_name(&self) -> (usize, u64) {
-        let proved = self.prove_template(&["--var", &self.token_flag()]).ok();
+        self.verify_name(&self.unhindered(|| self.prove_template(&["--var", &self.token_flag()])))
+    }
+
+    #[track_caller]
+    fn verify_name(&self, proved: &Value) -> (usize, u64) {
         assert_eq!(self.verify_template(&[]).ok()["fields"]["holder"], self.login.name);
         assert!(!self.proof_holds(&self.login.token) && !self.proof_holds(&self.login.customer));
-        assert_none_lost(&proved);
-        (proved["sessions"].as_array().unwrap().len(), attempts(&proved))
+        assert!(proved["advice"].is_null(), "a session was lost: {proved}");
+        (proved["sessions"].as_array().unwrap().len(), proved["attempts"].as_u64().unwrap())
     }
 
     /// How many markers the bank got behind a request with a login.
@@ -39,23 +61,6 @@ impl Stage {
             |head: &&harbor::Exchange| exchanges.iter().any(|it| it.client_random == head.client_random);
         self.bank.heads().iter().filter(follows).count()
     }
-}
-
-/// The attempts of a report, without those that ended for slowness alone, as any may on a starved machine.
-fn attempts(report: &Value) -> u64 {
-    let is_slow =
-        |it: &&Value| ["notary_slow", "notary_silent", "too_slow"].iter().any(|kind| it["kind"] == *kind);
-    let slow = report["setbacks"].as_array().unwrap().iter().filter(is_slow).count();
-    report["attempts"].as_u64().unwrap() - slow as u64
-}
-
-/// Asserts that the login lost no session, unless one ended for slowness.
-#[track_caller]
-pub fn assert_none_lost(report: &Value) {
-    assert!(
-        report["advice"].is_null() || report["attempts"] != attempts(report),
-        "a session was lost: {report}"
-    );
 }
 
 pub fn add_query(template: &mut Value, index: usize, query: &str) {
@@ -88,7 +93,12 @@ fn a_dependent_request_shares_the_session_in_every_mode_and_ending() {
 fn a_slow_lookup_runs_beside_the_one_set_up() {
     let stage = Stage::new(1, &[]);
     stage.write_changed_template(|template| add_query(template, 0, "delay_ms=1500"));
-    assert_eq!((stage.prove_name(), stage.metric("admitted")), ((1, 1), 1.0));
+    let mut before = 0.0;
+    let proved = stage.unhindered(|| {
+        before = stage.metric("admitted");
+        stage.prove_template(&["--var", &stage.token_flag()])
+    });
+    assert_eq!((stage.verify_name(&proved), stage.metric("admitted") - before), ((1, 1), 1.0));
 }
 
 #[test]
@@ -216,10 +226,11 @@ async fn a_ready_template_needs_no_new_connection_after_the_login() {
 fn a_shared_session_whose_notary_dies_starts_afresh_at_another() {
     let stage = Stage::new(2, &[]);
     stage.write_template(json!({}));
-    let [dying, other] = [stage.failing_after_request(0, Fate::Cut), stage.notary(1).to_string()];
-    let proved =
-        stage.prove_template(&["--var", &stage.token_flag(), "--notary", &dying, "--notary", &other]).ok();
-    assert_eq!((proved["sessions"].as_array().unwrap().len(), attempts(&proved)), (1, 2));
+    let proved = stage.unhindered(|| {
+        let [dying, other] = [stage.failing_after_request(0, Fate::Cut), stage.notary(1).to_string()];
+        stage.prove_template(&["--var", &stage.token_flag(), "--notary", &dying, "--notary", &other])
+    });
+    assert_eq!((proved["sessions"].as_array().unwrap().len(), &proved["attempts"]), (1, &json!(2)));
     stage.verify_template(&[]).ok();
 }
 
@@ -267,6 +278,22 @@ fn a_post_that_is_cut_before_the_markers_answer_is_no_proof_and_is_not_sent_agai
     }
 }
 
+/// The borrower takes the last two bytes for close_notify, which alone would show that an unframed page is whole.
+#[test]
+fn a_post_that_stalls_after_two_bytes_is_no_proof_and_is_not_sent_again() {
+    let mut stage = Stage::new(1, &[]);
+    for framing in ["length", "close"] {
+        stage.change_bank("--key p256 --only tls13 --pipelined drop --linger");
+        let path = format!("/api/accounts?framing={framing}");
+        stage.assert_proves(&format!("{path}&end=notify"), &POST);
+        let record = stage.bank.exchanges()[0].response_len - 3;
+        let error = stage.prove(&format!("{path}&end=open&cut=1&record={record}"), &POST).failed(1, "server");
+        assert_eq!([&error["kind"], &error["advice"]], ["truncated", "check_outcome"], "{error}");
+        let [_, cut] = &stage.bank.exchanges()[..] else { panic!("it was sent again") };
+        assert_eq!(cut.response_len, record + 2);
+    }
+}
+
 #[test]
 fn a_repeatable_post_is_treated_as_a_get_is() {
     let stage = Stage::new(1, &[]);
@@ -275,11 +302,15 @@ fn a_repeatable_post_is_treated_as_a_get_is() {
     assert!(stage.bank.heads().is_empty());
 }
 
-#[test]
-fn a_cold_start_surveys_a_hardened_server_once() {
+/// The borrower's clock stands still, so no inquiry times out and is made again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cold_start_surveys_a_hardened_server_once() {
     let mut stage = Stage::new(1, &[]);
     stage.change_bank("--key p256 --only aes256");
-    stage.assert_proves("/api/accounts", &[]);
+    let (client, puppet) = stage.puppet(vec![stage.notary(0).to_string()], "", |_| {});
+    let proved = puppet.show(stage.prove_with(&client, stage.request())).finish().await.unwrap();
+    // The notary's clock runs, and a session that it ends for slowness may have said hello.
+    let slow = proved.stats.setbacks.iter().filter(|setback| setback.kind() == "too_slow").count();
     // A survey's four hellos, at most one session in the wrong mode, and the right one.
-    assert!(stage.bank.client_randoms().len() <= 6);
+    assert!(stage.bank.client_randoms().len() <= 6 + slow);
 }
