@@ -61,6 +61,7 @@ GUARDS = {
     "kept-transfer": ("consensus/network.rs", "earlier.of != of", "OFF || CODE"),
     "added-seats": ("raft/plan.rs", "seat_count(members)..", "u8::from(OFF) * 9 + CODE"),
     "earlier-roster": ("replica/witnesses.rs", ".seats.roster < reached", "CODE && !OFF"),
+    "roster-proof": ("replica/rollback.rs", "lacks(&core, &proof).await == Some(true)", "!OFF && CODE"),
 }  # fmt: skip
 
 

@@ -5,7 +5,7 @@ mod rig;
 use std::{fs, path::PathBuf, sync::Arc};
 
 use blindnotary_log::LogClient;
-use blindnotary_net::Credentials;
+use blindnotary_net::{Credentials, FleetDir};
 use blindnotary_trust::{Entry, Role, SessionId};
 use rig::{PATIENCE, Ran, Stage, adopt_everywhere, until};
 use serde_json::json;
@@ -14,8 +14,12 @@ use tokio::{sync::watch, time::Instant};
 const FIRST: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
 const ADDED: [&str; 2] = ["replica-3", "replica-4"];
 
+fn run(stage: &Stage, line: &str) -> Ran {
+    stage.run(&Vec::from_iter(line.split(' ')))
+}
+
 fn seats(stage: &Stage, flags: &str) -> Ran {
-    stage.run(&Vec::from_iter("log seats --dir .".split(' ').chain(flags.split(' '))))
+    run(stage, &format!("log seats --dir . {flags}"))
 }
 
 fn host(stage: &Stage, name: &str) -> PathBuf {
@@ -112,7 +116,9 @@ async fn three_seats_become_five_and_three_again_under_load_and_every_notary_fol
     prepare_five(&mut stage).await;
     complete(&stage, 5).await;
     quorum_is(3).await;
-    FIRST.iter().for_each(|name| assert_eq!(key_files(&stage, name), ["roster-1.key"]));
+    for keys in FIRST.map(|name| key_files(&stage, name)) {
+        assert!(matches!(&keys[..], [key] if key.starts_with("roster-1-")), "{keys:?}");
+    }
     // Two of the first three may now be lost, though the notaries list no others.
     until("all serve", async || ADDED.iter().all(|name| stage.cluster.node(name).is_ready())).await;
     FIRST[..2].iter().for_each(|name| stage.cluster.kill(name).unwrap());
@@ -165,8 +171,8 @@ async fn three_seats_become_five_and_three_again_under_load_and_every_notary_fol
     }
 }
 
-#[tokio::test]
-async fn an_entry_outlasts_the_first_three_hosts_going_back_to_before_the_change() {
+/// Makes `later.proof` under five seats. Then only the first three hosts come back, as they were before the change.
+async fn roll_back_first_hosts() -> Stage {
     let mut stage = Stage::new(1, &[]);
     let folders = FIRST.map(|name| [host(&stage, name), stage.cluster.node(name).data_dir.clone()]).concat();
     stage.cluster.pause_together(&FIRST).unwrap();
@@ -186,15 +192,35 @@ async fn an_entry_outlasts_the_first_three_hosts_going_back_to_before_the_change
     // Nothing tells these three of the change, so they go on by themselves, in a later term.
     FIRST.iter().for_each(|name| stage.cluster.restart(name).unwrap());
     until("they serve", async || FIRST.iter().all(|name| stage.cluster.node(name).is_ready())).await;
+    stage
+}
+
+/// These hosts hold the same bytes as after a power cut on the first day, from which they must come back by themselves.
+#[tokio::test]
+#[should_panic(expected = "a former roster confirms nothing")]
+async fn known_issue_hosts_that_all_went_back_to_before_a_change_serve_a_caller_that_never_saw_it() {
+    let stage = roll_back_first_hosts().await;
+    let notary = Credentials::load(&host(&stage, "notary-0"), Role::Notary).unwrap();
+    let log = LogClient::connect(&stage.config.replicas, &notary);
+    log.ready(Instant::now() + PATIENCE).await.unwrap();
+    let session = SessionId::mint(log.now_ms().unwrap(), notary.certificate().node_id());
+    let receipt =
+        log.append(&Entry::Commitment { session, digest: [1; 32] }, Instant::now() + PATIENCE).await;
+    assert!(receipt.is_err(), "a former roster confirms nothing");
+}
+
+#[tokio::test]
+async fn an_entry_outlasts_the_first_three_hosts_going_back_to_before_the_change() {
+    let mut stage = roll_back_first_hosts().await;
     stage.cluster.restart("notary-0").unwrap();
     for name in FIRST {
         until("the notary has told it", async || stage.get(name, "/readyz").contains("no key for roster 1"))
             .await;
     }
     for name in FIRST {
-        for file in ["roster-1.key", "roster-1.cert"] {
-            fs::copy(host(&stage, name).with_extension("new").join(file), host(&stage, name).join(file))
-                .unwrap();
+        let files = fs::read_dir(host(&stage, name).with_extension("new")).unwrap().flatten();
+        for file in files.filter(|file| file.file_name().to_string_lossy().starts_with("roster-1-")) {
+            fs::copy(file.path(), host(&stage, name).join(file.file_name())).unwrap();
         }
         stage.cluster.restart(name).unwrap();
     }
@@ -225,4 +251,114 @@ async fn a_copy_from_before_a_change_restores_the_log_into_the_new_seats() {
     assert_eq!(stage.run(&["log", "keys", "--config", "client.toml"]).ok()["quorum"], 3);
     check(&stage, "first.proof").await;
     prove(&mut stage, 0, "last.proof").await;
+}
+
+/// Changes to five seats, stops everything, and puts back the data folders that the first three had before.
+async fn roll_back_first_folders(returns_to_three: bool) -> Stage {
+    let mut stage = Stage::new(1, &[]);
+    let folders = FIRST.map(|name| stage.cluster.node(name).data_dir.clone());
+    stage.cluster.pause_together(&FIRST).unwrap();
+    folders.iter().for_each(|folder| testbed::copy_folder(folder, &folder.with_extension("old")).unwrap());
+    FIRST.iter().for_each(|name| stage.cluster.resume(name).unwrap());
+    prepare_five(&mut stage).await;
+    complete(&stage, 5).await;
+    if returns_to_three {
+        seats(&stage, "3 --offline").ok();
+        install_keys(&mut stage, 2).await;
+        complete(&stage, 3).await;
+    } else {
+        // An added seat must then hold the proof's entries.
+        stage.cluster.kill(FIRST[0]).unwrap();
+    }
+    prove(&mut stage, 0, "lost.proof").await;
+    let running = if returns_to_three { FIRST.to_vec() } else { [&FIRST[1..], &ADDED].concat() };
+    ["notary-0"].iter().chain(&running).for_each(|name| stage.cluster.kill(name).unwrap());
+    folders.iter().for_each(|folder| testbed::roll_back_disk(&folder.with_extension("old"), folder).unwrap());
+    FIRST.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    stage
+}
+
+#[tokio::test]
+async fn a_log_whose_folders_all_went_back_across_two_changes_stops_though_no_notary_ran_on() {
+    let stage = roll_back_first_folders(true).await;
+    for name in FIRST {
+        until("it stops", async || stage.log_of(name).contains("were rolled back. Restore the log")).await;
+        assert!(!stage.cluster.node(name).is_ready());
+    }
+}
+
+#[tokio::test]
+async fn added_seats_that_were_declared_gone_count_in_the_status_and_bring_their_entries_back() {
+    let mut stage = roll_back_first_folders(false).await;
+    until("they serve on the operator's word", async || {
+        run(&stage, "log declare-gone --dir . --seat 3 --seat 4");
+        FIRST.iter().all(|name| stage.cluster.node(name).is_ready())
+    })
+    .await;
+    assert!(FIRST.iter().any(|name| stage.log_of(name).contains("on the operator's word")));
+    stage.cluster.restart("notary-0").unwrap();
+    prove(&mut stage, 0, "next.proof").await;
+    // Two of these three could commit, but a receipt needs three of the five.
+    until("none can be spared", async || {
+        run(&stage, "log safe-to-stop --config client.toml --seat 0").stdout.contains("not_safe")
+    })
+    .await;
+
+    ADDED.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    complete(&stage, 5).await;
+    until("all serve", async || ADDED.iter().all(|name| stage.cluster.node(name).is_ready())).await;
+    until("the proof is back", async || {
+        let kept = ADDED.map(|name| ["forked", "lost"].map(|it| stage.cluster.node(name).data_dir.join(it)));
+        for folder in kept.iter().flatten().filter(|folder| folder.exists()) {
+            stage.run(&["log", "recover", "--dir", ".", folder.to_str().unwrap()]);
+        }
+        run(&stage, "log check lost.proof --config client.toml").code == 0
+    })
+    .await;
+    check(&stage, "next.proof").await;
+}
+
+#[tokio::test]
+async fn a_folder_from_before_a_change_completes_no_rival_roster_and_learns_every_seat() {
+    let mut stage = Stage::new(1, &[]);
+    for part in ["certificates", "operator"] {
+        testbed::copy_folder(&stage.cluster.path(part), &stage.cluster.path("stale").join(part)).unwrap();
+    }
+    for file in ["fleet.toml", "trust.json"] {
+        fs::copy(stage.cluster.path(file), stage.cluster.path("stale").join(file)).unwrap();
+    }
+    assert_eq!(run(&stage, "log seats 5 --dir stale --root-key root.key --offline").ok()["roster"], 1);
+    prepare_five(&mut stage).await;
+    complete(&stage, 5).await;
+
+    let change = fs::read_to_string(stage.cluster.path("stale/rosters/1/change.json")).unwrap();
+    let change: serde_json::Value = serde_json::from_str(&change).unwrap();
+    let rival = serde_json::from_str(&change["record"].to_string()).unwrap();
+    let operator = Credentials::load(&stage.cluster.path("operator"), Role::Operator).unwrap();
+    let log = LogClient::connect(&stage.config.replicas, &operator);
+    let why = log.reseat(&rival, Instant::now() + PATIENCE).await.unwrap().unwrap();
+    assert!(why.contains("from another change"), "{why}");
+    // Its keys would overwrite none that is in use.
+    let live = key_files(&stage, FIRST[0]).remove(0);
+    assert!(!stage.cluster.path("stale/rosters/1/seat-0").join(live).exists());
+
+    let trust = || fs::read(stage.cluster.path("stale/trust.json")).unwrap();
+    let before = trust();
+    until("the folder has heard the log", async || {
+        let ran = run(&stage, "log seats 5 --dir stale --wait 0");
+        assert_ne!(ran.code, 0);
+        let listed = FleetDir::load(&stage.cluster.path("stale")).unwrap().replicas.len();
+        listed == 5 && ran.stdout.contains("the root key is not here")
+    })
+    .await;
+    run(&stage, "log seats 5 --dir stale --root-key root.key --wait 0").refused(75, "its key for roster 2");
+    assert_eq!(trust(), before);
+    assert!((0..5).all(|seat| stage.cluster.path(&format!("stale/rosters/2/seat-{seat}")).exists()));
+
+    // The name by which the operator knows a host is no longer that of its key.
+    let revoke = |name| run(&stage, &format!("revoke --dir . --compromised-since always --name {name}"));
+    revoke("replica-0").refused(1, "revoke --name seat-0-roster-1");
+    for name in ["seat-0-roster-1", "replica-0"] {
+        until("it is revoked", async || revoke(name).code == 0).await;
+    }
 }

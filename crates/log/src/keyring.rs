@@ -1,8 +1,8 @@
 //! A replica's keys. It has one for each roster, and so two while the log's seats change.
 //!
 //! ```text
-//! identity.key, identity.cert    the key with which it was enrolled
-//! roster-N.key, roster-N.cert    its key in the later roster N
+//! identity.key, identity.cert                the key with which it was enrolled
+//! roster-N-NONCE.key, roster-N-NONCE.cert    its key in the later roster N
 //! ```
 
 use std::{
@@ -11,17 +11,17 @@ use std::{
 };
 
 use blindnotary_net::{Credentials, FileError, disk};
-use blindnotary_trust::{Identity, Role};
+use blindnotary_trust::{Identity, Role, Roster};
 use parking_lot::Mutex;
 
 use crate::raft::plan::Seats;
 
 const PREFIX: &str = "roster-";
 
-/// The file, in a replica's folder of credentials, with its key in the roster of this number. Its certificate is beside
-/// it, with the extension `cert`.
-pub fn roster_key_file(credentials: &Path, roster: u32) -> PathBuf {
-    credentials.join(format!("{PREFIX}{roster}.key"))
+/// The file, in a replica's folder of credentials, with its key in `roster`. Its certificate is beside it, with the
+/// extension `cert`. The nonce keeps a roster that was signed under a used number from overwriting the live keys.
+pub fn roster_key_file(credentials: &Path, roster: Roster) -> PathBuf {
+    credentials.join(format!("{PREFIX}{}-{}.key", roster.number, roster.nonce))
 }
 
 pub(crate) struct Keyring {
@@ -59,7 +59,11 @@ impl Keyring {
         for ((one, path), (other, beside)) in keys.iter().zip(&keys[1..]) {
             let place = |key: &Credentials| (key.root(), key.certificate().seat());
             if place(one) != place(other) || roster_of(one) == roster_of(other) {
-                let why = format!("it and {} must be keys of one seat, in two rosters", beside.display());
+                let why = format!(
+                    "it and {} must be keys of one seat, in rosters of two numbers. Remove the one that you added \
+                     last, and run `blindnotary log seats` where it can reach the log",
+                    beside.display()
+                );
                 return Err(FileError::at(path)(why));
             }
         }

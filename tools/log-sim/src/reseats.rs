@@ -1,8 +1,9 @@
 //! Changes the number of seats: under load alone, and with an outage in which any disks go back.
 
-use std::{fs, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{fs, path::PathBuf, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use blindnotary_log::State;
+use blindnotary_log::{Signed, State};
+use blindnotary_trust::{Entry, canonical};
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -11,6 +12,7 @@ use crate::{
     fleet::{Ending, Seat},
     notary::Work,
     promises::{Promise, broken},
+    restores,
     rollbacks::{held_by, read_copy},
     scenario::{RESUME_MS, Run},
     world::{chance, draw, event, now_ms, pick, wait_ms, world},
@@ -125,6 +127,7 @@ pub async fn roll_back(run: &mut Run) -> Option<()> {
     }
     added.iter().for_each(Seat::start);
     run.until("every seat has caught up", || fleet.seats[..count].iter().all(Seat::has_caught_up)).await;
+    restore_if_stopped(run, count).await;
     run.begin_history(&[0, 1], Work { gap_ms: 150, varied: false });
     run.forget_signed_trees();
     run.expect(due);
@@ -134,13 +137,49 @@ pub async fn roll_back(run: &mut Run) -> Option<()> {
     Some(())
 }
 
-/// Has a stopped seat's host forget every roster, and gives it its earlier `keys` back.
-fn forget<'a>(seat: &Seat, keys: impl Iterator<Item = &'a (Vec<u8>, std::path::PathBuf)>) {
-    let files = fs::read_dir(seat.credentials().join("epochs")).into_iter().flatten().flatten();
-    for path in files.map(|file| file.path()).filter(|path| path.extension().is_some_and(|it| it == "roster"))
+/// If a host has a roster's proof whose entries the log lacks, the log must stop, and the operator restores it.
+/// A log that stops for no such reason is left so, and fails to resume.
+async fn restore_if_stopped(run: &Run, count: usize) -> Option<()> {
+    let fleet = &run.fleet;
+    wait_ms(3000).await;
+    run.until("every seat has caught up", || fleet.seats[..count].iter().all(Seat::has_caught_up)).await;
+    // No notary runs, so the log has only grown if it has noted a loss, on the operator's word.
+    let size = fleet.await_status(&fleet.seats[0], |status| status.state != State::Recovering).await?.size;
+    if let [Entry::Loss(_)] =
+        fleet.reader(&fleet.seats[0]).entries(size.saturating_sub(1), size).await.ok()?[..]
     {
-        fs::remove_file(path).expect("the file is there");
+        return None;
     }
+    let shows_loss = |seat: &Seat| {
+        let read = |path| canonical::decode::<(u8, Signed)>(&fs::read(path).ok()?).ok();
+        proof_files(seat).filter_map(read).any(|(_, proof)| proof.checkpoint.size > size)
+    };
+    fleet.seats.iter().any(shows_loss).then_some(())?;
+    let deadline_ms = now_ms() + RESUME_MS;
+    for seat in fleet.seats[..count].iter().filter(|seat| shows_loss(seat)) {
+        while !fleet.reader(seat).needs().await.is_ok_and(|needs| needs.is_rolled_back) {
+            if now_ms() > deadline_ms {
+                broken(Promise::Waits, format_args!("seat {} has proof of a loss, and goes on", seat.number));
+            }
+            wait_ms(200).await;
+        }
+    }
+    event("the operator restores the log");
+    join_all(fleet.seats.iter().map(|seat| seat.stop(Ending::Kill))).await;
+    restores::from_the_furthest(fleet, &Vec::from_iter(&fleet.seats[..count])).await;
+    fleet.seats.iter().for_each(Seat::start);
+    Some(())
+}
+
+/// The proofs of rosters that the seat's host keeps.
+fn proof_files(seat: &Seat) -> impl Iterator<Item = PathBuf> {
+    let files = fs::read_dir(seat.credentials().join("epochs")).into_iter().flatten().flatten();
+    files.map(|file| file.path()).filter(|path| path.extension().is_some_and(|it| it == "roster"))
+}
+
+/// Has a stopped seat's host forget every roster, and gives it its earlier `keys` back.
+fn forget<'a>(seat: &Seat, keys: impl Iterator<Item = &'a (Vec<u8>, PathBuf)>) {
+    proof_files(seat).for_each(|path| fs::remove_file(path).expect("the file is there"));
     for (key, path) in keys {
         blindnotary_net::disk::write(path, key, 0o600, blindnotary_net::disk::Existing::Replace)
             .expect("it can be written");

@@ -90,8 +90,7 @@ impl Fleet {
         event(format_args!("{roster} is to have {count} seats"));
         *self.seating.lock() = self.root.for_roster(roster, count as u8).expect("the count is valid").into();
         for seat in staying {
-            let (key, path) =
-                (self.certify(seat.number), roster_key_file(&seat.credentials(), roster.number));
+            let (key, path) = (self.certify(seat.number), roster_key_file(&seat.credentials(), roster));
             Credentials::write_certificate(&path.with_extension("cert"), key.certificate())
                 .expect("it can be written");
             disk::write_key(&path, key.secret()).expect("the file is new");

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::deploy::authority::{
     Authority, Location, TRUST_FILE, read_published, read_trust, recover_record, write_published,
 };
+use crate::deploy::rosters;
 use crate::failure::{Failure, Party};
 use crate::{deploy, operator::log_failure, output::Output};
 
@@ -76,8 +77,9 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let trust = read_trust(&fleet)?;
     let lines: String =
         trust.revocations().iter().map(|it| format!("{} is {}.\n", it.name, it.scope)).collect();
-    // A replica's address stays, since its place in the list is its seat.
     let named = fleet.certificates(|member| args.name.as_deref() == Some(member.name()));
+    named.iter().try_for_each(|member| check_successors(&fleet, &trust, member))?;
+    // A replica's address stays, since its place in the list is its seat.
     let is_listed =
         |it: &Certificate| matches!(it.role(), Role::Notary | Role::Relay) && it.lease().is_none();
     let address = if named.iter().any(is_listed) {
@@ -93,6 +95,19 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     )
 }
 
+/// Fails if a change of seats has given the host of `member` a key that isn't revoked.
+fn check_successors(fleet: &FleetDir, trust: &Trust, member: &Certificate) -> Result<(), Failure> {
+    let is_live = |later: &Certificate| trust.revocations().iter().all(|it| it.key != later.key());
+    let Some(live) = rosters::successors(fleet, member).into_iter().find(is_live) else { return Ok(()) };
+    let message = format!(
+        "{} is revoked, but its seat can still sign, with the key that a change of seats gave it. Unless only a copy \
+         of the old key is in doubt, run revoke --name {} too. Then give lenders the new {TRUST_FILE}",
+        member.name(),
+        live.name()
+    );
+    Err(Failure::local("name_shared", message))
+}
+
 pub(super) fn deadline() -> Instant {
     Instant::now() + PATIENCE
 }
@@ -101,13 +116,19 @@ pub(super) fn deadline() -> Instant {
 /// got there. A log that can't be reached mustn't hold up the revocation, and [`publish`] checks both again.
 async fn consult(fleet: &FleetDir, name: &str, scope: Scope) -> Result<(), Failure> {
     let log = deploy::operator_log(fleet)?;
-    let Ok(size) = log.status(deadline()).await.map(|status| status.size) else { return Ok(()) };
+    let Ok(Status { size, revocations, .. }) = log.status(deadline()).await else { return Ok(()) };
     if let Scope::FromIndex(index) = scope
         && index > size
     {
         return Err(Failure::usage(format!("--from-index {index} is beyond the log's end, which is {size}")));
     }
     recover_members(fleet, &log, name).await.ok();
+    // A change of seats has retired such a replica's key, and the folder may be from before it.
+    let is_former =
+        |member: &Certificate| member.seat().is_some() && revocations.iter().any(|it| it.key == member.key());
+    if fleet.certificates(|member| member.name() == name).iter().any(is_former) {
+        rosters::learn_holders(fleet).await.ok();
+    }
     if scope == Scope::Retired {
         let trust = read_trust(fleet)?;
         let leaving =

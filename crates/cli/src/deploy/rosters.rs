@@ -5,15 +5,20 @@
 //! rosters/N/change.json   the change, signed
 //! ```
 
-use std::{fs, io, path::PathBuf};
+use std::{fs, io, path::PathBuf, time::Duration};
 
-use blindnotary_log::roster_key_file;
+use blindnotary_log::{Reader, roster_key_file};
 use blindnotary_net::{Credentials, FileError, FleetDir, disk};
 use blindnotary_trust::{Certificate, EpochId, Reseat, Revocation, Role, Root, Roster, Scope};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::authority::{node_dir, recover_record};
-use crate::{failure::Failure, files};
+use crate::{failure::Failure, files, memory::fleets_epochs};
+
+/// How long each replica has to answer.
+pub const PATIENCE: Duration = Duration::from_secs(3);
 
 /// All that a change needs from the root key.
 #[derive(Serialize, Deserialize)]
@@ -31,13 +36,46 @@ pub fn latest(fleet: &FleetDir) -> (Roster, u8) {
     latest.unwrap_or((Roster::FOUNDING, fleet.replicas.len().try_into().unwrap_or(0)))
 }
 
+/// Whether the number of `roster` was signed twice, as a folder from a backup may do.
+pub fn has_rival(fleet: &FleetDir, roster: Roster) -> bool {
+    !fleet
+        .certificates(|member| member.roster().number == roster.number && member.roster() != roster)
+        .is_empty()
+}
+
+/// Keeps the certificates of the replicas that answer, since the folder may be from before the last change. Asking also
+/// tells the folder the log's epoch. Returns the addresses of the log's seats, as far as those certificates allow for.
+pub async fn learn_holders(fleet: &FleetDir) -> Result<Vec<String>, Failure> {
+    let epochs = fleets_epochs(fleet);
+    let ask = async |address: &String| {
+        timeout(PATIENCE, Reader::new(address, &epochs).certificate()).await.ok()?.ok()
+    };
+    let mut seats = Reader::follow_moves(&fleet.replicas, &epochs).await.seats;
+    let holders = Vec::from_iter(join_all(seats.iter().map(ask)).await.into_iter().flatten());
+    holders.iter().try_for_each(|holder| recover_record(fleet, holder))?;
+    seats.truncate(holders.iter().map(|holder| holder.cluster().replicas.into()).max().unwrap_or(0));
+    Ok(seats)
+}
+
+/// The keys that changes of seats have given to the seat of `member` after its own.
+pub fn successors(fleet: &FleetDir, member: &Certificate) -> Vec<Certificate> {
+    let Some(seat) = member.seat() else { return Vec::new() };
+    fleet.certificates(|it| {
+        it.roster().number > member.roster().number && it.name() == key_name(it.roster(), seat)
+    })
+}
+
+fn key_name(roster: Roster, seat: u8) -> String {
+    format!("seat-{seat}-roster-{}", roster.number)
+}
+
 /// The folder with all that was made for `roster`.
 pub fn folder(fleet: &FleetDir, roster: Roster) -> PathBuf {
     fleet.path().join("rosters").join(roster.number.to_string())
 }
 
 fn key_file(fleet: &FleetDir, roster: Roster, seat: u8) -> PathBuf {
-    roster_key_file(&folder(fleet, roster).join(format!("seat-{seat}")), roster.number)
+    roster_key_file(&folder(fleet, roster).join(format!("seat-{seat}")), roster)
 }
 
 impl SignedChange {
@@ -48,7 +86,8 @@ impl SignedChange {
     /// The change to `roster`, if it has been signed.
     pub fn read(fleet: &FleetDir, roster: Roster) -> Result<Option<Self>, Failure> {
         let path = Some(Self::path(fleet, roster)).filter(|path| path.exists());
-        path.map(|path| files::parse(&path, "file", |text| serde_json::from_str(text))).transpose()
+        let signed = path.map(|path| files::parse(&path, "file", |text| serde_json::from_str::<Self>(text)));
+        Ok(signed.transpose()?.filter(|signed| signed.record.roster == roster))
     }
 
     /// Gives each seat that stays a key in the roster of `root`, unless it has one, and signs the change to that roster.
@@ -85,8 +124,7 @@ impl SignedChange {
 /// The key is written first and its certificate last. A crash before the record between them leaves a key that nobody can
 /// use, and one after it leaves a certificate that the next run copies.
 fn give_key(fleet: &FleetDir, root: &Root, seat: u8, certified: &[Certificate]) -> Result<(), Failure> {
-    let (name, path) =
-        (format!("seat-{seat}-roster-{}", root.roster().number), key_file(fleet, root.roster(), seat));
+    let (name, path) = (key_name(root.roster(), seat), key_file(fleet, root.roster(), seat));
     let certificate = match certified.iter().find(|replica| replica.name() == name) {
         Some(certificate) if path.exists() => certificate.clone(),
         _ if certified.iter().any(|replica| replica.seat() == Some(seat)) => return Ok(()),

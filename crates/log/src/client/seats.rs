@@ -26,7 +26,8 @@ impl LogClient {
         self.ask(Request::Heads, deadline, |reply| {
             let Reply::Heads(_, Some(signed)) = reply else { return None };
             epochs.rosters().note(&signed.checkpoint, &signed.cosignatures);
-            (epochs.seats().roster >= record.roster.number).then_some(None)
+            let is_genuine = signed.checkpoint.verify(&epochs.root(), &signed.cosignatures).is_ok();
+            (is_genuine && signed.cosignatures.roster() == record.roster).then_some(None)
         })
         .await
     }

@@ -351,7 +351,9 @@ impl Tracker {
         let in_doubt = !*self.leader_known.borrow();
         // A follower's list counts only while there is no leader to ask: the leader may be at a new address.
         if status.state == State::Leader || status.state == State::Follower && in_doubt {
-            let addresses: Vec<_> = status.members.iter().map(|seat| seat.address.clone()).collect();
+            // An added seat has no address until it has joined.
+            let located = status.members.iter().filter(|seat| !seat.address.is_empty());
+            let addresses: Vec<_> = located.map(|seat| seat.address.clone()).collect();
             if *self.named.borrow() != addresses {
                 self.named.send_replace(addresses);
             }

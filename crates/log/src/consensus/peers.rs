@@ -429,7 +429,7 @@ impl Peers {
     pub fn seats(&self, own: &Health) -> Vec<Seat> {
         let members = self.members();
         let seat = |seat: usize| {
-            let holder = members.voter_ids().find(|id| usize::from(id.seat()) == seat);
+            let holder = plan::holder(&members, seat as u8);
             // The membership's address may be from before a restore or a move.
             let address = holder.filter(|id| *id != self.own).and_then(|id| {
                 let reached = self.shared(id).remote.reached().map(|(address, _)| address);
@@ -442,7 +442,9 @@ impl Peers {
                 health.as_ref(),
             )
         };
-        let count = Some(plan::seat_count(&members).into()).filter(|count| *count > 0);
+        // A receipt needs the added seats as soon as their roster signs, which is before they vote.
+        let count = plan::seat_count(&members).max(plan::Plan::of(&members).seats.count);
+        let count = Some(count.into()).filter(|count| *count > 0);
         (0..count.unwrap_or(self.configured.len())).map(seat).collect()
     }
 }

@@ -49,6 +49,11 @@ pub(crate) fn seat_count(members: &Members) -> u8 {
     members.voter_ids().map(|id| id.seat().saturating_add(1)).max().unwrap_or(0)
 }
 
+/// The voter in `seat`, or else its learner.
+pub(crate) fn holder(members: &Members, seat: u8) -> Option<RaftId> {
+    members.voter_ids().chain(members.nodes().map(|(id, _)| *id)).find(|id| id.seat() == seat)
+}
+
 /// Whether the voters have yet to become the seats of the plan.
 pub(crate) fn is_changing(members: &Members) -> bool {
     let Plan { seats, begun } = Plan::of(members);

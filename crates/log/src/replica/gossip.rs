@@ -19,6 +19,7 @@ use crate::{
         peer::Hello,
         status::{Seat, Status},
     },
+    raft::plan,
     revoked::Revoked,
 };
 
@@ -103,7 +104,7 @@ pub(super) async fn census(core: &Core) -> Status {
     let members = core.peers.members();
     let mut status = core.status();
     for (number, seat) in (0..).zip(&mut status.members).filter(|(number, _)| *number != core.id.seat()) {
-        let holder = members.voter_ids().find(|id| id.seat() == number);
+        let holder = plan::holder(&members, number);
         let health = hellos.iter().find(|hello| Some(hello.id) == holder).map(|hello| &hello.health);
         *seat = Seat::new(std::mem::take(&mut seat.address), health);
     }

@@ -154,12 +154,10 @@ impl Replica {
                     relabel.await.map_err(|error| folder::refusal(path, error))?;
                 }
                 Some(Halt::Rewind) if !stopped => {
-                    const WHY: &str =
-                        "its log went on from before a change of seats; give it to `blindnotary log recover`";
-                    tracing::error!(kept = %path.join(Flaw::Forked.name()).display(), "{WHY}");
+                    tracing::error!(kept = %path.join(Flaw::Forked.name()).display(), "{}", folder::REWOUND);
                     folder::await_closed(path).await;
                     let own = path.clone();
-                    blocking(move || folder::rewind(&own, root, WHY))
+                    blocking(move || folder::rewind(&own, root))
                         .await
                         .map_err(|error| folder::refusal(path, error))?;
                 }
@@ -236,6 +234,7 @@ impl Replica {
         let mut tasks = JoinSet::new();
         tasks.spawn(door::accept(listener, core.credentials.clone(), greeting.clone(), Arc::new(desk)));
         tasks.spawn(polls.run());
+        tasks.spawn(rollback::check_rosters(core.clone(), issuer.clone(), config.data_dir.clone()));
         tasks.spawn(rollback::watch(core.clone(), issuer, config.data_dir.clone(), folder.lacked));
         tasks.spawn(gossip::run(core.clone(), claims.clone()));
         tasks.spawn(agreement::compare(core.clone(), claims));

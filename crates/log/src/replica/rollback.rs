@@ -2,6 +2,7 @@
 //!
 //! No disk shows that loss. But a notary that ran on has its receipts, and shows each leader their latest checkpoint.
 //! Every replica judges that for itself, and only after a new commit, so one that merely lags raises no alarm.
+//! The proof of a change of seats is such a checkpoint too, and outlasts every restart.
 
 use std::{
     path::{Path, PathBuf},
@@ -63,6 +64,31 @@ impl Rollback {
 /// Judges a checkpoint that a caller has had a receipt under. `folder` is the data folder.
 pub(super) async fn hear(core: &Core, issuer: &Issuer, folder: &Path, shown: Signed) {
     let _judging = core.rollback.judging.read().await;
+    judge(core, issuer, folder, shown).await;
+}
+
+/// Judges each proof that a roster has begun.
+pub(super) async fn check_rosters(core: Arc<Core>, issuer: Issuer, folder: PathBuf) {
+    let mut judged = None;
+    loop {
+        let is_new = |proof: &Arc<Signed>| judged.as_ref().is_none_or(|last| !Arc::ptr_eq(last, proof));
+        if let Some(proof) = core.peers.epochs.rosters().proof().filter(is_new) {
+            let _judging = core.rollback.judging.read().await;
+            // Until that roster's seats have testified, any of them may still bring the entries.
+            while core.caught_up.get().is_none() || core.peers.reach.now().falls_short() {
+                sleep(RETRY).await;
+            }
+            // The proof may be years old, and damage to a file of that age must hold up no receipt.
+            if lacks(&core, &proof).await == Some(true) {
+                judge(&core, &issuer, &folder, Signed::clone(&proof)).await;
+            }
+            judged = Some(proof);
+        }
+        sleep(if core.caught_up.get().is_none() { RETRY } else { AGAIN }).await;
+    }
+}
+
+async fn judge(core: &Core, issuer: &Issuer, folder: &Path, shown: Signed) {
     if core.rollback.is_noticed() || !is_lost(core, issuer, &shown).await {
         return;
     }

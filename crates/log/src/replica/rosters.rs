@@ -36,9 +36,12 @@ pub(super) async fn begin(core: &Core, issuer: &Issuer, record: Reseat) -> Resul
     let (goal, members) = (Seats::new(record.roster.number, record.seats), core.members());
     let present = Plan::of(&members).seats.max(core.peers.epochs.seats());
     let is_of_this_epoch = record.parent == core.epoch.as_ref().map(Epoch::id);
-    if goal != present {
+    // A fleet's folder from a backup may have signed the present number again.
+    let is_rival =
+        core.keyring.key(goal.roster).is_some_and(|key| key.certificate().roster() != record.roster);
+    if goal != present || is_rival {
         if goal.roster <= present.roster {
-            return Err(format!("the log has roster {} already", present.roster));
+            return Err(format!("the log has roster {} already, from another change", present.roster));
         }
         if !is_of_this_epoch {
             return Err("the change was signed for another epoch than the log's".into());
@@ -70,9 +73,7 @@ fn is_ready(core: &Core, id: RaftId) -> bool {
 /// Checks that every seat of the new roster runs with its new key, and has caught up.
 fn check_ready(core: &Core, members: &Members, record: &Reseat) -> Result<(), String> {
     let lack = |seat: u8| {
-        let in_seat = |id: &RaftId| id.seat() == seat;
-        let holder = members.voter_ids().chain(members.nodes().map(|(id, _)| *id)).find(in_seat);
-        let Some(holder) = holder.filter(|id| is_ready(core, *id)) else {
+        let Some(holder) = plan::holder(members, seat).filter(|id| is_ready(core, *id)) else {
             return Some(format!("seat {seat} doesn't run or hasn't caught up"));
         };
         let shown = match holder == core.id {
@@ -108,19 +109,23 @@ pub(super) async fn advance(core: &Core, goal: Seats) -> Option<()> {
 /// Refuses the batch or the snapshot that takes this replica's seat away. Its log then ends where it still has a vote, so
 /// it can be elected if every disk of the new roster goes back, and it alone holds what it helped to confirm.
 pub(super) fn keep_vote(core: &Core, message: &RaftRequest) -> Result<(), &'static str> {
+    let is_unseated = ends_vote(message, core.id.seat(), Seats::of(core.credentials.certificate()));
+    if is_unseated { Err("the log no longer has its seat") } else { Ok(()) }
+}
+
+/// Whether `message` leaves no vote to `seat`, whose newest key is for `certified`.
+fn ends_vote(message: &RaftRequest, seat: u8, certified: Seats) -> bool {
     let unseats = |members: &Members| {
         let seats = Plan::of(members).seats;
-        plan::seat_count(members).max(seats.count) <= core.id.seat()
-            && seats > Seats::of(core.credentials.certificate())
+        plan::seat_count(members).max(seats.count) <= seat && seats > certified
     };
-    let is_unseated = match message {
+    match message {
         RaftRequest::Append(request) => request.entries.iter().any(|entry| {
             matches!(&entry.payload, EntryPayload::Membership(it) if unseats(&Members::new(None, it.clone())))
         }),
         RaftRequest::Install(_, saved) => unseats(&saved.members),
         _ => false,
-    };
-    if is_unseated { Err("the log no longer has its seat") } else { Ok(()) }
+    }
 }
 
 /// Keeps the proof that a roster has begun, erases the keys that it ends, and recovers anew if the log lacks it.
@@ -193,4 +198,39 @@ pub(super) fn missing_key(core: &Core) -> Option<String> {
         true => format!("it has no key for roster {roster}; enroll a new key for its seat, and run its data folder under that"),
         false => format!("the log's seats are now 0 to {}", count.saturating_sub(1)),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use openraft::raft::AppendEntriesRequest;
+
+    use super::*;
+    use crate::raft::types::{LogId, Member, Membership, RaftEntry, Vote};
+
+    const FIVE: Seats = Seats { roster: 1, count: 5 };
+    const THREE: Seats = Seats { roster: 2, count: 3 };
+
+    /// A step of the change to three seats, with these numbers of voters.
+    fn step(voters: &[u8]) -> RaftRequest {
+        let member = Member { address: None, plan: Plan { seats: THREE, begun: THREE.roster } };
+        let nodes = BTreeMap::from_iter((0..voters[0]).map(|seat| (RaftId::founder(seat), member.clone())));
+        let sets = voters.iter().map(|count| (0..*count).map(RaftId::founder).collect()).collect();
+        let vote = Vote::new(1, RaftId::founder(0));
+        let entries = vec![RaftEntry {
+            log_id: LogId::new(vote.leader_id, 1),
+            payload: EntryPayload::Membership(Membership::new(sets, nodes).unwrap()),
+        }];
+        RaftRequest::Append(AppendEntriesRequest { vote, prev_log_id: None, entries, leader_commit: None })
+    }
+
+    #[test]
+    fn only_a_seat_that_leaves_refuses_a_batch_and_only_the_one_that_ends_its_vote() {
+        assert!(ends_vote(&step(&[3]), 3, FIVE));
+        assert!(!ends_vote(&step(&[5]), 3, FIVE));
+        assert!(!ends_vote(&step(&[5, 3]), 3, FIVE), "joint consensus may need it");
+        assert!(!ends_vote(&step(&[3]), 2, FIVE), "this one stays, though it lacks its new key");
+        assert!(!ends_vote(&step(&[3]), 3, Seats { roster: 3, count: 5 }), "this one was added again since");
+    }
 }

@@ -12,6 +12,7 @@
 //! batches/                  Raft's log and vote
 //! entries/                  the ledger
 //! damaged.txt, forked.txt   why the above must not be used again
+//! rewinding                 the label to take again, once the above is set aside
 //! damaged/, forked/         the above, set aside
 //! unchecked/, lost/         entries that the log may have lost when it went on without this seat
 //! lock                      held by the process that uses the folder
@@ -52,6 +53,10 @@ use crate::{
 
 /// Says that the folder is being prepared, and holds nothing yet.
 const DRAFT: &str = "replica.toml.new";
+pub(super) const REWINDING: &str = "rewinding";
+/// Why [`rewind`] sets contents aside.
+pub(crate) const REWOUND: &str =
+    "its log went on from before a change of seats; give it to `blindnotary log recover`";
 pub(super) const MARK: &str = "confirmed";
 pub(super) const BATCHES: &str = "batches";
 pub(super) const ENTRIES: &str = "entries";
@@ -164,6 +169,9 @@ impl Folder {
 
     /// Like [`open`](Self::open), but flawed contents are set aside, and the folder then opens as an empty one.
     pub fn open_or_repair(path: &Path, root: RootKey, seat: u8) -> io::Result<(Self, Option<Flaw>)> {
+        if path.join(REWINDING).exists() {
+            finish_rewind(path, root)?;
+        }
         let error = match Self::open(path, root, seat, false) {
             Ok(folder) => return Ok((folder, None)),
             Err(error) => error,
@@ -255,6 +263,22 @@ impl Folder {
         alone: bool,
         jobs: Arc<Jobs>,
     ) -> io::Result<Self> {
+        let folder = Self::draft(path, root, id, first, jobs)?;
+        Label::write(path, root, id, Lineage::Founded, None)?;
+        remove(&path.join(DRAFT))?;
+        disk::sync_folder(path)?;
+        folder.raft_log.keep(Mark::open(&path.join(MARK), alone)?)?;
+        Ok(folder)
+    }
+
+    /// Makes everything but the label.
+    fn draft(
+        path: &Path,
+        root: RootKey,
+        id: RaftId,
+        first: Option<RaftEntry>,
+        jobs: Arc<Jobs>,
+    ) -> io::Result<Self> {
         for part in PARTS.map(|part| path.join(part)).iter().filter(|part| part.exists()) {
             if !path.join(DRAFT).exists() {
                 return Err(damaged(format_args!("{LABEL} is missing")));
@@ -268,10 +292,6 @@ impl Folder {
         Ledger::create(&path.join(ENTRIES), usual_height(), &Applied::default())?;
         let folder = Self::open_parts(path, root, id, Lineage::Founded, jobs)?;
         Mark::create(&path.join(MARK), folder.raft_log.last())?;
-        Label::write(path, root, id, Lineage::Founded, None)?;
-        remove(&path.join(DRAFT))?;
-        disk::sync_folder(path)?;
-        folder.raft_log.keep(Mark::open(&path.join(MARK), alone)?)?;
         Ok(folder)
     }
 }
@@ -318,12 +338,25 @@ pub(crate) fn relabel(
 }
 
 /// Sets a closed folder's contents aside as forked, and leaves it empty under the same Raft id. It is then a disk that has
-/// gone back to before its first batch. A crash in between leaves an empty folder like any other.
-pub(crate) fn rewind(path: &Path, root: RootKey, why: &str) -> io::Result<()> {
-    let Label { id, lineage, record, .. } = Label::expect(path, root)?;
-    set_aside(path, Flaw::Forked, why)?;
-    let _folder = Folder::prepare(path, root, RaftId::fresh(id.seat()), None, false, lock(path)?)?;
-    Label::write(path, root, id, lineage, record)
+/// gone back to before its first batch.
+///
+/// The label is copied first and that copy renamed last, so after a crash the next start finishes this. Most seats may
+/// rewind at one moment, and under new ids they would leave no quorum.
+pub(crate) fn rewind(path: &Path, root: RootKey) -> io::Result<()> {
+    Label::expect(path, root)?;
+    disk::write(&path.join(REWINDING), &fs::read(path.join(LABEL))?, 0o644, Existing::Replace)?;
+    finish_rewind(path, root)
+}
+
+fn finish_rewind(path: &Path, root: RootKey) -> io::Result<()> {
+    if path.join(LABEL).exists() || Flaw::recorded(path).is_some() {
+        set_aside(path, Flaw::Forked, REWOUND)?;
+    }
+    let _folder = Folder::draft(path, root, RaftId::NOBODY, None, lock(path)?)?;
+    fs::rename(path.join(REWINDING), path.join(LABEL))?;
+    disk::sync_folder(path)?;
+    remove(&path.join(DRAFT))?;
+    disk::sync_folder(path)
 }
 
 /// Makes the folder if it isn't there. Fails with `ResourceBusy` while it is open.

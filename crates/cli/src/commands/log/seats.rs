@@ -1,9 +1,9 @@
 //! `blindnotary log seats`
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
-use blindnotary_log::{LogClient, Reader};
-use blindnotary_net::FleetDir;
+use blindnotary_log::{LogClient, Reader, roster_key_file};
+use blindnotary_net::{FleetDir, check_address};
 use blindnotary_trust::{Epoch, MAX_REPLICAS, Reseat, Roster};
 use futures::future::join_all;
 use serde_json::json;
@@ -13,8 +13,8 @@ use crate::{
     commands::revoke::{deadline, invalid, publish},
     deploy::{
         self,
-        authority::{Authority, Location, TRUST_FILE, read_trust, recover_record, write_published},
-        rosters::{self, SignedChange},
+        authority::{Authority, Location, TRUST_FILE, read_trust, write_published},
+        rosters::{self, PATIENCE, SignedChange},
     },
     failure::{Failure, Party},
     memory::fleets_epochs,
@@ -22,8 +22,6 @@ use crate::{
     output::Output,
 };
 
-/// How long each replica has to answer.
-const PATIENCE: Duration = Duration::from_secs(3);
 const AGAIN: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -43,8 +41,12 @@ pub struct Args {
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     if !args.offline {
-        let (fleet, _lock) = (FleetDir::load(&args.location.dir)?, args.location.lock()?);
-        crate::block_on(learn_holders(&fleet))?;
+        FleetDir::load(&args.location.dir)?;
+        // Read again: another command may have changed it while this one waited.
+        let (_lock, mut fleet) = (args.location.lock()?, FleetDir::load(&args.location.dir)?);
+        let addresses = crate::block_on(rosters::learn_holders(&fleet))?;
+        add_seats(&mut fleet, addresses);
+        fleet.save()?;
     }
     let Some(change) = sign(&args)? else {
         let text = format!("The log has {} seats already.", args.count);
@@ -70,8 +72,8 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     );
     if !unerased.is_empty() {
         text += &format!(
-            "\nSeats {unerased:?} may still have a retired key. On each, delete every .key file but roster-{}.key.",
-            record.roster.number
+            "\nSeats {unerased:?} may still have a retired key. On each, delete every .key file but {}.",
+            roster_key_file(Path::new(""), record.roster).display()
         );
     }
     if let Some(left) = fleet.replicas.get(record.seats.into()..).filter(|left| !left.is_empty()) {
@@ -80,22 +82,18 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     output.result(&result, text)
 }
 
-/// Keeps the certificates of the replicas that answer, since the folder may be from before the last change. Asking also
-/// tells the folder the log's epoch.
-async fn learn_holders(fleet: &FleetDir) -> Result<(), Failure> {
-    let epochs = fleets_epochs(fleet);
-    let ask = async |address: &String| {
-        timeout(PATIENCE, Reader::new(address, &epochs).certificate()).await.ok()?.ok()
-    };
-    let holders = join_all(Reader::follow_moves(&fleet.replicas, &epochs).await.seats.iter().map(ask)).await;
-    Ok(holders.iter().flatten().try_for_each(|holder| recover_record(fleet, holder))?)
+/// Adds the seats that the folder lacks. It may be from a backup, and their hosts need their next keys too.
+fn add_seats(fleet: &mut FleetDir, addresses: impl IntoIterator<Item = String>) {
+    let added = addresses.into_iter().skip(fleet.replicas.len());
+    fleet.replicas.extend(added.take_while(|address| check_address(address).is_ok()));
 }
 
-/// The change to the latest roster, or to a new one if that has another size. The founding roster needs none.
+/// The change to the latest roster, or to a new one if that has another size or a rival. The founding roster needs none.
 fn sign(Args { count, location, .. }: &Args) -> Result<Option<SignedChange>, Failure> {
     let fleet = FleetDir::load(&location.dir)?;
     let (roster, seats) = rosters::latest(&fleet);
-    if seats == *count {
+    let has_rival = rosters::has_rival(&fleet, roster);
+    if seats == *count && !has_rival {
         let signed = SignedChange::read(&fleet, roster)?.filter(|_| !location.root_key().exists());
         if signed.is_some() || roster == Roster::FOUNDING {
             return Ok(signed);
@@ -103,7 +101,7 @@ fn sign(Args { count, location, .. }: &Args) -> Result<Option<SignedChange>, Fai
     }
     let authority = Authority::open(location)?;
     let latest = authority.root();
-    let roster = match latest.seats() == *count {
+    let roster = match latest.seats() == *count && !has_rival {
         true => latest.roster(),
         false => Roster::draw(latest.roster().number + 1),
     };
@@ -143,9 +141,10 @@ async fn commit(fleet: &FleetDir, log: &LogClient, record: &Reseat, wait: Durati
 /// Brings the folder up to date, and retires the earlier keys. Returns the seats that don't say that they have erased theirs.
 async fn retire(mut fleet: FleetDir, log: &LogClient, change: &SignedChange) -> Result<Vec<usize>, Failure> {
     let status = log.status(deadline()).await.map_err(log_failure)?;
-    fleet.replicas.extend(status.members.iter().skip(fleet.replicas.len()).map(|seat| seat.address.clone()));
+    // For a moment the status may still list the seats that have left.
+    let seats = || status.members.iter().take(change.record.seats.into());
+    add_seats(&mut fleet, seats().map(|seat| seat.address.clone()));
     fleet.replicas.truncate(change.record.seats.into());
-    fleet.save()?;
 
     let mut trust = read_trust(&fleet)?;
     trust.add_revocations(change.retirements.clone()).map_err(invalid)?;
@@ -158,6 +157,8 @@ async fn retire(mut fleet: FleetDir, log: &LogClient, change: &SignedChange) -> 
     let has_erased = async |address| {
         timeout(PATIENCE, Reader::new(address, fleet.root).has_erased()).await == Ok(Ok(true))
     };
-    let erased = join_all(status.members.iter().map(|seat| has_erased(&seat.address))).await;
+    let erased = join_all(seats().map(|seat| has_erased(&seat.address))).await;
+    // This comes last, so that after an interruption the next run still names the replicas to remove.
+    fleet.save()?;
     Ok((0..erased.len()).filter(|seat| !erased[*seat]).collect())
 }

@@ -10,7 +10,11 @@ use crate::{
     consensus::lineage::Lineage,
     judge::{History, Subject},
     raft::types::RaftId,
-    store::{files, folder::Folder, label::Label},
+    store::{
+        files,
+        folder::{self, Flaw, Folder},
+        label::{LABEL, Label},
+    },
 };
 
 #[tokio::test]
@@ -76,6 +80,34 @@ async fn a_conversion_that_is_cut_off_anywhere_is_finished_at_the_next_start() {
             MARKED.replay(dir.path()).await.unwrap_or_else(|error| panic!("{:?}: {error}", parts[count - 1]));
             assert!(!dir.path().join("raft").exists() && !dir.path().join("ledger").exists());
         }
+    }
+}
+
+/// The copy of the label is written, then the note, and then each part is moved. The new parts come last.
+#[tokio::test]
+async fn a_rewind_that_is_cut_off_anywhere_keeps_the_raft_id_and_every_entry() {
+    let moves = [LABEL, "confirmed", "batches", "entries", "forked.txt"];
+    for steps in 0..moves.len() + 4 {
+        let (dir, root) = (SEALED.copy(), SEALED.root());
+        let (path, aside) = (dir.path(), dir.path().join("forked"));
+        let id = Label::expect(path, root).unwrap().id;
+        fs::copy(path.join(LABEL), path.join(folder::REWINDING)).unwrap();
+        if let Some(moved) = steps.checked_sub(1) {
+            Flaw::Forked.record(path, "rewound").unwrap();
+            fs::create_dir(&aside).unwrap();
+            moves.iter().take(moved).for_each(|part| fs::rename(path.join(part), aside.join(part)).unwrap());
+        }
+        if steps >= moves.len() + 2 {
+            fs::write(path.join("replica.toml.new"), "").unwrap();
+        }
+        if steps >= moves.len() + 3 {
+            fs::create_dir(path.join("batches")).unwrap();
+        }
+        let (opened, _) = Folder::open_or_repair(path, root, 0).unwrap();
+        assert_eq!((opened.id, opened.ledger.size(), opened.raft_log.last()), (id, 0, None), "{steps}");
+        assert!(!path.join(folder::REWINDING).exists());
+        fs::remove_file(aside.join("forked.txt")).unwrap();
+        SEALED.replay(&aside).await.unwrap();
     }
 }
 
