@@ -101,8 +101,6 @@ pub struct Priority {
     /// Asks only for room that other borrowers leave spare, and never waits in line. It is set for a session that is
     /// prepared ahead of a login, and for a spare beside one that is only slow.
     pub is_low: bool,
-    /// Unused. It keeps the hello readable by every release.
-    pub is_far: bool,
     /// The time since the borrower's first hello, or zero ahead of a login.
     pub waited_ms: u16,
 }
@@ -413,13 +411,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_hello_and_a_refusal_without_a_place_have_the_bytes_that_every_release_reads() {
-        let priority = Priority { is_low: true, is_far: false, waited_ms: 5 };
+    fn a_hello_and_a_refusal_without_a_place_have_one_encoding() {
+        let priority = Priority { is_low: true, waited_ms: 5 };
         let hello = Message::Hello(Hello { ticket: "t".into(), offer: vec![8], priority, claim: None });
         let refusal =
             Refusal { reason: Reason::Version, retry_after_ms: None, others: Vec::new(), place: None };
         let samples: [(Message, &[u8]); 2] =
-            [(hello, &[2, 1, 1, b't', 1, 8, 1, 0, 5]), (Message::Refused(refusal), &[2, 3, 6, 0, 0])];
+            [(hello, &[2, 1, 1, b't', 1, 8, 1, 5]), (Message::Refused(refusal), &[2, 3, 6, 0, 0])];
         for (message, bytes) in samples {
             assert_eq!(message.encode(), bytes);
             assert_eq!(Message::decode(bytes).unwrap().encode(), bytes);

@@ -262,7 +262,7 @@ impl Chooser {
             return Priority { is_low: true, ..Priority::default() };
         }
         let waited = now.saturating_sub(*self.wait.began.get_or_insert(now));
-        Priority { is_low, is_far: false, waited_ms: waited.as_millis().try_into().unwrap_or(u16::MAX) }
+        Priority { is_low, waited_ms: waited.as_millis().try_into().unwrap_or(u16::MAX) }
     }
 
     /// Nobody waits until [`end_login`](Self::end_login). So hellos ask only for spare room, and only of the nearest

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use super::*;
 
 pub const ROOMY: Capacity = Capacity { threads: 1, memory: 64 << 30, sessions: 100_000, bandwidth: None };
-pub const USUAL: Priority = Priority { is_low: false, is_far: false, waited_ms: 0 };
+pub const USUAL: Priority = Priority { is_low: false, waited_ms: 0 };
 const LOW: Priority = Priority { is_low: true, waited_ms: 2000, ..USUAL };
 const SECONDS: u32 = 120;
 
