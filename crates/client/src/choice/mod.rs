@@ -68,6 +68,8 @@ const AWAY: Duration = Duration::from_millis(230);
 const NOISE: Duration = Duration::from_millis(10);
 /// How many times as much a load beyond [`LIGHT`] weighs for a borrower who is [`AWAY`].
 const AWAY_WEIGHT: u32 = 4;
+/// The predicted time that such a borrower gives up to spare its next best region. The rest of a detour weighs as load does.
+const DETOUR: Duration = Duration::from_millis(1250);
 
 /// Why a node is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -486,22 +488,31 @@ impl Chooser {
 
     /// The predicted time of a session at an unloaded node whose dial takes this long.
     fn unloaded(&self, dial_time: Duration, nearest: Duration) -> Duration {
-        if self.fixed { Duration::ZERO } else { dial_time.max(nearest) * DIALS_IN_A_SESSION }
+        if self.fixed {
+            return Duration::ZERO;
+        }
+        let detour = dial_time.saturating_sub(nearest) * DIALS_IN_A_SESSION;
+        nearest * DIALS_IN_A_SESSION + self.weigh(detour, DETOUR, nearest)
     }
 
     /// The wait that a load stands for, to a borrower whose `nearest` node takes this long to dial.
+    fn queue(&self, load: Load, nearest: Duration) -> Duration {
+        let for_room = if load >= Load::FULL { self.wait.for_room } else { Duration::ZERO };
+        self.weigh(load.wait(), LIGHT.wait(), nearest) + for_room
+    }
+
+    /// A `time`, of which the part beyond `free` counts by the borrower's [`weight`](Self::weight).
+    fn weigh(&self, time: Duration, free: Duration, nearest: Duration) -> Duration {
+        time + (self.weight(nearest) - 1) * time.saturating_sub(free)
+    }
+
+    /// How many times over a heavy load or a long detour counts.
     ///
     /// Borrowers whose own region is lost all have the same next best. If they weighed load as others do, they would
     /// fill it before a farther region seemed worth the way, and its own borrowers would wait as long as they do.
     /// One who has already lost time takes the quickest way.
-    fn queue(&self, load: Load, nearest: Duration) -> Duration {
-        let beyond_light = if nearest > AWAY && self.wait.began.is_none() {
-            load.wait().saturating_sub(LIGHT.wait())
-        } else {
-            Duration::ZERO
-        };
-        let for_room = if load >= Load::FULL { self.wait.for_room } else { Duration::ZERO };
-        load.wait() + (AWAY_WEIGHT - 1) * beyond_light + for_room
+    fn weight(&self, nearest: Duration) -> u32 {
+        if nearest > AWAY && self.wait.began.is_none() { AWAY_WEIGHT } else { 1 }
     }
 
     /// The nodes worth waiting for. A notary gets a second session only if no other seems to be in service.

@@ -331,6 +331,11 @@ impl Search {
             }
             None => matches!(it.node.distance, Some(Distance::Guessed(_))),
         };
+        // From afar, one more dial is slow, and the gain that it promises has been weighed up.
+        let price = match chooser.weight(chooser.nearest()) {
+            1 => WORTH_A_DIAL,
+            weight => 2 * weight * best.dial_time,
+        };
         // The better of two, since all borrowers would go to the lightest of all at once.
         let other = sound()
             .filter(|it| chooser.fixed || !is_lagging(it))
@@ -340,7 +345,7 @@ impl Search {
                 let is_nearer =
                     it.unloaded + chooser.queue(best.load, chooser.nearest()) < best.predicted(chooser);
                 let is_worth_a_look = is_nearer || best.load > LIGHT;
-                is_worth_a_look && it.predicted + WORTH_A_DIAL < best.predicted(chooser)
+                is_worth_a_look && it.predicted + price < best.predicted(chooser)
             });
         if other.is_some() {
             (self.round.has_tried_another, self.round.last_rival) = (true, now);

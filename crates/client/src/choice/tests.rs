@@ -290,6 +290,15 @@ fn only_a_borrower_who_is_far_from_every_region_goes_farther_for_a_lighter_load(
 }
 
 #[test]
+fn a_far_borrower_goes_twice_as_far_only_to_avoid_a_full_region() {
+    for (load, region) in [(Load(1500), "r0"), (Load(4000), "r1")] {
+        let mut nodes = fleet(3, &[240, 480]);
+        nodes[..3].iter_mut().for_each(|node| node.reply.load = load);
+        assert_eq!(Borrower::cold(&nodes, true, 0).find(Session, &nodes).unwrap().region, region);
+    }
+}
+
+#[test]
 fn in_a_full_fleet_a_far_borrower_gets_about_as_many_tries_as_a_near_one() {
     let [near, far] = [[80, 380], [400, 480]].map(|dial_ms| {
         let nodes = fleet(3, &dial_ms);
