@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindnotary_net::Origin;
 use blindnotary_wire::{ACK_STEP, HEARTBEAT};
 
-use super::Slot;
 use super::health::Health;
 use super::shares::Shares;
 use super::window::{Crowd, FAST, Window};
+use super::{Owner, Slot};
 
 /// The bytes that may have arrived and not be acknowledged yet, as when a lost packet is being sent again.
 const LATE: u64 = 3 * ACK_STEP;
@@ -26,9 +27,11 @@ const PACING: f64 = 3.0;
 /// The bytes a second, 16 Mbit/s, that a full link is taken to have at least.
 const LEAST_RATE: f64 = 2e6;
 /// Where a full link's buffer is small, some downloads stall while others run, and their borrowers leave. After more
-/// than this many such losses, none is taken to be slow by itself.
+/// than this many such losses, none of their tenant's is taken to be slow by itself.
 const LOSSES: f64 = 2.0;
-/// How long such a link keeps its window, since finding it full again would cost more sessions.
+/// A count of losses that has faded to this is dropped.
+const FORGOTTEN: f64 = 0.01;
+/// How long such a tenant keeps its window, since finding the link full again would cost more sessions.
 const LOSSY_FOR: Duration = Duration::from_secs(60);
 /// The time over which the link's rate is measured.
 const SAMPLE: Duration = Duration::from_secs(1);
@@ -57,6 +60,7 @@ impl Progress {
 
 #[derive(Default)]
 struct Download {
+    tenant: Arc<str>,
     began: Duration,
     has_sent: bool,
     delivered: u64,
@@ -73,6 +77,15 @@ struct Download {
     has_witnessed: bool,
 }
 
+/// What one tenant's losses show. Anyone can give downloads up, so they narrow only that tenant's own window.
+#[derive(Default)]
+struct Losses {
+    /// How many downloads have lately been given up, less a quarter of those that have arrived.
+    count: f64,
+    lossy_until: Duration,
+    window: Window,
+}
+
 #[derive(Default)]
 pub(super) struct Downloads {
     /// The link's bytes a second, by the configuration.
@@ -80,17 +93,17 @@ pub(super) struct Downloads {
     running: BTreeMap<Slot, Download>,
     /// How many each address has.
     pub origins: Shares<Origin>,
+    /// The window of all tenants together, which goes by pace alone.
     window: Window,
-    /// When the window last looked at them, and whether one more has shown its pace since.
+    /// When the windows last looked at them, and whether one more has shown its pace since.
     observed_at: Duration,
     has_grown: bool,
     /// When the last one began, and its bytes.
     last_start: (Duration, u64),
     /// The most sessions that have lately waited for a thread.
     runnable: f64,
-    /// How many downloads have lately been given up, less a quarter of those that have arrived.
-    lost: f64,
-    lossy_until: Duration,
+    /// Of the tenants that have lately lost any.
+    losses: BTreeMap<Arc<str>, Losses>,
     /// The bytes a second that the link has lately delivered.
     rate: f64,
     sampled_bytes: u64,
@@ -108,10 +121,9 @@ impl Downloads {
         let elapsed = now - replace(&mut self.now, now);
         let fade = (-elapsed.as_secs_f64() / FADE).exp();
         self.runnable = (runnable as f64).max(self.runnable * fade);
-        self.lost *= fade;
+        self.losses.values_mut().for_each(|losses| losses.count *= fade);
         if take(&mut self.has_grown) || now >= self.observed_at + HEARTBEAT {
-            let crowd = self.survey();
-            self.window.observe(now, now - replace(&mut self.observed_at, now), crowd, self.rate);
+            self.observe();
         }
         if now < self.sampled_since + SAMPLE {
             return;
@@ -119,11 +131,12 @@ impl Downloads {
         let seconds = (now - replace(&mut self.sampled_since, now)).as_secs_f64();
         let rate = take(&mut self.sampled_bytes) as f64 / seconds;
         // A window that has room shows how few borrowers there are, and not what the link can do.
-        let is_unused = self.window.limit(self.rate).is_some() && self.has_room(false);
+        let is_unused = self.is_found_full() && self.has_room_for_all();
         self.rate = rate.max(if is_unused { self.rate } else { self.rate * (-seconds / FADE).exp() });
         // A link that delivers nothing is idle or cut, and not full.
         if rate == 0.0 {
             self.window = Window::default();
+            self.losses.values_mut().for_each(|losses| losses.window = Window::default());
         }
         if self.health.observe(now, rate) {
             self.running.values_mut().for_each(|download| download.has_witnessed = false);
@@ -132,19 +145,33 @@ impl Downloads {
 
     /// The seconds that so many bytes take on a link that has been found full, or else zero.
     pub fn seconds(&self, bytes: u64) -> f64 {
-        self.window.limit(self.rate).map_or(0.0, |_| bytes as f64 / self.rate.max(LEAST_RATE))
+        if self.is_found_full() { bytes as f64 / self.rate.max(LEAST_RATE) } else { 0.0 }
     }
 
-    /// Whether one more may start. One that `may_pass` can be one more than the window.
-    pub fn has_room(&self, may_pass: bool) -> bool {
+    fn is_found_full(&self) -> bool {
+        let mut windows = self.losses.values().map(|losses| &losses.window).chain([&self.window]);
+        windows.any(|window| window.limit(self.rate).is_some())
+    }
+
+    /// Whether one more of a tenant's may start. One that `may_pass` can be one more than the window.
+    pub fn has_room(&self, tenant: &str, may_pass: bool) -> bool {
+        self.fits(None, may_pass) && (!self.losses.contains_key(tenant) || self.fits(Some(tenant), may_pass))
+    }
+
+    pub fn has_room_for_all(&self) -> bool {
+        self.fits(None, false) && self.losses.keys().all(|tenant| self.fits(Some(tenant), false))
+    }
+
+    /// Whether one more fits in the window of a `tenant` that has losses, or else in that of all.
+    fn fits(&self, tenant: Option<&str>, may_pass: bool) -> bool {
         let (began, bytes) = self.last_start;
         let gap = self.now - began;
-        let competing = || self.competing().count() as f64;
-        match self.window.limit(self.rate) {
+        let competing = || self.competing(tenant).count() as f64;
+        match tenant.map_or(&self.window, |tenant| &self.losses[tenant].window).limit(self.rate) {
             _ if gap >= LONGEST_GAP => true,
             Some(limit) if may_pass => competing() <= limit,
             Some(limit) => competing() < limit && PACING * gap.as_secs_f64() >= self.seconds(bytes),
-            None => self.stated.is_some() || self.may_grow(),
+            None => tenant.is_some() || self.stated.is_some() || self.may_grow(),
         }
     }
 
@@ -165,17 +192,17 @@ impl Downloads {
     }
 
     /// Notes the `progress` of a download of `total` bytes. Of those delivered, `new_bytes` are news.
-    pub fn note(&mut self, slot: Slot, origin: Origin, total: u64, progress: Progress, new_bytes: u64) {
+    pub fn note(&mut self, slot: Slot, owner: &Owner, total: u64, progress: Progress, new_bytes: u64) {
         let now = self.now;
         self.sampled_bytes += new_bytes;
         self.rate = self.rate.max(self.sampled_bytes as f64 / SAMPLE.as_secs_f64());
         if !progress.transferring {
-            return self.end(slot, origin, false);
+            return self.end(slot, owner, false);
         }
         let download = self.running.entry(slot).or_insert_with(|| {
-            self.origins.add(origin, 1);
+            self.origins.add(owner.origin, 1);
             self.last_start = (now, total);
-            Download { began: now, heard: now, ..Download::default() }
+            Download { tenant: owner.tenant.clone(), began: now, heard: now, ..Download::default() }
         });
         download.has_sent = progress.produced > 0;
         let rate = |bytes: u64, since: Duration| bytes as f64 / (now - since).max(HEARTBEAT).as_secs_f64();
@@ -195,29 +222,34 @@ impl Downloads {
     }
 
     /// Ends a download, which `is_lost` if its borrower has given it up.
-    pub fn end(&mut self, slot: Slot, origin: Origin, is_lost: bool) {
-        if let Some(download) = self.running.remove(&slot) {
-            self.lost =
-                (self.lost + if is_lost && download.has_sent { 1.0 } else { -0.25 }).clamp(0.0, 2.0 * LOSSES);
-            self.origins.remove(&origin, 1);
+    pub fn end(&mut self, slot: Slot, owner: &Owner, is_lost: bool) {
+        let Some(download) = self.running.remove(&slot) else { return };
+        self.origins.remove(&owner.origin, 1);
+        if is_lost && download.has_sent {
+            let losses = self.losses.entry(download.tenant).or_default();
+            losses.count = (losses.count + 1.0).min(2.0 * LOSSES);
+        } else if let Some(losses) = self.losses.get_mut(&download.tenant) {
+            losses.count = (losses.count - 0.25).max(0.0);
         }
     }
 
-    /// Whether many downloads are being given up, of more than the stated rate could keep fast.
-    fn is_lossy(&self) -> bool {
-        self.lost > LOSSES
+    /// Whether many of a tenant's downloads are being given up, while more run than the stated rate could keep fast.
+    fn is_lossy(&self, tenant: &str) -> bool {
+        self.losses[tenant].count > LOSSES
             && self.stated.is_none_or(|rate| self.running.len() as f64 * FAST / 2.0 > rate as f64)
     }
 
-    fn competing(&self) -> impl Iterator<Item = &Download> {
-        self.running.values().filter(|it| self.is_lossy() || it.pace >= it.outrun_below)
+    /// The downloads that count in the window of a `tenant` that has losses, or else in that of all.
+    fn competing(&self, tenant: Option<&str>) -> impl Iterator<Item = &Download> {
+        let is_lossy = tenant.is_some_and(|tenant| self.is_lossy(tenant));
+        let own = self.running.values().filter(move |it| tenant.is_none_or(|tenant| *it.tenant == *tenant));
+        own.filter(move |it| is_lossy || it.pace >= it.outrun_below)
     }
 
-    /// Sets aside the downloads that another outruns, and sums up the rest.
-    fn survey(&mut self) -> Crowd {
-        if self.is_lossy() {
-            self.lossy_until = self.now + LOSSY_FOR;
-        }
+    /// Sets aside the downloads that another outruns, and shows the rest to each window.
+    fn observe(&mut self) {
+        let now = self.now;
+        let elapsed = now - replace(&mut self.observed_at, now);
         let just_heard = self.running.values().filter(|it| self.now <= it.heard + HEARTBEAT * 5 / 4);
         let best_pace = just_heard.map(|it| it.kept_up).fold(0.0, f64::max);
         for download in self.running.values_mut() {
@@ -225,7 +257,25 @@ impl Downloads {
                 download.outrun_below = best_pace / 2.0;
             }
         }
-        let paces = || self.competing().map(|download| download.pace).filter(|&pace| pace > 0.0);
+        self.window.observe(now, elapsed, self.crowd(None, best_pace), self.rate);
+        for tenant in Vec::from_iter(self.losses.keys().cloned()) {
+            let crowd = self.crowd(Some(&tenant), best_pace);
+            let losses = self.losses.get_mut(&tenant).expect("it was just listed");
+            if crowd.is_lossy {
+                losses.lossy_until = now + LOSSY_FOR;
+            }
+            if crowd.was_lossy || crowd.size > 0.0 && losses.window.limit(self.rate).is_some() {
+                losses.window.observe(now, elapsed, crowd, self.rate);
+            } else if losses.count < FORGOTTEN {
+                self.losses.remove(&tenant);
+            }
+        }
+    }
+
+    /// Sums up those that are [`competing`](Self::competing).
+    fn crowd(&self, tenant: Option<&str>, best_pace: f64) -> Crowd {
+        let is_lossy = tenant.is_some_and(|tenant| self.is_lossy(tenant));
+        let paces = || self.competing(tenant).map(|download| download.pace).filter(|&pace| pace > 0.0);
         let size = paces().count() as f64;
         let pace = size / paces().map(f64::recip).sum::<f64>().max(f64::MIN_POSITIVE);
         let on_link = 1.0 - self.runnable / size.max(1.0);
@@ -237,9 +287,9 @@ impl Downloads {
             pace,
             best_pace,
             excused,
-            is_lossy: self.is_lossy(),
-            was_lossy: self.now < self.lossy_until,
-            fills_window: !self.has_room(false),
+            is_lossy,
+            was_lossy: is_lossy || tenant.is_some_and(|tenant| self.now < self.losses[tenant].lossy_until),
+            fills_window: !self.fits(tenant, false),
         }
     }
 }

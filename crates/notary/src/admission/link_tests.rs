@@ -424,6 +424,7 @@ fn sessions_are_usual_again_soon_after_a_burst_on_a_stated_link() {
     assert!(longest_session(&history[42..]) < 2.0, "{}", longest_session(&history[42..]));
     assert!(history[42..].iter().all(|second| second.refused == 0.0));
 }
+
 #[test]
 fn borrowers_of_all_speeds_are_seldom_taken_for_a_full_link() {
     // A dozen slow downloads can all be slower than the last few by chance, and the link then drains once.
@@ -468,4 +469,47 @@ fn has_room_beside_stalls(given_up: usize) -> bool {
 #[test]
 fn many_downloads_that_stall_and_are_given_up_show_a_full_link_and_two_do_not() {
     assert!(has_room_beside_stalls(2) && !has_room_beside_stalls(5));
+}
+
+/// On a link with room for all, tenant "a" sends two borrowers a second who give up their slow downloads after so many
+/// ticks. Tenant "b" sends three, at 10 Mbit/s. Returns how many of b's 540 are refused once a has begun.
+fn refused_beside_quitters(patience: u32) -> usize {
+    let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
+    let (mut tenants, mut began, mut refused) = (BTreeMap::new(), BTreeMap::new(), 0);
+    for tick in 0..21_000 {
+        ledger.advance(tick * TICK, 0);
+        for (tenant, is_due) in [("a", tick >= 3000 && tick % 50 == 0), ("b", tick * 3 % 100 < 3)] {
+            if is_due {
+                tenants.insert(ledger.ask(request(owner(tenant, tick), 0)), tenant);
+            }
+        }
+        ledger.serve();
+        for (slot, order) in ledger.take_orders() {
+            match order {
+                Order::Start => _ = began.insert(slot, tick),
+                _ => refused += usize::from(tenants[&slot] == "b" && tick >= 3000),
+            }
+        }
+        began.retain(|&slot, began| {
+            let (age, is_quitter) = (tick - *began, tenants[&slot] == "a");
+            let bytes = (age * TICK).as_secs_f64() * if is_quitter { POOR } else { HOME / 4.0 };
+            let transferring = bytes < cost(2048).traffic as f64;
+            if age % 25 == 0 || !transferring {
+                let delivered = bytes as u64 / ACK_STEP * ACK_STEP;
+                ledger
+                    .progress(slot, Progress { produced: delivered + 4 * ACK_STEP, delivered, transferring });
+            }
+            let stays = transferring && !(is_quitter && age >= patience);
+            if !stays {
+                ledger.leave(slot);
+            }
+            stays
+        });
+    }
+    refused
+}
+
+#[test]
+fn a_tenant_that_gives_up_slow_downloads_keeps_no_other_out() {
+    assert_eq!([50, 200, 600, 2000, u32::MAX].map(refused_beside_quitters), [0; 5]);
 }

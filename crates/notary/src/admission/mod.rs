@@ -243,7 +243,7 @@ impl Admission {
         let crowd = self.crowded_until.saturating_sub(self.now).as_secs_f64();
         let held = self.seats.memory_use(0).max(self.seats.seat_use()) / OPEN;
         // These delay nobody until they run out.
-        let is_out = held >= 1.0 || !self.downloads.has_room(false);
+        let is_out = held >= 1.0 || !self.downloads.has_room_for_all();
         let seconds = crowd + if is_out { wait + full } else { wait };
         let load = Load(((1e3 * seconds) as u16).min(Load::CLOSED.0 - 1));
         if self.is_link_sick() { load.max(LAST_RESORT) } else { load }
@@ -251,7 +251,7 @@ impl Admission {
 
     /// The use of each kind of room.
     pub fn usage(&self) -> Usage {
-        let window = if self.downloads.has_room(false) { 0.0 } else { OPEN };
+        let window = if self.downloads.has_room_for_all() { 0.0 } else { OPEN };
         Usage {
             processor: backlog_use(self.budget.processor_backlog(self.queue.bytes())),
             bandwidth: backlog_use(self.budget.link_backlog(self.queue.bytes())).max(window),
@@ -279,7 +279,7 @@ impl Admission {
     pub fn progress(&mut self, slot: Slot, progress: Progress) {
         let Some((seat, before)) = self.seats.note(slot, progress) else { return };
         let new_bytes = progress.delivered.saturating_sub(before.delivered);
-        self.downloads.note(slot, seat.owner.origin, seat.cost.traffic as u64, progress, new_bytes);
+        self.downloads.note(slot, &seat.owner, seat.cost.traffic as u64, progress, new_bytes);
     }
 
     /// Says whether a session may be evicted to make room.
@@ -313,7 +313,7 @@ impl Admission {
     /// The session has done its heavy work in `spent` and now holds next to nothing.
     pub fn shrink(&mut self, slot: Slot, spent: Duration) {
         self.seats.change(slot, |seat| {
-            self.downloads.end(slot, seat.owner.origin, false);
+            self.downloads.end(slot, &seat.owner, false);
             self.budget.learn(seat.cost.traffic as u64, seat.charged, spent);
             seat.progress = None;
             seat.memory = WAITING_MEMORY;
@@ -326,7 +326,7 @@ impl Admission {
         self.queue.remove(seat.rank);
         if let Some(progress) = seat.progress {
             // A spare is usually dropped, whatever the link does.
-            self.downloads.end(slot, seat.owner.origin, !seat.priority.is_low);
+            self.downloads.end(slot, &seat.owner, !seat.priority.is_low);
             self.budget.refund((seat.cost.traffic as u64).saturating_sub(progress.produced));
         }
     }
@@ -334,7 +334,8 @@ impl Admission {
     /// Whether the threads and the link have under so many `seconds` of work. A small tenant may be one past the link's
     /// window, so it needn't wait for another's download to end.
     fn has_room(&self, tenant: &Arc<str>, seconds: f64) -> bool {
-        self.budget.backlog(0) < seconds && self.downloads.has_room(self.seats.unfinished.is_small(tenant))
+        self.budget.backlog(0) < seconds
+            && self.downloads.has_room(tenant, self.seats.unfinished.is_small(tenant))
     }
 
     /// Whether a hello of low priority may start. At a full node a small tenant's still may, but those who wait get at

@@ -93,6 +93,20 @@ fn requests_of_2_kb_in_three_regions_at_four_fifths_of_capacity_have_a_short_p99
     assert!(report.of(|_| true).p99 <= 2.6, "{report}");
 }
 
+/// A session takes 4.7 s from a at b, and 9 s at c. Those of both regions just fill b.
+#[test]
+fn a_region_that_is_lost_at_half_of_capacity_sends_hardly_anyone_to_the_farthest() {
+    let line =
+        format!("fleet-sim --tls13 --own-time 270ms --link-mbit 1000 --stated {THREE_REGIONS} --lose a");
+    let scenario = Scenario::parse_from(line.split(' ').chain(["--duration", "45s"]));
+    let rate = 0.5 * scenario.fleet_capacity();
+    let p99 = [201, 202, 203, 204, 205].map(|seed| {
+        let report = fleet_sim::run(&Scenario { seed, rate, ..scenario.clone() }).unwrap();
+        report.of(|visit| visit.came_in(15..45)).p99
+    });
+    assert!(median(p99) < 7.5, "{p99:?}");
+}
+
 #[test]
 fn nobody_fails_when_a_region_is_lost_at_three_fifths_of_capacity() {
     for (report, _) in runs(0.6, THREE_REGIONS, "--stated --lose c") {
