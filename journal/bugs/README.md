@@ -17,7 +17,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## Lists, rows and totals
 
-- [A borrower whose list went on was told that they fall short](open-list-is-called-too-little.md)
 - [A count was compared with another list](count-of-another-list.md)
 - [A total was proposed as another list's count](count-of-the-wrong-list.md)
 - [One more step in a selector turned off the check of its rows](deep-selector-drops-a-row.md)
@@ -28,10 +27,12 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A borrower's only loan counted as no debt if its JSON lacked the amount](lone-row-without-its-amount.md)
 - [Money that was moved counted twice](moved-money-counts-twice.md)
 - [A `null` row proved "no debt"](null-row-proves-no-debt.md)
+- [A borrower whose list went on was told that they fall short](open-list-is-called-too-little.md)
 - [A part of a list proved "none" or a total](part-of-a-list-proves-none.md)
 - [A picked row could move under a heading that had an amount](picked-row-moves-under-a-heading.md)
 - [A renamed class, key or value proved an absence](renamed-value-proves-absence.md)
 - [A repeated id counted the same money twice](repeated-id-doubles-a-total.md)
+- [Another row, name or customer could pass for the one that was meant](rows-that-others-could-pass-for.md)
 - [A row whose JSON was in a script could be missed](script-row-missed.md)
 - [Shapes let a debt be left out, and old wrong verdicts came back](shapes-accepted-too-much.md)
 - [A total passed the first rule on items](total-passes-item.md)
@@ -42,8 +43,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Two notaries that saw different bodies counted as agreeing](binary-bodies-agree.md)
 - [A decision under `neighbours` was accepted and never checked](decision-never-checked.md)
 - [`12.000&#160;` met "at most 5000"](escape-hides-two-readings.md)
+- [A name or an id could start in text that the borrower wrote](field-starts-in-free-text.md)
 - [Under `--url`, a header or a cookie chose the page](hidden-header-chooses-the-page.md)
 - [An amount in JSON inside an element had no pattern](json-in-an-element-has-no-pattern.md)
+- [A link that was masked with letters paired strangers' pages](link-masked-with-letters.md)
 - [A page could be malformed where the proof hid it](malformed-where-hidden.md)
 - [A masked or copied link paired two people's pages](masked-link-pairs-people.md)
 - [`null` passed for a name](null-passes-for-a-name.md)
@@ -99,6 +102,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Some secrets weren't wiped, and proving isn't constant-time in the page](hash-states-not-wiped.md)
 - [A login that was sent inside another value showed](login-inside-a-value-shows.md)
 - [A usage error in npm quoted the login](npm-error-quotes-login.md)
+- [An id's pattern confirmed a guess at the login](pattern-spells-the-login.md)
 - [Printing a request in Kotlin or Python showed its cookies](printed-request-shows-login.md)
 - [A proof could show a login that was a word, short or encoded](proof-shows-a-plain-login.md)
 - [A short token, or the answer to a guess, could leave with a proof](short-token-or-guess-leaves.md)
@@ -276,15 +280,16 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A notary's bookmark was ignored once a damaged seat answered](bookmark-ignored-beside-a-damaged-seat.md)
 - [A clone of a replica's disk forked the log](clone-forked-the-log.md)
 - [A notary that is cloned in mid-session gives its keys away (no fix)](cloned-notary.md)
+- [A learner panicked when every voter had gone back](committed-members-overwritten.md)
 - [A power cut soon after a restore or a move destroyed the copied folders](copied-folder-is-never-synced.md)
 - [A backup on a second host voted under its original's id](copy-voted-beside-its-original.md)
+- [A disk that went forward outranked intact ones](disk-goes-forward.md)
 - [Empty disks counted towards the first history's quorum](empty-disks-counted-as-a-history.md)
 - [Two folders that a move had left behind passed for originals](folder-left-by-a-move.md)
 - [Four ways in which the log waits for an operator](halts-that-need-an-operator.md)
-- [After the operator's word, an old checkpoint made a sound replica set its folder aside](old-checkpoint-forks-a-sound-replica.md)
-- [A disk that went forward outranked intact ones](disk-goes-forward.md)
-- [Beside release 0.4.0, a lost session could get a second commitment](loss-waited-for-an-upgrade.md)
 - [A replica lagged behind a position that the log had lost](lagging-behind-a-lost-position.md)
+- [Beside release 0.4.0, a lost session could get a second commitment](loss-waited-for-an-upgrade.md)
+- [After the operator's word, an old checkpoint made a sound replica set its folder aside](old-checkpoint-forks-a-sound-replica.md)
 - [One rolled-back disk and one backup lost an entry](one-snapshot-and-one-backup.md)
 - [A folder that was set aside at a start was taken for lost](set-aside-folder-taken-for-lost.md)
 - [A stolen key's claims halted the log for good](stolen-claims-outlast-the-thief.md)
