@@ -1,4 +1,17 @@
 //! What a borrower keeps of a session, to make other proofs from later.
+//!
+//! The file has `BNCAPTR`, a version byte, a tag, one of these variants, and a checksum:
+//!
+//! ```text
+//! 3   one session, and the requests that redirected to it, each with the cookies that its redirect set
+//! 2   a template's JSON, its sessions and their groups
+//! 0   in place of 3, before version 4: only the session
+//! 1   in place of 2, in version 2: no groups, and a session for each fetch
+//! ```
+//!
+//! A session is the statement, both salts, the binding, the handshake messages, the client's two records, the server's
+//! records, both write keys, and the attestation. Version 1 has no tag, and one session of TLS 1.2 with AES-128.
+//! The file isn't encrypted, and opens the login and the page.
 
 use blindnotary_statement::hash;
 use blindnotary_template::Template;

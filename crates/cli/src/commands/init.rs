@@ -13,7 +13,7 @@ pub struct Args {
     /// The fleet's name, which appears in its certificates and its log's checkpoints
     #[arg(long, default_value = "fleet")]
     name: String,
-    /// Where a log replica will be, once for each seat from 0 on. Use five; the number can never change
+    /// Where a log replica will be, once for each seat from 0 on. Use five; `log seats` changes the number later
     #[arg(long = "replica", value_name = "HOST:PORT", required = true, value_parser = address)]
     replicas: Vec<String>,
 }
