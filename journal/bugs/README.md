@@ -69,6 +69,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## Revocation lists, authorities and the lender's page
 
+- [An older `--crl` file forgot a revocation](an-older-crl-forgot-a-revocation.md)
 - [The lender's page misread proofs of format 5](lenders-page-misread-version-3.md)
 - [A template that the borrower wrote was "Met"](borrowers-own-template-met.md)
 - [A cached TLS 1.2 session could give the borrower its keys](cached-tls12-session.md)

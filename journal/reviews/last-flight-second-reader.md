@@ -35,3 +35,7 @@ A model that wrote none of the code read every change from 46bf0f2e to ce2ef617 
 - `Trailing` and `sure_data_len` read only records' lengths, and decide only when the borrower commits. A wrong guess can lose a proof, which is a known issue. The notary may see that choice in the timing, which the threat model already gives it.
 - `Reader::from_table` leaves its targets unchecked, so it must never be given a peer's bytes. Its one caller passes a table that is built in.
 - The model's new order signs under the same condition as the old. So it records the reordering, and is no evidence for it: the model has no Δ.
+
+## Afterwards
+
+[The first review](last-flight.md) agrees, and also took rules out to test the tests, which this one didn't. The 19 tests of the engine and the session whose names have `deferred`, `aside` or `tls13` passed, in a build of 28420ada.
