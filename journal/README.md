@@ -34,6 +34,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Kernels: one source for three register widths, and AES without AES instructions](kernels.md) | Current |
 | [Arm's kernels, and products in a browser](portable-kernels.md) | Current |
 | [Cheaper arithmetic, with the same bytes on the wire](cheaper-arithmetic.md) | Current |
+| [Computing while the other party has the turn](overlapping-arithmetic.md) | Current |
 
 ## TLS
 
@@ -85,6 +86,12 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Joining shapes to templates and proofs](format-5.md) | Current |
 | [Drafting shapes](drafting.md) | Current |
 | [Verifying from any language](verifying-service.md) | Current |
+| [What a shape confirms, and what its errors tell](shapes-and-consent.md) | Current |
+| [Drafts that hold less](tolerant-drafts.md) | Current |
+| [Storing the reader of caches' reports](stored-cache-reader.md) | Current |
+| [Which pages are fetched, and in how many sessions](paging.md) | Current |
+| [Requests that aren't quite the page's](own-requests.md) | Current |
+| [Freezing selectors](freezing-selectors.md) | Current |
 
 ## Borrowers and browsers
 
@@ -105,6 +112,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [One flow, for the extension and for apps](one-flow.md) | Current |
 | [From a phone to a computer](phone-handover.md) | Current |
 | [Hosting the flow in React Native, with no native code](react-native-host.md) | Current |
+| [Templates of version 3 in browsers, and whole documents](shapes-in-browsers.md) | Current |
+| [The flow in native apps](native-flow.md) | Current |
 
 ## Notaries
 
@@ -127,6 +136,10 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The runs on 200 notaries](fleet-runs.md) | Current |
 | [The promises checked again, for release 0.3.0](promises-checked.md) | Current |
 | [A real queue](queue.md) | Current |
+| [Telling a full link from slow borrowers](link-window.md) | Current |
+| [An online registrar for notaries and relays](registrar.md) | Current |
+| [The Helm chart](helm-chart.md) | Current |
+| [The queue in three regions, on separate machines](regions-on-machines.md) | Current |
 
 ## The log
 
@@ -151,6 +164,10 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Disks that go forward](disks-that-go-forward.md) | Current |
 | [Each loss begins a new origin](origins.md) | Current |
 | [Finding a new leader, with 5,000 notaries](leader-search.md) | Current |
+| [Changing the log's seats](changing-seats.md) | Current |
+| [How a receipt names its roster](roster-records.md) | Current |
+| [Notaries remember what the disks forget](notaries-remember.md) | Current |
+| [Backups of a running log](live-backups.md) | Current |
 
 ## Testing
 
