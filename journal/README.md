@@ -35,6 +35,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Arm's kernels, and products in a browser](portable-kernels.md) | Current |
 | [Cheaper arithmetic, with the same bytes on the wire](cheaper-arithmetic.md) | Current |
 | [Computing while the other party has the turn](overlapping-arithmetic.md) | Current |
+| [What the fixes of 0.4.0 cost a plain proof](cost-of-the-fixes.md) | Current |
 
 ## TLS
 
