@@ -10,7 +10,7 @@ use super::*;
 
 pub const ROOMY: Capacity = Capacity { threads: 1, memory: 64 << 30, sessions: 100_000, bandwidth: None };
 pub const USUAL: Priority = Priority { is_low: false, waited_ms: 0 };
-const LOW: Priority = Priority { is_low: true, waited_ms: 2000, ..USUAL };
+const LOW: Priority = Priority { is_low: true, waited_ms: 2000 };
 const SECONDS: u32 = 120;
 
 pub fn cost(request_len: usize) -> Cost {
