@@ -6,7 +6,7 @@ use std::process::Command;
 use serde_json::Value;
 
 fn bench(dir: &Path, line: &str) -> Value {
-    let output = Command::new(env!("CARGO_BIN_EXE_bench"))
+    let output = testbed::clock::impose(&mut Command::new(env!("CARGO_BIN_EXE_bench")))
         .current_dir(dir)
         .arg("--json")
         .args(line.split(' '))
@@ -81,9 +81,9 @@ fn regions_are_reported_apart_and_the_log_is_a_round_trip_away() {
 
 #[test]
 fn templates_and_a_bank_that_ignores_close_are_verified() {
+    testbed::clock::simulate();
     let dir = tempfile::tempdir().unwrap();
-    // With one notary there is no spare session.
-    let small = "--warmup 0 --proofs 1 --request 600 --link none --notaries 1";
+    let small = "--warmup 0 --proofs 1 --request 600 --link none";
     // The third request's page is like the second's, so it takes a session of its own.
     for (work, most_bytes) in [
         ("--template 2", 9e6),
@@ -91,14 +91,8 @@ fn templates_and_a_bank_that_ignores_close_are_verified() {
         ("--template 2 --dependent --prepared --ready 1s", 9e6),
         ("--method post --end ignore", 9e6),
     ] {
-        // On a starved machine a lost session or a late rehearsal adds bytes. A fault of ours adds them to every run.
-        let fits = |_| {
-            let report = bench(dir.path(), &format!("{small} {work}"));
-            eprintln!("{work}: {report}");
-            assert_eq!(report["verified"], 1);
-            report["bytes_down"].as_f64().unwrap() < most_bytes
-        };
-        assert!((0..8).any(fits), "{work} takes more than {most_bytes} bytes");
+        let report = bench(dir.path(), &format!("{small} {work}"));
+        assert!(report["verified"] == 1 && report["bytes_down"].as_f64().unwrap() < most_bytes, "{report}");
     }
 }
 

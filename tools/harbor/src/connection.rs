@@ -193,11 +193,11 @@ impl Connection {
         if style.key_update {
             self.insert(Resealer::update_key).await?;
         }
-        wait(style.delay_ms).await;
+        wait(&self.shared, style.delay_ms).await;
         for (index, part) in parts.iter().enumerate() {
             if index > 0 {
                 self.insert(|resealer| resealer.tickets_of(style.tickets, style.ticket_len)).await?;
-                wait(style.pause_ms).await;
+                wait(&self.shared, style.pause_ms).await;
             }
             let batch_len = style.record.get() * 1024;
             for (batch_index, batch) in part.chunks(batch_len).enumerate() {
@@ -229,7 +229,7 @@ impl Connection {
             End::Alert => drop(self.process(&[[23, 3, 3, 0, 24].as_slice(), &[0; 24]].concat()).await),
             End::Reset => {
                 // A reset discards whatever has not left yet.
-                wait(50).await;
+                wait(&self.shared, 50).await;
                 return self.socket.set_zero_linger();
             }
             End::Fin | End::Open => {}
@@ -238,9 +238,12 @@ impl Connection {
     }
 }
 
-async fn wait(ms: u64) {
-    if ms > 0 {
-        sleep(Duration::from_millis(ms)).await;
+async fn wait(shared: &Shared, ms: u64) {
+    let mut left = Duration::from_millis(ms);
+    let deadline = shared.options.clock.map(|now| (now, now() + left));
+    while !left.is_zero() {
+        sleep(left).await;
+        left = deadline.map_or(Duration::ZERO, |(now, end)| end.saturating_sub(now()));
     }
 }
 

@@ -227,11 +227,6 @@ impl Bank {
         self.shared.history().exchanges.clone()
     }
 
-    /// Forgets all that it has received so far.
-    pub fn forget(&self) {
-        *self.shared.history() = History::default();
-    }
-
     /// Every `HEAD /`, with which a borrower finds out how a server ends its responses.
     pub fn heads(&self) -> Vec<Exchange> {
         self.shared.history().heads.clone()

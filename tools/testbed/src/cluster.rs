@@ -150,7 +150,7 @@ impl Cluster {
     /// `blindnotary`, to be run in the cluster's folder.
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.binary);
-        command.current_dir(self.dir()).env("XDG_STATE_HOME", self.dir());
+        crate::clock::impose(&mut command).current_dir(self.dir()).env("XDG_STATE_HOME", self.dir());
         command
     }
 
@@ -307,6 +307,7 @@ impl Drop for Cluster {
 
 /// Starts a process that exits once our end of its standard input closes.
 fn spawn(mut command: Command, log: &Path) -> io::Result<Child> {
+    crate::clock::impose(&mut command);
     let log = File::options().create(true).append(true).open(log)?;
     command
         .env("BLINDNOTARY_TETHERED", "1")

@@ -1,5 +1,6 @@
 //! What tests and benchmarks run against: a cluster of real processes, and a borrower's link to it.
 
+pub mod clock;
 mod cluster;
 mod folder;
 mod http;

@@ -28,3 +28,18 @@ pub fn has_running_thread(pid: i32) -> bool {
     let mut statuses = threads.filter_map(|thread| fs::read_to_string(thread.path().join("status")).ok());
     statuses.any(|status| ["R", "S", "D"].iter().any(|state| status.contains(&format!("\nState:\t{state}"))))
 }
+
+/// Whether the kernel tells which processes a thread has started.
+pub(crate) fn lists_children() -> bool {
+    fs::exists("/proc/thread-self/children").unwrap_or(false)
+}
+
+/// Whether a thread of a process or its descendants runs, or waits for a core or a disk. One named `except` doesn't count.
+pub(crate) fn is_busy(pid: &str, except: &str) -> bool {
+    fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().any(|thread| {
+        let read = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
+        let works = |(name, state): (&str, &str)| state.starts_with(['R', 'D']) && !name.ends_with(except);
+        read("stat").rsplit_once(") ").is_some_and(works)
+            || read("children").split_whitespace().any(|child| is_busy(child, except))
+    })
+}

@@ -110,7 +110,7 @@ fn a_status_or_a_write_that_fails_the_command_keeps_the_advice() {
 
 #[test]
 fn a_success_advises_a_new_login_only_if_a_session_was_lost_after_its_key_exchange() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     for advice in [None, Some("log_in_again")] {
         // The only notary loses its first session, in the set-up or once the request has left.
         let (bank, before, mut lost) = (stage.bank.clone(), stage.bank.exchanges().len(), None);
@@ -165,7 +165,7 @@ fn a_file_on_standard_input_is_not_overwritten() {
 
 #[test]
 fn a_post_outwaits_an_interim_answer_or_a_long_pause() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     stage.assert_proves("/api/accounts?interim=100&pause_ms=12000", &POST);
     assert_eq!(stage.bank.exchanges().len(), 1);
 }

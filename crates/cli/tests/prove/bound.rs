@@ -164,7 +164,7 @@ async fn a_short_secret_gets_one_failed_session_and_a_short_setting_does_not_mak
 
 #[test]
 fn a_time_limit_advises_by_how_far_the_proof_got() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let silent = listener.local_addr().unwrap().to_string();
     for (flags, advice) in [
@@ -172,12 +172,10 @@ fn a_time_limit_advises_by_how_far_the_proof_got() {
         (&[], "log_in_again"),
         (&["-d", "month=3", "--reveal-request-body"], "check_outcome"),
     ] {
-        // A busy machine may need longer to get as far as the request.
         let requests = stage.bank.exchanges().len();
-        let mut tries = ["4", "15", "45"].into_iter().map(|limit| {
-            stage.prove("/api/accounts?delay_ms=50000", &[&["-m", limit], flags].concat()).failed(1, "local")
-        });
-        let error = tries.find(|_| advice == "retry" || stage.bank.exchanges().len() > requests).unwrap();
+        let error =
+            stage.prove("/api/accounts?delay_ms=50000", &[&["-m", "4"], flags].concat()).failed(1, "local");
+        assert_eq!(stage.bank.exchanges().len() > requests, advice != "retry");
         assert_eq!((&error["kind"], &error["advice"]), (&json!("timeout"), &json!(advice)));
         assert_eq!(error["retry_after_ms"].is_null(), advice != "retry");
     }
@@ -185,12 +183,12 @@ fn a_time_limit_advises_by_how_far_the_proof_got() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_caller_that_keeps_the_budget_may_retry_until_it_is_spent() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let (guesser, guesses) = stage.guesser(2).await;
     let mut spent = 0;
     for expected in ["retry", "retry", "log_in_again"] {
         let budget = Budget::resume(spent);
-        let client = stage.client().only_notaries(vec![guesser.clone()]);
+        let client = stage.clocked_client(stage.platform()).only_notaries(vec![guesser.clone()]);
         let error = client.prove(&stage.request().budget(budget.clone()), &balance()).await.err().unwrap();
         assert_eq!(error.advice().name(), expected, "{error}");
         spent = budget.spent();
@@ -200,10 +198,10 @@ async fn a_caller_that_keeps_the_budget_may_retry_until_it_is_spent() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cancelled_session_counts() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let budget = Budget::default();
     let slow = Request::new(&stage.bank.url("/api/accounts?delay_ms=50000")).unwrap().budget(budget.clone());
-    let client = stage.client();
+    let client = stage.clocked_client(stage.platform());
     let options = balance();
     tokio::select! {
         _ = client.prove(&slow, &options) => panic!("the page came"),
@@ -214,7 +212,7 @@ async fn a_cancelled_session_counts() {
 
 #[test]
 fn the_count_runs_across_redirects() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let bank = stage.bank.clone();
     // Each session sends one request. Those of the first and the third are followed to a redirect.
     let mut before = Vec::new();
@@ -232,7 +230,7 @@ fn the_count_runs_across_redirects() {
 
 #[test]
 fn a_page_that_is_cut_short_does_not_advise_a_retry() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let error = stage.prove("/api/accounts?size=30000&cut=100", &REVEAL).failed(1, "server");
     assert_eq!(error["kind"], "truncated");
     assert_wants_a_new_login(&error);
@@ -253,7 +251,7 @@ async fn a_servers_failure_does_not_hide_a_caught_cheater() {
 #[test]
 fn an_honest_notary_is_not_blamed_for_a_finished_that_was_damaged_on_its_way() {
     const CHANGE_CIPHER_SPEC: &[u8] = &[20, 3, 3, 0, 1, 1];
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let bank = rewriting_tap(stage.bank.addr(), move |chunk, bytes| {
         if let Some(at) = memchr::memmem::find(bytes, CHANGE_CIPHER_SPEC).filter(|_| chunk.from_client) {
             bytes[at + 24] ^= 1;
@@ -269,7 +267,7 @@ fn an_honest_notary_is_not_blamed_for_a_finished_that_was_damaged_on_its_way() {
 
 #[test]
 fn a_session_that_was_committed_during_a_pause_costs_the_login_nothing() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let report = stage.prove("/api/accounts?end=open&pause_ms=3000", &REVEAL).ok();
     assert!(report["setbacks"][0]["kind"] == "paused" && report["advice"].is_null(), "{report}");
 }

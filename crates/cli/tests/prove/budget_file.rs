@@ -17,7 +17,7 @@ fn stored(stage: &Stage) -> String {
 /// A run that is left to the caller to wait for.
 fn command(stage: &Stage, path: &str, proof: &str) -> Command {
     let mut command = Command::new(BINARY);
-    command.args([
+    testbed::clock::impose(&mut command).args([
         "prove",
         &stage.bank.url(path),
         "-b",
@@ -36,7 +36,7 @@ fn command(stage: &Stage, path: &str, proof: &str) -> Command {
 
 #[test]
 fn a_login_keeps_its_count_in_the_next_process() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     for advice in ["retry", "retry", "log_in_again"] {
         assert_eq!(stage.prove(CUT, &BUDGET).failed(1, "server")["advice"], advice);
     }
@@ -50,7 +50,7 @@ fn a_login_keeps_its_count_in_the_next_process() {
 
 #[test]
 fn a_pin_is_sent_once_and_the_cookie_beside_it_may_go_on() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let flags = [&BUDGET[..], &["-b", &stage.login.cookie, "--reveal-query", "cut"]].concat();
     let url = stage.bank.url("/api/accounts?cut=9&q=4821");
     assert_eq!(stage.prove_url(&url, &flags, "").failed(1, "server")["advice"], "log_in_again");
@@ -63,7 +63,7 @@ fn a_pin_is_sent_once_and_the_cookie_beside_it_may_go_on() {
 
 #[test]
 fn a_template_counts_in_the_same_file() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     stage.write_template(serde_json::json!({}));
     let token = format!("token={}", stage.login.token);
     let flags = [&BUDGET[..], &["--var", &token]].concat();
@@ -76,7 +76,7 @@ fn a_template_counts_in_the_same_file() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_run_that_is_killed_has_counted_its_session_and_frees_the_file() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let mut run = command(&stage, "/api/accounts?delay_ms=50000", "first.proof").spawn().unwrap();
     until("the request", async || !stage.bank.exchanges().is_empty()).await;
     let waiting = stage.prove("/api/accounts", &[&BUDGET[..], &["-m", "0.5"]].concat());
@@ -89,7 +89,7 @@ async fn a_run_that_is_killed_has_counted_its_session_and_frees_the_file() {
 
 #[test]
 fn runs_side_by_side_cannot_overdraw_it() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let runs =
         Vec::from_iter((0..5).map(|run| command(&stage, CUT, &format!("{run}.proof")).spawn().unwrap()));
     for mut run in runs {
@@ -100,7 +100,7 @@ fn runs_side_by_side_cannot_overdraw_it() {
 
 #[test]
 fn a_file_that_is_no_budget_is_refused_before_anything_is_sent_and_left_as_it_is() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     for text in
         ["notes", "blindnotary budget 1: sessions lost: 9\n", "blindnotary budget 1: sessions lost: 0\n\n"]
     {

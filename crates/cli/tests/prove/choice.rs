@@ -16,7 +16,7 @@ use crate::{
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_notary_of_another_version_is_passed_over_and_named_only_if_there_is_no_other() {
-    let stage = Stage::new(2, &[]);
+    let stage = Stage::simulated(2, &[]);
     let refuse = |link: Borrower, _| async move {
         link.send_message(Message::Refused(Refusal {
             reason: Reason::Version,

@@ -183,7 +183,7 @@ async fn three_notaries_get_one_attempt_each_and_a_fourth_none() {
 
 #[test]
 fn a_post_moves_to_another_notary_only_until_it_has_left() {
-    let stage = Stage::new(2, &[]);
+    let stage = Stage::simulated(2, &[]);
     let spare = stage.notary(1).to_string();
     let early = tap(stage.notary(0), |chunk| if chunk.turn > 8 { Fate::Cut } else { Fate::Pass });
     stage.prove("/api/accounts", &[&POST[..], &["--notary", &early, "--notary", &spare]].concat()).ok();

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
 
-use blindnotary_client::{Client, Request, Tokio};
+use blindnotary_client::{Request, Tokio};
 use serde_json::json;
 
 use crate::rig::{Stage, whole_body};
@@ -11,7 +11,7 @@ use crate::tap::{Fate, rewriting_tap};
 
 #[test]
 fn a_template_links_two_sessions_in_each_suite_with_no_wasted_set_up() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     for (flags, sessions) in [("--only tls13,x25519 --tickets --padding 9", 2.0), ("--only aes256", 4.0)] {
         stage.change_bank(&format!("{flags} --pipelined close"));
         stage.write_template(json!({}));
@@ -23,7 +23,7 @@ fn a_template_links_two_sessions_in_each_suite_with_no_wasted_set_up() {
 
 #[test]
 fn a_bank_with_both_versions_is_reached_over_tls13_where_the_lender_requires_it() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     stage.change_bank("--also-tls13");
     stage.prove("/api/accounts", &[]).ok();
     stage.verify(&["--require-tls13"]).refused(1, "TLS 1.3 is required");
@@ -48,7 +48,7 @@ fn a_bank_with_both_versions_is_reached_over_tls13_where_the_lender_requires_it(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_prepared_session_whose_hello_is_refused_sends_a_wider_one_with_a_fresh_random() {
     const ONLY_P256: &[u8] = &[0, 10, 0, 4, 0, 2, 0, 23];
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let randoms = Arc::new(Mutex::new(Vec::new()));
     let seen = randoms.clone();
     let bank = rewriting_tap(stage.bank.addr(), move |chunk, bytes| {
@@ -60,7 +60,7 @@ async fn a_prepared_session_whose_hello_is_refused_sends_a_wider_one_with_a_fres
     });
     let bank: std::net::SocketAddr = bank.parse().unwrap();
     let platform = Tokio::default().resolve(harbor::HOST, bank.port(), vec![bank.ip()]);
-    let client = Client::on(platform, &stage.config).unwrap().roots(stage.roots());
+    let client = stage.clocked_client(platform);
     let request = Request::new(&format!("https://{}:{}/blocked", harbor::HOST, bank.port())).unwrap();
     let prepared = client.prepare(1024).await.unwrap();
     client.prove_prepared(prepared, &request, &whole_body()).await.unwrap();
@@ -73,7 +73,7 @@ async fn a_prepared_session_whose_hello_is_refused_sends_a_wider_one_with_a_fres
 
 #[test]
 fn the_flag_for_tls13_holds_for_a_template_too() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     stage.change_bank("--key p256 --also-tls13");
     stage.write_template(json!({}));
     for (flags, code) in [(&[][..], 1), (&["--tlsv1.3"], 0)] {

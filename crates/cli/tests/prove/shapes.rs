@@ -36,7 +36,7 @@ impl Stage {
     /// Proves and verifies `template`, and returns how many sessions and pages the proof has.
     #[track_caller]
     fn sessions_and_pages(&self, template: &Value) -> (usize, usize) {
-        let proved = self.unhindered(|| self.prove_shape(template));
+        let proved = self.prove_shape(template).ok();
         let report = self.verify_template(&[]).ok();
         assert_eq!((&report["valid"], &report["fields"]["holder"]), (&json!(true), &json!(self.login.name)));
         assert!(!self.proof_holds(&self.login.token) && !self.proof_holds(&self.login.customer));
@@ -47,7 +47,7 @@ impl Stage {
 
 #[test]
 fn a_statements_pages_share_a_session_wherever_its_total_is_met() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     stage.change_bank("--key p256 --only tls13 --tickets");
     assert_eq!(stage.sessions_and_pages(&stage.income("page={{page}}", json!(6), "5000")), (1, 6));
     assert_eq!(stage.bank.exchanges().len(), 6);
@@ -63,7 +63,7 @@ fn a_statements_pages_share_a_session_wherever_its_total_is_met() {
 
 #[test]
 fn a_borrower_is_told_that_they_fall_short_only_at_the_lists_end() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     for (query, pages, may_go_on) in [("", 6, false), ("&beyond=404", 6, false), ("", 3, true)] {
         let template = stage.income(&format!("page={{{{page}}}}{query}"), json!(pages), "25000.01");
         let ran = stage.prove_shape(&template);
@@ -76,7 +76,7 @@ fn a_borrower_is_told_that_they_fall_short_only_at_the_lists_end() {
 
 #[test]
 fn a_whole_statement_is_read_by_its_cursors() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let mut template = stage.income("page=3", Value::Null, "15000");
     let request = &mut template["requests"][0];
     let later = request["url"].as_str().unwrap().replace("page=3", "after={{next}}");
@@ -92,7 +92,7 @@ fn a_whole_statement_is_read_by_its_cursors() {
 
 #[test]
 fn a_field_fills_a_later_request_in_one_session_or_through_two_notaries() {
-    let stage = Stage::new(2, &[]);
+    let stage = Stage::simulated(2, &[]);
     let me = json!({"id": "{owner}", "name": "{holder}", "email": "{any}", "visit": "{any}"});
     let account = json!({"number": "{any}", "type": "CHECKING", "currency": "USD", "balance": "{funds}",
         "cents": "{any}", "limit": "{any}"});
@@ -110,7 +110,7 @@ fn a_field_fills_a_later_request_in_one_session_or_through_two_notaries() {
 
 #[test]
 fn a_changed_page_is_proved_with_consent_and_amended_and_a_broken_one_is_reported() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let author = SecretKey::generate();
     let template = |skeleton| {
         json!({"version": 3, "requests": [stage.api_request("me", skeleton)],
@@ -208,13 +208,13 @@ fn write_the_stored_sample_of_format_5() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn pages_still_share_sessions_if_a_late_login_is_far_longer_than_expected() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let mut template = stage.income("page={{page}}", json!(6), "25000");
     template["requests"][0]["headers"]["Cookie"] = "context={{context}}".into();
     let template = Template::parse(&template.to_string()).unwrap();
     let prepared = std::sync::Arc::new(tokio::sync::Notify::new());
     let notice = prepared.clone();
-    let client = stage.client().on_progress(move |step| {
+    let client = stage.clocked_client(stage.platform()).on_progress(move |step| {
         if step.step() == "prepared" {
             notice.notify_one();
         }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
 use crate::{
-    rig::{Ran, Stage},
+    rig::Stage,
     tap::{Fate, rewriting_tap},
 };
 
@@ -22,32 +22,10 @@ impl Stage {
         Template::parse(&template.to_string()).unwrap()
     }
 
-    /// The report of the first run of `prove` in which no session ended for slowness, as any may on a starved machine.
-    /// The bank remembers only that run. A stall that is our own fault comes every time, and fails the test.
-    #[track_caller]
-    pub fn unhindered(&self, mut prove: impl FnMut() -> Ran) -> Value {
-        const SLOW: [&str; 3] = ["notary_slow", "notary_silent", "too_slow"];
-        for _ in 0..8 {
-            let report = prove().ok();
-            let setbacks = report["setbacks"].as_array().unwrap();
-            let slow = setbacks.iter().filter(|it| SLOW.iter().any(|kind| it["kind"] == *kind)).count();
-            if slow == 0 {
-                return report;
-            }
-            eprintln!("hindered: {report}");
-            self.bank.forget();
-        }
-        panic!("a session stalled in every run")
-    }
-
     /// Proves and verifies the template, and returns the sessions in its proof and the attempts made.
     #[track_caller]
     fn prove_name(&self) -> (usize, u64) {
-        self.verify_name(&self.unhindered(|| self.prove_template(&["--var", &self.token_flag()])))
-    }
-
-    #[track_caller]
-    fn verify_name(&self, proved: &Value) -> (usize, u64) {
+        let proved = self.prove_template(&["--var", &self.token_flag()]).ok();
         assert_eq!(self.verify_template(&[]).ok()["fields"]["holder"], self.login.name);
         assert!(!self.proof_holds(&self.login.token) && !self.proof_holds(&self.login.customer));
         assert!(proved["advice"].is_null(), "a session was lost: {proved}");
@@ -70,7 +48,7 @@ pub fn add_query(template: &mut Value, index: usize, query: &str) {
 
 #[test]
 fn a_dependent_request_shares_the_session_in_every_mode_and_ending() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     for (flags, markers) in [
         ("", 0),
         ("--only tls13 --tickets", 0),
@@ -91,19 +69,14 @@ fn a_dependent_request_shares_the_session_in_every_mode_and_ending() {
 
 #[test]
 fn a_slow_lookup_runs_beside_the_one_set_up() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     stage.write_changed_template(|template| add_query(template, 0, "delay_ms=1500"));
-    let mut before = 0.0;
-    let proved = stage.unhindered(|| {
-        before = stage.metric("admitted");
-        stage.prove_template(&["--var", &stage.token_flag()])
-    });
-    assert_eq!((stage.verify_name(&proved), stage.metric("admitted") - before), ((1, 1), 1.0));
+    assert_eq!((stage.prove_name(), stage.metric("admitted")), ((1, 1), 1.0));
 }
 
 #[test]
 fn a_server_that_will_not_pipeline_costs_no_session() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     for flags in ["--pipelined drop", "--pipelined close", "--pipelined drop --ignore-close"] {
         stage.change_bank(&format!("--key p256 {flags}"));
         stage.write_template(json!({}));
@@ -114,7 +87,7 @@ fn a_server_that_will_not_pipeline_costs_no_session() {
 
 #[test]
 fn a_page_that_cannot_be_followed_gets_its_own_session_at_no_cost_to_the_login() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     for query in ["end=notify", "end=reset", "framing=close", "drop_next=true"] {
         stage.write_changed_template(|template| add_query(template, 0, query));
         assert_eq!(stage.prove_name(), (2, 2), "{query}");
@@ -123,7 +96,7 @@ fn a_page_that_cannot_be_followed_gets_its_own_session_at_no_cost_to_the_login()
 
 #[test]
 fn a_template_that_needs_several_notaries_shares_no_session() {
-    let stage = Stage::new(2, &[]);
+    let stage = Stage::simulated(2, &[]);
     stage.write_changed_template(|template| {
         template["notaries"] = 2.into();
     });
@@ -132,7 +105,7 @@ fn a_template_that_needs_several_notaries_shares_no_session() {
 
 #[test]
 fn a_value_that_changes_after_its_lookup_falls_back_to_a_session_each() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     stage.write_changed_template(|template| {
         template["requests"][0]["json"]["visit"] = "{visit}".into();
         template["fields"]["visit"] = json!({"type": "id"});
@@ -145,7 +118,7 @@ fn a_value_that_changes_after_its_lookup_falls_back_to_a_session_each() {
 
 #[test]
 fn a_lookup_sends_no_login_to_a_server_that_the_template_would_refuse() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     let lookups = |stage: &Stage| {
         let attested = stage.entries().iter().filter(|entry| entry["kind"] == "attestation").count();
         stage.bank.exchanges().len() - attested
@@ -197,10 +170,12 @@ async fn an_ordinary_connection_ends_at_a_changed_record_whatever_its_first_byte
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ready_template_needs_no_new_connection_after_the_login() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let template = stage.write_template(json!({}));
     let (tell, mut steps) = mpsc::unbounded_channel();
-    let client = stage.client().on_progress(move |step: &Progress| tell.send(step.step()).unwrap());
+    let client = stage
+        .clocked_client(stage.platform())
+        .on_progress(move |step: &Progress| tell.send(step.step()).unwrap());
     let options = crate::template::options();
     let budget = Budget::default();
     let mut connections = 0;
@@ -224,19 +199,18 @@ async fn a_ready_template_needs_no_new_connection_after_the_login() {
 
 #[test]
 fn a_shared_session_whose_notary_dies_starts_afresh_at_another() {
-    let stage = Stage::new(2, &[]);
+    let stage = Stage::simulated(2, &[]);
     stage.write_template(json!({}));
-    let proved = stage.unhindered(|| {
-        let [dying, other] = [stage.failing_after_request(0, Fate::Cut), stage.notary(1).to_string()];
-        stage.prove_template(&["--var", &stage.token_flag(), "--notary", &dying, "--notary", &other])
-    });
+    let [dying, other] = [stage.failing_after_request(0, Fate::Cut), stage.notary(1).to_string()];
+    let proved =
+        stage.prove_template(&["--var", &stage.token_flag(), "--notary", &dying, "--notary", &other]).ok();
     assert_eq!((proved["sessions"].as_array().unwrap().len(), &proved["attempts"]), (1, &json!(2)));
     stage.verify_template(&[]).ok();
 }
 
 #[test]
 fn a_post_gets_the_marker_only_where_the_server_stays_open_and_pipelines() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     for (flags, markers) in [("", 0), ("--ignore-close", 1), ("--ignore-close --only tls13 --tickets", 1)] {
         stage.change_bank(&format!("--key p256 {flags}"));
         // The pause is far longer than the silence that follows the marker's answer.
@@ -248,7 +222,7 @@ fn a_post_gets_the_marker_only_where_the_server_stays_open_and_pipelines() {
 /// No ordinary handshake shows these tickets, and the page comes long after the silence that follows a marker.
 #[test]
 fn tickets_as_long_as_the_markers_answer_do_not_end_a_post() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     stage.change_bank("--key p256 --ignore-close --only tls13");
     stage.assert_proves("/api/accounts", &POST);
     let answer = stage.bank.heads().pop().unwrap().response_len;
@@ -258,7 +232,7 @@ fn tickets_as_long_as_the_markers_answer_do_not_end_a_post() {
 
 #[test]
 fn tickets_of_unequal_lengths_do_not_pass_for_a_page_and_the_markers_answer() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     stage.change_bank("--key p256 --ignore-close --only tls13 --late-tickets");
     stage.assert_proves("/api/accounts", &POST);
     let answer = stage.bank.heads().pop().unwrap().response_len;
@@ -267,7 +241,7 @@ fn tickets_of_unequal_lengths_do_not_pass_for_a_page_and_the_markers_answer() {
 
 #[test]
 fn a_post_that_is_cut_before_the_markers_answer_is_no_proof_and_is_not_sent_again() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     stage.change_bank("--key p256 --ignore-close");
     stage.assert_proves("/api/accounts", &POST);
     let answer = stage.bank.heads().pop().unwrap().response_len;
@@ -281,7 +255,7 @@ fn a_post_that_is_cut_before_the_markers_answer_is_no_proof_and_is_not_sent_agai
 /// The borrower takes the last two bytes for close_notify, which alone would show that an unframed page is whole.
 #[test]
 fn a_post_that_stalls_after_two_bytes_is_no_proof_and_is_not_sent_again() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     for framing in ["length", "close"] {
         stage.change_bank("--key p256 --only tls13 --pipelined drop --linger");
         let path = format!("/api/accounts?framing={framing}");
@@ -296,21 +270,17 @@ fn a_post_that_stalls_after_two_bytes_is_no_proof_and_is_not_sent_again() {
 
 #[test]
 fn a_repeatable_post_is_treated_as_a_get_is() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let flags = [&POST[..], &["--repeatable"]].concat();
     assert_eq!(stage.assert_proves("/api/accounts?pause_ms=3000", &flags), 2);
     assert!(stage.bank.heads().is_empty());
 }
 
-/// The borrower's clock stands still, so no inquiry times out and is made again.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cold_start_surveys_a_hardened_server_once() {
-    let mut stage = Stage::new(1, &[]);
+#[test]
+fn a_cold_start_surveys_a_hardened_server_once() {
+    let mut stage = Stage::simulated(1, &[]);
     stage.change_bank("--key p256 --only aes256");
-    let (client, puppet) = stage.puppet(vec![stage.notary(0).to_string()], "", |_| {});
-    let proved = puppet.show(stage.prove_with(&client, stage.request())).finish().await.unwrap();
-    // The notary's clock runs, and a session that it ends for slowness may have said hello.
-    let slow = proved.stats.setbacks.iter().filter(|setback| setback.kind() == "too_slow").count();
+    stage.assert_proves("/api/accounts", &[]);
     // A survey's four hellos, at most one session in the wrong mode, and the right one.
-    assert!(stage.bank.client_randoms().len() <= 6 + slow);
+    assert!(stage.bank.client_randoms().len() <= 6);
 }

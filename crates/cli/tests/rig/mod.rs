@@ -3,6 +3,7 @@
 #![allow(dead_code, unused_imports, reason = "each test program uses only a part")]
 
 mod borrowing;
+mod clocked;
 mod observing;
 mod ran;
 mod restoring;

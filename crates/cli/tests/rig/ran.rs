@@ -26,7 +26,7 @@ pub struct Ran {
 impl Ran {
     pub fn new(dir: impl AsRef<Path>, args: &[&str], stdin: &str) -> Self {
         let mut command = Command::new(BINARY);
-        command
+        testbed::clock::impose(&mut command)
             .args(args)
             .env("XDG_STATE_HOME", dir.as_ref())
             .current_dir(dir)

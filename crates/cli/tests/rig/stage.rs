@@ -10,7 +10,7 @@ use std::{
 use blindnotary_client::Config;
 use blindnotary_trust::Trust;
 use harbor::{Bank, Login};
-use testbed::Cluster;
+use testbed::{Cluster, clock};
 
 use super::{BINARY, Ran};
 
@@ -38,14 +38,21 @@ impl Stage {
         Self::with_relays(notaries, settings, 0)
     }
 
-    /// The same, with relays that may reach the first bank.
+    /// The same on the simulated [`clock`], for a test that counts sessions. The nodes, the commands and the bank's
+    /// pauses all keep that time, so a busy machine costs no session.
+    pub fn simulated(notaries: usize, settings: &[&str]) -> Self {
+        clock::simulate();
+        Self::new(notaries, settings)
+    }
+
+    /// A stage with relays that may reach the first bank.
     pub fn with_relays(notaries: usize, settings: &[&str], relays: usize) -> Self {
         Self::with_flags(notaries, settings, vec![format!("--relays={relays}")])
     }
 
     /// A stage whose `cluster up` gets these flags too.
     pub fn with_flags(notaries: usize, settings: &[&str], mut flags: Vec<String>) -> Self {
-        let bank = Arc::new(Bank::start("--key p256".parse().unwrap()).unwrap());
+        let bank = start_bank("--key p256");
         let server = format!("{}:{}", bank.host(), bank.addr().port());
         flags.extend([format!("--allow={server}"), format!("--resolve={server}:127.0.0.1")]);
         let notary_settings = ["threads = 2"].iter().chain(settings).map(|&line| line.to_owned()).collect();
@@ -67,7 +74,7 @@ impl Stage {
     pub fn change_bank(&mut self, flags: &str) {
         // A failed test shows this.
         eprintln!("the bank is now: harbor {flags}");
-        self.bank = Arc::new(Bank::start(flags.parse().unwrap()).unwrap());
+        self.bank = start_bank(flags);
         self.login = self.bank.login();
         self.write("ca.pem", self.bank.ca_pem());
     }
@@ -95,6 +102,11 @@ impl Stage {
     pub fn run_with_input(&self, args: &[&str], stdin: &str) -> Ran {
         Ran::new(self.cluster.dir(), &[args, &["--json"]].concat(), stdin)
     }
+}
+
+fn start_bank(flags: &str) -> Arc<Bank> {
+    let options = harbor::Options { clock: Some(clock::now), ..flags.parse().unwrap() };
+    Arc::new(Bank::start(options).unwrap())
 }
 
 pub async fn until(what: &str, mut done: impl AsyncFnMut() -> bool) {

@@ -6,7 +6,7 @@ use crate::rig::Stage;
 
 /// For each bank's flags, a fact that `probe` must report, and then a proof.
 pub fn assert_all_prove(cases: &[(&str, &str, serde_json::Value)]) {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     for (flags, fact, value) in cases {
         stage.change_bank(flags);
         assert_eq!(&stage.probe().ok()[fact], value, "{flags}");
@@ -17,7 +17,7 @@ pub fn assert_all_prove(cases: &[(&str, &str, serde_json::Value)]) {
 
 /// For each bank's flags, the words in which both commands must blame the server, before any request.
 pub fn assert_all_refused(cases: &[(&str, &str)]) {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     for (flags, words) in cases {
         stage.change_bank(flags);
         assert_eq!(stage.probe().refused(1, words)["party"], "server");
@@ -124,7 +124,7 @@ fn a_bad_certificate_stops_the_prover_before_the_request() {
 
 #[test]
 fn the_verifier_applies_its_own_name_and_roots() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     stage.change_bank("--chain wildcard --host www.harbor.test");
     stage.assert_proves("/api/accounts", &[]);
     stage.verify_as("www.harbor.test", &[]).refused(1, "trusted root");
@@ -149,7 +149,7 @@ fn a_refusal_names_what_the_server_lacks() {
 #[test]
 fn probe_explains_bad_input_and_a_port_without_tls() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let url = format!("https://{}/", listener.local_addr().unwrap());
     let server = std::thread::spawn(move || {
         let (mut socket, _) = listener.accept().unwrap();

@@ -18,14 +18,14 @@ const MODES: [(&str, &str, &str, &str); 5] = [
 ];
 
 fn tls13_stage(flags: &str) -> Stage {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     stage.change_bank(&format!("--key p256 --only tls13,x25519 {flags}"));
     stage
 }
 
 #[test]
 fn every_mode_is_found_and_proves_a_body_a_field_a_threshold_and_a_whole_response() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     for (flags, version, suite, group) in MODES {
         stage.change_bank(flags);
         let report = stage.probe().ok();
@@ -49,7 +49,7 @@ fn every_mode_is_found_and_proves_a_body_a_field_a_threshold_and_a_whole_respons
 
 #[test]
 fn no_diagnostic_hello_repeats_a_random() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     stage.change_bank("--only chacha20");
     stage.probe().refused(1, "ChaCha20");
     let randoms = stage.bank.client_randoms();
@@ -141,7 +141,7 @@ fn responses_that_end_badly_are_refused_for_their_reason() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_session_is_set_up_for_the_servers_mode_and_for_no_other() {
     let mut stage = tls13_stage("");
-    let client = stage.client();
+    let client = stage.clocked_client(stage.platform());
     let options: Options = whole_body();
     let prepared = client.prepare_for(stage.bank.host(), stage.bank.addr().port(), 1024).await.unwrap();
     let proved = client.prove_prepared(prepared, &stage.request(), &options).await.unwrap();
@@ -153,7 +153,7 @@ async fn a_session_is_set_up_for_the_servers_mode_and_for_no_other() {
 
     // A session that was prepared blindly is replaced, at no cost to the login.
     stage.change_bank("--only aes256");
-    let client = stage.client();
+    let client = stage.clocked_client(stage.platform());
     let prepared = client.prepare(1024).await.unwrap();
     let proved = client.prove_prepared(prepared, &stage.request(), &options).await.unwrap();
     assert_eq!((proved.stats.attempts, client.budget(&stage.request()).spent()), (1, 0));

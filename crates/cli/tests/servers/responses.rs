@@ -4,7 +4,7 @@ use crate::rig::Stage;
 
 #[test]
 fn framing_decides_completeness_however_the_connection_ends() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     for framing in ["length", "chunked"] {
         for end in ["notify", "fin", "alert", "reset", "open"] {
             assert!(stage.assert_proves(&format!("/api/accounts?framing={framing}&end={end}"), &[]) <= 2);
@@ -24,14 +24,14 @@ fn a_body_that_only_the_close_delimits_needs_close_notify() {
 
 #[test]
 fn twenty_seconds_to_the_first_byte() {
-    assert_eq!(Stage::new(1, &[]).assert_proves("/api/accounts?delay_ms=20000", &[]), 1);
+    assert_eq!(Stage::simulated(1, &[]).assert_proves("/api/accounts?delay_ms=20000", &[]), 1);
 }
 
 #[test]
 fn a_pause_of_five_seconds_inside_the_body() {
     std::thread::scope(|scope| {
         for style in ["framing=length", "framing=chunked", "framing=close", "framing=chunked&end=open"] {
-            let stage = Stage::new(1, &[]);
+            let stage = Stage::simulated(1, &[]);
             let path = format!("/api/accounts?pause_ms=5000&{style}");
             scope.spawn(move || assert!(stage.assert_proves(&path, &[]) <= 2, "{style}"));
         }
@@ -40,7 +40,7 @@ fn a_pause_of_five_seconds_inside_the_body() {
 
 #[test]
 fn a_post_waits_through_a_pause_and_is_sent_once() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     stage.assert_proves("/api/accounts?pause_ms=5000", &["-d", "month=12", "--reveal-request-body"]);
     assert_eq!(stage.bank.exchanges().len(), 1);
 }

@@ -1,0 +1,54 @@
+//! The native platform, on the [`clock`] of a simulated stage.
+
+use std::{io, time::Duration};
+
+use blindnotary_client::{Client, Platform, Pump, Tokio};
+use testbed::clock;
+
+use super::{PATIENCE, Stage};
+
+pub struct Clocked(Tokio);
+
+impl Stage {
+    /// The library's client on the stage's clock. It finds servers as `native` does.
+    pub fn clocked_client(&self, native: Tokio) -> Client<Clocked> {
+        Client::on(Clocked(native), &self.config).unwrap().roots(self.roots()).retry_for(PATIENCE)
+    }
+}
+
+impl Platform for Clocked {
+    type Stream = <Tokio as Platform>::Stream;
+    type Route = <Tokio as Platform>::Route;
+
+    async fn dial_notary(&self, address: &str) -> io::Result<Self::Stream> {
+        self.0.dial_notary(address).await
+    }
+
+    async fn locate_server(&self, host: &str, port: u16) -> io::Result<Self::Route> {
+        self.0.locate_server(host, port).await
+    }
+
+    async fn dial_server(&self, route: Self::Route) -> io::Result<Self::Stream> {
+        self.0.dial_server(route).await
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        clock::sleep(duration).await;
+    }
+
+    fn now(&self) -> Duration {
+        clock::now()
+    }
+
+    fn wall_clock(&self) -> Duration {
+        clock::now()
+    }
+
+    fn spawn(&self, pump: Pump<Self::Stream>) {
+        self.0.spawn(pump);
+    }
+
+    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.0.compute(work).await
+    }
+}

@@ -1,0 +1,74 @@
+//! A simulated clock for real processes. It moves only while every thread of a test, and of all that it has started,
+//! is asleep. So computing, syncing a disk and waiting for a core take no time, and a timer fires only where it would
+//! on a very fast machine. It never runs ahead of real time.
+//!
+//! It needs Linux with glibc, and a process for each test, as cargo-nextest gives. Elsewhere this clock is the real one.
+
+use std::os::fd::AsRawFd;
+use std::process::{self, Command};
+use std::sync::OnceLock;
+use std::time::{Duration, UNIX_EPOCH};
+use std::{env, fs::File, thread};
+
+use crate::procfs;
+
+const TICK: Duration = Duration::from_millis(20);
+/// The name of the thread that moves the clock.
+const TICKER: &str = "testbed-clock";
+const LIBRARY: Option<&str> = option_env!("CLOCK_LIBRARY");
+
+/// Its length is the time. See `preload.rs`.
+static FILE: OnceLock<File> = OnceLock::new();
+
+/// Simulates the clock for the rest of this test, and tells whether it can. Call it before starting a cluster.
+pub fn simulate() -> bool {
+    let is_alone = env::var("NEXTEST_EXECUTION_MODE").is_ok_and(|mode| mode == "process-per-test");
+    if is_alone && LIBRARY.is_some() && procfs::lists_children() {
+        FILE.get_or_init(start);
+    }
+    FILE.get().is_some()
+}
+
+fn start() -> File {
+    let file = tempfile::tempfile().unwrap();
+    let dial = file.try_clone().unwrap();
+    let set = move |time: Duration| dial.set_len(time.as_millis() as u64).unwrap();
+    let mut time = now();
+    set(time);
+    let tick = move || {
+        loop {
+            thread::sleep(TICK);
+            // A look may miss work that passes between threads just then. It never misses one that waits for a core.
+            if !procfs::is_busy(&process::id().to_string(), TICKER) {
+                time += TICK;
+                set(time);
+            }
+        }
+    };
+    thread::Builder::new().name(TICKER.into()).spawn(tick).unwrap();
+    file
+}
+
+/// Puts a command, and all that it starts, on this clock.
+pub fn impose(command: &mut Command) -> &mut Command {
+    let (Some(file), Some(library)) = (FILE.get(), LIBRARY) else { return command };
+    let path = format!("/proc/{}/fd/{}", process::id(), file.as_raw_fd());
+    command.env("LD_PRELOAD", library).env("TESTBED_CLOCK", path)
+}
+
+/// The time since 1970.
+pub fn now() -> Duration {
+    match FILE.get() {
+        Some(file) => Duration::from_millis(file.metadata().unwrap().len()),
+        None => UNIX_EPOCH.elapsed().unwrap(),
+    }
+}
+
+/// Waits on this clock.
+pub async fn sleep(duration: Duration) {
+    let end = now().saturating_add(duration);
+    tokio::time::sleep(duration).await;
+    while now() < end {
+        tokio::time::sleep(end.saturating_sub(now())).await;
+    }
+}
