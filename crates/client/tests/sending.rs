@@ -551,3 +551,23 @@ fn a_drafted_post_is_the_very_request_with_its_id() {
     let get = Request::new("bank.example/accounts").unwrap().header("X-Request-Id", "7").unwrap();
     assert!(!draft(get, &[], &[]).text.unwrap().contains("X-Request-Id"));
 }
+
+#[test]
+fn a_draft_records_roughly_how_long_each_login_and_each_long_value_is() {
+    let request = |login: usize| {
+        let request =
+            Request::new(&format!("bank.example/me?pin={login}&state={}", "s".repeat(300))).unwrap();
+        request.header("Cookie", format!("id={}; csrf={login}", "x".repeat(login))).unwrap()
+    };
+    let options = DraftOptions {
+        holes: ["id", "csrf", "pin", "state"].map(str::to_owned).into(),
+        other_login: Some(request(3000)),
+        ..DraftOptions::default()
+    };
+    let text = draft_template(&request(2100), &options).unwrap().text.unwrap();
+    let usual = |length: usize| json!({ "usual_length": length });
+    assert_eq!(
+        serde_json::from_str::<serde_json::Value>(&text).unwrap()["holes"],
+        json!({"id": usual(3072), "csrf": usual(256), "state": usual(512)})
+    );
+}

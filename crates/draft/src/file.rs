@@ -20,10 +20,17 @@ pub fn is_unfinished(text: &str) -> bool {
     parse(text).is_ok_and(|file| file["version"] == 3 && requests(&file).iter().any(lacks_shape))
 }
 
-/// The draft `text`, with the requests of the draft `other` after its own.
+/// The draft `text`, with the requests of the draft `other` after its own, and with its word on any new hole.
 pub fn add_requests(text: &str, other: &str) -> Result<String> {
-    let mut file = parse(text)?;
-    file["requests"] = [requests(&file), requests(&parse(other)?)].concat().into();
+    let (mut file, other) = (parse(text)?, parse(other)?);
+    file["requests"] = [requests(&file), requests(&other)].concat().into();
+    for (name, hole) in other["holes"].as_object().into_iter().flatten() {
+        if let holes @ (Value::Null | Value::Object(_)) = &mut file["holes"]
+            && holes.get(name).is_none()
+        {
+            holes[name] = hole.clone();
+        }
+    }
     Ok(write(&file))
 }
 

@@ -15,6 +15,8 @@ pub struct Hole {
     pub alphabet: Alphabet,
     /// How many it may have, which is never none.
     pub length: RangeInclusive<usize>,
+    /// How many it had when the template was written. That sizes a prepared session, and rules out no value.
+    pub usual_length: Option<usize>,
     /// Whether one or two `=` may follow those characters, as in Base64. They aren't hidden.
     pub padded: bool,
     /// Whether the lender sees it.

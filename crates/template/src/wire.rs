@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     alphabet::Alphabet,
-    hole::{Hole, Part, Pattern, without_padding},
+    hole::{Hole, Part, Pattern, Place, without_padding},
     request::Request,
     template::Template,
     values::Values,
@@ -19,6 +19,10 @@ use crate::{
 
 /// What [`Template::request_len`] takes a value's length to be, where the template doesn't say.
 const USUAL_VALUE: usize = 512;
+/// The longest cookie that a browser keeps.
+const LONGEST_COOKIE: usize = 4096;
+/// A value may outgrow its usual length by a quarter, or by this much, and still fit its prepared session.
+const LEAST_GROWTH: usize = 256;
 
 /// One value of the borrower's in a request that was sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -273,6 +277,18 @@ impl Pass for Matcher<'_, '_> {
     }
 }
 
+/// The length nearest to `len` that a hole allows.
+fn within(hole: &Hole, len: usize) -> usize {
+    len.clamp(*hole.length.start(), *hole.length.end())
+}
+
+/// How much of a prepared session to keep for a hole in this place.
+fn room_for(hole: &Hole, place: &Place) -> usize {
+    let Some(usual) = hole.usual_length else { return within(hole, USUAL_VALUE) };
+    let grown = usual + LEAST_GROWTH.max(usual / 4);
+    within(hole, if matches!(place, Place::Cookie(_)) { grown.min(usual.max(LONGEST_COOKIE)) } else { grown })
+}
+
 impl Template {
     /// The exact bytes to send for the request with this index, in a session of its own.
     pub fn fill(&self, index: usize, values: &Values) -> Result<Zeroizing<Vec<u8>>> {
@@ -302,8 +318,7 @@ impl Template {
     pub fn group_len(&self, group: &[usize], has_marker: bool) -> usize {
         let requests = self.requests_of(group);
         let room = |request: &&Request| {
-            let lengths = request.holes().map(|(name, _)| &self.hole(name).length);
-            let values: usize = lengths.map(|length| USUAL_VALUE.clamp(*length.start(), *length.end())).sum();
+            let values: usize = request.holes().map(|(name, place)| room_for(self.hole(name), place)).sum();
             values + USUAL_VALUE * request.optional_cookies.len() + 4
         };
         let fixed =
@@ -314,6 +329,16 @@ impl Template {
     /// [`Template::group_len`] of one request without the marker.
     pub fn request_len(&self, index: usize) -> usize {
         self.group_len(&[index], false)
+    }
+
+    /// What to add to [`Template::group_len`] before a login, if the template doesn't tell its `usual_length`. It lets
+    /// one value be as long as any cookie, which costs far less than a second session would.
+    pub fn unknown_login_len(&self, group: &[usize]) -> usize {
+        let logins = self.requests_of(group).into_iter().flat_map(|request| {
+            request.holes().filter(|(name, _)| request.may_log_in_with(name)).map(|(name, _)| self.hole(name))
+        });
+        let beyond_guess = |hole: &Hole| within(hole, LONGEST_COOKIE) - within(hole, USUAL_VALUE);
+        logins.filter(|hole| hole.usual_length.is_none()).map(beyond_guess).max().unwrap_or(0)
     }
 
     fn requests_of(&self, group: &[usize]) -> Vec<&Request> {

@@ -169,6 +169,26 @@ fn a_request_may_fill_one_record_and_its_room_is_guessed_from_its_parts() {
 }
 
 #[test]
+fn a_prepared_session_holds_any_cookie_unless_the_template_knows_better() {
+    let room = |header: (&str, &str), hole: Value| {
+        let request = json!({"url": "https://bank.example/", "headers": {header.0: header.1},
+            "content_type": "application/json", "json": {"name": "{name}"}});
+        let file = json!({"version": 3, "holes": {"id": hole}, "requests": [request],
+            "fields": {"name": {"type": "name", "show": true}}});
+        let template = Template::parse(&file.to_string()).unwrap();
+        let mut values = Values::default();
+        values.set("id", &"a".repeat(40));
+        let fixed = template.fill(0, &values).unwrap().len() - 40 + 4;
+        template.request_len(0) + template.unknown_login_len(&[0]) - fixed
+    };
+    let (cookie, token) = (("Cookie", "id={{id}}"), ("Authorization", "Bearer {{id}}"));
+    assert_eq!([room(cookie, json!({})), room(token, json!("random"))], [4096, 4096]);
+    assert_eq!([room(cookie, json!({"length": 40})), room(cookie, json!({"length": [1, 900]}))], [40, 900]);
+    assert_eq!([256, 2048, 3584].map(|it| room(cookie, json!({"usual_length": it}))), [512, 2560, 4096]);
+    assert_eq!([1, 6144].map(|it| room(token, json!({"usual_length": it}))), [257, 7680]);
+}
+
+#[test]
 fn a_lone_optional_field_needs_a_container_that_an_error_page_lacks() {
     let optional =
         |selector| parse(json!({}), json!({"fields": {"a": {"select": selector, "optional": true}}}));

@@ -116,7 +116,8 @@ pub async fn prove<P: Platform>(
     let rehearsal = rehearse(context, template, &likely).map(Some);
     let mut pipelines = race(login.as_mut().map(|()| None), rehearsal).await;
     if let Some(pipelines) = &pipelines {
-        sessions.open_all(&likely, pipelines, |index| template.request_len(index));
+        let spare = |group: &[usize]| template.unknown_login_len(group);
+        sessions.open_all(&likely, pipelines, |index| template.request_len(index), spare);
         let ahead = lookup::connect_ahead(context, (template, &likely.sources), awaited, &mut held);
         sessions.beside(along_with(race(login.as_mut(), ahead), compiling.as_mut())).await?;
     }
@@ -135,7 +136,7 @@ pub async fn prove<P: Platform>(
         within(&*context.platform, QUICK_LOOKUP, looking.as_mut()).await;
         let found = looking.as_mut().output_mut().and_then(|found| found.as_ref().ok());
         let known = found.map_or(&values, |found| &found.values);
-        sessions.open_all(&sharing, pipelines, |index| lookup::likely_len(template, index, known));
+        sessions.open_all(&sharing, pipelines, |index| lookup::likely_len(template, index, known), |_| 0);
     }
     let (found, compiled) = sessions.beside(join(output(looking.as_mut()), output(compiling))).await?;
     let (foreseen, failure) = match compiled.and(found) {

@@ -69,10 +69,17 @@ where
         Self { template, start, open: FuturesUnordered::new(), uncued: Vec::new() }
     }
 
-    /// Opens a session for each fetch of each group. `len` gives the length that a request will likely have.
-    pub fn open_all(&mut self, sharing: &Sharing, pipelines: &[bool], len: impl Fn(usize) -> usize) {
+    /// Opens a session for each fetch of each group. `len` gives the length that a request will likely have, and
+    /// `spare` the room that a group gets beyond its requests'.
+    pub fn open_all(
+        &mut self,
+        sharing: &Sharing,
+        pipelines: &[bool],
+        len: impl Fn(usize) -> usize,
+        spare: impl Fn(&[usize]) -> usize,
+    ) {
         for group in sharing.groups(self.template, pipelines, &len) {
-            let capacity = group.iter().map(|&index| len(index)).sum();
+            let capacity = group.iter().map(|&index| len(index)).sum::<usize>() + spare(&group);
             for fetch in 0..self.template.fetches() {
                 self.open(Share { group: group.clone(), fetch, shunned: None }, capacity, None);
             }

@@ -14,7 +14,7 @@ use crate::{
 };
 
 const KEYS: &[&str] = &["alphabet", "length", "shown", "fresh", "guessable", "unique"];
-const KEYS_SINCE_3: &[&str] = &["secret", "alphabet", "length", "shown", "fresh"];
+const KEYS_SINCE_3: &[&str] = &["secret", "alphabet", "length", "usual_length", "shown", "fresh"];
 const MAX_LENGTH: usize = 8192;
 const MAX_HOLES: usize = 64;
 
@@ -136,6 +136,7 @@ fn hole(
         name: name.to_owned(),
         alphabet: (object.parsed("alphabet", mistakes)).unwrap_or(default),
         length: object.range("length", 1..=MAX_LENGTH, mistakes).unwrap_or(1..=MAX_LENGTH),
+        usual_length: object.number("usual_length", 1..=MAX_LENGTH, mistakes),
         padded,
         shown: object.flag("shown", mistakes).unwrap_or(false),
         fresh: object.flag("fresh", mistakes).unwrap_or(false),

@@ -15,6 +15,9 @@ use self::{
 };
 use crate::{error::Error, request::Request};
 
+/// A draft rounds lengths up to a multiple of this, so that it doesn't tell that of a password.
+const LENGTH_STEP: usize = 256;
+
 /// What the author says about a draft, and the evidence at hand.
 #[derive(Default)]
 pub struct DraftOptions {
@@ -69,6 +72,8 @@ struct File<'a> {
     version: u32,
     title: &'a str,
     login: String,
+    #[serde(skip_serializing_if = "Map::is_empty")]
+    holes: Map<String, Value>,
     requests: [Entry<'a>; 1],
     #[serde(flatten)]
     stand_in: Option<Value>,
@@ -117,11 +122,12 @@ pub fn draft_template(request: &Request, options: &DraftOptions) -> Result<Draft
     };
     if drafted.undecided.is_empty() {
         // With stand-ins for the shape and for the author's word on uploads, the rest can be checked at once.
-        let parsed = Template::parse(&write(request, options, &decisions, Stage::Check)?);
+        let parsed = Template::parse(&write(request, options, &decisions, Map::new(), Stage::Check)?);
         let checked = parsed.and_then(|template| template.check_rules().map(|()| template));
         let template = checked.map_err(|it| Error::usage(format!("no template can say this: {it}")))?;
         let repeatable = template.requests()[0].is_graphql_query();
-        drafted.text = Some(write(request, options, &decisions, Stage::Final { repeatable })?);
+        let holes = usual_lengths(&template, (&own, others.as_deref().unwrap_or_default()), &decisions);
+        drafted.text = Some(write(request, options, &decisions, holes, Stage::Final { repeatable })?);
         drafted.wider_alphabets = wider_alphabets(&template, &own, &decisions);
     }
     Ok(drafted)
@@ -138,6 +144,7 @@ fn write(
     request: &Request,
     options: &DraftOptions,
     decisions: &[Decision],
+    holes: Map<String, Value>,
     stage: Stage,
 ) -> Result<String, Error> {
     let pages = options.pages.map(|most| paging(request, decisions, most, options.page_step)).transpose()?;
@@ -168,6 +175,7 @@ fn write(
         version: 3,
         title: options.title.as_deref().unwrap_or(&host),
         login: format!("https://{}/", request.address().authority()),
+        holes,
         requests: [entry],
         stand_in: (stage == Stage::Check)
             .then(|| json!({"link": "_", "fields": {"_": {"type": "id", "pattern": "_"}}})),
@@ -181,6 +189,27 @@ fn pin(server: &Details, host: &str) -> Value {
         true => json!({ "names": server.names }),
         false => json!({ "keys": [format!("sha256//{}", BASE64_STANDARD.encode(server.key_sha256))] }),
     }
+}
+
+/// The `usual_length` of each hole that may be a login or has a long value, in the `own` request or the other login's.
+fn usual_lengths(
+    template: &Template,
+    (own, others): (&[Slot], &[Slot]),
+    decisions: &[Decision],
+) -> Map<String, Value> {
+    let measured = template.holes().iter().filter_map(|hole| {
+        let decided = own.iter().zip(decisions);
+        let its =
+            decided.filter(|(_, decision)| matches!(decision, Decision::Hole(name) if *name == hole.name));
+        let samples = its.flat_map(|(slot, _)| {
+            others.iter().filter(|other| (other.part, &other.key) == (slot.part, &slot.key)).chain([slot])
+        });
+        let longest = samples.map(|slot| slot.text.len()).max()?;
+        let usual = longest.next_multiple_of(LENGTH_STEP).max(LENGTH_STEP).min(*hole.length.end());
+        let matters = longest > LENGTH_STEP || template.request(0).may_log_in_with(&hole.name);
+        matters.then(|| (hole.name.clone(), json!({ "usual_length": usual })))
+    });
+    measured.collect()
 }
 
 /// The settings of each hole whose usual alphabet lacks a character of the author's own value.
