@@ -8,6 +8,7 @@ import { parseArgs } from "node:util";
 import type * as Package from "blindnotary";
 
 import { Browser } from "./browser.js";
+import { withBank } from "./other-bank.js";
 import { ENTRY, servePackage, sessionOf } from "./package-site.js";
 import { start, startDemo, stopAll } from "./stage.js";
 import { throttled } from "./throttle.js";
@@ -17,6 +18,8 @@ const { values: flags } = parseArgs({
     runs: { type: "string", default: "5" },
     link: { type: "string", default: "20/100/40" },
     request: { type: "string", default: "2048" },
+    /** Uses a bank that speaks only this, as `harbor --only` takes it. */
+    tls: { type: "string" },
     /** Runs the whole browser this many times slower, as on a weak device. */
     slowdown: { type: "string", default: "1" },
     /** Leaves the slowing to DevTools, which spares the worker, the compiler and the network's process. */
@@ -32,7 +35,7 @@ const { values: flags } = parseArgs({
 /** What a request has besides its padding: the line, the headers and the session's cookie. */
 const UNPADDED = 225;
 
-const demo = await startDemo();
+const demo = await withBank(await startDemo(), flags.tls);
 const url = new URL("/api/accounts?size=32768", demo.bank).href;
 
 const served = await servePackage({ compressed: flags["first-visit"] });

@@ -4,9 +4,9 @@ import { loadavg } from "node:os";
 import { parseArgs } from "node:util";
 
 import { Browser } from "./browser.js";
-import { startRelay } from "./market.js";
+import { withBank } from "./other-bank.js";
 import { type Fault, sickFleet } from "./sick.js";
-import { type Demo, startBank, startDemo, stopAll } from "./stage.js";
+import { startDemo, stopAll } from "./stage.js";
 
 const { values: flags } = parseArgs({
   options: {
@@ -28,15 +28,8 @@ const faults = (["notary", "relay"] as const).flatMap((node) =>
 
 const demo = await startDemo();
 
-/** The demo with another bank, and relays that allow it. */
-async function withBank(only: string): Promise<Demo> {
-  const port = await startBank(demo.file("bank"), "--only", only);
-  const relays = await Promise.all(demo.relays.map(() => startRelay(demo, [`harbor.test:${port}`])));
-  return { ...demo, bank: `https://harbor.test:${port}/`, relays };
-}
-
 try {
-  const proveThrough = await sickFleet(flags.tls ? await withBank(flags.tls) : demo, flags.link);
+  const proveThrough = await sickFleet(await withBank(demo, flags.tls), flags.link);
   for (const fault of [undefined, ...faults]) {
     const name = fault ? `${fault.node} ${fault.mode} at ${fault.at}` : "no fault";
     if (!new RegExp(flags.only).test(name)) continue;

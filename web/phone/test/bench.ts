@@ -2,7 +2,6 @@
 // The notaries and the relay are behind the shaped link. Each run has a new browser.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { createServer } from "node:https";
 import { loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -10,6 +9,7 @@ import { parseArgs } from "node:util";
 
 import { byName } from "../../test/browser.js";
 import { Market, NAME_PAGE, REVIEW, startRelay } from "../../test/market.js";
+import { peaksMiB } from "../../test/peaks.js";
 import { listen, start, startDemo, stopAll, until } from "../../test/stage.js";
 import { throttled } from "../../test/throttle.js";
 import { chromium } from "./chromium.js";
@@ -20,13 +20,15 @@ const { values: flags } = parseArgs({
     runs: { type: "string", default: "3" },
     /** Mbit/s up, Mbit/s down, and the round trip in milliseconds. */
     link: { type: "string", default: "8/30/70" },
-    /** The template declares its cookie's length, so the session that is prepared is large enough. */
-    declared: { type: "boolean", default: false },
+    /** The cookie's length. */
+    cookie: { type: "string", default: "3900" },
+    /** The template's word on that, if it has one. */
+    "usual-length": { type: "string" },
     slowdown: { type: "string", default: "4" },
   },
 });
 const LOGIN_MS = 10_000;
-const COOKIE_BYTES = 3900;
+const COOKIE_BYTES = Number(flags.cookie);
 const CHECK_MS = 1500;
 const ROUND_TRIP_MS = Number(flags.link.split("/")[2]);
 
@@ -55,17 +57,12 @@ const shaper = start(
 );
 const [relay, ...notaries] = (await shaper.next<string[]>()).map((address) => `ws://${address}`);
 const request = { url: `https://${site}/me`, headers: { Cookie: "id={{id}}" }, ...NAME_PAGE };
-const holes = flags.declared ? { id: { length: COOKIE_BYTES } } : undefined;
+const holes = flags["usual-length"] && { id: { usual_length: Number(flags["usual-length"]) } };
 const template = market.sign({ login: `https://${site}/`, holes, requests: [request] });
 
 async function downloaded(): Promise<number> {
   shaper.child.stdin.write("\n");
   return (await shaper.next<{ down: number }>()).down;
-}
-
-/** The most that a process has had resident, with the browser's shared code. */
-function peakMiB(pid: number): number {
-  return Number(/VmHWM:\s*(\d+)/.exec(readFileSync(`/proc/${pid}/status`, "utf8"))![1]) >> 10;
 }
 
 async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string> {
@@ -88,12 +85,11 @@ async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string
   // Only a finished proof names its notary.
   await press(phone.app, "Details");
   await see(phone.app, "Notary:");
-  const { processInfo } = await (await driver.target().createCDPSession()).send("SystemInfo.getProcessInfo");
-  const peaks = processInfo.filter(({ type }) => type === "renderer").map(({ id }) => peakMiB(id));
+  const peaks = await peaksMiB(engine.browser);
   await phone.choose("Share");
   assert.equal(await until("the answer", () => page.evaluate("window.answer")), "shared");
   const megabytes = ((await downloaded()) - before) / 1e6;
-  const memory = `peak of each page's process ${peaks.sort((a, b) => b - a).join(", ")} MiB`;
+  const memory = `peak of each page's process ${peaks.join(", ")} MiB`;
   return `review after ${waited.toFixed(2)} s; ${memory}; ${megabytes.toFixed(1)} MB down; load average ${loadavg()[0]!.toFixed(0)}`;
 }
 
