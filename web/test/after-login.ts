@@ -55,8 +55,8 @@ async function run(browser: Browser): Promise<Record<string, number>> {
         const endsAt = performance.now() + typingMs + checkMs;
         setTimeout(() => loggingIn.submitted(), typingMs);
         const login = new Promise<Package.TemplateLogin>((give) => setTimeout(give, typingMs + checkMs, { vars }));
-        const allow = ["harbor.test", "reads"];
-        const options: Package.TemplateOptions = { ...fleet, bind: "loan 7", allow, login, loggingIn };
+        const choices = { bind: "loan 7", allow: ["harbor.test", "reads"], willReview: true };
+        const options: Package.TemplateOptions = { ...fleet, ...choices, login, loggingIn };
         const steps: Record<string, number> = {};
         options.onProgress = ({ step }) => (steps[step] = (performance.now() - endsAt) / 1000);
         options.onPreview = () => (steps.review = (performance.now() - endsAt) / 1000);

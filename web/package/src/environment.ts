@@ -4,5 +4,11 @@ import type { Transport } from "./socket.js";
 export const environment: {
   load: (url: URL) => Promise<Response | Uint8Array<ArrayBuffer>>;
   webSocket: (url: string) => WebSocket;
+  /** Frees a buffer now. A browser's collector would let a whole session's download pile up first. */
+  free: (bytes: Uint8Array) => void;
   direct?: (resolve: Record<string, string>, overWebSocket: Transport) => Transport;
-} = { load: (url) => fetch(url), webSocket: (url) => new WebSocket(url) };
+} = {
+  load: (url) => fetch(url),
+  webSocket: (url) => new WebSocket(url),
+  free: ({ buffer }) => void (buffer as Partial<ArrayBuffer>).transfer?.(0),
+};

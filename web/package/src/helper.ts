@@ -40,7 +40,8 @@ class Helper extends Socket {
 
   close(): void {
     this.isOpen = false;
-    for (const piece of this.#pieces.splice(0)) piece.fill(0);
+    // One that has been read is wiped and freed already.
+    for (const piece of this.#pieces.splice(0)) if (piece.length > 0) piece.fill(0);
     setTimeout(() => this.#worker.terminate(), FINISHING_MS);
   }
 

@@ -55,6 +55,8 @@ class Closable extends NodeWebSocket {
 
 environment.webSocket = (url) => new Closable(url, { perMessageDeflate: false }) as unknown as WebSocket;
 environment.load = readFile;
+// Node's sockets may cut several chunks from one buffer.
+environment.free = () => {};
 environment.direct = (resolve, overWebSocket) => ({
   relays: [],
   notary(address) {

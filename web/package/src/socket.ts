@@ -1,5 +1,6 @@
 // The sockets that the WebAssembly module reads and writes. Its side is crates/wasm/src/platform.rs.
 
+import { environment } from "./environment.js";
 import type { Server } from "./spares.js";
 
 /** A message's length, and `performance.now()` when it came. */
@@ -28,6 +29,7 @@ const CHUNK_OVERHEAD = 128;
 /** A byte stream. */
 export abstract class Socket {
   #chunks: Uint8Array[] = [];
+  #taken: Uint8Array | undefined;
   #unread = 0;
   #end: Error | "closed" | undefined;
   #waiting: (() => void)[] = [];
@@ -53,9 +55,13 @@ export abstract class Socket {
   /** Gives up a relay that the module has found silent. */
   leaveRelay(): void {}
 
-  /** The next bytes, an empty array at the end of the stream, or undefined if nothing has come yet. */
+  /**
+   * The next bytes, an empty array at the end of the stream, or undefined if nothing has come yet. They are valid until
+   * the next call.
+   */
   take(): Uint8Array | undefined {
-    const chunk = this.#chunks.shift();
+    if (this.#taken) environment.free(this.#taken.fill(0));
+    const chunk = (this.#taken = this.#chunks.shift());
     if (chunk) {
       this.#unread -= chunk.length + CHUNK_OVERHEAD;
       return chunk;
@@ -69,6 +75,7 @@ export abstract class Socket {
     return new Promise((resolve) => this.#waiting.push(resolve));
   }
 
+  /** Takes over `chunk` and its buffer. */
   protected received(chunk: Uint8Array): void {
     if (this.#end || chunk.length === 0) return;
     this.bytesReceived += chunk.length;

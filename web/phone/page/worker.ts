@@ -1,4 +1,4 @@
-// Runs the flow. Its messages are the module in gzip and Base64, then the flow's start, and then events.
+// Runs the flow. Its messages are the module in gzip, then the flow's start, and then events.
 
 import { type Flow, type FlowEvent, type FlowStart, init, startFlow } from "blindnotary";
 
@@ -15,13 +15,14 @@ globalThis.Worker = class extends Worker {
 let loaded: Promise<void> | undefined;
 let flow: Promise<Flow> | undefined;
 
-async function load(base64: string): Promise<void> {
-  const { body } = await fetch(`data:application/gzip;base64,${base64}`);
-  await init(await new Response(body!.pipeThrough(new DecompressionStream("gzip"))).arrayBuffer());
+/** Compiles the module as it is unpacked, so that only the engine holds all of it. */
+function load(gzipped: BodyInit): Promise<void> {
+  const stream = new Response(gzipped).body!.pipeThrough(new DecompressionStream("gzip"));
+  return init(new Response(stream, { headers: { "Content-Type": "application/wasm" } }));
 }
 
 async function take(message: unknown): Promise<unknown> {
-  if (!loaded) return (loaded = load(message as string));
+  if (!loaded) return (loaded = load(message as BodyInit));
   if (!flow) return (flow = loaded.then(() => startFlow(message as FlowStart, (action) => postMessage(action))));
   return (await flow).send(message as FlowEvent);
 }
