@@ -30,6 +30,7 @@ const site = await servePackage();
 const shaper = start("examples/shape", flags.link, new URL(demo.relay).host, ...demo.notaries);
 const [relay, ...notaries] = await shaper.next<string[]>();
 const fleet = { config: demo.read("client.toml"), notaries, relay: `ws://${relay}`, cacert: demo.read("ca.pem") };
+const choices = { bind: "loan 7", allow: ["harbor.test", "reads"], ...(!flags.selectors && { willReview: true }) };
 
 function templateFor(session: string): string {
   const holes = { session: { length: session.length }, pad: { length: pad.length } };
@@ -49,14 +50,13 @@ async function run(browser: Browser): Promise<Record<string, number>> {
   const page = await browser.open(site);
   const time = () =>
     page.evaluate(
-      async (module, template, fleet, vars, { typingMs, checkMs }) => {
+      async (module, template, settings, vars, { typingMs, checkMs }) => {
         const { LoginSignal, proveTemplate } = (await import(module)) as typeof Package;
         const loggingIn = new LoginSignal();
         const endsAt = performance.now() + typingMs + checkMs;
         setTimeout(() => loggingIn.submitted(), typingMs);
         const login = new Promise<Package.TemplateLogin>((give) => setTimeout(give, typingMs + checkMs, { vars }));
-        const choices = { bind: "loan 7", allow: ["harbor.test", "reads"], willReview: true };
-        const options: Package.TemplateOptions = { ...fleet, ...choices, login, loggingIn };
+        const options: Package.TemplateOptions = { ...settings, login, loggingIn };
         const steps: Record<string, number> = {};
         options.onProgress = ({ step }) => (steps[step] = (performance.now() - endsAt) / 1000);
         options.onPreview = () => (steps.review = (performance.now() - endsAt) / 1000);
@@ -65,7 +65,7 @@ async function run(browser: Browser): Promise<Record<string, number>> {
       },
       ENTRY,
       templateFor(session),
-      fleet,
+      { ...fleet, ...choices },
       { session, pad },
       TIMES,
     );

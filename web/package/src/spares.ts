@@ -29,6 +29,8 @@ export class Spares<S extends Spare> {
   #kept: (Server & { relay: string; spare: S; at: number })[] = [];
   /** The relay that last answered, which the module will most likely choose again. */
   #relay: string | undefined;
+  /** What was asked for before any relay had answered, as when the login page loads quickly. */
+  #wanted: Server[] | undefined;
   #expiry: ReturnType<typeof setTimeout> | undefined;
 
   constructor(readonly open: (relay: string, server: Server) => S) {}
@@ -36,6 +38,7 @@ export class Spares<S extends Spare> {
   /** Has a spare for each of `servers` from now on, for at least ten seconds. */
   renew(servers: Server[]): void {
     const relay = this.#relay;
+    if (relay === undefined) this.#wanted = servers;
     if (relay === undefined || this.#kept.some(({ at }) => Date.now() - at < FRESH_MS)) return;
     this.close();
     this.#kept = servers.map((server) => ({ ...server, relay, spare: this.open(relay, server), at: Date.now() }));
@@ -53,14 +56,19 @@ export class Spares<S extends Spare> {
         Date.now() - at < LIFE_MS,
     );
     const taken = index < 0 ? this.open(relay, server) : this.#kept.splice(index, 1)[0]!.spare;
-    taken.connect().then(
-      () => (this.#relay = relay),
-      () => {},
-    );
+    const answered = () => {
+      this.#relay = relay;
+      if (this.#wanted) this.renew(this.#wanted);
+    };
+    taken
+      .connect()
+      .then(answered)
+      .catch(() => {});
     return taken;
   }
 
   close(): void {
+    this.#wanted = undefined;
     clearTimeout(this.#expiry);
     for (const { spare } of this.#kept.splice(0)) spare.close();
   }
