@@ -11,7 +11,7 @@ import { INVISIBLE } from "../ui/text.js";
 
 process.chdir(import.meta.dirname);
 
-async function bundle(entry: string, constants: Record<string, string> = {}): Promise<string> {
+async function bundle(entry: string, constants: Record<string, string | number> = {}): Promise<string> {
   const texts = Object.entries({ ...constants, "import.meta.url": "http://localhost/" });
   const define = Object.fromEntries(texts.map(([name, text]) => [name, JSON.stringify(text)]));
   const built = await build({
@@ -33,16 +33,23 @@ function page(script: string, allowed: string, data = ""): string {
   return `<!doctype html>${head}${data}<script>${script}</script>`;
 }
 
-const module = gzipSync(readFileSync(FLOW_WASM), { level: 9 }).toString("base64");
-const worker = await bundle("page/worker.ts", { HELPER_SOURCE: await bundle("../package/dist/helper-worker.js") });
+const module = readFileSync(FLOW_WASM);
+// A parser needs several times the memory of its longest text.
+const pieces = gzipSync(module, { level: 9 })
+  .toString("base64")
+  .match(/.{1,65536}/g)!;
+const worker = await bundle("page/worker.ts", {
+  MODULE_LENGTH: module.length,
+  HELPER_SOURCE: await bundle("../package/dist/helper-worker.js"),
+});
 const texts = {
   BANK_SCRIPT: await bundle("page/bank.ts"),
   MARKETPLACE_SCRIPT: await bundle("page/marketplace.ts"),
   ERRAND_PAGE: page(await bundle("page/errand.ts"), "connect-src 'self'"),
   PROVER_PAGE: page(
     await bundle("page/prover.ts", { WORKER_SOURCE: worker }),
-    "worker-src blob:; connect-src data: ws: wss:",
-    `<script type="text/plain" id="module">${module}</script>`,
+    "worker-src blob:; connect-src ws: wss:",
+    pieces.map((piece) => `<script type="text/plain" class="module">${piece}</script>`).join(""),
   ),
 };
 const lines = Object.entries(texts).map(([name, text]) => `export const ${name}: string = ${JSON.stringify(text)};\n`);

@@ -9,7 +9,7 @@ import type * as Package from "blindnotary";
 import { Browser } from "./browser.js";
 import { withBank } from "./other-bank.js";
 import { ENTRY, servePackage, sessionOf } from "./package-site.js";
-import { peaksMiB } from "./peaks.js";
+import { peaks } from "./peaks.js";
 import { start, startDemo, stopAll } from "./stage.js";
 import { throttled } from "./throttle.js";
 
@@ -84,7 +84,7 @@ try {
       const before = await downloaded();
       const times = Object.entries(await run(browser)).map(([step, seconds]) => `${step} ${seconds.toFixed(2)} s`);
       const megabytes = ((await downloaded()) - before) / 1e6;
-      const costs = `largest process ${(await peaksMiB(browser))[0]} MiB; ${megabytes.toFixed(1)} MB down`;
+      const costs = `largest process ${(await peaks(browser))[0]!.mebibytes} MiB; ${megabytes.toFixed(1)} MB down`;
       console.log(`${times.join(", ")}; ${costs}; load average ${loadavg()[0]!.toFixed(0)}`);
     } finally {
       await browser.driver.close();

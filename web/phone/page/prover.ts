@@ -7,21 +7,20 @@ import { hear, post } from "./bridge";
 
 declare const WORKER_SOURCE: string;
 
-/** Takes the gzipped module out of the page, so that its megabytes of text can be freed. */
-function takeModule(): Uint8Array<ArrayBuffer> {
-  const holder = document.getElementById("module")!;
-  const text = atob(holder.textContent);
+/** Takes a piece of the gzipped module out of the page, so that its text can be freed. */
+function takePiece(holder: Element): Uint8Array<ArrayBuffer> {
   holder.remove();
-  const bytes = new Uint8Array(text.length);
-  for (let at = 0; at < text.length; at++) bytes[at] = text.charCodeAt(at);
-  return bytes;
+  const text = holder.textContent;
+  if (Uint8Array.fromBase64) return Uint8Array.fromBase64(text);
+  const characters = atob(text);
+  return new Uint8Array(characters.length).map((_, at) => characters.charCodeAt(at));
 }
 
 const worker = new Worker(URL.createObjectURL(new Blob([WORKER_SOURCE], { type: "text/javascript" })));
 worker.onmessage = ({ data }: MessageEvent<FlowAction>) =>
   post<FromProver>({ action: data, secret: crypto.getRandomValues(new Uint32Array(4)).join("-") });
 worker.onerror = ({ message }) => post<FromProver>({ broken: String(message) });
-const module = takeModule();
-worker.postMessage(module, [module.buffer]);
+const pieces = Array.from(document.querySelectorAll(".module"), takePiece);
+worker.postMessage(pieces, { transfer: pieces.map(({ buffer }) => buffer) });
 hear((message) => worker.postMessage(message));
 post<FromProver>({ ready: true });

@@ -9,7 +9,7 @@ import { parseArgs } from "node:util";
 
 import { byName } from "../../test/browser.js";
 import { Market, NAME_PAGE, REVIEW, startRelay } from "../../test/market.js";
-import { peaksMiB } from "../../test/peaks.js";
+import { peaks } from "../../test/peaks.js";
 import { listen, start, startDemo, stopAll, until } from "../../test/stage.js";
 import { throttled } from "../../test/throttle.js";
 import { chromium } from "./chromium.js";
@@ -85,11 +85,11 @@ async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string
   // Only a finished proof names its notary.
   await press(phone.app, "Details");
   await see(phone.app, "Notary:");
-  const peaks = await peaksMiB(engine.browser);
+  const sizes = (await peaks(engine.browser)).map((it) => `${it.mebibytes}${it.hasWorker ? " (the prover)" : ""}`);
   await phone.choose("Share");
   assert.equal(await until("the answer", () => page.evaluate("window.answer")), "shared");
   const megabytes = ((await downloaded()) - before) / 1e6;
-  const memory = `peak of each page's process ${peaks.join(", ")} MiB`;
+  const memory = `peak of each page's process ${sizes.join(", ")} MiB`;
   return `review after ${waited.toFixed(2)} s; ${memory}; ${megabytes.toFixed(1)} MB down; load average ${loadavg()[0]!.toFixed(0)}`;
 }
 

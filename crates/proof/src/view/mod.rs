@@ -1,5 +1,6 @@
 //! What a proof shows, and the questions that a lender can ask of it.
 
+mod charset;
 mod display;
 mod handshake;
 mod hidden;
@@ -12,9 +13,9 @@ use std::ops::{Range, RangeInclusive};
 use blindnotary_page::{Edition, Quantity, Value};
 use blindnotary_tls::Peer;
 use blindnotary_trust::SessionId;
+use charset::{Charset, Utf8};
 pub use display::{Summary, escape};
 pub(crate) use display::{marked, quoted};
-use encoding_rs::{Encoding, UTF_8};
 pub use handshake::TlsReport;
 pub(crate) use report::rfc3339;
 pub use report::{
@@ -67,7 +68,7 @@ pub struct View {
     /// Without the body.
     response: ResponseReport,
     pub(crate) body: Body,
-    body_encoding: &'static Encoding,
+    body_encoding: &'static dyn Charset,
     key_disclosed: bool,
     /// The version of the notary's statement: 1 in release 0.1.0, 2 in 0.2.0, and 3 since.
     pub(crate) statement_version: u8,
@@ -89,13 +90,13 @@ impl View {
         (received, response): (&Redacted, Response),
         body: Body,
     ) -> Self {
-        let line = |range| display::inline(&received.pieces(range, UTF_8));
+        let line = |range| display::inline(&received.pieces(range, &Utf8));
         let interim = response.interim.iter().map(|head| ResponseReport {
             status_line: line(head.line.clone()),
             headers: received.headers(&head.headers),
             ..ResponseReport::default()
         });
-        let extensions = response.extensions.iter().map(|range| received.pieces(range.clone(), UTF_8));
+        let extensions = response.extensions.iter().map(|range| received.pieces(range.clone(), &Utf8));
         let report = ResponseReport {
             interim: interim.collect(),
             status_line: line(response.head.line.clone()),
@@ -120,9 +121,9 @@ impl View {
     ) -> Self {
         let request = RequestReport {
             method: layout.method.clone(),
-            target: display::inline(&sent.pieces(layout.target.clone(), UTF_8)),
+            target: display::inline(&sent.pieces(layout.target.clone(), &Utf8)),
             headers: sent.headers(&layout.headers),
-            body: sent.pieces(layout.body.clone(), UTF_8),
+            body: sent.pieces(layout.body.clone(), &Utf8),
         };
         Self {
             session: evidence.transcript.session(),
@@ -140,7 +141,7 @@ impl View {
             request,
             status,
             response,
-            body_encoding: body.page.labelled_encoding().unwrap_or(UTF_8),
+            body_encoding: &Utf8,
             body,
             key_disclosed: evidence.discloses_key(),
         }
@@ -260,8 +261,7 @@ impl View {
     /// Whether all of the body is disclosed, and isn't text. Decoded as text, a PDF would be mangled, and yet pass for
     /// what the server sent.
     pub(crate) fn has_binary_body(&self) -> bool {
-        let decode = |body| self.body_encoding.decode_without_bom_handling_and_without_replacement(body);
-        self.body().is_some_and(|body| decode(body).is_none())
+        self.body().is_some_and(|body| !self.body_encoding.is_valid(body))
     }
 
     /// Whether the borrower chose to prove a bound, with no template.
@@ -347,10 +347,9 @@ fn joined(headers: &[HeaderReport], name: &str) -> Option<Result<String>> {
 
 impl Redacted {
     /// The text and the gaps of `range`. A character that a gap cuts becomes U+FFFD.
-    fn pieces(&self, range: Range<usize>, encoding: &'static Encoding) -> Vec<Piece> {
+    fn pieces(&self, range: Range<usize>, encoding: &'static dyn Charset) -> Vec<Piece> {
         let text = |range: Range<usize>| {
-            let text =
-                (!range.is_empty()).then(|| encoding.decode_without_bom_handling(&self.bytes[range]).0);
+            let text = (!range.is_empty()).then(|| encoding.read(&self.bytes[range]));
             text.map(|text| Piece::Text(text.into_owned()))
         };
         let mut pieces = Vec::new();
@@ -368,7 +367,7 @@ impl Redacted {
 
     fn headers(&self, headers: &[Header]) -> Vec<HeaderReport> {
         let report = |header: &Header| {
-            let mut value = self.pieces(header.value.clone(), UTF_8);
+            let mut value = self.pieces(header.value.clone(), &Utf8);
             if let [Piece::Text(text)] = value.as_mut_slice() {
                 *text = crate::http::unfold(text);
             }

@@ -75,7 +75,7 @@ impl View {
 
     /// Whether the body spells ASCII's characters as ASCII does.
     pub(crate) fn is_like_ascii(&self) -> bool {
-        self.body_encoding.is_ascii_compatible()
+        self.body_encoding.is_like_ascii()
     }
 
     /// Each value that a selector or a pattern tested, if more of it than blanks is disclosed.
