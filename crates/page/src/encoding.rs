@@ -27,7 +27,7 @@ impl Page {
 
     /// The encoding in which to show the disclosed parts of `body`.
     pub fn display_encoding(&self, body: &[u8], hidden: &[Range<usize>]) -> &'static Encoding {
-        let labelled = self.labelled_encoding();
+        let labelled = self.charset.clone().ok().flatten();
         let declared = Encoding::for_bom(body).map(|(encoding, _)| encoding).or(labelled).or_else(|| {
             let head = &body[..body.len().min(2 * PRESCAN)];
             let hidden = hidden.iter().filter(|run| run.start < head.len());
@@ -36,11 +36,6 @@ impl Page {
             self.declared_encoding(&mut Tape::hiding(head, &hidden), Edition::V1).ok()?
         });
         declared.unwrap_or(UTF_8)
-    }
-
-    /// The encoding that its Content-Type names.
-    pub fn labelled_encoding(&self) -> Option<&'static Encoding> {
-        self.charset.clone().ok().flatten()
     }
 
     fn declared_encoding(&self, tape: &mut Tape, edition: Edition) -> Result<Option<&'static Encoding>> {

@@ -19,7 +19,7 @@ let flow: Promise<Flow> | undefined;
 /** Each copy of the module is freed at once. Left to the collector, they would take as much as a session does. */
 async function load(pieces: Uint8Array<ArrayBuffer>[]): Promise<void> {
   const gzipped = new ReadableStream<BufferSource>({
-    pull: (stream) => (pieces.length > 0 ? stream.enqueue(pieces.shift()) : stream.close()),
+    pull: (stream) => (pieces.length > 0 ? stream.enqueue(pieces.shift()!) : stream.close()),
   });
   const reader = gzipped.pipeThrough(new DecompressionStream("gzip")).getReader();
   const module = new Uint8Array(MODULE_LENGTH);

@@ -48,6 +48,9 @@ fn ways_in_json(character: char) -> Vec<Vec<u8>> {
 /// The shape of a difference, and the places at which it has been claimed.
 pub(super) type Claimed = (Shape, HashSet<Vec<Range<usize>>>);
 
+/// Makes a difference's shape. The caller gives it, so that a program which only walks HTTP links no reader of amounts.
+type Maker<'a> = &'a dyn Fn(&Difference) -> Result<Shape>;
+
 /// How far a text has followed some words.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Progress {
@@ -103,16 +106,7 @@ impl Difference {
                 };
                 Automaton::explore(Some(0), step, |&matched| matched != Some(text.len()))
             }
-            // A state is the length of each start of the text that has just been read.
-            Self::Lacking { text, any_case } => {
-                let step = |lengths: &Vec<usize>, byte| {
-                    let going_on =
-                        lengths.iter().chain([&0]).filter(|&&len| is_same(byte, text[len], *any_case));
-                    let lengths: Vec<_> = going_on.map(|len| len + 1).collect();
-                    (!lengths.contains(&text.len())).then_some(lengths)
-                };
-                Automaton::explore(Vec::new(), step, |_| true)
-            }
+            Self::Lacking { text, any_case } => return lacking(text, *any_case),
             Self::OtherWords(words) => {
                 let step = |progress: &Progress, byte| Some(progress.step(words, byte));
                 Automaton::explore(Progress::Through(0), step, |progress| progress.differs(words))
@@ -142,6 +136,18 @@ impl Difference {
         };
         automaton.map(Shape::Automaton).map_err(|error| Kind::TooLarge.error(error))
     }
+}
+
+/// The shape of [`Difference::Lacking`].
+fn lacking(text: &[u8], any_case: bool) -> Result<Shape> {
+    // A state is the length of each start of the text that has just been read.
+    let step = |lengths: &Vec<usize>, byte| {
+        let going_on = lengths.iter().chain([&0]).filter(|&&len| is_same(byte, text[len], any_case));
+        let lengths: Vec<_> = going_on.map(|len| len + 1).collect();
+        (!lengths.contains(&text.len())).then_some(lengths)
+    };
+    let automaton = Automaton::explore(Vec::new(), step, |_| true);
+    automaton.map(Shape::Automaton).map_err(|error| Kind::TooLarge.error(error))
 }
 
 impl Tape<'_> {
@@ -176,7 +182,7 @@ impl Tape<'_> {
         }
         let bytes = self.gather(&ranges);
         self.spend(bytes.len())?;
-        if self.claimed(&difference)?.0.admits(&bytes) {
+        if self.claimed(&difference, &Difference::shape)?.0.admits(&bytes) {
             return Ok(false);
         }
         ranges.into_iter().try_for_each(|range| self.show(range).map(drop)).map(|()| true)
@@ -188,7 +194,7 @@ impl Tape<'_> {
         let difference = Difference::OtherNumber(plain.into());
         match self.known(range.clone()) {
             Some(_) if self.is_shown(range.clone()) => Ok(false),
-            Some(text) => Ok(self.claimed(&difference)?.0.admits(text)),
+            Some(text) => Ok(self.claimed(&difference, &Difference::shape)?.0.admits(text)),
             None => self.claim(vec![range], difference).map(|()| true),
         }
     }
@@ -239,7 +245,8 @@ impl Tape<'_> {
         match starts.into_iter().find(|&at| (at..).zip(text).all(is_seen)) {
             Some(at) => self.show(at..at + text.len()).map(|_| true),
             None => {
-                self.claim(vec![range], Difference::Lacking { text: text.to_vec(), any_case }).map(|()| false)
+                let difference = Difference::Lacking { text: text.to_vec(), any_case };
+                self.claim_by(vec![range], difference, &|_| lacking(text, any_case)).map(|()| false)
             }
         }
     }
@@ -278,22 +285,26 @@ impl Tape<'_> {
 
     /// Requires `difference` of `ranges`, once. A side that knows them has checked it.
     fn claim(&mut self, ranges: Vec<Range<usize>>, difference: Difference) -> Result<()> {
+        self.claim_by(ranges, difference, &Difference::shape)
+    }
+
+    fn claim_by(&mut self, ranges: Vec<Range<usize>>, difference: Difference, make: Maker) -> Result<()> {
         if ranges.iter().all(|range| self.known(range.clone()).is_some()) {
             return Ok(());
         }
         self.spend(64 + ranges.iter().map(Range::len).sum::<usize>())?;
-        let (shape, places) = self.claimed(&difference)?;
+        let (shape, places) = self.claimed(&difference, make)?;
         let shape = shape.clone();
         if places.insert(ranges.clone()) { self.require(ranges, shape) } else { Ok(()) }
     }
 
-    fn claimed(&mut self, difference: &Difference) -> Result<&mut Claimed> {
+    fn claimed(&mut self, difference: &Difference, make: Maker) -> Result<&mut Claimed> {
         if !self.differences.contains_key(difference) {
             let states_of_byte = if matches!(difference, Difference::OtherJson(_)) { 6 } else { 1 };
             let len = states_of_byte * difference.constant().len();
             let is_number = matches!(difference, Difference::OtherNumber(_));
             self.spend(if is_number { amount::effort(len) } else { len * (EFFORT_OF_SHAPE + 256 * len) })?;
-            self.differences.insert(difference.clone(), (difference.shape()?, HashSet::new()));
+            self.differences.insert(difference.clone(), (make(difference)?, HashSet::new()));
         }
         Ok(self.differences.get_mut(difference).expect("it is there now"))
     }
