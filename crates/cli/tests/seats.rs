@@ -362,3 +362,20 @@ async fn a_folder_from_before_a_change_completes_no_rival_roster_and_learns_ever
         until("it is revoked", async || revoke(name).code == 0).await;
     }
 }
+
+#[tokio::test]
+async fn emptied_replicas_find_the_added_seats_that_their_configuration_lacks() {
+    let mut stage = Stage::new(1, &[]);
+    let added = ["replica-3", "replica-4", "replica-5", "replica-6"];
+    seats(&stage, "7 --offline").ok();
+    (3..).zip(added).for_each(|(seat, name)| stage.cluster.add_replica(name, seat).unwrap());
+    install_keys(&mut stage, 1).await;
+    complete(&stage, 7).await;
+    until("all serve", async || added.iter().all(|name| stage.cluster.node(name).is_ready())).await;
+    FIRST.iter().for_each(|name| stage.cluster.kill(name).unwrap());
+    for name in FIRST {
+        fs::remove_dir_all(&stage.cluster.node(name).data_dir).unwrap();
+        stage.cluster.restart(name).unwrap();
+    }
+    until("they serve", async || FIRST.iter().all(|name| stage.cluster.node(name).is_ready())).await;
+}

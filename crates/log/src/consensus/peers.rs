@@ -26,7 +26,7 @@ use crate::{
         level,
         message::{Reply, Request},
         peer::{Health, Hello, PeerReply, PeerRequest, RaftRequest},
-        status::Seat,
+        status::{Seat, State},
     },
     raft::{
         plan::{self, Plan},
@@ -381,6 +381,12 @@ impl Peers {
 
     pub fn is_alive(&self, id: RaftId) -> bool {
         id == self.own || self.known.lock().heard.get(&id).is_some_and(|heard| heard.at.elapsed() < ALIVE)
+    }
+
+    /// Whether `seat` has lately said that it recovers, under any Raft id.
+    pub fn is_recovering(&self, seat: u8) -> bool {
+        let recovers = |heard: &Heard| heard.at.elapsed() < ALIVE && heard.health.state == State::Recovering;
+        self.known.lock().heard.iter().any(|(id, heard)| id.seat() == seat && recovers(heard))
     }
 
     /// How `id` said it was doing, if it is alive.

@@ -98,11 +98,12 @@ impl Seating {
     }
 
     /// Gives this replica's address to each that recovers and doesn't call it. If this one moved while that one was
-    /// away, and has led since, no membership says where to ask for the way back.
+    /// away, and has led since, no membership says where to ask for the way back. An empty folder has no membership at all,
+    /// and its configuration may lack the seats that were added.
     async fn tell_the_lost(&self, address: &str) {
         let peers = &self.core.peers;
         let is_lost = |peer: &Arc<Peer>| {
-            peers.health(peer.id).is_some_and(|health| health.state == State::Recovering)
+            (peers.is_recovering(peer.id.seat()) || peer.outsider().is_some())
                 && !peers.has_called(peer.id.seat(), UNHEARD)
         };
         let request = PeerRequest::Join { id: self.core.id, address: address.into() };

@@ -78,11 +78,12 @@ impl Overview {
             problems.extend(twin.as_ref().map(|twin| runs_twice(name, addr, twin)));
         }
         for (number, seat) in self.log.members.iter().enumerate().filter(|(_, seat)| !seat.serves()) {
-            problems.push(format!(
-                "The replica in seat {number}, at {}, is {}.",
-                seat.address,
-                seat_state(seat)
-            ));
+            problems.push(match &seat.address[..] {
+                "" => format!(
+                    "Seat {number} has no replica yet. Start one, with an empty data folder if need be."
+                ),
+                address => format!("The replica in seat {number}, at {address}, is {}.", seat_state(seat)),
+            });
         }
         for (what, nodes) in [
             ("Dead notaries", &self.dead),

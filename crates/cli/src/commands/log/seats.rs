@@ -120,7 +120,8 @@ fn steps(fleet: &FleetDir, record: &Reseat) -> String {
         .collect();
     format!(
         "Do whichever of these steps is left, and run this again.{added} \
-         Move the files in each folder of {} beside that seat's present key, and restart those replicas one at a time.",
+         Move the files in each folder of {} beside that seat's present key, and restart those replicas one at a time, \
+         when `log safe-to-stop` allows.",
         rosters::folder(fleet, record.roster).display()
     )
 }
