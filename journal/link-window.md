@@ -61,7 +61,7 @@ Each row is one run of `narrow.py --notaries 1 --mbit 100 --rate 1.4 --burst 80 
 - A flood's first sessions take 48 s on 20 Mbit/s. That test failed in 0.4.0 too.
 - With seeds other than the tests' own, a link that slows to 20 Mbit/s missed its goodput in two of six. On seeds 21 to 25, which we didn't tune on, an unsteady 20 Mbit/s stalled in one, and the verdict of a sick link came late or ended early in three.
 - A dozen borrowers at 1 to 20 Mbit/s are sometimes taken for a full link. Up to 5% were refused once.
-- A tenant that keeps giving up slow downloads can narrow an unstated link's window for all, while no download gets 25 Mbit/s. We didn't test that.
+- A tenant that keeps giving up slow downloads could narrow an unstated link's window for all. That is [fixed](bugs/quitters-narrowed-the-window.md).
 
 ## Saved places
 

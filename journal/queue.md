@@ -116,4 +116,4 @@ We tried these on 2 KB, with seeds 1 to 3, and kept none:
 | One dial, and hints twice as long, up to 90% of the borrower's patience | 94% | Disorder with a notary lost goes from 1.26 to 1.30, and at worst 1.48 |
 | `AWAY_WEIGHT` is 2; or 1 | Without a, 5.9; 6.2 s. Without b, 7.5; 7.3 s | At 2, one seed still gave 9.3 s. At 1, the next region's own borrowers wait over 3.5 s |
 
-Three first greetings for each of three borrowers already cap goodput at 92%, before anyone comes back. So that row needs a cheaper greeting, and the regions' row needs fewer round trips.
+Three first greetings for each of three borrowers already cap goodput at 92%, before anyone comes back. So that row needs a cheaper greeting, and the regions' row needs fewer round trips. [queue-floors.md](queue-floors.md) checks both claims.

@@ -53,3 +53,10 @@ A smaller window doesn't fix these. At 8 s the flood waits 16.3 s, and at 4 s it
 | Long hints lower a borrower's priority, three tests of room for such borrowers, and a far session yields to near ones | Deleted. Each put a younger borrower first |
 | A longer claimed wait gets further in | Replaced: only a place counts |
 | The hint grows with the crowd | Replaced by a test of the line's hints, which start at 1.5 s. A refusal for lack of a seat always hints 0.5 s |
+
+## The link's window
+
+Model-reviewed, by a model that wrote none of it, from `46bf0f2e` to `48dbe622`.
+
+- No limit, workload or seed of an existing test was eased. The known issues lost only their `should_panic`, and the new `spread` draws no random number unless it is set. The known issue of a lost region now runs seeds 1 to 8 in place of 1, so it is harder to call fixed.
+- [One tenant could narrow everyone's window](../bugs/quitters-narrowed-the-window.md). That is fixed.

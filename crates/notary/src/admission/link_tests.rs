@@ -471,27 +471,28 @@ fn many_downloads_that_stall_and_are_given_up_show_a_full_link_and_two_do_not() 
     assert!(has_room_beside_stalls(2) && !has_room_beside_stalls(5));
 }
 
-/// On a link with room for all, tenant "a" sends two borrowers a second who give up their slow downloads after so many
-/// ticks. Tenant "b" sends three, at 10 Mbit/s. Returns how many of b's 540 are refused once a has begun.
-fn refused_beside_quitters(patience: u32) -> usize {
+/// On a link with room for all, a `tenant` sends two borrowers a second who give up their slow downloads after so many
+/// ticks. Tenant "b" sends three who stay, at 10 Mbit/s. Returns how many of those are refused once the others have begun.
+fn refused_beside_quitters(tenant: &str, patience: u32) -> usize {
     let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
-    let (mut tenants, mut began, mut refused) = (BTreeMap::new(), BTreeMap::new(), 0);
+    let (mut quits, mut began, mut refused) = (BTreeMap::new(), BTreeMap::new(), 0);
     for tick in 0..21_000 {
         ledger.advance(tick * TICK, 0);
-        for (tenant, is_due) in [("a", tick >= 3000 && tick % 50 == 0), ("b", tick * 3 % 100 < 3)] {
+        for (is_quitter, is_due) in [(true, tick >= 3000 && tick % 50 == 0), (false, tick * 3 % 100 < 3)] {
             if is_due {
-                tenants.insert(ledger.ask(request(owner(tenant, tick), 0)), tenant);
+                let owner = owner(if is_quitter { tenant } else { "b" }, tick);
+                quits.insert(ledger.ask(request(owner, 0)), is_quitter);
             }
         }
         ledger.serve();
         for (slot, order) in ledger.take_orders() {
             match order {
                 Order::Start => _ = began.insert(slot, tick),
-                _ => refused += usize::from(tenants[&slot] == "b" && tick >= 3000),
+                _ => refused += usize::from(!quits[&slot] && tick >= 3000),
             }
         }
         began.retain(|&slot, began| {
-            let (age, is_quitter) = (tick - *began, tenants[&slot] == "a");
+            let (age, is_quitter) = (tick - *began, quits[&slot]);
             let bytes = (age * TICK).as_secs_f64() * if is_quitter { POOR } else { HOME / 4.0 };
             let transferring = bytes < cost(2048).traffic as f64;
             if age % 25 == 0 || !transferring {
@@ -511,5 +512,11 @@ fn refused_beside_quitters(patience: u32) -> usize {
 
 #[test]
 fn a_tenant_that_gives_up_slow_downloads_keeps_no_other_out() {
-    assert_eq!([50, 200, 600, 2000, u32::MAX].map(refused_beside_quitters), [0; 5]);
+    assert_eq!([50, 200, 600, 2000, u32::MAX].map(|ticks| refused_beside_quitters("a", ticks)), [0; 5]);
+}
+
+#[test]
+#[should_panic(expected = "an idle link refused")]
+fn known_issue_borrowers_who_give_up_slow_downloads_keep_their_own_tenant_out() {
+    assert_eq!(refused_beside_quitters("b", 200), 0, "an idle link refused");
 }
