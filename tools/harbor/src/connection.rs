@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustls::ServerConnection;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::message::Request;
 use crate::reseal::{Resealer, SecretLog};
@@ -37,12 +37,13 @@ pub(crate) async fn serve(socket: TcpStream, shared: Arc<Shared>) -> io::Result<
     let mut tls = ServerConnection::new(config.into()).map_err(io::Error::other)?;
     tls.set_buffer_limit(None);
     let limit = Duration::from_millis(shared.options.handshake_timeout_ms);
+    let clock = shared.options.clock;
     let mut connection = Connection { socket, tls, resealer: None, shared };
-    let client_random = timeout(limit, connection.handshake(&log)).await??;
+    let client_random = timeout(clock, limit, connection.handshake(&log)).await??;
     let mut received = Vec::new();
     let mut owes_tickets = connection.shared.options.late_tickets;
     loop {
-        let request = timeout(IDLE, connection.request(&mut received)).await??;
+        let request = timeout(clock, IDLE, connection.request(&mut received)).await??;
         let options = &connection.shared.options;
         let (mut page, mut style) = site::answer(&request, peer, &connection.shared.sessions);
         if options.browsers_only && !request.values("user-agent").any(|agent| agent.starts_with("Mozilla/")) {
@@ -193,11 +194,11 @@ impl Connection {
         if style.key_update {
             self.insert(Resealer::update_key).await?;
         }
-        wait(&self.shared, style.delay_ms).await;
+        wait(self.shared.options.clock, style.delay_ms).await;
         for (index, part) in parts.iter().enumerate() {
             if index > 0 {
                 self.insert(|resealer| resealer.tickets_of(style.tickets, style.ticket_len)).await?;
-                wait(&self.shared, style.pause_ms).await;
+                wait(self.shared.options.clock, style.pause_ms).await;
             }
             let batch_len = style.record.get() * 1024;
             for (batch_index, batch) in part.chunks(batch_len).enumerate() {
@@ -209,7 +210,7 @@ impl Connection {
                 if let Some(tag) = wire.last_mut().filter(|_| is_last && style.bad_tag) {
                     *tag ^= 1;
                 }
-                timeout(IDLE, self.socket.write_all(&wire)).await??;
+                timeout(self.shared.options.clock, IDLE, self.socket.write_all(&wire)).await??;
             }
         }
         Ok(())
@@ -222,14 +223,15 @@ impl Connection {
                 let wire = self.pending()?;
                 self.socket.write_all(&wire).await?;
                 if self.shared.options.linger {
-                    timeout(IDLE, self.socket.read_to_end(&mut Vec::new())).await??;
+                    timeout(self.shared.options.clock, IDLE, self.socket.read_to_end(&mut Vec::new()))
+                        .await??;
                 }
             }
             // rustls answers a record that it cannot decrypt with a fatal alert, and an error.
             End::Alert => drop(self.process(&[[23, 3, 3, 0, 24].as_slice(), &[0; 24]].concat()).await),
             End::Reset => {
                 // A reset discards whatever has not left yet.
-                wait(&self.shared, 50).await;
+                wait(self.shared.options.clock, 50).await;
                 return self.socket.set_zero_linger();
             }
             End::Fin | End::Open => {}
@@ -238,9 +240,19 @@ impl Connection {
     }
 }
 
-async fn wait(shared: &Shared, ms: u64) {
+type Clock = Option<fn() -> Duration>;
+
+async fn timeout<T>(clock: Clock, limit: Duration, work: impl Future<Output = T>) -> io::Result<T> {
+    tokio::select! {
+        biased;
+        done = work => Ok(done),
+        () = wait(clock, limit.as_millis() as u64) => Err(io::ErrorKind::TimedOut.into()),
+    }
+}
+
+async fn wait(clock: Clock, ms: u64) {
     let mut left = Duration::from_millis(ms);
-    let deadline = shared.options.clock.map(|now| (now, now() + left));
+    let deadline = clock.map(|now| (now, now() + left));
     while !left.is_zero() {
         sleep(left).await;
         left = deadline.map_or(Duration::ZERO, |(now, end)| end.saturating_sub(now()));

@@ -21,7 +21,7 @@ pub struct Options {
     /// Keep no record of connections and requests, so that memory stays flat under load.
     #[arg(skip)]
     pub forget: bool,
-    /// A slower clock than the real one, by which to time a response's delay and pauses.
+    /// A slower clock than the real one, for its pauses and time limits.
     #[arg(skip)]
     pub clock: Option<fn() -> std::time::Duration>,
     /// Refuse a login that comes from another address than the one that it was made from.

@@ -62,7 +62,7 @@ fn an_earlier_error_status_does_not_hide_a_session_that_was_lost() {
 
 #[test]
 fn a_trial_that_fails_after_a_request_that_must_not_be_sent_twice_says_so() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let resolve = format!("*:{}:127.0.0.1", stage.bank.addr().port());
     for (repeatable, is_advised) in [(false, true), (true, false)] {
         let request = |path: &str, key: &str, repeatable: bool| {
@@ -83,7 +83,7 @@ fn a_trial_that_fails_after_a_request_that_must_not_be_sent_twice_says_so() {
 
 #[test]
 fn a_post_whose_own_answer_gives_no_proof_is_not_to_be_sent_again() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     for (path, flags) in [
         ("/api/accounts?status=504", &["-f"][..]),
         ("/api/accounts?status=504", &["--reveal", "/absent"]),
@@ -97,7 +97,7 @@ fn a_post_whose_own_answer_gives_no_proof_is_not_to_be_sent_again() {
 
 #[test]
 fn a_status_or_a_write_that_fails_the_command_keeps_the_advice() {
-    let stage = Stage::new(2, &[]);
+    let stage = Stage::simulated(2, &[]);
     assert_advises(&stage.prove("/absent", &["-f"]), "fix_input");
     assert_advises(&stage.prove_to("/api/accounts", &["-o", "/dev/full"]), "fix_input");
     assert_advises(&stage.prove("/api/accounts", &["-b", "absent.txt"]), "fix_input");
@@ -129,7 +129,7 @@ fn a_success_advises_a_new_login_only_if_a_session_was_lost_after_its_key_exchan
 
 #[test]
 fn a_file_that_cannot_be_written_does_not_lose_the_other() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let post = |files: [&str; 4]| stage.prove_to("/api/accounts", &[&POST[..], &files].concat());
     assert_advises(&post(["-o", "page.proof", "--keep", "/dev/full"]), "check_outcome");
     stage.assert_balance_proved();
@@ -139,7 +139,7 @@ fn a_file_that_cannot_be_written_does_not_lose_the_other() {
 
 #[test]
 fn a_misspelt_pick_or_an_impossible_output_is_noticed_before_anything_is_sent() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     stage.write_template(json!({}));
     stage.prove_template(&["--var", &stage.token_flag(), "--pick", "holdr=2"]).refused(2, "holdr");
     for output in ["proofs/", "proofs/.", "trust.json/", &"long".repeat(100)] {
@@ -150,7 +150,7 @@ fn a_misspelt_pick_or_an_impossible_output_is_noticed_before_anything_is_sent() 
 
 #[test]
 fn a_file_on_standard_input_is_not_overwritten() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     stage.write("login.txt", &stage.login.cookie);
     for (output, code) in [("login.txt", 2), ("page.proof", 0), ("page.proof", 0)] {
         let ran = Command::new(BINARY)
@@ -172,7 +172,7 @@ fn a_post_outwaits_an_interim_answer_or_a_long_pause() {
 
 #[test]
 fn a_whole_post_is_proved_though_the_server_closes_before_the_markers_answer() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     for version in ["", "--only tls13"] {
         stage.change_bank(&format!("--key p256 --ignore-close {version}"));
         for style in ["end=notify", "framing=chunked&end=notify", "framing=chunked&end=fin"] {
@@ -185,7 +185,7 @@ fn a_whole_post_is_proved_though_the_server_closes_before_the_markers_answer() {
 
 #[test]
 fn a_post_that_ends_in_a_hidden_field_is_proved_though_the_server_hangs_up() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     stage.change_bank("--key p256 --ignore-close");
     let request = json!({
         "url": stage.bank.api_url("/v2/me?end=fin"),

@@ -57,7 +57,7 @@ impl Stage {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_refusal_after_a_guess_does_not_advise_a_retry() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     for period in [2, 3] {
         let (guesser, guesses) = stage.guesser(period).await;
         let error =
@@ -69,7 +69,7 @@ async fn a_refusal_after_a_guess_does_not_advise_a_retry() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn calls_with_one_login_share_three_sessions_and_a_new_login_has_its_own() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let (guesser, guesses) = stage.guesser(usize::MAX).await;
     let client = stage.client().only_notaries(vec![guesser]);
     let requests = [(); 5].map(|()| stage.request());
@@ -87,7 +87,7 @@ async fn calls_with_one_login_share_three_sessions_and_a_new_login_has_its_own()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_login_that_is_no_cookie_is_counted_across_calls_too() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let (guesser, guesses) = stage.guesser(usize::MAX).await;
     let client = stage.client().only_notaries(vec![guesser]);
     let page = |rest: &str| Request::new(&stage.bank.url(&format!("/api/accounts{rest}"))).unwrap();
@@ -108,7 +108,7 @@ async fn a_login_that_is_no_cookie_is_counted_across_calls_too() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_templates_login_in_a_query_is_counted_across_calls() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let (guesser, guesses) = stage.guesser(usize::MAX).await;
     let client = stage.client().only_notaries(vec![guesser]);
     let request = json!({"url": stage.bank.url("/api/accounts?key={{key}}")});
@@ -124,7 +124,7 @@ async fn a_templates_login_in_a_query_is_counted_across_calls() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_short_secret_gets_one_failed_session_and_a_short_setting_does_not_make_one() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let (guesser, guesses) = stage.guesser(usize::MAX).await;
     let page = |rest: &str| Request::new(&stage.bank.url(&format!("/api/accounts{rest}"))).unwrap();
     let logged_in = |request: Request| request.header("Cookie", "sid=0123456789abcdef012345").unwrap();
@@ -188,7 +188,7 @@ async fn a_caller_that_keeps_the_budget_may_retry_until_it_is_spent() {
     let mut spent = 0;
     for expected in ["retry", "retry", "log_in_again"] {
         let budget = Budget::resume(spent);
-        let client = stage.clocked_client(stage.platform()).only_notaries(vec![guesser.clone()]);
+        let client = stage.client().only_notaries(vec![guesser.clone()]);
         let error = client.prove(&stage.request().budget(budget.clone()), &balance()).await.err().unwrap();
         assert_eq!(error.advice().name(), expected, "{error}");
         spent = budget.spent();
@@ -201,7 +201,7 @@ async fn a_cancelled_session_counts() {
     let stage = Stage::simulated(1, &[]);
     let budget = Budget::default();
     let slow = Request::new(&stage.bank.url("/api/accounts?delay_ms=50000")).unwrap().budget(budget.clone());
-    let client = stage.clocked_client(stage.platform());
+    let client = stage.client();
     let options = balance();
     tokio::select! {
         _ = client.prove(&slow, &options) => panic!("the page came"),
@@ -238,7 +238,7 @@ fn a_page_that_is_cut_short_does_not_advise_a_retry() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_servers_failure_does_not_hide_a_caught_cheater() {
-    let stage = Stage::new(2, &[]);
+    let stage = Stage::simulated(2, &[]);
     let cheater = stage.spoiling_notary().await;
     let flags = ["--notary", &cheater, "--notary", &stage.notary(1).to_string(), "--reveal", BALANCE];
     let error = stage.prove("/api/accounts?size=30000&cut=100", &flags).failed(1, "notary");
@@ -277,7 +277,7 @@ fn a_session_that_was_committed_during_a_pause_costs_the_login_nothing() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_late_refusal_of_the_survey_does_not_hide_a_session_that_sent_its_request() {
     const HANDSHAKE_FAILURE: [u8; 7] = [21, 3, 3, 0, 2, 2, 40];
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let port = listener.local_addr().unwrap().port();
     let url = format!("https://{}:{port}/api/accounts?end=open&pause_ms=3000", stage.bank.host());

@@ -1,7 +1,7 @@
 //! Which requests share a count of lost sessions, what a template's limit is, and where a login's cookies may go.
 
 use blindnotary_client::{
-    Budget, Client, Kind, Login, Request, Secrets, Template, TemplateOptions, Tokio, Values,
+    Budget, Client, Kind, Login, Platform, Request, Secrets, Template, TemplateOptions, Values,
 };
 use futures::future::ok;
 use serde_json::{Value, json};
@@ -21,7 +21,7 @@ impl Stage {
     }
 }
 
-async fn lose_session(client: &Client<Tokio>, request: &Request) {
+async fn lose_session(client: &Client<impl Platform>, request: &Request) {
     assert_eq!(client.prove(request, &balance()).await.err().unwrap().cause(), Kind::Truncated);
 }
 

@@ -60,7 +60,7 @@ async fn a_prepared_session_whose_hello_is_refused_sends_a_wider_one_with_a_fres
     });
     let bank: std::net::SocketAddr = bank.parse().unwrap();
     let platform = Tokio::default().resolve(harbor::HOST, bank.port(), vec![bank.ip()]);
-    let client = stage.clocked_client(platform);
+    let client = stage.client_on(platform);
     let request = Request::new(&format!("https://{}:{}/blocked", harbor::HOST, bank.port())).unwrap();
     let prepared = client.prepare(1024).await.unwrap();
     client.prove_prepared(prepared, &request, &whole_body()).await.unwrap();

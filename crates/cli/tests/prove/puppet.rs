@@ -256,7 +256,7 @@ impl Platform for Puppet {
     }
 
     fn wall_clock(&self) -> Duration {
-        self.native.wall_clock() - self.world().date_lag
+        testbed::clock::now() - self.world().date_lag
     }
 
     fn spawn(&self, pump: Pump<Stream>) {

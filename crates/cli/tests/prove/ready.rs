@@ -13,7 +13,7 @@ use serde_json::json;
 use crate::{
     library::{Steps, balance},
     puppet::World,
-    rig::{Stage, until},
+    rig::{Clocked, Stage, until},
     tap::{Fate, tap},
 };
 
@@ -61,9 +61,9 @@ impl Stage {
         })
     }
 
-    pub fn client_of_any_port(&self, request: &Request) -> (Client<Tokio>, Steps) {
+    pub fn client_of_any_port(&self, request: &Request) -> (Client<Clocked>, Steps) {
         let platform = Tokio::default().resolve("*", request.port(), vec![self.bank.addr().ip()]);
-        let client = Client::on(platform, &self.config).unwrap().roots(self.roots());
+        let client = self.client_on(platform);
         let steps = Steps::default();
         let log = steps.clone();
         (client.on_progress(move |progress| log.lock().unwrap().push(progress.step())), steps)
@@ -72,7 +72,7 @@ impl Stage {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn in_every_mode_a_ready_session_has_only_its_request_left() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     for flags in ["--key p256", "--key p256 --only aes256,x25519", "--key p256 --only tls13"] {
         stage.change_bank(flags);
         let (client, steps) = stage.watched_client();
@@ -90,9 +90,23 @@ async fn in_every_mode_a_ready_session_has_only_its_request_left() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_templates_sessions_get_ready_too() {
-    let stage = Stage::new(2, &[]);
+/// Tokio's threads have 2 MiB, of which the caller's own frames need some.
+#[test]
+fn a_templates_sessions_get_ready_too_with_much_of_tokios_stack_to_spare() {
+    const STACK: usize = 1280 << 10;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().thread_stack_size(STACK).enable_all().build().unwrap();
+    let prove = move || {
+        for flags in ["--key p256", "--key p256 --only tls13"] {
+            runtime.block_on(Box::pin(prove_a_template_with_ready_sessions(flags)));
+        }
+    };
+    std::thread::Builder::new().stack_size(STACK).spawn(prove).unwrap().join().unwrap();
+}
+
+async fn prove_a_template_with_ready_sessions(bank_flags: &str) {
+    let mut stage = Stage::simulated(2, &[]);
+    stage.change_bank(bank_flags);
     let template = stage.write_template(json!({}));
     let (client, steps) = stage.watched_client();
     let options = crate::template::options();
@@ -110,7 +124,7 @@ async fn a_templates_sessions_get_ready_too() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_notary_that_fails_a_handshake_before_the_login_is_counted_against_it() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     for (lost_before, proves) in [(0, true), (2, false)] {
         let (client, steps) = stage.watched_client();
         let client = client.only_notaries(vec![stage.failing_first_handshake(0, &steps)]);
@@ -130,7 +144,7 @@ async fn a_notary_that_fails_a_handshake_before_the_login_is_counted_against_it(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_proof_that_is_cancelled_before_its_login_leaves_its_loss_to_the_next_for_that_reference() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let (client, steps) = stage.watched_client();
     let client = client.only_notaries(vec![stage.failing_first_handshake(0, &steps)]);
     let request = stage.request();
@@ -153,7 +167,7 @@ async fn a_proof_that_is_cancelled_before_its_login_leaves_its_loss_to_the_next_
 /// A caller that starts again with a new signal would otherwise never pay for the handshake.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_notary_cannot_end_the_call_between_a_failed_handshake_and_the_login() {
-    let stage = Stage::new(2, &[]);
+    let stage = Stage::simulated(2, &[]);
     let template = stage.write_template(json!({}));
     for is_template in [false, true] {
         let refused = Arc::new(AtomicBool::new(false));
@@ -195,7 +209,7 @@ async fn a_notary_cannot_end_the_call_between_a_failed_handshake_and_the_login()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_hangs_up_as_the_request_leaves_gets_it_again_unless_it_is_a_post() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     for method in ["GET", "POST"] {
         // Only the request is this long.
         const PADDING: usize = 700;
@@ -224,7 +238,7 @@ async fn a_server_that_hangs_up_as_the_request_leaves_gets_it_again_unless_it_is
 /// Otherwise one bank's login would go to another.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ready_session_carries_no_request_that_is_for_another_server() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let sent = Arc::new(AtomicUsize::new(0));
     let counter = sent.clone();
     let other = tap(stage.bank.addr(), move |chunk| {
@@ -238,7 +252,7 @@ async fn a_ready_session_carries_no_request_that_is_for_another_server() {
         .fold(Tokio::default(), |it, port| it.resolve("*", port, vec![stage.bank.addr().ip()]));
     let ready = Arc::new(AtomicBool::new(false));
     let flag = ready.clone();
-    let client = Client::on(platform, &stage.config).unwrap().roots(stage.roots());
+    let client = stage.client_on(platform);
     let client = client.on_progress(move |progress| _ = flag.fetch_or(progress.step() == "ready", Relaxed));
     let signal = LoginSignal::default();
     let login = async {
@@ -256,7 +270,7 @@ async fn a_ready_session_carries_no_request_that_is_for_another_server() {
 /// The notary has no room to spare, and would end the call at a hello that insists.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_borrower_who_was_refused_during_its_login_insists_as_soon_as_that_ends() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let template = stage.write_template(json!({}));
     let priorities = Arc::new(Mutex::new(Vec::new()));
     let heard = priorities.clone();
@@ -299,7 +313,7 @@ async fn a_borrower_who_was_refused_during_its_login_insists_as_soon_as_that_end
 #[tokio::test(flavor = "multi_thread")]
 async fn a_second_notary_adds_no_session_to_those_that_a_login_needs_or_wastes() {
     // A notary counts its backlog in real time. Spread over these threads, five sessions never make it refuse a hello.
-    let stage = Stage::new(2, &["threads = 32"]);
+    let stage = Stage::simulated(2, &["threads = 32"]);
     for wasted in [0, 3] {
         let (client, puppet) = stage.puppet(stage.both_notaries(), "", |_| {});
         let (request, signal) = (stage.request(), LoginSignal::default());

@@ -214,7 +214,7 @@ async fn pages_still_share_sessions_if_a_late_login_is_far_longer_than_expected(
     let template = Template::parse(&template.to_string()).unwrap();
     let prepared = std::sync::Arc::new(tokio::sync::Notify::new());
     let notice = prepared.clone();
-    let client = stage.clocked_client(stage.platform()).on_progress(move |step| {
+    let client = stage.client().on_progress(move |step| {
         if step.step() == "prepared" {
             notice.notify_one();
         }

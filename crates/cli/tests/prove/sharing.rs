@@ -173,9 +173,7 @@ async fn a_ready_template_needs_no_new_connection_after_the_login() {
     let stage = Stage::simulated(1, &[]);
     let template = stage.write_template(json!({}));
     let (tell, mut steps) = mpsc::unbounded_channel();
-    let client = stage
-        .clocked_client(stage.platform())
-        .on_progress(move |step: &Progress| tell.send(step.step()).unwrap());
+    let client = stage.client().on_progress(move |step: &Progress| tell.send(step.step()).unwrap());
     let options = crate::template::options();
     let budget = Budget::default();
     let mut connections = 0;

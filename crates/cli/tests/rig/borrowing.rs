@@ -4,7 +4,7 @@ use std::fs;
 
 use blindnotary_client::{Client, Disclosure, Options, Proved, Request, Roots, Tokio};
 
-use super::{BALANCE, PATIENCE, Ran, Stage};
+use super::{BALANCE, Clocked, PATIENCE, Ran, Stage};
 
 /// The library's options for a proof of the whole body.
 pub fn whole_body() -> Options {
@@ -101,8 +101,13 @@ impl Stage {
     }
 
     /// The library's client, which waits out any refusal.
-    pub fn client(&self) -> Client<Tokio> {
-        Client::on(self.platform(), &self.config).unwrap().roots(self.roots()).retry_for(PATIENCE)
+    pub fn client(&self) -> Client<Clocked> {
+        self.client_on(self.platform()).retry_for(PATIENCE)
+    }
+
+    /// A client that finds servers as `native` does.
+    pub fn client_on(&self, native: Tokio) -> Client<Clocked> {
+        Client::on(Clocked(native), &self.config).unwrap().roots(self.roots())
     }
 
     /// The bank's JSON page, logged in.

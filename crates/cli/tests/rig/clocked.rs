@@ -1,20 +1,11 @@
-//! The native platform, on the [`clock`] of a simulated stage.
+//! The native platform, on the stage's [`clock`], which may be simulated.
 
-use std::{io, time::Duration};
+use std::{io, net::IpAddr, time::Duration};
 
-use blindnotary_client::{Client, Platform, Pump, Tokio};
+use blindnotary_client::{Platform, Pump, Tokio};
 use testbed::clock;
 
-use super::{PATIENCE, Stage};
-
-pub struct Clocked(Tokio);
-
-impl Stage {
-    /// The library's client on the stage's clock. It finds servers as `native` does.
-    pub fn clocked_client(&self, native: Tokio) -> Client<Clocked> {
-        Client::on(Clocked(native), &self.config).unwrap().roots(self.roots()).retry_for(PATIENCE)
-    }
-}
+pub struct Clocked(pub Tokio);
 
 impl Platform for Clocked {
     type Stream = <Tokio as Platform>::Stream;
@@ -22,6 +13,14 @@ impl Platform for Clocked {
 
     async fn dial_notary(&self, address: &str) -> io::Result<Self::Stream> {
         self.0.dial_notary(address).await
+    }
+
+    async fn dial_notary_if(
+        &self,
+        address: &str,
+        allowed: impl Fn(Option<IpAddr>) -> bool,
+    ) -> io::Result<Option<Self::Stream>> {
+        self.0.dial_notary_if(address, allowed).await
     }
 
     async fn locate_server(&self, host: &str, port: u16) -> io::Result<Self::Route> {

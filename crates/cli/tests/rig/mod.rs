@@ -10,6 +10,7 @@ mod restoring;
 mod stage;
 
 pub use borrowing::whole_body;
+pub use clocked::Clocked;
 pub use ran::{BINARY, Ran, blindnotary};
 pub use restoring::{adopt_everywhere, on_replica};
 pub use stage::{BALANCE, NOTARY, PATIENCE, Stage, until};

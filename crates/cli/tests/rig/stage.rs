@@ -1,11 +1,6 @@
 //! A cluster of real processes, and a bank with one customer logged in.
 
-use std::{
-    fs,
-    net::SocketAddr,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{fs, net::SocketAddr, sync::Arc, time::Duration};
 
 use blindnotary_client::Config;
 use blindnotary_trust::Trust;
@@ -110,9 +105,9 @@ fn start_bank(flags: &str) -> Arc<Bank> {
 }
 
 pub async fn until(what: &str, mut done: impl AsyncFnMut() -> bool) {
-    let start = Instant::now();
+    let start = clock::now();
     while !done().await {
-        assert!(start.elapsed() < PATIENCE, "gave up waiting for {what}");
+        assert!(clock::now() - start < PATIENCE, "gave up waiting for {what}");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }

@@ -141,7 +141,7 @@ fn responses_that_end_badly_are_refused_for_their_reason() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_session_is_set_up_for_the_servers_mode_and_for_no_other() {
     let mut stage = tls13_stage("");
-    let client = stage.clocked_client(stage.platform());
+    let client = stage.client();
     let options: Options = whole_body();
     let prepared = client.prepare_for(stage.bank.host(), stage.bank.addr().port(), 1024).await.unwrap();
     let proved = client.prove_prepared(prepared, &stage.request(), &options).await.unwrap();
@@ -153,7 +153,7 @@ async fn a_session_is_set_up_for_the_servers_mode_and_for_no_other() {
 
     // A session that was prepared blindly is replaced, at no cost to the login.
     stage.change_bank("--only aes256");
-    let client = stage.clocked_client(stage.platform());
+    let client = stage.client();
     let prepared = client.prepare(1024).await.unwrap();
     let proved = client.prove_prepared(prepared, &stage.request(), &options).await.unwrap();
     assert_eq!((proved.stats.attempts, client.budget(&stage.request()).spent()), (1, 0));

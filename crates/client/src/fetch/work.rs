@@ -14,7 +14,7 @@ use crate::{
     context::Context,
     fleet::{Admitted, Fleet},
     machine::{Health, Stakes, Work},
-    platform::race,
+    platform::{on_heap, race},
     server::relay::RelayWatch,
     session::{Handshake, Outcome, Session, Start},
 };
@@ -63,15 +63,15 @@ impl<'a, P: Platform> Held<'a, P> {
             }
             work => match (work, slot.take().expect(IS_LIVE)) {
                 (Work::SetUp, Start::Cold(proposal)) => {
-                    Some(Start::Prepared(Box::pin(admitted.set_up_enough(context, proposal)).await?.into()))
+                    Some(Start::Prepared(on_heap(|| admitted.set_up_enough(context, proposal)).await?.into()))
                 }
                 (Work::Complete, Start::Prepared(prepared)) => {
-                    Some(Start::Prepared(Box::pin(admitted.complete(*prepared)).await?.into()))
+                    Some(Start::Prepared(on_heap(|| admitted.complete(*prepared)).await?.into()))
                 }
                 (Work::Handshake(permit), Start::Prepared(prepared)) => {
                     let handshake =
                         Handshake { context, admitted, target: goal.target(context), request_len: None };
-                    let ready = Box::pin(handshake.make_ready(*prepared, permit)).await?;
+                    let ready = on_heap(|| handshake.make_ready(*prepared, permit)).await?;
                     ready.map(|ready| Start::Ready(ready.into()))
                 }
                 (Work::Inspect { is_replaceable }, mut start) => {
@@ -132,6 +132,6 @@ impl<'a, P: Platform> Held<'a, P> {
             pending().await
         };
         // Boxed, or every future around this one would be as large, and be copied across the stack.
-        race(Box::pin(session.run(start, permit)), misfit).await
+        race(on_heap(|| session.run(start, permit)), misfit).await
     }
 }

@@ -14,7 +14,7 @@ use futures::io::{AsyncRead, AsyncWrite};
 use futures_rustls::client::TlsStream;
 
 use self::meter::Metered;
-pub use self::wait::{along_with, output, race, within};
+pub use self::wait::{along_with, on_heap, output, race, within};
 
 /// A future that writes a connection's queued bytes, and ends with the connection.
 pub type Pump<S> = blindnotary_wire::Pump<TlsStream<Metered<S>>>;

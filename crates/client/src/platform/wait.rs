@@ -39,6 +39,11 @@ pub async fn along_with<W: Future>(work: W, side: impl Future) -> W::Output {
     .await
 }
 
+/// Makes a large future on the heap. With `Box::pin` alone, an unoptimised caller's frame keeps room for it.
+pub fn on_heap<F: Future>(make: impl FnOnce() -> F) -> Pin<Box<F>> {
+    Box::pin(make())
+}
+
 /// Sees `work` through.
 pub async fn output<F: Future>(mut work: Pin<&mut MaybeDone<F>>) -> F::Output {
     work.as_mut().await;

@@ -10,6 +10,7 @@ use crate::{
     context::Context,
     fetch::budget::Exposure,
     fleet::{Admitted, notary::Phase},
+    platform::on_heap,
     server::{Greeting, Server, Target, response::Response},
 };
 
@@ -73,8 +74,10 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         _: &Exposure,
     ) -> Result<(Keyed<'a, P>, borrower::Checking), Error> {
         match greeting {
-            Greeting::Tls12(verified) => self.finish_tls12(server, prepared, client, *verified).await,
-            Greeting::Tls13(hello) => self.finish_tls13(server, prepared, client, *hello).await,
+            Greeting::Tls12(verified) => {
+                on_heap(|| self.finish_tls12(server, prepared, client, *verified)).await
+            }
+            Greeting::Tls13(hello) => on_heap(|| self.finish_tls13(server, prepared, client, *hello)).await,
         }
     }
 

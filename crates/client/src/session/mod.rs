@@ -29,7 +29,7 @@ pub use self::{
 use crate::{
     Error, Kind, Party, Platform,
     fetch::budget::{Exposure, Permit},
-    platform::{along_with, within},
+    platform::{along_with, on_heap, within},
     server::{
         habits::Habits,
         response::{End, Response},
@@ -45,8 +45,8 @@ impl<'a, P: Platform> Session<'a, P> {
     pub async fn run(&self, start: Start<'a, P>, permit: Permit) -> Result<Outcome, Error> {
         let target = self.order.target(self.context);
         let tickets = self.context.ticket_lengths(target);
-        let learning = Box::pin(self.context.learn_tickets(target, start.plan().mode(), &tickets));
-        along_with(Box::pin(self.run_steps(start, permit, tickets.clone())), learning).await
+        let learning = on_heap(|| self.context.learn_tickets(target, start.plan().mode(), &tickets));
+        along_with(on_heap(|| self.run_steps(start, permit, tickets.clone())), learning).await
     }
 
     async fn run_steps(
@@ -73,37 +73,41 @@ impl<'a, P: Platform> Session<'a, P> {
             start => {
                 let handshake =
                     Handshake { context, admitted, target: order.target(context), request_len: None };
-                let Some(greeted) = handshake.greet_server(start).await? else {
+                let Some(greeted) = on_heap(|| handshake.greet_server(start)).await? else {
                     return Ok(Outcome::OtherMode);
                 };
                 let sending = self.choose(capacity).await;
                 let handshake = Handshake { request_len: Some(sending.record.len()), ..handshake };
                 let exposure = self.expose(permit);
                 let connected = greeted.server.connected;
-                let keys = Box::pin(handshake.derive_keys(greeted, &exposure));
+                let keys = on_heap(|| handshake.derive_keys(greeted, &exposure));
                 let (keyed, checking) = admitted.notary.while_server_waits(connected, keys).await?;
                 (sending, (keyed, Sealer::Unchecked(checking)), exposure)
             }
         };
-        let (sent, records) = self.seal(&mut keyed, sealer, sending.record).await?;
+        let (sent, records) = on_heap(|| self.seal(&mut keyed, sealer, sending.record)).await?;
         if let Err(error) =
             self.check_relay(&mut keyed.server).await.and_then(|()| keyed.expect_tickets(tickets))
         {
             if error.cause() == Kind::RelayLost && self.may_be_excused {
-                exposure.clear(self.excuse(sent, (&sending, &records), &keyed.collector, &error).await?);
+                exposure.clear(
+                    on_heap(|| self.excuse(sent, (&sending, &records), &keyed.collector, &error)).await?,
+                );
             }
             return Err(error);
         }
-        let mut response = self.send_request(keyed, &records, &mut exposure).await?;
+        let mut response = on_heap(|| self.send_request(keyed, &records, &mut exposure)).await?;
         let mut lost_relay = None;
         let mut unanswered = None;
-        let end = match self.receive(&mut response, sending.expectation).await {
+        let end = match on_heap(|| self.receive(&mut response, sending.expectation)).await {
             Err(error) if error.party() == Party::Server && response.collector.data_len() == 0 => {
                 unanswered = Some(error);
                 End::Closed
             }
             Err(error) if error.cause() == Kind::RelayLost && self.may_repeat() => {
-                exposure.clear(self.excuse(sent, (&sending, &records), &response.collector, &error).await?);
+                exposure.clear(
+                    on_heap(|| self.excuse(sent, (&sending, &records), &response.collector, &error)).await?,
+                );
                 return Err(error);
             }
             // The page may have come whole, and its framing will tell, as after any close.
@@ -116,13 +120,13 @@ impl<'a, P: Platform> Session<'a, P> {
 
         let binding = (self.order.binding)();
         let released = match unanswered {
-            None => self.commit(sent, &response.collector, &binding).await?,
-            Some(failure) => {
-                self.find_fault(sent, &response.collector, &binding, failure).await.map_err(|error| {
+            None => on_heap(|| self.commit(sent, &response.collector, &binding)).await?,
+            Some(failure) => on_heap(|| self.find_fault(sent, &response.collector, &binding, failure))
+                .await
+                .map_err(|error| {
                     let hung_up = was_ready && matches!(error.cause(), Kind::KeysRefused | Kind::Truncated);
                     if hung_up { ready::hung_up() } else { error }
-                })?
-            }
+                })?,
         };
         // Another notary can do better only if another session may follow.
         if order.repeatable && !self.is_last {
@@ -149,7 +153,7 @@ impl<'a, P: Platform> Session<'a, P> {
                 let Response { collector, server, .. } = response;
                 drop(server);
                 let recording = recording(&released, binding, records, collector, &self.context.roots);
-                Served::Pages(self.attest(released, recording, answers).await?.into())
+                Served::Pages(on_heap(|| self.attest(released, recording, answers)).await?.into())
             }
         };
         exposure.clear(passed);

@@ -14,7 +14,7 @@ use crate::{
     Error, Kind, Party, Platform,
     fetch::{Order, budget::Permit},
     fleet::notary::Phase,
-    platform::{along_with, within},
+    platform::{along_with, on_heap, within},
 };
 
 /// How long the server is kept waiting, from the dial. That is half of the 30 s that a bank allows.
@@ -39,8 +39,8 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         permit: Permit,
     ) -> Result<Option<Ready<'a, P>>, Error> {
         let tickets = self.context.ticket_lengths(self.target);
-        let learning = Box::pin(self.context.learn_tickets(self.target, prepared.plan().mode(), &tickets));
-        along_with(Box::pin(self.run_to_pause(prepared, permit)), learning).await
+        let learning = on_heap(|| self.context.learn_tickets(self.target, prepared.plan().mode(), &tickets));
+        along_with(on_heap(|| self.run_to_pause(prepared, permit)), learning).await
     }
 
     async fn run_to_pause(
@@ -49,13 +49,13 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         permit: Permit,
     ) -> Result<Option<Ready<'a, P>>, Error> {
         let dialled = self.context.platform.now();
-        let greeted = self.greet_server(Start::Prepared(prepared.into())).await?;
+        let greeted = on_heap(|| self.greet_server(Start::Prepared(prepared.into()))).await?;
         let Some(greeted) = greeted else { return Ok(None) };
         let exposure = permit.expose();
         let notary = &self.admitted.notary;
         let connected = greeted.server.connected;
         let handshake = async {
-            let (keyed, checking) = self.derive_keys(greeted, &exposure).await?;
+            let (keyed, checking) = on_heap(|| self.derive_keys(greeted, &exposure)).await?;
             Ok((keyed, notary.step(Phase::HANDSHAKE, checking.pause(&mut notary.link.clone())).await?))
         };
         let (keyed, checked) = notary.while_server_waits(connected, Box::pin(handshake)).await?;

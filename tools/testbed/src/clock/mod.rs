@@ -6,8 +6,8 @@
 
 use std::os::fd::AsRawFd;
 use std::process::{self, Command};
-use std::sync::OnceLock;
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::{LazyLock, OnceLock};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{env, fs::File, thread};
 
 use crate::procfs;
@@ -56,11 +56,13 @@ pub fn impose(command: &mut Command) -> &mut Command {
     command.env("LD_PRELOAD", library).env("TESTBED_CLOCK", path)
 }
 
-/// The time since 1970.
+/// The time since 1970. It never goes back.
 pub fn now() -> Duration {
+    static ORIGIN: LazyLock<(Duration, Instant)> =
+        LazyLock::new(|| (UNIX_EPOCH.elapsed().unwrap(), Instant::now()));
     match FILE.get() {
         Some(file) => Duration::from_millis(file.metadata().unwrap().len()),
-        None => UNIX_EPOCH.elapsed().unwrap(),
+        None => ORIGIN.0 + ORIGIN.1.elapsed(),
     }
 }
 
