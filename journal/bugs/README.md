@@ -292,6 +292,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Beside release 0.4.0, a lost session could get a second commitment](loss-waited-for-an-upgrade.md)
 - [After the operator's word, an old checkpoint made a sound replica set its folder aside](old-checkpoint-forks-a-sound-replica.md)
 - [One rolled-back disk and one backup lost an entry](one-snapshot-and-one-backup.md)
+- [A log that went back across a change of seats signed a second tree](roster-proof-not-judged.md)
 - [A folder that was set aside at a start was taken for lost](set-aside-folder-taken-for-lost.md)
 - [A stolen key's claims halted the log for good](stolen-claims-outlast-the-thief.md)
 - [Two old disks of five lost confirmed entries](two-old-disks.md)
@@ -312,10 +313,12 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A panic in Raft left the replica running](raft-panic-leaves-replica-running.md)
 - [Replicas gave up folders that the log needed](repairs-gave-up-folders.md)
 - [After a failed sync, a restart trusted the page cache](restart-trusted-the-cache.md)
+- [A crash inside a rewind cost the replica its Raft id](rewind-loses-raft-id.md)
 
 ## Elections, peers and slow disks
 
 - [The log paused for over 2 s though it had a quorum](election-pause.md)
+- [Emptied replicas never found the added seats](emptied-replicas-miss-added-seats.md)
 - [Three replicas across regions stalled while a far follower needed a snapshot](far-follower-stalls-log.md)
 - [An emptied replica in a far region waited long for its seat](far-learner-waits.md)
 - [Silent connections used up a replica's descriptors](idle-connections-end-replica.md)
@@ -357,11 +360,13 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The keys of replaced replicas signed proofs of any date](retired-keys-sign-any-date.md)
 - [`revoke --retired` took out a replica that the log needed](retired-replica-stalls-log.md)
 - [`revoke` advised taking a replica's address out of `fleet.toml`](revoke-advised-removing-a-seat.md)
+- [Revoking a replica by its name left its live key valid](revoke-misses-roster-key.md)
 - [Revoking the operator kept later revocations out of the log](revoke-refusal-called-unavailable.md)
 - [`revoke` skipped a certificate that it couldn't read](revoke-skipped-a-certificate.md)
 - [After about 3,550 revocations no member could be revoked](revoke-stops-at-1mib.md)
 - [A revoked operator could drain a node that had lost the log](revoked-operator-drains.md)
 - [A revoked replica's key could pass for the leader](revoked-replica-leads-notaries.md)
+- [A stale fleet's folder completed a rival roster](rival-roster.md)
 - [Wrong clocks made a replica's date too early, or too late for good](shut-out-dates-and-wrong-clocks.md)
 - [After a pause a notary could take an expired ticket, and backdate the proof](stale-time-after-pause.md)
 - [What a stolen key can still do (open)](stolen-replica-key.md)
@@ -376,6 +381,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A Node program never ended after leaving a frozen relay](node-never-exits.md)
 - [A notary or a relay stayed `starting` beside a healthy log](node-stays-starting.md)
 - [The fleet's page didn't fit, and a proof's age stood still](screens-stand-still.md)
+- [The status called a log healthy that couldn't sign](status-omits-added-seats.md)
 
 ## The example marketplace
 
