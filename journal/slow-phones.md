@@ -70,6 +70,6 @@ Each row adds to the one above.
 | `"z"` for all that does no arithmetic, but `page` back at 3 | 2.68 |
 | `page` and `zk` at 2 | 2.675 |
 | No tables of East Asian charsets. A view's decoder linked them, and so did a reader of amounts behind HTTP's framing | 2.54 |
-| **`page` and `proof` at `"z"`** | Not yet measured |
+| **`page`, `proof` and `html5gum` at `"z"`, and `p256` at `"s"`** | 2.48 |
 
 `zk` and `page` at `"s"` spared 0.06 MB, but took the HTML page's proof from 3.9 to 5.2 s. `wasm-opt -Oz` spared 2%, and its `--reorder-functions-by-name` 0.12 MB. We left it out, as one more tool to install.
