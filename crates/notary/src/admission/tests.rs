@@ -459,6 +459,7 @@ fn a_flood_of_sessions_that_end_before_their_backlog_has_drained_leaves_turns_to
         (1..=ledger.hellos).for_each(|slot| ledger.leave(slot));
         ledger.advance(Duration::from_secs(70), 0);
         assert_eq!((ledger.seats.len(), ledger.queue.bytes(), ledger.seats.unfinished.total()), (0, 0, 0));
+        assert_eq!(ledger.downloads.origins.total(), 0);
     }
 }
 
