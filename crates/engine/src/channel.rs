@@ -101,9 +101,24 @@ impl Channel {
 
     /// Ends this party's turn: sends the queued messages, then a slice of bulk behind them.
     pub async fn end_flight(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        self.end_flight_at(link, self.pace).await
+    }
+
+    /// Ends a turn after which the other party's next message is already on its way. A whole slice would delay
+    /// the answer to that.
+    pub(crate) async fn end_brief_flight(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        self.end_flight_at(link, self.pace / 4).await
+    }
+
+    /// Whether a message has arrived that has yet to be received.
+    pub(crate) fn has_message(&self) -> bool {
+        !self.inbox.is_empty()
+    }
+
+    async fn end_flight_at(&mut self, link: &mut impl Link, size: usize) -> Result<(), Error> {
         self.flush(link).await?;
         if self.spoke {
-            self.send_bulk(link, self.pace).await?;
+            self.send_bulk(link, size).await?;
         }
         (self.flight, self.spoke) = (0, false);
         Ok(())
@@ -180,12 +195,15 @@ impl Channel {
         Incoming(self.expected)
     }
 
-    /// Sends whatever is left of a parcel.
+    /// Sends whatever is left of a parcel. The other party waits for that, so it fills no round trip, and doesn't
+    /// count towards the pace.
     pub async fn deliver(&mut self, link: &mut impl Link, parcel: Outgoing) -> Result<(), Error> {
         let position = self.unsent.iter().position(|unsent| unsent.lane == parcel.0);
         let Some(rest) = position.and_then(|position| self.unsent.remove(position)) else { return Ok(()) };
         self.flush(link).await?;
-        self.transmit(link, parcel.0, &rest.bytes[rest.from..]).await
+        self.transmit(link, parcel.0, &rest.bytes[rest.from..]).await?;
+        self.flight -= rest.bytes.len() - rest.from;
+        Ok(())
     }
 
     /// Waits for the whole of a parcel.

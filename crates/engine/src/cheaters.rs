@@ -1,5 +1,6 @@
 //! AES between two engines, from their first OT to both checks, with one party lying.
 
+mod seeds;
 mod tower;
 
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
@@ -298,7 +299,7 @@ fn a_borrower_that_spoils_the_fold_changes_none_of_the_notarys_commitments() {
 /// errors cancel. Each party runs as far ahead as it can, so an early seed would show.
 #[test]
 fn a_stages_seed_is_drawn_after_the_notary_has_committed_its_wires() {
-    for (case, seeds) in [(PLAIN, 9), (Case { size: KeySize::Aes256, ..PLAIN }, 13), (FOLDED, 1)] {
+    for (case, seeds) in [(PLAIN, 10), (Case { size: KeySize::Aes256, ..PLAIN }, 14), (FOLDED, 1)] {
         case.assert_seeds_follow_commitments(seeds);
     }
 }

@@ -86,6 +86,8 @@ pub(super) type Groups = Vec<Box<dyn Constraints>>;
 pub(super) struct List {
     unchallenged: Vec<Entry>,
     unfolded: Option<Challenged>,
+    /// Groups that the linear test has taken, and the notary's check has yet to.
+    unkept: Groups,
     /// The state of each party's check, from the first challenge on.
     checks: Option<Box<(Side, Kept)>>,
 }
@@ -135,7 +137,7 @@ impl Engine {
     /// travel while the session goes on. Their wires are committed, so their errors are fixed.
     pub async fn challenge(&mut self, link: &mut impl Link) -> Result<(), Error> {
         self.challenge_lazily(link).await?;
-        self.fold_challenged();
+        self.test_challenged();
         Ok(())
     }
 
@@ -163,8 +165,16 @@ impl Engine {
 
     /// Does the arithmetic of the last challenge, unless that has been done.
     pub(super) fn fold_challenged(&mut self) {
+        self.test_challenged();
+        if let Some((_, kept)) = self.list.checks.as_deref_mut() {
+            self.list.unkept.drain(..).for_each(|group| kept.add(group));
+        }
+    }
+
+    /// The linear test's part of that arithmetic.
+    fn test_challenged(&mut self) {
         let Some(Challenged { seed, messages, entries }) = self.list.unfolded.take() else { return };
-        let (side, kept) = &mut **self.list.checks.as_mut().expect("the checks have started");
+        let (side, _) = &mut **self.list.checks.as_mut().expect("the checks have started");
         side.reseed(seed);
         let mut messages = &messages[..];
         for (Entry { group, shortcut }, transfer) in entries {
@@ -178,7 +188,7 @@ impl Engine {
             } else {
                 side.fold(&mut self.party, transfer, &mut &*group);
             }
-            kept.add(group);
+            self.list.unkept.push(group);
         }
     }
 
@@ -254,9 +264,9 @@ impl Engine {
         message: &mut [u8],
     ) -> Result<Frozen, Error> {
         assert!(self.list.unchallenged.is_empty(), "every constraint must be challenged");
-        self.fold_challenged();
+        self.test_challenged();
         let hasher = self.party.hasher("equality");
-        let (side, kept) = *self.list.checks.expect("the list has been challenged");
+        let (side, mut kept) = *self.list.checks.expect("the list has been challenged");
         let mut party = self.party;
         drop(self.supply);
         match side {
@@ -268,6 +278,8 @@ impl Engine {
                 for parcel in parcels {
                     party.channel.deliver(link, parcel).await?;
                 }
+                party.channel.flush(link).await?;
+                self.list.unkept.into_iter().for_each(|group| kept.add(group));
                 let header = party.channel.recv_array(link).await?;
                 party.require(committed.matches(&header), "side of the linear test")?;
                 message.copy_from_slice(&party.channel.recv(link, message.len()).await?);
@@ -275,6 +287,7 @@ impl Engine {
                 deviate!(Role::Notary, Delivered, message);
             }
             Side::Borrower { verifier, mut pads, parcels } => {
+                self.list.unkept.into_iter().for_each(|group| kept.add(group));
                 for (choices, parcel) in parcels {
                     let packed = party.channel.collect(link, parcel).await?;
                     for (packed, choices) in packed.as_chunks::<WIDTH>().0.iter().zip(choices.iter()) {

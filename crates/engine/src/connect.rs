@@ -65,7 +65,7 @@ impl Engine {
         link: &mut impl Link,
         count: usize,
     ) -> Result<(Secret<u8>, Secret<Gf128>), Error> {
-        let held = self.draw_own(link, count / 8).await?;
+        let held = self.supply.own.draw(&mut self.party.channel, link, count / 8).await?;
         let mut pads = Secret::new(Vec::with_capacity(count));
         self.party.transfer("random").choose(&held.macs, |_, pad| pads.push(pad));
         Ok((held.bits.clone().into(), pads))

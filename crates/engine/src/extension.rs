@@ -8,9 +8,11 @@ use crate::channel::Channel;
 use crate::role::Role;
 use crate::supply::{Base, Demand, OwnBits, Shelf, Supply, TheirBits, Unanswered};
 
-/// The most batches whose MACs a borrower in WebAssembly keeps from the check's pass over their trees.
-/// That spares a second pass. With AES instructions, the memory is worth more.
-const KEPT_BATCHES: usize = 12;
+/// The most batches whose MACs a borrower keeps from the check's pass over their trees. That spares a second pass.
+/// With AES instructions the memory is worth more, but the key exchange is waiting for the first batch.
+const KEPT_BATCHES: usize = if cfg!(target_family = "wasm") { 12 } else { 1 };
+/// About how many bytes a home or mobile link downloads while it uploads one.
+const UPLINK_RATIO: usize = 5;
 
 /// Each party's view of the borrower's first message, which travels in its hello.
 pub enum Start<'a> {
@@ -111,10 +113,14 @@ impl Extension {
         link: &mut impl Link,
         demand: Demand,
     ) -> Result<Supply, Error> {
-        Ok(self.stretch(channel, link, demand, None).await?.0)
+        let (mut supply, _) = self.stretch(channel, link, demand, None).await?;
+        if self.role == Role::Borrower {
+            supply.answer(channel, link).await?;
+        }
+        Ok(supply)
     }
 
-    /// The borrower ends with its bits checked. The notary goes on once it has sent its trees, and must
+    /// The borrower ends with its bits checked, and the notary once it has sent its trees. Both have yet to
     /// [answer](Supply::answer).
     async fn stretch(
         &mut self,
@@ -128,6 +134,7 @@ impl Extension {
         self.supplies += 1;
         let [own_batches, their_batches] = [role, role.other()].map(|owner| demand.batches(owner));
         let base = sent.unwrap_or_else(|| send_base(&self.holder, channel, number, own_batches));
+        channel.end_brief_flight(link).await?;
         let count = silent::base_count(their_batches);
         let message = channel.recv(link, self.keeper.message_len(count)).await?;
         let (base_keys, their_hash) = self.keeper.extend(number, count, &message)?;
@@ -135,38 +142,41 @@ impl Extension {
         let (keeper, responder, mut trees) =
             silent::Keeper::new(&their_hash, self.keeper.delta(), base_keys.into());
         deviate!(role, Trees, &mut trees);
-        channel.send(&trees);
-        channel.flush(link).await?;
-
-        let bits = silent::bits(&base.bits);
         let [own_len, their_len] = [role, role.other()].map(|owner| demand.bits(owner));
+        let theirs = TheirBits::new(Shelf::new(their_len, Vec::new()), keeper);
+        let due = silent::trees_len(own_batches);
+
         if role == Role::Notary {
-            let own = OwnBits::unchecked(
-                Shelf::new(own_len, Vec::new()),
-                bits,
-                channel.expect(silent::RESPONSE_LEN),
-            );
-            let theirs = TheirBits::new(Shelf::new(their_len, Vec::new()), keeper);
+            channel.send(&trees);
+            channel.flush(link).await?;
+            let trees = channel.expect(due);
+            let own = OwnBits::unplanted(Shelf::new(own_len, Vec::new()), silent::bits(&base.bits));
             let hashes = [their_hash, base.hash];
-            let unanswered = Unanswered { base, responder, parcel: channel.reserve() };
+            let unanswered = Unanswered::Notary {
+                responder: Some((responder, channel.reserve())),
+                base,
+                trees,
+                challenge: channel.reserve(),
+                response: channel.expect(silent::RESPONSE_LEN),
+            };
             return Ok((Supply { own, theirs, unanswered: Some(unanswered.into()) }, hashes));
         }
 
-        let trees = channel.recv(link, silent::trees_len(own_batches)).await?;
-        let holder = silent::Holder::new(&base.hash, &base.bits, base.macs, &trees)?;
+        // The challenge must not queue behind these trees, which the notary needs only later.
+        let trees = channel.post_first(trees);
+        channel.hasten(link, due / UPLINK_RATIO).await?;
+        let bits = silent::bits(&base.bits);
+        let holder = silent::Holder::new(&base.hash, &base.bits, base.macs, &channel.recv(link, due).await?)?;
         channel.send(&holder.challenge());
         channel.flush(link).await?;
-        let kept = if cfg!(target_family = "wasm") { own_batches.min(KEPT_BATCHES) } else { 0 };
-        let mut macs = vec![Secret::default(); kept];
+        channel.deliver(link, trees).await?;
+        let mut macs = vec![Secret::default(); own_batches.min(KEPT_BATCHES)];
         let expected = holder.expect(&mut macs);
-        let answer = channel.expect(silent::RESPONSE_LEN + silent::CHALLENGE_LEN);
-        let answer = channel.collect(link, answer).await?;
-        let (response, challenge) = answer.split_last_chunk().expect("the parcel has its length");
-        expected.check(response)?;
-        let response = channel.reserve();
-        channel.send_parcel(link, response, &keeper.respond(responder, challenge)).await?;
+        let response = channel.expect(silent::RESPONSE_LEN);
+        expected.check(&channel.collect(link, response).await?)?;
         let own = OwnBits::checked(Shelf::new(own_len, macs), bits, holder);
-        let theirs = TheirBits::new(Shelf::new(their_len, Vec::new()), keeper);
-        Ok((Supply { own, theirs, unanswered: None }, [base.hash, their_hash]))
+        let challenge = channel.expect(silent::CHALLENGE_LEN);
+        let unanswered = Unanswered::Borrower { responder, challenge, response: channel.reserve() };
+        Ok((Supply { own, theirs, unanswered: Some(unanswered.into()) }, [base.hash, their_hash]))
     }
 }

@@ -99,6 +99,12 @@ impl Engine {
     /// Passes on a value that nothing vouches for. The other party's `value` gives only the length.
     pub async fn tell(&mut self, link: &mut impl Link, teller: Role, value: &[u8]) -> Result<Vec<u8>, Error> {
         if self.party.role != teller {
+            // The borrower's next steps would do this arithmetic with the notary waiting.
+            if teller == Role::Notary {
+                self.party.channel.end_flight(link).await?;
+                self.fold_challenged();
+                self.supply.fill_free();
+            }
             return self.party.channel.recv(link, value.len()).await;
         }
         #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
@@ -180,9 +186,14 @@ impl Engine {
         self.supply.own.draw(&mut self.party.channel, link, len).await
     }
 
-    /// For the notary: answers the borrower's check of its trees, unless it has. Every step here does that before it
-    /// waits for a message, and so must a caller that reads the channel itself.
-    pub async fn answer(&mut self, link: &mut impl Link) -> Result<(), Error> {
+    /// For the notary: responds to the borrower's check of its trees, unless it has. Every step here does that before
+    /// it waits for a message, and so must a caller that reads the channel itself.
+    pub async fn respond(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        self.supply.respond(&mut self.party.channel, link).await
+    }
+
+    /// Ends the checks of both parties' trees, unless that has been done. Both do so before any commitment.
+    async fn answer(&mut self, link: &mut impl Link) -> Result<(), Error> {
         self.supply.answer(&mut self.party.channel, link).await
     }
 

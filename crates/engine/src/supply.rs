@@ -221,10 +221,11 @@ impl Shelf {
         }
     }
 
-    /// Makes all that is unread now.
-    fn fill(&mut self, make: impl Fn(usize, usize, &mut dyn FnMut(&[Gf128]))) {
+    /// Makes all that is unread of the batches that have these positions.
+    fn fill(&mut self, positions: Range<usize>, make: impl Fn(usize, usize, &mut dyn FnMut(&[Gf128]))) {
         for (batch, remainder) in self.batches.iter_mut().enumerate() {
-            if !remainder.is_made && remainder.pieces.iter().any(|piece| piece.unread > 0) {
+            let is_wanted = (positions.start / BATCH..positions.end.div_ceil(BATCH)).contains(&batch);
+            if is_wanted && !remainder.is_made && remainder.pieces.iter().any(|piece| piece.unread > 0) {
                 remainder.make(&(0..0), |count, each| make(batch, count, each), |_| ());
             }
         }
@@ -289,8 +290,8 @@ pub(super) struct OwnBits {
     bits: Secret<u8>,
     /// A notary has none until it has [answered](Supply::answer).
     holder: Option<silent::Holder>,
-    /// The other party's response in the check of its trees. No MAC is handed out until it has passed.
-    unchecked: Option<Incoming>,
+    /// The other party's response in the check of its trees, and the right one. No MAC is handed out until they match.
+    unchecked: Option<(Incoming, silent::Expected)>,
 }
 
 impl OwnBits {
@@ -299,9 +300,9 @@ impl OwnBits {
         Self { shelf, bits, holder: Some(holder), unchecked: None }
     }
 
-    /// For a party that has yet to get the other's trees, and then its `response`.
-    pub fn unchecked(shelf: Shelf, bits: Secret<u8>, response: Incoming) -> Self {
-        Self { shelf, bits, holder: None, unchecked: Some(response) }
+    /// For a party that has yet to get the other's trees.
+    pub fn unplanted(shelf: Shelf, bits: Secret<u8>) -> Self {
+        Self { shelf, bits, holder: None, unchecked: None }
     }
 
     /// A lot's bits, which the other party's trees can't affect.
@@ -318,8 +319,8 @@ impl OwnBits {
         each: impl FnMut(&[Gf128]),
     ) -> Result<(), Error> {
         let holder = self.holder.as_ref().expect("the notary has answered");
-        if let Some(response) = self.unchecked.take() {
-            holder.expect(&mut []).check(&channel.collect(link, response).await?)?;
+        if let Some((response, expected)) = self.unchecked.take() {
+            expected.check(&channel.collect(link, response).await?)?;
         }
         self.shelf.read(lot, |batch, count, each| holder.macs(batch, count, each), each);
         Ok(())
@@ -406,32 +407,73 @@ pub(super) struct Base {
     pub hash: [u8; 32],
 }
 
-/// A notary that has sent its trees. It can offer transfers already, while the borrower's trees travel.
-pub(super) struct Unanswered {
-    pub base: Base,
-    pub responder: silent::Responder,
-    pub parcel: Outgoing,
+/// What is left of the checks of both parties' trees. Transfers need only the borrower's bits, so the parties
+/// start on those while the borrower's trees travel.
+pub(super) enum Unanswered {
+    Notary {
+        responder: Option<(silent::Responder, Outgoing)>,
+        base: Base,
+        trees: Incoming,
+        challenge: Outgoing,
+        response: Incoming,
+    },
+    Borrower {
+        responder: silent::Responder,
+        challenge: Incoming,
+        response: Outgoing,
+    },
 }
 
 impl Supply {
     /// For the borrower: makes every MAC and key that is still to be read, which spares later steps the time.
     pub fn fill(&mut self) {
-        let holder = self.own.holder.as_ref().expect("a borrower has its holder");
-        self.own.shelf.fill(|batch, count, each| holder.macs(batch, count, each));
-        self.theirs.shelf.fill(|batch, count, each| self.theirs.keeper.keys(batch, count, each));
+        self.fill_within([0..usize::MAX, 0..usize::MAX]);
     }
 
-    /// For the notary: takes the borrower's trees and challenge, and answers with its response and its
-    /// own challenge. They are the borrower's next messages, so this comes before the notary waits for any
-    /// other. After the first call it does nothing.
-    pub async fn answer(&mut self, channel: &mut Channel, link: &mut impl Link) -> Result<(), Error> {
-        let Some(unanswered) = self.unanswered.take() else { return Ok(()) };
-        let Unanswered { base, responder, parcel } = *unanswered;
-        let trees = channel.recv(link, silent::trees_len(self.own.shelf.batches.len())).await?;
-        let holder = silent::Holder::new(&base.hash, &base.bits, base.macs, &trees)?;
+    /// For the borrower: makes the MACs and keys of the bits that no lot has taken yet.
+    pub fn fill_free(&mut self) {
+        self.fill_within([self.own.shelf.free.clone(), self.theirs.shelf.free.clone()]);
+    }
+
+    fn fill_within(&mut self, [own, theirs]: [Range<usize>; 2]) {
+        let holder = self.own.holder.as_ref().expect("a borrower has its holder");
+        self.own.shelf.fill(own, |batch, count, each| holder.macs(batch, count, each));
+        self.theirs.shelf.fill(theirs, |batch, count, each| self.theirs.keeper.keys(batch, count, each));
+    }
+
+    /// For the notary: responds to the check of its trees. The challenge is the borrower's next message, so this
+    /// comes before the notary waits for any other. After the first call it does nothing.
+    pub async fn respond(&mut self, channel: &mut Channel, link: &mut impl Link) -> Result<(), Error> {
+        let Some(Unanswered::Notary { responder, .. }) = self.unanswered.as_deref_mut() else {
+            return Ok(());
+        };
+        let Some((responder, parcel)) = responder.take() else { return Ok(()) };
         let response = self.theirs.keeper.respond(responder, &channel.recv_array(link).await?);
-        let challenge = self.own.holder.insert(holder).challenge();
-        channel.send_parcel(link, parcel, [response, challenge].as_flattened()).await
+        channel.send_parcel(link, parcel, &response).await
+    }
+
+    /// Sends all that this party still owes in the checks of both parties' trees: the notary its response and its
+    /// challenge, and the borrower its response to that. After the first call it does nothing.
+    pub async fn answer(&mut self, channel: &mut Channel, link: &mut impl Link) -> Result<(), Error> {
+        self.respond(channel, link).await?;
+        let Some(unanswered) = self.unanswered.take() else { return Ok(()) };
+        match *unanswered {
+            Unanswered::Notary { base, trees, challenge, response, .. } => {
+                let trees = channel.collect(link, trees).await?;
+                let holder = silent::Holder::new(&base.hash, &base.bits, base.macs, &trees)?;
+                channel.send_parcel(link, challenge, &holder.challenge()).await?;
+                channel.end_flight(link).await?;
+                self.own.unchecked = Some((response, holder.expect(&mut [])));
+                self.own.shelf.fill(0..1, |batch, count, each| holder.macs(batch, count, each));
+                self.own.holder = Some(holder);
+                Ok(())
+            }
+            Unanswered::Borrower { responder, challenge, response } => {
+                let challenge = channel.collect(link, challenge).await?;
+                let challenge = challenge.first_chunk().expect("the parcel has its length");
+                channel.send_parcel(link, response, &self.theirs.keeper.respond(responder, challenge)).await
+            }
+        }
     }
 }
 
@@ -480,7 +522,7 @@ mod tests {
                 if clears {
                     shelf.clear();
                 } else if lot == 1 {
-                    shelf.fill(make);
+                    shelf.fill(0..usize::MAX, make);
                 }
             }
             assert!(read.concat().into_iter().eq((0..2 * BATCH as u128 + 800).map(Gf128)));

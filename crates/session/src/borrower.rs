@@ -68,7 +68,7 @@ impl Preparing {
         &self.1
     }
 
-    /// Does the rest of the set-up's steps, in two round trips that move about a fifth of the session's bytes.
+    /// Does the rest of the set-up's steps, in two round trips that move about a sixth of the session's bytes.
     pub async fn finish(self, link: &mut impl Link) -> Result<Prepared, Failure> {
         let joint = self.0.finish(link).await.map_err(Failure::before_guess)?;
         Ok(Prepared { joint, notary_point: self.1, settled: false })

@@ -2,7 +2,9 @@
 
 use std::mem::replace;
 
-use blindnotary_engine::{Channel, Connecting, Demand, Engine, Frozen, Owned, Role, SboxKind, Secret, Start};
+use blindnotary_engine::{
+    Channel, Connecting, Demand, Engine, Frozen, Owned, Powers, Role, SboxKind, Secret, Start,
+};
 use blindnotary_mpc::{Error, Link};
 use blindnotary_statement::{Facts, Statement, Timed, fingerprint_block};
 use blindnotary_tls::v13::HandshakeSecrets;
@@ -33,7 +35,7 @@ pub(crate) fn channel(role: Role, plan: Plan) -> Channel {
     // The rounds of AES carry what is left, and towers have more flights for that.
     let flights = if plan.sbox() == SboxKind::Table { 13 } else { 15 };
     match role {
-        Role::Borrower => Channel::new(bytes * 3 / 2, 4096 + 3 * plan.request_capacity()),
+        Role::Borrower => Channel::new(bytes * 3 / 2, 6144 + 3 * plan.request_capacity()),
         Role::Notary => Channel::new(bytes / 6, bytes / flights),
     }
 }
@@ -105,7 +107,7 @@ impl Preparing {
         if engine.party.role() == Role::Notary {
             engine.party.channel.flush(link).await?;
             records = records.start(&mut engine, link).await?;
-            engine.answer(link).await?;
+            engine.respond(link).await?;
         }
         engine.party.channel.end_flight(link).await?;
         Ok(SetUp { engine, session, plan, key_share, schedule, records })
@@ -152,6 +154,7 @@ impl SetUp {
             Greeting::Tls13 { server_point, .. } => server_point,
         };
         let (shares, records) = key_share.convert(&mut engine, link, &half, server_point, records).await?;
+        let records = Box::new(records.commit_powers(&mut engine, link).await?);
         match (schedule, greeting) {
             (Schedule::Tls12(schedule), Greeting::Tls12 { exchange, request_len }) => {
                 let derived = schedule.run(&mut engine, link, shares, &exchange).await?;
@@ -211,7 +214,7 @@ struct Keying {
     plan: Plan,
     random_salt: [u8; 32],
     half: Half,
-    records: Box<Records>,
+    records: Box<Records<Powers>>,
 }
 
 impl Keying {

@@ -73,9 +73,9 @@ fn highest_power(plan: Plan) -> usize {
 }
 
 /// What the parties make ahead of the keys.
-pub(crate) struct Records {
+pub(crate) struct Records<P = PendingPowers> {
     pub cipher: Cipher,
-    powers: PendingPowers,
+    powers: P,
 }
 
 /// How far the parties have got with their [`Records`]. Nothing needs those before the key schedule has ended.
@@ -142,6 +142,17 @@ impl Records {
         Cipher::demand(plan.sbox(), size, &streams) + Powers::demand(highest_power(plan))
     }
 
+    /// Takes the notary's commitment to the powers, so that they are challenged with the first garbled circuit.
+    pub async fn commit_powers(
+        self,
+        engine: &mut Engine,
+        link: &mut impl Link,
+    ) -> Result<Records<Powers>, Error> {
+        Ok(Records { cipher: self.cipher, powers: self.powers.finish(engine, link).await? })
+    }
+}
+
+impl Records<Powers> {
     pub async fn run(
         self,
         engine: &mut Engine,
@@ -152,8 +163,8 @@ impl Records {
     ) -> Result<Keyed, Error> {
         let version = derived.client_iv.version();
         let streams = streams(fingerprint, derived.client_iv, request_len);
-        let powers = self.powers.finish(engine, link).await?;
-        let blocks = self.cipher.encrypt(engine, link, &derived.write_keys, &streams).await?;
+        let Self { cipher, powers } = self;
+        let blocks = cipher.encrypt(engine, link, &derived.write_keys, &streams).await?;
         let bytes = |block: usize, len: usize| blocks.slice(BLOCK * block..BLOCK * block + len);
         let (keys, finished_len, request_block) = match version {
             Version::Tls12 => (2, FINISHED_LEN, 5),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// Steps that took longer than this have used too much of a connected server's patience.
-pub const SLOW_SETUP: Duration = Duration::from_secs(2);
+pub const SLOW_SETUP: Duration = Duration::from_millis(1500);
 /// The longest forecast for which the bulk travels with the handshake. Some servers allow that only 10 s.
 const LONGEST_WAIT: Duration = Duration::from_secs(9);
 /// The round trips from the dial to the request that pass beside the download, in the mode that has most.

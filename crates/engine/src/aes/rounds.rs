@@ -68,22 +68,30 @@ impl Rounds {
         let role = engine.party.role;
         engine.start_checks(link).await?;
         let mut stages = Stages::default();
-        let mut seed = None;
+        let mut seeds = Vec::new();
         let is_table = matches!(sboxes, Sboxes::Table(_));
-        let channel = &mut engine.party.channel;
+        let channel = &engine.party.channel;
         let for_round = self.bulk_for_round(channel.unsent(), fold.is_none() && role == Role::Notary);
-        channel.set_pace(for_round.div_ceil(if is_table { 1 } else { tower::FLIGHTS }));
+        let pace = for_round.div_ceil(if is_table { 1 } else { tower::FLIGHTS });
+        let mut queued = 0;
         for round in 0..self.size.rounds() {
             let mut offsets = self.offsets(role, round);
             engine.party.channel.send(&offsets);
             let key = engine.announce(link, &self.first_columns(round)).await?;
             let is_staged = is_table && fold.is_none() && round >= 2;
             let next_seed = if is_staged { engine.send_seed() } else { None };
-            self.catch_up(engine, link, &mut stages, seed).await?;
+            // A party that already has the other's message can send its next round too, so no bulk may come between.
+            queued += 1;
+            if !(is_table && engine.party.channel.has_message()) {
+                engine.party.channel.set_pace(pace * take(&mut queued));
+                self.catch_up(engine, link, &mut stages, &mut seeds).await?;
+            }
 
             let theirs = engine.party.channel.recv(link, offsets.len()).await?;
             self.add_round_key(engine, link, key).await?;
-            seed = if is_staged { Some(engine.recv_seed(link, next_seed).await?) } else { None };
+            if is_staged {
+                seeds.push(engine.recv_seed(link, next_seed).await?);
+            }
             xor_bytes(&mut offsets, &theirs);
             self.announced.extend(theirs);
             match &sboxes {
@@ -104,11 +112,17 @@ impl Rounds {
             fold.as_ref().map(|fold| fold.masked(&self.shares[1], &self.shares[2])).unwrap_or_default();
         deviate!(role, Offsets, &mut masked);
         engine.party.channel.send(&masked);
-        self.catch_up(engine, link, &mut stages, seed).await?;
+        let is_staged = is_table && fold.is_none();
+        let next_seed = if is_staged { engine.send_seed() } else { None };
+        self.catch_up(engine, link, &mut stages, &mut seeds).await?;
         self.add_round_key(engine, link, key).await?;
         let keys = engine.hear(link, outputs.bits.len()).await?;
         let outputs = engine.join(outputs, keys);
         self.blocks.wires[2] = outputs.clone();
+        if is_staged {
+            seeds.push(engine.recv_seed(link, next_seed).await?);
+            self.catch_up(engine, link, &mut stages, &mut seeds).await?;
+        }
 
         if let Some(fold) = fold {
             let mut offsets = self.shares[0].to_vec();
@@ -192,19 +206,19 @@ impl Rounds {
         Ok(())
     }
 
-    /// Sends this party's flight, and behind it tests the next round if there is a seed for it.
+    /// Sends this party's flight, and behind it tests the next round for each seed.
     async fn catch_up(
         &mut self,
         engine: &mut Engine,
         link: &mut impl Link,
         stages: &mut Stages,
-        seed: Option<Gf128>,
+        seeds: &mut Vec<Gf128>,
     ) -> Result<(), Error> {
         self.join_inputs(engine, link).await?;
-        match seed {
-            Some(seed) => engine.test_early(link, seed, &mut stages.next(&self.blocks)).await,
-            None => Ok(()),
+        for seed in seeds.drain(..) {
+            engine.test_early(link, seed, &mut stages.next(&self.blocks)).await?;
         }
+        Ok(())
     }
 
     /// Sends this party's flight. Behind it, completes the wires of the inputs that both parties have announced.

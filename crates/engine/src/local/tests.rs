@@ -184,7 +184,10 @@ fn the_challenge_depends_on_the_base_ots_and_every_earlier_commitment() {
 fn the_challenge_to_a_notary_depends_on_its_base_ots_and_every_earlier_commitment() {
     let mut ends = ends(&|_, _, _| ());
     let [borrower, notary] = both(&mut ends, demand(), async |mut engine, link| {
-        let base = engine.supply.unanswered.as_ref().map(|unanswered| unanswered.base.hash);
+        let base = match engine.supply.unanswered.as_deref() {
+            Some(crate::supply::Unanswered::Notary { base, .. }) => Some(base.hash),
+            _ => None,
+        };
         for value in [[1], [2]] {
             engine.input(link, Role::Notary, &value).await?;
         }
@@ -228,6 +231,7 @@ fn verdict_on_zeros(lies: bool) -> Result<(), Error> {
     let [zeros, ones] = [0, 0xff].map(|byte| [byte; 4 * STEERED]);
     let demand = demand() + Demand::local_by(Role::Notary, &circuit);
     let [verdict, _] = both(&mut ends(&|_, _, _| ()), demand, async |mut engine, link| {
+        engine.answer(link).await?;
         if engine.party.role == Role::Borrower {
             let input = steered(&mut engine, link, &zeros).await?;
             return engine.local(link, &circuit, &input, &ones).await.map(drop);

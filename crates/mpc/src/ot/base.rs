@@ -86,7 +86,13 @@ impl Sender {
 /// The party that chooses, once it has answered.
 pub(super) struct Receiver {
     pub(super) transcript: [u8; 32],
-    pub(super) pads: Zeroizing<Vec<Gf128>>,
+    pub(super) pads: Pads,
+}
+
+/// The chosen pads. They are most of the receiver's work, and its reply doesn't wait for them.
+pub(super) enum Pads {
+    Known(Zeroizing<Vec<Gf128>>),
+    Due { point: Box<RistrettoPoint>, secrets: Zeroizing<Vec<Scalar>> },
 }
 
 impl Receiver {
@@ -98,19 +104,29 @@ impl Receiver {
         prg: &mut Prg,
     ) -> Result<(Self, Vec<u8>), Error> {
         let point = decode(first)?;
-        let doubled = RistrettoBasepointTable::create(&(point + point));
         let mut halves = Vec::with_capacity(OTS);
-        let mut shared = Zeroizing::new(Vec::with_capacity(OTS));
+        let mut secrets = Zeroizing::new(Vec::with_capacity(OTS));
         for i in 0..OTS {
             let secret = random_scalar(prg);
             let blind = RistrettoPoint::mul_base(&secret);
             let choice = Choice::from(u8::from(choices.bit(i)));
             halves.push(RistrettoPoint::conditional_select(&blind, &(blind + point), choice));
-            shared.push(&doubled * &*secret);
+            secrets.push(*secret);
         }
         let reply: Vec<u8> =
             RistrettoPoint::double_and_compress_batch(&halves).iter().flat_map(|b| b.0).collect();
         let transcript = transcript(context, first, &reply);
-        Ok((Self { pads: pads_of_doubles(&transcript, &shared), transcript }, reply))
+        Ok((Self { pads: Pads::Due { point: point.into(), secrets }, transcript }, reply))
+    }
+
+    pub(super) fn pads(self) -> Zeroizing<Vec<Gf128>> {
+        match self.pads {
+            Pads::Known(pads) => pads,
+            Pads::Due { point, secrets } => {
+                let doubled = RistrettoBasepointTable::create(&(*point + *point));
+                let shared = Zeroizing::new(Vec::from_iter(secrets.iter().map(|secret| &doubled * secret)));
+                pads_of_doubles(&self.transcript, &shared)
+            }
+        }
     }
 }

@@ -113,7 +113,8 @@ impl KeeperSetup {
             .ok_or(Error::Malformed("set of OT trees"))?;
         let mut transfers: Vec<[Gf128; 2]> = bytemuck::pod_collect_to_vec(pairs);
         let check = LeafCheck { sums: transfers.split_off(base::OTS), commitment };
-        let base::Receiver { transcript, pads: mut chosen } = self.receiver;
+        let transcript = self.receiver.transcript;
+        let mut chosen = self.receiver.pads();
         for (j, (pad, [zero, one])) in chosen.iter_mut().zip(transfers).enumerate() {
             *pad ^= zero ^ (zero ^ one).mask(self.delta.bit(j));
         }

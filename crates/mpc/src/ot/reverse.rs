@@ -22,7 +22,7 @@ impl Holder {
         let transcript = self.challenges.of(REVERSE_BATCH, &message);
         let pads = base::pads(&transcript, macs.iter().map(|mac| mac.to_bytes()));
         let delta = Zeroizing::new(Gf128::from_bytes(bits.as_chunks().0[0]));
-        let receiver = base::Receiver { transcript, pads };
+        let receiver = base::Receiver { transcript, pads: base::Pads::Known(pads) };
         (KeeperSetup { direction: Direction::Reversed, receiver, delta }, message)
     }
 }

@@ -15,7 +15,7 @@ use blindnotary_engine::testing::End;
 use blindnotary_engine::testing::cheat::{Change, Deviation, Kind, SCRIPT};
 
 /// A parcel's number that no session reaches. The notary files such a frame, and never reads it.
-const UNUSED_LANE: u16 = 1000;
+pub const UNUSED_LANE: u16 = 1000;
 
 fn lengths(end: &End) -> Vec<usize> {
     end.sent.iter().map(Vec::len).collect()

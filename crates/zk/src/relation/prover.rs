@@ -7,7 +7,7 @@ use super::algebra::{Bit, Poly};
 use super::commitments::Commitments;
 use super::constraints::{self, Challenges};
 use super::head_start::Salted;
-use super::layout::Layout;
+use super::layout::{Layout, SEGMENT_BLOCKS};
 use super::transcript::{Challenge, WORK, Writer};
 use super::verifier::Transcript;
 use super::witness::Witness;
@@ -29,10 +29,14 @@ impl Made {
         let transcript = Transcript::read(relation, layout, statement, &self.proof).ok()?;
         let delta = transcript.forest(layout)?.delta();
         let mut keys = self.tags;
-        let bits = self.random.iter().flat_map(|&byte| Bit::spell(byte.into(), 8));
-        for (key, bit) in keys.iter_mut().flat_map(|keys| keys.iter_mut()).zip(bits) {
-            *key ^= delta.mask(bit.0);
-        }
+        let segments = keys.iter_mut().zip(self.random.chunks(16 * SEGMENT_BLOCKS));
+        parallel::map(segments.collect(), |(keys, random)| {
+            for (keys, &byte) in keys.chunks_mut(8).zip(random) {
+                for (key, bit) in keys.iter_mut().zip(Bit::spell(byte.into(), 8)) {
+                    *key ^= delta.mask(bit.0);
+                }
+            }
+        });
         transcript.holds(relation, layout, delta, &keys).then_some(self.proof)
     }
 }

@@ -1,0 +1,94 @@
+//! Challenges that travel beside other work, against a party that keeps back what they test.
+
+use blindnotary_engine::Role::{self, Borrower, Notary};
+use blindnotary_engine::testing::cheat::{Change, Deviation, Kind, SCRIPT};
+use blindnotary_tls::Mode;
+
+use super::cheaters::{failed_check, scheme};
+use super::harness::{Case, run};
+use super::honest::assert_correct;
+use super::modes::TLS13;
+use super::rules::UNUSED_LANE;
+
+/// How many values of these kinds a party handled in the last session.
+fn counts<const N: usize>(role: Role, kinds: [Kind; N]) -> [usize; N] {
+    SCRIPT.with_borrow(|script| kinds.map(|kind| script.values(role, kind).len()))
+}
+
+fn is_bulk(frame: &[u8]) -> bool {
+    frame[..2] != [0, 0]
+}
+
+/// Each party's frames, in a session where one frame may never arrive.
+fn frames(mode: Mode, kept_back: Option<(Role, usize)>) -> [Vec<Vec<u8>>; 2] {
+    let tamper = |role, number, frame: &mut Vec<u8>| {
+        if kept_back == Some((role, number)) {
+            frame[..2].copy_from_slice(&UNUSED_LANE.to_be_bytes());
+        }
+    };
+    SCRIPT.take();
+    let outcome = run(&Case { mode, tamper: &tamper, ..Case::default() });
+    if kept_back.is_none() {
+        assert_correct(&outcome);
+    }
+    outcome.ends.map(|end| end.sent)
+}
+
+/// With the challenge, it could choose its last trees so that their errors cancel.
+#[test]
+fn a_borrower_that_keeps_back_its_last_trees_gets_a_response_but_no_challenge() {
+    // The response and the challenge are the only parcels of 32 bytes.
+    let short =
+        |sent: &[Vec<u8>]| sent.iter().filter(|frame| is_bulk(frame) && frame.len() == 2 + 32).count();
+    for mode in [Mode::default(), TLS13] {
+        let [up, down] = frames(mode, None);
+        assert_eq!(short(&down), 2);
+        let last = up.iter().rposition(|frame| frame[..2] == [0, 1]).unwrap();
+        let [_, down] = frames(mode, Some((Borrower, last)));
+        assert_eq!(short(&down), 1);
+        assert_eq!(counts(Notary, [Kind::Commitment, Kind::Opening]), [0; 2]);
+    }
+}
+
+/// The check ends after the key exchange has begun.
+#[test]
+fn a_borrowers_false_trees_are_caught_before_the_notary_uses_a_mac() {
+    for mode in [Mode::default(), TLS13] {
+        frames(mode, None);
+        let bits = SCRIPT.with_borrow(|script| 8 * script.values(Borrower, Kind::Trees)[0].len());
+        for (bit, complete_first) in [(128, false), (bits / 2, true), (bits - 1, false)] {
+            let lie = Deviation { role: Borrower, kind: Kind::Trees, turn: 0, change: Change::Flip(bit) };
+            let outcome = scheme(&Case { mode, complete_first, ..Case::default() }, &[lie], None);
+            assert_eq!(failed_check(&outcome.notary), Some("silent OT"));
+            assert_eq!(counts(Notary, [Kind::Commitment, Kind::Opening, Kind::Told]), [0; 3]);
+        }
+    }
+}
+
+/// The first seed tests the powers too.
+#[test]
+fn a_notary_that_keeps_back_its_commitment_to_the_powers_gets_no_seed() {
+    for mode in [Mode::default(), TLS13] {
+        let [_, down] = frames(mode, None);
+        assert_ne!(counts(Borrower, [Kind::Seed]), [0]);
+        let len = SCRIPT.with_borrow(|script| script.values(Notary, Kind::Commitment)[..2].concat().len());
+        let parcel = down.iter().position(|frame| is_bulk(frame) && frame.len() == 2 + len).unwrap();
+        frames(mode, Some((Notary, parcel)));
+        assert_eq!(counts(Borrower, [Kind::Seed, Kind::Opening]), [0; 2]);
+    }
+}
+
+/// By then the key exchange has begun, so the caller counts the session against the login.
+#[test]
+fn a_notary_that_keeps_back_its_challenge_gets_no_commitment() {
+    let [_, down] = frames(Mode::default(), None);
+    let challenge = down.iter().rposition(|frame| is_bulk(frame) && frame.len() == 2 + 32).unwrap();
+    frames(Mode::default(), Some((Notary, challenge)));
+    assert_eq!(counts(Borrower, [Kind::Commitment]), [0]);
+    let tamper = |role, number, frame: &mut Vec<u8>| {
+        if (role, number) == (Notary, challenge) {
+            frame.push(0);
+        }
+    };
+    assert!(run(&Case { tamper: &tamper, ..Case::default() }).guess_possible);
+}
