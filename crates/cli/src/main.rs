@@ -69,7 +69,17 @@ fn main() -> ExitCode {
 
 /// Runs a command's future on a multi-threaded runtime.
 fn block_on<T>(work: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
-    let runtime = tokio::runtime::Runtime::new()
+    block_on_with(&mut tokio::runtime::Builder::new_multi_thread(), work)
+}
+
+/// Runs a command's future on the runtime that `builder` describes.
+fn block_on_with<T>(
+    builder: &mut tokio::runtime::Builder,
+    work: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    let runtime = builder
+        .enable_all()
+        .build()
         .map_err(|error| Failure::local("runtime", format!("can't start threads: {error}")))?;
     let result = runtime.block_on(work);
     // A name lookup that hangs must not hold up the exit.

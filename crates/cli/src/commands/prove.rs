@@ -264,7 +264,9 @@ impl Args {
         };
 
         spinner.enable_steady_tick(Duration::from_millis(100));
-        let outcome = crate::block_on(async {
+        // Sessions run on this thread, and the others only move bytes. One for each core is slow to start and to end.
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let outcome = crate::block_on_with(runtime.worker_threads(2), async {
             let limit = self.max_time.filter(|limit| !limit.is_zero()).unwrap_or(Duration::MAX);
             tokio::time::timeout(limit, run).await.unwrap_or_else(|_| {
                 let mut effects = reached.effects(repeatable);

@@ -19,8 +19,8 @@ use crate::relation::scratch::Scratch;
 pub const GROUP_VARIABLES: usize = 2;
 pub const GROUP: usize = 1 << GROUP_VARIABLES;
 
-/// Groups that one task handles.
-const TASK_GROUPS: usize = 256;
+/// Groups that one task handles. Each task has a fixed cost, which pays only where there are threads.
+const TASK_GROUPS: usize = if cfg!(target_family = "wasm") { 256 } else { 128 };
 
 /// Groups that are multiplied side by side.
 const BATCH: usize = 4;

@@ -16,8 +16,8 @@ use crate::relation::algebra::sum;
 use crate::relation::cipher::State;
 use crate::relation::scratch::Scratch;
 
-/// Pairs of rows that one task handles.
-const TASK_PAIRS: usize = 128;
+/// Pairs of rows that one task handles. A page of 32 KB starts with eight tasks.
+const TASK_PAIRS: usize = 32_usize.next_multiple_of(SLICED_PAIRS);
 
 const EMPTY: Columns = [[Gf128::ZERO; 16]; 8];
 
