@@ -4,7 +4,7 @@
 
 Four targets were missed. A ready session of TLS 1.3 was slower than in 0.4.0, and its notary held 200 KB in place of 80.
 The notary's time was to be 0.67 of 0.4.0's at every size, and a cold proof in TLS 1.2 was to take 1.15 s.
-**The first two are now met, and the last two are not.**
+**The first two are now met, and the last two are not.** [Later work](cold-timeline.md) met the wait, and cut the borrower's memory.
 
 ## Results
 

@@ -16,29 +16,30 @@ static ALLOCATOR: Split = Split { crowded: AtomicBool::new(true) };
 
 /// Gives all threads one glibc heap that keeps its pages. Call it before any thread starts.
 pub fn share() {
-    let settings = [
-        (libc::M_ARENA_MAX, 1),
+    one_heap(&[
         // The most that glibc accepts. No session has a larger block.
         (libc::M_MMAP_THRESHOLD, 32 << 20),
         (libc::M_TRIM_THRESHOLD, libc::c_int::MAX),
         (libc::M_TOP_PAD, 4 << 20),
-    ];
-    for (parameter, value) in settings {
+    ]);
+}
+
+/// Gives all threads one glibc heap, which returns large blocks as they are freed. Call it before any thread starts.
+///
+/// Left alone, glibc keeps blocks as large as the largest yet freed, which adds 20 MiB to a borrower's peak.
+pub fn keep_little() {
+    one_heap(&[(libc::M_MMAP_THRESHOLD, 256 << 10)]);
+}
+
+fn one_heap(settings: &[(libc::c_int, libc::c_int)]) {
+    for &(parameter, value) in [(libc::M_ARENA_MAX, 1)].iter().chain(settings) {
         // SAFETY: it takes only integers, refuses those out of range, and no other thread runs yet.
         unsafe { libc::mallopt(parameter, value) };
     }
     set_crowded(false);
 }
 
-/// Gives large blocks back to the system as they are freed. Call it before any thread starts.
-///
-/// Left alone, glibc keeps blocks as large as the largest yet freed, which adds 20 MiB to a borrower's peak.
-pub fn keep_little() {
-    // SAFETY: it takes only integers, refuses those out of range, and no other thread runs yet.
-    unsafe { libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20) };
-}
-
-/// Whether new small blocks come from mimalloc, as they do in every command but the notary.
+/// Whether new small blocks come from mimalloc, as they do in every command but `notary` and `prove`.
 pub fn set_crowded(crowded: bool) {
     ALLOCATOR.crowded.store(crowded, Ordering::Relaxed);
 }

@@ -28,11 +28,7 @@ impl IdleWork {
     pub async fn along<P: Platform, T>(&self, platform: &P, proof: impl Future<Output = T> + Unpin) -> T {
         let work = async {
             if !P::WORKS_AHEAD {
-                let build = || {
-                    WARM_UPS.into_iter().for_each(|build| build());
-                    HeadStart::start_threads();
-                };
-                platform.compute(build).await;
+                platform.compute(|| WARM_UPS.into_iter().for_each(|build| build())).await;
             }
             let mut is_wanted = P::WORKS_AHEAD;
             while is_wanted {

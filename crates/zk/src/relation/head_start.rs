@@ -95,11 +95,6 @@ pub struct HeadStart {
 }
 
 impl HeadStart {
-    /// Starts the threads that proofs are made on, which a process's first proof would otherwise do.
-    pub fn start_threads() {
-        crate::parallel::map(vec![(); 2], |()| ());
-    }
-
     /// The length of [`Self::seeds`].
     pub const SEEDS_LEN: usize = SHARES.len() * size_of::<Seed>();
 
