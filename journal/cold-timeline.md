@@ -53,7 +53,7 @@ These are the times at which the borrower sent, in a run of 1.124 s.
 ## What each change gains
 
 The first six are from a model of the link around the real session, on a processor about twice as fast as the one above.
-They gain 49 ms together, and each row's share is read from its traces. The last three compare traces from two machines.
+They gain 49 ms together, and each row's share is read from its traces. The last two compare traces from two machines.
 
 | Change | ms |
 |---|--:|
@@ -63,7 +63,6 @@ They gain 49 ms together, and each row's share is read from its traces. The last
 | Two rounds of AES go together, with no bulk between them | 9 |
 | The notary sends its base OTs before it computes their pads | 2 |
 | Bulk that the borrower is waiting for no longer counts towards a flight | None, but 76 in TLS 1.3 |
-| Four threads share the borrower's base OTs | 2 |
 | The sumcheck of AES has smaller tasks, and the self-check's keys are made in parallel | Up to 7 |
 | `prove` starts two threads for its sockets, in place of one for each core | 5 to start, and up to 12 to end |
 
@@ -87,7 +86,8 @@ The peak is in the session, and not in the lender's proof. About 25 MiB of it is
 - Keeping 8 MB of freed heap saved about 8 ms, and took 3 MiB more.
 - Eight or sixteen threads for the proof were no quicker than 32.
 - Flights of a twelfth or a fourteenth of the traffic lost about 15 ms.
-- We expected 8 ms from the base OTs' threads, and 15 from the sumcheck's tasks.
+- Four threads for the borrower's base OTs saved about 2 ms, where we expected 8. We took them out after the runs above.
+- We expected 15 ms from the sumcheck's tasks.
 - The notary now sends the last test before it folds its own check. We expected 5 ms, and saw 2 at most.
 
 ## The notary's time

@@ -55,29 +55,6 @@ fn pads_of_doubles(transcript: &[u8; 32], points: &[RistrettoPoint]) -> Zeroizin
     pads(transcript, encoded.iter().map(CompressedRistretto::as_bytes))
 }
 
-/// Multiplies each encoded point by `secret`. The whole session waits for this, so four threads share it if they
-/// can be had. They are no pool's, where the work could queue behind a proof.
-fn multiply(encoded: &[u8], secret: &Scalar, products: &mut [RistrettoPoint]) -> Result<(), Error> {
-    if !cfg!(target_family = "wasm") && products.len() > OTS / 4 {
-        let (first, second) = products.split_at_mut(products.len() / 2);
-        let (for_first, for_second) = encoded.split_at(first.len() * POINT_LEN);
-        let shared = std::thread::scope(|scope| {
-            let helper = std::thread::Builder::new()
-                .spawn_scoped(scope, || multiply(for_first, secret, first))
-                .ok()?;
-            let own = multiply(for_second, secret, second);
-            Some(own.and(helper.join().expect("multiplying doesn't panic")))
-        });
-        if let Some(outcome) = shared {
-            return outcome;
-        }
-    }
-    for (product, point) in products.iter_mut().zip(encoded.chunks(POINT_LEN)) {
-        *product = decode(point)? * secret;
-    }
-    Ok(())
-}
-
 /// The party that gets both pads.
 pub(super) struct Sender {
     secret: Zeroizing<Scalar>,
@@ -98,8 +75,8 @@ impl Sender {
         let secret = &*self.secret;
         let step = Zeroizing::new(RistrettoPoint::mul_base(&((secret + secret) * secret)));
         let mut points = Zeroizing::new(vec![RistrettoPoint::default(); 2 * OTS]);
-        multiply(reply, secret, &mut points[..OTS])?;
-        for i in 0..OTS {
+        for (i, point) in reply.chunks(POINT_LEN).enumerate() {
+            points[i] = decode(point)? * secret;
             points[OTS + i] = points[i] - *step;
         }
         Ok(pads_of_doubles(transcript, &points))
