@@ -68,7 +68,7 @@ suspend fun CoroutineScope.interrupt(stage: Stage, stop: suspend (TestApp, Job) 
     val running = launch { app.flow.run(app) }
     app.agree()
     app.logIn("ann", isSeen = false)
-    app.next("store_counts")
+    app.awaitCount()
     check(hasFlowThread() && stage.notary.sent.isNotEmpty())
     stop(app, running)
     val actions = app.actions.toList()
@@ -77,6 +77,23 @@ suspend fun CoroutineScope.interrupt(stage: Stage, stop: suspend (TestApp, Job) 
     check(!stage.bank.hasSeenRequest())
     check(app.actions == actions && actions.last()["type"] == "wipe") { app.actions.map { it["type"] } }
 }
+
+/** Runs a flow until its request has reached a bank that stalls, cancels it, and gives the counts on its disk. */
+suspend fun CoroutineScope.loseSession(stage: Stage, app: TestApp, logIn: () -> Unit): JSONObject {
+    stage.bank.isStalling = true
+    val running = launch { app.flow.run(app) }
+    app.agree()
+    logIn()
+    while (!stage.bank.hasSeenRequest() && !app.isSpent()) delay(10)
+    running.cancelAndJoin()
+    while (hasFlowThread() || !stage.bank.isIdle()) delay(10)
+    check(app.actions.last()["type"] == "wipe" && app.all("deliver").isEmpty())
+    return app.all("store_counts").lastOrNull()?.getJSONObject("counts") ?: json()
+}
+
+fun TestApp.isSpent() = all("show").any { "login_spent" in "${it.getJSONObject("screen")["kind"]}" }
+
+fun JSONObject.mostLost() = getJSONObject("logins").run { names()!!.items().maxOf { getJSONObject("$it").getInt("lost") } }
 
 fun main() {
     test("A borrower agrees, logs in and shares") { stage ->
@@ -102,7 +119,7 @@ fun main() {
         launch { app.flow.run(app) }
         app.agree()
         app.logIn("ann", isSeen = false)
-        app.next("store_counts")
+        app.awaitCount()
         // Without the gate, the request would leave in this time on any but a busy machine.
         delay(2000)
         check(!stage.bank.hasSeenRequest())
@@ -119,6 +136,33 @@ fun main() {
             app.flow.cancel()
             running.join()
         }
+    }
+
+    test("A session that is cancelled after its request has left counts in later flows, until a new login") { stage ->
+        lateinit var session: JSONObject
+        val first = TestApp(stage.settings, stage.signed)
+        var counts = loseSession(stage, first) { session = first.logIn("ann", isSeen = false) }
+        while (true) {
+            stage.bank.sent.clear()
+            val next = TestApp(stage.settings, stage.signed, "$counts")
+            val later = loseSession(stage, next) { next.showAccounts(session) }
+            if (next.isSpent()) break
+            check(later.mostLost() in counts.mostLost() + 1..3) { "$counts, then $later" }
+            counts = later
+        }
+        // An app that read its disk before the other flows had written it.
+        val stale = TestApp(stage.settings, stage.signed)
+        loseSession(stage, stale) { stale.showAccounts(session) }
+        check(stale.isSpent() && !stage.bank.hasSeenRequest()) { "a spent login was sent again" }
+
+        stage.bank.isStalling = false
+        val afresh = TestApp(stage.settings, stage.signed, "$counts")
+        val running = launch { afresh.flow.run(afresh) }
+        afresh.agree()
+        afresh.logIn("ann", isSeen = false)
+        afresh.press(afresh.reach("review"), "share")
+        running.join()
+        stage.checkDelivered(afresh)
     }
 
     test("A proof that didn't arrive is delivered by the next flow, with no login") { stage ->

@@ -13,6 +13,9 @@ class Tap(port: Int) : AutoCloseable {
     private val listener = ServerSocket(port, 50, InetAddress.getByName(TAPS))
     val address = "$TAPS:$port"
     val sent = ConcurrentHashMap<Socket, ByteArrayOutputStream>()
+
+    /** Whether a client hears nothing more once it has sent a request, so that its session is lost. */
+    @Volatile var isStalling = false
     private val accepting = thread(isDaemon = true) {
         while (true) {
             val client = runCatching(listener::accept).getOrNull() ?: break
@@ -20,29 +23,31 @@ class Tap(port: Int) : AutoCloseable {
             sent[client] = kept
             val server = Socket("127.0.0.1", port)
             thread(isDaemon = true) { client.use { copy(client, server, kept) } }
-            thread(isDaemon = true) { server.use { copy(server, client, null) } }
+            thread(isDaemon = true) { server.use { copy(server, client, null) { isStalling && hasRequest(kept) } } }
         }
     }
 
-    private fun copy(from: Socket, to: Socket, kept: ByteArrayOutputStream?) {
+    private fun copy(from: Socket, to: Socket, kept: ByteArrayOutputStream?, isMuted: () -> Boolean = { false }) {
         val buffer = ByteArray(1 shl 16)
         while (true) {
             val length = runCatching { from.getInputStream().read(buffer) }.getOrDefault(-1)
             if (length < 0) break
             kept?.write(buffer, 0, length)
-            runCatching { to.getOutputStream().write(buffer, 0, length) }
+            if (!isMuted()) runCatching { to.getOutputStream().write(buffer, 0, length) }
         }
-        runCatching(to::shutdownOutput)
+        if (!isMuted()) runCatching(to::shutdownOutput)
     }
 
     /** Whether every client has hung up. */
     fun isIdle() = sent.keys.all { it.isClosed }
 
-    /** Whether a client has sent a TLS record of application data that is as long as the template's requests. */
-    fun hasSeenRequest() = sent.values.any { kept ->
+    fun hasSeenRequest() = sent.values.any(::hasRequest)
+
+    /** Whether there is a TLS record of application data that is as long as the template's requests. */
+    private fun hasRequest(kept: ByteArrayOutputStream): Boolean {
         val bytes = ByteBuffer.wrap(kept.toByteArray())
         val records = generateSequence(0) { it + 5 + bytes.getShort(it + 3) }.takeWhile { it + 5 <= bytes.limit() }
-        records.any { bytes[it].toInt() == 23 && bytes.getShort(it + 3) > 800 }
+        return records.any { bytes[it].toInt() == 23 && bytes.getShort(it + 3) > 800 }
     }
 
     override fun close() {

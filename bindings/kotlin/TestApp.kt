@@ -52,6 +52,8 @@ class TestApp(settings: FlowSettings, signed: String, counts: String? = null, pa
     val flow = BorrowerFlow(settings, signed, ORIGIN, counts, parcels)
     val actions = CopyOnWriteArrayList<JSONObject>()
     var isMarketUp = true
+
+    /** Gets only the counts that have a session in them. The others are stored at once. */
     var storeCounts = { id: Any -> send("counts_stored", "id" to id) }
     private val unseen = Channel<JSONObject>(Channel.UNLIMITED)
     private var lastRequest = 0
@@ -64,7 +66,7 @@ class TestApp(settings: FlowSettings, signed: String, counts: String? = null, pa
         unseen.trySend(given)
         when (given["type"]) {
             "open_bank" -> send("bank_opened")
-            "store_counts" -> storeCounts(given["id"])
+            "store_counts" -> if (hasCount(given)) storeCounts(given["id"]) else send("counts_stored", "id" to given["id"])
             "deliver" -> send("delivered", "arrived" to isMarketUp)
             // This bank's login is a token, and its page makes the template's requests itself.
             "read_cookies" -> send("cookies", "id" to given["id"], "headers" to JSONArray(given.getJSONArray("queries").items().map { "" }))
@@ -76,6 +78,12 @@ class TestApp(settings: FlowSettings, signed: String, counts: String? = null, pa
 
     suspend fun next(type: String): JSONObject {
         while (true) unseen.receive().let { if (it["type"] == type) return it }
+    }
+
+    private fun hasCount(action: JSONObject) = "lost" in "$action"
+
+    suspend fun awaitCount() {
+        while (!hasCount(next("store_counts"))) continue
     }
 
     /** Waits for a screen of this kind. Any other trouble fails the test. */
@@ -95,8 +103,10 @@ class TestApp(settings: FlowSettings, signed: String, counts: String? = null, pa
     }
 
     /** `isSeen` says whether the flow hears of the password's POST, and so does its handshakes ahead. */
-    fun logIn(user: String, isSeen: Boolean = true) {
-        val session = script("/v2/sessions", "Content-Type" to "application/json", json("user" to user), isSeen)
+    fun logIn(user: String, isSeen: Boolean = true) =
+        script("/v2/sessions", "Content-Type" to "application/json", json("user" to user), isSeen).also(::showAccounts)
+
+    fun showAccounts(session: JSONObject) {
         val login = "Authorization" to "Bearer ${session["token"]}"
         script("/v2/me", login)
         script("/v2/customers/${session["customer"]}/accounts?view=all", login)

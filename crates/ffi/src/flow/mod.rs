@@ -85,7 +85,7 @@ impl BorrowerFlow {
         let turn = Turn::take()?;
         let unstarted = self.unstarted.lock().unwrap_or_else(PoisonError::into_inner).take();
         let mut worker = unstarted.ok_or_else(|| Error::usage("this flow has been run already"))?;
-        turn.restore_hashes(&mut worker.start.counts);
+        turn.bring_up_to_date(&mut worker.start.counts);
         let mut actions = worker.spawn()?;
         let mut running = Running { handle: &self.handle, host, turn, has_closed: false };
         while let Some(action) = actions.recv().await {
@@ -137,6 +137,8 @@ impl Running<'_> {
         }
         if let Err(error) = pass(&*self.host, &action) {
             self.handle.send(Event::Failed { message: error.to_string() });
+        } else if let Action::StoreCounts { counts, .. } = action {
+            self.turn.stored(counts);
         }
     }
 }
