@@ -114,6 +114,7 @@ test("a proof of a changed page gets no loan until the author's amendment, and t
   assert.deepEqual([outcome, await customer.card()], ["changed", "changed"]);
   assert.match(await site.officersCard("old.json"), /needs an amendment[^]*\/requests\/0\/json=visit<\/bdi>: 1/);
   assert.match(await site.officersCard("harbor-classic.json"), /no news/);
+  assert.match(await site.officersCard(reference), /Its proof waits for an amendment/);
   assert.equal((await site.asOfficer(`/${reference}/approved`, "POST")).status, 404);
 
   const checkAgain = async () => (await site.asOfficer("/amended", "POST")).text();

@@ -7,7 +7,7 @@ import { after, before, describe, test, type TestContext } from "node:test";
 import { type AskOptions, readTemplate, verify } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
-import { BRANDS, Browser, close, logIn, look, press, reloads, see, textOf, textsOf } from "./browser.js";
+import { BRANDS, Browser, close, control, logIn, look, press, reloads, see, textOf, textsOf } from "./browser.js";
 import { BANK, begin, FLOW, LOAN, Market, NAME_PAGE, proved, REVIEW, useBrowser } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 
@@ -62,7 +62,14 @@ for (const brand of BRANDS) {
       await see(flow, "Check these codes");
       assert.deepEqual([await textsOf(flow, ".values dd"), await textsOf(flow, "main img")], [[code, note], []]);
       assert.deepEqual(await textsOf(flow, ".codes dd"), [code]);
-      await press(flow, "Share");
+      const bottom = await flow.$eval("input", (box) => Math.ceil(box.getBoundingClientRect().bottom + scrollY));
+      await flow.setViewport({ width: 800, height: bottom + 20 });
+      await (await control(flow, "Share")).evaluate((button) => (scrollTo(0, 0), button.click()));
+      const isInSight = (box: Element) => {
+        const { x, y } = box.getBoundingClientRect();
+        return document.elementFromPoint(x + 5, y + 5) === box;
+      };
+      assert.ok(await flow.$eval("input", isInSight), "the buttons cover the box that must be ticked");
       await look(flow, `${brand}-codes`);
       await press(flow, "I agree to show these codes");
       await press(flow, "Share");

@@ -119,7 +119,10 @@ before(async () => {
     const socket = webSocket(url);
     const send = socket.send.bind(socket);
     socket.send = (data) => {
-      if (host.unstored?.length) sentTooSoon++;
+      // The only text is a relay's opening message. It is part of a dial, so it may leave at any time.
+      if (typeof data === "string")
+        assert.match(data, /^{"version":1,"ticket":"[^"]*","host":"[^"]*","port":\d+,"heartbeat":true}$/);
+      else if (host.unstored?.length) sentTooSoon++;
       send(data);
     };
     socket.addEventListener("message", () => void (host.unstored?.length && heardWhileHeld++));

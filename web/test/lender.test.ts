@@ -18,6 +18,7 @@ import {
   look,
   press,
   pressByKeyboard,
+  quoting,
   reloads,
   see,
   textOf,
@@ -206,9 +207,14 @@ function drop(page: Page, selector: string, ...names: string[]): Promise<void> {
 
 /** Waits for the verdict's heading, and checks that only "Met" is ever green. */
 async function verdict(page: Page, heading: string): Promise<string> {
-  await see(page, new RegExp(`^${heading}$`, "m"));
-  assert.equal((await textsOf(page, ".good")).length, heading === "Met" ? 1 : 0);
-  return textOf(page, "#result");
+  // All is read at one moment, since the page checks again once it has examined a new file.
+  const read = (heading: string) =>
+    new RegExp(`^${heading}$`, "m").test(document.body.innerText)
+      ? { greens: document.querySelectorAll(".good").length, text: document.getElementById("result")!.innerText }
+      : undefined;
+  const { greens, text } = await until(`“${heading}”`, () => page.evaluate(read, heading)).catch(quoting(page));
+  assert.equal(greens, heading === "Met" ? 1 : 0);
+  return text;
 }
 
 for (const brand of BRANDS) {

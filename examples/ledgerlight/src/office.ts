@@ -12,6 +12,7 @@ const OUTCOMES = {
   declined: { tone: "bad", title: "Declined" },
   referred: { tone: "", title: "For you to decide" },
   open: { tone: "", title: "Waiting for the bank's details" },
+  changed: { tone: "", title: "Its proof waits for an amendment" },
   closed: { tone: "", title: "Closed: the applicant finished another application" },
 };
 
@@ -55,7 +56,8 @@ function applicationCard(application: Application, store: Store): Html {
     decision?.outcome === "referred" &&
     !decision.reason.includes(OTHER_LOAN) &&
     store.hasOtherLoan(reference, decision.holder);
-  const { tone, title } = OUTCOMES[decision?.outcome ?? (store.endOf(application) ? "closed" : "open")];
+  const waiting = store.awaitsAmendment(application) ? "changed" : "open";
+  const { tone, title } = OUTCOMES[decision?.outcome ?? (store.endOf(application) ? "closed" : waiting)];
   return html`<article class="card ${tone}">
     <b>${title}</b>
     <p>Applicant: <bdi>${applicant}</bdi></p>

@@ -16,9 +16,9 @@ impl Names {
         for request in template.all_requests().filter(|request| !request.own_keys().is_empty()) {
             if request.page() == 0 {
                 blocks.push(Block::spans([
-                    Plain.of(format!("{} repeats a request of your bank's page, with its own ", self.market)),
-                    Foreign.of(request.own_keys().join(", ")),
-                    Plain.of(". It says that this only reads."),
+                    Plain.of(format!("{} copies a request of your bank's page, and changes “", self.market)),
+                    Foreign.of(request.own_keys().join("”, “")),
+                    Plain.of("”. It says that this only reads, which can't be checked here."),
                 ]));
             }
             blocks.push(Block::Code { text: format!("POST {}\n{}", request.url(), request.body()) });

@@ -105,8 +105,8 @@ impl Machine {
     }
 
     pub(super) fn prove(&mut self, accepted: &Accepted, login: Login) {
-        if let Some(seconds) = self.rest_left() {
-            return self.sit_out(seconds);
+        if self.rest_left().is_some() {
+            return self.sit_out();
         }
         if !self.prepare() {
             return;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Machine, Phase};
-use crate::{BankResponse, Block, ask::Accepted};
+use crate::{BankResponse, Block, Screen, ask::Accepted};
 
 /// A pause that the bank has asked for.
 #[derive(Clone, Copy)]
@@ -26,6 +26,7 @@ impl Machine {
         };
         if let (429 | 500.., Some(wait)) = (response.status, blindnotary_proof::retry_after(header)) {
             self.rest_for(wait.max(Duration::from_secs(1)));
+            self.show_logging_in();
         }
     }
 
@@ -35,14 +36,20 @@ impl Machine {
     }
 
     /// Puts a proof off until the pause is over.
-    pub(super) fn sit_out(&mut self, seconds: u64) {
+    pub(super) fn sit_out(&mut self) {
         self.phase = Phase::Resting;
-        let mut screen = self.names.proving();
-        let time = match seconds {
-            ..=60 => "up to a minute".to_owned(),
-            _ => format!("{} minutes", seconds.div_ceil(60)),
-        };
-        screen.blocks[0] = Block::busy(&format!("Your bank has asked us to wait {time}"));
+        self.show_waiting(self.names.proving());
+    }
+
+    /// Shows a screen whose first block says what is awaited. During a pause, that is the pause's end.
+    pub(super) fn show_waiting(&mut self, mut screen: Screen) {
+        if let Some(seconds) = self.rest_left() {
+            let time = match seconds {
+                ..=60 => "up to a minute".to_owned(),
+                _ => format!("{} minutes", seconds.div_ceil(60)),
+            };
+            screen.blocks[0] = Block::busy(&format!("Your bank has asked us to wait {time}"));
+        }
         self.show(screen);
     }
 
@@ -53,7 +60,10 @@ impl Machine {
                 self.phase = Phase::Interrupted;
                 self.resume();
             }
-            _ => self.resume_watching(accepted),
+            _ => {
+                self.show_logging_in();
+                self.resume_watching(accepted);
+            }
         }
     }
 }

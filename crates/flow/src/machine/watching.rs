@@ -57,10 +57,16 @@ enum Grace {
 impl Machine {
     pub(super) fn open_bank(&mut self, accepted: &Accepted, old: Option<Identity>) {
         self.bank.reopen();
-        self.show(self.names.logging_in(old.is_some()));
         self.phase = Phase::LoggingIn(Watch { old, ..Watch::default() }.into());
+        self.show_logging_in();
         let (url, sites) = (accepted.login.to_string(), accepted.sites.clone());
         self.act(Action::OpenBank { url, sites, bodies: body_filters(accepted) });
+    }
+
+    pub(super) fn show_logging_in(&mut self) {
+        if let Phase::LoggingIn(watch) = &self.phase {
+            self.show_waiting(self.names.logging_in(watch.old.is_some()));
+        }
     }
 
     pub(super) fn await_another(&mut self, accepted: &Accepted) {

@@ -31,7 +31,7 @@ impl Names {
                 rows: self.asked(&accepted.template),
             },
         ];
-        blocks.extend(self.about_the_login(&accepted.sites, has_access));
+        blocks.extend(self.about_the_login(accepted, has_access));
 
         let title = format!("{market} would like to confirm details with your bank");
         let buttons = [(Choice::Agree, "Agree and log in"), (Choice::Leave, "No, thanks")];
@@ -70,7 +70,7 @@ impl Names {
     }
 
     /// Who can read the login.
-    fn about_the_login(&self, sites: &[String], has_access: bool) -> Vec<Block> {
+    fn about_the_login(&self, Accepted { sites, template, .. }: &Accepted, has_access: bool) -> Vec<Block> {
         if self.host != HostKind::Extension {
             let text = Block::text(format!(
                 "Your bank's page opens inside this app. Like any app that shows a page, it can read what you type \
@@ -89,7 +89,11 @@ impl Names {
                  gives it up when you close this tab. Your browser may say “read and change”, but nothing is changed."
             ),
         };
-        let promise = "It will never see your password or your login, and can't move your money.";
+        let promise = match template.all_requests().all(|request| request.own_keys().is_empty()) {
+            true => "It will never see your password or your login, and can't move your money.",
+            // Only the marketplace vouches for what a body of its own does.
+            false => "It will never see your password or your login.",
+        };
         vec![Block::text(promise), Block::quiet(access)]
     }
 

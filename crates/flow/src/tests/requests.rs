@@ -53,6 +53,13 @@ fn a_body_of_the_templates_own_needs_a_tick_and_the_pages_post_to_that_address()
         .stays_put("in your name");
 }
 
+#[test]
+fn nothing_is_promised_of_what_a_body_of_the_templates_own_does() {
+    let promise = "can't move your money";
+    assert!(!with_own_body("op=list", json!(["op"])).says("can't be checked here").text().contains(promise));
+    Sim::new(start(&shaped(json!({}), json!({})))).says(promise);
+}
+
 fn at_employer(login: &str, domain: &str, employer: &str) -> Value {
     let top =
         json!({ "login": login, "inputs": { "at": { "type": "subdomain" } }, "values": { "at": employer } });
@@ -88,7 +95,7 @@ fn a_bank_that_asks_for_a_pause_gets_nothing_until_it_is_over() {
     let mut sim = Sim::agreed(&shaped(json!({}), json!({})));
     let usual = std::mem::replace(&mut sim.direct, response(429, "{}"));
     sim.direct.as_mut().unwrap().headers.push(("Retry-After".into(), "30".into()));
-    sim.log_in(TOKEN).direct = usual;
+    sim.log_in(TOKEN).says("wait up to a minute").direct = usual;
     assert_eq!(sim.visit(page("/accounts")).wait(29_999).is_at(LoggingIn).fetches().len(), 1);
     sim.wait(1).is_at(Proving);
 
@@ -97,6 +104,15 @@ fn a_bank_that_asks_for_a_pause_gets_nothing_until_it_is_over() {
     assert_eq!(sim.press("Try again").says("wait 2 minutes").wait(119_999).logins().len(), 1);
     assert_eq!(sim.wait(1).logins().len(), 2);
     sim.finish("Ann").is_at(Review);
+}
+
+#[test]
+fn a_pause_before_the_login_is_on_the_screen_only_while_it_lasts() {
+    let mut sim = Sim::agreed(&shaped(json!({}), json!({})));
+    sim.direct = response(503, "{}");
+    sim.direct.as_mut().unwrap().headers.push(("Retry-After".into(), "90".into()));
+    sim.log_in(TOKEN).says("wait 2 minutes").direct = response(401, "{}");
+    sim.wait(90_000).is_at(LoggingIn).says("Waiting for your login");
 }
 
 #[test]

@@ -5,12 +5,12 @@ use crate::parallel;
 use crate::relation::transcript::{Reader, WORK};
 use crate::relation::verifier::Transcript;
 
-/// Proofs outlive releases and move between processors, so a change here needs a new version byte.
 fn altered<T>(mut value: T, change: impl FnOnce(&mut T)) -> T {
     change(&mut value);
     value
 }
 
+/// Proofs outlive releases and move between processors, so a change here needs a new version byte.
 #[test]
 fn a_seeded_proof_is_the_same_everywhere() {
     let mut scanned = Case::mixed(0, 20);
