@@ -62,6 +62,7 @@ fn a_mixed_run_reports_each_kind_of_work_apart() {
 
 #[test]
 fn regions_are_reported_apart_and_the_log_is_a_round_trip_away() {
+    testbed::clock::simulate();
     let dir = tempfile::tempdir().unwrap();
     let small = "--warmup 0 --proofs 6 --concurrency 2 --request 512 --page 4096 --link none";
     let report = bench(

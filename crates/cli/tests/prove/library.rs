@@ -47,7 +47,7 @@ impl Stage {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_prepared_session_goes_straight_to_the_bank_or_is_replaced() {
-    let mut stage = Stage::new(1, &[]);
+    let mut stage = Stage::simulated(1, &[]);
     let (client, steps) = stage.watched_client();
     let request = stage.request();
     let options = balance();
@@ -80,7 +80,7 @@ async fn a_prepared_session_goes_straight_to_the_bank_or_is_replaced() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_full_notary_refuses_until_a_cancelled_session_makes_room() {
-    let stage = Stage::new(1, &["max_sessions = 1"]);
+    let stage = Stage::simulated(1, &["max_sessions = 1"]);
     let slow = Request::new(&stage.bank.url("/api/accounts?delay_ms=50000")).unwrap();
     let (holder, _) = stage.watched_client();
     let holding = tokio::spawn(async move { holder.prove(&slow, &balance()).await });

@@ -27,7 +27,7 @@ async fn lose_session(client: &Client<impl Platform>, request: &Request) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_callers_budget_counts_at_every_server_whatever_changes_around_the_login() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let budget = Budget::default();
     let on = |url: String, day: &str| {
         let cookies = format!("{}; visit={}", stage.login.cookie, secret(day));
@@ -49,7 +49,7 @@ async fn a_callers_budget_counts_at_every_server_whatever_changes_around_the_log
 
 #[tokio::test(flavor = "multi_thread")]
 async fn without_a_budget_the_same_values_share_a_count_and_strangers_never_do() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     for common in [
         ("Authorization", secret("app")),
         ("Cookie", "_ga=GA1.2.1234567890.1234567890".to_owned()),
@@ -72,7 +72,7 @@ async fn without_a_budget_the_same_values_share_a_count_and_strangers_never_do()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_applications_key_in_a_template_does_not_join_its_borrowers_counts() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let request = json!({
         "url": stage.bank.url("/api/accounts?cut=9&t={{token}}"),
         "headers": { "X-Api-Key": "{{key}}" }
@@ -107,7 +107,7 @@ async fn limit_of(stage: &Stage, template: Value, values: Values, secrets: Optio
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_templates_limit_goes_by_its_hidden_values_and_the_template_can_only_lower_it() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let (random, guessable, long) = (Some(Secrets::Random), Some(Secrets::Guessable), &*secret("code"));
     for (query, header, value, hole, declared, limit) in [
         ("&year={{v}}", "X-Other: 1", "2026", json!({}), None, 1),
@@ -140,7 +140,7 @@ async fn a_templates_limit_goes_by_its_hidden_values_and_the_template_can_only_l
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_short_value_is_a_cookie_or_a_browsers_header_only_if_the_borrower_gave_it_as_one() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     for (name, own, given) in [("Cookie", "lang={{v}}", "lang=4821"), ("User-Agent", "{{v}}", "4821")] {
         let url = stage.bank.url("/api/accounts?cut=9");
         let request = json!({
@@ -160,7 +160,7 @@ async fn a_short_value_is_a_cookie_or_a_browsers_header_only_if_the_borrower_gav
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_short_value_is_handed_out_only_if_it_is_read_from_a_response() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let template = stage.write_changed_template(|template| add_query(template, 1, "cut=9"));
     let template: Value = serde_json::from_str(&template.to_json()).unwrap();
     let typed = stage.values();
@@ -178,7 +178,7 @@ async fn a_short_value_is_handed_out_only_if_it_is_read_from_a_response() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pin_in_a_visited_path_gets_one_session_whatever_a_response_is_said_to_repeat() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let request = json!({"url": stage.bank.api_url("/v2/customers/{{pin}}/accounts?cut=9"), "no_uploads": true,
         "headers": {"Authorization": "Bearer {{token}}"}, "content_type": "application/json", "json": {"pin": "{pin}"}});
     let template = json!({"version": 3, "requests": [request], "fields": {"pin": {"type": "id"}}});
@@ -220,7 +220,7 @@ async fn known_issue_two_slow_posts_with_a_pin_lie_within_their_minute() {
 
 #[test]
 fn a_pasted_cookie_goes_only_to_its_own_host_and_port_in_whatever_form_it_is_given() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let (cookie, own) = (&stage.login.cookie, stage.bank.url("/api/accounts"));
     let other_bank = harbor::Bank::start(harbor::Options::default()).unwrap();
     let account = json!({ "number": "{number}", "type": "{any}", "currency": "{any}", "balance": "{any}" });
