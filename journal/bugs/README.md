@@ -417,3 +417,4 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A test accepted a body that Caddy had cut](test-accepts-a-cut-body.md)
 - [A test's thief asked a replica that was starting anew](thief-test-met-a-restart.md)
 - [A ready session under a template overflowed a thread's stack](ready-session-overflowed-the-stack.md)
+- [A template's proof dialled a notary for a spent login](spent-login-dialled-a-notary.md)

@@ -42,11 +42,12 @@ pub struct PermitRequest {
 impl PermitRequest {
     /// Waits until the login's other sessions leave room for one more to fail. Fails once the budget is spent.
     pub async fn granted(self) -> Result<Permit, Error> {
-        self.budget.permit(self.secrets).await.ok_or_else(|| {
-            let message = "no more sessions with this login may fail";
-            Error::new(Kind::LoginSpent, Party::Local, message)
-        })
+        self.budget.permit(self.secrets).await.ok_or_else(login_spent)
     }
+}
+
+fn login_spent() -> Error {
+    Error::new(Kind::LoginSpent, Party::Local, "no more sessions with this login may fail")
 }
 
 impl Default for Attempts {
@@ -63,6 +64,11 @@ impl Attempts {
 
     pub fn budget(&self) -> &Budget {
         &self.budget
+    }
+
+    /// Fails if no session will ever get a permit, so that none is set up in vain.
+    pub fn check_unspent(&self) -> Result<(), Error> {
+        if self.left() == 0 { Err(self.conclude(login_spent())) } else { Ok(()) }
     }
 
     /// Holds the next sessions to the limit of these secrets too.

@@ -130,6 +130,7 @@ pub async fn prove<P: Platform>(
     let looking = lookup::look_up(context, (template, &sharing.sources), &values, held);
     let mut looking = Box::pin(maybe_done(looking));
     if pipelines.is_none() {
+        attempts.check_unspent()?;
         // A session pays for each byte of its capacity, so a quick lookup is waited for, to know the lengths.
         let pipelines =
             pipelines.insert(along_with(rehearse(context, template, &sharing), looking.as_mut()).await);
