@@ -22,4 +22,5 @@ was still on the real clock.
 
 The cost is that a pause takes longer under load. In that run a test with a pause of 12 s took 141 s, and one with 20 s took
 66 s. These tests can't see that a step computes for too long: benchmarks do. A thread that spins stops the clock, and the
-test then ends at nextest's limit. `cargo test` shares a process among tests, so there they keep real time.
+test then ends at nextest's limit. The shaped link's timer did so with a few microseconds left, and now sleeps a whole tick.
+`cargo test` shares a process among tests, so there they keep real time.

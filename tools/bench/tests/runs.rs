@@ -35,8 +35,10 @@ fn cold_and_prepared_runs_are_verified_and_merged() {
 
 #[test]
 fn held_sessions_are_counted_and_their_hold_is_no_part_of_the_wait() {
+    // On this clock only the link makes a set-up or a wait take time.
+    testbed::clock::simulate();
     let dir = tempfile::tempdir().unwrap();
-    let small = "--warmup 0 --proofs 3 --concurrency 3 --request 512 --page 4096 --link none";
+    let small = "--warmup 0 --proofs 3 --concurrency 3 --request 512 --page 4096 --link 200/400/40";
     let report = bench(dir.path(), &format!("{small} --prepared --hold 3s"));
     assert_eq!([&report["most_held_at_once"], &report["replaced"]], [3, 0], "{report}");
     assert!(report["wait_prepared"]["max"].as_f64().unwrap() + 3.0 < report["seconds"].as_f64().unwrap());

@@ -56,6 +56,12 @@ pub fn impose(command: &mut Command) -> &mut Command {
     command.env("LD_PRELOAD", library).env("TESTBED_CLOCK", path)
 }
 
+/// The least that is worth sleeping in a program on this clock. A timer that is set again and again for less would
+/// keep its thread busy, and so stop the clock for good.
+#[cfg(target_os = "linux")]
+pub(crate) static LEAST_SLEEP: LazyLock<Duration> =
+    LazyLock::new(|| env::var_os("TESTBED_CLOCK").map_or(Duration::ZERO, |_| TICK));
+
 /// The time since 1970. It never goes back.
 pub fn now() -> Duration {
     static ORIGIN: LazyLock<(Duration, Instant)> =

@@ -37,7 +37,7 @@ mod platform {
             while let Some(wait) =
                 deadline.checked_duration_since(Instant::now()).filter(|wait| !wait.is_zero())
             {
-                let it_value = wait.try_into().map_err(io::Error::other)?;
+                let it_value = wait.max(*crate::clock::LEAST_SLEEP).try_into().map_err(io::Error::other)?;
                 // Setting the timer also clears its last expiry.
                 let once = Itimerspec { it_interval: Timespec::default(), it_value };
                 let timer = self.timer()?;
