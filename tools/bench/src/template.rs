@@ -54,8 +54,9 @@ impl TemplateJob {
             }
             request
         };
-        let parse = |requests: Value| {
-            let holes = json!({"customer": {"alphabet": "c0-9-", "length": 12}});
+        let parse = |requests: Value, prefs_len: usize| {
+            let holes = json!({"customer": {"alphabet": "c0-9-", "length": 12},
+                "token": {"usual_length": login.token.len()}, "prefs": {"usual_length": prefs_len}});
             let shown =
                 (0..count).map(|index| (format!("shown{index}"), json!({"type": "name", "show": true})));
             let mut fields = Value::from_iter(shown);
@@ -66,13 +67,14 @@ impl TemplateJob {
         };
         let vars =
             vec![("token", login.token.clone()), ("prefs", "x".into()), ("customer", login.customer.clone())];
-        let mut job = Self { template: parse((0..count).map(|index| request(index, 0)).collect())?, vars };
+        let mut job = Self { template: parse((0..count).map(|index| request(index, 0)).collect(), 1)?, vars };
         let lengths = (0..count).map(|index| Ok(job.template.fill(index, &job.values())?.len()));
         let lengths: Vec<_> = lengths.collect::<Result<_>>()?;
         let least = lengths.iter().copied().max().unwrap_or_default();
         let padding =
             work.request.checked_sub(least).with_context(|| format!("--request must be at least {least}"))?;
-        job.template = parse((0..count).map(|index| request(index, least - lengths[index])).collect())?;
+        job.template =
+            parse((0..count).map(|index| request(index, least - lengths[index])).collect(), 1 + padding)?;
         Alphanumeric.append_string(&mut rand::rng(), &mut job.vars[1].1, padding);
         job.vars.retain(|(name, _)| !(args.dependent && *name == "customer"));
         Ok(job)
