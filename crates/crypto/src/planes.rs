@@ -52,7 +52,7 @@ impl Planes {
 impl BitXor for Planes {
     type Output = Self;
 
-    #[inline]
+    #[inline(never)]
     fn bitxor(self, other: Self) -> Self {
         Self(sum(&self.0, &other.0))
     }

@@ -56,7 +56,7 @@ impl Level {
     pub(crate) fn run<J: Vectorized>(self, job: J) -> J::Output {
         match self {
             Self::Hardware(hardware) => hardware.run(job),
-            Self::Portable { .. } => job.run::<portable::Lane>(),
+            Self::Portable { .. } => portable::run(job),
         }
     }
 }

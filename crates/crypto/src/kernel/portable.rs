@@ -10,10 +10,10 @@ use bytemuck::cast;
 use wide::u64x2;
 use zeroize::Zeroizing;
 
-use super::combed::Unreduced;
+use super::combed::{Unreduced, four_products};
 use super::{permuted, sliced};
 use crate::ccr::Row;
-use crate::{Gf128, HashKey, Lanes, Planes, Run, xor_into};
+use crate::{Gf128, HashKey, Lanes, Planes, Run, Vectorized, xor_into};
 
 /// Blocks handed to the cipher at a time.
 const RUN: usize = sliced::LANES;
@@ -141,6 +141,12 @@ impl Lanes for Lane {
     }
 }
 
+/// A browser moves to optimised code only at a call, so a job must not become part of a long-running caller.
+#[inline(never)]
+pub(crate) fn run<J: Vectorized>(job: J) -> J::Output {
+    job.run::<Lane>()
+}
+
 #[inline(never)]
 pub(crate) fn mul(a: Gf128, b: Gf128) -> Gf128 {
     Unreduced::product(a, b).reduce()
@@ -151,7 +157,11 @@ pub(crate) fn dot(a: &[Gf128], b: &[Gf128]) -> Gf128 {
 }
 
 pub(crate) fn mul_slices(a: &[Gf128], b: &[Gf128], out: &mut [Gf128]) {
-    for ((out, &a), &b) in out.iter_mut().zip(a).zip(b) {
+    let ((a, a_rest), (b, b_rest), (out, out_rest)) = (a.as_chunks(), b.as_chunks(), out.as_chunks_mut());
+    for ((out, a), b) in out.iter_mut().zip(a).zip(b) {
+        *out = four_products(a, b);
+    }
+    for ((out, &a), &b) in out_rest.iter_mut().zip(a_rest).zip(b_rest) {
         *out = mul(a, b);
     }
 }

@@ -1,4 +1,6 @@
 //! Every constraint of a relation, folded into one value for the QuickSilver check.
+//!
+//! Its parts aren't inlined, because a browser's compiler takes megabytes for one large function.
 
 use std::collections::HashMap;
 
@@ -109,6 +111,7 @@ struct Stepper {
 }
 
 impl Stepper {
+    #[inline(never)]
     fn new(automaton: &Automaton) -> Self {
         let bits = automaton.state_bits();
         let refused = Circuit::table(bits, |state| Gf128(u128::from(!automaton.accepts(state))));
@@ -116,6 +119,7 @@ impl Stepper {
     }
 
     /// Each byte leads from the state before it to the state that is committed after it, and the last accepts.
+    #[inline(never)]
     fn constrain<V: Algebra>(&self, text: impl Iterator<Item = Octet<V>>, batch: &mut Batch<V>) {
         let mut room = self.step.room();
         let mut state = vec![V::zero(); self.bits];
@@ -129,6 +133,7 @@ impl Stepper {
 }
 
 /// Expands the key committed at byte `at`, constraining the inverses committed after it, and moves past both.
+#[inline(never)]
 fn round_keys<V: Algebra>(cipher: Cipher, at: &mut usize, batch: &mut Batch<V>) -> Vec<Octet<V>> {
     let commitments = batch.commitments;
     let key = *at..*at + cipher.key_len();
@@ -153,6 +158,7 @@ struct Piece<'a> {
     first_hint: usize,
 }
 
+#[inline(never)]
 fn pieces<'a>(relation: &'a Relation, layout: &Layout) -> Vec<Piece<'a>> {
     let mut pieces = Vec::new();
     let mut first_hint = 8 * layout.hints;
@@ -195,6 +201,7 @@ impl<V: Algebra> Checker for Batch<'_, V> {
         hint
     }
 
+    #[inline(never)]
     fn require_zero(&mut self, value: V) {
         self.total = self.total ^ (value * self.weights.block());
     }

@@ -9,7 +9,7 @@ use crate::vole::{Forest, Shape};
 
 /// How many blocks of each forest are expanded ahead, in this order. A relation's size decides which one it
 /// takes. The first is the cheaper and the more usual; the second's share covers a page of 32 KB.
-const SHARES: [(Shape, usize); 2] = [(FOREST, LARGE), (FOREST_IF_LARGE, 9 * SEGMENT_BLOCKS / 2)];
+const SHARES: [(Shape, usize); 2] = [(FOREST, LARGE), (FOREST_IF_LARGE, 23 * SEGMENT_BLOCKS / 4)];
 
 /// A forest, and the salt that it was grown with. It may be opened only once.
 pub(super) struct Salted {
@@ -88,7 +88,7 @@ impl Share {
 
 /// Fresh randomness for [`Relation::prove_from`](super::Relation::prove_from), expanded as far as there was time.
 ///
-/// It takes up to 12 MB, and is wiped on drop. Without AES instructions it is half of a proof's work.
+/// It takes up to 14 MB, and is wiped on drop. Without AES instructions it is half of a proof's work.
 #[derive(Default)]
 pub struct HeadStart {
     shares: [Option<Share>; SHARES.len()],

@@ -25,6 +25,7 @@ pub struct Made {
 impl Made {
     /// Checks the proof as a verifier will, except that the VOLE isn't expanded again: a key is its tag plus
     /// its random bit times Δ. That leaves out only the corrections and their check, which no text affects.
+    #[inline(never)]
     pub fn checked(self, relation: &Relation, layout: &Layout, statement: &[u8; 32]) -> Option<Vec<u8>> {
         let transcript = Transcript::read(relation, layout, statement, &self.proof).ok()?;
         let delta = transcript.forest(layout)?.delta();
@@ -55,6 +56,7 @@ pub fn prove(
 }
 
 /// Commits to `witness`, and then to the messages of `sumchecks`, which acts as the function of that name.
+#[inline(never)]
 pub fn prove_with(
     relation: &Relation,
     layout: &Layout,

@@ -116,6 +116,7 @@ impl Shape {
     }
 
     /// The constraints of the shapes that need only bits. An automaton needs the field, and here always fails.
+    #[inline(never)]
     pub(super) fn constrain<C: Checker>(
         &self,
         text: impl ExactSizeIterator<Item = Octet<C::Bit>>,

@@ -23,6 +23,7 @@ pub struct Witness {
 
 impl Witness {
     /// Also returns the first way in which the keys fail the relation, if they do.
+    #[inline(never)]
     pub fn new(
         relation: &Relation,
         layout: &Layout,

@@ -29,6 +29,7 @@ pub enum Rule {
 }
 
 /// Every rule of a plan. `bit` gives its committed bits, and `checker` takes its hints next.
+#[inline(never)]
 pub fn constrain<C: Checker>(plan: &Plan, bit: &impl Fn(usize) -> C::Bit, checker: &mut C) {
     Rule::all(plan).for_each(|rule| rule.constrain(plan, bit, checker));
 }

@@ -45,6 +45,7 @@ fn conjugates(bytes: [u8; 8]) -> [[Gf128; 8]; 8] {
 }
 
 /// The sum over `m` of `weights[m]` times the product of the `conjugates` other than `m`.
+#[inline(never)]
 pub fn blend<R: Ring>(weights: &[R], conjugates: &[R]) -> R {
     let mut total = weights[0];
     let mut product = conjugates[0];

@@ -41,6 +41,7 @@ pub fn output_claim(blocks: usize, mut challenge: Challenge) -> Claim {
 /// outputs give `value`.
 ///
 /// `round_keys` are each key's expanded bytes. `challenges` has one for each message.
+#[inline(never)]
 pub fn constraints<V: Algebra>(
     relation: &Relation,
     layout: &Layout,
@@ -86,6 +87,7 @@ pub fn constraints<V: Algebra>(
 }
 
 /// The value of an [`output_claim`] on the stated bytes, and on the others, which are all committed.
+#[inline(never)]
 pub fn outputs<V: Algebra>(
     relation: &Relation,
     layout: &Layout,

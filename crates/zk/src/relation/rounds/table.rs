@@ -31,6 +31,7 @@ impl Table {
 
     /// Runs the sumcheck over the groups, with the weights eq(`point`, ·), and adds its challenges to the
     /// two in `challenges`. Returns the multilinear extensions of the conjugates of `states` at all of them.
+    #[inline(never)]
     pub fn sum_over_groups(
         &mut self,
         states: &[State],

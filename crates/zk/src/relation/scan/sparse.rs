@@ -1,7 +1,7 @@
 //! A round of the state layer. Between two neighbouring rows an automaton visits few of its states, so most
 //! gates are zero all along their line, and are skipped.
 
-use blindnotary_crypto::{Gf128, Lanes, Vectorized};
+use blindnotary_crypto::{Gf128, Lanes, Vectorized, mul_slices};
 
 use super::columns::Columns;
 use super::sumcheck::Pair;
@@ -56,20 +56,21 @@ impl Vectorized for Task<'_> {
                         line([low, high])
                     }
                     Gate::Constant(constant) => Values::default().map(|_| Gf128(constant)),
-                    Gate::Add(left, right) => match [places[left], places[right]] {
-                        [ZERO, other] | [other, ZERO] => {
-                            places[index] = other;
+                    // Nearly all of these are skipped, so one branch decides that for both kinds.
+                    Gate::Add(left, right) | Gate::Multiply(left, right) => {
+                        let neutral = if matches!(gate, Gate::Add(..)) { ZERO } else { ONE };
+                        let (left, right) = (places[left], places[right]);
+                        let (low, high) = (left.min(right), left.max(right));
+                        if low <= neutral {
+                            places[index] = high * usize::from(low == neutral);
                             continue;
                         }
-                        [left, right] => add::<L>(&values[left], &values[right]),
-                    },
-                    Gate::Multiply(left, right) => match [places[left], places[right]] {
-                        [same @ ZERO, _] | [_, same @ ZERO] | [ONE, same] | [same, ONE] => {
-                            places[index] = same;
-                            continue;
+                        if neutral == ZERO {
+                            add::<L>(&values[low], &values[high])
+                        } else {
+                            multiply::<L>(&values[low], &values[high])
                         }
-                        [left, right] => multiply::<L>(&values[left], &values[right]),
-                    },
+                    }
                 };
                 if value[0].0 <= 1 && value[1..NODES].iter().all(|other| other.0 == value[0].0) {
                     places[index] = value[0].0 as usize;
@@ -113,6 +114,10 @@ fn add<L: Lanes>(left: &Values, right: &Values) -> Values {
 #[inline(always)]
 fn multiply<L: Lanes>(left: &Values, right: &Values) -> Values {
     let mut products = Values::default();
+    if !L::CHEAP_PRODUCTS {
+        mul_slices(left, right, &mut products);
+        return products;
+    }
     for at in (0..NODES).step_by(L::WIDTH) {
         L::reduce(L::load(&left[at..]).times(L::load(&right[at..]))).store(&mut products[at..]);
     }

@@ -16,12 +16,12 @@ fn small_and_large() -> [Case; 2] {
 #[test]
 fn a_proof_is_the_same_however_much_was_done_ahead() {
     let [small, large] = small_and_large();
-    // The second forest is grown in step 57, and step 129 is the last.
+    // The second forest is grown in step 57, and step 149 is the last.
     for (case, counts) in [(small, [1, 2, 20, 200]), (large, [57, 58, 80, 200])] {
         let proofs = counts.map(|count| {
             let mut prg = Prg::new(Gf128::ONE);
             let mut head_start = HeadStart::default();
-            assert_eq!((0..count).filter(|_| head_start.step_with(&mut prg)).count(), count.min(129));
+            assert_eq!((0..count).filter(|_| head_start.step_with(&mut prg)).count(), count.min(149));
             let keys: Vec<&[u8]> = case.keys.iter().map(Vec::as_slice).collect();
             case.relation.prove_from(&mut head_start, &keys, &CONTEXT).unwrap()
         });
