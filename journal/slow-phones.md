@@ -17,7 +17,7 @@ Release 0.4.0 and this code ran in turn, three times each, on an otherwise idle 
 | `test/bench.ts --login-seconds 4 --only 'of JSON'`: to the proof, s | | 1.22 (1.10–1.26) | 1.5 |
 | With `--only 'of HTML' --page 200000` | | 3.87 (3.78–4.86) | 4 |
 
-For 0.4.0, copy `cold.ts`, `after-login.ts`, `peaks.ts` and `other-bank.ts` into its `web/test`, and give the second `--selectors`. In these runs both modules had the profile of the last row but one under [the module](#the-module). The full one has since gone back to its earlier profile, which optimises more for speed.
+For 0.4.0, copy `cold.ts`, `after-login.ts`, `peaks.ts` and `other-bank.ts` into its `web/test`, and give the second `--selectors`. In these runs both modules had the profile of the last row but one under [the module](#the-module). The full one has since gone back to its earlier profile, which optimises more for speed. [Later work](browser-compilers.md) brought the prover to 243 MiB.
 
 ## Room for the login
 

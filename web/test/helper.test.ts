@@ -86,7 +86,7 @@ for (const brand of BRANDS) {
 
     for (const size of [1024, 32768]) {
       test(`all its pieces are taken, and give a valid proof of ${size} bytes`, async () => {
-        assert.equal(await proveOn({}, size, true), 127);
+        assert.equal(await proveOn({}, size, true), 147);
       });
     }
 

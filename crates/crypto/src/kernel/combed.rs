@@ -51,37 +51,6 @@ fn operands(element: Gf128) -> [u32x4; 3] {
     ]
 }
 
-/// Four products, one in each lane. That keeps the joining and the reduction in vectors too.
-#[inline(never)]
-pub(super) fn four_products(a: &[Gf128; 4], b: &[Gf128; 4]) -> [Gf128; 4] {
-    let [a0, a1, a2, a3] = u32x4::transpose(cast(*a));
-    let [b0, b1, b2, b3] = u32x4::transpose(cast(*b));
-    let low = two_word_products([a0, a1], [b0, b1]);
-    let high = two_word_products([a2, a3], [b2, b3]);
-    let both = two_word_products([a0 ^ a2, a1 ^ a3], [b0 ^ b2, b1 ^ b3]);
-    let mut words: [u32x4; 8] = cast([low, high]);
-    for i in 0..4 {
-        words[i + 2] ^= both[i] ^ low[i] ^ high[i];
-    }
-    // Downwards, since the highest word carries into the fifth.
-    for i in (0..4).rev() {
-        let over = words[i + 4];
-        words[i] ^= over ^ (over << 1_u32) ^ (over << 2_u32) ^ (over << 7_u32);
-        words[i + 1] ^= (over >> 31_u32) ^ (over >> 30_u32) ^ (over >> 25_u32);
-    }
-    cast(u32x4::transpose([words[0], words[1], words[2], words[3]]))
-}
-
-/// Karatsuba's step on [`word_products`], lowest word first.
-#[inline(always)]
-fn two_word_products([a0, a1]: [u32x4; 2], [b0, b1]: [u32x4; 2]) -> [u32x4; 4] {
-    let low = word_products(a0, b0);
-    let high = word_products(a1, b1);
-    let both = word_products(a0 ^ a1, b0 ^ b1);
-    let shared = low[1] ^ high[0];
-    [low[0], shared ^ low[0] ^ both[0], shared ^ high[1] ^ both[1], high[1]]
-}
-
 /// A sum of products, as the products of their [`operands`].
 #[derive(Clone, Copy)]
 pub(crate) struct Unreduced([u32x4; 5]);

@@ -10,7 +10,7 @@ use bytemuck::cast;
 use wide::u64x2;
 use zeroize::Zeroizing;
 
-use super::combed::{Unreduced, four_products};
+use super::combed::Unreduced;
 use super::{permuted, sliced};
 use crate::ccr::Row;
 use crate::{Gf128, HashKey, Lanes, Planes, Run, Vectorized, xor_into};
@@ -157,11 +157,7 @@ pub(crate) fn dot(a: &[Gf128], b: &[Gf128]) -> Gf128 {
 }
 
 pub(crate) fn mul_slices(a: &[Gf128], b: &[Gf128], out: &mut [Gf128]) {
-    let ((a, a_rest), (b, b_rest), (out, out_rest)) = (a.as_chunks(), b.as_chunks(), out.as_chunks_mut());
-    for ((out, a), b) in out.iter_mut().zip(a).zip(b) {
-        *out = four_products(a, b);
-    }
-    for ((out, &a), &b) in out_rest.iter_mut().zip(a_rest).zip(b_rest) {
+    for ((out, &a), &b) in out.iter_mut().zip(a).zip(b) {
         *out = mul(a, b);
     }
 }

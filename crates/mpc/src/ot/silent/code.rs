@@ -56,6 +56,7 @@ impl<T: Element> Encoder<T> {
     }
 
     /// Has `grow` overwrite the leaves of the next group of trees, which have a tree to each column.
+    #[inline(never)]
     pub fn absorb(&mut self, grow: impl FnOnce(&mut [Gf128])) {
         grow(&mut self.leaves);
         vectorized(SumRows::<T>(cast_slice_mut(&mut self.leaves)));

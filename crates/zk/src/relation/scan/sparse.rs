@@ -1,7 +1,7 @@
 //! A round of the state layer. Between two neighbouring rows an automaton visits few of its states, so most
 //! gates are zero all along their line, and are skipped.
 
-use blindnotary_crypto::{Gf128, Lanes, Vectorized, mul_slices};
+use blindnotary_crypto::{Gf128, Lanes, Vectorized};
 
 use super::columns::Columns;
 use super::sumcheck::Pair;
@@ -114,10 +114,6 @@ fn add<L: Lanes>(left: &Values, right: &Values) -> Values {
 #[inline(always)]
 fn multiply<L: Lanes>(left: &Values, right: &Values) -> Values {
     let mut products = Values::default();
-    if !L::CHEAP_PRODUCTS {
-        mul_slices(left, right, &mut products);
-        return products;
-    }
     for at in (0..NODES).step_by(L::WIDTH) {
         L::reduce(L::load(&left[at..]).times(L::load(&right[at..]))).store(&mut products[at..]);
     }
