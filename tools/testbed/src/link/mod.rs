@@ -140,7 +140,7 @@ impl Link {
 
     /// Like [`proxy`](Self::proxy), but listens at `addr`.
     pub fn proxy_at(&self, addr: SocketAddr, target: SocketAddr) -> io::Result<Proxy> {
-        let socket = socket(addr.is_ipv4())?;
+        let socket = socket(addr)?;
         socket.set_reuseaddr(addr.port() != 0)?;
         socket.bind(addr)?;
         let listener = socket.listen(1024)?;
@@ -184,7 +184,7 @@ impl Link {
             now = lane.departure(now, 0) + self.round_trip / 2;
             lane.wait_for(now, &mut alarm).await?;
         }
-        let far = socket(target.is_ipv4())?.connect(target).await?;
+        let far = socket(target)?.connect(target).await?;
         far.set_nodelay(true)?;
         Ok(far)
     }
@@ -218,9 +218,26 @@ impl Drop for Proxy {
     }
 }
 
-/// A socket that hides little from the link: left alone, the kernel would buffer megabytes.
-fn socket(ipv4: bool) -> io::Result<TcpSocket> {
-    let socket = if ipv4 { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_recv_buffer_size(BUFFER as u32)?;
+/// A socket to listen at or dial `addr`. On loopback it hides little from the link: left alone, the kernel would buffer
+/// megabytes. Elsewhere the buffer is also TCP's window over a real distance, so the kernel sizes it.
+fn socket(addr: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if addr.ip().is_loopback() {
+        socket.set_recv_buffer_size(BUFFER as u32)?;
+    }
     Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_loopback_gets_a_fixed_window() {
+        let window = |addr: &str| socket(addr.parse().unwrap()).unwrap().recv_buffer_size().unwrap();
+        let plain = TcpSocket::new_v4().unwrap();
+        assert_eq!(window("192.0.2.1:1"), plain.recv_buffer_size().unwrap());
+        plain.set_recv_buffer_size(BUFFER as u32).unwrap();
+        assert_eq!(window("127.0.0.1:1"), plain.recv_buffer_size().unwrap());
+    }
 }
