@@ -418,3 +418,4 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A test's thief asked a replica that was starting anew](thief-test-met-a-restart.md)
 - [A ready session under a template overflowed a thread's stack](ready-session-overflowed-the-stack.md)
 - [A template's proof dialled a notary for a spent login](spent-login-dialled-a-notary.md)
+- [The test link capped TCP's window to another machine](test-link-capped-the-window.md)
