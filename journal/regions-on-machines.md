@@ -18,7 +18,7 @@ A model that wrote none of the fleet ran a release build of `59dd90c8`. Five rep
 
 Each region had two generators of eight cores, which ran `bench --from REGION --only tls13 --tenants 70,20,9,1`. Borrowers were cold, on 20/100/40, and every proof was verified. *Mixed* requests have 2, 2, 4 and 8 KB. Each figure is one run of 60 to 90 s, and every run is here. A failure counts as an endless wait.
 
-**These machines were noisy.** Traffic passed through tunnels that used their cores, with packets of up to 60,000 bytes. Hosts withheld about 16% of a busy notary's core, and once 41%. In the runs marked †, they withheld 43 to 58% of one generator's time, which added 0.7 s or more to its borrowers' waits. After the first such runs we used one generator in each region, but the trouble moved to those.
+**These machines were noisy.** Traffic passed through tunnels that used their cores, with packets of up to 60,000 bytes. Hosts withheld about 16% of a busy notary's core, and once 41%. In the runs marked †, they withheld 43 to 58% of one generator's time, which added 0.7 s or more to its borrowers' waits. That generator was slow in the runs for capacity, the flood and idle mixed requests too. After the first such runs we used one generator in each region, but the trouble moved to those.
 
 ## Capacity
 
