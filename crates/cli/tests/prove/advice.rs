@@ -114,8 +114,11 @@ fn a_success_advises_a_new_login_only_if_a_session_was_lost_after_its_key_exchan
     for advice in [None, Some("log_in_again")] {
         // The only notary loses its first session, in the set-up or once the request has left.
         let (bank, before, mut lost) = (stage.bank.clone(), stage.bank.exchanges().len(), None);
+        let mut sent = 0;
         let notary = tap(stage.notary(0), move |chunk| {
-            let is_due = if advice.is_some() { bank.exchanges().len() > before } else { chunk.turn > 3 };
+            // Flights cross, so turns vary. This many bytes are past the admission, and short of the notary's trees.
+            sent += if chunk.from_client { 0 } else { chunk.length };
+            let is_due = if advice.is_some() { bank.exchanges().len() > before } else { sent > 16_000 };
             if is_due && *lost.get_or_insert(chunk.connection) == chunk.connection {
                 Fate::Cut
             } else {
@@ -124,6 +127,7 @@ fn a_success_advises_a_new_login_only_if_a_session_was_lost_after_its_key_exchan
         });
         let report = stage.prove("/api/accounts", &["--notary", &notary]).ok();
         assert_eq!((report["advice"].as_str(), &report["attempts"]), (advice, &json!(2)), "{report}");
+        assert_eq!(report["setbacks"].to_string().contains("set-up"), advice.is_none(), "{report}");
     }
 }
 
