@@ -137,13 +137,13 @@ async fn a_refusal_carries_a_place_that_another_notary_honours_once_for_its_tena
     };
     // Fills a notary's one seat, and returns the place in its refusal.
     let refusal = async |notary: usize, place: Option<&Place>, is_low: bool| {
-        let mut seated = Vec::new();
-        loop {
-            match ask(notary, "a", &key, place, is_low).await {
-                Ok(link) => seated.push(link),
-                Err(place) => return place,
-            }
-        }
+        let mut seated = None;
+        until("the seat is free", async || {
+            seated = ask(notary, "a", &key, None, false).await.ok();
+            seated.is_some()
+        })
+        .await;
+        ask(notary, "a", &key, place, is_low).await.err().expect("a refusal")
     };
     let place = refusal(1, None, false).await.expect("a place");
     assert_eq!(refusal(1, Some(&place), false).await, None, "a place is never renewed");

@@ -33,7 +33,10 @@ async fn run_replicas_with<Stop: Future<Output = ()> + Send + 'static>(
     clock: &WallClock,
     prepare: impl Fn(&mut ReplicaConfig) -> Stop,
 ) -> JoinSet<()> {
-    stage.until_ready(NOTARY).await;
+    // A founder that is killed before it has joined would leave the log waiting for its seat.
+    for name in REPLICAS.into_iter().chain([NOTARY]) {
+        stage.until_ready(name).await;
+    }
     let mut tasks = JoinSet::new();
     for name in REPLICAS {
         stage.cluster.kill(name).unwrap();
