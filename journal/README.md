@@ -36,6 +36,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Cheaper arithmetic, with the same bytes on the wire](cheaper-arithmetic.md) | Current |
 | [Computing while the other party has the turn](overlapping-arithmetic.md) | Current |
 | [What the fixes of 0.4.0 cost a plain proof](cost-of-the-fixes.md) | Current |
+| [The timeline of a cold proof](cold-timeline.md) | Current |
 
 ## TLS
 
@@ -115,6 +116,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Hosting the flow in React Native, with no native code](react-native-host.md) | Current |
 | [Templates of version 3 in browsers, and whole documents](shapes-in-browsers.md) | Current |
 | [The flow in native apps](native-flow.md) | Current |
+| [A slow phone's wait, memory and module](slow-phones.md) | Current |
+| [Where a cold browser's time goes, and what its compilers cost](browser-compilers.md) | Current |
 
 ## Notaries
 
@@ -141,6 +144,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [An online registrar for notaries and relays](registrar.md) | Current |
 | [The Helm chart](helm-chart.md) | Current |
 | [The queue in three regions, on separate machines](regions-on-machines.md) | Current |
+| [The floors under the queue's missed targets](queue-floors.md) | Current |
 
 ## The log
 
@@ -178,3 +182,4 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The fault tester](fault-tester.md) | Current |
 | [No guard without a test](mutation-testing.md) | Current |
 | [A CI that can be trusted](ci.md) | Current |
+| [Counting sessions in tests of real processes](test-clock.md) | Current |

@@ -155,6 +155,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## Counting a login's lost sessions
 
+- [A native flow could forget a login's lost sessions](native-stale-counts.md)
 - [A notary that was caught cheating got the next request](caught-notary-reused.md)
 - [One login lost 18 sessions by the order of its headers](count-by-header-order.md)
 - [Trying a short list lost `{count}`](count-lost-in-merge.md)
@@ -235,6 +236,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## Admission and full links
 
+- [One tenant's abandoned downloads kept the others out](quitters-narrowed-the-window.md)
 - [Bunched acknowledgements hid a link that had slowed (partly open)](bunched-acknowledgements-hide-a-full-link.md)
 - [A proof that started before its login failed as busy where others were served](early-start-starved.md)
 - [A flood gets a small tenant at its own address refused](flood-crowds-out-a-tenant-at-its-address.md)
