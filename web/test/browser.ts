@@ -269,7 +269,7 @@ export async function press(page: Page, words: string): Promise<void> {
 /** Tabs to a button and presses Enter. */
 export async function pressByKeyboard(page: Page, words: string): Promise<void> {
   await page.bringToFront();
-  const button = await control(page, words);
+  let button = await control(page, words);
   for (let stop = 0; !(await button.evaluate((element) => element === document.activeElement)); stop++) {
     if (stop === 20) throw new Error(`the Tab key never reaches “${words}”`);
     const isBehind = await button.evaluate(
@@ -278,6 +278,8 @@ export async function pressByKeyboard(page: Page, words: string): Promise<void> 
     if (isBehind) await page.keyboard.down("Shift");
     await page.keyboard.press("Tab");
     if (isBehind) await page.keyboard.up("Shift");
+    // A page that checks again draws a new button.
+    button = await control(page, words);
   }
   await page.keyboard.press("Enter").catch((error: unknown) => until(String(error), () => isGone(page)));
 }
